@@ -139,7 +139,7 @@ Models testing the fixes above left these.
 | `python-own-folder-listing-rebills` | Earlier steps were made again without a plugin. | Keeping all that is listed beside the module would take in scripts, so that listing was live. | The findings name the code that each listing had. Earlier code is shown that, and what it kept. |
 | `python-replay-reads-absolute-entry` | `replay` said that a sound history differs. | In `replay` the home is the kept folder, so an absolute entry got another place. | The findings have each entry's place. |
 | `python-sys-modules-rebills` | As the first. | `sys.modules` is one dict for all versions. | Earlier code that imports `sys` gets a stand-in, whose `modules` leads its plain names to its own copies. |
-| `python-file-run-by-path-rebills` | As the first. | `runpy` and `SourceFileLoader` read the live file. | What a top level runs with them, in its folder or one that it put on `sys.path`, is kept like an import. |
+| `python-file-run-by-path-rebills` | As the first. | `runpy` and `SourceFileLoader` read the live file. | What a top level runs with them, in its folder or one that it put on `sys.path`, was kept like an import. That was [undone](#keeping-files-that-are-run-by-path-failed). |
 
 The findings are `found.json` in `code/NAME`. The earlier guess was that any mark there must change every fingerprint. But it need not be hashed, and must not be: it holds paths, and names scripts, that differ between hosts.
 A mark that is hashed only if the module adds an entry would depend on `PYTHONPATH` and on the order of the modules.
@@ -148,11 +148,32 @@ Hiding all code that was not kept from a listing needs no findings. But a module
 A name that is also installed is not refused. Otherwise a new version that brings its own copy of a package would stop the earlier one.
 
 **What a trial broke.** A module with many installed packages and data files ran on three nodes, through failovers, new code and an upgrade. It pickled a class from a file that it had run by its path and put in `sys.modules`.
-Both versions wanted that name, and `pickle` refused whichever had lost it. Earlier code's copy now has a private name then, as an import has. `load_module` would even have run the earlier file in the present module, so it makes a new one.
+Both versions wanted that name, and `pickle` refused whichever had lost it. Earlier code's copy was then given a private name, as an import has. `load_module` would even have run the earlier file in the present module, so it made a new one. Both went with the undoing.
 
-**Cost.** A module that runs a file by its path has a new fingerprint, that file must be the same on each host, and a handler that runs it again gets the bytes from the start. A start writes one small file if the findings have changed. A top level's listing near the module is made twice.
+**Cost.** A start writes one small file if the findings have changed. A top level's listing near the module is made twice.
 
-**Tests.** Seven in `loading_test.py`. The five for the finds failed before. Two guard against what the fix could have broken.
+**Tests.** Five remain in `loading_test.py`. The four for the finds failed before. One guards against what the fix could have broken.
+
+### Keeping files that are run by path failed
+
+`io.open_code` and `SourceFileLoader` were patched to keep what a top level ran, and to serve it to earlier code. That passed the known issue's script. A model testing the fixes from outside then broke it, in the first three cases by adding only a comment to the module.
+
+| Find | How it showed | Cause |
+|---|---|---|
+| `python-plugin-name-rebills` | 50 units at 1 cent came to 50,000. | The private name that `pickle` needed replaced the `__name__` by which the module knew its plugin. |
+| `python-finder-plugin-stops-shard` | Earlier code could not load, so the shard had no leader. | The plugins' folder was now kept, and a kept folder got a finder with no loaders. |
+| `python-path-folder-hides-library` | The same. | Kept `calendar/rates.py` claimed the name `calendar`. |
+| A `settings.py` for each host | The hosts no longer had the same code. | It was hashed, although the manual had called it data. |
+| A lead, not run: a plugin is removed with its data file | The shard would stand. | The kept plugin would run without that file. |
+
+Each of the first three has a narrow repair, but the last two follow from keeping such a file at all. The fix harmed programs that changed no result, whereas the old bug needs a crash and a changed file. So it was undone, and such a file is data again.
+
+Two small changes came with that. A kept folder that still exists gets Python's own finder, which also mends the second find for a folder on `sys.path`.
+And a subfolder of which nothing was kept is listed as it is now, once one of its files has gone. Otherwise the findings would hide a renamed plugin, with no kept copy to take its place.
+
+**Cost.** `python-file-run-by-path-rebills` is open again for `runpy` and `SourceFileLoader`. Two versions that put such a file in `sys.modules` share that name.
+
+**Tests.** Five in `loading_test.py`, from `test_a_file_that_earlier_code_runs_by_its_path_...` on. Four failed with the undone fix, and the one for a renamed plugin failed with the undoing alone. The two tests of the undone fix are gone.
 
 ### Open
 
@@ -160,7 +181,7 @@ Both versions wanted that name, and `pickle` refused whichever had lost it. Earl
 |---|---|
 | `python-sys-modules-rebills` | An installed library runs once for all versions, and has the real `sys`. What it caches is shared too. Only a process for each version would part them. |
 | `python-handler-listing-rebills` | What a handler lists is not known when the code is kept. Showing earlier code only what it kept would hide files that the same handler saw. |
-| `python-file-run-by-path-rebills` | To `open`, code is data, and so is a zip. Keeping each `.py` that is read would take in every file of a traceback. What only a handler runs is not known when the code is kept. A file elsewhere, such as one in `/etc`, is meant to differ between hosts. |
+| `python-file-run-by-path-rebills` | Keeping such files [failed](#keeping-files-that-are-run-by-path-failed). `python-plugin-folder-rebills` (a new `plugins/night/plugin.py`) and `python-package-by-path-rebills` (an edit in a package that is run by its path) are this same issue, and that fix had missed both. To `open`, code is data, and so is a zip. Keeping each `.py` that is read would take in every file of a traceback. What only a handler runs is not known when the code is kept. A file elsewhere, such as one in `/etc`, is meant to differ between hosts. |
 | `python-outside-extension-rebills`, `python-extension-package-sees-other-enum`, `python-extension-package-late-import` | They remain for a package that its extension imports by name. A second copy was tried, and breaks NumPy and PyYAML. Counting what it imports as installed too would bill again whenever such a file is edited. Earlier code would need a process of its own. |
 | `python-rebuilt-own-extension-stops-shard` | Found by a model testing the clients from outside. Two builds register one class. `replay` cannot load both either, nor an installed copy after a kept one. Hiding pybind11's registry from the earlier build was not tried: it would part that build from the types of other extensions, and could turn a standstill into a wrong result. `status` advised only to copy a folder that was there, and now also points to the log. |
 | `python-stray-file-prevents-failover` | Not tried. Leaving outside folders unkept brings back silent rebilling, whereas here `status` is unhealthy from the start. Keeping only the files that are named would break a handler's `import_module` within a package. Keeping the others unhashed would let two codes share a name. |

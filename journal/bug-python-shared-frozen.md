@@ -40,7 +40,7 @@ The list stands before the aliases, which run to the end. What lies within a nam
 
 **Cost.** A state has 8 bytes and a path for each constant. Loading one that has any encodes it once more. A module whose states have tuples or frozen records is walked as it loads, in time and memory that grow with its globals.
 
-**Left.** These still come back as copies: a constant that can be changed, such as a plain dataclass, which is a global that federates would share; one in a state that an earlier release saved; one of a file that only a handler imports. `python-handler-constant-copied` shows the last. No fix was tried: a load would have to run that file before any handler has asked for it.
+**Left.** These still come back as copies: a constant that can be changed, such as a plain dataclass, which is a global that federates would share; one in a state that an earlier release saved; one of a file that only a handler imports. `python-handler-constant-copied` shows the last. An attempt at it [failed](#running-a-handlers-file-early-failed).
 So do all of a state's, if one of them has a list that another field shares, since only a copy keeps that.
 
 **Tests.** `constants_test.py`, of which three failed before. The fourth guards the shared list.
@@ -68,3 +68,11 @@ A snapshot with the earlier names, such as `.kinds.X`, gives a copy of that cons
 
 A model testing that fix found it (`fixh-constant-named-by-other-module`). The walk started from every file of the folder's shared library, so a constant could be named by a file that only another module imports. A kept version lacks that file, and restored a copy.
 The walk now starts only from the module's own companions. `test_a_file_of_another_module_does_not_name_it` failed before.
+
+### Running a handler's file early failed
+
+For `python-handler-constant-copied`, `constants_of` was made to import each of the module's files before its walk. That is four lines, and the known issue's script passed.
+But a file is often imported late because it must not run everywhere. A trial had a `motor.py` that only one function imports. `check` now ran it, and refused the module when that file exited for lack of a motor. It had passed before.
+Catching the exit would not stop the file from opening a device on each host, so the change was dropped.
+
+Another way is to extend the table of constants at each late import, and to import a file when a saved state names it. That was not built. The native table is made once, at the declaration, and a load would still run the file before any handler has asked for it.
