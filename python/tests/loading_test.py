@@ -363,7 +363,7 @@ class LoadingTest(unittest.TestCase):
 
     def test_the_folder_of_a_file_that_is_run_by_its_path_hides_no_library(self):
         self.expect_beside_a_comment("import calendar\nrates = load('rates', HERE / 'calendar/rates.py')",
-                                     "rates.CENTS * calendar.isleap(2028)", {"calendar/rates.py": "CENTS = 1"})
+                                     "rates.CENTS * calendar.isleap(8)", {"calendar/rates.py": "CENTS = 1"})
 
     def test_earlier_code_lists_a_file_that_counts_as_data_under_its_new_name(self):
         top = "CENTS = sum(load(each.stem, each).CENTS for each in HERE.glob('plugins/*.py'))"
