@@ -200,6 +200,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [`restart` passed a sink that failed, or that had missed a host](bug-restart-overlooks-sinks.md)
 - [A sink misread an enumerator that came after the plan](bug-sink-misreads-grown-enum.md)
 - [An edited enumerator passed for an inherited one](bug-edit-passes-for-inherited-enum.md)
+- [What a tester found in the fixes for enumerators](bug-enum-fixes-went-too-far.md)
 - [Sinks got messages again though nothing had crashed](bug-sinks-repeat-without-a-crash.md)
 - [A skipped tick kept a stop from completing](bug-skipped-tick-hung-a-stop.md)
 - [Restarting the nodes in turn erased the replay window](bug-skipping-erased-the-replay-window.md)

@@ -48,7 +48,7 @@ Closes `ok-passes-for-not-ok`, and narrows `same-values-refused`.
 
 **Cause.** Each pair of names was judged alone, so any words in front passed for a prefix, and only at one end.
 
-**Fix.** A prefix belongs to an enum. Most of its names must have it, and all those whose numbers the other end knows. It ends before a word such as `not`. The other end may have a `k`, and a digit starts a word.
+**Fix.** A prefix belongs to an enum. Most of its names must have it, and all those whose numbers the other end knows. It ends before a word such as `not`. A digit starts a word. To allow a `k` at the other end [was undone](bug-enum-fixes-went-too-far.md).
 A start compares only gained names, but takes the prefix from the whole enum.
 
 | Option | Verdict |

@@ -113,11 +113,10 @@ constexpr std::size_t unrelated = std::numeric_limits<std::size_t>::max();
 /// Zero for the same spelling. It grows with the prefixes that must be left out.
 std::size_t distance(const Name& one, const Name& other) {
   if (one.spelling == other.spelling) return 0;
-  const auto is_style = [](const std::string& prefix) { return prefix.empty() || prefix == "k"; };
   std::size_t least = unrelated;
   for (const std::string& first : one.prefixes) {
     for (const std::string& second : other.prefixes) {
-      if (!is_style(first) && !is_style(second)) continue;  // `OPEN_DOOR` is not `SHUT_DOOR`.
+      if (!first.empty() && !second.empty()) continue;  // `OPEN_DOOR` is not `SHUT_DOOR`, nor `kV` `mV`.
       if (one.letters.compare(first.size(), std::string::npos, other.letters, second.size()) == 0)
         least = std::min(least, same_but_for_style + first.size() + second.size());
     }
@@ -142,19 +141,20 @@ std::vector<Loose> loose_in(const Enum& names, const Enum& others) {
   return loose;
 }
 
-std::optional<Disagreement> compare_names(const std::string& path, const Enum& ones, const Enum& others) {
-  const std::vector<Loose> loose = loose_in(ones, others);
-  for (const Loose& one : loose) {
+/// The `others` are a part of the `whole`.
+std::optional<Disagreement> compare_names(const std::string& path, const Enum& ones, const Enum& others,
+                                          const Enum& whole) {
+  for (const Loose& one : loose_in(ones, others)) {
     if (one.distance == unrelated && others.contains(one.number)) {
       return Disagreement{(path + " value ").append(one.number), std::string{one.name.spelling},
                           std::string{others.at(one.number).spelling}};
     }
   }
   // `mW` may pass for `MW`, but not if the other end has an `mW` too.
+  const std::vector<Loose> loose = loose_in(ones, whole);
   for (const Loose& other : loose_in(others, ones)) {
     for (const Loose& one : loose) {
-      const std::size_t by_number = std::min(one.distance, other.distance);
-      if (distance(one.name, other.name) < (by_number == unrelated ? same_but_for_style + 1 : by_number)) {
+      if (distance(one.name, other.name) < std::min(one.distance, other.distance)) {
         return Disagreement{(path + " name ").append(one.name.spelling), std::string{one.number},
                             std::string{other.number}};
       }
@@ -180,9 +180,10 @@ std::optional<Disagreement> disagreement(std::span<const Fact> one, std::span<co
     if (!field.unit.empty() && !unit.empty() && field.unit != unit)
       return Disagreement{std::string{path} + " unit", std::string{field.unit}, std::string{unit}};
     const Names& whole = wholes[path].names;
+    const Prefixes prefixes = prefixes_of(whole, field.names);
     if (auto names =
             compare_names(std::string{path}, read_names(field.names, prefixes_of(field.names, whole)),
-                          read_names(found->second.names, prefixes_of(whole, field.names))))
+                          read_names(found->second.names, prefixes), read_names(whole, prefixes)))
       return names;
   }
   return std::nullopt;

@@ -31,8 +31,11 @@ TEST(Ends, MaySpellANameInTheirOwnStyle) {
   EXPECT_EQ(dispute(enum_of("mW MW"), enum_of("mW")), "");
 }
 
-TEST(Ends, MayHaveAPrefixBesideTheOthersK) {
-  EXPECT_EQ(dispute(enum_of("kClear kTooClose"), enum_of("PATH_CLEAR PATH_TOO_CLOSE NUM_PATHS")), "");
+TEST(Ends, MayNotHaveDifferentPrefixes) {
+  EXPECT_EQ(dispute(enum_of("clear too_close"), enum_of("PATH_CLEAR PATH_TOO_CLOSE NUM_PATHS")), "");
+  EXPECT_EQ(dispute(enum_of("kW kV"), enum_of("mW mV")), " value 0");
+  EXPECT_EQ(dispute(enum_of("k1 k2"), enum_of("MINUS_1 MINUS_2")), " value 0");
+  EXPECT_EQ(dispute(enum_of("kLow kHigh"), enum_of("TOO_LOW TOO_HIGH")), " value 0");
   EXPECT_EQ(dispute(enum_of("k20Ft k40Ft"), enum_of("_20FT _40FT")), "");
   EXPECT_EQ(dispute(enum_of("kW mW"), enum_of("KW MW")), "");
   EXPECT_EQ(dispute(enum_of("OPEN_DOOR OPEN_GATE"), enum_of("SHUT_DOOR SHUT_GATE")), " value 0");
@@ -41,7 +44,7 @@ TEST(Ends, MayHaveAPrefixBesideTheOthersK) {
 TEST(Ends, TakeWordsInFrontForAPrefixOnlyIfTheWholeEnumHasThem) {
   EXPECT_EQ(dispute(enum_of("unknown ok"), enum_of("UNKNOWN NOT_OK")), " value 1");
   EXPECT_EQ(dispute(enum_of("stop ahead back"), enum_of("STOP FULL_AHEAD FULL_BACK")), " value 1");
-  EXPECT_EQ(dispute(enum_of("kStop kAhead"), enum_of("GEAR_STOP GEAR_FULL_AHEAD")), " value 1");
+  EXPECT_EQ(dispute(enum_of("Stop Ahead"), enum_of("GEAR_STOP GEAR_FULL_AHEAD")), " value 1");
   EXPECT_EQ(dispute(enum_of("mW kW"), enum_of("mW W")), " value 1");
   EXPECT_EQ(dispute(enum_of("hot"), enum_of("TOO_HOT COLD")), " value 0");
   EXPECT_EQ(dispute(enum_of("ok ready"), enum_of("IS_NOT_OK IS_NOT_READY")), " value 0");
@@ -52,6 +55,8 @@ TEST(Ends, ReadAGainedNameAsOneOfItsEnum) {
   EXPECT_TRUE(disagreement(known, enum_of("STOP FULL_AHEAD"), enum_of("FULL_AHEAD", 1)));
   EXPECT_FALSE(disagreement(known, enum_of("GEAR_STOP GEAR_AHEAD"), enum_of("GEAR_AHEAD", 1)));
   EXPECT_FALSE(disagreement(known, enum_of("HALT AHEAD"), enum_of("AHEAD", 1)));
+  EXPECT_TRUE(disagreement(known, enum_of("GEAR_STOP GEAR_GO GEAR_AHEAD"), enum_of("GEAR_AHEAD", 2)));
+  EXPECT_FALSE(disagreement(enum_of("TOO_LOW TOO_HOT"), enum_of("TOO_LOW TOO_HOT HOT"), enum_of("HOT", 2)));
 }
 
 TEST(Ends, GiveNoNumberTwoNames) {
@@ -62,6 +67,8 @@ TEST(Ends, GiveNoNumberTwoNames) {
 
 TEST(Ends, GiveNoNameTwoNumbers) {
   EXPECT_EQ(dispute(enum_of("clear slow"), enum_of("CLEAR SLOW", 5)), " name clear");
+  EXPECT_EQ(dispute(enum_of("kClear kBlocked"), enum_of("CLEAR BLOCKED", 10)), " name kClear");
+  EXPECT_EQ(dispute(enum_of("low high"), enum_of("IS_TOO_LOW IS_TOO_HIGH IS_LOW")), " name low");
   EXPECT_EQ(dispute(enum_of("kReady kNotReady"), enum_of("READY NOT_READY", 1)), " value 1");
   EXPECT_NE(dispute(enum_of("ready not_ready"), enum_of("NOT_READY READY")), "");
   EXPECT_NE(dispute(enum_of("mW MW"), enum_of("MW mW")), "");

@@ -40,7 +40,7 @@ void handle_by(sighandler_t handler) {
 
 /// The last duty is done by then. Other threads take signals until `execve` has ended them.
 void leave_if_both() {
-  if (dismissed && handed_down) ::syscall(SYS_exit_group, 0);
+  if (handed_down) leave_if_dismissed();
 }
 
 void on_dismissal(int /*signal*/) {
@@ -63,6 +63,10 @@ int heed_dismissal() {
 }
 
 void stop_heeding_dismissal() { handle_by(SIG_DFL); }
+
+void leave_if_dismissed() {
+  if (dismissed) ::syscall(SYS_exit_group, 0);
+}
 
 void hand_down_dismissal() {
   change_mask(SIG_SETMASK);

@@ -10,6 +10,8 @@ namespace tw::containment {
 int heed_dismissal();
 /// The process is ending, and they have their default action again.
 void stop_heeding_dismissal();
+/// Exits if one has come. For a wait in a node's start, before it has any duty.
+void leave_if_dismissed();
 /// Just before `execve`. Exits if one has come, and has a later one wait for the next process. No other
 /// signal stays blocked. Safe in a signal handler.
 void hand_down_dismissal();

@@ -229,7 +229,13 @@ void require_fit_with_kept(const abi::Catalog& catalog, std::span<const ShardSpe
   };
   excuse_inherited(gains, plan, had_versions, told_versions);
   // Kept code is compared again, since a change may have brought a version that it never met.
-  require_none(misfits_of(gains, catalog, plan, kept_versions), "the modules' code");
+  // The note outlives that code, and is what clients and other nodes are told.
+  const Versions own_versions = [&](const abi::TypeInfo& type, const Facts& planned) {
+    std::vector<Facts> versions = kept_versions(type, planned);
+    std::ranges::move(versions_among(noted, type, planned), std::back_inserter(versions));
+    return versions;
+  };
+  require_none(misfits_of(gains, catalog, plan, own_versions), "the modules' code");
   // What it has had stays out of this, or one node with a wrong version would bar the others' next start.
   for (auto& [name, gain] : gains) {
     for (const Facts& version : had_versions(*gain.type, *gain.planned))

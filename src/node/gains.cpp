@@ -8,12 +8,14 @@
 
 #include "audit/graph.hpp"
 #include "base/ends.hpp"
+#include "containment/dismissal.hpp"
 #include "node/herald.hpp"
 
 namespace tw::node {
 namespace {
 
 constexpr Duration patience = std::chrono::seconds{5};
+constexpr Duration between_looks = std::chrono::milliseconds{50};
 
 /// An ingress port with no driver has no code, so its readers speak for it.
 void add_gains_of_readers(const Plan& plan, std::map<std::string, Facts>& grown) {
@@ -59,7 +61,10 @@ std::vector<TypeFacts> ask_for_facts(const net::Station& station) {
         .first->second.send(protocol::Question{protocol::GetFacts{}});
   }
   const auto deadline = std::chrono::steady_clock::now() + patience;
-  while (!calls.empty() && io.run_one_until(deadline) > 0) continue;
+  while (!calls.empty() && std::chrono::steady_clock::now() < deadline) {
+    containment::leave_if_dismissed();  // To go on would keep code that nobody has compared.
+    io.run_one_for(between_looks);
+  }
   return told;
 }
 

@@ -201,6 +201,20 @@ TEST_F(Ends, AClientIsAlsoComparedOnAValueThatCameAfterThePlan) {
   }
 }
 
+TEST_F(Ends, ANameOutlastsTheCodeThatHadIt) {
+  run(in_a_row, 1, 1);
+  for (const int version : {6, 1}) ASSERT_THAT(start_with(0, 1, version), HasSubstr("ready on"));
+  end(0);
+  fs::remove_all(folder_ / "tagwarden-data/node0/code");
+  EXPECT_THAT(start_with(0, 1, 7), HasSubstr("value 2 was fine, and is now gift"));
+  EXPECT_THAT(start_with(0, 7, 1), HasSubstr("value 2 was fine, and is now gift"));
+  ASSERT_THAT(start_with(0, 1, 1), HasSubstr("ready on"));
+  stop();
+  put(7, 7);
+  ASSERT_EQ(command({"change", "books.toml"}).exit_code(), 0);
+  EXPECT_THAT(start(0), HasSubstr("ready on"));
+}
+
 /// Node 0 is down while the desk gains `fine`.
 class MissedVersion : public Ends {
  protected:

@@ -34,6 +34,7 @@ connect = [{ from = "gate", to = "probe.ask" }, { from = "probe.brakes", to = "g
 """
 CASES = {
     "two prefixes": ("ROUTE_CLEAR ROUTE_SHUT", "PATH_CLEAR PATH_SHUT", "CLEAR SHUT"),
+    "k and a prefix": ("kClear kShut", "PATH_CLEAR PATH_SHUT", "CLEAR SHUT"),
     "a prefix on some names": ("PATH_CLEAR PATH_SHUT OTHER", "CLEAR SHUT OTHER", "CLEAR SHUT"),
     "an alias first": ({"first": 0, "clear": 0, "blocked": 1}, "CLEAR BLOCKED", "FIRST BLOCKED"),
 }
