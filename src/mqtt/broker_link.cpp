@@ -83,12 +83,13 @@ void BrokerLink::unsubscribe_later(const std::string& filter) {
   socket_.send(unsubscribe_packet(request_ = next_packet(), filter));
 }
 
-std::uint64_t BrokerLink::ping() {
-  send_ping();
-  return awaited_pong_ = pings_;
-}
+std::uint64_t BrokerLink::ping() { return awaited_pong_ = pings_ + 1; }
 
-void BrokerLink::send_ping() {
+// A broker with Nagle's algorithm holds a second answer back until TCP has acknowledged the first, which
+// takes 40 ms. So a ping that was asked for waits for the one under way.
+void BrokerLink::ping_if_due() {
+  const bool asked = awaited_pong_ > pings_ && pongs_ >= pings_;
+  if (!asked && boot_time() - pinged_at_ <= keepalive_ / 4) return;
   pinged_at_ = boot_time();
   if (pings_++ == pongs_) expecting_since_ = pinged_at_;
   socket_.send(ping_packet());
@@ -127,6 +128,7 @@ void BrokerLink::exchange(Duration wait) {
     unconfirmed_.insert(beyond_window_.front().first);
     socket_.send(beyond_window_.front().second);
   }
+  if (welcomed_) ping_if_due();
   const ByteView bytes = socket_.exchange(wait);
   const Duration now = boot_time();
   if (now - std::exchange(awake_at_, now) > wait + shortest_pause) pause_ended_ = now;
@@ -140,7 +142,6 @@ void BrokerLink::exchange(Duration wait) {
   if (!welcomed_) return;
   if (pings_ > pongs_ && socket_.last_empty() - std::max(expecting_since_, heard_at_) > keepalive_)
     throw BrokerLost("it fell silent");
-  if (boot_time() - pinged_at_ > keepalive_ / 4) send_ping();
 }
 
 void BrokerLink::read(ByteView bytes) {

@@ -32,7 +32,7 @@ class BrokerLink {
 
   // These leave with the next exchange.
   void unsubscribe_later(const std::string& filter);
-  /// Returns its number. It is answered once `pongs` has reached that.
+  /// Waits for any that is under way. Returns its number, and is answered once `pongs` has reached that.
   std::uint64_t ping();
   [[nodiscard]] std::uint64_t pongs() const { return pongs_; }
   /// Whether the broker has answered the last of those two calls.
@@ -62,7 +62,7 @@ class BrokerLink {
 
  private:
   std::uint16_t next_packet();
-  void send_ping();
+  void ping_if_due();
   template <class Done>
   void await(const char* what, Done done);
   void read(ByteView bytes);
