@@ -67,7 +67,13 @@ bool ClockRecord::bears_out(Duration setting) {
 }
 
 void ClockRecord::note_setting() {
-  if (!clock_.has_led_since(os::read_clock(CLOCK_MONOTONIC) - 2 * between_looks)) return;
+  const Duration steady = os::read_clock(CLOCK_MONOTONIC);
+  if (!clock_.has_led_since(steady - 2 * between_looks)) return;
+  first_led_ = std::min(first_led_, steady);
+  // The old record stands until the shards have logged what it shows.
+  if (clock_.last_setting() > clock_.setting() + skew::record_grain &&
+      steady < first_led_ + skew::stale + between_looks)
+    return;
   const LastClock now{boot_, booted_at(clock_.setting())};
   {
     const std::scoped_lock lock{mutex_};

@@ -36,6 +36,7 @@ class ClockRecord {
   std::mutex mutex_;
   std::optional<LastClock> last_;
   bool warned_ = false;
+  Duration first_led_ = forever;
   std::jthread keeper_;
 };
 

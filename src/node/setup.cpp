@@ -185,7 +185,7 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
   };
   station.warn = [](const std::string& text) { spdlog::warn("{}", text); };
   settle_arithmetic(station, folder, shards);
-  if (clock.has_peers()) clock_record.emplace(folder.path(), clock, station.origin - options.ahead);
+  clock_record.emplace(folder.path(), clock, station.origin - options.ahead);
 }
 
 Plan Setup::load_plan() const {

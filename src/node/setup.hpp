@@ -44,7 +44,7 @@ struct Setup {
   Legend legend;
   StopPlan stops;
   std::vector<Fault> faults;
-  std::optional<ClockRecord> clock_record;  // If it has peers.
+  std::optional<ClockRecord> clock_record;
 };
 
 /// Throws Error if the cluster has no node of that name.

@@ -17,6 +17,7 @@ ClockLog::ClockLog(const LeaderParts& parts, HostClock& clock)
       shifts_(std::ranges::any_of(parts.spec.federates,
                                   [](const FederateSpec& one) { return one.maxwait.leeway > Duration{}; })),
       has_sinks_(std::ranges::any_of(parts.state.members, is_sink)),
+      settles_at_(clock.monotonic() + skew::stale),
       stalls_(watch_.stalls()) {
   // If that stall cost it the shard, this is its first chance to say so.
   log(watch_.worst_stall());
@@ -29,16 +30,41 @@ ClockLog::ClockLog(const LeaderParts& parts, HostClock& clock)
     if (const Time now = clock.local(); ceiling > std::max(now, Time{})) adopt({through, through - now});
   }
   if (clock.is_corrected(parts.spec)) doubt_waiting_messages();
-  if (const auto lost = clock.lost_since_last_process(parts.spec.id)) adopt_for_this_node(*lost);
+  set_lost_lead(clock.lost_since_last_process(parts.spec));
 }
 
-void ClockLog::adopt_for_this_node(history::Lead lead) {
-  adopt(lead);
+void ClockLog::set_lost_lead(std::optional<history::Lead> lead) {
+  lost_ = {};
+  lost_by_ = lead ? lead->by : Duration{};
+  if (!lead) return;
+  lost_.add(*lead);
   if (!has_sinks_) return;
-  for (lead.link = 0; lead.link < parts_.spec.inbound.size(); ++lead.link) {
-    const std::vector<WorkerAddress>& senders = parts_.spec.inbound[lead.link].copies;
-    if (senders.size() == 1 && senders.front().node == parts_.spec.copies.front().node) adopt(lead);
+  for (lead->link = 0; lead->link < parts_.spec.inbound.size(); ++lead->link) {
+    const std::vector<WorkerAddress>& senders = parts_.spec.inbound[lead->link].copies;
+    if (senders.size() == 1 && senders.front().node == parts_.spec.copies.front().node) lost_.add(*lead);
   }
+}
+
+bool ClockLog::review_lost_lead() {
+  if (lost_by_ == Duration{}) return false;
+  const std::optional<history::Lead> lead = clock_.lost_since_last_process(parts_.spec);
+  if (lead && close_to(lead->by) >= lost_by_) return false;
+  set_lost_lead(lead);
+  return true;
+}
+
+// A process starts by its wall clock, and may yet regain the time from its peers. The log takes nothing back.
+void ClockLog::settle_lost_lead() {
+  if (lost_by_ == Duration{} || clock_.monotonic() < settles_at_) return;
+  if (!clock_.lost_since_last_process(parts_.spec)) return;
+  for (const history::Lead& lead : lost_.all()) adopt(lead);
+  set_lost_lead({});
+}
+
+std::vector<history::Lead> ClockLog::earlier_leads() const {
+  LeadBook book = leads_;
+  for (const history::Lead& lead : lost_.of_own_channels()) book.add(lead);
+  return book.of_own_channels();
 }
 
 void ClockLog::log(history::Stall stall) {
@@ -50,6 +76,7 @@ void ClockLog::update() {
   // A stopped shard's log stays still.
   const std::optional<Tag>& stop = parts_.state.stop;
   if (!stop || parts_.engine.now() <= stop->time) {
+    settle_lost_lead();
     if (shifts_) shift_ = bearing.shift;
     if (std::exchange(stalls_, watch_.stalls()) != stalls_) log(watch_.last_stall());
   }
@@ -91,8 +118,13 @@ void ClockLog::note_own_lead() {
   unreviewed_setting_ = std::max(unreviewed_setting_, clock_.node().setting());
 }
 
-// Only what the node's time has lost counts. A lead also ends when peers that were behind are set right.
 bool ClockLog::review_own_leads() {
+  const bool shrank = review_lost_lead();
+  return review_given_up_leads() || shrank;
+}
+
+// Only what the node's time has lost counts. A lead also ends when peers that were behind are set right.
+bool ClockLog::review_given_up_leads() {
   if (unreviewed_setting_ == Duration::min()) return false;
   const Duration setting = clock_.node().setting();
   if (setting + parts_.spec.max_skew >= unreviewed_setting_) return false;
@@ -158,10 +190,13 @@ void ClockLog::hear(ShardId from, const history::Passage& passage, std::span<con
 
 HostClock::Lag ClockLog::lag_of(const InputSpec& input, Time tagged, Time now) const {
   const Time made = tagged - input.delay.after;
-  const LeadBook::Found lead = made > leads_.last_affected()
-                                   ? LeadBook::Found{}
-                                   : leads_.find(link_of(parts_.spec, input.channel), input.channel, made);
-  const HostClock::Lag lag = clock_.lag_of(parts_.spec, input, tagged, now, lead.by);
+  const auto find_in = [&](const LeadBook& book) {
+    return made > book.last_affected() ? LeadBook::Found{}
+                                       : book.find(link_of(parts_.spec, input.channel), input.channel, made);
+  };
+  const LeadBook::Found lead = find_in(leads_);
+  const HostClock::Lag lag =
+      clock_.lag_of(parts_.spec, input, tagged, now, std::max(lead.by, find_in(lost_).by));
   return {lag.known, lag.may_be_more || lead.may_be_more};
 }
 

@@ -22,11 +22,11 @@ class ClockLog {
             ByteView messages);
   /// Call before a batch is sealed.
   void note_own_lead();
-  /// Call at each poll. Returns whether there are more `earlier_leads`.
+  /// Call at each poll. Returns whether the `earlier_leads` have changed.
   bool review_own_leads();
 
   /// Those of the shard's own channels that its receivers cannot measure any longer.
-  [[nodiscard]] std::vector<history::Lead> earlier_leads() const { return leads_.of_own_channels(); }
+  [[nodiscard]] std::vector<history::Lead> earlier_leads() const;
   /// How long after its tag the input's message is, at the local time `now`.
   [[nodiscard]] HostClock::Lag lag_of(const InputSpec& input, Time tagged, Time now) const;
 
@@ -36,7 +36,10 @@ class ClockLog {
   void bequeath(const history::Lead& lead);
   void adopt(const history::Lead& lead);
   /// For all that can only have been tagged on the node of this sole copy.
-  void adopt_for_this_node(history::Lead lead);
+  void set_lost_lead(std::optional<history::Lead> lead);
+  bool review_lost_lead();
+  void settle_lost_lead();
+  bool review_given_up_leads();
   /// Messages that were saved ahead of their tags lie past the end of the log.
   void doubt_waiting_messages();
   void doubt_early_messages(const InboundLinkSpec& link, Time sent, ByteView messages);
@@ -50,6 +53,10 @@ class ClockLog {
   bool shifts_;  // Some federate's maxwait has leeway.
   bool has_sinks_;
   LeadBook leads_;  // Inherited, told by senders, or its own and given up.
+  // What the node's time has lost since its last process, until that is logged.
+  LeadBook lost_;
+  Duration lost_by_{};
+  Duration settles_at_;
   // The highest of the node's settings while this leader was ahead, and the same since the last review.
   Duration highest_setting_ = Duration::min();
   Duration unreviewed_setting_ = Duration::min();

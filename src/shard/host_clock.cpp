@@ -25,6 +25,7 @@ void HostClock::steer(Duration now, bool leads) {
   // So that the next reading takes stock, though the wall clock shows nothing.
   if (abs(correction_ - before) > noticeable) read_ = Time::min() / 2;
   watch_.set_setting(setting_, correction_);
+  regained_ = std::max({regained_, setting_ + correction_, node_.setting_ahead()});
 }
 
 skew::ClockWatch& HostClock::wound_watch() {
@@ -62,17 +63,17 @@ void HostClock::keep_up_with(const ShardSpec& shard, Time logged) {
   steer(now);
   if (is_corrected(shard) || logged > now + setting_ + correction_ + shard.max_skew)
     ages_.doubt_log(shard.id, logged);
-  // With other copies, a peer has heard each leader.
-  const auto [lost, is_first] = lost_leads_.try_emplace(shard.id);
-  if (const Duration own = setting_ + correction_;
-      is_first && shard.copies.size() == 1 &&
-      node_.last_setting() > own + shard.max_skew + skew::record_grain)
-    lost->second = history::Lead{logged, node_.last_setting() - own};
+  if (inherited_.empty()) regained_ = setting_ + correction_;
+  inherited_.try_emplace(shard.id, logged);
 }
 
-std::optional<history::Lead> HostClock::lost_since_last_process(ShardId shard) const {
-  const auto found = lost_leads_.find(shard);
-  return found == lost_leads_.end() ? std::nullopt : found->second;
+std::optional<history::Lead> HostClock::lost_since_last_process(const ShardSpec& shard) const {
+  const auto found = inherited_.find(shard.id);
+  // With other copies, a peer has heard each leader.
+  if (found == inherited_.end() || shard.copies.size() > 1 ||
+      node_.last_setting() <= regained_ + shard.max_skew + skew::record_grain)
+    return std::nullopt;
+  return history::Lead{found->second, node_.last_setting() - regained_};
 }
 
 std::optional<Time> HostClock::log_ahead(ShardId shard) const {

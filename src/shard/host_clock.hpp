@@ -46,8 +46,9 @@ class HostClock final : public Clock {
   void keep_up_with(const ShardSpec& shard, Time logged);
   /// How far the shard's log had got at its last takeover here, if that was ahead of the node's time.
   [[nodiscard]] std::optional<Time> log_ahead(ShardId shard) const;
-  /// The lead of a sole copy's log, if the node's last process had a time that was ahead of this one's.
-  [[nodiscard]] std::optional<history::Lead> lost_since_last_process(ShardId shard) const;
+  /// The lead of a sole copy's log, if the node's last process had a time that was ahead of this one's. It
+  /// shrinks as that time is regained.
+  [[nodiscard]] std::optional<history::Lead> lost_since_last_process(const ShardSpec& shard) const;
   /// The node's time is ahead of its clock, so it may have left an outage out.
   [[nodiscard]] bool is_corrected(const ShardSpec& shard) const { return correction_ > shard.max_skew; }
   /// How far the node's time is certainly ahead of most peers'.
@@ -88,7 +89,8 @@ class HostClock final : public Clock {
   skew::ClockWatch watch_;
   MessageAges ages_;
   std::map<ShardId, Time> logs_ahead_;
-  std::map<ShardId, std::optional<history::Lead>> lost_leads_;  // As of each shard's first takeover.
+  std::map<ShardId, Time> inherited_;    // How far each log had got at its first takeover.
+  Duration regained_ = Duration::min();  // The highest setting since the first, ours or most peers'.
 };
 
 }  // namespace tw::shard

@@ -84,5 +84,29 @@ TEST_F(LoneClock, ALeadThatNoPeerHeardCountsAfterAnOutageAsLong) {
   });
 }
 
+using OnlyNode = BooksTest;
+
+TEST_F(OnlyNode, ItsLeadCountsAfterAnOutageAsLong) {
+  module_ = COUNTING_MODULE;
+  create(1, R"(
+federate.counter.type = "Counter"
+federate.adder.type = "Adder"
+connect = [{ from = "counter", to = "adder" }]
+)");
+  nodes_[0] =
+      &command({"node", "books.toml", "--name=node0", "--no-realtime", "--fault=at=0s,node=0,skew=3s"});
+  await("a record of the clock", [this] { return exists(folder_ / "tagwarden-data/node0/clock"); });
+  kill_node(0);
+  std::this_thread::sleep_for(3s);
+  run_all();
+  Client client = connect();
+  const auto commands = client.subscribe<std::uint64_t>({.ports = {"counter.count"}});
+  await("the lead in the age of an old tag", [&] {
+    const Duration old = client.age(Tag{});
+    const Duration later = client.age(Tag{1h});
+    return old > later + 1h + 2s;
+  });
+}
+
 }  // namespace
 }  // namespace tw::test

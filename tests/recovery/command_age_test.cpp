@@ -493,6 +493,70 @@ TEST_F(AnHourLater, TheSinksNextLeaderKnowsTheLead) {
   expect_only_the_first_stale();
 }
 
+/// Node 0 has the only copy of a pilot and its drive, and hears both other nodes.
+class RestartedHost : public testing::Test {
+ protected:
+  RestartedHost() {
+    journey = {.now = [this] { return relay_.now(); }};
+    relay_.host(0).records_clock = true;
+    relay_.run_until(2s);
+  }
+
+  void restart(Duration clock_offset, Duration outage) {
+    relay_.kill(0);
+    relay_.run_for(outage);
+    relay_.host(0).clock_offset = clock_offset;
+    relay_.start(0);
+  }
+
+  void expect_all_fresh() {
+    relay_.run_until(25s);
+    EXPECT_GT(journey.arrivals["drive"].size(), 100U);
+    EXPECT_EQ(std::ranges::count(journey.arrivals["drive"], true, &Journey::Arrival::stale), 0);
+  }
+
+  Relay relay_{R"(
+federate.pilot = { type = "Pilot", pin = 0 }
+federate.drive = { type = "Drive", pin = 0, deadline = "500ms" }
+federate.pilot1 = { type = "Pilot", pin = 1 }
+federate.pilot2 = { type = "Pilot", pin = 2 }
+federate.drive1 = { type = "Drive", pin = 1 }
+federate.drive2 = { type = "Drive", pin = 2 }
+federate.from1 = { type = "Drive", pin = 2 }
+federate.from2 = { type = "Drive", pin = 1 }
+connect = [{ from = "pilot", to = "drive", after = "20s" }, { from = "pilot", to = "drive1" },
+           { from = "pilot", to = "drive2" }, { from = "pilot1", to = "from1" }, { from = "pilot2", to = "from2" }]
+)",
+               catalog_of<Pilot, Drive>(), 1};
+};
+
+TEST_F(RestartedHost, ItsCommandsAreFreshIfItTakesItsPeersTimeAfterALeapSecond) {
+  for (NodeId node = 0; node < 3; ++node) relay_.host(node).clock_offset = -1s;
+  relay_.run_for(2s);
+  restart(-1s, 3s);
+  expect_all_fresh();
+}
+
+TEST_F(RestartedHost, SoTheyAreIfItsClockIsBehindForAWhile) {
+  restart(-1s, 3s);
+  relay_.run_for(6s);
+  relay_.host(0).clock_offset = {};
+  expect_all_fresh();
+}
+
+TEST_F(RestartedHost, WhatItsTimeHasLostForGoodOutlastsAnotherRestart) {
+  for (NodeId node = 0; node < 3; ++node) relay_.host(node).clock_offset = 3s;
+  relay_.run_for(2s);
+  for (NodeId node = 0; node < 3; ++node) relay_.kill(node);
+  for (NodeId node = 0; node < 3; ++node) relay_.host(node).clock_offset = {};
+  relay_.run_for(4s);
+  relay_.start_all();
+  relay_.run_for(5s);
+  restart({}, {});
+  relay_.run_until(28s);
+  expect_stale_through("drive", 26s);
+}
+
 TEST(OldLeads, OutlastALaterAndSmallerOne) {
   ShardSpec shard;
   shard.inbound.emplace_back();

@@ -162,7 +162,9 @@ Host::~Host() = default;
 
 void Host::start(const shard::ReplicaOptions& options) {
   invariant(!running(), "a simulated host was started twice");
-  node_clock_.emplace();
+  const bool recalls = records_clock && node_clock_ && node_clock_->has_started();
+  const Duration last_setting = recalls ? node_clock_->setting() : Duration::min();
+  node_clock_.emplace().set_last_setting(last_setting);
   kept_code.emplace(module.id, module.catalog);
   process_ = std::make_unique<Process>(Code{module, kept_code, stands_in_for});
   options_ = options;

@@ -83,6 +83,7 @@ class Host {
   storage::SimShelf shelf;
   LogProbe* probe = nullptr;
   Duration clock_offset{};             // Of its wall clock.
+  bool records_clock = false;          // A process knows the last one's setting, as from the file `clock`.
   std::function<void()> on_time_read;  // After a turn has taken in its frames, and at its end.
   /// Makes work take time. A worker reads its clock before each step that has a maxwait.
   Duration work_per_reading{};
