@@ -44,3 +44,15 @@ A route connects only while its bridge holds the fence. Otherwise one bridge cou
 During an overlap, a route that only one of the files has is served only in its bridge's turns.
 
 **Tests.** `BridgeFaults.ABridgeIsReplacedThoughAnotherRouteToItsTopicNowComesFirst`, `ABridgeIsReplacedThoughAllItsTopicsAreEdited` and `ABridgeIsReplacedByOneThatJoinsItsRoutes`, which each failed before.
+
+## The fence's pings were held up
+
+**Found by** a model testing that fix from outside (`fence-pong-held-by-nagle`). With eight routes, a deadline of 40 ms and no fault, half of all commands were dropped as stale.
+
+**Cause.** The fence sent a ping for each route, without waiting for the one under way. Mosquitto leaves Nagle's algorithm on, so it held the second answer until TCP had acknowledged the first, 40 ms later. A keepalive could do the same on any connection.
+
+**Fix.** `BrokerLink` sends a ping that was asked for only when none is under way, and it serves all who asked meanwhile. `TCP_QUICKACK` was not tried, since it would not reach past a proxy.
+
+**Cost.** A command that meets a keepalive waits for up to one more round trip.
+
+**Test.** `LinkPings.OneIsUnderWayAndTheNextServesAllWhoAskedMeanwhile`, which failed before. The script then showed 8 of 2,328, as it does with Nagle's algorithm off. That is one tick, probably at the bridge's start or end, which was not checked.

@@ -100,7 +100,29 @@ Models testing the logged leads found these. The earlier code had them too. Each
 **Cost.** No layout changes. A shard that has had a lead keeps about 100 entries for one of 4 s, in its checkpoints and its status, and its leaders read each parcel once more for good.
 A lead has no beginning, so it also counts for what was made earlier and still waits. The file `clock` is written again when the setting has moved by 50 ms, and not by 1 s.
 
+## Time that a restarted node regains
+
+A model testing that fix from outside found both of these.
+
+**`restart-after-leap-second-stales-commands`.** After a leap second, a node restarted, and 175 of 175 commands that came on time were stale. That fix had caused it.
+A process starts by its wall clock, and takes its peers' time a moment later. The difference from the file `clock` was logged for good before that.
+
+Now it counts at once, but only in memory, and shrinks as the node's time or most peers' gets higher. What is left after 3 s is logged. The file `clock` keeps the old setting until then, so a crash forgets nothing.
+My first version passed the script and failed in the simulator: a sender resent a message, and a sink's shard on the same node logged the lead that came with it. A parcel now marks such a lead, and that shard goes by its own measure.
+To withhold the lead until it is logged would let the first resent commands pass as fresh.
+
+**`shared-lead-forgotten-at-restart`.** All clocks were 3 s ahead, and were set right during an outage of 4 s. 100 of 100 waiting commands were fresh, and 3 s late. A node with no peers kept no file `clock`. Now each does, and its case shows 0 of 100.
+
+**Cost.** A node with no peers has one more file and thread. A lead in a parcel has `link` 0 until it is logged.
+
+**Tests.** Two of the three `RestartedHost` tests failed before, as did `OnlyNode.ItsLeadCountsAfterAnOutageAsLong`. The third guards the logging.
+
 ## Open
+
+`restart-after-leap-second-stales-commands` remains if the node regains its time only after 3 s. By reading, a client or another node that is told the lead before then keeps it too. Both err towards `stale`.
+
+`shared-lead-forgotten-at-restart` remains for a sink on another node, and for shards with several copies. No fix was built, for lack of time to test one.
+The first needs a sender to tell a lead for messages that have crossed already. The second needs each leader's setting in the log, since a node's own lead says nothing of what other leaders tagged.
 
 `unseen-lead-leaves-no-trace` remains if the host boots during the outage, if the lead is under 50 ms and `max_skew`, or if the process has led for under a second.
 

@@ -6,6 +6,9 @@ namespace {
 /// While the clock is behind a port's floor, its stamps creep on from the ceiling by less than this.
 constexpr Duration creep_of_stamps = std::chrono::milliseconds{1};
 
+/// In a parcel, this `link` marks a lead that its sender may yet take back. The others have `none`.
+constexpr std::uint32_t unsettled = 0;
+
 bool is_sink(const order::Member& member) { return member.type->kind == abi::Kind::sink; }
 
 }  // namespace
@@ -18,6 +21,7 @@ ClockLog::ClockLog(const LeaderParts& parts, HostClock& clock)
                                   [](const FederateSpec& one) { return one.maxwait.leeway > Duration{}; })),
       has_sinks_(std::ranges::any_of(parts.state.members, is_sink)),
       settles_at_(clock.monotonic() + skew::stale),
+      told_through_(parts.spec.inbound.size(), Time::min()),
       stalls_(watch_.stalls()) {
   // If that stall cost it the shard, this is its first chance to say so.
   log(watch_.worst_stall());
@@ -39,10 +43,29 @@ void ClockLog::set_lost_lead(std::optional<history::Lead> lead) {
   if (!lead) return;
   lost_.add(*lead);
   if (!has_sinks_) return;
-  for (lead->link = 0; lead->link < parts_.spec.inbound.size(); ++lead->link) {
-    const std::vector<WorkerAddress>& senders = parts_.spec.inbound[lead->link].copies;
-    if (senders.size() == 1 && senders.front().node == parts_.spec.copies.front().node) lost_.add(*lead);
+  for (std::uint32_t link = 0; link < parts_.spec.inbound.size(); ++link) {
+    if (is_from_this_node(link)) lost_.add({std::max(lead->through, told_through_[link]), lead->by, link});
   }
+}
+
+bool ClockLog::is_from_this_node(std::uint32_t link) const {
+  const std::vector<WorkerAddress>& own = parts_.spec.copies;
+  const std::vector<WorkerAddress>& senders = parts_.spec.inbound[link].copies;
+  return own.size() == 1 && senders.size() == 1 && senders.front().node == own.front().node;
+}
+
+void ClockLog::take_told_lead(const history::Lead& lead, std::uint32_t link) {
+  if (lead.link != unsettled || !is_from_this_node(link)) return adopt({lead.through, lead.by, link});
+  // We see for ourselves how much of that is regained, but its log may end later than ours.
+  told_through_[link] = lead.through;
+  set_lost_lead(clock_.lost_since_last_process(parts_.spec));
+}
+
+std::vector<history::Lead> ClockLog::leads_to_tell() const {
+  std::vector<history::Lead> leads = leads_.of_own_channels();
+  for (const history::Lead& lead : lost_.of_own_channels())
+    leads.push_back({lead.through, lead.by, unsettled});
+  return leads;
 }
 
 bool ClockLog::review_lost_lead() {
@@ -179,7 +202,7 @@ void ClockLog::hear(ShardId from, const history::Passage& passage, std::span<con
 
   const auto spec = std::ranges::find(parts_.spec.inbound, from, &InboundLinkSpec::from);
   const auto link = static_cast<std::uint32_t>(spec - parts_.spec.inbound.begin());
-  for (const history::Lead& earlier : told) adopt({earlier.through, earlier.by, link});
+  for (const history::Lead& earlier : told) take_told_lead(earlier, link);
   if (in_doubt) doubt_early_messages(*spec, passage.sent, messages);
   if (lead <= parts_.spec.max_skew) return;
   Time newest = Time::min();

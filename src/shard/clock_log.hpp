@@ -27,6 +27,8 @@ class ClockLog {
 
   /// Those of the shard's own channels that its receivers cannot measure any longer.
   [[nodiscard]] std::vector<history::Lead> earlier_leads() const;
+  /// The same, for parcels.
+  [[nodiscard]] std::vector<history::Lead> leads_to_tell() const;
   /// How long after its tag the input's message is, at the local time `now`.
   [[nodiscard]] HostClock::Lag lag_of(const InputSpec& input, Time tagged, Time now) const;
 
@@ -37,6 +39,9 @@ class ClockLog {
   void adopt(const history::Lead& lead);
   /// For all that can only have been tagged on the node of this sole copy.
   void set_lost_lead(std::optional<history::Lead> lead);
+  /// Both ends have only one copy, which is here.
+  [[nodiscard]] bool is_from_this_node(std::uint32_t link) const;
+  void take_told_lead(const history::Lead& lead, std::uint32_t link);
   bool review_lost_lead();
   void settle_lost_lead();
   bool review_given_up_leads();
@@ -57,6 +62,7 @@ class ClockLog {
   LeadBook lost_;
   Duration lost_by_{};
   Duration settles_at_;
+  std::vector<Time> told_through_;  // By link.
   // The highest of the node's settings while this leader was ahead, and the same since the last review.
   Duration highest_setting_ = Duration::min();
   Duration unreviewed_setting_ = Duration::min();

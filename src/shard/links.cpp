@@ -22,7 +22,7 @@ Links::Links(const LeaderParts& parts, Term term, link::Epoch epoch, ClockLog& c
       counters_(counters),
       halt_(std::move(halt)),
       exports_(parts.spec, term, epoch, furthest_floor(parts.state), parts.tables.outbound, *this) {
-  exports_.set_leads(clocks.earlier_leads());
+  exports_.set_leads(clocks.leads_to_tell());
   link::Wire& wire = *this;
   for (std::uint32_t link = 0; link < parts.spec.inbound.size(); ++link) {
     const InboundLinkSpec& spec = parts.spec.inbound[link];
@@ -77,7 +77,7 @@ void Links::sealed(Index index) {
 }
 
 Duration Links::poll(Duration now) {
-  if (clocks_.review_own_leads()) exports_.set_leads(clocks_.earlier_leads());
+  if (clocks_.review_own_leads()) exports_.set_leads(clocks_.leads_to_tell());
   Duration wake = exports_.poll(parts_.log, parts_.engine.frontiers(), now);
   const bool stopping = parts_.state.stop && parts_.engine.now() > parts_.state.stop->time;
   for (auto& [shard, link] : inbound_) {
