@@ -28,3 +28,14 @@ A model testing the operator's tools found that too, as `incidents-hides-hole-in
 **Fix.** Each copy's last page says which entries it never saw. If no copy at hand saw the one before, that is a hole. At the beginning it is reported until it would have expired.
 
 **Cost.** Nothing stores the age of a record that is gone. So disks that were all replaced after the last record had expired get the remark too. **Tests.** `Splicing.WhatNoCopySawBefore...` and `Splicing.AStretchThatEnds...` fail without the fix.
+
+## A hole that was none
+
+A model testing the fixes from outside found `replaced-disk-doubts-whole-records`, a regression of the fix above. After a `change` and a replaced disk, `incidents` said that records were lacking, though none was. With every disk replaced, it exited with 2 after the next change.
+
+**Cause.** The new log began with a noteworthy entry, so the copy missed all before it. A loan took only excerpts of missing entries, and the calm ones after the last of those stayed missing for good. That was harmless until it was reported.
+
+**Fix.** An excerpt is lent and taken if any entry that it covers is missing. The lender's excerpt of that first entry then clears the stretch.
+We did not count the first entry as missing instead: a lender that had itself been replaced would offer its own excerpt first, which covers nothing before it.
+
+**Cost.** A second excerpt of one entry. A stretch stays in doubt if no copy still has the excerpt that covers it. **Test.** `IncidentLoans.IncludeTheExcerpt...` covers the lender; the finder's script covered both sides.

@@ -1,1 +1,1 @@
-tagwarden_library(shard USES tw_link tw_module tw_protocol tw_replication)
+tagwarden_library(shard USES tw_link tw_module tw_protocol tw_replication TESTS_USE tw_storage_sim)

@@ -174,8 +174,9 @@ void IncidentKeeper::on_peer_frame(WorkerAddress from, Envelope::Kind kind, Byte
   auto answer = from_bytes<Lent>(message);
   std::ranges::find(lenders_, from, &Lender::address)->on_answer(answer, clock_.source().monotonic());
   for (history::Excerpt& excerpt : answer.excerpts) {
-    if (!boost::icl::contains(place_.missing, excerpt.index)) continue;
-    place_.missing -= entries(excerpt.covers_from(), excerpt.index);
+    const auto covered = entries(excerpt.covers_from(), excerpt.index);
+    if (!boost::icl::intersects(place_.missing, covered)) continue;
+    place_.missing -= covered;
     keep(std::move(excerpt));
     place_.borrowed_page = store_->log().last() + 1;
   }

@@ -38,7 +38,9 @@ Lent lend(const Borrow& question, storage::Log& pages) {
     bytes += entry->payload->size();
     auto page = from_bytes<history::IncidentPage>(*entry->payload);
     for (history::Excerpt& excerpt : page.excerpts) {
-      if (boost::icl::contains(missing, excerpt.index)) answer.excerpts.push_back(std::move(excerpt));
+      // The borrower may have the entry itself, and lack only the word that those before it were calm.
+      if (boost::icl::intersects(missing, entries(excerpt.covers_from(), excerpt.index)))
+        answer.excerpts.push_back(std::move(excerpt));
     }
   }
   answer.finished = answer.next_page > pages.last();
