@@ -94,3 +94,6 @@ A model testing the operator's tools found `stop-misses-spare-at-listed-address`
 **Fix.** `canvass` takes an answer only from the node that was meant, except for calls to exit and to seeds. The search follows up the node that it met instead, and a cluster file's address that is listed for another. An order goes only after a call that changes nothing, since with keys it is sent before the greeting is read.
 
 **Cost.** One more call for each order of `drain` and `restart`. **Tests.** `MovedNode.IsNotMistakenFor...`, `MovedNode.MayStillRunIfItIsSilentAtAnAddressThatIsListed...` and `MovedNode.IsNotDrainedInPlaceOf...` fail without the fix.
+
+**Open.** A model testing the fixes from outside found `drain-misses-swapped-spare`, in 6 of 6 drains. After two nodes with no shards swap addresses, `drain` exits with 2. Before the fix above it drained the wrong node.
+It surveys only the node and those that share its shards, so here it has no witness to ask, and the cluster file's address is a listed one. No fix was tried: such a node needs no drain.

@@ -121,3 +121,12 @@ The commit also shows nothing if the trial has trimmed that part of its log, or 
 
 It cannot help `tried-backup-restored-at-upgrade`. All three disks were last written by an earlier release, which stored no commit and no start.
 Nor do two logs that agree prove one. Say that b leads and is cut off with a tail, which a restored c takes from it, while a has the later term's saved messages. The disks then look as they do after a trial, and a must win. So no rule was built on that.
+
+## Open: a change without the trial's partner
+
+A model testing the fixes from outside found `change-without-partner-of-trial`, in 3 of 3 runs. The backups of a and c are tried together, a's is restored, and `change --without c` loses 20 of 30 charges that b has. Earlier code loses the same.
+
+**Cause, by the code.** `judge_without_third` needs a start of b that b lacks, but b was not in the trial. The stored commit misses it because the real run and the trial both began from one backup, and so both got the next term.
+The trial's log is longer, so it has an entry with the index and term of b's commit, and `has_bypassed` takes that for the same entry. This is the usual case after one start on each side, not a rare one.
+
+**Not tried,** for lack of time to test it against false alarms. Without the third disk, refuse if each of the two knows a start of a that the other lacks, and the one that lacks the real start is ahead.
