@@ -175,10 +175,10 @@ def nearest_marks(given: type, name: str) -> tuple[Reaction, ...]:
 
 
 def refuse_hidden_reactions(given: type) -> None:
-    carried = {reaction for base in given.__mro__ for value in vars(base).values() if is_method(value)
+    carried = {id(reaction) for base in given.__mro__ for value in vars(base).values() if is_method(value)
                for reaction in marks_of(given, value)}
     for reaction, name in (each for base in given.__mro__ for each in vars(base).get(MARKED, ())):
-        if reaction not in carried:
+        if id(reaction) not in carried:  # An equal one is another method's.
             raise DeclarationError(f"{name} would never run, since a decorator or a later method of its name "
                                    "hides it: put @on above other decorators, or give them functools.wraps")
 

@@ -106,14 +106,14 @@ def names_within(extension: Path, package: str) -> set[str]:
 
 @functools.cache
 def is_bound_to_name(package: Path) -> bool:
-    """Whether an extension in it imports its Python files by their full names, as NumPy's do.
+    """Whether an extension in it imports its other files by their full names, as NumPy's do.
 
     C code takes those from `sys.modules`, so a second copy of the package would be mixed with the first.
     """
-    files = list(code_under(package))
-    modules = {".".join(file.relative_to(package.parent).with_suffix("").parts).removesuffix(".__init__")
-               for file in files if file.suffix == ".py"}
-    return any(modules & names_within(file, package.name) for file in files if file.suffix == ".so")
+    modules = {file: ".".join([*file.parent.relative_to(package.parent).parts, file.name.partition(".")[0]])
+               .removesuffix(".__init__") for file in code_under(package)}
+    return any(names_within(file, package.name) & {name for other, name in modules.items() if other != file}
+               for file in modules if file.suffix == ".so")
 
 
 def is_single(name: str, entry: Entry) -> bool:
@@ -140,8 +140,13 @@ def entries_for(name: str, every: Entries, loaded: ModuleType | None,
     for text, entry in every:
         if entry and (entry.place in kept or not counts_as_installed(name, entry)):
             yield entry
-        elif not kept and (spec := importlib.machinery.PathFinder.find_spec(name, [text])) and spec.origin:
+        elif not kept and ends_search(name, text):
             return
+
+
+def ends_search(name: str, entry: str) -> bool:
+    """A part of a namespace package does not."""
+    return bool((spec := importlib.machinery.PathFinder.find_spec(name, [entry])) and spec.origin)
 
 
 def refuse_namesake(name: str, entry: Entry, loaded: ModuleType | None) -> None:

@@ -19,8 +19,8 @@ from ._contexts import run_top_level
 from ._findings import Findings
 from ._lookups import LIBRARY, answer_imports, answering_listings, claimed, plain_import_module
 from ._own_modules import OwnModules, sys_with
-from ._search_path import (OUTSIDE, Entries, Entry, code_under, counts_as_installed, entries, entries_for,
-                           given_entries, installed_parts, is_also_installed, is_outside,
+from ._search_path import (OUTSIDE, Entries, Entry, code_under, counts_as_installed, ends_search, entries,
+                           entries_for, given_entries, installed_parts, is_also_installed, is_outside,
                            place_within, refuse_namesake)
 
 SUFFIXES = [*importlib.machinery.EXTENSION_SUFFIXES, ".py"]  # In the order in which Python tries them.
@@ -374,7 +374,12 @@ class Library:
                                       path=str(unread[0]) if self.shares else None)
 
     def check_shared(self, name: str, loaded: ModuleType) -> None:
-        having = [entry for _, entry in self.entries() if entry and (entry.folder / name).is_dir()]
+        having = []
+        for text, entry in self.entries():
+            if entry and (entry.folder / name).is_dir():
+                having.append(entry)
+            elif not entry and ends_search(name, text):
+                break
         for entry in self.own_first(having)[:1]:
             refuse_namesake(name, entry, loaded)
 

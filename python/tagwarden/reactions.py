@@ -7,7 +7,7 @@ the order in which they are written. A second phase does the same with the repli
 import inspect
 import sys
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from types import FrameType
 from typing import Any, TypeVar
 
@@ -76,8 +76,9 @@ def _marker(reaction: Reaction) -> Callable[[Handler], Handler]:
     _require("writes=[...] takes outputs and actions", reaction.writes, Role.output, Role.action)
 
     def mark(method: Handler) -> Handler:
-        setattr(method, "_tagwarden_reactions", (reaction, *reactions_of(method)))
-        _note_in_class(sys._getframe(), reaction, getattr(method, "__name__", "a reaction"))
+        own = replace(reaction)  # One marker may serve several methods.
+        setattr(method, "_tagwarden_reactions", (own, *reactions_of(method)))
+        _note_in_class(sys._getframe(), own, getattr(method, "__name__", "a reaction"))
         return method
 
     return mark

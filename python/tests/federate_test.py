@@ -258,6 +258,8 @@ class DeclarationTest(unittest.TestCase):
             ("t = tw.Timer(); f = tw.on(t)(lambda self, x: 0)", "takes self, and nothing else"),
             ("f = tw.on(tw.Timer())(lambda self: 0)", "a port of another class"),
             ("t = tw.Timer(); f = (lambda g: lambda self: g(self))(tw.on(t)(lambda self: 0))", "never run"),
+            ("t = tw.Timer(); f = tw.on(t)(lambda self: 0); f = tw.on(t)(lambda self: 1)", "never run"),
+            ("t = tw.Timer(); on = tw.on(t); f = on(lambda self: 0); f = on(lambda self: 1)", "never run"),
             ("t = tw.Timer(); f = classmethod(tw.on(t)(lambda cls: 0))", "never run"),
             ("t = tw.Timer(); f = tw.on(t)(lambda self: 0); f = lambda self: 1", "never run"),
             ("t = tw.Timer(); f = tw.after_replies(t)(lambda self: 0)", "no reply input"),

@@ -258,8 +258,34 @@ class LoadingTest(unittest.TestCase):
         self.write({"Road/lib/track/rates.py": "CENTS = 1"})
         self.assertEqual(tagwarden("check", self.cluster.file).returncode, 0)
 
+    def test_such_a_package_is_not_refused_behind_an_installed_one(self):
+        self.create_namesakes("bound")
+        top = OUTSIDE.replace("insert(0, ", "append(") + "import track.bound"
+        self.write({"Road/app/main.py": module("track.rates.CENTS", "Road", top),
+                    "Rail/app/main.py": module("0", "Rail")})
+        with mock.patch.dict(os.environ, PYTHONPATH=f"{self.cluster.folder}/Rail/lib:"
+                             + os.environ["PYTHONPATH"]):
+            checked = tagwarden("check", self.cluster.file)
+        self.assertEqual(checked.returncode, 0, checked.stdout)
+
+    def test_versions_share_an_outside_package_in_which_one_extension_imports_another(self):
+        top = OUTSIDE + "import track.bound, track.rates"
+        answer = "(track.bound.rates is track.rates, %d)"
+        self.create({"a/road.py": module(answer % 1, top=top), "lib/track/__init__.py": ""},
+                    modules=["a/road.py"])
+        self.add_extension("lib/track", "bound")
+        self.add_extension("lib/track", "rates")
+        self.expect_earlier_code("(True, 1)", "(True, 2)", {"a/road.py": module(answer % 2, top=top)},
+                                 installed="lib")
+
     def test_an_outside_package_that_an_extension_binds_to_its_name_counts_as_installed(self):
-        top = OUTSIDE.replace("insert(0, ", "append(") + "os.listdir(sys.path[-1])"
+        self.expect_counted_as_installed(OUTSIDE + "os.listdir(sys.path[0])")
+
+    def test_it_does_so_in_an_appended_folder_too(self):
+        self.expect_counted_as_installed(OUTSIDE.replace("insert(0, ", "append(")
+                                         + "os.listdir(sys.path[-1])")
+
+    def expect_counted_as_installed(self, top):
         top += "\nimport tariff, track.bound"
         answer = "(tariff.CENTS, track.__name__, track.bound.rates is track.rates)"
         self.create({"a/road.py": module(answer, top=top), "lib/track/__init__.py": "",
