@@ -37,3 +37,5 @@ Running the wrapper as the reaction would change how saved steps replay, and its
 **Cost.** Such a module no longer loads until it is mended.
 
 **Tests.** Three cases of `test_mistakes_are_named_at_load`, which failed before.
+
+**A hole in it.** A model testing the fixes from outside found `python-twin-reaction-still-hidden`. Reactions were compared by value, so one with the same trigger and `writes` vouched for the hidden one. Each method now has its own, and they are compared by identity. Two more cases of that test failed before.

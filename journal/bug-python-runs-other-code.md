@@ -129,6 +129,19 @@ A test found by chance that a kept pybind11 extension was refused beside an inst
 
 **Tests.** Seven in `loading_test.py`, from `test_so_does_earlier_code_with_a_like_extension_...` on. Each failed without its part of the fix. The last replaces the test that all outside extensions count as installed.
 
+### Regressions from keeping them again
+
+A model testing the fixes from outside found these.
+
+| Find | How it showed | Cause | Fix |
+|---|---|---|---|
+| `python-extension-imports-extension-rebills` | 50 units came to 50,000, after a new comment. | An extension's strings were compared only with its package's `.py` files. So the package was copied, and the earlier copy imported from the present one. | Other extensions count too. Its own name, which Cython always writes, does not. |
+| `python-unused-fallback-package-refused` | A lone module was refused for a namesake. | The check took a copy that lay behind the installed one on `sys.path`. | It stops where Python would. |
+
+**Cost.** Such a package of extensions counts as installed, so `python-outside-extension-rebills` applies to it.
+
+**Tests.** `test_versions_share_an_outside_package_in_which_one_extension_imports_another` and `test_such_a_package_is_not_refused_behind_an_installed_one`, which failed before. The test of what counts as installed had lost its `insert(0)` case, and has it again.
+
 ## What earlier code did not find
 
 Models testing the fixes above left these.
@@ -184,4 +197,8 @@ And a subfolder of which nothing was kept is listed as it is now, once one of it
 | `python-file-run-by-path-rebills` | Keeping such files [failed](#keeping-files-that-are-run-by-path-failed). `python-plugin-folder-rebills` (a new `plugins/night/plugin.py`) and `python-package-by-path-rebills` (an edit in a package that is run by its path) are this same issue, and that fix had missed both. To `open`, code is data, and so is a zip. Keeping each `.py` that is read would take in every file of a traceback. What only a handler runs is not known when the code is kept. A file elsewhere, such as one in `/etc`, is meant to differ between hosts. |
 | `python-outside-extension-rebills`, `python-extension-package-sees-other-enum`, `python-extension-package-late-import` | They remain for a package that its extension imports by name. A second copy was tried, and breaks NumPy and PyYAML. Counting what it imports as installed too would bill again whenever such a file is edited. Earlier code would need a process of its own. |
 | `python-rebuilt-own-extension-stops-shard` | Found by a model testing the clients from outside. Two builds register one class. `replay` cannot load both either, nor an installed copy after a kept one. Hiding pybind11's registry from the earlier build was not tried: it would part that build from the types of other extensions, and could turn a standstill into a wrong result. `status` advised only to copy a folder that was there, and now also points to the log. |
+| `python-flat-extensions-rebill` | What remains of `python-extension-imports-extension-rebills`, and a regression against b8dfaeb for outside extensions. An import from C bypasses `__import__`, and gets the present file, also a plain one or one of another package. Not tried: telling it from strings would mean reading every library in the folder, and a bare name is a weak sign. |
+| `python-extensions-library-rebills` | Found by a model testing the fixes from outside, as were the next two. The library is kept, but `dlopen` reuses the present one of that soname. One called `librate.so.1` is not even kept, so `replay` cannot open it. Not tried, for lack of time. |
+| `python-bound-namesake-gets-other-package` | `Library.seek` skips the check for a name that a library owns, and `refuse_namesake` needs both packages to be bound. Not tried, for lack of time. |
+| `python-vendored-extension-package-stops-shard` | A regression against b8dfaeb. `is_single` holds only outside the module's folder, so the package is loaded twice. Not tried: sharing it would make part of the module's own folder count as installed, and bill again in silence after an edit. |
 | `python-stray-file-prevents-failover` | Not tried. Leaving outside folders unkept brings back silent rebilling, whereas here `status` is unhealthy from the start. Keeping only the files that are named would break a handler's `import_module` within a package. Keeping the others unhashed would let two codes share a name. |
