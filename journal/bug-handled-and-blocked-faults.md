@@ -100,6 +100,6 @@ Blocking stray signals on the fail-safes' threads was not chosen, since programs
 
 **Cost.** A node that is process 1 leaves no core dump at a fault. A program that is started while the node ends, or a restart that overtakes that end, inherits the one ignored signal.
 
-A first stray signal that lands on a fail-safe's own thread [came later](bug-signal-holds-up-fail-safe.md).
+A first stray signal that lands on a fail-safe's own thread [still makes it wait for itself](bug-signal-holds-up-fail-safe.md).
 
 **A lead, from reading.** A module's thread that arms a timer again just before `execve` still ends the next process.

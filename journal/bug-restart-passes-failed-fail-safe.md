@@ -17,3 +17,5 @@
 **Cost.** A fail-safe that fails once by chance stops a restart. An empty text has a new meaning, within the unreleased protocol 3. A fail-safe that is not called is not judged.
 
 **Test.** `NewGuard.AFailSafeThatHasFailedStops*` failed before.
+
+**Open.** `past-failure-excuses-broken-fail-safe`, found by a model testing the fixes from outside: a failure from before the restart excuses one in the new process. It should count only while its node runs the same process, which a shard's status does not tell. No fix was tried.

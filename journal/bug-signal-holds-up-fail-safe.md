@@ -8,17 +8,22 @@
 
 **Cause.** The handler waited for the last duty on that thread, with the sink's mutex held. On a fail-safe's own thread it waited for itself.
 
-**Fix.** The handler wakes a thread that has no other work, which does the duty and raises the signal. The interrupted thread goes on after 100 ms, if the node is still there. From then on the node does not restart. A node without devices ends in the handler, as before.
+**A failed attempt.** The handler woke a spare thread, which did the duty and raised the signal. The interrupted thread went on after 100 ms, and so let go of its lock. A model testing the fixes from outside found three regressions:
 
-| Option | Why not |
+| It showed as | Because |
 |---|---|
-| Return at once | With quick fail-safes, the usual case, a sink would needlessly go on past its failed write. |
+| A ledger lost 440 of 500 saved bills. | Beside a slow fail-safe, its sink went on past writes that failed with `EFBIG`, and its place was saved past them. |
+| A valve went `go`, `safe`, `go`. | The interrupted command went on after the fail-safe. |
+| SIGXCPU in a long call in C left a valve open. | The thread no longer gave up the GIL in the handler. |
+
+I had guessed that going on was harmless, since no memory is damaged. These were worse than the bug, so the attempt was undone: the thread stays in its handler, and gives up the GIL. `Brakes.ADeliveryDoesNotGoOn*` fails with the attempt.
+
+| Other option | Why not |
+|---|---|
 | Block such signals on those threads | Programs that they start would inherit the mask, and a library's thread may hold the lock too. |
-| Leave it to the watchdog's thread | That ends before the process does, and has calls to watch meanwhile. |
+| Go on, but count no delivery as done, and call the fail-safes again | Not tried. The command could still start the device just before the end. |
 
-**Cost.** One more thread. A fail-safe that needs the interrupted thread has 0.9 s. Beside a slow one, the interrupted call sees its error, such as `EFBIG`. The thread no longer gives up the GIL in the handler, so a long call in C keeps it, as it does if the signal lands elsewhere. A core dump begins with the new thread.
-
-**Tests.** `Brakes.ASignalInADelivery*` and `Brakes.AFailSafeDoesNotWaitForItself*` failed before.
+**Open.** `signal-parks-delivery-with-lock`. A signal that lands on another thread than the one that keeps the GIL is a case of `unseen-ends-skip-fail-safes`.
 
 ## SIGABRT, again and again
 

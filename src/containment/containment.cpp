@@ -78,7 +78,7 @@ Containment::Containment(Legacy& legacy, std::span<const ShardSpec> shards, abi:
       if (shard.types[federate.type].python) in_python_.insert(federate.id);
     }
   }
-  Trap::install(legacy, interpreter, realtime);
+  Trap::install(legacy, interpreter);
   watchdog_ = std::jthread{[this, realtime](const std::stop_token& stop) {
     ::pthread_setname_np(::pthread_self(), "watchdog");
     if (realtime) os::set_priority(os::Priority::sync);  // Or a spinning worker could keep it from running.

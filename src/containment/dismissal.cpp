@@ -20,7 +20,7 @@ constexpr std::array dismissals{SIGHUP, SIGINT, SIGTERM};
 
 std::atomic<int> semaphore = -1;  // It is never closed.
 std::atomic<bool> dismissed = false;
-std::atomic<bool> handed_down = false;
+std::atomic<pid_t> restarting_thread = 0;
 
 void change_mask(int how) {
   sigset_t signals;
@@ -38,15 +38,15 @@ void handle_by(sighandler_t handler) {
   }
 }
 
-/// The last duty is done by then. Other threads take signals until `execve` has ended them.
-void leave_if_both() {
-  if (handed_down) leave_if_dismissed();
+/// Other threads take signals until `execve` has ended them. One that is pending on its caller outlasts it.
+void pass_on_if_dismissed() {
+  if (dismissed && restarting_thread != 0) ::tgkill(::getpid(), restarting_thread, SIGTERM);
 }
 
 void on_dismissal(int /*signal*/) {
   const int error = errno;
   dismissed = true;
-  leave_if_both();
+  pass_on_if_dismissed();
   ::eventfd_write(semaphore, 1);
   errno = error;
 }
@@ -70,8 +70,8 @@ void leave_if_dismissed() {
 
 void hand_down_dismissal() {
   change_mask(SIG_SETMASK);
-  handed_down = true;
-  leave_if_both();
+  restarting_thread = ::gettid();
+  pass_on_if_dismissed();
 }
 
 }  // namespace tw::containment

@@ -12,8 +12,8 @@ int heed_dismissal();
 void stop_heeding_dismissal();
 /// Exits if one has come. For a wait in a node's start, before it has any duty.
 void leave_if_dismissed();
-/// Just before `execve`. Exits if one has come, and has a later one wait for the next process. No other
-/// signal stays blocked. Safe in a signal handler.
+/// Just before `execve`. One that has come, or comes later, waits for the next process, which may be the only
+/// one that can stop the devices. No other signal stays blocked. Safe in a signal handler.
 void hand_down_dismissal();
 
 }  // namespace tw::containment

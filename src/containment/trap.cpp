@@ -10,7 +10,6 @@
 
 #include "containment/c_library.hpp"
 #include "containment/offspring.hpp"
-#include "containment/undertaker.hpp"
 
 namespace tw::containment {
 namespace {
@@ -28,9 +27,6 @@ constexpr std::size_t most_verdicts = 4096;
 constexpr int careful_tries = 200;
 /// An orderly restart that takes longer is waiting for the thread that was lost.
 constexpr auto longest_restart = 20s;
-/// A thread that a stray signal lands on is held this long, so that it seldom goes on past a failed write.
-constexpr auto longest_hold = 100ms;
-constexpr int signalled = 128;  // As a shell reports it.
 
 /// A fault that the module's own handler is looking at.
 struct Offer {
@@ -126,6 +122,7 @@ void leave_unhandled(int signal, sighandler_t disposition) {
 }
 
 void raise_by_default(int signal) {
+  constexpr int signalled = 128;  // As a shell reports it.
   if (!dies_by_default()) ::syscall(SYS_exit_group, signalled + signal);
   leave_unhandled(signal, SIG_DFL);
   c_library().raise(signal);
@@ -158,25 +155,16 @@ void on_crash_from_outside(int signal, siginfo_t* info, void* context) {
   die_of(signal, info, context);
 }
 
-void die_by_undertaker(int signal) {
-  do_last_duty();
-  let_in(signal);
-  raise_by_default(signal);
-  ::syscall(SYS_exit_group, signalled + signal);  // The module has taken the signal this very moment.
-}
-
-/// No memory is damaged, so the thread may go on and let go of its locks. Only the first counts.
+/// Only the first counts. A later one could hold up the very thread that the last duty waits for.
+/// The thread must not go on: it could pass a failed write, or start a device after its fail-safe.
 void on_stray_signal(int signal) {
   static constinit std::atomic<bool> ending = false;
-  const bool guarded = guarded_process == ::getpid();
-  if (guarded && ending.exchange(true)) return;
-  if (!guarded || process_legacy->last_duty() == nullptr) return raise_by_default(signal);
-  const int error = errno;
-  leave_unhandled(signal, SIG_IGN);  // Or it would cut short a fail-safe's wait for its device.
-  process_legacy->forbid_restart();
-  send_for_undertaker(signal);
-  std::this_thread::sleep_for(longest_hold);
-  errno = error;
+  if (guarded_process == ::getpid()) {
+    if (ending.exchange(true)) return;
+    leave_unhandled(signal, SIG_IGN);  // Or it would cut short a fail-safe's wait for its device.
+  }
+  do_last_duty();
+  raise_by_default(signal);
 }
 
 void handle_if_stray(int signal) {
@@ -295,12 +283,11 @@ void Trap::prepare() {
   for (const int signal : crash_signals) handlers_before_modules.at(signal) = handler_of(signal);
 }
 
-void Trap::install(Legacy& legacy, abi::Interpreter* interpreter, bool realtime) {
+void Trap::install(Legacy& legacy, abi::Interpreter* interpreter) {
   process_interpreter = interpreter;
   process_legacy = &legacy;
   guarded_process = ::getpid();
   ::_dl_find_object(::dlsym(RTLD_DEFAULT, "malloc"), &allocator);
-  hire_undertaker(die_by_undertaker, realtime);
   for (const int signal : crash_signals) handle(signal, on_crash);
   handle(interrupt_signal, on_interrupt);
   for (int signal = 1; signal < NSIG; ++signal) handle_if_stray(signal);

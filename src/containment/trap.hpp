@@ -19,7 +19,7 @@ class Trap {
   /// Once, before any module is loaded.
   static void prepare();
   /// Once, before any trap is made. `legacy` lasts as long as the process has other threads.
-  static void install(Legacy& legacy, abi::Interpreter* interpreter, bool realtime);
+  static void install(Legacy& legacy, abi::Interpreter* interpreter);
 
   explicit Trap(Legacy& legacy);
   ~Trap();

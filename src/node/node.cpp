@@ -443,10 +443,16 @@ int run(const Options& as_typed) {
   static containment::Legacy legacy{options.status_fd};
   Logging logging{options.name, options.quiet};
   containment::Trap::prepare();
-  std::optional<Node> node{std::in_place, options, legacy, logging};
-  const std::optional<int> code = node->run();
-  const int failure = node->failure_code();
-  node.reset();
+  std::optional<int> code;
+  int failure = 0;
+  try {
+    Node node{options, legacy, logging};
+    code = node.run();
+    failure = node.failure_code();
+  } catch (...) {
+    containment::stop_heeding_dismissal();
+    throw;
+  }
   if (code) containment::stop_heeding_dismissal();
   const bool printed = finish_printing();
   const bool logged = logging.finish();

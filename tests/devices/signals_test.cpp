@@ -10,14 +10,13 @@ namespace {
 
 class Brakes : public BooksTest {
  protected:
-  /// With the default period the brake never lapses.
-  void run(const Arguments& wrapper = {}, const std::string& period = "1h") {
+  /// The brake never lapses.
+  void run(const Arguments& wrapper = {}) {
     module_ = BRAKES_MODULE;
-    create(1, fmt::format(R"(
-ingress.lever = {{}}
-federate.brake = {{ type = "Brake", pin = 0, command_period = "{0}", deadline = "{0}" }}
-connect = [{{ from = "lever", to = "brake" }}])",
-                          period));
+    create(1, R"(
+ingress.lever = {}
+federate.brake = { type = "Brake", pin = 0, command_period = "1h", deadline = "1h" }
+connect = [{ from = "lever", to = "brake" }])");
     for (const std::string& file : files_) write(file, "");
     next_wrapper_ = {"--default-signal"};
     next_wrapper_.insert(next_wrapper_.end(), wrapper.begin(), wrapper.end());
@@ -42,16 +41,12 @@ connect = [{{ from = "lever", to = "brake" }}])",
   std::vector<std::string> files_;  // They are there when the node starts.
 };
 
-TEST_F(Brakes, ASignalInADeliveryDoesNotKeepItsLockFromTheFailSafe) {
+// It would go on past a write that has failed, and its message would count as delivered.
+TEST_F(Brakes, ADeliveryDoesNotGoOnAfterASignalThatEndsTheNode) {
   run();
   order_so_that("delivery.is_signalled");
-  expect_end_by(SIGXFSZ);
-}
-
-TEST_F(Brakes, AFailSafeDoesNotWaitForItselfAtASignal) {
-  files_ = {"fail_safe.is_signalled"};
-  run({}, "10ms");
-  expect_end_by(SIGUSR1);
+  EXPECT_EQ(node().exit_code(), SIGXFSZ);
+  EXPECT_THAT(node().out(), ::testing::Not(HasSubstr("delivered")));
 }
 
 TEST_F(Brakes, ASecondAbortFromOutsideDoesNotHoldUpTheFailSafe) {
@@ -83,6 +78,26 @@ TEST_F(Brakes, ANodeThatIsToldToLeaveLateInARestartStaysDown) {
   run();
   order_so_that("delivery.crashes");
   EXPECT_EQ(node().exit_code(), 0);
+}
+
+TEST_F(Brakes, ANodeThatIsToldToLeaveInARestartStillStopsADeviceWhoseLockWasLost) {
+  files_ = {"fail_safe.terminates"};
+  run();
+  order_so_that("delivery.crashes_with_lock");
+  EXPECT_EQ(node().exit_code(), 0);
+  EXPECT_THAT(node().out(), HasSubstr("stopped"));
+}
+
+TEST_F(Brakes, ANodeThatHasFailedToStartCanBeTerminated) {
+  run();
+  node().await_text("ready on");
+  node().signal(SIGKILL);
+  std::ignore = node().exit_code();
+  write("cluster.toml", "nonsense");
+  write("unload.terminates", "");
+  next_wrapper_ = {"--default-signal", std::string{"LD_PRELOAD="} + BRAKES_MODULE};
+  run_node(0);
+  EXPECT_EQ(node().exit_code(), SIGTERM);
 }
 
 TEST_F(Brakes, TheFirstProcessOfAContainerHeedsASignalThatComesAsItStartsAgain) {

@@ -48,6 +48,10 @@ void stray() {
   if (told("load.sets_reporter")) ::sigset(SIGSEGV, report_crash);
 }
 
+[[gnu::destructor]] void unload() {
+  if (told("unload.terminates")) ::raise(SIGTERM);
+}
+
 }  // namespace
 
 struct Brake : tw::Sink {
@@ -60,13 +64,13 @@ struct Brake : tw::Sink {
       if (told("delivery.starts_stray_thread")) std::thread{stray}.detach();
       if (told("delivery.borrows_signal")) borrow_signal();
       const std::scoped_lock lock{line};
+      if (told("delivery.crashes_with_lock")) std::abort();
       if (told("delivery.is_signalled")) ::raise(SIGXFSZ);
       say("delivered");
     });
   }
 
   void fail_safe() {
-    if (told("fail_safe.is_signalled")) ::raise(SIGUSR1);
     if (told("fail_safe.is_aborted")) abort_as_if_from_outside();
     if (told("fail_safe.terminates")) ::kill(::getpid(), SIGTERM);
     const std::scoped_lock lock{line};

@@ -1,6 +1,9 @@
 """A node ends in each of the ways that it cannot see coming. --control: an ordinary thread crashes."""
 import os
+import resource
+import signal
 import subprocess
+import time
 
 from rig import CONTROL, PREFIX, main, until
 
@@ -20,6 +23,34 @@ command_period = "20ms"
 [[connect]]
 from = "lidar"
 to = "drive.go"
+"""
+PYTHON_MODULE = """
+import re
+
+import tagwarden as tw
+
+
+def set_valve(state):
+    with open("valve", "a") as valve:
+        print(state, file=valve)
+
+
+class Drive(tw.Sink):
+    go = tw.Input(int)
+
+    @tw.on(go)
+    def apply(self, command):
+        set_valve("go")
+        re.match("(a+)+$", "a" * 60 + "b")
+
+    def fail_safe(self):
+        set_valve("safe")
+"""
+PYTHON_FILE = """
+module = "drive.py"
+ingress.lever = {}
+federate.drive = { type = "Drive", pin = "n0", deadline = "1h", command_period = "1h" }
+connect = [{ from = "lever", to = "drive.go" }]
 """
 
 
@@ -47,6 +78,24 @@ def is_left_running(rig, way):
     return left
 
 
+def is_left_running_by_python(rig):
+    """SIGQUIT comes while a call in C keeps the GIL."""
+    rig.end(rig.nodes[0], signal.SIGKILL)
+    os.mkdir("python")
+    os.chdir("python")
+    rig.write("drive.py", PYTHON_MODULE)
+    rig.write("fed.toml", PYTHON_FILE)
+    rig.write("valve", "")
+    signal.signal(signal.SIGQUIT, signal.SIG_DFL)
+    rig.create(1)
+    resource.prlimit(rig.nodes[0].pid, resource.RLIMIT_CORE, (0, 0))
+    rig.ask("publish", "lever", input="1\n")
+    until(lambda: "go" in valve(), 30, "the command")
+    time.sleep(0.2)
+    rig.end(rig.nodes[0], signal.SIGQUIT)
+    return valve()[-1] == "go"
+
+
 def scenario(rig):
     subprocess.run(["c++", "-std=c++20", "-O1", "-shared", "-fPIC", f"-I{PREFIX}/include",
                     f"{HERE}/module.cpp", "-o", "module.so"], check=True)
@@ -55,7 +104,9 @@ def scenario(rig):
     rig.create(1, healthy=False)
     ways = ["crash"] if CONTROL else WAYS
     left = [way for way in ways if is_left_running(rig, way)]
-    return bool(left), f"no fail-safe in {len(left)} of {len(ways)}: {', '.join(left)}"
+    if not CONTROL and is_left_running_by_python(rig):
+        left.append("kept-gil")
+    return bool(left), f"no fail-safe in {len(left)} ways: {', '.join(left)}"
 
 
 main(scenario)
