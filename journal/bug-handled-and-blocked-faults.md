@@ -64,7 +64,7 @@ The kernel spares process 1 those signals, so a node that is a container's first
 
 A wrong guess was that a reporter which faults itself dies with the signal blocked. The trap has put the mask back by then, and `Reporter` with `strays` keeps it so.
 
-**Open.** `unseen-ends-skip-fail-safes` has a case for each line of [the manual's list](../docs/clients.md#the-fail-safe).
+**Open.** `unseen-ends-skip-fail-safes` and `signal-parks-delivery-with-lock` have a case for each line of [the manual's list](../docs/clients.md#the-fail-safe).
 
 | End | Why it stays |
 |---|---|

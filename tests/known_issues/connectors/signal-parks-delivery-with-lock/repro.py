@@ -1,4 +1,4 @@
-"""A sink's own trace file reaches `ulimit -f`. --control: the same SIGXFSZ comes from outside."""
+"""A file reaches `ulimit -f` in a delivery, then in a fail-safe. --control: SIGXFSZ comes from outside."""
 import os
 import resource
 import signal
@@ -28,12 +28,7 @@ def valve():
         return file.read().split()
 
 
-def scenario(rig):
-    subprocess.run(["c++", "-std=c++20", "-O1", "-shared", "-fPIC", f"-I{PREFIX}/include",
-                    f"{HERE}/module.cpp", "-o", "module.so"], check=True)
-    rig.write("fed.toml", FILE)
-    rig.write("valve", "")
-    rig.create(1, healthy=False)
+def is_left_running(rig, full_file):
     node = rig.nodes[0]
     until(lambda: valve()[-10:] == ["go"] * 10, 30, "fresh commands")
     before = len(valve())
@@ -43,9 +38,26 @@ def scenario(rig):
     if CONTROL:
         node.send_signal(signal.SIGXFSZ)
     else:
-        os.truncate("trace", limit)
-    code = node.wait(20)
-    return "safe" not in valve()[before:], f"the node ended with {code}, and left the valve at {valve()[-1]}"
+        os.truncate(full_file, limit)
+        if full_file == "lapses":
+            rig.write("mute", "")
+    node.wait(20)
+    left = "safe" not in valve()[before:]
+    for name in ["valve", full_file]:
+        rig.write(name, "")
+    rig.node(0)
+    return left
+
+
+def scenario(rig):
+    subprocess.run(["c++", "-std=c++20", "-O1", "-shared", "-fPIC", f"-I{PREFIX}/include",
+                    f"{HERE}/module.cpp", "-o", "module.so"], check=True)
+    rig.write("fed.toml", FILE)
+    for name in ["valve", "lapses"]:
+        rig.write(name, "")
+    rig.create(1, healthy=False)
+    left = [name for name in ["trace", "lapses"] if is_left_running(rig, name)]
+    return bool(left), f"the valve was left open when these files were full: {left}"
 
 
 main(scenario)
