@@ -127,7 +127,8 @@ Export read_folder(const folder::FolderView& folder, const OldCode& code, CodeSt
       try {
         storage::LogReader log = folder.read_log(shard.id);
         const storage::Ballot ballot = log.ballot();
-        replication::Outline outline = replication::outline_of(log);
+        // The terms of a log that is being written may not be known.
+        replication::Outline outline = running ? replication::Outline{} : replication::outline_of(log);
         SavedShard copy = running ? foresee_shard(shard, std::move(log), *shelf)
                                   : read_shard(shard, std::move(log), code, *shelf, kept);
         note_starts(copy, shard, folder.node(), ballot);

@@ -170,6 +170,7 @@ Term LogReader::last_term() const {
 Term LogReader::term_at(Index index) const {
   const Segment* segment = index < first() ? nullptr : segment_holding(body_->view().segments, index);
   if (segment == nullptr) return term_before();
+  if (index < segment->runs.front().first) throw Error("the log is being written near entry {}", index);
   return std::prev(std::ranges::upper_bound(segment->runs, index, {}, &Run::first))->term;
 }
 const Ballot& LogReader::ballot() const { return body_->view().state.ballot; }

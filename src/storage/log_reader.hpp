@@ -38,7 +38,8 @@ class LogReader {
   [[nodiscard]] Term term_before() const;
   /// The term of entry `last`, without reading it.
   [[nodiscard]] Term last_term() const;
-  /// For first - 1 through last, without reading the entry.
+  /// For first - 1 through last, without reading the entry. Throws Error for one in a segment that has
+  /// grown under this reader, since only its last term is known then.
   [[nodiscard]] Term term_at(Index index) const;
   [[nodiscard]] const Ballot& ballot() const;
   /// As in LogOptions.

@@ -32,6 +32,14 @@ TEST_F(Reading, FollowsALogFromEmptyAndThroughARestartOfItsNode) {
   }
 }
 
+TEST_F(Reading, GivesNoTermThatItHasNotSeen) {
+  LogReader reader{disk};
+  commit_through(3);
+  reader.refresh();
+  EXPECT_EQ(reader.term_at(3), 1);
+  EXPECT_THAT([&] { std::ignore = reader.term_at(2); }, ThrowsMessage<Error>(HasSubstr("is being written")));
+}
+
 TEST_F(Reading, SeeksToAnyEntry) {
   options.min_segment_bytes = options.max_segment_bytes = 100'000;
   reopen();
