@@ -145,6 +145,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [Resends under new identifiers are saved twice](bug-mqtt-renumbered-resends.md)
 - [The bridge and a full shard waited for each other](bug-mqtt-deadlock-at-quota.md)
 - [The bridge dropped commands that were tagged ahead](bug-mqtt-booked-command.md)
+- [A dry run beside running nodes read outside a vector](bug-dry-run-read-past-runs.md)
 - [A bridge that another had overtaken exited](bug-overtaken-bridge-exits.md)
 - [The bridge saved messages twice](bug-mqtt-saved-twice.md)
 - [Newer tagged messages overtook RabbitMQ's resends](bug-mqtt-takeover-drops-tagged-messages.md)

@@ -132,3 +132,8 @@ To call all that was tagged with no peer in reach stale would stop sound devices
 These come from reading. A leader withholds the part of its book that is within a sixteenth of its present lead, so what it sends late during the slew may lack that much. A client that has seen a lead of hours end takes a step ahead within those hours for a leap to that log, and overstates for 5 s.
 
 After a stamped port fails over to a host that is 3 s slow, a client now overstates those stamps' age by up to 6 s, and not 3 s, until that clock is right.
+
+## A second restart within 4 s
+
+A model testing ca771c6e from outside found `second-restart-stales-sound-commands`, a regression. A lone node ran 3 s ahead, was set right while down, started, and restarted 2.5 s later. All 75 commands of the short process were stale, though on time.
+By reading, the old record of the clock is kept for 4 s and does not say up to which tag it holds, so the third process applies its lead to the second's tags too. No fix was tried. ca771c6e stays, since before it 100 of 100 commands that were 3 s late passed as fresh.
