@@ -52,3 +52,5 @@ The script was meant to replace a disk, but showed it sooner: at the upgrade, on
 |---|---|
 | Undo the comparison | A drive would obey GO for STOP again, which is worse than a refusal. |
 | Note only the types that a node runs | Nobody would speak for a pinned sink, with the same result. |
+
+The finds that this closes are `noted-name-outlives-its-code`, `kilo-passes-for-milli`, `prefixed-name-has-two-numbers` and `asking-node-ignores-sigterm`.

@@ -21,3 +21,5 @@
 - A start that threw left the handler in place, so SIGTERM could not end a node that hung in a module's destructor. The default action is now put back then too. `Brakes.ANodeThatHasFailedToStart*` failed before.
 
 **Open.** `first-process-misses-early-signal`: at a first start nobody has blocked the signal, so process 1 loses one that comes before it has a handler. No program can set one before it is loaded.
+
+The first fix's regressions, now closed, were the finds `late-sigterm-hides-stuck-fail-safe` and `failed-start-ignores-sigterm`.

@@ -38,3 +38,5 @@ The first stays in its handler, since a crash reporter needs its context. The ke
 ## `sigset`
 
 It was heeded, but had no test. The two `Brakes` tests with `Sigset` in their names fail without the program's own. All `Brakes` tests are compiled out under the sanitizers.
+
+Undoing the attempt closed the finds `ignored-sigxfsz-loses-deliveries`, `python-signal-keeps-gil-from-fail-safe` and `interrupted-command-undoes-fail-safe`.

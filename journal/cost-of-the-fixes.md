@@ -56,3 +56,16 @@ Three runs of each in turn, on one machine with 32 cores. The share of brake dec
 | 8 nodes on one disk | 38.9, 99.0, 92.2 | 99.9, 99.4, 87.8 |
 
 The median CPU time rose by 2%, within the earlier range. The shared disk varies far more than the code does: the third pair was bad for both, and the first run lost 64 s of CPU to other guests of its host.
+
+## From e5b51a5 to 3b2961a
+
+Three runs of each in turn. The median CPU time fell by 1%, within the earlier range. On time, in %:
+
+| Setting | e5b51a5 | 3b2961a |
+|---|---|---|
+| Syncs of 1 ms | 100 | 100 |
+| Syncs of 3 ms | 100 | 100, 100, 99.90 |
+| 4 nodes on one disk | 99.99, 99.999, 97.1 | 99.999, 99.996, 99.98 |
+| 8 nodes on one disk | 98.8, 99.6, 93.2 | 97.7, 98.5, 98.9 |
+
+The run at 99.90% is the first of any build here to miss with syncs of 3 ms. It was not traced. The earlier build's worst run lost 35 s of CPU to other guests of its host.

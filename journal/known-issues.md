@@ -99,3 +99,29 @@ A model that wrote neither change accepted both as strict on what is promised. T
 Three of 12,000 seeds failed. 909215 is a cycle over three shards that advances at an eighth of real time, as in `loop-slower-than-its-tags`. 907834 and 910904 have overruns, `capped` and `busy`, that the check cannot account for, and were not traced. 907834 fails on a7a37e7 too. The other two pass there, which may be chance, since a seed is the same run only at one commit.
 
 One run of the port for 60 s, with four nodes on one disk and straight after the tests, was 9% on time. It had no violation in 122 million messages, and an exact ledger. It was ended from outside after 130 s, when it had printed that.
+
+## Testers of e5b51a5, and of its fixes
+
+| Part | Finds | What held |
+|---|---|---|
+| A checked record | 1: [an overtaken bridge](bug-overtaken-bridge-exits.md) | 1.2 million receipts, 145 stops, 98 changes, 93 power cuts and 34 replaced or restored disks, with no loss or wrong answer. Four of 46 runs did not settle on an overloaded host, so their completeness was not checked. |
+| Clients and connectors | 11: four of fail-safes, and seven of Python | 187,000 messages through 551 kills, signals and pauses. |
+| The operator's tools, and the manual | 7, and 34 untrue or contradictory statements | About 800 random restores, replacements, vouches and changes. |
+
+Six more tested the fixes, and made 28 finds, of which 17 were regressions. Three attempts were undone: keeping Python files that are run by path, letting a thread go on after a stray signal, and taking `k` for a prefix. The second had lost 440 of 500 saved bills. **Every group of fixes had a regression that its own tests had missed.**
+
+On 3d8088e, 165 of the 180 first scripts passed. The six that showed their bug are known issues. Nine could not judge: the seven that never reach their trigger, and `guards-report-invents-missing-decisions` and `stress-k28-pause-outlasts-its-cause`, on a busy machine.
+
+## What is not listed
+
+These notes of what a fix left have no script and no row in the README. Nobody has tried them on the present code, and later fixes may cover some.
+
+| Kind | Where |
+|---|---|
+| Clocks | [A client's clock](bug-a-client-took-one-nodes-clock.md), [commands' ages](bug-old-command-fresh-by-wrong-clock.md), [time from the logs](bug-time-from-logs-omits-outage.md) |
+| Python | [An async `__call__`](bug-python-code-never-run.md), [rounding](bug-python-second-module-loses-rounding.md), [frozen values](bug-python-shared-frozen.md) |
+| Files and types | [Two readers of a plain integer](bug-ends-disagree-on-meanings.md), [sorted rows](bug-rows-sorted-and-edited.md), [totals](bug-totals-become-federates.md) |
+| The bridge | [Messages in flight](bug-mqtt-broker-loses-in-flight.md). Overlapping bridges may leave 0.5 s with no command at the handover. |
+| Tools | [`restart` beside an old trouble](bug-restart-excuses-new-harm.md), [`status --copies`](bug-false-go-aheads.md), [overruns after a silent link](bug-overrun-hid-in-the-socket.md), [`tail` at a frozen node](bug-tail-misses-stop-at-frozen-node.md), [a stretch of incidents in doubt](bug-failed-incident-log-unreported.md) |
+
+So have the leads in the sections above.
