@@ -202,3 +202,11 @@ And a subfolder of which nothing was kept is listed as it is now, once one of it
 | `python-bound-namesake-gets-other-package` | `Library.seek` skips the check for a name that a library owns, and `refuse_namesake` needs both packages to be bound. Not tried, for lack of time. |
 | `python-vendored-extension-package-stops-shard` | A regression against b8dfaeb. `is_single` holds only outside the module's folder, so the package is loaded twice. Not tried: sharing it would make part of the module's own folder count as installed, and bill again in silence after an edit. |
 | `python-stray-file-prevents-failover` | Not tried. Leaving outside folders unkept brings back silent rebilling, whereas here `status` is unhealthy from the start. Keeping only the files that are named would break a handler's `import_module` within a package. Keeping the others unhashed would let two codes share a name. |
+
+## Finds against the last repairs
+
+A model testing d7d9facb and edcefd03 from outside found three.
+
+- **`python-two-builds-of-extension-rebill`, fixed.** A Cython extension holds its own full name. With a second build for another Python beside it, that passed for an import of another module, so the package counted as installed and was not kept. Builds of one module are now left out of the comparison. The test is `test_an_extension_that_is_built_for_two_pythons_does_not_bind_its_package`.
+- **`python-renamed-rule-vanishes`, open, and a regression of the kept listings.** Earlier code is shown only the names that it found, and a file that is run by path is not kept, so after a rename it runs neither. Listing the present folder whenever a name has gone would bring back the rebilling by an added plugin, whenever an unrelated script is deleted too; it was not built. The listings stay, since they closed two rebillings of imported plugins, which is the usual way to load them.
+- **`python-pickled-plugin-quarantines`, open.** Both versions put their copy of a file that is run by path into `sys.modules` under one name. The undone attempt had cured it.

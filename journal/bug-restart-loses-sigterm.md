@@ -23,3 +23,5 @@
 **Open.** `first-process-misses-early-signal`: at a first start nobody has blocked the signal, so process 1 loses one that comes before it has a handler. No program can set one before it is loaded.
 
 The first fix's regressions, now closed, were the finds `late-sigterm-hides-stuck-fail-safe` and `failed-start-ignores-sigterm`.
+
+**Open: `early-sigterm-cancels-rescuing-restart`,** found by a model testing the repair from outside, and older than it. After a crash with the device's lock held, only the next process can stop the device. A SIGTERM that the event loop still reads forbids that restart. No fix was tried.

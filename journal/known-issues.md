@@ -108,7 +108,7 @@ One run of the port for 60 s, with four nodes on one disk and straight after the
 | Clients and connectors | 11: four of fail-safes, and seven of Python | 187,000 messages through 551 kills, signals and pauses. |
 | The operator's tools, and the manual | 7, and 34 untrue or contradictory statements | About 800 random restores, replacements, vouches and changes. |
 
-Six more tested the fixes, and made 28 finds, of which 17 were regressions. Three attempts were undone: keeping Python files that are run by path, letting a thread go on after a stray signal, and taking `k` for a prefix. The second had lost 440 of 500 saved bills. **Every group of fixes had a regression that its own tests had missed.**
+Eight more tested the fixes and their repairs, and made 32 finds, of which 18 were regressions. Three attempts were undone: keeping Python files that are run by path, letting a thread go on after a stray signal, and taking `k` for a prefix. The second had lost 440 of 500 saved bills. **Every group of fixes had a regression that its own tests had missed.**
 
 On 3d8088e, 165 of the 180 first scripts passed. The six that showed their bug are known issues. Nine could not judge: the seven that never reach their trigger, and `guards-report-invents-missing-decisions` and `stress-k28-pause-outlasts-its-cause`, on a busy machine.
 
@@ -124,4 +124,4 @@ These notes of what a fix left have no script and no row in the README. Nobody h
 | The bridge | [Messages in flight](bug-mqtt-broker-loses-in-flight.md). Overlapping bridges may leave 0.5 s with no command at the handover. |
 | Tools | [`restart` beside an old trouble](bug-restart-excuses-new-harm.md), [`status --copies`](bug-false-go-aheads.md), [overruns after a silent link](bug-overrun-hid-in-the-socket.md), [`tail` at a frozen node](bug-tail-misses-stop-at-frozen-node.md), [a stretch of incidents in doubt](bug-failed-incident-log-unreported.md) |
 
-So have the leads in the sections above.
+The leads in the sections above have none either.

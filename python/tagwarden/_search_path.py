@@ -112,8 +112,10 @@ def is_bound_to_name(package: Path) -> bool:
     """
     modules = {file: ".".join([*file.parent.relative_to(package.parent).parts, file.name.partition(".")[0]])
                .removesuffix(".__init__") for file in code_under(package)}
-    return any(names_within(file, package.name) & {name for other, name in modules.items() if other != file}
-               for file in modules if file.suffix == ".so")
+    # Its build for another Python has its own name, and is no other module.
+    return any(names_within(file, package.name)
+               & {name for other, name in modules.items() if other.suffix != ".so" or name != own}
+               for file, own in modules.items() if file.suffix == ".so")
 
 
 def is_single(name: str, entry: Entry) -> bool:

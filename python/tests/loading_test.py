@@ -278,6 +278,14 @@ class LoadingTest(unittest.TestCase):
         self.expect_earlier_code("(True, 1)", "(True, 2)", {"a/road.py": module(answer % 2, top=top)},
                                  installed="lib")
 
+    def test_an_extension_that_is_built_for_two_pythons_does_not_bind_its_package(self):
+        self.create({"a/road.py": module("track.CENTS", top=OUTSIDE + "import track"),
+                     "lib/track/__init__.py": "CENTS = 1"}, modules=["a/road.py"])
+        # It holds the name `track.rates`, as one that Cython built holds its own.
+        for name in "rates.so", "rates.cpython-39-x86_64-linux-gnu.so":
+            shutil.copy(BUILD / "python/tests/bound.so", self.cluster.folder / "lib/track" / name)
+        self.expect_earlier_code("1", "2", {"lib/track/__init__.py": "CENTS = 2"})
+
     def test_an_outside_package_that_an_extension_binds_to_its_name_counts_as_installed(self):
         self.expect_counted_as_installed(OUTSIDE + "os.listdir(sys.path[0])")
 
