@@ -62,3 +62,7 @@ Tags start at the launch. If a node is killed at 1 s before the new disks have m
 | Split the claims | Taken. The runs with a set end are unchanged, and must have an exact ledger and no other failure. That every drive gets commands, and that the late lidar is tardy, is asserted in runs with the same faults that go on until the gateways have worked. |
 
 A model that did not write the change agreed that the old test was wrong, and found one gap in the new: beside a drive with no command, the driver hid the exit code of `up`. It now prints that as a failure of its own.
+
+## Not cured: a stop that ended before it was killed
+
+`Running.AStopThatWasKilledAloneEndsByItself` failed once under the address sanitizer, at a load of 130 on 32 cores. It starts `stop` for a tag 2 s ahead, asks `status` until every shard has that tag, and kills `stop`. One `status` took longer than those 2 s, so the stop completed and the nodes rightly exited. The product did no wrong, and the test has a bound on the wall clock. It is unchanged, since a replacement needs a way to hold `stop` between telling the shards and finishing.
