@@ -110,6 +110,8 @@ One run of the port for 60 s, with four nodes on one disk and straight after the
 
 Eight more tested the fixes and their repairs, and made 32 finds, of which 18 were regressions. Three attempts were undone: keeping Python files that are run by path, letting a thread go on after a stray signal, and taking `k` for a prefix. The second had lost 440 of 500 saved bills. **Every group of fixes had a regression that its own tests had missed.**
 
+On 7af5b5d, after the last fix of the C++ code, another model checked a record of 14 runs, with 470,000 receipts, 42 stops, 22 changes and 11 replaced or restored disks. It showed no loss or wrong answer. One run on an overloaded host fell 88 s behind, as in `loop-slower-than-its-tags`, so its completeness was not checked. In another, handing a shard back after `drain --undo` took 2.5 minutes, which was not traced.
+
 On 3d8088e, 165 of the 180 first scripts passed. The six that showed their bug are known issues. Nine could not judge: the seven that never reach their trigger, and `guards-report-invents-missing-decisions` and `stress-k28-pause-outlasts-its-cause`, on a busy machine.
 
 ## What is not listed
