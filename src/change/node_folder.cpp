@@ -127,8 +127,12 @@ Export read_folder(const folder::FolderView& folder, const OldCode& code, CodeSt
       try {
         storage::LogReader log = folder.read_log(shard.id);
         const storage::Ballot ballot = log.ballot();
-        // The terms of a log that is being written may not be known.
-        replication::Outline outline = running ? replication::Outline{} : replication::outline_of(log);
+        replication::Outline outline;
+        try {
+          outline = replication::outline_of(log);
+        } catch (const Error&) {
+          if (!running) throw;  // A write that is under way hides the terms before it.
+        }
         SavedShard copy = running ? foresee_shard(shard, std::move(log), *shelf)
                                   : read_shard(shard, std::move(log), code, *shelf, kept);
         note_starts(copy, shard, folder.node(), ballot);
