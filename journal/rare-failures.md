@@ -66,3 +66,7 @@ A model that did not write the change agreed that the old test was wrong, and fo
 ## Not cured: a stop that ended before it was killed
 
 `Running.AStopThatWasKilledAloneEndsByItself` failed once under the address sanitizer, at a load of 130 on 32 cores. It starts `stop` for a tag 2 s ahead, asks `status` until every shard has that tag, and kills `stop`. One `status` took longer than those 2 s, so the stop completed and the nodes rightly exited. The product did no wrong, and the test has a bound on the wall clock. It is unchanged, since a replacement needs a way to hold `stop` between telling the shards and finishing.
+
+## The page's test knew one culprit only
+
+`monitoring.page` once gave up waiting for the largest incident to be on the page. A copy that printed both sides showed a mismatch on a busy machine: a slow start had made the largest incident "node0 and node1 and node2: down", and the test looked for "node0: down". The page and the command agreed. The test now expects every node that the command names. The first failure printed nothing, so that it had this cause is an inference.

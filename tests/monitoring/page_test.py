@@ -73,7 +73,8 @@ class PageTest(BrowserRig):
         def largest_as_the_command_has_it():
             for incident in self.incidents()[:1]:
                 counts = f"{incident['timeouts']} timeouts, {incident['tardy']} tardy"
-                cause = f"{incident['node_name']}: {incident['cause']}"
+                nodes = " and ".join([incident["node_name"], *incident["other_nodes"]])
+                cause = f"{nodes}: {incident['cause']}"
                 for place, row in enumerate(self.texts("#incidents .row")):
                     if incident["tardy"] >= 10 and counts in row and cause in row:
                         return incident, place
