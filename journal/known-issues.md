@@ -127,3 +127,7 @@ These notes of what a fix left have no script and no row in the README. Nobody h
 | Tools | [`restart` beside an old trouble](bug-restart-excuses-new-harm.md), [`status --copies`](bug-false-go-aheads.md), [overruns after a silent link](bug-overrun-hid-in-the-socket.md), [`tail` at a frozen node](bug-tail-misses-stop-at-frozen-node.md), [a stretch of incidents in doubt](bug-failed-incident-log-unreported.md) |
 
 The leads in the sections above have none either.
+
+## A second test that overloaded its own node
+
+`Surroundings.AProgramThatASinkStartsInheritsNoSocket` ran a shell every 10 ms too, and once never became healthy under the address sanitizer on a busy machine. Its sink now does so for its first 50 beats, which is more than the test reads. The assertion is unchanged.

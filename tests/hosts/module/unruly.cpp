@@ -64,12 +64,13 @@ struct Napper : tw::Federate {
 struct Horn : tw::Sink {
   struct Params {
     std::string moves_to;
-    std::string runs;   // At each beat.
+    std::string runs;   // At each of its first beats. A program at every one would overload a slow node.
     std::string marks;  // A file that it makes, with no process.
     bool flushes = true;
   };
   tw::Input<std::uint64_t> in{this, "in"};
   Params params;
+  int runs_left = 50;
 
   void open(const Params& given) {
     params = given;
@@ -78,7 +79,7 @@ struct Horn : tw::Sink {
   void declare(tw::Deliveries& deliver) {
     deliver.on(in, [this](const tw::Delivery<std::uint64_t>& beat) {
       // NOLINTNEXTLINE(cert-env33-c): what users do.
-      if (!params.runs.empty()) std::ignore = std::system(params.runs.c_str());
+      if (!params.runs.empty() && runs_left-- > 0) std::ignore = std::system(params.runs.c_str());
       std::printf("beat %lu\n", *beat);
       if (params.flushes) std::fflush(stdout);
       if (!params.marks.empty()) std::ofstream{params.marks}.close();
