@@ -27,7 +27,7 @@ target_link_libraries(tagwarden_sdk INTERFACE Boost::headers)
 file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/share/tagwarden)
 file(CREATE_LINK ${PROJECT_SOURCE_DIR}/packaging/template ${PROJECT_BINARY_DIR}/share/tagwarden/template SYMBOLIC)
 
-tagwarden_add_folders(src)
+tagwarden_add_folders(src/*)
 if(PROJECT_IS_TOP_LEVEL)
   tagwarden_add_folders(examples)
 endif()

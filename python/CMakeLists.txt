@@ -39,7 +39,7 @@ if(NOT TAGWARDEN_WHEEL)
   add_library(python_host MODULE host/host.cpp host/interpreter.cpp)
   set_target_properties(python_host PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET hidden
                                                LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/tagwarden)
-  target_include_directories(python_host PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/src
+  target_include_directories(python_host PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ${TAGWARDEN_LAYERS}
                              SYSTEM PRIVATE ${PYBIND11_INCLUDE})
   target_compile_definitions(python_host PRIVATE TAGWARDEN_PYTHON_PROGRAM="${Python_EXECUTABLE}")
   target_link_libraries(python_host PRIVATE Tagwarden::sdk Python::Python)

@@ -4,7 +4,7 @@ import dataclasses
 import json
 from pathlib import Path
 
-FINDINGS = "found.json"  # Beside the kept file, as in src/module/source.hpp.
+FINDINGS = "found.json"  # Beside the kept file, as in src/common/module/source.hpp.
 
 
 @dataclasses.dataclass(frozen=True)

@@ -2,7 +2,7 @@
 
 #include "cases/simulation.hpp"
 #include "link/messages.hpp"
-#include "shard/envelope.hpp"
+#include "shard/worker/envelope.hpp"
 
 namespace tw::cases {
 namespace {

@@ -8,7 +8,7 @@
 #include "protocol/client_frames.hpp"
 #include "recovery/old_lease.hpp"
 #include "recovery/relay.hpp"
-#include "shard/envelope.hpp"
+#include "shard/worker/envelope.hpp"
 
 namespace tw::changes {
 namespace {

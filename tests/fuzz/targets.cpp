@@ -9,7 +9,7 @@
 #include "mqtt/packets.hpp"
 #include "protocol/handshake.hpp"
 #include "replication/messages.hpp"
-#include "shard/envelope.hpp"
+#include "shard/worker/envelope.hpp"
 
 namespace tw::fuzz {
 namespace {

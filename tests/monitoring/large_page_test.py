@@ -78,7 +78,7 @@ class LargePageTest(BrowserRig):
     def setUp(self):
         super().setUp()
         node = http.server.ThreadingHTTPServer(
-            ("127.0.0.1", 0), functools.partial(Node, directory=ROOT / "src/web/page"))
+            ("127.0.0.1", 0), functools.partial(Node, directory=ROOT / "src/tools/web/page"))
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.load_cert_chain(self.give_site_certificate("node0"))
         node.socket = context.wrap_socket(node.socket, server_side=True, do_handshake_on_connect=False)

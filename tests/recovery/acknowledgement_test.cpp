@@ -1,7 +1,7 @@
 #include "link/inbound.hpp"
 #include "link/outbound.hpp"
 #include "recovery/relay.hpp"
-#include "shard/replayer.hpp"
+#include "shard/recover/replayer.hpp"
 #include "storage/sim/log_rig.hpp"
 
 namespace tw::recovery {

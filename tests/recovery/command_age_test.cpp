@@ -5,8 +5,8 @@
 #include "config/load.hpp"
 #include "protocol/client_frames.hpp"
 #include "recovery/relay.hpp"
-#include "shard/lead_book.hpp"
-#include "shard/message_ages.hpp"
+#include "shard/clock/lead_book.hpp"
+#include "shard/clock/message_ages.hpp"
 
 namespace tw::recovery {
 namespace {

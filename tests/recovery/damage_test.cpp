@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "recovery/relay.hpp"
-#include "shard/envelope.hpp"
+#include "shard/worker/envelope.hpp"
 #include "storage/log_reader.hpp"
 #include "storage/repairs.hpp"
 #include "storage/segment.hpp"

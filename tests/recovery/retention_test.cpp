@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "recovery/relay.hpp"
-#include "shard/trimmer.hpp"
+#include "shard/retain/trimmer.hpp"
 #include "storage/sim/log_rig.hpp"
 
 namespace tw::recovery {

@@ -4,7 +4,7 @@
 
 #include "protocol/client_frames.hpp"
 #include "recovery/relay.hpp"
-#include "shard/session_shares.hpp"
+#include "shard/serve/session_shares.hpp"
 
 namespace tw::recovery {
 namespace {

@@ -1,5 +1,5 @@
 #include "recovery/relay.hpp"
-#include "shard/session_shares.hpp"
+#include "shard/serve/session_shares.hpp"
 
 namespace tw::recovery {
 namespace {

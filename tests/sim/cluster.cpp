@@ -4,7 +4,7 @@
 #include "audit/verifier.hpp"
 #include "base/error.hpp"
 #include "config/load.hpp"
-#include "shard/envelope.hpp"
+#include "shard/worker/envelope.hpp"
 
 namespace tw::sim {
 namespace {

@@ -1,7 +1,7 @@
 #include "sim/host.hpp"
 
 #include "base/error.hpp"
-#include "shard/incident_store.hpp"
+#include "shard/incidents/incident_store.hpp"
 
 namespace tw::sim {
 namespace {

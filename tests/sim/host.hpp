@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "model/plan.hpp"
-#include "shard/worker.hpp"
+#include "shard/worker/worker.hpp"
 #include "sim/code.hpp"
 #include "sim/fabric.hpp"
 #include "sim/probe.hpp"

@@ -3,7 +3,7 @@
 #include "audit/listing.hpp"
 #include "audit/verifier.hpp"
 #include "base/overloaded.hpp"
-#include "shard/replayer.hpp"
+#include "shard/recover/replayer.hpp"
 
 namespace tw::simulation {
 namespace {

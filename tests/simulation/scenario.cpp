@@ -6,7 +6,7 @@
 #include "plan/planner.hpp"
 #include "random_federation/dice.hpp"
 #include "random_federation/generator.hpp"
-#include "shard/room.hpp"
+#include "shard/retain/room.hpp"
 #include "storage/sim/sim_runner.hpp"
 
 namespace tw::simulation {

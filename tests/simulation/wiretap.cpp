@@ -1,7 +1,7 @@
 #include "simulation/wiretap.hpp"
 
 #include "link/messages.hpp"
-#include "shard/envelope.hpp"
+#include "shard/worker/envelope.hpp"
 
 namespace tw::simulation {
 

@@ -1,5 +1,5 @@
 /*
- * Election, commit and the restart rule of src/replication, for three copies.
+ * Election, commit and the restart rule of src/copies/replication, for three copies.
  *
  * A vote or acknowledgement sits in a slot from when it is given until it is used, so it may be delayed for
  * any time, across its giver's restart too. A leader's own entries may be unsynced. An old disk is any prefix

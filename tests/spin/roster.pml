@@ -1,5 +1,5 @@
 /*
- * Who counts, in src/replication: three copies, and two more processes that may take any copy's place while
+ * Who counts, in src/copies/replication: three copies, and two more processes that may take any copy's place while
  * the earlier one runs on. Logs and votes are left to replication.pml.
  *
  * A new process has an empty roster. One copy at a time is replaced, but an earlier process never ends, and

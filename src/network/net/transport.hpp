@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+
+#include "net/client_table.hpp"
+#include "net/deputy.hpp"
+#include "net/detours.hpp"
+#include "shard/worker/environment.hpp"
+
+namespace tw::net {
+
+/// All of one worker's traffic: with other nodes, with the workers of its own node, and with clients.
+/// Calls come from the loop's thread, or before it starts, unless they say otherwise.
+class Transport final : public shard::Network {
+ public:
+  /// Says which frames to another node must keep their order, from a frame's head.
+  using FlowOf = Detours::FlowOf;
+
+  Transport(EventLoop& loop, const Station& station, std::uint32_t worker, Receiver& receiver,
+            FlowOf flow_of);
+
+  /// Makes a worker of the same node reachable, through memory. That may be this one.
+  void add_neighbour(Transport& neighbour);
+  /// Stays connected to a worker of another node, so that the first frame to it waits for no handshake.
+  void keep_connected(WorkerAddress peer);
+
+  /// These two take a call whose Hello has been checked. Any thread may call them.
+  void answer_peer(const protocol::PeerPurpose& caller, Stream stream);
+  void answer_client(ShardId shard, Stream stream, std::shared_ptr<const protocol::Permit> permit);
+
+  void send(WorkerAddress to, ByteView head, const SharedBytes& body) override;
+  void send(shard::ClientId to, ByteView frame) override;
+  [[nodiscard]] std::size_t unsent(shard::ClientId to) const override { return clients_.unsent(to); }
+
+  void send_signs(const std::vector<shard::Sign>& signs) override;
+  void repeat_signs(const std::vector<shard::Sign>& signs) override { deputy_.begin(signs); }
+  void stop_repeating() override { deputy_.end(); }
+
+  /// Ends the round: everything sent in it leaves. Returns how soon there must be another.
+  Duration flush();
+
+  void impair(const Impairment& impairment);
+
+ private:
+  struct Neighbour {
+    Transport* transport = nullptr;
+    Bytes frames;  // Sent to it in this round.
+  };
+
+  PeerLink& link_to(WorkerAddress peer);
+  void send_sign(const shard::Sign& sign);
+  void post_frames(WorkerAddress from, Bytes frames);
+
+  EventLoop& loop_;
+  const Station& station_;
+  WorkerAddress self_;
+  Receiver& receiver_;
+  FlowOf flow_of_;
+  Exchange exchange_;
+  ClientTable clients_;
+  std::map<WorkerAddress, PeerLink> links_;
+  Detours detours_;
+  std::map<std::uint32_t, Neighbour> neighbours_;
+  std::atomic<std::size_t> posted_bytes_ = 0;  // From neighbours, and not yet delivered.
+  Deputy deputy_{std::bind_front(&Transport::send_sign, this)};
+};
+
+}  // namespace tw::net

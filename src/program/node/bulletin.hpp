@@ -1,0 +1,18 @@
+#pragma once
+
+// What a node tells the process that started it, as frames on the descriptor that --status-fd names.
+
+#include <variant>
+
+#include "protocol/directory.hpp"
+#include "shard/worker/environment.hpp"
+
+namespace tw::node {
+
+/// Its shards are open and it listens.
+struct Ready {};
+
+/// Counters come a few times a second and at exit. They cover the whole process.
+using Bulletin = std::variant<Ready, shard::Counters, protocol::StopOutcome>;
+
+}  // namespace tw::node

@@ -1,0 +1,197 @@
+#include "node/setup.hpp"
+
+#include <malloc.h>
+
+#include "config/load.hpp"
+#include "folder/grown_facts.hpp"
+#include "net/listener.hpp"
+#include "node/arithmetic.hpp"
+#include "node/fit.hpp"
+#include "node/gains.hpp"
+#include "node/identity.hpp"
+#include "node/logging.hpp"
+#include "os/system_clock.hpp"
+#include "shard/clock/clock_check.hpp"
+#include "storage/sealed.hpp"
+
+namespace tw::node {
+namespace {
+
+std::optional<LastStart> last_start_of(const containment::Legacy& legacy) {
+  if (legacy.last_start().empty()) return std::nullopt;
+  return from_bytes<LastStart>(legacy.last_start());
+}
+
+void warn_of_fallback(std::string_view what, const std::exception& refusal) {
+  spdlog::warn(
+      "nobody asked for this restart, so it keeps the {} that it had. Any other start would fail: {}", what,
+      refusal.what());
+}
+
+Cluster choose_cluster(const Options& options, const std::optional<LastStart>& last) {
+  if (!last) return config::read_cluster(options.cluster);
+  try {
+    Cluster cluster = config::read_cluster(options.cluster);
+    require_fit(cluster, last->cluster);
+    // Its new address may be that of a host to which it has yet to be moved.
+    cluster.nodes[find_node(cluster, options.name)] =
+        last->cluster.nodes[find_node(last->cluster, options.name)];
+    return cluster;
+  } catch (const Error& refusal) {
+    warn_of_fallback("cluster", refusal);
+    return last->cluster;
+  }
+}
+
+net::Station locate(const Options& options, const std::optional<LastStart>& last) {
+  net::Station station{.cluster = choose_cluster(options, last)};
+  station.node = find_node(station.cluster, options.name);
+  if (auto credentials = load_credentials(options)) station.secure_with(std::move(credentials));
+  return station;
+}
+
+folder::DataFolder lock_folder(const Options& options) {
+  const std::filesystem::path path = options.data / options.name;
+  if (!folder::is_data_folder(path)) {
+    throw Error(
+        "{} is not a node's data folder. `tagwarden init` creates one for a new federation, and "
+        "`tagwarden init --replace` one that stands in for a lost disk",
+        path.string());
+  }
+  return folder::DataFolder{path, {.node_name = options.name}};
+}
+
+std::string choose_host(const Options& options, const NodeSpec& self) {
+  const std::string& host = options.listen.empty() ? self.host : options.listen;
+  if (!identity_of(options).empty() || net::is_loopback(host)) return host;
+  throw Error(
+      "{} would listen on {}, which is not a loopback address, and that needs certificates. Make them with "
+      "`tagwarden certify --cluster {}`",
+      self.name, host, options.cluster.string());
+}
+
+/// Debian's /etc/hosts gives a machine's own name the address 127.0.1.1.
+void warn_if_out_of_reach(const std::string& listen_host, const Cluster& cluster) {
+  boost::system::error_code is_a_name;
+  boost::asio::ip::make_address(listen_host, is_a_name);
+  const auto elsewhere = [&](const NodeSpec& node) { return node.host != listen_host; };
+  if (is_a_name && listen_host != "localhost" && std::ranges::any_of(cluster.nodes, elsewhere) &&
+      net::is_loopback(listen_host)) {
+    spdlog::warn("{} is a loopback address here, so no other host can call. Mend /etc/hosts, or use --listen",
+                 listen_host);
+  }
+}
+
+Code load_code(const Options& options, const Setup& setup, const Cluster& planned) {
+  Code code;
+  if (options.federation.empty()) {
+    require_fit(setup.station.cluster, planned);
+    code.catalog = load_fitting_module(options.modules, setup.shards);
+  } else {
+    code = load_fitting(options.federation, setup.station.cluster, setup.folder.load_plan(),
+                        std::ranges::any_of(setup.shards, &ShardSpec::runs_python));
+  }
+  require_fit_with_kept(code.catalog, setup.shards, setup.folder,
+                        [&] { return ask_for_facts(setup.station); });
+  folder::keep_code(setup.folder, code.catalog);
+  return code;
+}
+
+Code choose_code(const Options& options, const Setup& setup, const Cluster& planned) {
+  try {
+    return load_code(options, setup, planned);
+  } catch (const std::exception& refusal) {
+    if (!setup.last_start) throw;
+    warn_of_fallback("code and time limits", refusal);
+    return {load_again(setup.last_start->modules, setup.folder), setup.last_start->time_limits};
+  }
+}
+
+/// An operator's consent is for the code that was started with it, and ends for good with other code.
+std::vector<CodeId> choose_stood_in_for(const Options& options, const abi::Catalog& catalog,
+                                        containment::Legacy& legacy) {
+  if (options.stands_in_for.empty()) return {};
+  CodeId all = unknown_code;
+  for (const LastStart::Module& module : modules_of(catalog)) all += module.id;
+  if (legacy.note_code(all)) return options.stands_in_for;
+  spdlog::info("--stand-in-for no longer counts, since this node has had other code since it was given");
+  return {};
+}
+
+std::vector<Fault> read_faults(const Options& options, const Plan& plan) {
+  std::vector<Fault> faults;
+  for (const std::string& spec : options.faults) {
+    faults.push_back(parse_fault(spec, options.resume_at.value_or(Time{}), plan));
+    if (faults.back().by_signal())
+      throw Error("the fault \"{}\" is one that only `tagwarden up` can cause", spec);
+  }
+  return faults;
+}
+
+}  // namespace
+
+NodeId find_node(const Cluster& cluster, const std::string& name) {
+  const auto found = std::ranges::find(cluster.nodes, name, &NodeSpec::name);
+  if (found == cluster.nodes.end()) throw Error("the cluster file has no node named \"{}\"", name);
+  return static_cast<NodeId>(found - cluster.nodes.begin());
+}
+
+Setup::Setup(const Options& options, containment::Legacy& legacy)
+    : last_start(last_start_of(legacy)),
+      station(locate(options, last_start)),
+      folder(lock_folder(options)),
+      listen_host(choose_host(options, station.cluster.nodes[station.node])) {
+  warn_if_out_of_reach(listen_host, station.cluster);
+  const folder::Identity& identity = folder.identity();
+  station.federation = from_bytes<std::uint64_t>(ByteView{identity.id}.first(sizeof(std::uint64_t)));
+  station.plan =
+      storage::checksum(to_bytes(identity), 0);  // A change may end in a plan that it has had before.
+  station.generation = identity.generation;
+  folder::NodePlan part = folder.load_node_plan();
+  shards = std::move(part.shards);
+  name = std::move(part.name);
+  legend = std::move(part.legend);
+  stops = std::move(part.stops);
+  Code code = choose_code(options, *this, part.cluster);
+  catalog = std::move(code.catalog);
+  facts = folder::note_facts(folder, catalog);
+  if (!code.time_limits.empty()) {
+    for (ShardSpec& shard : shards) {
+      for (FederateSpec& federate : shard.federates) federate.time_limit = code.time_limits[federate.id];
+    }
+  }
+  legacy.set_start(to_bytes(LastStart{station.cluster, modules_of(catalog), std::move(code.time_limits)}));
+  last_start.reset();
+  codes.emplace(catalog,
+                folder::KeptCode::Options{.folders = {folder.path()},
+                                          .stood_in_for = choose_stood_in_for(options, catalog, legacy),
+                                          .notes_use = true,
+                                          .warn = [](const std::string& text) { spdlog::warn("{}", text); }});
+  if (!options.faults.empty()) faults = read_faults(options, folder.load_plan());
+  ::malloc_trim(0);  // The rest of the federation is not needed again.
+
+  station.origin = Duration{identity.origin_ns};
+  station.correction = [this] { return clock.correction(); };
+  // Before any worker starts, since one may have no peer of its own.
+  for (const ShardSpec& shard : shards)
+    clock.declare(shard.max_skew, !shard::clock_witnesses(shard, station.node).empty());
+  station.met_far_clock = [this](NodeId peer, Time wall, Duration bound) {
+    const Duration now = os::read_clock(CLOCK_MONOTONIC);
+    clock.hear_of_far_clock({.node = peer, .wall = {wall - now, bound}, .heard_at = now});
+  };
+  station.now = [this, ahead = options.ahead] {
+    const Time now = os::wall_time() - station.origin + ahead;
+    return now + conditions_at(faults, station.node, now).skew.step;
+  };
+  station.warn = [](const std::string& text) { spdlog::warn("{}", text); };
+  settle_arithmetic(station, folder, shards);
+  clock_record.emplace(folder.path(), clock, station.origin - options.ahead);
+}
+
+Plan Setup::load_plan() const {
+  Plan plan = folder.load_plan();
+  plan.cluster = station.cluster;
+  return plan;
+}
+
+}  // namespace tw::node

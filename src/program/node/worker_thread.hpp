@@ -1,0 +1,88 @@
+#pragma once
+
+#include <future>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "node/crash_series.hpp"
+#include "node/rehearsal.hpp"
+#include "node/stored_copies.hpp"
+#include "node/witness.hpp"
+#include "shard/worker/worker.hpp"
+
+namespace tw::node {
+
+/// One shard::Worker on a thread of its own, with real sockets, logs and clocks.
+class WorkerThread final : net::Receiver {
+ public:
+  WorkerThread(const Surroundings& surroundings, std::uint32_t number);
+  ~WorkerThread() override;
+
+  /// Before `start`. Throws Error, and storage::Damaged if no other copy can refill a damaged log.
+  void open(const ShardSpec& spec);
+  net::Transport& transport() { return transport_; }
+  void start();
+
+  /// Ends the thread once its shards have handed over what they can.
+  void retire();
+  /// Ends the thread after its current round.
+  void quit();
+
+  void set_drained(bool drained);
+  /// Any thread may call it. The answer never comes if the worker is stuck or has ended.
+  std::future<std::map<ShardId, protocol::ShardStatus>> ask_status(bool brief);
+
+  [[nodiscard]] bool ended() const { return ended_; }
+
+  /// At most a tenth of a second old.
+  [[nodiscard]] shard::Counters counters() const;
+  /// Whether all its copies have, at some time, passed the restart rule.
+  [[nodiscard]] bool recovered() const { return recovered_; }
+  [[nodiscard]] const metrics::Recorder& recorder() const { return witness_.recorder(); }
+
+ private:
+  void run();
+  void add(const StoredCopy& copy);
+  void connect_ahead(const ShardSpec& spec);
+  void loop();
+  void restart_damaged_copies();
+  void heed_verdicts();
+  protocol::ShardStatus status(ShardId shard, bool brief);
+  void publish_counters();
+  void on_halted(const ShardSpec& shard, const std::string& reason);
+
+  void on_peer_frame(WorkerAddress from, ByteView frame) override;
+  void on_peer_connected(WorkerAddress peer) override { worker_->on_peer_connected(peer); }
+  void on_peer_lost(WorkerAddress peer) override { worker_->on_peer_lost(peer); }
+  void on_client_frame(shard::ClientId client, ShardId shard, ByteView frame,
+                       const protocol::Permit& permit) override;
+  void on_client_closed(shard::ClientId client, ShardId shard) override;
+
+  Surroundings around_;
+  WorkerAddress self_;
+  net::EventLoop loop_;
+  net::Transport transport_;
+  os::SystemClock clock_;
+  StoredCopies copies_{around_, [this] { loop_.wake(); }};
+  std::set<ShardId> damaged_;
+  CrashSeries crash_series_{around_};
+  Rehearsal rehearsal_{around_.faults, self_.node, transport_, clock_};
+  Witness witness_{around_, clock_, std::bind_front(&WorkerThread::on_halted, this)};
+  std::unique_ptr<Shelf> shelf_;
+  std::optional<history::Bookmarks> bookmarks_;
+  std::optional<shard::Worker> worker_;  // It holds the users' objects, so it ends on the guarded thread.
+
+  bool realtime_ = false;
+  bool drained_ = around_.folder.drained();
+  bool retiring_ = false;
+  bool quitting_ = false;
+  std::atomic<bool> ended_ = false;
+
+  std::atomic<bool> recovered_ = false;
+  mutable std::mutex counters_mutex_;
+  shard::Counters counters_;
+  std::jthread thread_;
+};
+
+}  // namespace tw::node

@@ -1,0 +1,128 @@
+#include "shard/lead/admission.hpp"
+
+#include <fmt/core.h>
+
+#include "base/overloaded.hpp"
+
+namespace tw::shard {
+namespace {
+
+/// How far past the front of its backlog a swamped shard still takes messages in.
+constexpr Duration read_ahead = std::chrono::milliseconds{50};
+constexpr std::size_t most_waiting_bytes = std::size_t{64} << 20U;
+constexpr std::size_t most_bytes_past_stop = std::size_t{4} << 20U;
+
+/// Time::min() if it has no message.
+Time first_tag_in(ByteView parcel) {
+  link::unpack_parcel(parcel);
+  Time first = Time::min();
+  const auto note = [&first](const history::Arrive& message) { first = message.tag.time; };
+  for (history::Reader reader{parcel}; first == Time::min() && !reader.done();) reader.next(note);
+  return first;
+}
+
+}  // namespace
+
+Time Admission::limit() const { return later_by(parts_.engine.backlog_front(), read_ahead); }
+
+Time Admission::limit_for_clients() const {
+  const bool has_enough = taken_past_stop_ > most_bytes_past_stop && counted_stop_ == parts_.state.stop;
+  return has_enough && stop_needs_no_ingress() ? Time::min() : limit();
+}
+
+bool Admission::stop_needs_no_ingress() const {
+  const std::optional<Tag>& stop = parts_.state.stop;
+  if (!stop || parts_.engine.now() <= stop->time) return false;
+  if (std::exchange(checked_stop_, *stop) != *stop) ports_past_stop_ = channels_past_stop_ = 0;
+  const std::vector<order::Member>& members = parts_.state.members;
+  while (ports_past_stop_ < members.size() && (members[ports_past_stop_].type->kind != abi::Kind::ingress ||
+                                               parts_.engine.next_ingress_tag(ports_past_stop_) > *stop))
+    ++ports_past_stop_;
+  if (ports_past_stop_ == members.size()) return true;
+  // A port that is short of the stop may hold up another shard, though this one has nothing left to run.
+  const std::vector<order::ChannelState>& channels = parts_.state.channels;
+  while (channels_past_stop_ < channels.size() &&
+         (!channels[channels_past_stop_].exported || channels[channels_past_stop_].frontier > *stop))
+    ++channels_past_stop_;
+  return channels_past_stop_ == channels.size() && parts_.engine.reached_stop();
+}
+
+void Admission::on_link_frame(WorkerAddress from, const Envelope& envelope, ByteView message) {
+  const bool queues = parcels_.holds(envelope.from);
+  if (envelope.kind != Envelope::Kind::parcel || (!queues && limit() == forever))
+    return links_.receive(from, envelope, message, clock_.monotonic());
+  const Time tag = first_tag_in(message);
+  if (!queues && tag <= limit()) return links_.receive(from, envelope, message, clock_.monotonic());
+  parcels_.add(envelope.from, tag, message.size(), [this, from, envelope, copy = copy_of(message)] {
+    try {
+      links_.receive(from, envelope, copy, clock_.monotonic());
+    } catch (const DecodeError& error) {
+      parts_.observer.warn(parts_.spec,
+                           fmt::format("a parcel from shard {} is dropped: {}", envelope.from, error.what()));
+    }
+  });
+  while (parcels_.bytes() > most_waiting_bytes) parcels_.open_next();
+}
+
+Time Admission::first_tag(const protocol::Request& request) const {
+  const auto* publish = std::get_if<protocol::Publish>(&request);
+  if (publish == nullptr || publish->count == 0) return Time::min();
+  ByteView items = publish->items;
+  const protocol::ItemView item = protocol::take_item(items);
+  const Tag stamp{parts_.engine.now()};
+  return item.tag.value_or(std::min(item.progress.value_or(stamp), stamp)).time;
+}
+
+bool Admission::is_waited_for(ClientId client, const protocol::Publish& request) const {
+  ByteView items = request.items;
+  for (std::size_t left = request.count; left > 0; --left) {
+    if (fence_.admits(protocol::take_item(items).federate)) return true;
+  }
+  return std::ranges::any_of(ingress_.unsaved_of(client), [&](const protocol::Unsaved& port) {
+    return port.last >= request.first_number && fence_.admits(port.federate);
+  });
+}
+
+void Admission::on_request(ClientId client, const protocol::Request& request,
+                           const protocol::Permit& permit) {
+  const Time tag = first_tag(request);
+  const bool queues = requests_.holds(client);
+  if (!queues && tag <= limit_for_clients()) return serve(client, request, permit);
+  if (requests_.bytes() > most_waiting_bytes) {
+    // The client sends again all that is unsaved.
+    requests_.forget(client);
+    return ingress_.turn_away(client,
+                              fmt::format("shard {} is sent more messages than it can run", parts_.spec.id));
+  }
+  requests_.add(client, tag, to_bytes(request).size(),
+                [this, client, request, permit] { serve(client, request, permit); });
+}
+
+void Admission::serve(ClientId client, const protocol::Request& request, const protocol::Permit& permit) {
+  std::visit(
+      Overloaded{[&](const protocol::OpenSession& open) { ingress_.open(client, open, permit); },
+                 [&](const protocol::Publish& publish) {
+                   const std::optional<Tag>& stop = parts_.state.stop;
+                   if (std::exchange(counted_stop_, stop) != stop) taken_past_stop_ = 0;
+                   if (stop && first_tag(request) > stop->time) taken_past_stop_ += publish.items.size();
+                   const bool fenced = fence_.limits_ingress() && !is_waited_for(client, publish);
+                   ingress_.publish(client, publish, permit, fenced ? fence_.describe_limit() : no_room_());
+                 },
+                 [&](const protocol::GetProgress& asked) { ingress_.tell_progress(client, asked, permit); },
+                 [&](const protocol::GetEpoch& asked) { ingress_.tell_epoch(client, asked); },
+                 [&](const protocol::ListShards& wanted) { ingress_.list_shards(client, wanted); },
+                 [&](const protocol::CloseSession&) { ingress_.close(client); }, [](const auto&) {}},
+      request);
+}
+
+void Admission::forget(ClientId client) {
+  requests_.forget(client);
+  ingress_.forget(client);
+}
+
+void Admission::admit_some() {
+  if (parcels_.has_due(limit())) parcels_.open_next();
+  if (requests_.has_due(limit_for_clients())) requests_.open_next();
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "base/clock.hpp"
+#include "protocol/permit.hpp"
+#include "shard/lead/anteroom.hpp"
+#include "shard/lead/fence.hpp"
+#include "shard/lead/links.hpp"
+#include "shard/serve/ingress_desk.hpp"
+
+namespace tw::shard {
+
+template <class T>
+concept SessionRequest = std::same_as<T, protocol::OpenSession> || std::same_as<T, protocol::Publish> ||
+    std::same_as<T, protocol::GetProgress> || std::same_as<T, protocol::CloseSession> ||
+    std::same_as<T, protocol::GetEpoch> || std::same_as<T, protocol::ListShards>;
+
+/// Decides when parcels and clients' messages enter a shard. As a rule that is at once. But a swamped shard
+/// takes in only a little more than it has run, since deep queues would fill memory and slow it further. A
+/// stopped one takes only so much from clients.
+class Admission {
+ public:
+  /// Says why the shard cannot commit more just now, if that is so.
+  using NoRoom = std::function<std::optional<std::string>()>;
+
+  Admission(const LeaderParts& parts, Links& links, const Fence& fence, Clock& clock, NoRoom no_room)
+      : parts_(parts),
+        links_(links),
+        fence_(fence),
+        clock_(clock),
+        no_room_(std::move(no_room)),
+        ingress_(parts) {}
+
+  /// Throws DecodeError.
+  void on_link_frame(WorkerAddress from, const Envelope& envelope, ByteView message);
+  /// It holds a SessionRequest.
+  void on_request(ClientId client, const protocol::Request& request, const protocol::Permit& permit);
+  void forget(ClientId client);
+
+  /// Frames wait that the shard now needs, so nothing may time out.
+  [[nodiscard]] bool has_due() const {
+    if (parcels_.empty() && requests_.empty()) [[likely]]
+      return false;
+    return parcels_.has_due(limit()) || requests_.has_due(limit_for_clients());
+  }
+  /// Lets in a due frame of each kind.
+  void admit_some();
+
+ private:
+  [[nodiscard]] Time limit() const;
+  [[nodiscard]] Time limit_for_clients() const;
+  [[nodiscard]] bool stop_needs_no_ingress() const;
+  [[nodiscard]] Time first_tag(const protocol::Request& request) const;
+  /// The fence admits one of the request's ports, or one whose items the client has behind it.
+  [[nodiscard]] bool is_waited_for(ClientId client, const protocol::Publish& request) const;
+  void serve(ClientId client, const protocol::Request& request, const protocol::Permit& permit);
+
+  LeaderParts parts_;
+  Links& links_;
+  const Fence& fence_;
+  Clock& clock_;
+  NoRoom no_room_;
+  IngressDesk ingress_;
+  Anteroom parcels_;
+  Anteroom requests_;
+  std::optional<Tag> counted_stop_;
+  std::size_t taken_past_stop_ = 0;  // Bytes, past that stop.
+  mutable Tag checked_stop_;
+  mutable std::uint32_t ports_past_stop_ = 0;  // No ingress port before this federate is short of that stop.
+  mutable Channel channels_past_stop_ = 0;     // Nor is any exported channel before this one.
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,160 @@
+#include "shard/lead/code_keeper.hpp"
+
+#include "order/code.hpp"
+#include "order/snapshot.hpp"
+
+namespace tw::shard {
+namespace {
+
+using namespace std::chrono_literals;
+
+// While deadlines are being kept, a portion of moves ends at the first of these.
+constexpr int portion_federates = 256;
+constexpr Duration portion_time = 250us;
+constexpr Duration between_portions = 10ms;
+
+bool runs_code(const order::Member& member) {
+  return member.type->kind == abi::Kind::federate && member.health == order::Health::sound;
+}
+
+Time remake_until(const Tables& tables, bool at_end) {
+  return std::max({tables.remake.until, tables.lease.bound, at_end ? tables.lease.until : Time::min()});
+}
+
+}  // namespace
+
+std::optional<CodeId> lacking_code(const order::State& state, const Tables& tables, bool at_end) {
+  // One that is in quarantine needs no code until its release.
+  for (const auto& [federate, code] : state.lacking) {
+    if (!state.members[federate].quarantined) return code;
+  }
+  const Time until = remake_until(tables, at_end);
+  if (until == Time::min()) return std::nullopt;
+  for (const auto& [federate, parked] : state.parked) {
+    const order::Member& member = state.members[federate];
+    // No earlier start has noted that unnamed code got past its bound, so only an open lease counts.
+    if (state.made_by[federate] == unknown_code && !(at_end && tables.lease.in_force())) continue;
+    if (!parked.failure && !member.quarantined && member.floor.time < until) return state.made_by[federate];
+  }
+  return std::nullopt;
+}
+
+void settle_code(order::State& state, Tables& tables, history::Writer& batch) {
+  if (state.codes == nullptr) return;
+  const Time until = remake_until(tables, true);
+  if (std::exchange(tables.remake.until, until) != until) batch.note(tables.remake);
+  for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
+    const order::Member& member = state.members[federate];
+    if (!runs_code(member) || (member.instance && !order::is_stood_in_for(state, federate))) continue;
+    const CodeId code = state.made_by[federate];
+    const bool stands_in = order::may_stand_in(state, federate);
+    if (!stands_in && member.floor.time < until) {
+      if (!member.instance) order::require_instance(state, federate);
+      if (member.instance && !order::is_stood_in_for(state, federate)) continue;
+      state.mark_broken(
+          federate, member.floor,
+          fmt::format("it has steps to make again that only the code {} may make", code_name(code)));
+    } else if (order::Handover handover = order::hand_to_own_code(state, federate); handover.refusal) {
+      state.mark_broken(federate, member.floor, std::move(*handover.refusal));
+    } else {
+      batch.note(handover.note);
+      // Until its next snapshot, a node that is not a stand-in needs the earlier code.
+      if (stands_in && code != unknown_code) tables.moved_at[federate] = tables.last_snapshots[federate];
+    }
+  }
+}
+
+CodeKeeper::CodeKeeper(const LeaderParts& parts, const CodeRoll& roll, Clock& clock)
+    : parts_(parts), roll_(roll), clock_(clock), agreed_(roll.is_agreed(clock.monotonic())) {
+  const order::State& state = parts.state;
+  if (state.codes == nullptr) return;
+  for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
+    if (runs_code(state.members[federate]) && state.made_by[federate] != order::own_code(state, federate))
+      behind_.insert(behind_.end(), federate);
+  }
+  if (!agreed_ || behind_.empty()) return;
+  // The earlier code may be what failed, so it makes no more steps than it must.
+  parts.engine.before_each_step([this](std::uint32_t federate, Tag tag) {
+    if (agreed_ && tag.time >= parts_.tables.remake.until && behind_.erase(federate) > 0) move_on(federate);
+  });
+}
+
+Duration CodeKeeper::poll(Duration now) {
+  const bool remaking = parts_.tables.remake.until != Time::min();
+  if (behind_.empty() && !remaking) return forever;
+  if (now < next_look_) return next_look_;
+  if (remaking) end_remake();
+  agreed_ = roll_.is_agreed(now);
+  int left = agreed_ ? portion_federates : 0;
+  for (auto next = behind_.begin(); left > 0 && next != behind_.end();) {
+    const std::uint32_t federate = *next++;
+    if (!has_remade(federate)) continue;
+    behind_.erase(federate);
+    parts_.long_work.save([&] { move_on(federate); });
+    left = clock_.monotonic() - now < portion_time ? left - 1 : 0;
+  }
+  if (behind_.empty()) parts_.engine.before_each_step(nullptr);
+  return next_look_ = now + between_portions;
+}
+
+bool CodeKeeper::has_remade(std::uint32_t federate) const {
+  const order::Member& member = parts_.state.members[federate];
+  const Tag end{parts_.tables.remake.until};
+  if (member.type->kind != abi::Kind::federate) return true;
+  if (member.open) return member.open_tag.tag >= end;
+  if (member.floor >= end) return true;
+  // What a broken federate has scheduled is not known.
+  return member.health == order::Health::sound && member.next_event() >= end &&
+         std::ranges::all_of(member.inputs,
+                             [end](const order::Input& input) { return input.settled_before(end); });
+}
+
+// Frontiers are not logged, so a later leader could not tell that a quiet federate had got past it.
+void CodeKeeper::end_remake() {
+  const std::size_t all = parts_.state.members.size();
+  while (remade_ < all && has_remade(remade_)) ++remade_;
+  if (remade_ == all) parts_.engine.note(parts_.tables.remake = {});
+}
+
+void CodeKeeper::move_on(std::uint32_t federate) {
+  const order::Member& member = parts_.state.members[federate];
+  if (!runs_code(member)) return;
+  try {
+    const order::Handover handover = order::hand_to_own_code(parts_.state, federate);
+    if (!handover.refusal) {
+      parts_.tables.moved_at[federate] = parts_.gate.open_index();
+      return parts_.engine.note(handover.note);
+    }
+    if (!refusal_.empty()) return;
+    refusal_ = fmt::format("{} keeps the code {}, since with the code {} {}",
+                           parts_.spec.federates[federate].name, code_name(parts_.state.made_by[federate]),
+                           code_name(handover.note.code), *handover.refusal);
+    parts_.observer.warn(parts_.spec, refusal_);
+  } catch (const order::SaveFailed& failure) {
+    parts_.engine.quarantine(federate, member.floor, std::string{order::save_failure} + failure.what());
+  }
+}
+
+std::optional<std::uint32_t> CodeKeeper::moving() const {
+  const auto is_sound = [this](std::uint32_t federate) { return runs_code(parts_.state.members[federate]); };
+  // Without agreement nothing moves, and each other copy says itself if it lacks the code that runs.
+  if (const auto next = std::ranges::find_if(behind_, is_sound); agreed_ && next != behind_.end())
+    return *next;
+  for (const auto& [federate, index] : parts_.tables.moved_at) {
+    if (is_sound(federate)) return federate;
+  }
+  return std::nullopt;
+}
+
+std::vector<CodeId> CodeKeeper::running() const {
+  const order::State& state = parts_.state;
+  std::vector<CodeId> codes;
+  for (std::uint32_t federate = 0; federate < state.made_by.size(); ++federate) {
+    const CodeId code = state.made_by[federate];
+    if (code != unknown_code && std::ranges::count(codes, code) == 0 && !state.members[federate].quarantined)
+      codes.push_back(code);
+  }
+  return codes;
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <set>
+
+#include "base/clock.hpp"
+#include "shard/lead/leader_parts.hpp"
+#include "shard/recover/code_roll.hpp"
+
+namespace tw::shard {
+
+/// Code that a copy with this replayed state does not have, and cannot lead without. `at_end` of the log,
+/// that includes the code for steps that were lost under a lease.
+std::optional<CodeId> lacking_code(const order::State& state, const Tables& tables, bool at_end);
+
+/// For a leader's first batch, before any of the federates' code runs. Afterwards each has an instance of
+/// code that the log names, or is broken.
+void settle_code(order::State& state, Tables& tables, history::Writer& batch);
+
+/// Moves a leader's federates from the code that the log names to this process's own. That waits until the
+/// other copies have it too, and until the federate is past any step that may have been let out and lost.
+class CodeKeeper {
+ public:
+  CodeKeeper(const LeaderParts& parts, const CodeRoll& roll, Clock& clock);
+
+  /// Returns when to call it again.
+  Duration poll(Duration now);
+  /// The code of the federates that are not in quarantine.
+  [[nodiscard]] std::vector<CodeId> running() const;
+  /// A federate that is about to move, or has not been saved since it did. A disk that was replaced now would
+  /// lack the code to replay it.
+  [[nodiscard]] std::optional<std::uint32_t> moving() const;
+  /// Why the own code could not take some federate over. It keeps the code that it has.
+  [[nodiscard]] const std::string& refusal() const { return refusal_; }
+
+ private:
+  [[nodiscard]] bool has_remade(std::uint32_t federate) const;
+  void end_remake();
+  void move_on(std::uint32_t federate);
+
+  LeaderParts parts_;
+  const CodeRoll& roll_;
+  Clock& clock_;
+  std::set<std::uint32_t> behind_;  // Federates with other code than the own.
+  bool agreed_;
+  std::uint32_t remade_ = 0;  // The federates before this one are past the remake.
+  Duration next_look_ = Duration::min();
+  std::string refusal_;
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,166 @@
+#include "shard/lead/fence.hpp"
+
+#include <fmt/core.h>
+
+#include "order/snapshot.hpp"
+
+namespace tw::shard {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A review takes a pass over the federates.
+constexpr Duration between_busy_reviews = 20ms;
+constexpr Duration between_reviews = 250ms;
+/// Space comes back only at a trim, so a full shard writes little more than this between two.
+constexpr std::uint64_t pace_bytes = std::uint64_t{8} << 20U;
+/// Overdue ticks may cover this much between two trims whatever they write, or a busy shard would never catch
+/// up.
+constexpr Duration least_pace = between_reviews * 3 / 2;
+constexpr std::uint64_t most_untaken_bytes = std::uint64_t{16} << 20U;
+constexpr std::uint64_t untaken_share = 64;
+/// Waiting inputs that are less than this share of what is stored are not what fills the shard.
+constexpr std::uint64_t backlog_share = 64;
+/// The fence may leave behind federates that together have this share of the waiting inputs.
+constexpr std::uint64_t left_behind_share = 8;
+
+bool shares_a_loop(const ShardSpec& spec, ShardId other) {
+  return std::ranges::any_of(
+      spec.loops, [other](const LoopSpec& loop) { return std::ranges::count(loop.other_shards, other) > 0; });
+}
+
+/// Where the bulk of the waiting inputs begins, if they are a backlog, or else the oldest event. A federate
+/// that waits with little must not keep the others from making room. Once it has more, it counts again.
+Time start_of_backlog(const LeaderParts& parts, std::uint64_t stored) {
+  std::vector<std::pair<Time, std::uint64_t>> waiting;
+  std::uint64_t total = 0;
+  const Time now = parts.engine.now();
+  for (const order::Member& member : parts.state.members) {
+    const std::uint64_t bytes = order::backlog_bytes(member);
+    const Time next = member.next_event().time;
+    if (bytes == 0 || next >= now) continue;
+    waiting.emplace_back(next, bytes);
+    total += bytes;
+  }
+  if (total > stored / backlog_share) {
+    std::ranges::sort(waiting);
+    std::uint64_t behind = 0;
+    for (const auto& [next, bytes] : waiting) {
+      behind += bytes;
+      if (behind > total / left_behind_share) return next;
+    }
+  }
+  return parts.engine.oldest_event().time;
+}
+
+}  // namespace
+
+// Overdue ticks can be made faster than any log is trimmed.
+bool Fence::outruns_disk() const {
+  return (parts_.engine.is_far_behind() || parts_.engine.is_paused()) &&
+         room_.used() >= room_.disk_limit(Room::reserve);
+}
+
+bool Fence::is_out_of_disk() const {
+  // A small backlog is not what fills a disk, and is not worth a deadline.
+  const std::uint64_t small = std::min(parts_.spec.retention.quota_bytes, pace_bytes);
+  return room_.has_backlog() && room_.used() >= std::max(small, room_.disk_limit(Room::last_reserve));
+}
+
+Time Fence::oldest_in(Receivers which, Duration now) const {
+  Time oldest = forever;
+  for (const link::Outbound& link : links_.exports().links()) {
+    const std::optional<link::Full> full = link.receiver_full(now);
+    // What a held link does not carry waits here. Anything else would go on filling the receiver.
+    if (full &&
+        (which == Receivers::all || (!full->holds_link && (full->out_of_disk || !parts_.spec.realtime))))
+      oldest = std::min(oldest, full->oldest);
+  }
+  return oldest;
+}
+
+Duration Fence::due_at(Duration now) const {
+  if (is_full() ? logged_ >= pace_bytes && !past_pace_ : room_.at_quota() || outruns_disk())
+    return Duration::min();
+  const bool busy = position_ == Time::min() ||
+                    (is_full() && parts_.engine.activity() != reviewed_activity_) ||
+                    later_by(oldest_in(Receivers::binding, now), lead_) != for_receivers_;
+  const Duration due = reviewed_at_ + (busy ? between_busy_reviews : between_reviews);
+  return is_full() && past_pace_ ? std::min(due, pace_ends_at_) : due;
+}
+
+bool Fence::review(Duration now) {
+  order::Engine& engine = parts_.engine;
+  reviewed_at_ = now;
+  reviewed_activity_ = engine.activity();
+  const Time reached = std::min(position_, engine.horizon());
+  paced_from_ = std::min(paced_from_, reached);
+  if (now >= pace_ends_at_) {
+    paced_from_ = reached;
+    pace_ends_at_ = now + between_reviews;
+    logged_ = 0;
+  }
+  past_pace_ = logged_ >= pace_bytes;
+  const bool pauses = parts_.spec.realtime ? is_out_of_disk() : room_.at_quota();
+  Time position = for_receivers_ = later_by(oldest_in(Receivers::binding, now), lead_);
+  awaited_ = forever;
+  if (room_.at_quota() || outruns_disk()) {
+    if (!untaken_) untaken_.emplace(parts_, links_.exports());
+    const bool stands = untaken_->most(now) > std::min(most_untaken_bytes, room_.used() / untaken_share);
+    if (!stands) awaited_ = std::min(start_of_backlog(parts_, room_.used()), oldest_in(Receivers::all, now));
+    if (pauses) position = stands ? Time::min() : later_by(awaited_, lead_);
+    if (past_pace_ && (pauses || outruns_disk()))
+      position = std::min(position, pauses ? reached : std::max(reached, later_by(paced_from_, least_pace)));
+  } else {
+    untaken_.reset();
+  }
+  for (const InboundLinkSpec& link : parts_.spec.inbound)
+    links_.set_full(link.from, is_full() ? tell(link, pauses) : std::nullopt);
+  return engine.pause_after(position_ = position);
+}
+
+// A shard that goes on for its deadlines goes by the reader that is furthest, so that a stuck one blinds no
+// other.
+std::optional<link::Full> Fence::tell(const InboundLinkSpec& link, bool pauses) const {
+  const order::State& state = parts_.state;
+  Tag first = Tag::never();
+  Tag last{Time::min()};
+  Tag known = Tag::never();
+  for (const order::ChannelState& channel :
+       std::span{state.channels}.subspan(link.first_channel, link.imports.size())) {
+    for (const order::Reader& reader : channel.readers) {
+      const Tag event = state.members[reader.federate].next_event();
+      first = std::min(first, event);
+      last = std::max(last, event);
+      known = std::min(known, reader.input->known);
+    }
+  }
+  // A reader that the fence has left behind does not hold back what the backlog needs.
+  if (pauses && awaited_ != forever) first = std::max(first, Tag{awaited_});
+  const Tag oldest = pauses ? first : std::max(first, last);
+  // A stop waits for all that its senders have.
+  if (oldest == Tag::never() || (state.stop && oldest > *state.stop)) return std::nullopt;
+  // A loop's bound rests on its reports, and on each message between its shards.
+  return link::Full{
+      .oldest = oldest.time,
+      .holds_link = known.time > later_by(oldest.time, lead_) && !shares_a_loop(parts_.spec, link.from),
+      .out_of_disk = is_out_of_disk()};
+}
+
+bool Fence::admits(std::uint32_t port) const {
+  const std::vector<FederateSpec>& federates = parts_.spec.federates;
+  if (port >= federates.size() || parts_.state.members[port].type->kind != abi::Kind::ingress) return false;
+  const Time next = parts_.engine.next_ingress_tag(port).time;
+  if (!room_.at_quota()) return next <= for_receivers_;
+  // A backlog that waits for this very client would never drain without it.
+  return federates[port].ingress.client_tags && awaited_ < parts_.engine.now() && next <= awaited_ + lead_;
+}
+
+std::string Fence::describe_limit() const {
+  if (!room_.at_quota())
+    return fmt::format("shard {}: a shard that it sends to is out of room", parts_.spec.id);
+  return fmt::format("shard {}: {}: a receiver or a durable subscriber is far behind, or a federate waits",
+                     parts_.spec.id, room_.describe_quota());
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,58 @@
+#include "shard/lead/untaken.hpp"
+
+#include "base/overloaded.hpp"
+#include "history/batch.hpp"
+
+namespace tw::shard {
+namespace {
+
+// About what the log keeps besides the payloads. A reader that is behind pins every entry's header.
+// Entries with no step are left out, since a shard that stands logs those all the same.
+constexpr std::uint64_t bytes_per_message = 16;
+constexpr std::uint64_t bytes_per_entry = 72;
+
+}  // namespace
+
+Untaken::Untaken(const LeaderParts& parts, const link::Exports& exports)
+    : parts_(parts),
+      exports_(exports),
+      emitted_(parts.spec.own_channels()),
+      sinks_{parts.gate.released()},
+      links_(parts.spec.outbound.size(), sinks_),
+      subscribers_(parts.spec.subscribers.size(), sinks_) {}
+
+void Untaken::count(ByteView batch) {
+  bool stepped = false;
+  history::scan_batch(batch, Overloaded{[&](const history::Step&) { stepped = true; },
+                                        [&](const history::Emit& emit) {
+                                          emitted_[emit.channel] += bytes_per_message + emit.payload.size();
+                                        },
+                                        [&](const history::Effect& effect) {
+                                          for_sinks_ += bytes_per_message + effect.payload.size();
+                                        }});
+  if (stepped) headers_ += bytes_per_entry;
+}
+
+std::uint64_t Untaken::left_since(Mark& mark, bool passed, std::uint64_t bytes) const {
+  if (passed) mark = {parts_.gate.released(), bytes + headers_};
+  return bytes + headers_ - mark.bytes;
+}
+
+std::uint64_t Untaken::most(Duration now) {
+  std::uint64_t most = left_since(sinks_, parts_.tables.sinks_done >= sinks_.index, for_sinks_);
+  for (std::size_t at = 0; at < subscribers_.size(); ++at) {
+    Mark& mark = subscribers_[at];
+    most = std::max(most, left_since(mark, parts_.tables.subscribers[at].index > mark.index,
+                                     emitted_[parts_.spec.subscribers[at].channel]));
+  }
+  for (std::size_t at = 0; at < links_.size(); ++at) {
+    const link::Outbound& link = exports_.links()[at];
+    if (link.receiver_full(now).value_or(link::Full{}).holds_link) continue;
+    std::uint64_t bytes = 0;
+    for (const Channel channel : link.spec().channels) bytes += emitted_[channel];
+    most = std::max(most, left_since(links_[at], link.delivered(links_[at].index), bytes));
+  }
+  return most;
+}
+
+}  // namespace tw::shard

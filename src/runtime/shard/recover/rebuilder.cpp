@@ -1,0 +1,125 @@
+#include "shard/recover/rebuilder.hpp"
+
+#include <fmt/core.h>
+
+#include "order/code.hpp"
+#include "shard/lead/code_keeper.hpp"
+
+namespace tw::shard {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A portion of replay ends at the first of these. The same thread sends other shards' heartbeats.
+constexpr std::size_t portion_bytes = 128 * std::size_t{1024};
+constexpr Duration portion_time = 2ms;
+
+}  // namespace
+
+bool Rebuilder::replay_through(Index last) {
+  if (replayer_ && !fits_log()) abandon();
+  // One with a barred federate must not pass over its release.
+  const bool is_unfed = replayer_ && !has_read() && barred_.empty();
+  if (lacking_code() || is_unfed) {
+    // Later snapshots may not need the code that is lacking, or that has since been quarantined.
+    const Round* round = rounds_.latest(log_);
+    if (round != nullptr && round->index != replayer_->round()) abandon();
+  }
+  try {
+    return (replayer_ || begin()) && replay_portion(last);
+  } catch (const std::exception& error) {
+    failure_ =
+        fmt::format("entry {} of its log cannot be replayed: {}", next().value_or(log_.last()), error.what());
+    abandon();
+    return false;
+  }
+}
+
+std::optional<Index> Rebuilder::next() const {
+  return replayer_ ? std::optional{replayer_->next()} : std::nullopt;
+}
+
+std::optional<CodeId> Rebuilder::lacking_code() const {
+  return replayer_ ? shard::lacking_code(replayer_->state(), replayer_->tables(), next() > log_.last())
+                   : std::nullopt;
+}
+
+std::optional<Rebuilder::Rebuilt> Rebuilder::finish() {
+  if (!replayer_ || replayer_->next() <= log_.last()) return std::nullopt;
+  const Round* round = rounds_.latest(log_);
+  if (round == nullptr) return std::nullopt;
+  return Rebuilt{std::move(replayer_), *round};
+}
+
+void Rebuilder::bar(std::uint32_t federate, std::string reason) {
+  if (replayer_ && !replayer_->state().broken.contains(federate)) abandon();
+  barred_[federate] = std::move(reason);
+  barred_at_[federate] = log_.last();
+}
+
+// A takeover that was cut short has replayed entries that may since have been replaced.
+bool Rebuilder::fits_log() const {
+  const Index fed = replayer_->next() - 1;
+  if (replayer_->next() < log_.first()) return false;
+  return !replayer_->last_term() || (fed <= log_.last() && log_.term_at(fed) == replayer_->last_term());
+}
+
+bool Rebuilder::begin() {
+  const Round* round = rounds_.latest(log_);
+  if (round == nullptr || round->replay_from() < log_.first()) return false;
+  replayer_ = std::make_unique<Replayer>(spec_, catalog_, shelf_, *round, barred_, codes_);
+  std::erase_if(distrusted_, [&](const auto& each) { return each.first != round->index; });
+  for (const auto& [since, note] : distrusted_) order::distrust_code(replayer_->state(), note);
+  begun_at_ = log_.last();
+  return true;
+}
+
+bool Rebuilder::replay_portion(Index last) {
+  const Duration began = clock_.monotonic();
+  for (std::size_t bytes = 0; replayer_->next() <= last;) {
+    if (bytes >= portion_bytes || clock_.monotonic() - began >= portion_time || shelf_.is_behind())
+      return true;
+    const std::optional<storage::Entry> entry = log_.read(replayer_->next());
+    if (!entry) return false;
+    if (!replayer_->can_use(*entry)) {
+      abandon();
+      return false;
+    }
+    replayer_->feed(*entry);
+    bytes += entry->payload->size();
+    if (honour_releases(entry->index) || distrust_earlier_code()) {
+      abandon();
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Rebuilder::distrust_earlier_code() {
+  order::State& state = replayer_->state();
+  const std::size_t before = distrusted_.size();
+  for (const auto& [federate, note] : state.quarantined) {
+    if (codes_ != nullptr && state.made_by[federate] != order::own_code(state, federate) &&
+        order::distrust_code(state, note))
+      distrusted_.emplace(replayer_->round(), note);
+  }
+  return distrusted_.size() > before;
+}
+
+bool Rebuilder::honour_releases(Index index) {
+  bool afresh = false;
+  for (const std::uint32_t federate : replayer_->released()) {
+    const auto bar = barred_at_.find(federate);
+    if (bar == barred_at_.end()) {
+      afresh |= index > begun_at_;
+    } else if (index > bar->second) {
+      barred_at_.erase(bar);
+      barred_.erase(federate);
+      observer_.unbarred(spec_, federate);
+      afresh = true;
+    }
+  }
+  return afresh;
+}
+
+}  // namespace tw::shard

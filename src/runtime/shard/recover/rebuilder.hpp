@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/clock.hpp"
+#include "shard/recover/replayer.hpp"
+#include "shard/worker/environment.hpp"
+
+namespace tw::shard {
+
+/// Replays a copy's log from its last round, a portion at a time, and starts again whenever the log or the
+/// set of barred federates has changed under it.
+class Rebuilder {
+ public:
+  struct Rebuilt {
+    std::unique_ptr<Replayer> replayer;
+    const Round& round;
+  };
+
+  Rebuilder(const ShardSpec& spec, const abi::Catalog& catalog, CodeStore* codes, Shelf& shelf,
+            storage::Log& log, Clock& clock, Observer& observer)
+      : spec_(spec),
+        catalog_(catalog),
+        codes_(codes),
+        shelf_(shelf),
+        log_(log),
+        clock_(clock),
+        observer_(observer) {}
+
+  /// Returns whether it stopped only to let other work run.
+  bool replay_through(Index last);
+  /// The entry that it wants next, if a replay is under way.
+  [[nodiscard]] std::optional<Index> next() const;
+  [[nodiscard]] bool has_read() const { return replayer_ && replayer_->last_term(); }
+  /// Code that this copy does not have, and could not lead without as the replay stands.
+  [[nodiscard]] std::optional<CodeId> lacking_code() const;
+  /// Hands the state over, if the whole log has been replayed.
+  std::optional<Rebuilt> finish();
+  void abandon() { replayer_.reset(); }
+  /// Why the log cannot be replayed at all.
+  [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
+
+  /// Runs none of that federate's code until the log holds a later release.
+  void bar(std::uint32_t federate, std::string reason);
+  [[nodiscard]] bool awaits_release() const { return !barred_.empty(); }
+
+ private:
+  [[nodiscard]] bool fits_log() const;
+  bool begin();
+  bool replay_portion(Index last);
+  /// Returns whether the entry just replayed gives a broken federate another chance.
+  bool honour_releases(Index index);
+  /// Returns whether it has shown that a federate's earlier code cannot start it, or give up its state.
+  bool distrust_earlier_code();
+
+  const ShardSpec& spec_;
+  const abi::Catalog& catalog_;
+  CodeStore* codes_;
+  Shelf& shelf_;
+  storage::Log& log_;
+  Clock& clock_;
+  Observer& observer_;
+  RoundFinder rounds_;
+  std::unique_ptr<Replayer> replayer_;
+  Index begun_at_ = 0;  // The end of the log at that time.
+  order::Barred barred_;
+  std::multimap<Index, history::Quarantine> distrusted_;  // By the round after which the log says so.
+  std::map<std::uint32_t, Index> barred_at_;              // Only a release after this entry lifts the bar.
+  std::optional<std::string> failure_;
+};
+
+}  // namespace tw::shard

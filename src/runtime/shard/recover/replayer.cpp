@@ -1,0 +1,117 @@
+#include "shard/recover/replayer.hpp"
+
+#include <limits>
+
+#include "base/overloaded.hpp"
+#include "order/code.hpp"
+#include "order/snapshot.hpp"
+
+namespace tw::shard {
+namespace {
+
+template <class Record>
+concept Replayed = std::is_invocable_v<order::Replay&, const Record&>;
+template <class Record>
+concept Checked = std::is_invocable_v<order::EffectCheck&, const Record&>;
+
+}  // namespace
+
+Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Round& round,
+                   const order::Barred& barred, CodeStore* codes)
+    : state_(spec, catalog, shelf, barred, codes),
+      tables_(spec),
+      replay_(state_),
+      round_(round.index),
+      checkpoint_(round.done.checkpoint),
+      next_(round.replay_from()),
+      wake_from_(spec.federates.size(), checkpoint_) {
+  for (const history::Straggler& straggler : round.done.stragglers)
+    wake_from_.at(straggler.federate) = straggler.snapshot;
+  for (std::size_t federate = 0; federate < wake_from_.size(); ++federate) {
+    if (wake_from_[federate] > 0) state_.members[federate].health = order::Health::dormant;
+  }
+  for (const history::Quarantine& note : round.checkpoint.quarantined) order::distrust_code(state_, note);
+  // Stragglers start before the checkpoint, and their timers must already know the gaps.
+  for (const history::Gap& gap : round.checkpoint.gaps) state_.add_gap(gap);
+}
+
+Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf,
+                   const std::vector<bool>& chosen, Index first, CodeStore* codes)
+    : state_(spec, catalog, shelf, {}, codes),
+      tables_(spec),
+      replay_(state_),
+      check_(std::make_unique<order::EffectCheck>(state_)),
+      knows_gaps_(first == 1),
+      next_(first) {
+  for (std::size_t federate = 0; federate < spec.federates.size(); ++federate) {
+    wake_from_.push_back(chosen[federate] ? 0 : std::numeric_limits<Index>::max());
+    if (first > 1 || !chosen[federate]) state_.members[federate].health = order::Health::dormant;
+  }
+}
+
+bool Replayer::can_use(const storage::Entry& entry) const {
+  if (!entry.thin) return true;
+  ByteView batch = *entry.payload;
+  return entry.index < checkpoint_ && history::take_header(batch).round <= round_;
+}
+
+void Replayer::feed(const storage::Entry& entry) {
+  released_.clear();
+  last_term_ = entry.term;
+  ends_with_places_ = false;
+  ByteView batch = *entry.payload;
+  last_sealed_ = history::take_header(batch).sealed;
+  const Overloaded visit{
+      [&](const history::Release& release) {
+        replay_(release);
+        if (state_.broken.contains(release.federate)) released_.push_back(release.federate);
+      },
+      [&](const history::Snapshot& snapshot) {
+        tables_.last_snapshots.at(snapshot.federate) = entry.index;
+        if (knows_gaps_ && entry.index >= wake_from_[snapshot.federate]) replay_(snapshot);
+      },
+      [&](const history::Checkpoint& checkpoint) {
+        order::restore_tables(state_, checkpoint);
+        tables_.restore(checkpoint);
+        knows_gaps_ = true;
+      },
+      [&](const history::LinkPosition& position) { tables_.inbound.at(position.link) = position; },
+      [&](const history::Arrive& arrive) {
+        Tag& next = tables_.next_arrivals.at(arrive.channel - first_import_);
+        next = std::max(next, arrive.tag.next());
+        replay_(arrive);
+      },
+      [&](const history::Overtaken& lack) { tables_.overtaken.at(lack.link) = lack.ranges; },
+      [&](const history::Resume& resume) { tables_.sessions_listed &= resume.lists_sessions; },
+      [&](const history::Session& session) { tables_.apply(session); },
+      [&](const history::SubscriberPosition& position) { tables_.apply(position); },
+      [&](const history::Lease& lease) { tables_.lease = lease; },
+      [&](const history::Remake& remake) { tables_.remake = remake; },
+      [&](const history::Stops& stops) { tables_.stops = stops; },
+      [&](const history::Lead& lead) { tables_.leads.add(lead); },
+      [&](const history::NewCode& move) {
+        if (state_.made_by.at(move.federate) != unknown_code) tables_.moved_at[move.federate] = entry.index;
+        replay_(move);
+      },
+      [&](const history::SinksDone& done) {
+        tables_.sinks_done = done.index;
+        ends_with_places_ = done.places.through > 0;
+        if (ends_with_places_) tables_.sink_places = done.places;
+      },
+      [&]<class Record>(const Record& record) requires Replayed<Record> ||
+          Checked<Record>{if constexpr (Checked<Record>){if (check_)(*check_)(record);
+}
+if constexpr (Replayed<Record>) replay_(record);
+if constexpr (std::is_same_v<Record, history::Step>) {
+  if (check_) check_->stepped(replay_.effects());
+}
+}  // namespace tw::shard
+}
+;
+history::scan_batch(*entry.payload, visit);
+replay_.end_batch();
+if (check_) check_->end_batch();
+++next_;
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,194 @@
+#include "shard/recover/snapshotter.hpp"
+
+#include <algorithm>
+
+#include "history/room.hpp"
+#include "order/code.hpp"
+#include "order/snapshot.hpp"
+
+namespace tw::shard {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A federate with more waiting than this is left out of most rounds. Its old entries are kept instead.
+constexpr std::uint64_t usual_backlog = 256 * std::uint64_t{1024};
+/// Less, but at least this, where all of them together would take over an eighth of the quota in each round.
+constexpr std::uint64_t least_usual_backlog = 4 * std::uint64_t{1024};
+/// A backlog is copied in one go, and no tag runs meanwhile.
+constexpr std::size_t most_backlog_with_deadlines = std::size_t{1} << 20U;
+constexpr std::size_t most_backlog = std::size_t{16} << 20U;
+/// So that snapshots stay a bounded share of the log.
+constexpr std::uint64_t logged_per_saved_byte = 3;
+constexpr std::size_t max_state_bytes = std::size_t{64} << 20U;
+constexpr std::size_t bytes_per_poll = 64 * std::size_t{1024};
+/// About what a follower can replay while it waits out an election.
+constexpr std::size_t quick_replay_bytes = std::size_t{6} << 20U;
+/// A shard that is far behind has no deadline left to save, and needs the disk for its backlog.
+constexpr std::size_t far_behind_replay_bytes = 8 * quick_replay_bytes;
+/// However little happens, so that the log can be trimmed.
+constexpr Duration longest_interval = 10s;
+/// The most that a stop waits for its last round to begin.
+constexpr Duration longest_hurried_interval = 1s;
+/// Snapshots ride in the batches that other work causes, unless there is none for this long.
+constexpr Duration patience = 20ms;
+
+/// A replay that starts before such a quarantine would run the code that failed, also once it is mended.
+bool lacks_warning(const history::Checkpoint& last, const order::State& state) {
+  return state.quarantined.size() > last.quarantined.size() &&
+         std::ranges::any_of(state.quarantined, [&](const auto& each) {
+           return order::blames_state(each.second) &&
+                  !std::ranges::binary_search(last.quarantined, each.first, {},
+                                              &history::Quarantine::federate);
+         });
+}
+
+}  // namespace
+
+Snapshotter::Snapshotter(const LeaderParts& parts, Duration interval, Duration now)
+    : parts_(parts), interval_(interval), started_at_(now) {
+  for (const order::Member& member : parts.state.members) saved_.push_back({member.floor});
+}
+
+bool Snapshotter::has_room() const { return parts_.gate.batch().size() < history::batch_bytes_for_work; }
+
+bool Snapshotter::short_of_room() const { return full_ || parts_.log.disk_full(); }
+
+// A federate can work on and never empty its queues. Its log, and the replay at a failover, would then grow
+// for ever.
+bool Snapshotter::is_worth_saving(std::uint32_t federate) const {
+  const order::Member& member = parts_.state.members[federate];
+  const std::size_t backlog = order::backlog_bytes(member);
+  const std::uint64_t share = parts_.spec.retention.quota_bytes / 8 / parts_.state.members.size();
+  if (backlog <= std::clamp(share, least_usual_backlog, usual_backlog)) return true;
+  const Saved& last = saved_[federate];
+  return member.floor > last.floor && logged_ - last.logged >= logged_per_saved_byte * backlog &&
+         backlog <= (parts_.spec.realtime && !short_of_room() ? most_backlog_with_deadlines : most_backlog);
+}
+
+Index Snapshotter::first_untaken() const {
+  Index first = parts_.tables.sinks_done + 1;
+  for (const history::Receipt& receipt : parts_.tables.outbound) first = std::min(first, receipt.clear + 1);
+  for (const history::Cursor& cursor : parts_.tables.subscribers) first = std::min(first, cursor.index);
+  return first;
+}
+
+// While nothing moves the rounds thin out, since a backlog pins the header of each.
+Duration Snapshotter::next_round_for_room_at() const {
+  if (!covers_everything() || (lagging_at_ && first_untaken() > *lagging_at_)) return started_at_ + interval_;
+  return started_at_ + std::max(interval_, std::min((started_at_ - busy_at_) / 4, longest_interval));
+}
+
+Duration Snapshotter::next_round_at() const {
+  if (lacks_warning(round_.checkpoint, parts_.state)) return started_at_;
+  const std::uint64_t logged_since = logged_ - logged_before_round_;
+  // Only a new round can let go of what has been run or acknowledged since the last.
+  if (short_of_room() && logged_since >= std::max(quick_replay_bytes, logged_per_saved_byte * round_bytes_))
+    return started_at_;
+  if (short_of_room() && round_bytes_ <= bytes_per_poll) return next_round_for_room_at();
+  if (logged_since < logged_per_saved_byte * round_bytes_ || covers_everything())
+    return started_at_ + longest_interval;
+  const ShardSpec& spec = parts_.spec;
+  const bool fails_over_quickly = spec.realtime && !spec.pinned && spec.copies.size() > 1;
+  const std::size_t most_replay =
+      parts_.engine.is_far_behind() ? far_behind_replay_bytes : quick_replay_bytes;
+  return started_at_ + (fails_over_quickly && logged_since >= most_replay ? 0ns : interval_);
+}
+
+// Messages can go on arriving after a stop, for as long as their sender is behind. A round for each would
+// copy the growing backlog again and again, so the rounds thin out.
+Duration Snapshotter::next_hurried_round_at() const {
+  if (covers_everything()) return forever;
+  if (!hurried_since_) return Duration::min();
+  return started_at_ + std::min((started_at_ - *hurried_since_) / 4, longest_hurried_interval);
+}
+
+Duration Snapshotter::poll(bool hurry, bool full, Duration now) {
+  full_ = full;
+  if (!hurry) hurried_since_.reset();
+  if (stage_ == Stage::committing) return forever;
+  if (!has_room()) return now;
+  if (stage_ == Stage::idle) {
+    const Duration due = std::min(next_round_at(), hurry ? next_hurried_round_at() : forever);
+    if (now < due) return due;
+    if (hurry && !hurried_since_) hurried_since_ = now;
+    begin(now);
+  }
+  const auto all = static_cast<std::uint32_t>(parts_.state.members.size());
+
+  const auto due_at = [&](std::uint32_t federate) {
+    return hurry ? started_at_ : started_at_ + spread_ * federate / all;
+  };
+  history::Writer& batch = parts_.gate.batch();
+  if (batch.empty() && !hurry && now < due_at(written_) + patience) return due_at(written_) + patience;
+
+  const std::size_t start = batch.size();
+  if (written_ < all && due_at(written_) <= now) {
+    parts_.long_work.save([&] {
+      while (written_ < all && has_room() && due_at(written_) <= now && batch.size() - start < bytes_per_poll)
+        write(written_++);
+    });
+  }
+  round_bytes_ += batch.size() - start;
+  if (written_ < all) return hurry ? now : due_at(written_) + patience;
+  finish();
+  return forever;
+}
+
+void Snapshotter::begin(Duration now) {
+  stage_ = Stage::writing;
+  const Index untaken = first_untaken();
+  if (!covers_everything() || (lagging_at_ && untaken > *lagging_at_)) busy_at_ = now;
+  lagging_at_ = untaken < round_.done.checkpoint ? std::optional{untaken} : std::nullopt;
+  spread_ = std::min(interval_, now - started_at_) / 2;
+  started_at_ = now;
+  activity_at_start_ = parts_.engine.activity();
+  written_ = 0;
+  logged_before_round_ = logged_;
+  round_ = {.done = {.checkpoint = parts_.gate.open_index()}};
+  order::save_tables(parts_.state, round_.checkpoint);
+  parts_.tables.save(round_.checkpoint);
+  // A large one would otherwise pass for new work, and call for the next round at once.
+  const std::size_t start = parts_.gate.batch().size();
+  parts_.engine.note(round_.checkpoint);
+  round_bytes_ = parts_.gate.batch().size() - start;
+}
+
+void Snapshotter::write(std::uint32_t federate) {
+  const order::Member& member = parts_.state.members[federate];
+  Index& last_snapshot = parts_.tables.last_snapshots[federate];
+  if (member.health == order::Health::sound && is_worth_saving(federate)) {
+    try {
+      snapshot_ = order::take_snapshot(parts_.state, federate, std::move(snapshot_));
+      if (snapshot_.state.size() > max_state_bytes)
+        throw order::SaveFailed("it is larger than the limit of 64 MiB");
+      parts_.engine.note(snapshot_);
+      last_snapshot = parts_.gate.open_index();
+      saved_[federate] = {member.floor, logged_};
+      return;
+    } catch (const order::SaveFailed& failure) {
+      parts_.engine.quarantine(federate, member.floor, std::string{order::save_failure} + failure.what());
+    }
+  }
+  round_.done.stragglers.push_back({federate, last_snapshot});
+}
+
+void Snapshotter::finish() {
+  stage_ = Stage::committing;
+  snapshot_ = {};
+  round_.index = parts_.gate.open_index();
+  parts_.engine.note(round_.done);
+  parts_.gate.after_commit([this] {
+    parts_.gate.set_round(round_);
+    // Copies learn of the round from the header of a later batch, so make sure that there is one.
+    parts_.after_fresh_commit([this] {
+      covered_activity_ = activity_at_start_;
+      std::erase_if(parts_.tables.moved_at, [this](const auto& moved) {
+        return moved.second < parts_.tables.last_snapshots[moved.first];
+      });
+      stage_ = Stage::idle;
+    });
+  });
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,98 @@
+#include "shard/recover/tables.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace tw::shard {
+
+Tables::Tables(const ShardSpec& spec)
+    : inbound(spec.inbound.size()),
+      next_arrivals(spec.all_channels() - spec.own_channels()),
+      overtaken(spec.inbound.size()),
+      outbound(spec.outbound.size()),
+      subscribers(spec.subscribers.size()),
+      acknowledged(subscribers),
+      last_snapshots(spec.federates.size()) {
+  for (std::uint32_t link = 0; link < inbound.size(); ++link) inbound[link].link = link;
+}
+
+void Tables::save(history::Checkpoint& checkpoint) const {
+  checkpoint.inbound = inbound;
+  checkpoint.next_arrivals = next_arrivals;
+  for (std::uint32_t link = 0; link < overtaken.size(); ++link) {
+    if (!overtaken[link].empty()) checkpoint.overtaken.push_back({link, overtaken[link]});
+  }
+  checkpoint.outbound = outbound;
+  for (const auto& [name, session] : sessions) checkpoint.sessions.push_back(session);
+  checkpoint.sessions_listed = sessions_listed;
+  checkpoint.subscribers = subscribers;
+  checkpoint.acknowledged = acknowledged;
+  checkpoint.sinks_done = sinks_done;
+  checkpoint.sink_places = sink_places;
+  checkpoint.lease = lease;
+  checkpoint.remake = remake;
+  checkpoint.stops = stops;
+  checkpoint.leads = leads.all();
+}
+
+void Tables::restore(const history::Checkpoint& checkpoint) {
+  if (checkpoint.inbound.size() != inbound.size() || checkpoint.outbound.size() != outbound.size() ||
+      checkpoint.subscribers.size() != subscribers.size() ||
+      (!checkpoint.acknowledged.empty() && checkpoint.acknowledged.size() != subscribers.size()) ||
+      checkpoint.next_arrivals.size() != next_arrivals.size()) {
+    throw Error("a checkpoint in the log does not fit the shard's plan");
+  }
+  inbound = checkpoint.inbound;
+  next_arrivals = checkpoint.next_arrivals;
+  overtaken.assign(inbound.size(), {});
+  for (const history::Overtaken& lack : checkpoint.overtaken) overtaken.at(lack.link) = lack.ranges;
+  outbound = checkpoint.outbound;
+  sessions.clear();
+  shares = {};
+  sessions_listed = checkpoint.sessions_listed;
+  for (const history::Session& session : checkpoint.sessions) apply(session);
+  subscribers = checkpoint.subscribers;
+  acknowledged = checkpoint.acknowledged.empty() ? subscribers : checkpoint.acknowledged;
+  sinks_done = checkpoint.sinks_done;
+  sink_places = checkpoint.sink_places;
+  lease = checkpoint.lease;
+  remake = checkpoint.remake;
+  stops = checkpoint.stops;
+  leads = {};
+  for (const history::Lead& lead : checkpoint.leads) leads.add(lead);
+}
+
+void Tables::apply(const history::SubscriberPosition& position) {
+  acknowledged.at(position.subscriber) = position.cursor;
+  subscribers[position.subscriber] = std::max(subscribers[position.subscriber], position.cursor);
+}
+
+void Tables::apply(const history::Session& session) {
+  const auto [position, added] = sessions.try_emplace(session.name);
+  history::Session& known = position->second;
+  if (!added) shares.remove(known);
+  if (session.closed) {
+    sessions.erase(position);
+    return;
+  }
+  if (!session.owner.empty()) known.owner = session.owner;
+  known.name = session.name;
+  known.saved = session.saved;
+  known.holder = session.holder;
+  known.epoch = session.epoch;
+  known.birth = session.birth;
+  known.shards.insert(known.shards.end(), session.shards.begin(), session.shards.end());
+  auto port = known.ports.begin();
+  for (const history::PortCount& more : session.ports) {
+    const std::uint32_t federate = more.federate;
+    // A gateway goes through its ports in order.
+    if (port == known.ports.end() || port->federate != federate)
+      port = std::ranges::lower_bound(known.ports, federate, {}, &history::PortCount::federate);
+    if (port == known.ports.end() || port->federate != federate) port = known.ports.insert(port, {federate});
+    port++->add(more);
+  }
+  shares.add(known);
+}
+
+}  // namespace tw::shard

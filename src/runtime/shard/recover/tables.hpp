@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "history/notes.hpp"
+#include "model/shard_spec.hpp"
+#include "shard/clock/lead_book.hpp"
+#include "shard/serve/session_shares.hpp"
+
+namespace tw::shard {
+
+/// What a shard remembers about the world around it.
+struct Tables {
+  explicit Tables(const ShardSpec& spec);
+
+  void save(history::Checkpoint& checkpoint) const;
+  /// Throws Error if the checkpoint is another shard's.
+  void restore(const history::Checkpoint& checkpoint);
+  void apply(const history::Session& session);
+  void apply(const history::SubscriberPosition& position);
+
+  std::vector<history::LinkPosition> inbound;
+  std::vector<Tag> next_arrivals;  // For each channel from another shard, the tag after its last message.
+  std::vector<history::Ranges> overtaken;  // For each inbound link.
+  std::vector<history::Receipt> outbound;
+  std::map<std::string, history::Session> sessions;
+  SessionShares shares;
+  bool sessions_listed = true;                // As in a Checkpoint.
+  std::vector<history::Cursor> subscribers;   // Their places: nothing before is owed to them.
+  std::vector<history::Cursor> acknowledged;  // None has a message between this and its place.
+  Index sinks_done = 0;
+  history::SinkPlaces sink_places;  // They may be older than that.
+  history::Lease lease;
+  history::Remake remake;
+  history::Stops stops;
+  LeadBook leads;
+  std::vector<Index> last_snapshots;  // For each federate; 0 if it has none.
+  /// The entries in which federates left earlier code, until a committed round has saved them since.
+  std::map<std::uint32_t, Index> moved_at;
+};
+
+}  // namespace tw::shard

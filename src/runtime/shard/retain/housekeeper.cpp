@@ -1,0 +1,31 @@
+#include "shard/retain/housekeeper.hpp"
+
+namespace tw::shard {
+namespace {
+
+constexpr Duration period = std::chrono::milliseconds{250};
+
+}  // namespace
+
+void Housekeeper::inspect(Duration now, Index committed) {
+  due_at_ = now + period;
+  // A later entry can still be lost, and the one before it may need an older round.
+  trim_as_of_ = std::min(committed, log_.synced());
+  if (!std::exchange(disk_full_, log_.disk_full()) && disk_full_)
+    observer_.warn(spec_, "its disk is full, so this copy saves nothing more until there is room");
+  if (!std::exchange(at_quota_, room_.at_quota()) && at_quota_)
+    observer_.warn(spec_, room_.describe_quota() + ", so new ingress is refused; nothing saved is dropped");
+}
+
+void Housekeeper::trim(const IncidentKeeper& incidents, Rebuilder& rebuilder) {
+  const Round* round = trim_as_of_ ? rounds_.as_of(log_, *trim_as_of_) : nullptr;
+  if (round == nullptr) return;
+  trim_as_of_.reset();
+  // Starting again from newer snapshots is quicker than replaying up to them.
+  if (const std::optional<Index> next = rebuilder.next(); next && *next < round->replay_from())
+    rebuilder.abandon();
+  needed_from_ = std::min(round->needed_from(), incidents.needed_from());
+  trimmer_.trim(*round, incidents.needed_from(), clock_.local());
+}
+
+}  // namespace tw::shard

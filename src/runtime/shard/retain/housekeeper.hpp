@@ -1,0 +1,46 @@
+#pragma once
+
+#include "shard/clock/host_clock.hpp"
+#include "shard/incidents/incident_keeper.hpp"
+#include "shard/recover/rebuilder.hpp"
+#include "shard/retain/trimmer.hpp"
+#include "shard/worker/environment.hpp"
+
+namespace tw::shard {
+
+/// Looks after the size of a copy's log a few times a second, and warns when it runs out of room.
+class Housekeeper {
+ public:
+  Housekeeper(const ShardSpec& spec, storage::Log& log, Room& room, const history::Bookmarks* bookmarks,
+              HostClock& clock, Observer& observer)
+      : spec_(spec),
+        log_(log),
+        room_(room),
+        clock_(clock),
+        observer_(observer),
+        trimmer_(spec, log, room, bookmarks) {}
+
+  [[nodiscard]] Duration due_at() const { return due_at_; }
+  void inspect(Duration now, Index committed);
+  /// Does the trim that the last inspection called for, once its round has been read.
+  void trim(const IncidentKeeper& incidents, Rebuilder& rebuilder);
+  /// As of the last trim, nothing before this entry was needed but for the replay window.
+  [[nodiscard]] Index needed_from() const { return needed_from_; }
+  [[nodiscard]] const Trimmer& trimmer() const { return trimmer_; }
+
+ private:
+  const ShardSpec& spec_;
+  storage::Log& log_;
+  const Room& room_;
+  HostClock& clock_;
+  Observer& observer_;
+  Trimmer trimmer_;
+  RoundFinder rounds_;
+  Duration due_at_ = Duration::min();
+  std::optional<Index> trim_as_of_;
+  Index needed_from_ = 0;
+  bool at_quota_ = false;
+  bool disk_full_ = false;
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+
+#include "history/bookmarks.hpp"
+#include "protocol/standing.hpp"
+#include "shard/recover/round.hpp"
+#include "shard/retain/room.hpp"
+
+namespace tw::shard {
+
+/// Lets go of the entries of one copy's log that nobody needs and the replay window has passed.
+class Trimmer {
+ public:
+  Trimmer(const ShardSpec& spec, storage::Log& log, Room& room, const history::Bookmarks* bookmarks = nullptr)
+      : spec_(spec), log_(log), room_(room), bookmarks_(bookmarks) {}
+
+  /// Entries from `unkept_from` on have incidents that are not kept elsewhere yet.
+  void trim(const Round& round, Index unkept_from, Time now);
+  /// If not, the log may lack entries that the replay window still covers.
+  [[nodiscard]] bool holds_whole_window() const { return log_.first() <= aged_ + 1; }
+  /// This copy has itself given up the part that it lacks, for lack of room.
+  [[nodiscard]] bool has_cut_window() const { return cut_before_ >= log_.first(); }
+  /// Set for as long as the lack of room keeps cutting into the replay window.
+  [[nodiscard]] const std::optional<protocol::WindowCut>& window_cut() const { return window_cut_; }
+
+ private:
+  struct Mark {
+    Index index = 0;  // This entry and those before it were written by `time`.
+    Time time{};
+  };
+
+  /// The first entry that the replay window still covers.
+  Index window_start(Time now);
+  std::optional<Time> sealed_at(Index index);
+  /// The first entry of the window that there is room for, if that is short.
+  [[nodiscard]] std::optional<Index> affordable_from() const;
+  void thin(const Round& round, Index unwanted_before);
+  void watch_window(bool pressed, Index unwanted_before, Time now);
+
+  const ShardSpec& spec_;
+  storage::Log& log_;
+  Room& room_;
+  const history::Bookmarks* bookmarks_;
+  std::deque<Mark> marks_;
+  Index aged_ = 0;
+  Index thinned_before_ = 0;
+  Index unkept_from_ = 0;
+  std::uint64_t trims_held_up_ = 0;
+  Index checkpoint_ = 0;
+  Index cut_before_ = 0;
+  std::optional<Time> whole_since_;  // The last cut, or else the first trim.
+  std::optional<protocol::WindowCut> window_cut_;
+  std::optional<Round> thinned_for_;
+};
+
+}  // namespace tw::shard

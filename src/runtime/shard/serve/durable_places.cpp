@@ -1,0 +1,52 @@
+#include "shard/serve/durable_places.hpp"
+
+#include <algorithm>
+
+#include "history/batch.hpp"
+
+namespace tw::shard {
+namespace {
+
+constexpr std::size_t bytes_per_call = std::size_t{1} << 20U;
+/// What an entry costs however little it holds, as bytes.
+constexpr std::size_t entry_overhead = 256;
+
+}  // namespace
+
+bool DurablePlaces::advance() {
+  for (std::size_t bytes = 0; bytes < bytes_per_call;) {
+    const Index index = first_unread();
+    if (index > parts_.gate.released() || index < parts_.log.first()) return false;
+    const std::optional<storage::Entry> entry = parts_.log.read(index);
+    if (!entry) return false;
+    pass(*entry);
+    bytes += entry->payload->size() + entry_overhead + sizeof(history::Cursor) * at_message_.size();
+  }
+  return true;
+}
+
+Index DurablePlaces::first_unread() const {
+  Index first = parts_.gate.released() + 1;
+  for (std::size_t subscriber = 0; subscriber < at_message_.size(); ++subscriber) {
+    const history::Cursor place = parts_.tables.subscribers[subscriber];
+    if (place != at_message_[subscriber]) first = std::min(first, place.index);
+  }
+  return first;
+}
+
+void DurablePlaces::pass(const storage::Entry& entry) {
+  messages_.resize(parts_.spec.own_channels());
+  for (const SubscriberSpec& subscriber : parts_.spec.subscribers) messages_[subscriber.channel] = 0;
+  history::scan_batch(*entry.payload, [this](const history::Emit& emit) { ++messages_[emit.channel]; });
+  for (std::size_t subscriber = 0; subscriber < at_message_.size(); ++subscriber) {
+    history::Cursor& place = parts_.tables.subscribers[subscriber];
+    if (place.index != entry.index) continue;
+    if (messages_[parts_.spec.subscribers[subscriber].channel] > place.taken) {
+      at_message_[subscriber] = place;
+    } else {
+      place = {entry.index + 1};
+    }
+  }
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,349 @@
+#include "shard/serve/ingress_desk.hpp"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "module/conform.hpp"
+
+namespace tw::shard {
+namespace {
+
+/// About 146 years, which leaves room for any delay.
+constexpr Time latest_time = forever / 2;
+
+std::string taken_over(const std::string& session) {
+  return fmt::format("another client has opened session \"{}\"", session);
+}
+
+/// A record that changes nothing, as yet.
+history::Session same_as(const history::Session& known) {
+  return {.name = known.name,
+          .saved = known.saved,
+          .holder = known.holder,
+          .epoch = known.epoch,
+          .birth = known.birth};
+}
+
+bool is_superseded(const protocol::OpenSession& request, const history::Session& known) {
+  if (known.holder == request.holder) return false;
+  return request.resuming || (known.epoch != 0 && request.epoch <= known.epoch);
+}
+
+}  // namespace
+
+IngressDesk::IngressDesk(const LeaderParts& parts) : parts_(parts) {
+  std::vector<Port> of_type;
+  for (const abi::TypeInfo& type : parts.spec.types) {
+    Port& port = of_type.emplace_back();
+    if (type.kind != abi::Kind::ingress) continue;
+    port.schema = &type.outputs[0].schema;
+    port.plain_size = static_cast<std::uint32_t>(module::plain_size(*port.schema));
+    port.dicts = module::dicts_in(*port.schema, parts.spec.planned_facts(of_type.size() - 1));
+  }
+  for (const FederateSpec& federate : parts.spec.federates) {
+    Port& port = ports_.emplace_back(of_type[federate.type]);
+    port.client_tags = federate.ingress.client_tags;
+    port.max_ahead = federate.ingress.max_ahead;
+  }
+}
+
+Time IngressDesk::latest_on(std::uint32_t federate) const {
+  // The origin may itself be ahead, and clients get ready for it.
+  return std::min(later_by(std::max(parts_.engine.now(), Time{}), ports_[federate].max_ahead), latest_time);
+}
+
+std::string IngressDesk::too_far_ahead(std::uint32_t federate, Tag tag) const {
+  return fmt::format("{} is too far ahead of the node's clock, which reads {}: the max_ahead of {} is {}",
+                     to_text(tag), to_text(parts_.engine.now()), parts_.spec.federates[federate].name,
+                     to_text(ports_[federate].max_ahead));
+}
+
+void IngressDesk::record(const history::Session& session) {
+  parts_.engine.note(session);
+  parts_.tables.apply(session);
+}
+
+/// A publisher that crashes leaves its nameless session behind, and nobody else could close it.
+bool IngressDesk::forget_an_abandoned_session(const std::string& owner) {
+  const std::set<std::string>& names = parts_.tables.shares.fleeting_of(owner);
+  const auto abandoned =
+      std::ranges::find_if(names, [&](const std::string& name) { return !holders_.contains(name); });
+  if (abandoned == names.end()) return false;
+  record({.name = *abandoned, .closed = true});
+  return true;
+}
+
+std::size_t IngressDesk::room_for(const history::Session& session) const {
+  const SessionShares::Share room = parts_.tables.shares.room_for(session.owner);
+  return room.lasting > 0 || SessionShares::is_lasting(session) ? room.places : 0;
+}
+
+// It names no item, since skipping one would not help.
+protocol::Refused IngressDesk::out_of_room(const std::string& owner) const {
+  const SessionShares::Share held = parts_.tables.shares.held_by(owner);
+  return {
+      .reason = fmt::format(
+          "shard {} already keeps {} named sessions of {}, which use {} ports and shards in all, and that "
+          "is as much as it has room for. Close some with the library's close_session(), or publish "
+          "without a name",
+          parts_.spec.id, held.lasting, owner, held.places)};
+}
+
+void IngressDesk::tell_epoch(ClientId client, const protocol::GetEpoch& request) {
+  const auto known = parts_.tables.sessions.find(request.name);
+  reply(
+      parts_.network, client,
+      protocol::Epoch{known == parts_.tables.sessions.end() ? 0 : known->second.epoch, parts_.engine.now()});
+}
+
+void IngressDesk::open(ClientId client, const protocol::OpenSession& request,
+                       const protocol::Permit& permit) {
+  const auto refuse = [&](std::string reason) {
+    parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(reason)});
+  };
+  if (request.name.empty() || request.name.size() > max_name_bytes) {
+    return refuse(fmt::format("a session's name has 1 to {} bytes", max_name_bytes));
+  }
+  const auto& sessions = parts_.tables.sessions;
+  auto known = sessions.find(request.name);
+  if (known != sessions.end() && is_superseded(request, known->second))
+    return refuse(taken_over(request.name));
+  // The name has been closed at its home since, and this is what the closer did not get to.
+  if (known != sessions.end() && request.birth != 0 && known->second.birth != 0 &&
+      known->second.birth != request.birth) {
+    record({.name = request.name, .closed = true});
+    known = sessions.end();
+  }
+  // Starting again from 1 could save its messages twice.
+  if (request.resuming && known == sessions.end())
+    return parts_.reply_after_commit(client, protocol::SessionClosed{});
+  const std::uint64_t saved = known == sessions.end() ? 0 : known->second.saved;
+  std::uint64_t birth = known == sessions.end() ? 0 : known->second.birth;
+  if (birth == 0) birth = request.birth != 0 ? request.birth : request.epoch;
+  if (known == sessions.end() && parts_.tables.shares.room_for(permit.holder).fleeting == 0 &&
+      !forget_an_abandoned_session(permit.holder)) {
+    return refuse(
+        fmt::format("shard {} has no room for another publisher of {}", parts_.spec.id, permit.holder));
+  }
+  forget(client);
+  Connection& connection = connections_[client] = {request.name, request.holder};
+  for (const protocol::Unsaved& port : request.unsaved | std::views::take(ports_.size())) {
+    if (!fault_in_port(port.federate, permit)) connection.unsaved.push_back(port);
+  }
+  holders_[request.name] = client;
+  // A deposed leader could give too low a number, and the client would reuse it. Committing rules that out.
+  record({.name = request.name,
+          .saved = saved,
+          .holder = request.holder,
+          .epoch = request.epoch,
+          .birth = birth,
+          .owner = permit.holder});
+  const history::Session& session = sessions.at(request.name);
+  parts_.reply_after_commit(client, protocol::SessionOpened{saved, session.ports, birth, session.shards,
+                                                            parts_.tables.sessions_listed});
+}
+
+void IngressDesk::list_shards(ClientId client, const protocol::ListShards& request) {
+  const Connection* connection = connection_of(client);
+  if (connection == nullptr) return;
+  const history::Session& known = parts_.tables.sessions.at(connection->session);
+  if (protocol::is_nameless(known.name))
+    return parts_.reply_after_commit(client, protocol::Refused{.reason = "a nameless session has no home"});
+  std::set<ShardId> all{known.shards.begin(), known.shards.end()};
+  history::Session more = same_as(known);
+  for (const ShardId shard : request.shards) {
+    if (all.insert(shard).second) more.shards.push_back(shard);
+    if (all.size() <= max_shards_listed) continue;
+    return parts_.reply_after_commit(
+        client,
+        protocol::Refused{.reason = fmt::format("a session may use {} shards at most", max_shards_listed)});
+  }
+  if (more.shards.size() > room_for(known))
+    return parts_.reply_after_commit(client, out_of_room(known.owner));
+  record(more);
+  parts_.reply_after_commit(client, protocol::ShardsListed{request.shards});
+}
+
+IngressDesk::Connection* IngressDesk::connection_of(ClientId client) {
+  const auto found = connections_.find(client);
+  if (found == connections_.end()) {
+    parts_.reply_after_commit(client, protocol::Refused{.reason = "this connection has opened no session"});
+    return nullptr;
+  }
+  Connection& connection = found->second;
+  if (connection.refused) return nullptr;
+  if (const auto holder = holders_.find(connection.session);
+      holder != holders_.end() && holder->second == client) {
+    return &connection;
+  }
+  connection.refused = true;
+  // A connection that this same publisher has given up may deliver its opening late.
+  const auto known = parts_.tables.sessions.find(connection.session);
+  const bool own = known != parts_.tables.sessions.end() && known->second.holder == connection.holder;
+  parts_.reply_after_commit(client,
+                            protocol::Refused{.temporary = own,
+                                              .reason = own ? "an earlier connection has opened the session"
+                                                            : taken_over(connection.session)});
+  return nullptr;
+}
+
+std::optional<std::string> IngressDesk::fault_in_port(std::uint32_t federate,
+                                                      const protocol::Permit& permit) const {
+  if (federate >= ports_.size()) return "there is no such port in this shard";
+  const FederateSpec& port = parts_.spec.federates[federate];
+  if (ports_[federate].schema == nullptr) return fmt::format("{} is not an ingress port", port.name);
+  if (!permit.ports.has(federate)) return fmt::format("{} may not publish to {}", permit.holder, port.name);
+  return std::nullopt;
+}
+
+std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
+                                                 const protocol::Permit& permit) const {
+  // It keeps the place of a refused item, which may have been refused for the permit.
+  if (!item.payload && !item.progress) return std::nullopt;
+  if (auto fault = fault_in_port(item.federate, permit)) return fault;
+  const FederateSpec& port = parts_.spec.federates[item.federate];
+  const auto& [schema, plain_size, client_tags, max_ahead, dicts] = ports_[item.federate];
+  const bool promises = item.progress && *item.progress != Tag::never() && *item.progress != Tag{};
+  if (!client_tags && (item.tag || promises)) {
+    return fmt::format("the node stamps the messages of {}, so a client gives no tag or progress", port.name);
+  }
+  const Tag furthest = std::max(item.tag.value_or(Tag{}), promises ? *item.progress : Tag{});
+  if (furthest.time > latest_on(item.federate))
+    return too_far_ahead(item.federate, furthest) + ". Tags count from the federation's origin";
+  if (!item.payload) return std::nullopt;
+  if (item.payload->size() > max_payload_bytes) {
+    return fmt::format("the message has {} bytes, and the limit is {}", item.payload->size(),
+                       max_payload_bytes);
+  }
+  if (plain_size != 0 ? item.payload->size() != plain_size : !module::conforms(*schema, *item.payload))
+    return fmt::format("{} takes a {}, and this is not one", port.name, schema->name);
+  if (module::repeats_a_key(*schema, dicts, *item.payload))
+    return fmt::format("{} takes a {}, and this has one key twice", port.name, schema->name);
+  const Tag earliest = parts_.engine.next_ingress_tag(item.federate);
+  if (earliest == Tag::never()) return fmt::format("the stream of {} has ended", port.name);
+  if (!client_tags) return std::nullopt;
+  if (!item.tag) return fmt::format("a message for {} needs a tag", port.name);
+  if (*item.tag >= earliest) return std::nullopt;
+  const std::string behind =
+      fmt::format("tag {} is behind the progress of {}", to_text(*item.tag), port.name);
+  if (earliest.time <= latest_on(item.federate))
+    return fmt::format("{}, which is {}", behind, to_text(earliest));
+  return fmt::format(
+      "{}, and its progress {}. If that was a mistake, rename the port with `tagwarden change`", behind,
+      too_far_ahead(item.federate, earliest));
+}
+
+void IngressDesk::publish(ClientId client, const protocol::Publish& request, const protocol::Permit& permit,
+                          const std::optional<std::string>& no_room) {
+  Connection* connection = connection_of(client);
+  if (connection == nullptr) return;
+  const history::Session& before = parts_.tables.sessions.at(connection->session);
+  const bool counts_ports = !protocol::is_nameless(before.name);
+  std::vector<history::PortCount> ports;
+  const std::size_t room = room_for(before);
+  std::set<std::uint32_t> new_ports;
+  const auto overflows = [&](std::uint32_t federate) {
+    if (!counts_ports || room >= request.count) return false;
+    if (!std::ranges::binary_search(before.ports, federate, {}, &history::PortCount::federate))
+      new_ports.insert(federate);
+    return new_ports.size() > room;
+  };
+  protocol::Saved saved{before.saved};
+  std::optional<protocol::Refused> refusal;
+  ByteView items = request.items;
+  for (std::size_t i = 0; i < request.count && !refusal; ++i) {
+    const protocol::ItemView item = protocol::take_item(items);
+    const std::uint64_t number = request.first_number + i;
+    if (number > 0 && number <= saved.through) continue;
+    if (number != saved.through + 1) {
+      refusal = {number, false,
+                 fmt::format("the session's next message is number {}, not {}", saved.through + 1, number)};
+    } else if (auto fault = fault_in(item, permit)) {
+      refusal = {number, false, std::move(*fault)};
+    } else if (overflows(item.federate)) {
+      refusal = out_of_room(before.owner);
+    } else if (no_room && item.payload) {
+      refusal = {number, true, *no_room};
+    } else {
+      if (item.payload && item.last_stamp &&
+          parts_.engine.next_ingress_tag(item.federate).time > *item.last_stamp) {
+        ++saved.expired;
+      } else if (item.payload) {
+        saved.last_tag = item.tag ? *item.tag : parts_.engine.next_ingress_tag(item.federate);
+        parts_.engine.publish(item.federate, saved.last_tag, *item.payload);
+      }
+      if (item.progress) parts_.engine.promise(item.federate, *item.progress);
+      saved.through = number;
+      if (!counts_ports || item.federate >= ports_.size() || ports_[item.federate].schema == nullptr)
+        continue;
+      if (ports.empty() || ports.back().federate != item.federate) ports.push_back({item.federate});
+      ports.back().add(protocol::count_of(item));
+    }
+  }
+  if (saved.through != before.saved) {
+    history::Session more = same_as(before);
+    more.saved = saved.through;
+    more.ports = std::move(ports);
+    record(more);
+  }
+  if (!refusal || saved.through >= request.first_number) parts_.reply_after_commit(client, saved);
+  if (!refusal) return;
+  connection->refused = true;
+  parts_.reply_after_commit(client, std::move(*refusal));
+}
+
+void IngressDesk::tell_progress(ClientId client, const protocol::GetProgress& request,
+                                const protocol::Permit& permit) {
+  const Connection* connection = connection_of(client);
+  if (connection == nullptr) return;
+  if (request.federates.size() > parts_.spec.federates.size())
+    return parts_.reply_after_commit(client,
+                                     protocol::Refused{.reason = "the shard has fewer ports than that"});
+  protocol::PortProgress answer;
+  for (const std::uint32_t federate : request.federates) {
+    if (auto fault = fault_in_port(federate, permit))
+      return parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(*fault)});
+    answer.tags.push_back(parts_.engine.next_ingress_tag(federate));
+    answer.latest.push_back(latest_on(federate));
+    answer.dicts.push_back(ports_[federate].dicts);
+  }
+  // Only a commit shows that this leader has not been deposed.
+  record(same_as(parts_.tables.sessions.at(connection->session)));
+  parts_.reply_after_commit(client, std::move(answer));
+}
+
+void IngressDesk::turn_away(ClientId client, std::string reason) {
+  std::uint64_t next = 0;
+  if (const auto found = connections_.find(client); found != connections_.end()) {
+    if (std::exchange(found->second.refused, true)) return;
+    const auto session = parts_.tables.sessions.find(found->second.session);
+    if (session != parts_.tables.sessions.end()) next = session->second.saved + 1;
+  }
+  parts_.reply_after_commit(client, protocol::Refused{next, true, std::move(reason)});
+}
+
+std::span<const protocol::Unsaved> IngressDesk::unsaved_of(ClientId client) const {
+  const auto found = connections_.find(client);
+  if (found == connections_.end()) return {};
+  return found->second.unsaved;
+}
+
+void IngressDesk::close(ClientId client) {
+  const Connection* connection = connection_of(client);
+  if (connection == nullptr) return;
+  record({.name = connection->session, .closed = true});
+  forget(client);
+  parts_.reply_after_commit(client, protocol::SessionClosed{});
+}
+
+void IngressDesk::forget(ClientId client) {
+  const auto node = connections_.extract(client);
+  if (!node) return;
+  const auto holder = holders_.find(node.mapped().session);
+  if (holder != holders_.end() && holder->second == client) holders_.erase(holder);
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "protocol/client_frames.hpp"
+#include "protocol/permit.hpp"
+#include "shard/lead/leader_parts.hpp"
+
+namespace tw::shard {
+
+/// Takes clients' messages into ingress ports: each once, however often it is sent.
+class IngressDesk {
+ public:
+  static constexpr std::size_t max_name_bytes = 200;
+  static constexpr std::size_t max_shards_listed = 4096;
+
+  explicit IngressDesk(const LeaderParts& parts);
+
+  void tell_epoch(ClientId client, const protocol::GetEpoch& request);
+  void open(ClientId client, const protocol::OpenSession& request, const protocol::Permit& permit);
+  void list_shards(ClientId client, const protocol::ListShards& request);
+  /// `no_room` says why the shard can save nothing more just now, if that is so.
+  void publish(ClientId client, const protocol::Publish& request, const protocol::Permit& permit,
+               const std::optional<std::string>& no_room);
+  void tell_progress(ClientId client, const protocol::GetProgress& request, const protocol::Permit& permit);
+  /// Refuses, for the time being, all that the client has sent and is not saved.
+  void turn_away(ClientId client, std::string reason);
+  /// As the client said at its opening, of the ports that it may use.
+  [[nodiscard]] std::span<const protocol::Unsaved> unsaved_of(ClientId client) const;
+  void close(ClientId client);
+  void forget(ClientId client);
+
+ private:
+  /// All that checking a message needs, close together.
+  struct Port {
+    const Schema* schema = nullptr;  // Null for a federate that is no ingress port.
+    std::uint32_t plain_size = 0;    // If it is not zero, any bytes of this size are a value.
+    bool client_tags = false;
+    Duration max_ahead{};
+    std::vector<std::uint32_t> dicts;
+  };
+
+  struct Connection {
+    std::string session;
+    std::uint64_t holder = 0;
+    std::vector<protocol::Unsaved> unsaved;
+    bool refused = false;
+  };
+
+  /// Null, with a refusal sent, if the client holds no session.
+  Connection* connection_of(ClientId client);
+
+  [[nodiscard]] std::optional<std::string> fault_in_port(std::uint32_t federate,
+                                                         const protocol::Permit& permit) const;
+  [[nodiscard]] std::optional<std::string> fault_in(const protocol::ItemView& item,
+                                                    const protocol::Permit& permit) const;
+  /// The latest time that the port takes just now.
+  [[nodiscard]] Time latest_on(std::uint32_t federate) const;
+  [[nodiscard]] std::string too_far_ahead(std::uint32_t federate, Tag tag) const;
+  /// Returns false if each of the owner's fleeting sessions has a client.
+  bool forget_an_abandoned_session(const std::string& owner);
+  /// How many more places the session may take.
+  [[nodiscard]] std::size_t room_for(const history::Session& session) const;
+  [[nodiscard]] protocol::Refused out_of_room(const std::string& owner) const;
+  void record(const history::Session& session);
+
+  LeaderParts parts_;
+  std::vector<Port> ports_;  // By federate.
+  std::map<ClientId, Connection> connections_;
+  std::map<std::string, ClientId> holders_;
+};
+
+}  // namespace tw::shard

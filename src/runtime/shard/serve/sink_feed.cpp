@@ -1,0 +1,263 @@
+#include "shard/serve/sink_feed.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "base/overloaded.hpp"
+#include "base/prefetch.hpp"
+#include "order/user_code.hpp"
+
+namespace tw::shard {
+namespace {
+
+constexpr std::size_t bytes_per_poll = std::size_t{1} << 20U;
+constexpr Duration retry_delay = std::chrono::milliseconds{100};
+
+}  // namespace
+
+SinkFeed::SinkFeed(const LeaderParts& parts, HostClock& clock, const ClockLog& clock_log, bool handed_over)
+    : parts_(parts),
+      clock_(clock),
+      clock_log_(clock_log),
+      maybe_reported_(handed_over ? 0 : parts.gate.sealed()),
+      known_committed_(parts.gate.committed()),
+      sinks_(parts.spec.federates.size()),
+      next_(std::max(parts.tables.sinks_done, parts.tables.sink_places.through) + 1) {
+  for (const history::SinkPlace& place : parts.tables.sink_places.behind) {
+    const history::Cursor cursor = std::max(place.cursor, {parts.tables.sinks_done + 1});
+    if (cursor.index < next_)
+      retries_[place.sink] = {.cursor = cursor, .failed_tag = place.failed_tag, .inherited = true};
+  }
+  for (const FederateSpec& federate : parts.spec.federates) {
+    reports_steps_.push_back(federate.budget != none &&
+                             parts.spec.types[federate.type].kind != abi::Kind::sink);
+  }
+}
+
+SinkFeed::~SinkFeed() {
+  for (std::size_t sink = 0; sink < sinks_.size(); ++sink)
+    order::destroy(parts_.spec.federates[sink].id, sinks_[sink]);
+}
+
+/// A bank of sinks is mostly served in order.
+void SinkFeed::prefetch_after(std::size_t sink) const {
+  constexpr std::size_t lead = 4;
+  if (sink + 2 * lead >= sinks_.size()) return;
+  const std::vector<FederateSpec>& specs = parts_.spec.federates;
+  prefetch<sizeof(FederateSpec) / cache_line_bytes + 1>(&specs[sink + 2 * lead]);
+  prefetch(&parts_.state.members[sink + lead].quarantined);
+  prefetch(specs[sink + lead].inputs.data());
+  prefetch<3>(sinks_[sink + lead].get());
+}
+
+bool SinkFeed::deliver(const history::Effect& effect, bool again) {
+  if (parts_.state.members[effect.federate].quarantined) return false;
+  prefetch_after(effect.federate);
+  const FederateSpec& spec = parts_.spec.federates[effect.federate];
+  const InputSpec& input = spec.inputs[effect.input];
+  std::unique_ptr<abi::Instance>& sink = sinks_[effect.federate];
+  const bool timed = spec.budget != none && !effect.tardy;
+  const Time began = timed ? parts_.observer.release_time() : Time{};
+  const auto failure = order::attempt(spec.id, sink, [&] {
+    if (!sink)
+      sink =
+          order::instantiate(parts_.spec, effect.federate, *parts_.state.members[effect.federate].type->code);
+    const HostClock::Lag lag =
+        clock_log_.lag_of(input, effect.tag.time, std::max(clock_.local(), parts_.engine.now()));
+    const bool stale = (lag.may_be_more ? forever : lag.known) > spec.deadline;
+    sink->deliver(
+        {input.port, input.slot, effect.tag, lag.known, stale, effect.tardy, effect.payload, spec.deadline});
+  });
+  if (timed && !failure) report_release(effect.federate, effect.tag, began, again);
+  unrecorded_ |= !failure;
+  if (failure && failure->abandoned) {
+    parts_.engine.quarantine(effect.federate, effect.tag, failure->reason);
+  } else if (failure && (!retries_.contains(effect.federate) || retries_[effect.federate].inherited)) {
+    parts_.observer.warn(parts_.spec,
+                         fmt::format("sink {} failed, and gets the message again until it succeeds: {}",
+                                     spec.name, failure->reason));
+  }
+  return !failure;
+}
+
+/// A leader reports an entry as it commits it. A process that has restarted has forgotten what was committed.
+bool SinkFeed::was_reported(const storage::Entry& entry) const {
+  if (entry.index > maybe_reported_) return false;
+  ByteView batch = *entry.payload;
+  return entry.index <= known_committed_ || history::take_header(batch).sealed < clock_.started();
+}
+
+void SinkFeed::report_release(std::uint32_t federate, Tag tag, Time at, bool again) const {
+  if (again) return parts_.observer.released_again(parts_.spec, federate, tag, at);
+  parts_.observer.released(parts_.spec, federate, tag, at);
+}
+
+/// An overrun that lasts is reported with its first record, and not again.
+void SinkFeed::report(const history::Overrun& overrun, bool goes_on) {
+  const auto reported = overrunning_.find(overrun.federate);
+  if (reported == overrunning_.end() || reported->second != overrun.tag)
+    parts_.observer.overran(parts_.spec, overrun);
+  if (goes_on) {
+    overrunning_[overrun.federate] = overrun.tag;
+  } else if (reported != overrunning_.end()) {
+    overrunning_.erase(reported);
+  }
+}
+
+void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
+  history::Cursor cursor{entry.index};
+  const bool again = was_reported(entry);
+  const auto give = [&](const history::Effect& effect) {
+    if (!retries_.contains(effect.federate) && !deliver(effect, again))
+      retries_[effect.federate] = {cursor, now + retry_delay, effect.tag.time};
+    ++cursor.taken;
+  };
+  Observer& observer = parts_.observer;
+  history::scan_batch(
+      *entry.payload,
+      Overloaded{
+          give,
+          [&](const history::Step& step) {
+            if (!reports_steps_[step.federate]) return;
+            const bool has_second_phase = parts_.state.members[step.federate].type->reply_inputs != 0;
+            if (step.second_phase == has_second_phase)
+              report_release(step.federate, step.tag, observer.release_time(), again);
+          },
+          [&](const history::Timeout& timeout) {
+            if (!again) observer.timed_out(parts_.spec, timeout);
+          },
+          [&](const history::Tardy& tardy) {
+            if (!again) observer.tardy(parts_.spec, tardy);
+          },
+          [&](const history::Overrun& overrun) {
+            if (!again) report(overrun, false);
+          },
+          [&](const history::Holding& holding) {
+            if (again) return;
+            for (const history::Hold& hold : holding.holds) report(hold.overrun, true);
+          },
+          [&](const history::StopRequest& request) {
+            if (parts_.state.stop_requested && askers_.insert(request.federate).second)
+              observer.stop_requested(parts_.spec, request.federate);
+          },
+          [&](const history::Quarantine& quarantine) { observer.quarantined(parts_.spec, quarantine); }});
+}
+
+std::size_t SinkFeed::feed_again(const storage::Entry& entry, Duration now) {
+  std::size_t failed = 0;
+  std::uint32_t seen = 0;
+  history::scan_batch(*entry.payload, [&](const history::Effect& effect) {
+    const history::Cursor cursor{entry.index, seen++};
+    const auto found = retries_.find(effect.federate);
+    if (found == retries_.end() || !found->second.in_pass || cursor < found->second.cursor) return;
+    if (deliver(effect, false)) return found->second.failed_tag.reset();
+    found->second = {cursor, now + retry_delay, effect.tag.time};
+    ++failed;
+  });
+  return failed;
+}
+
+bool SinkFeed::pass_over_log(std::span<Retry* const> due, Duration now) {
+  std::size_t bytes = 0;
+  auto joining = due.begin();
+  while (joining != due.end() && bytes < bytes_per_poll) {
+    const auto first = joining;
+    Index index = (*first)->cursor.index;
+    std::size_t in_pass = 0;
+    do {
+      for (; joining != due.end() && (*joining)->cursor.index == index; ++joining, ++in_pass)
+        (*joining)->in_pass = true;
+      const std::optional<storage::Entry> entry = parts_.log.read(index);
+      if (!entry) break;
+      bytes += entry->payload->size();
+      in_pass -= feed_again(*entry, now);
+    } while (++index < next_ && in_pass > 0 && bytes < bytes_per_poll);
+    for (Retry* retry : std::span{first, joining}) {
+      if (std::exchange(retry->in_pass, false)) retry->cursor = std::max(retry->cursor, {index});
+    }
+  }
+  return bytes < bytes_per_poll;
+}
+
+Duration SinkFeed::feed_retries(Duration now) {
+  std::vector<Retry*> due;
+  for (auto& [sink, retry] : retries_) {
+    if (!parts_.state.members[sink].quarantined && retry.at <= now) due.push_back(&retry);
+  }
+  const auto index_of = [](const Retry* retry) { return retry->cursor.index; };
+  std::ranges::sort(due, {}, index_of);
+  // Those that are furthest behind go first, and take the others along as they reach them.
+  auto first = due.begin();
+  if (!due.empty() && nearest_share_.takes_turn(true))
+    first = std::ranges::lower_bound(due, index_of(due.back()), {}, index_of);
+  Duration wake = pass_over_log({first, due.end()}, now) && first == due.begin() ? forever : now;
+  std::erase_if(retries_, [&](const auto& retry) { return retry.second.cursor.index == next_; });
+  for (const auto& [sink, retry] : retries_) {
+    if (!parts_.state.members[sink].quarantined && retry.at > now) wake = std::min(wake, retry.at);
+  }
+  return wake;
+}
+
+Duration SinkFeed::poll(Duration now) {
+  // A handover has failed, so the log must no longer end with its record.
+  if (std::exchange(parted_in_, std::nullopt))
+    parts_.engine.note(history::SinksDone{parts_.tables.sinks_done});
+  Duration wake = forever;
+  for (std::size_t bytes = 0; next_ <= parts_.gate.let_out(); ++next_) {
+    if (bytes >= bytes_per_poll) {
+      wake = now;
+      break;
+    }
+    const std::optional<storage::Entry> entry = parts_.log.read(next_);
+    if (!entry) break;
+    bytes += entry->payload->size();
+    feed_all(*entry, now);
+  }
+  if (!retries_.empty()) wake = std::min(wake, feed_retries(now));
+  record_progress();
+  return wake;
+}
+
+std::optional<Time> SinkFeed::stuck_at(std::uint32_t sink) const {
+  const auto found = retries_.find(sink);
+  return found == retries_.end() ? std::nullopt : found->second.failed_tag;
+}
+
+void SinkFeed::record_progress() {
+  Index& done = parts_.tables.sinks_done;
+  done = next_ - 1;
+  history::SinkPlaces& places = parts_.tables.sink_places;
+  places.through = retries_.empty() ? 0 : done;
+  places.behind.clear();
+  for (const auto& [sink, retry] : retries_) {
+    done = std::min(done, retry.cursor.index - 1);
+    places.behind.push_back({sink, retry.cursor, retry.failed_tag});
+  }
+  // Nodes exit at a stop without a last word.
+  if (parts_.state.stop) return record_places();
+  // It only shortens what is given again after a crash, so it waits for a batch that is logged anyway.
+  if (!unrecorded_ || parts_.gate.batch().empty()) return;
+  parts_.engine.note(history::SinksDone{done});
+  unrecorded_ = !retries_.empty();
+}
+
+void SinkFeed::record_places() {
+  if (std::exchange(unrecorded_, false))
+    parts_.engine.note(history::SinksDone{parts_.tables.sinks_done, parts_.tables.sink_places});
+}
+
+void SinkFeed::part() {
+  const bool log_stands = parts_.gate.batch().empty();
+  const Index sealed = parts_.gate.sealed();
+  // With nothing left over it adds no entry for this, since it may have no majority to commit one.
+  const bool leaves_nothing = log_stands && next_ > sealed;
+  if (leaves_nothing || next_ <= maybe_reported_) return record_places();
+  if (log_stands && parted_in_ == sealed) return;
+  history::SinkPlaces places{next_ - 1};
+  for (const auto& [sink, retry] : retries_) places.behind.push_back({sink, retry.cursor, retry.failed_tag});
+  parts_.engine.note(history::SinksDone{parts_.tables.sinks_done, std::move(places)});
+  unrecorded_ = false;
+  parted_in_ = parts_.gate.open_index();
+}
+
+}  // namespace tw::shard

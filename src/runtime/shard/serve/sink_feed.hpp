@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "shard/clock/clock_log.hpp"
+#include "shard/lead/leader_parts.hpp"
+#include "shard/worker/spare_time.hpp"
+
+namespace tw::shard {
+
+/// Gives committed messages to the shard's sinks, and tells the observer of other committed events.
+/// A sink that throws is tried again from the same message, in a second pass over the log that all such sinks
+/// share, so that it holds up no other. One that crashes or hangs is quarantined, and its messages wait in
+/// the log until it is released.
+class SinkFeed {
+ public:
+  /// `handed_over`: the log ends with what the last leader wrote in `part`.
+  SinkFeed(const LeaderParts& parts, HostClock& clock, const ClockLog& clock_log, bool handed_over);
+  ~SinkFeed();
+  SinkFeed(const SinkFeed&) = delete;
+  SinkFeed& operator=(const SinkFeed&) = delete;
+
+  /// Returns when to call it again.
+  Duration poll(Duration now);
+  /// Logs exactly where it has got to, so that the next leader delivers and reports all the rest.
+  void part();
+  /// The tag time of the message that the sink has failed on, until it succeeds.
+  [[nodiscard]] std::optional<Time> stuck_at(std::uint32_t sink) const;
+
+ private:
+  struct Retry {
+    history::Cursor cursor;  // Counting the messages of all sinks.
+    Duration at{};
+    std::optional<Time> failed_tag;
+    bool in_pass = false;
+    bool inherited = false;  // This leader has not said yet why it fails.
+  };
+
+  [[nodiscard]] bool was_reported(const storage::Entry& entry) const;
+  void report_release(std::uint32_t federate, Tag tag, Time at, bool again) const;
+  void report(const history::Overrun& overrun, bool goes_on);
+  void feed_all(const storage::Entry& entry, Duration now);
+  /// Returns when to try again.
+  Duration feed_retries(Duration now);
+  /// `due` is in the order of the cursors. Returns false if it ran out of time.
+  bool pass_over_log(std::span<Retry* const> due, Duration now);
+  /// Returns how many sinks have failed, and so left the pass.
+  std::size_t feed_again(const storage::Entry& entry, Duration now);
+  void prefetch_after(std::size_t sink) const;
+  bool deliver(const history::Effect& effect, bool again);
+  void record_progress();
+  /// Logs how far each sink has got, unless the log says so.
+  void record_places();
+
+  LeaderParts parts_;
+  HostClock& clock_;
+  const ClockLog& clock_log_;
+  Index maybe_reported_;   // The last entry that an earlier leader may have reported.
+  Index known_committed_;  // When this one began.
+  std::optional<Index> parted_in_;
+  std::vector<std::unique_ptr<abi::Instance>> sinks_;
+  std::vector<bool> reports_steps_;
+  std::map<std::uint32_t, Tag> overrunning_;  // By federate.
+  std::set<std::uint32_t> askers_;            // Of a stop. One may ask at each step until it comes.
+  Index next_;
+  bool unrecorded_ = false;
+  std::map<std::uint32_t, Retry> retries_;
+  LesserShare nearest_share_;  // Or one sink that is far behind would hold up all that fail after it.
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,278 @@
+#include "shard/serve/subscriptions.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "history/batch.hpp"
+#include "shard/worker/envelope.hpp"
+
+namespace tw::shard {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// For all subscribers together, so that many of them lag before any federate does.
+constexpr std::uint64_t scanned_bytes_per_poll = std::uint64_t{256} << 10U;
+constexpr std::size_t shared_bytes_per_poll = std::size_t{4} << 20U;
+constexpr std::size_t least_shared_channels = 1024;
+constexpr std::size_t max_unsent_bytes = std::size_t{1} << 20U;
+constexpr Duration heartbeat = 100ms;
+constexpr Duration congestion_retry = 2ms;
+
+}  // namespace
+
+void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& request) {
+  const auto refuse = [&](std::string reason) {
+    reply(parts_.network, client, protocol::Refused{.reason = std::move(reason)});
+  };
+  std::vector<Channel> channels = request.channels;
+  std::uint32_t durable = none;
+  Bookmark place{{parts_.gate.released() + 1}};
+  if (!request.durable.empty()) {
+    const auto& known = parts_.spec.subscribers;
+    const auto found = std::ranges::find(known, request.durable, &SubscriberSpec::name);
+    if (found == known.end())
+      return refuse(fmt::format("there is no durable subscriber \"{}\" here", request.durable));
+    durable = static_cast<std::uint32_t>(found - known.begin());
+    channels = {found->channel};
+    place.cursor = parts_.tables.acknowledged[durable];
+  } else if (!are_outputs(channels, parts_.spec)) {
+    return refuse("there is no such output in this shard");
+  } else if (request.start == protocol::Start::earliest) {
+    place.cursor = protocol::earliest_cursor;
+  }
+  place.cursor = request.cursor.value_or(place.cursor);
+  place.seeking = durable == none && place.cursor == protocol::earliest_cursor;
+  if (place.seeking) place.cursor = {trimmer_.holds_whole_window() ? parts_.log.first() : 1};
+  Feed feed{.reading = {std::move(channels), parts_.spec}, .place = place, .durable = durable};
+  const protocol::Subscribed answer{request.cursor.value_or(resume_at(feed))};
+  const bool asks_its_place = durable != none && !request.cursor;
+  feed.answered = !asks_its_place;
+  forget(client);
+  Feed& kept = feeds_.emplace(client, std::move(feed)).first->second;
+  for (const Channel channel : kept.reading.channels()) parts_.state.channels[channel].subscribed = true;
+  readers_.resize(parts_.spec.own_channels());
+  for (const Channel channel : kept.reading.channels()) {
+    if (readers_[channel].empty() || readers_[channel].back() != &kept) readers_[channel].push_back(&kept);
+  }
+  if (!asks_its_place) return reply(parts_.network, client, answer);
+  // A deposed leader could give a place that has since been acknowledged and trimmed. Committing rules that
+  // out.
+  parts_.engine.note(history::SubscriberPosition{durable, place.cursor});
+  parts_.gate.after_commit([this, client, answer] {
+    const auto found = feeds_.find(client);
+    if (found == feeds_.end()) return;
+    found->second.answered = true;
+    reply(parts_.network, client, answer);
+  });
+}
+
+void Subscriptions::forget(ClientId client) {
+  const auto found = feeds_.find(client);
+  if (found == feeds_.end()) return;
+  for (const Channel channel : found->second.reading.channels())
+    std::erase(readers_[channel], &found->second);
+  feeds_.erase(found);
+}
+
+void Subscriptions::acknowledge(ClientId client, history::Cursor cursor) {
+  const auto found = feeds_.find(client);
+  const protocol::Refused refusal{.reason =
+                                      "only a durable subscriber acknowledges, and only what it was sent"};
+  if (found == feeds_.end() || found->second.durable == none) return reply(parts_.network, client, refusal);
+  const history::Cursor& position = parts_.tables.acknowledged[found->second.durable];
+  if (cursor > history::Cursor{parts_.gate.released() + 1}) {
+    // A later leader may have sent it. Only a commit shows that there is none.
+    parts_.engine.note(history::SubscriberPosition{found->second.durable, position});
+    return parts_.reply_after_commit(client, refusal);
+  }
+  if (cursor > position) {
+    const history::SubscriberPosition note{found->second.durable, cursor};
+    parts_.tables.apply(note);
+    parts_.engine.note(note);
+  }
+  parts_.reply_after_commit(client, protocol::Acknowledged{position});
+}
+
+void Subscriptions::skip_quiet_stretch(Feed& feed) const {
+  if (feed.durable != none && feed.place.cursor >= parts_.tables.acknowledged[feed.durable])
+    feed.place.cursor = std::max(feed.place.cursor, parts_.tables.subscribers[feed.durable]);
+}
+
+bool Subscriptions::borrows(const Feed& feed) const {
+  return feed.place.cursor.index < parts_.log.first() && !trimmer_.holds_whole_window() &&
+         !(feed.lenders && feed.lenders->exhausted());
+}
+
+Duration Subscriptions::borrow(ClientId client, Feed& feed, Duration now) {
+  if (!feed.lenders) feed.lenders.emplace(parts_.spec, node_, now);
+  if (const std::optional<WorkerAddress> lender = feed.lenders->poll(now, !trimmer_.has_cut_window())) {
+    const Recall question{client, feed.reading.channels(), feed.place, parts_.log.first() - 1};
+    parts_.network.send(*lender, to_other_copy(Envelope::Kind::recall, parts_.spec.id, question), nullptr);
+  }
+  seek_earliest_lender(feed);
+  return feed.lenders ? feed.lenders->ask_at() : now;
+}
+
+void Subscriptions::seek_earliest_lender(Feed& feed) const {
+  if (!feed.place.seeking || !feed.lenders->exhausted() || feed.lenders->earliest() >= parts_.log.first())
+    return;
+  feed.place.cursor = {feed.lenders->earliest()};
+  feed.lenders.reset();
+}
+
+void Subscriptions::on_recalled(WorkerAddress from, Recalled answer, Duration now) {
+  const Recall& question = answer.question;
+  const auto found = feeds_.find(question.client);
+  if (found == feeds_.end()) return;
+  Feed& feed = found->second;
+  if (!feed.lenders || feed.place != question.from || feed.reading.channels() != question.channels) return;
+  feed.lenders->on_answer(from, answer, now);
+  feed.place = answer.after;
+  seek_earliest_lender(feed);
+  if (!answer.messages.empty())
+    reply(parts_.network, question.client, protocol::Messages{std::move(answer.messages), feed.place.cursor});
+}
+
+Reading::Progress Subscriptions::catch_up(Feed& feed, Index least_entries, std::uint64_t& scanned) {
+  // After a failover all are behind at once, and each for itself would never overtake the log.
+  const Index from = feed.place.cursor.index;
+  std::size_t bytes = 0;
+  for (Index index = from; index < head_ && !feed.place.seeking && feed.place.cursor.index == index;
+       ++index) {
+    if (bytes >= (index - from < least_entries ? shared_bytes_per_poll : scanned_bytes_per_poll)) break;
+    bytes += share(index).value_or(0);
+  }
+  scanned += bytes;
+  if (feed.place.cursor.index != from)
+    return feed.place.cursor.index < head_ ? Reading::Progress::more : Reading::Progress::waiting;
+
+  std::optional<Index> kept_from;
+  if (feed.durable != none) kept_from = parts_.tables.subscribers[feed.durable].index;
+  std::vector<protocol::Message> messages;
+  const std::uint64_t before = feed.reading.scanned_bytes();
+  const Reading::Progress progress =
+      feed.reading.collect(parts_.log, head_ - 1, kept_from, feed.place, messages);
+  scanned += feed.reading.scanned_bytes() - before;
+  for (const protocol::Message& each : messages)
+    feed.unsent.add(each.channel, each.tag, each.payload, each.after);
+  return progress;
+}
+
+void Subscriptions::advance_head() {
+  const Index end = parts_.gate.released() + 1;
+  for (std::size_t bytes = 0; head_ < end && bytes < shared_bytes_per_poll;) {
+    const std::optional<std::size_t> size = share(head_);
+    bytes += size.value_or(0);
+    head_ = size ? head_ + 1 : end;
+  }
+}
+
+std::optional<std::size_t> Subscriptions::share(Index index) {
+  // A pass cannot stop midway, so it serves each output about twice at most. Other feeds wait for their turn.
+  const std::size_t most_channels = std::max<std::size_t>(2 * readers_.size(), least_shared_channels);
+  std::size_t channels = 0;
+  bool wanted = false;
+  for (auto& [client, feed] : feeds_) {
+    feed.sharing = channels < most_channels && feed.place.cursor.index == index && feed.answered &&
+                   !feed.place.seeking && !is_congested(client);
+    feed.taken = 0;
+    wanted = wanted || feed.sharing;
+    if (feed.sharing) channels += feed.reading.channels().size();
+  }
+  const auto entry = wanted && index >= parts_.log.first() ? parts_.log.read(index) : std::nullopt;
+  if (!entry || entry->thin) return std::nullopt;
+  // Copies count as well, or many subscribers to the same outputs would multiply the work of a poll.
+  std::size_t bytes = entry->payload->size();
+  history::scan_batch(*entry->payload, [&](const history::Emit& emit) {
+    for (Feed* const feed : readers_[emit.channel]) {
+      if (!feed->sharing || ++feed->taken <= feed->place.cursor.taken) continue;
+      feed->unsent.add(emit.channel, emit.tag, emit.payload, {index, feed->taken});
+      bytes += emit.payload.size();
+    }
+  });
+  for (auto& [client, feed] : feeds_) {
+    if (feed.sharing) feed.place.cursor = {index + 1};
+  }
+  return bytes;
+}
+
+void Subscriptions::speak(ClientId client, Feed& feed, Duration now, std::optional<Index> stopped_after) {
+  const std::optional<Tag> at_stop =
+      stopped_after && feed.place.cursor.index > *stopped_after ? parts_.state.stop : std::nullopt;
+  const bool news = std::exchange(feed.told_of_stop, at_stop) != at_stop;
+  if (!news && feed.unsent.empty() && now < feed.speak_at) return;
+  parts_.network.send(client, feed.unsent.finish(resume_at(feed), at_stop));
+  feed.speak_at = now + heartbeat;
+}
+
+history::Cursor Subscriptions::resume_at(const Feed& feed) const {
+  return feed.place.seeking && borrows(feed) ? protocol::earliest_cursor : feed.place.cursor;
+}
+
+bool Subscriptions::is_congested(ClientId client) const {
+  return parts_.network.unsent(client) > max_unsent_bytes;
+}
+
+Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
+  const Index old_head = head_;
+  advance_head();
+  Duration wake = take_turns(now, stopped_after, 2 * (head_ - old_head));
+  if (durable_places_.advance()) wake = now;
+  for (auto& [client, feed] : feeds_) {
+    if (!feed.unsent.empty()) speak(client, feed, now, stopped_after);
+  }
+  return wake;
+}
+
+Duration Subscriptions::take_turns(Duration now, std::optional<Index> stopped_after, Index least_entries) {
+  Duration wake = next_turn_ == 0 && head_ > parts_.gate.released() ? forever : now;
+  std::uint64_t scanned = 0;
+  for (auto next = feeds_.lower_bound(std::exchange(next_turn_, 0)); next != feeds_.end();) {
+    if (scanned >= scanned_bytes_per_poll) {
+      next_turn_ = next->first;
+      return now;
+    }
+    const auto current = next++;
+    auto& [client, feed] = *current;
+    if (!feed.answered) continue;
+    if (is_congested(client)) {
+      wake = std::min(wake, now + congestion_retry);
+      continue;
+    }
+    skip_quiet_stretch(feed);
+    Reading::Progress progress = Reading::Progress::waiting;
+    if (borrows(feed)) {
+      wake = std::min(wake, borrow(client, feed, now));
+    } else {
+      progress = catch_up(feed, least_entries, scanned);
+    }
+    speak(client, feed, now, stopped_after);
+    wake = std::min(wake, progress == Reading::Progress::more ? now : feed.speak_at);
+    if (progress != Reading::Progress::lost) continue;
+    refuse_lost(client, feed);
+    forget(client);
+  }
+  return wake;
+}
+
+void Subscriptions::refuse_lost(ClientId client, const Feed& feed) {
+  const protocol::Refused refusal{
+      .reason =
+          "the messages at that cursor are older than the replay window, and are gone; "
+          "a durable subscriber would have kept them"};
+  if (feed.durable == none) return reply(parts_.network, client, refusal);
+  // It may rest on an acknowledgement that a later leader does not have. Only a commit shows that there is
+  // none.
+  parts_.engine.note(history::SubscriberPosition{feed.durable, parts_.tables.acknowledged[feed.durable]});
+  parts_.reply_after_commit(client, refusal);
+}
+
+bool Subscriptions::sent(Index index) const {
+  return std::ranges::all_of(feeds_, [&](const auto& feed) {
+    return feed.second.place.cursor.index > index || is_congested(feed.first) ||
+           (borrows(feed.second) && feed.second.lenders && feed.second.lenders->is_stuck());
+  });
+}
+
+}  // namespace tw::shard

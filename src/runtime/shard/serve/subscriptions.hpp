@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/client_frames.hpp"
+#include "shard/lead/leader_parts.hpp"
+#include "shard/retain/trimmer.hpp"
+#include "shard/serve/durable_places.hpp"
+#include "shard/serve/recall.hpp"
+
+namespace tw::shard {
+
+/// Sends committed outputs to clients. Those that keep up share one pass over each entry. The others read
+/// the log at their own pace, so a slow one costs no memory.
+class Subscriptions {
+ public:
+  Subscriptions(const LeaderParts& parts, NodeId node, const Trimmer& trimmer)
+      : parts_(parts), node_(node), trimmer_(trimmer) {}
+
+  void subscribe(ClientId client, const protocol::Subscribe& request);
+  void acknowledge(ClientId client, history::Cursor cursor);
+  void forget(ClientId client);
+  [[nodiscard]] bool any() const { return !feeds_.empty(); }
+  void on_recalled(WorkerAddress from, Recalled answer, Duration now);
+
+  /// `stopped_after` is the last entry with any work, once the shard has reached its stop. Returns when to
+  /// call it again.
+  Duration poll(Duration now, std::optional<Index> stopped_after);
+  /// Every client that keeps up has been sent everything through that entry.
+  [[nodiscard]] bool sent(Index index) const;
+
+ private:
+  struct Feed {
+    Reading reading;
+    Bookmark place;
+    std::uint32_t durable = none;
+    std::optional<Lenders> lenders;
+    Duration speak_at = Duration::min();
+    std::optional<Tag> told_of_stop;
+    bool answered = true;  // It has been told where it starts.
+    protocol::MessagesWriter unsent;
+    bool sharing = false;     // It takes the entry that the shared pass is on,
+    std::uint32_t taken = 0;  // and has had this many messages from it.
+  };
+
+  /// Moves `head_` on, with every feed that is there.
+  void advance_head();
+  /// Gives an entry to every feed that is at it, in one pass, and returns the bytes read and copied. Returns
+  /// nothing if no feed is, or if the entry is not here whole.
+  std::optional<std::size_t> share(Index index);
+  /// Lets the feeds that are behind read, and returns when to call it again.
+  Duration take_turns(Duration now, std::optional<Index> stopped_after, Index least_entries);
+  /// Sends what the feed has gathered, or a heartbeat if one is due.
+  void speak(ClientId client, Feed& feed, Duration now, std::optional<Index> stopped_after);
+
+  void refuse_lost(ClientId client, const Feed& feed);
+  /// The log may have let go of what lies between a durable subscriber's acknowledgement and its place.
+  void skip_quiet_stretch(Feed& feed) const;
+  /// Whether its next entry is one that only other copies may have.
+  [[nodiscard]] bool borrows(const Feed& feed) const;
+  /// Returns when to call it again.
+  Duration borrow(ClientId client, Feed& feed, Duration now);
+  /// Once every copy has said where its log begins, a reader from the start goes to the earliest.
+  void seek_earliest_lender(Feed& feed) const;
+  /// Reads towards `head_`, taking along the feeds that it passes, and adds the bytes to `scanned`.
+  Reading::Progress catch_up(Feed& feed, Index least_entries, std::uint64_t& scanned);
+  [[nodiscard]] history::Cursor resume_at(const Feed& feed) const;
+  [[nodiscard]] bool is_congested(ClientId client) const;
+
+  LeaderParts parts_;
+  NodeId node_;
+  const Trimmer& trimmer_;
+  DurablePlaces durable_places_{parts_};
+  std::map<ClientId, Feed> feeds_;
+  std::vector<std::vector<Feed*>> readers_;  // By channel.
+  Index head_ = 1;                           // The next entry of the shared pass.
+  ClientId next_turn_ = 0;  // Where the last poll left off, if it did not get through them all.
+};
+
+}  // namespace tw::shard

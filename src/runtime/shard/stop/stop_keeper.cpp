@@ -1,0 +1,275 @@
+#include "shard/stop/stop_keeper.hpp"
+
+#include <bit>
+
+#include "base/text.hpp"
+#include "shard/worker/worker.hpp"
+
+namespace tw::shard {
+namespace {
+
+using namespace std::chrono_literals;
+
+// In reviews.
+constexpr int patience = 12;               // Three seconds: enough for a coordinator to find a new leader.
+constexpr int patience_before_asking = 5;  // A coordinator of 5,000 shards comes by once a second.
+constexpr int time_to_exit = 6;            // A coordinator repeats itself twice a second.
+
+constexpr Duration overdue_after = 500ms;
+/// A failover takes less, and must not wait for another shard.
+constexpr Duration long_outage = 1s;
+// Timers that are not the plan's feeders wait for one answer, or for the nodes that start with this one.
+constexpr Duration wait_for_answer = 500ms;
+constexpr Duration wait_after_start = 1500ms;
+
+std::vector<history::StrayTimer> timers_that_ticked_after(Time time, const order::State& state) {
+  std::vector<history::StrayTimer> found;
+  std::uint32_t number = 0;
+  for (std::size_t federate = 0; federate < state.members.size(); ++federate) {
+    const order::Member& member = state.members[federate];
+    for (std::size_t position = 0; position < member.timers.size(); ++position, ++number) {
+      const order::Timer& timer = member.timers[position];
+      const Time offset = state.spec.federates[federate].timers[position].offset;
+      const Time last = timer.period == Duration{} ? offset : timer.next - timer.period;
+      if (member.floor.time > time && last > time && offset < timer.next)
+        found.push_back({number, timer.next});
+    }
+  }
+  return found;
+}
+
+}  // namespace
+
+StopKeeper::StopKeeper(const LeaderParts& parts, const ReplicaOptions& options, StopLine& line, Time started,
+                       Time last_sealed)
+    : parts_(parts),
+      stops_(parts.tables.stops),
+      plan_(options.stop_plan),
+      line_(line),
+      started_(started),
+      planned_(options.stop_at.value_or(Tag::never())),
+      has_timers_(std::ranges::any_of(parts.spec.federates,
+                                      [](const FederateSpec& each) { return !each.timers.empty(); })),
+      least_serial_(line.next_serial()) {
+  if (stops_.number == 0) number_first_stop();
+  const Duration outage = parts.engine.now() - std::max(last_sealed, Time{});
+  if (decides()) {
+    if (line.is_new()) start(options);
+  } else if (stops_.in_doubt || last_sealed < started || outage > long_outage) {
+    doubt(outage);
+  }
+}
+
+// A stop that a change or an earlier format left is taken to have been made. If its tag is still ahead, its
+// gap will be empty.
+void StopKeeper::number_first_stop() {
+  stops_ = {.number = 1, .old_gaps = static_cast<std::uint32_t>(parts_.state.gaps.size())};
+  decides() && parts_.state.stop ? mark_as_made(true) : log();
+}
+
+void StopKeeper::start(const ReplicaOptions& options) {
+  const order::State& state = parts_.state;
+  order::Engine& engine = parts_.engine;
+  const Time resumed = options.resume_at.value_or(engine.now());
+  const Time told = options.stopped_at.value_or(Time{});
+  // Once the shard has gone past the operator's stop in any way, the option is one that was left behind.
+  if (!stops_.has_taken_place() && Time{} < told && told < resumed && engine.furthest().time <= told &&
+      (state.gaps.empty() || state.gaps.back().resumed <= told)) {
+    halt_from({told});
+    mark_as_made(false);
+  }
+  if (stops_.has_taken_place()) {
+    end(resumed);
+  } else if (state.stop && !must_be_seen_through()) {
+    end(state.stop->time);  // If its coordinator is still there, it will make another.
+  }
+}
+
+void StopKeeper::mark_as_made(bool complete) {
+  stops_.last_made = stops_.number;
+  stops_.last_tag = parts_.state.stop.value();
+  stops_.complete = complete;
+  log();
+}
+
+void StopKeeper::end(Time resumed) {
+  const Time stopped = parts_.state.stop.value().time;
+  parts_.engine.resume({stopped, std::max(stopped, resumed)});
+  ++stops_.number;
+  log();
+}
+
+void StopKeeper::halt_from(Tag tag) {
+  parts_.engine.stop_at(std::max({tag, parts_.engine.furthest(), parts_.state.stop.value_or(tag)}));
+}
+
+void StopKeeper::propose(const protocol::StopAt& stop) {
+  // To move a stop that has ended elsewhere would be to run its gap.
+  if (stop.number != stops_.number) return ask();
+  attend();
+  if (stops_.has_taken_place()) return;
+  if (stop.or_later || stop.tag >= parts_.engine.furthest()) halt_from(stop.tag);
+  least_serial_ = line_.next_serial();
+  if (stops_.in_doubt) ask();
+  await_commit();
+}
+
+void StopKeeper::conclude(const protocol::ConcludeStop& stop) {
+  if (!decides() || stop.number != stops_.number) return;
+  if (!stops_.has_taken_place()) {
+    if (stop.complete && parts_.state.stop != stop.tag) return;
+    halt_from(stop.tag);
+    mark_as_made(stop.complete);
+  }
+  attend();
+  exiting_ = time_to_exit;
+  await_commit();
+}
+
+void StopKeeper::on_question(WorkerAddress from, const StopQuestion& question) {
+  if (!decides() || (question.only_in_a_stop && !parts_.state.stop)) return;
+  if (parts_.state.stop && !stops_.has_taken_place() && question.late.number == stops_.number)
+    halt_from(question.late.tag);
+  if (question.started && stops_.has_taken_place() && exiting_ == 0)
+    end(question.resume_at.value_or(parts_.engine.now()));
+  StopAnswer answer{question.serial, stops_, parts_.state.stop};
+  for (const history::Gap& gap : parts_.state.gaps) answer.gaps.push_back({gap.stopped, gap.resumed});
+  parts_.after_fresh_commit([this, from, answer = std::move(answer)] { line_.answer(from, answer); });
+}
+
+void StopKeeper::ask() {
+  if (!decides()) line_.ask();
+}
+
+void StopKeeper::thaw(Duration outage) {
+  if (!decides() && outage > long_outage) doubt(outage);
+}
+
+void StopKeeper::doubt(Duration outage) {
+  if (!std::exchange(stops_.in_doubt, true)) log();
+  if (outage > long_outage)
+    all_timers_wait_until_ = std::max(parts_.engine.now() + wait_for_answer, started_ + wait_after_start);
+  least_serial_ = line_.next_serial();
+  hold_timers();
+  ask();
+}
+
+void StopKeeper::hold_timers() {
+  std::vector<bool> held;
+  if (stops_.in_doubt) {
+    for (const FederateSpec& federate : parts_.spec.federates)
+      held.push_back(all_timers_wait_until_ || std::ranges::binary_search(plan_.feeders, federate.id));
+  }
+  parts_.engine.hold_timers(std::move(held));
+}
+
+void StopKeeper::on_answer(const StopAnswer& answer) {
+  if (decides() || answer.serial < least_serial_) return;
+  least_serial_ = answer.serial + 1;
+  unanswered_ = 0;
+  const order::State& state = parts_.state;
+  const history::Stops& decided = answer.stops;
+  const std::optional<Tag> own = state.stop;
+  const bool is_covered =
+      decided.last_made >= stops_.number && !decided.has_taken_place() && own <= decided.last_tag;
+  const bool still_requested = state.stop_requested && !is_covered;
+
+  copy_gaps(answer);
+  if (state.stop && (decided.number != stops_.number || !(answer.stop || still_requested || is_planned())))
+    parts_.engine.resume({state.stop->time, state.stop->time});
+  if (still_requested && !state.stop) parts_.engine.request_stop(own.value());
+  if (answer.stop) halt_from(*answer.stop);
+  if (answer.stop && state.stop > answer.stop && !decided.has_taken_place())
+    line_.ask({decided.number, state.stop.value()});
+
+  if (!stops_.in_doubt && decided.number == stops_.number) return;
+  stops_.number = decided.number;
+  stops_.in_doubt = false;
+  log();
+  all_timers_wait_until_.reset();
+  hold_timers();
+}
+
+void StopKeeper::copy_gaps(const StopAnswer& answer) {
+  const order::State& state = parts_.state;
+  for (std::size_t position = 0; position < answer.gaps.size(); ++position) {
+    history::Gap gap = answer.gaps[position];
+    // Shards used to choose their own, so an old one is of use only to a shard that still stands in it.
+    const bool applies = position >= answer.stops.old_gaps ||
+                         (state.stop && gap.stopped <= state.stop->time && state.stop->time < gap.resumed);
+    if (!applies || (!state.gaps.empty() && gap.resumed <= state.gaps.back().resumed)) continue;
+    gap.strays = timers_that_ticked_after(gap.stopped, state);
+    parts_.engine.resume(gap);
+    if (gap.strays.empty()) continue;
+    parts_.observer.warn(parts_.spec,
+                         fmt::format("it was out of reach of the stop at {}, and {} of its timers went on "
+                                     "ticking. The other shards have no ticks from then until {}",
+                                     to_text(gap.stopped), gap.strays.size(), to_text(gap.resumed)));
+  }
+}
+
+void StopKeeper::await_commit() {
+  const order::State& state = parts_.state;
+  if (state.stop_requested && !stops_.in_doubt && std::exchange(handed_over_, stops_.number) != stops_.number)
+    parts_.gate.after_commit([this] { hand_to_node(); });
+  if (!decides()) return;
+  const protocol::DecidedStop latest{stops_.number, state.stop, stops_.has_taken_place(), stops_.complete};
+  if (std::exchange(sealed_, latest) != latest)
+    parts_.gate.after_commit([this, latest] { committed_ = latest; });
+}
+
+void StopKeeper::hand_to_node() {
+  attend();
+  if (parts_.state.stop) parts_.observer.stop_unattended(parts_.spec, *parts_.state.stop, stops_.number);
+}
+
+bool StopKeeper::must_be_seen_through() const {
+  return stops_.has_taken_place() || is_planned() || (parts_.state.stop_requested && !stops_.in_doubt);
+}
+
+bool StopKeeper::waits_for_decider() const {
+  return unanswered_ > patience_before_asking && (parts_.state.stop || parts_.engine.holds_a_tick());
+}
+
+bool StopKeeper::review() {
+  exiting_ = std::max(exiting_ - 1, 0);
+  const bool lets_timers_go = all_timers_wait_until_ && *all_timers_wait_until_ <= parts_.engine.now();
+  if (lets_timers_go) {
+    all_timers_wait_until_.reset();
+    log();  // The overruns that follow have their cause on record.
+    hold_timers();
+  }
+  unanswered_ = stops_.in_doubt || (unattended_ > patience_before_asking && !decides()) ? unanswered_ + 1 : 0;
+  if (unanswered_ == patience && waits_for_decider()) {
+    parts_.observer.warn(
+        parts_.spec,
+        fmt::format("its timers wait to hear from shard {}, which decides stops", plan_.decider));
+  }
+
+  unattended_ = parts_.state.stop ? unattended_ + 1 : 0;
+  if (unattended_ > patience_before_asking) ask();
+  if (has_timers_ && !decides() && !parts_.state.stop) line_.listen();
+  if (must_be_seen_through()) {
+    // Every shard has the planned stop, and one coordinator is enough. So they take turns, in growing groups.
+    const int turn = is_planned() ? static_cast<int>(std::bit_width(parts_.spec.id)) : 0;
+    if (unattended_ > patience * (1 + turn)) hand_to_node();
+  } else if (decides() && unattended_ > patience) {
+    parts_.observer.warn(parts_.spec, "whoever began the stop has gone, so the federation goes on");
+    end(parts_.state.stop->time);
+    return true;
+  }
+  return lets_timers_go;
+}
+
+bool StopKeeper::is_overdue() const {
+  return parts_.state.stop && parts_.engine.now() > later_by(parts_.state.stop->time, overdue_after);
+}
+
+void StopKeeper::describe(protocol::ShardStatus& status) const {
+  status.stop = parts_.state.stop;
+  status.stop_number = stops_.number;
+  status.decided_stop = committed_;
+  if (waits_for_decider()) status.awaited_decider = plan_.decider;
+}
+
+}  // namespace tw::shard

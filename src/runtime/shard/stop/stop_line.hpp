@@ -1,0 +1,80 @@
+#pragma once
+
+// A worker's line to the shard that decides stops (see model/stop_plan.hpp). It asks for all the leaders on
+// its thread, and tells the decider once that its process has started.
+
+#include <optional>
+
+#include "model/stop_plan.hpp"
+#include "shard/worker/environment.hpp"
+
+namespace tw::shard {
+
+/// A shard that heard of that stop only once it was past the tag, and has halted here instead.
+struct LateHalt {
+  std::uint64_t number = 0;
+  Tag tag;
+};
+
+struct StopQuestion {
+  std::uint64_t serial = 0;
+  bool started = false;  // The decider has yet to take note of this process.
+  std::optional<Time> resume_at;
+  bool only_in_a_stop = false;  // It needs no answer otherwise.
+  LateHalt late;
+};
+
+/// The decider sends it after a commit that began later than the question, so it is never out of date.
+struct StopAnswer {
+  std::uint64_t serial = 0;
+  history::Stops stops;
+  std::optional<Tag> stop;
+  std::vector<history::Gap> gaps;
+};
+
+class StopLine {
+ public:
+  explicit StopLine(Network& network) : network_(network) {}
+
+  /// Only the first call counts. `seed` is different at every start.
+  void open(const StopPlan& plan, std::optional<Time> resume_at, std::uint64_t seed);
+
+  /// The decider has yet to take note that this process has started.
+  [[nodiscard]] bool is_new() const { return is_new_; }
+  /// The answer to any question that leaves from now on has this serial, or a higher one.
+  [[nodiscard]] std::uint64_t next_serial() const { return next_serial_; }
+  /// Asks until such an answer comes.
+  void ask();
+  /// The same, and has the decider move its stop there.
+  void ask(LateHalt late);
+  /// Call again and again. It is answered while there is a stop, whose coordinator may not reach this worker.
+  void listen() { listens_ = true; }
+  void on_connected(WorkerAddress peer);
+  /// Returns how long it can wait.
+  Duration poll(Duration now);
+  /// Returns whether it answers a question of this process.
+  bool hear(WorkerAddress from, const StopAnswer& answer);
+
+  /// For the decider's leader.
+  void answer(WorkerAddress to, const StopAnswer& answer);
+
+ private:
+  Bytes next_question(bool only_in_a_stop);
+
+  Network& network_;
+  ShardId decider_ = 0;
+  std::vector<WorkerAddress> copies_;
+  WorkerAddress likeliest_;
+  std::optional<Time> resume_at_;
+  bool is_new_ = true;
+  std::uint64_t first_serial_ = 0;
+  std::uint64_t next_serial_ = 0;
+  std::optional<std::uint64_t> awaited_;  // The least serial that will do.
+  std::optional<Duration> asking_since_;
+  Duration ask_at_ = Duration::min();
+  LateHalt late_;
+  bool listens_ = false;
+  Duration listen_at_ = Duration::min();
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,126 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "base/clock.hpp"
+#include "base/code_store.hpp"
+#include "base/shelf.hpp"
+#include "history/bookmarks.hpp"
+#include "protocol/permit.hpp"
+#include "replication/consensus.hpp"
+#include "shard/clock/beacon_network.hpp"
+#include "shard/clock/host_clock.hpp"
+#include "shard/stop/stop_line.hpp"
+#include "shard/worker/environment.hpp"
+#include "shard/worker/presence.hpp"
+#include "shard/worker/pressure.hpp"
+#include "shard/worker/spare_time.hpp"
+#include "storage/log.hpp"
+
+namespace tw::shard {
+
+class IncidentStore;
+class Replica;
+
+struct ReplicaOptions {
+  replication::Origin origin = replication::Origin::created;
+  std::uint64_t seed = 0;  // Different at every start.
+  Time process_started{};  // By the wall clock.
+  StopPlan stop_plan;
+  /// Run no further than this tag, as if a stop had been agreed beforehand.
+  std::optional<Tag> stop_at;
+  /// After a stop, timers tick again from here. By default, from when the decider learns of the start.
+  std::optional<Time> resume_at;
+  /// The operator's word for a stop that the decider missed. No shard ran past it.
+  std::optional<Time> stopped_at;
+  /// How often a busy shard snapshots its federates, which bounds what a recovery replays.
+  Duration snapshot_interval = std::chrono::seconds{1};
+  /// How far past its oldest tag a shard runs when it is out of room.
+  Duration fence_lead = std::chrono::seconds{1};
+  /// Of the nodes that hold the shard's copies, in the spec's order. A status names them.
+  std::vector<std::string> node_names;
+  /// It outlives the worker. With none, incidents are kept only for the replay window.
+  IncidentStore* incidents = nullptr;
+  /// It outlives the worker. What a checker has yet to read is kept as if it were in the replay window.
+  const history::Bookmarks* bookmarks = nullptr;
+  /// It outlives the worker. With none, the log does not say which code ran, and the catalog stands in for
+  /// any.
+  CodeStore* codes = nullptr;
+};
+
+/// Everything that one thread of a node does: it runs copies of shards. It does no I/O, so the same code runs
+/// on sockets and in the simulator. All calls come from one thread.
+///
+/// The owner loops: pass in every frame that has arrived, call `poll`, flush what was sent, and sleep for as
+/// long as `poll` allows or until a frame comes or a log wakes it.
+class Worker {
+ public:
+  Worker(WorkerAddress self, const abi::Catalog& catalog, Shelf& shelf, Clock& clock,
+         skew::NodeClock& node_clock, Network& network, Observer& observer);
+  ~Worker();
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
+
+  /// `spec` and `log` outlive the worker. Throws Error if the catalog's types do not fit the spec.
+  void add(const ShardSpec& spec, storage::Log& log, const ReplicaOptions& options);
+
+  /// Throws DecodeError for a malformed frame, which changes nothing.
+  void on_peer_frame(WorkerAddress from, ByteView frame);
+  /// A connection to or from that worker came up, so frames sent before may have been lost.
+  void on_peer_connected(WorkerAddress peer);
+  void on_peer_lost(WorkerAddress peer);
+
+  /// `shard` is one that was added. Bad requests get a Refused.
+  void on_client_frame(ClientId client, ShardId shard, ByteView frame, const protocol::Permit& permit);
+  void on_client_closed(ClientId client, ShardId shard);
+
+  /// Does a millisecond or so of work at most, and returns how long the thread may sleep.
+  Duration poll();
+
+  /// Makes a federate run `lag` behind its tags, as a slow sensor would. For rehearsing faults.
+  void set_lag(ShardId shard, std::uint32_t federate, Duration lag);
+
+  /// Runs none of that federate's code until an operator releases it. A copy that leads quarantines it.
+  void bar(ShardId shard, std::uint32_t federate, std::string reason);
+  /// Whether that copy has passed the restart rule, and has not halted.
+  [[nodiscard]] bool has_joined(ShardId shard) const;
+
+  [[nodiscard]] protocol::ShardStatus status(ShardId shard, bool brief) const;
+  /// While it is drained, it leads only what no other copy can.
+  void set_drained(bool drained);
+
+  /// Begins an orderly exit: leadership moves to other copies where it can.
+  void retire();
+  /// Whether leaving now would drop no work in progress.
+  [[nodiscard]] bool retired() const;
+  /// Call after the last poll, and let the logs settle.
+  void save_commits();
+
+  [[nodiscard]] Counters counters() const;
+
+ private:
+  void review_clocks();
+  std::vector<Sign> gather_signs(Duration repeat_for);
+  /// Returns whether there was anything to do.
+  bool use_spare_time();
+
+  WorkerAddress self_;
+  const abi::Catalog& catalog_;
+  Shelf& shelf_;
+  HostClock clock_;
+  Time heard_ = Time::min();
+  Pressure pressure_;
+  SpareTime spare_time_;
+  LesserShare copies_share_;
+  bool rested_ = false;  // The last poll let the thread sleep.
+  bool far_off_ = false;
+  BeaconNetwork network_;
+  StopLine stop_line_;  // Without beacons: who decides stops has no bearing on whose clocks are compared.
+  Presence presence_;
+  Observer& observer_;
+  std::map<ShardId, std::unique_ptr<Replica>> replicas_;
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,121 @@
+#include <set>
+
+#include "change/crossing.hpp"
+#include "model/session_homes.hpp"
+#include "shard/recover/tables.hpp"
+
+namespace tw::change {
+namespace {
+
+using SessionsByShard = std::vector<std::map<std::string, history::Session>>;
+
+/// Of the sessions that stand, as their homes tell. One with another birth is left over from a closing.
+std::map<std::string_view, std::uint64_t> births_of(const Crossing& crossing) {
+  const std::vector<ShardId> homes = session_homes(crossing.before.plan());
+  std::map<std::string_view, std::uint64_t> births;
+  for (const SavedShard& shard : crossing.still.shards) {
+    for (const history::Session& session : shard.tables.sessions) {
+      if (home_of_session(session.name, homes) == shard.id) births[session.name] = session.birth;
+    }
+  }
+  return births;
+}
+
+void list_at_homes(SessionsByShard& by_shard, const Plan& plan) {
+  const std::vector<ShardId> homes = session_homes(plan);
+  for (ShardId shard = 0; shard < by_shard.size(); ++shard) {
+    for (const auto& [name, session] : by_shard[shard]) {
+      const ShardId home = home_of_session(name, homes).value_or(shard);
+      if (home == shard) continue;
+      by_shard[home][name].name = name;
+      by_shard[home][name].owner = session.owner;
+      by_shard[home][name].shards.push_back(shard);
+    }
+  }
+}
+
+/// A session's count follows its ports. A nameless one has none, and ends here with its publisher.
+void carry_sessions(const Crossing& crossing) {
+  SessionsByShard by_shard(crossing.heirs.size());
+  std::map<std::string_view, std::uint64_t> births = births_of(crossing);
+  std::set<std::string_view> kept;
+  for (const SavedShard& shard : crossing.still.shards) {
+    for (const history::Session& session : shard.tables.sessions) {
+      if (session.birth != 0 && session.birth != births[session.name]) continue;
+      for (history::PortCount port : session.ports) {
+        const FederateSpec& old = crossing.before.plan().shards[shard.id].federates.at(port.federate);
+        const FederateId is = crossing.successor(old.id);
+        if (is == none) continue;
+        const Placement place = crossing.after.plan().placements[is];
+        const std::string name = session.name == driver_session(old.name)
+                                     ? driver_session(crossing.after.federate(is).name)
+                                     : session.name;
+        history::Session& heir = by_shard[place.shard][name];
+        heir.name = name;
+        heir.owner = session.owner;
+        heir.saved += port.items;
+        port.federate = place.federate;
+        heir.ports.push_back(port);
+        kept.insert(session.name);
+      }
+    }
+  }
+  list_at_homes(by_shard, crossing.after.plan());
+  for (std::size_t shard = 0; shard < by_shard.size(); ++shard) {
+    crossing.heirs[shard].tables.sessions_listed = true;
+    for (auto& [name, session] : by_shard[shard]) {
+      std::ranges::sort(session.ports, {}, &history::PortCount::federate);
+      crossing.heirs[shard].tables.sessions.push_back(std::move(session));
+    }
+  }
+  crossing.review.kept.sessions = kept.size();
+}
+
+bool same_output(const Crossing& crossing, Outlet was, Outlet is) {
+  const abi::PortInfo& old_port = crossing.before.port(was);
+  const abi::PortInfo& port = crossing.after.port(is);
+  return crossing.successor(was.federate) == is.federate && !crossing.lineage.renamed(was.federate) &&
+         old_port.name == port.name && was.slot == is.slot && old_port.wide == port.wide &&
+         crossing.reads_alike(was.federate, old_port, is.federate, port);
+}
+
+void carry_subscribers(const Crossing& crossing) {
+  struct Place {
+    Outlet outlet;
+    std::vector<history::QueuedMessage>* messages = nullptr;
+  };
+  std::map<std::string_view, Place> places;
+  for (const ShardSpec& shard : crossing.after.plan().shards) {
+    auto& lists = crossing.heirs[shard.id].unacknowledged;
+    lists.resize(shard.subscribers.size());
+    for (std::size_t each = 0; each < lists.size(); ++each)
+      places[shard.subscribers[each].name] = {
+          crossing.after.outlet(shard.id, shard.subscribers[each].channel), &lists[each]};
+  }
+  for (const ShardSpec& shard : crossing.before.plan().shards) {
+    for (std::size_t each = 0; each < shard.subscribers.size(); ++each) {
+      const SubscriberSpec& subscriber = shard.subscribers[each];
+      std::vector<history::QueuedMessage>& messages = crossing.still.shards[shard.id].unacknowledged[each];
+      const auto place = places.find(subscriber.name);
+      if (place == places.end() ||
+          !same_output(crossing, crossing.before.outlet(shard.id, subscriber.channel),
+                       place->second.outlet)) {
+        crossing.lose_messages(
+            subscriber.name, messages.size(),
+            "the subscriber is gone, or reads another output or type, or one with another name");
+        continue;
+      }
+      crossing.review.kept.subscriber_messages += messages.size();
+      *place->second.messages = std::move(messages);
+    }
+  }
+}
+
+}  // namespace
+
+void carry_clients(const Crossing& crossing) {
+  carry_sessions(crossing);
+  carry_subscribers(crossing);
+}
+
+}  // namespace tw::change

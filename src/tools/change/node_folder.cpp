@@ -1,0 +1,205 @@
+#include "change/node_folder.hpp"
+
+#include "base/random.hpp"
+#include "folder/directory_turn.hpp"
+#include "folder/incident_logs.hpp"
+#include "replication/position.hpp"
+#include "shard/incidents/incident_store.hpp"
+#include "storage/file_shelf.hpp"
+#include "storage/waiter.hpp"
+
+namespace tw::change {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* staging_directory = "generation-next";
+
+void sync_names(const fs::path& directory) { storage::open_disk(directory)->sync_names(); }
+
+void remove_durably(const fs::path& path) {
+  if (fs::remove_all(path) > 0) sync_names(path.parent_path());
+}
+
+/// The plans and the logs. Whatever else is there is not ours to move.
+void move_contents(const fs::path& from, const fs::path& to) {
+  for (const std::string& name : storage::open_disk(from)->list()) {
+    if (name.starts_with("shard-") || name == folder::plan_file || name == folder::node_plan_file)
+      fs::rename(from / name, to / name);
+  }
+  sync_names(to);
+  sync_names(from);
+}
+
+void copy_file(const fs::path& from, const fs::path& to, const char* name) {
+  folder::write_file(to / name, folder::read_file(from / name));
+}
+
+/// Makes the whole of the new folder in a place of its own. The last file says that it is whole.
+void stage(const fs::path& pack, const Manifest& manifest, const std::string& node, const fs::path& staging) {
+  remove_durably(staging);
+  const folder::Kit kit = folder::read_kit(pack, node);
+  storage::make_directory(staging);
+  folder::DataFolder::create_replacement(staging, kit, manifest.after);
+  const folder::FolderView staged{staging};
+  for (const ShardSpec& shard : kit.part.shards) {
+    const std::uint64_t owner = folder::seed_of(manifest.after, shard.id);
+    Seed seed = folder::load<Seed>(pack / seed_file(shard.id), owner);
+    storage::Waiter waiter;
+    if (heirlooms_before(seed) > 0) {
+      const auto pages = storage::open_log(folder::incident_log_path(staged, shard.id),
+                                           shard::incident_log_options(shard.retention, waiter.wake()));
+      plant(*pages, folder::load<Bequest>(pack / bequest_file(shard.id), owner));
+      waiter.until_synced(*pages);
+    }
+    const auto log = storage::open_log(staging / folder::log_directory(shard.id), {.wake = waiter.wake()});
+    plant(*log, std::move(seed));
+    waiter.until_synced(*log);
+  }
+  sync_names(staging);
+  folder::store(staging / manifest_file, manifest.after, 0);
+}
+
+bool is_staged(const fs::path& staging, const Manifest& manifest) {
+  return fs::exists(staging / manifest_file) &&
+         folder::load<folder::Identity>(staging / manifest_file, 0) == manifest.after;
+}
+
+/// It stays frozen there, so that it can be read and never run.
+void archive(const fs::path& folder, const fs::path& earlier) {
+  storage::make_directory(earlier);
+  copy_file(folder, earlier, folder::frozen_file);
+  move_contents(folder, earlier);
+  copy_file(folder, earlier, folder::label_file);
+}
+
+void require_unmoved(const folder::DataFolder& held, const Manifest& manifest, const Frozen* exported) {
+  const std::string path = held.path().string();
+  if (held.identity() != manifest.before) {
+    throw Error(
+        "this change is from generation {} of federation {}, and {} holds another: generation {} of {}",
+        manifest.before.generation, manifest.before.text(), path, held.identity().generation,
+        held.identity().text());
+  }
+  if (exported == nullptr) {
+    freeze(held);
+  } else if (!fs::exists(held.path() / folder::frozen_file) || freeze(held).token != exported->token) {
+    throw Error("{} may have run since it was exported. Export every node again, and combine those", path);
+  }
+}
+
+}  // namespace
+
+void require_room_for_archive(const folder::FolderView& folder) {
+  const fs::path archive = folder::earlier_generation(folder.path(), folder.identity().generation);
+  if (fs::exists(archive) && !fs::exists(folder.path() / folder::frozen_file)) {
+    throw Error(
+        "{} is left from another change, as when a backup is copied over a folder. Move it away first",
+        archive.string());
+  }
+}
+
+Frozen freeze(const folder::DataFolder& folder) {
+  const fs::path file = folder.path() / folder::frozen_file;
+  if (!fs::exists(file)) folder::store(file, random_number(), 0);
+  return {folder.node_name(), folder::load<std::uint64_t>(file, 0)};
+}
+
+bool thaw(const fs::path& folder) {
+  const storage::Descriptor lock = folder::take_turn_in(folder);
+  const folder::FolderView view{folder};
+  if (!fs::exists(folder / folder::frozen_file)) return false;
+  const std::uint32_t generation = view.identity().generation;
+  if (fs::exists(folder::earlier_generation(folder, generation)) ||
+      fs::canonical(folder).filename() == folder::earlier_generation({}, generation))
+    throw Error("{} is past the point of no return. Install the change again to finish it", folder.string());
+  remove_durably(folder / staging_directory);
+  remove_durably(folder / folder::frozen_file);
+  return true;
+}
+
+Export read_folder(const folder::FolderView& folder, const OldCode& code, CodeStore* kept, bool running) {
+  Export saved{folder.identity(), {folder.node_name()}};
+  const std::unique_ptr<Shelf> shelf = storage::open_shelf(folder.path());
+  for (const ShardSpec& shard : folder.load_node_plan().shards) {
+    if (shard.id == 0) saved.plan = folder::read_file(folder.path() / folder::plan_file);
+    const auto read = [&]() -> SavedShard {
+      try {
+        storage::LogReader log = folder.read_log(shard.id);
+        const storage::Ballot ballot = log.ballot();
+        replication::Outline outline;
+        try {
+          outline = replication::outline_of(log);
+        } catch (const Error&) {
+          if (!running) throw;  // A write that is under way hides the terms before it.
+        }
+        SavedShard copy = running ? foresee_shard(shard, std::move(log), *shelf)
+                                  : read_shard(shard, std::move(log), code, *shelf, kept);
+        note_starts(copy, shard, folder.node(), ballot);
+        copy.outline = std::move(outline);
+        return copy;
+      } catch (const Error& error) {
+        return {.id = shard.id, .trouble = error.what()};
+      }
+    };
+    SavedShard& copy = saved.shards.emplace_back(read());
+    // A running node may trim what is being read.
+    for (int tries_left = 3; running && !copy.trouble.empty() && tries_left > 0; --tries_left) copy = read();
+  }
+  return saved;
+}
+
+// The old label stays until the new one replaces it, and so does the file that keeps the node from starting.
+Installed install(const fs::path& pack, const fs::path& folder, const std::string& node) {
+  const auto manifest = folder::load<Manifest>(pack / manifest_file, manifest_seed);
+  const auto found = std::ranges::find(manifest.exported, node, &Frozen::node);
+  const Frozen* exported = found == manifest.exported.end() ? nullptr : &*found;
+  const bool stays = std::ranges::count(manifest.nodes, node) > 0;
+  const fs::path staging = folder / staging_directory;
+  const fs::path earlier = folder::earlier_generation(folder, manifest.before.generation);
+  const auto finish = [&](Installed outcome) {
+    remove_durably(folder / folder::frozen_file);
+    remove_durably(staging);
+    return outcome;
+  };
+
+  const bool labelled = folder::is_data_folder(folder);
+  if (!labelled && !stays && exported == nullptr) throw Error("this change has no node named \"{}\"", node);
+  if (!labelled && stays && exported != nullptr) {
+    throw Error(
+        "{} is not the folder that {} was exported from. If that is lost, use `tagwarden init --replace`",
+        folder.string(), node);
+  }
+  storage::make_directory(folder);
+  const storage::Descriptor lock = folder::take_turn_in(folder);
+  if (!labelled && !stays) return finish(Installed::retired);
+  std::optional<folder::DataFolder> held;
+  if (labelled) {
+    held.emplace(folder, folder::Expected{.node_name = node, .may_be_frozen = true});
+    // A later change may have frozen it again, if this one has nothing left to clear away.
+    if (held->identity() == manifest.after)
+      return is_staged(staging, manifest) ? finish(Installed::now) : Installed::already;
+    require_unmoved(*held, manifest, exported);
+  }
+
+  if (stays && !is_staged(staging, manifest)) {
+    const bool moved_in =
+        (!labelled || folder::is_data_folder(earlier)) &&
+        std::ranges::any_of(storage::open_disk(folder)->list(),
+                            [](const std::string& name) { return name.starts_with("shard-"); });
+    if (moved_in)
+      throw Error("{} holds logs that are not this change's. Finish the change that put them there",
+                  folder.string());
+    stage(pack, manifest, node, staging);
+  }
+  if (labelled && !folder::is_data_folder(earlier)) archive(folder, earlier);
+  if (!stays) {
+    remove_durably(folder / folder::label_file);
+    return finish(Installed::retired);
+  }
+  move_contents(staging, folder);
+  copy_file(staging, folder, folder::label_file);
+  return finish(Installed::now);
+}
+
+}  // namespace tw::change

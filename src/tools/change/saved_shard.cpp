@@ -1,0 +1,236 @@
+#include "change/saved_shard.hpp"
+
+#include <limits>
+#include <set>
+
+#include "base/facts.hpp"
+#include "base/overloaded.hpp"
+#include "change/stand_in.hpp"
+#include "order/overtaking.hpp"
+#include "order/snapshot.hpp"
+#include "shard/recover/replayer.hpp"
+
+namespace tw::change {
+namespace {
+
+void seek(storage::LogReader& log, Index index) {
+  if (index < log.first()) throw Error("it had not caught up with the other copies");
+  log.seek(index);
+}
+
+storage::Entry entry_at(storage::LogReader& log, Index index) {
+  seek(log, index);
+  std::optional<storage::Entry> entry = log.next();
+  if (!entry) throw Error("its log lacks entry {}", index);
+  return std::move(*entry);
+}
+
+shard::Round last_round(storage::LogReader& log) {
+  shard::Round round;
+  const storage::Entry last = entry_at(log, log.last());
+  ByteView batch = *last.payload;
+  round.index = history::take_header(batch).round;
+  if (round.index == 0) return round;
+  history::scan_batch(*entry_at(log, round.index).payload,
+                      [&](const history::RoundDone& done) { round.done = done; });
+  history::scan_batch(*entry_at(log, round.done.checkpoint).payload,
+                      [&](const history::Checkpoint& checkpoint) { round.checkpoint = checkpoint; });
+  return round;
+}
+
+void replay_to_end(shard::Replayer& replayer, storage::LogReader& log) {
+  seek(log, replayer.next());
+  while (const std::optional<storage::Entry> entry = log.next()) {
+    if (!replayer.can_use(*entry)) throw Error("it had not caught up with the other copies");
+    replayer.feed(*entry);
+  }
+}
+
+/// Runs the federates that are `unreadable` again with their own code, and leaves those for which that fails.
+void rerun(const ShardSpec& spec, storage::LogReader& log, const shard::Round& round,
+           const abi::Catalog& code, CodeStore* kept, Shelf& shelf, SavedShard& saved) {
+  try {
+    abi::Catalog catalog = stand_ins(spec.types);
+    std::set<std::string_view> needed;
+    for (const Unreadable& each : saved.unreadable)
+      needed.insert(spec.types[spec.federates[each.federate].type].name);
+    for (const auto& type : code.types) {
+      if (needed.contains(type->info().name)) catalog.types.insert(catalog.types.begin(), type);
+    }
+    shard::Replayer replayer{spec, catalog, shelf, round, {}, kept};
+    replay_to_end(replayer, log);
+    order::State& state = replayer.state();
+    for (Unreadable& each : saved.unreadable) {
+      if (const auto broken = state.broken.find(each.federate); broken != state.broken.end()) {
+        const bool unnamed = code.types.empty() && state.made_by[each.federate] == unknown_code;
+        each.reason = unnamed ? "its log does not say which code made its last steps" : broken->second.reason;
+        continue;
+      }
+      try {
+        saved.federates[each.federate] = order::take_snapshot(state, each.federate);
+        each.reason.clear();
+      } catch (const order::SaveFailed& failure) {
+        each.reason = fmt::format("its state could not be saved: {}", failure.what());
+      }
+    }
+  } catch (const Error& error) {
+    for (Unreadable& each : saved.unreadable) each.reason += fmt::format(", and {}", error.what());
+  }
+  std::erase_if(saved.unreadable, [](const Unreadable& each) { return each.reason.empty(); });
+}
+
+void read_federates(const ShardSpec& spec, storage::LogReader& log, const shard::Round& round, Shelf& shelf,
+                    SavedShard& saved) {
+  const abi::Catalog catalog = stand_ins(spec.types);
+  shard::Replayer replayer{spec, catalog, shelf, round};
+  replay_to_end(replayer, log);
+  order::State& state = replayer.state();
+  order::save_tables(state, saved.tables);
+  replayer.tables().save(saved.tables);
+  // Before format 3 no log said that a stop took place. But even an idle shard logs something every 10 s.
+  constexpr Duration longest_silence = std::chrono::seconds{12};
+  if (saved.tables.stops.number == 0 && state.stop > Tag{later_by(replayer.last_sealed(), longest_silence)})
+    saved.tables.stop.reset();
+  for (std::uint32_t federate = 0; federate < spec.federates.size(); ++federate) {
+    history::Snapshot& snapshot = saved.federates.emplace_back(order::take_snapshot(state, federate));
+    if (state.broken.contains(federate)) {
+      saved.unreadable.push_back({federate, "it has taken steps since its last snapshot"});
+    } else if (replayer.tables().last_snapshots[federate] == 0) {
+      snapshot.state_version = never_ran;
+    }
+  }
+  if (!saved.tables.overtaken.empty()) {
+    for (Channel channel = spec.own_channels(); channel < state.channels.size(); ++channel) {
+      if (order::goes_on_without(state, channel)) saved.overtakable.push_back(channel);
+    }
+  }
+}
+
+void read_facts(const ShardSpec& spec, CodeStore& kept, SavedShard& saved) {
+  saved.facts.resize(spec.types.size());
+  std::set<std::pair<std::uint32_t, CodeId>> asked;
+  for (const history::Snapshot& snapshot : saved.federates) {
+    const std::uint32_t type = spec.federates[snapshot.federate].type;
+    if (snapshot.code == unknown_code || !saved.facts[type].empty() ||
+        !asked.emplace(type, snapshot.code).second)
+      continue;
+    const abi::Catalog* catalog = kept.find(snapshot.code);
+    if (const abi::Type* found = catalog == nullptr ? nullptr : catalog->find(spec.types[type].name))
+      saved.facts[type] = facts_of(*found);
+  }
+}
+
+history::Cursor place_of(std::uint32_t sink, const history::SinkPlaces& places) {
+  const auto found = std::ranges::lower_bound(places.behind, sink, {}, &history::SinkPlace::sink);
+  return found != places.behind.end() && found->sink == sink ? found->cursor
+                                                             : history::Cursor{places.through + 1};
+}
+
+/// Collects what links, durable subscribers and sinks have not confirmed.
+void read_messages(const ShardSpec& spec, storage::LogReader& log, SavedShard& saved) {
+  const history::Checkpoint& tables = saved.tables;
+  Index first = tables.sinks_done + 1;
+  std::vector<Index> sent_from(spec.own_channels(), std::numeric_limits<Index>::max());
+  for (std::size_t link = 0; link < spec.outbound.size(); ++link) {
+    const Index from = tables.outbound[link].clear + 1;
+    first = std::min(first, from);
+    for (const Channel channel : spec.outbound[link].channels)
+      sent_from[channel] = std::min(sent_from[channel], from);
+  }
+  std::vector<std::vector<std::uint32_t>> subscribers(sent_from.size());
+  for (std::uint32_t subscriber = 0; subscriber < spec.subscribers.size(); ++subscriber) {
+    subscribers[spec.subscribers[subscriber].channel].push_back(subscriber);
+    first = std::min(first, tables.subscribers[subscriber].index);
+  }
+  saved.unacknowledged.resize(spec.subscribers.size());
+  std::vector<history::Cursor> places = tables.subscribers;
+
+  if (first > log.last()) return;
+  seek(log, first);
+  while (const std::optional<storage::Entry> entry = log.next()) {
+    const auto emitted = [&](const history::Emit& emit) {
+      if (sent_from.at(emit.channel) <= entry->index)
+        saved.sent.push_back({entry->index, emit.channel, {emit.tag, copy_of(emit.payload)}});
+      for (const std::uint32_t subscriber : subscribers[emit.channel]) {
+        history::Cursor& place = places[subscriber];
+        if (entry->index == place.index && place.taken > 0) {
+          --place.taken;
+        } else if (entry->index >= place.index) {
+          saved.unacknowledged[subscriber].push_back({emit.tag, copy_of(emit.payload)});
+        }
+      }
+    };
+    std::uint32_t effects = 0;
+    const auto caused = [&](const history::Effect& effect) {
+      const history::Cursor cursor{entry->index, effects++};
+      if (entry->index > tables.sinks_done && cursor >= place_of(effect.federate, tables.sink_places))
+        saved.owed.push_back(
+            {effect.federate, effect.input, effect.tardy, {effect.tag, copy_of(effect.payload)}});
+    };
+    history::scan_batch(*entry->payload, Overloaded{emitted, caused});
+  }
+}
+
+/// What has been due for under a second is merely on its way, and a stop would see it handled.
+void drop_work_in_hand(SavedShard& saved, Time now) {
+  const auto in_hand = [now](Tag tag) { return tag.time <= now && tag.time > now - std::chrono::seconds{1}; };
+  const auto drop = [&](auto& events) {
+    std::erase_if(events, [&](const auto& event) { return in_hand(event.tag); });
+  };
+  for (history::Snapshot& federate : saved.federates) {
+    for (history::InputSnapshot& input : federate.inputs) drop(input.queue);
+    drop(federate.actions);
+    if (federate.open_tag && in_hand(federate.open_tag->tag)) federate.open_tag.reset();
+  }
+  std::ranges::for_each(saved.unacknowledged, drop);
+  std::erase_if(saved.owed, [&](const Owed& owed) { return in_hand(owed.message.tag); });
+}
+
+}  // namespace
+
+SavedShard read_shard(const ShardSpec& spec, storage::LogReader log, const OldCode& code, Shelf& shelf,
+                      CodeStore* kept) {
+  if (log.last() < log.first()) return {.id = spec.id, .trouble = "its log is empty"};
+  SavedShard saved{spec.id, log.last_term(), log.last()};
+  try {
+    const shard::Round round = last_round(log);
+    read_federates(spec, log, round, shelf, saved);
+    if (!saved.tables.stop) return saved;  // The change is refused anyway.
+    if (!saved.unreadable.empty() && kept != nullptr) rerun(spec, log, round, {}, kept, shelf, saved);
+    if (!saved.unreadable.empty() && code) rerun(spec, log, round, code(), nullptr, shelf, saved);
+    if (kept != nullptr) read_facts(spec, *kept, saved);
+    read_messages(spec, log, saved);
+  } catch (const std::exception& error) {
+    return {spec.id, saved.term, saved.last, error.what()};
+  }
+  return saved;
+}
+
+SavedShard foresee_shard(const ShardSpec& spec, storage::LogReader log, Shelf& shelf) {
+  if (log.last() < log.first()) return {.id = spec.id, .trouble = "its log is empty"};
+  SavedShard saved{spec.id, log.last_term(), log.last()};
+  try {
+    read_federates(spec, log, last_round(log), shelf, saved);
+    read_messages(spec, log, saved);
+    const storage::Entry last = entry_at(log, log.last());
+    ByteView batch = *last.payload;
+    drop_work_in_hand(saved, history::take_header(batch).sealed);
+  } catch (const std::exception& error) {
+    return {.id = spec.id, .trouble = error.what()};
+  }
+  saved.tables.stop = no_stop_yet;
+  saved.unreadable.clear();
+  saved.sent.clear();
+  return saved;
+}
+
+void note_starts(SavedShard& saved, const ShardSpec& spec, NodeId node, const storage::Ballot& ballot) {
+  const auto place = std::ranges::find(spec.copies, node, &WorkerAddress::node);
+  saved.copy = static_cast<std::uint32_t>(place - spec.copies.begin());
+  saved.starts = ballot.starts;
+  saved.vouches = ballot.vouches;
+  saved.own_end = ballot.own_end;
+  saved.committed = ballot.committed;
+}
+
+}  // namespace tw::change

@@ -1,0 +1,120 @@
+#include "change/seed.hpp"
+
+#include <algorithm>
+
+#include "history/batch.hpp"
+#include "replication/disk_state.hpp"
+#include "shard/recover/tables.hpp"
+
+namespace tw::change {
+namespace {
+
+/// A log that starts at 1 starts from the federates' initial states.
+constexpr Index first_after(Index heirlooms) { return heirlooms + 2; }
+constexpr Term first_term = 1;
+constexpr std::size_t entry_bytes = std::size_t{256} << 10U;
+constexpr std::size_t largest_entry_bytes = std::size_t{128} << 20U;
+
+class Sower {
+ public:
+  Sower(Time stop, Index heirlooms) : stop_(stop), heirlooms_(heirlooms) {}
+
+  history::Writer batch;
+  bool thin = true;
+  Seed seed;
+
+  [[nodiscard]] Index open_index() const { return first_after(heirlooms_) + seed.size(); }
+  void seal(Index round = 0) {
+    if (!batch.empty()) seed.push_back({thin, batch.seal({stop_, round, heirlooms_})});
+  }
+  void seal_if_full() {
+    if (batch.size() >= entry_bytes) seal();
+  }
+
+ private:
+  Time stop_;
+  Index heirlooms_;
+};
+
+/// Subscribers to one channel lack the same messages, each from its own place on.
+void sow_channel(Channel channel, const std::vector<std::size_t>& subscribers, Inheritance& heir,
+                 Sower& sower) {
+  const auto lacks = [&](std::size_t subscriber) { return heir.unacknowledged[subscriber].size(); };
+  const auto& messages = heir.unacknowledged[*std::ranges::max_element(subscribers, {}, lacks)];
+  history::Cursor next{sower.open_index()};
+  for (std::size_t left = messages.size();; --left) {
+    for (const std::size_t subscriber : subscribers) {
+      if (lacks(subscriber) == left) heir.tables.subscribers[subscriber] = next;
+    }
+    if (left == 0) return;
+    const history::QueuedMessage& message = messages[messages.size() - left];
+    sower.batch.emit(channel, message.tag, message.payload);
+    ++next.taken;
+    sower.seal_if_full();
+    if (next.index != sower.open_index()) next = {sower.open_index()};
+  }
+}
+
+void sow_messages(const ShardSpec& spec, Inheritance& heir, Sower& sower) {
+  std::map<Channel, std::vector<std::size_t>> subscribers;
+  for (std::size_t each = 0; each < spec.subscribers.size(); ++each)
+    subscribers[spec.subscribers[each].channel].push_back(each);
+  for (const auto& [channel, readers] : subscribers) sow_channel(channel, readers, heir, sower);
+  for (const Owed& owed : heir.owed) {
+    sower.batch.effect(owed.federate, owed.input, owed.tardy, owed.message.tag, owed.message.payload);
+    sower.seal_if_full();
+  }
+  sower.seal();
+}
+
+}  // namespace
+
+Seed make_seed(const ShardSpec& spec, Inheritance inheritance, Tag stop, Index heirlooms) {
+  history::Checkpoint& tables = inheritance.tables;
+  const shard::Tables unused{spec};
+  tables.inbound = unused.inbound;
+  tables.next_arrivals = unused.next_arrivals;
+  tables.subscribers = unused.subscribers;
+  tables.sinks_done = first_after(heirlooms) - 1;
+  tables.stop = stop;
+  tables.stop_made = Time::min();
+  for (history::Gap& gap : tables.gaps) gap.strays.clear();  // They are numbered as in the old shard.
+
+  Sower sower{stop.time, heirlooms};
+  sow_messages(spec, inheritance, sower);
+  sower.thin = false;
+  const Index checkpoint = sower.open_index();
+  // Other shards have had those messages already.
+  tables.outbound.assign(spec.outbound.size(), {.clear = checkpoint - 1});
+  sower.batch.note(tables);
+  for (const history::Snapshot& snapshot : inheritance.federates) {
+    sower.seal_if_full();
+    sower.batch.note(snapshot);
+    if (sower.batch.size() > largest_entry_bytes) {
+      throw Error(
+          "{} has over {} MiB of state and waiting messages, which is more than a change can carry. Let it "
+          "work them off first",
+          spec.federates[snapshot.federate].name, largest_entry_bytes >> 20U);
+    }
+  }
+  sower.batch.note(history::RoundDone{checkpoint});
+  sower.seal(sower.open_index());
+  return std::move(sower.seed);
+}
+
+Index heirlooms_before(const Seed& seed) {
+  ByteView batch = seed.at(0).batch;
+  return history::take_header(batch).noted;
+}
+
+void plant(storage::Log& log, Seed seed) {
+  const Index first_index = first_after(heirlooms_before(seed));
+  log.restart_after(first_index - 1, first_term);
+  for (SeedEntry& entry : seed) {
+    log.append({log.last() + 1, first_term, first_index, entry.thin,
+                std::make_shared<const Bytes>(std::move(entry.batch))});
+  }
+  log.save_ballot({.term = first_term, .incarnation = replication::next_incarnation({})});
+}
+
+}  // namespace tw::change
