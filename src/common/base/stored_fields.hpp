@@ -25,12 +25,20 @@ concept GrownSinceFormatTwo = requires {
 };
 
 template <class T>
+concept GrownSinceFormatThree = requires {
+  T::format_3_fields;
+};
+
+template <class T>
 constexpr std::size_t stored_fields(std::uint32_t format) {
   if constexpr (GrownSinceFormatOne<T>) {
     if (format == 1) return T::format_1_fields;
   }
   if constexpr (GrownSinceFormatTwo<T>) {
     if (format <= 2) return T::format_2_fields;
+  }
+  if constexpr (GrownSinceFormatThree<T>) {
+    if (format <= 3) return T::format_3_fields;
   }
   return boost::pfr::tuple_size_v<T>;
 }
@@ -47,12 +55,12 @@ template <class T>
 constexpr std::uint32_t format_of() {
   if constexpr (detail::is_a<T, std::vector> || detail::is_a<T, std::optional> || detail::is_array<T>) {
     return format_of<typename T::value_type>();
-  } else if constexpr (GrownSinceFormatTwo<T>) {
-    return 3;
+  } else if constexpr (GrownSinceFormatThree<T>) {
+    return 4;
   } else if constexpr (std::is_aggregate_v<T>) {
     return []<std::size_t... Field>(std::index_sequence<Field...>) {
-      return std::max(
-          {GrownSinceFormatOne<T> ? 2U : 1U, format_of<boost::pfr::tuple_element_t<Field, T>>()...});
+      constexpr std::uint32_t own = GrownSinceFormatTwo<T> ? 3 : GrownSinceFormatOne<T> ? 2 : 1;
+      return std::max({own, format_of<boost::pfr::tuple_element_t<Field, T>>()...});
     }
     (std::make_index_sequence<boost::pfr::tuple_size_v<T>>{});
   } else {
