@@ -425,9 +425,21 @@ struct NewCode {
   bool afresh = false;  // There is no state yet, so it starts with its own initial one.
 };
 
-using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress,
-                          Ceiling, Skip, StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session,
-                          SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage,
-                          Stall, Overtaken, Lease, Holding, NewCode, Remake, Stops, EndOfImport, Lead>;
+struct Saved {};
+
+// What the clocks were set to.
+
+struct Anchor {};
+
+// Enumerators.
+
+struct Claim {};
+
+/// A note is stored under its position here.
+using Note =
+    std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress, Ceiling, Skip,
+                 StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session, SubscriberPosition,
+                 Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage, Stall, Overtaken, Lease,
+                 Holding, NewCode, Remake, Stops, EndOfImport, Lead, Saved, Anchor, Claim>;
 
 }  // namespace tw::history
