@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/code_id.hpp"
+#include "base/facts.hpp"
 #include "base/ids.hpp"
 #include "history/beat.hpp"
 #include "history/clocks.hpp"
@@ -394,9 +395,11 @@ struct Checkpoint {
   bool sessions_listed = false;  // No leader of format 1 or 2 has run since the beginning or the last change.
   SinkPlaces sink_places;
   std::vector<Lead> leads;
+  std::vector<TypeFacts> claims;  // Those of each Claim so far, in order.
 
   static constexpr std::size_t format_1_fields = 13;
   static constexpr std::size_t format_2_fields = 16;
+  static constexpr std::size_t format_3_fields = 22;
 };
 
 /// A federate that the round could not snapshot, and the entry with its last snapshot (0: it has none).
@@ -433,7 +436,10 @@ struct Anchor {};
 
 // Enumerators.
 
-struct Claim {};
+/// Adds to the federation's table of enumerators, in the shard that decides stops. See model/name_table.hpp.
+struct Claim {
+  std::vector<TypeFacts> types;
+};
 
 /// A note is stored under its position here.
 using Note =
