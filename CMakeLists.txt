@@ -1,8 +1,9 @@
 cmake_minimum_required(VERSION 3.25)
-project(Tagwarden VERSION 0.2.0 LANGUAGES C CXX)
+project(Tagwarden VERSION 0.3.0 LANGUAGES C CXX)
 
 option(TAGWARDEN_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
 option(TAGWARDEN_PYTHON "Build the Python package" ${PROJECT_IS_TOP_LEVEL})
+option(TAGWARDEN_UNITY "Compile each library's files in groups" ON)
 option(TAGWARDEN_FUZZ "Build the fuzzer, which needs Clang" OFF)
 set(TAGWARDEN_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 

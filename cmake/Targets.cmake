@@ -10,6 +10,13 @@ function(tagwarden_add_folders parent)
   endforeach()
 endfunction()
 
+# Compiles the target's files in groups, since most of each file's time goes to the same headers.
+function(tagwarden_unity target)
+  set_target_properties(${target} PROPERTIES UNITY_BUILD ${TAGWARDEN_UNITY} UNITY_BUILD_BATCH_SIZE 10)
+  # GCC takes each file of a group for a header.
+  target_compile_options(${target} PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
+endfunction()
+
 # Builds the folder's *_test.cpp files into the program `name`_test, linked with the remaining arguments.
 function(tagwarden_tests name)
   file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
@@ -17,6 +24,9 @@ function(tagwarden_tests name)
     return()
   endif()
   add_executable(${name}_test ${sources})
+  tagwarden_unity(${name}_test)
+  # So that checkouts in different folders can share a compiler cache.
+  target_compile_options(${name}_test PRIVATE -fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   target_include_directories(${name}_test PRIVATE ${TAGWARDEN_LAYERS} ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
@@ -31,6 +41,7 @@ function(tagwarden_library name)
   list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cpp$")
   if(sources)
     add_library(tw_${name} STATIC ${sources})
+    tagwarden_unity(tw_${name})
     set(scope PUBLIC)
   else()
     add_library(tw_${name} INTERFACE)

@@ -14,6 +14,7 @@ find_path(PYBIND11_INCLUDE pybind11/pybind11.h REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS native/*.cpp)
 Python_add_library(python_core MODULE WITH_SOABI ${sources})
+tagwarden_unity(python_core)
 set_target_properties(python_core PROPERTIES OUTPUT_NAME _core LIBRARY_OUTPUT_DIRECTORY ${built_package}
                                              CXX_VISIBILITY_PRESET hidden)
 target_include_directories(python_core PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} SYSTEM PRIVATE ${PYBIND11_INCLUDE})

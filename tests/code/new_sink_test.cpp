@@ -5,7 +5,7 @@
 namespace tw::test {
 namespace {
 
-constexpr std::string_view federation = R"(
+constexpr std::string_view sink_federation = R"(
 module = ["meter.py", "book.py"]
 federate.meter.type = "Meter"
 federate.book.type = "Book"
@@ -52,7 +52,7 @@ class NewSink : public BooksTest {
 
   void put(const std::string& host, std::string_view delivery) const {
     fs::create_directory(folder_ / host);
-    write(host + "/books.toml", federation);
+    write(host + "/books.toml", sink_federation);
     write(host + "/meter.py", meter);
     write(host + "/book.py", fmt::format(book, delivery));
   }

@@ -1,1 +1,1 @@
-tagwarden_library(sequential_model USES tw_random_federation tw_order tw_plan)
+tagwarden_library(sequential_model USES tw_random_federation tw_order tw_plan tw_storage_sim)

@@ -11,7 +11,7 @@ constexpr Duration frame_period = 10ms;
 constexpr Time blackout_began = 105ms;
 constexpr std::size_t mebibyte = std::size_t{1} << 20U;
 
-struct Camera : Federate {
+struct GateCamera : Federate {
   Timer tick{this, "tick", {.period = frame_period}};
   Output<std::string> frame{this, "frame"};
 
@@ -22,7 +22,7 @@ struct Camera : Federate {
   }
 };
 
-struct Lookout : Federate {
+struct GateLookout : Federate {
   struct State {
     std::uint64_t seen = 0;
   };
@@ -43,10 +43,10 @@ class Blackout : public Relay {
   explicit Blackout(bool under_leases = false)
       : Relay(R"(
 [federate.camera]
-type = "Camera"
+type = "GateCamera"
 pin = 0
 [federate.lookout]
-type = "Lookout"
+type = "GateLookout"
 maxwait = "20ms"
 pin = 0
 [federate.counter]
@@ -60,7 +60,7 @@ to = "lookout.frame"
 from = "counter.count"
 to = "lookout.count"
 )",
-              catalog_of<Camera, Lookout, Counter>(), 3) {
+              catalog_of<GateCamera, GateLookout, Counter>(), 3) {
     run_until(blackout_began);
     if (under_leases) lose_power_under_leases(*this, 0ms);
     for (NodeId node = 0; node < 3; ++node) {

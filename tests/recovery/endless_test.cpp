@@ -14,7 +14,7 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::StartsWith;
 
-constexpr std::uint64_t mib = 1U << 20U;
+constexpr std::uint64_t mebibyte = 1U << 20U;
 
 TEST(Endless, TheReaderInTheSameShardTimesOutOnTime) {
   for (const Spin::Kind kind : {Spin::action, Spin::cycle}) {
@@ -52,7 +52,7 @@ TEST(Endless, ActionsAreEndedAtTheSameMicrostepThroughAFailover) {
   ASSERT_TRUE(cluster.run_until_quarantine());
   EXPECT_THAT(cluster.quarantines(),
               ElementsAre(StartsWith("culprit at 100ms+100000: its microsteps do not end")));
-  EXPECT_LT(cluster.logged_bytes(), 8 * mib);
+  EXPECT_LT(cluster.logged_bytes(), 8 * mebibyte);
 }
 
 TEST(Endless, ACycleIsEndedAtTheSameMicrostepWhereverItRuns) {
@@ -62,7 +62,7 @@ TEST(Endless, ACycleIsEndedAtTheSameMicrostepWhereverItRuns) {
     EXPECT_THAT(cluster.quarantines(),
                 ElementsAre(StartsWith("culprit at 100ms+10000: its microsteps do not end")));
     EXPECT_EQ(cluster.guard_trouble(), "");
-    EXPECT_LT(cluster.logged_bytes(), 8 * mib);
+    EXPECT_LT(cluster.logged_bytes(), 8 * mebibyte);
   }
 }
 

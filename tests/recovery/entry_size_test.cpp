@@ -15,7 +15,7 @@ using testing::HasSubstr;
 
 constexpr std::size_t mib = std::size_t{1} << 20U;
 
-struct Camera : Federate {
+struct WideCamera : Federate {
   struct State {};
   Timer tick{this, "tick", {.period = 1s}};
   WideOutput<std::string> frame{this, "frame"};
@@ -49,7 +49,7 @@ struct Archive : Sink {
 /// Runs the first tag of a federation with one shard, and seals the batch after each call as a leader may.
 struct FirstTag {
   explicit FirstTag(const std::string& file) {
-    const abi::Catalog catalog = catalog_of<Camera, Viewer, Archive>();
+    const abi::Catalog catalog = catalog_of<WideCamera, Viewer, Archive>();
     const sim::Cluster cluster{file, catalog, 1, 1};
     EXPECT_EQ(cluster.plan().shards.size(), 1U);
     storage::SimShelf shelf;
@@ -69,7 +69,7 @@ struct FirstTag {
 
 TEST(EntrySize, AStepThatWritesTooMuchQuarantinesItsFederate) {
   const FirstTag run{R"(
-federate.camera = { type = "Camera" }
+federate.camera = { type = "WideCamera" }
 federate.viewer = { type = "Viewer", count = 140 }
 connect = [{ from = "camera.frame", to = "viewer.frame" }]
 )"};
@@ -80,7 +80,7 @@ connect = [{ from = "camera.frame", to = "viewer.frame" }]
 
 TEST(EntrySize, ManyStepsAreSpreadOverBatchesAndASinkIsNotGivenTooMuch) {
   const FirstTag run{R"(
-federate.camera = { type = "Camera", count = 140 }
+federate.camera = { type = "WideCamera", count = 140 }
 federate.archive = { type = "Archive" }
 connect = [{ from = "camera.frame", to = "archive.frame" }]
 )"};

@@ -8,10 +8,10 @@
 namespace tw::recovery {
 namespace {
 
-constexpr std::uint64_t quota = std::uint64_t{1} << 20U;
-constexpr std::uint64_t reserve = 128 * quota;
-constexpr std::uint64_t last_reserve = 32 * quota;
-const std::string small_quota = "retention = { replay_window = \"200ms\", quota = \"1MiB\" }\n";
+constexpr std::uint64_t fence_quota = std::uint64_t{1} << 20U;
+constexpr std::uint64_t reserve = 128 * fence_quota;
+constexpr std::uint64_t last_reserve = 32 * fence_quota;
+const std::string fenced_retention = "retention = { replay_window = \"200ms\", quota = \"1MiB\" }\n";
 
 /// Answers what comes in, once the gate is known.
 struct Join : Federate {
@@ -30,7 +30,7 @@ struct Join : Federate {
 };
 
 /// Notes what it gets on time.
-struct Guard : Federate {
+struct FencedGuard : Federate {
   struct State {};
   Timer check{this, "check", {.period = 10ms}};
   Input<std::string> in{this, "in"};
@@ -64,9 +64,9 @@ std::string federate(std::string_view name, std::string_view type, int node, std
 
 std::string door(int node) { return fmt::format("[ingress.door]\ntags = \"client\"\npin = {}\n", node); }
 
-struct Site : Relay {
-  explicit Site(const std::string& file)
-      : Relay{small_quota + file, catalog_of<Counter, Join, Guard, Camera>(), 1} {}
+struct FencedSite : Relay {
+  explicit FencedSite(const std::string& file)
+      : Relay{fenced_retention + file, catalog_of<Counter, Join, FencedGuard, Camera>(), 1} {}
 
   storage::SimDisk& disk_of(std::string_view name) {
     return host(home_of(name)).volumes().at(find(name).shard).disk;
@@ -103,7 +103,7 @@ struct Site : Relay {
   /// Every shard has room again, and gets to a stop in the present with no violation.
   void expect_well() {
     run_for(20s);
-    expect_below(quota / 2);
+    expect_below(fence_quota / 2);
     ASSERT_TRUE(stop_at({now() + 100ms}));
     for (const audit::Violation& violation : verify(true).violations.first) ADD_FAILURE() << violation.text;
   }
@@ -112,15 +112,16 @@ struct Site : Relay {
 };
 
 TEST(Fence, ALedgerWithALiveSubscriberGoesOnOnceItsSenderIsBack) {
-  Site site{federate("meter", "Counter", 0) + federate("crane", "Counter", 2) +
-            federate("ledger", "Join", 1) + wire("meter.chatter", "ledger.in") +
-            wire("crane.chatter", "ledger.gate") + "[subscriber.books]\nfrom = \"ledger.out\"\n"};
+  FencedSite site{federate("meter", "Counter", 0) + federate("crane", "Counter", 2) +
+                  federate("ledger", "Join", 1) + wire("meter.chatter", "ledger.in") +
+                  wire("crane.chatter", "ledger.gate") + "[subscriber.books]\nfrom = \"ledger.out\"\n"};
   site.run_until(500ms);
   site.read_as_books("ledger");
   site.run_until(1s);
   site.kill(2);
   site.run_until(60s);
-  for (const char* name : {"meter", "ledger"}) EXPECT_LT(site.status_of(name).stored_bytes, quota * 3 / 2);
+  for (const char* name : {"meter", "ledger"})
+    EXPECT_LT(site.status_of(name).stored_bytes, fence_quota * 3 / 2);
   site.start_all();
   site.expect_well();
 }
@@ -136,35 +137,35 @@ TEST(Fence, TwoFullShardsThatSendToEachOtherWorkOffTheirBacklogs) {
             wire("door", own("account", ".gate")) + wire(own("clock", ".chatter"), own("display", ".in")) +
             wire(own("clock", ".chatter"), own("display", ".gate"));
   }
-  Site site{file};
+  FencedSite site{file};
   site.run_until(10s);
-  site.expect_below(4 * quota);
+  site.expect_below(4 * fence_quota);
   site.end_door();
   site.expect_well();
 }
 
 TEST(Fence, ASenderWaitsForAFullReceiverThatCannotHoldItsLinkBack) {
-  Site site{federate("feed", "Counter", 0) + door(0) + federate("ledger", "Join", 1) +
-            wire("feed.chatter", "ledger.in") + wire("door", "ledger.gate")};
+  FencedSite site{federate("feed", "Counter", 0) + door(0) + federate("ledger", "Join", 1) +
+                  wire("feed.chatter", "ledger.in") + wire("door", "ledger.gate")};
   site.run_until(60s);
-  site.expect_below(quota * 5 / 4);
+  site.expect_below(fence_quota * 5 / 4);
   EXPECT_EQ(site.status_of("feed").hold, protocol::Hold::quota);
   site.end_door();
   site.expect_well();
 }
 
 TEST(Fence, TimersWaitForAFederateOfTheirOwnShard) {
-  Site site{federate("feed", "Counter", 0) + door(0) + federate("ledger", "Join", 0) +
-            wire("feed.chatter", "ledger.in") + wire("door", "ledger.gate")};
+  FencedSite site{federate("feed", "Counter", 0) + door(0) + federate("ledger", "Join", 0) +
+                  wire("feed.chatter", "ledger.in") + wire("door", "ledger.gate")};
   site.run_until(60s);
-  site.expect_below(quota * 5 / 4);
+  site.expect_below(fence_quota * 5 / 4);
   site.end_door();
   site.expect_well();
 }
 
 TEST(Fence, AwaitedProgressBringsInWhatItsSessionSentBeforeIt) {
-  Site site{"[ingress.camera]\npin = 0\n" + door(0) + federate("ledger", "Join", 0) +
-            wire("camera", "ledger.in") + wire("door", "ledger.gate")};
+  FencedSite site{"[ingress.camera]\npin = 0\n" + door(0) + federate("ledger", "Join", 0) +
+                  wire("camera", "ledger.in") + wire("door", "ledger.gate")};
   const std::uint32_t camera = site.find("camera").federate;
   const std::uint32_t gate = site.find("door").federate;
   const auto send = [&](std::vector<protocol::Unsaved> unsaved) {
@@ -184,26 +185,27 @@ TEST(Fence, AwaitedProgressBringsInWhatItsSessionSentBeforeIt) {
 }
 
 TEST(Fence, AReaderThatIsOwedLittleDoesNotKeepAShardFromDraining) {
-  Site site{federate("feed", "Counter", 0) + door(0) + federate("ledger", "Join", 0) +
-            federate("nightly", "Counter", 0, "timers.tick.period = \"1h\"") +
-            wire("feed.chatter", "ledger.in") + wire("door", "ledger.gate") +
-            "[subscriber.books]\nfrom = \"nightly.count\"\n"};
+  FencedSite site{federate("feed", "Counter", 0) + door(0) + federate("ledger", "Join", 0) +
+                  federate("nightly", "Counter", 0, "timers.tick.period = \"1h\"") +
+                  wire("feed.chatter", "ledger.in") + wire("door", "ledger.gate") +
+                  "[subscriber.books]\nfrom = \"nightly.count\"\n"};
   site.run_until(15s);
-  ASSERT_GE(site.status_of("ledger").stored_bytes, quota);
+  ASSERT_GE(site.status_of("ledger").stored_bytes, fence_quota);
   site.end_door();
   site.run_until(20s + 5ms);
   EXPECT_EQ(site.status_of("ledger").furthest.time, 20s);
-  EXPECT_LT(site.status_of("ledger").stored_bytes, quota / 2);
+  EXPECT_LT(site.status_of("ledger").stored_bytes, fence_quota / 2);
 }
 
 TEST(Fence, ALongWaitIsNotChargedToAReaderThatIsOwedLittle) {
-  Site site{federate("feed", "Counter", 0) + door(0) + federate("ledger", "Join", 0) +
-            federate("nightly", "Counter", 0, "timers.tick.period = \"1h\"") +
-            wire("feed.chatter", "ledger.in") + wire("door", "ledger.gate") +
-            "[subscriber.books]\nfrom = \"nightly.count\"\n[ingress.camera]\npin = 0\n" +
-            federate("viewer", "Join", 0) + wire("camera", "viewer.in") + wire("camera", "viewer.gate")};
+  FencedSite site{federate("feed", "Counter", 0) + door(0) + federate("ledger", "Join", 0) +
+                  federate("nightly", "Counter", 0, "timers.tick.period = \"1h\"") +
+                  wire("feed.chatter", "ledger.in") + wire("door", "ledger.gate") +
+                  "[subscriber.books]\nfrom = \"nightly.count\"\n[ingress.camera]\npin = 0\n" +
+                  federate("viewer", "Join", 0) + wire("camera", "viewer.in") +
+                  wire("camera", "viewer.gate")};
   site.run_until(60s);
-  ASSERT_GE(site.status_of("ledger").stored_bytes, quota);
+  ASSERT_GE(site.status_of("ledger").stored_bytes, fence_quota);
   site.end_door();
   site.run_until(63s);
   EXPECT_GT(site.status_of("ledger").furthest.time, 30s);
@@ -211,19 +213,19 @@ TEST(Fence, ALongWaitIsNotChargedToAReaderThatIsOwedLittle) {
 
 /// A report waits for the door with one message from `note_node`. The ledger beside it loses a sender.
 void expect_drain_beside_a_waiter(int note_node) {
-  Site site{federate("meter", "Counter", 1) + federate("crane", "Counter", 2) +
-            federate("ledger", "Join", 1) + wire("meter.chatter", "ledger.in") +
-            wire("crane.chatter", "ledger.gate") + door(1) + federate("report", "Join", 1) +
-            federate("note", "Counter", note_node, "timers.tick.period = \"1h\"") +
-            wire("note.chatter", "report.in") + wire("door", "report.gate")};
+  FencedSite site{federate("meter", "Counter", 1) + federate("crane", "Counter", 2) +
+                  federate("ledger", "Join", 1) + wire("meter.chatter", "ledger.in") +
+                  wire("crane.chatter", "ledger.gate") + door(1) + federate("report", "Join", 1) +
+                  federate("note", "Counter", note_node, "timers.tick.period = \"1h\"") +
+                  wire("note.chatter", "report.in") + wire("door", "report.gate")};
   site.run_until(3s);
   site.kill(2);
   site.run_until(60s);
-  ASSERT_GE(site.status_of("ledger").stored_bytes, quota);
-  EXPECT_LT(site.status_of("ledger").stored_bytes, quota * 3 / 2);
+  ASSERT_GE(site.status_of("ledger").stored_bytes, fence_quota);
+  EXPECT_LT(site.status_of("ledger").stored_bytes, fence_quota * 3 / 2);
   site.start_all();
   site.run_until(80s);
-  site.expect_below(quota / 2);
+  site.expect_below(fence_quota / 2);
   EXPECT_GT(site.status_of("ledger").furthest.time, 79s);
   site.end_door();
   site.expect_well();
@@ -236,23 +238,25 @@ TEST(Fence, AFederateThatWaitsWithLittleDoesNotHoldTheLinkThatABacklogNeeds) {
 }
 
 TEST(Fence, AQuarantinedFederateDoesNotBlindAGuardBesideIt) {
-  Site site{federate("lidar", "Counter", 0) + federate("guard", "Guard", 1, "maxwait = \"20ms\"") +
-            federate("logger", "Join", 1, "maxwait = \"20ms\"") + wire("lidar.chatter", "guard.in") +
-            wire("lidar.chatter", "logger.in") + wire("lidar.chatter", "logger.gate")};
+  FencedSite site{federate("lidar", "Counter", 0) +
+                  federate("guard", "FencedGuard", 1, "maxwait = \"20ms\"") +
+                  federate("logger", "Join", 1, "maxwait = \"20ms\"") + wire("lidar.chatter", "guard.in") +
+                  wire("lidar.chatter", "logger.in") + wire("lidar.chatter", "logger.gate")};
   outside.adder_throws_at = 1;
   site.run_until(400s);  // A window of 16 MiB takes 330 s.
-  EXPECT_GT(Guard::last_seen.time, 399s);
+  EXPECT_GT(FencedGuard::last_seen.time, 399s);
 }
 
 TEST(Fence, BrakesStopBeforeTheDiskIsFullAndGoOnOnceTheReaderIsBack) {
-  Site site{federate("lidar", "Counter", 0) + federate("brake", "Guard", 0, "maxwait = \"20ms\"") +
-            wire("lidar.chatter", "brake.in") + "[subscriber.books]\nfrom = \"lidar.chatter\"\n"};
-  site.disk_of("brake").set_capacity(last_reserve + 3 * quota);
+  FencedSite site{federate("lidar", "Counter", 0) +
+                  federate("brake", "FencedGuard", 0, "maxwait = \"20ms\"") +
+                  wire("lidar.chatter", "brake.in") + "[subscriber.books]\nfrom = \"lidar.chatter\"\n"};
+  site.disk_of("brake").set_capacity(last_reserve + 3 * fence_quota);
   site.run_until(35s);
-  ASSERT_GT(site.status_of("brake").stored_bytes, quota * 3 / 2);
-  EXPECT_GT(Guard::last_seen.time, 34s);
+  ASSERT_GT(site.status_of("brake").stored_bytes, fence_quota * 3 / 2);
+  EXPECT_GT(FencedGuard::last_seen.time, 34s);
   site.run_until(100s);
-  EXPECT_GT(site.disk_of("brake").free_bytes(), last_reserve - quota / 4);
+  EXPECT_GT(site.disk_of("brake").free_bytes(), last_reserve - fence_quota / 4);
   EXPECT_EQ(site.status_of("brake").hold, protocol::Hold::quota);
   site.read_as_books("lidar");
   site.expect_well();
@@ -261,32 +265,34 @@ TEST(Fence, BrakesStopBeforeTheDiskIsFullAndGoOnOnceTheReaderIsBack) {
 }
 
 TEST(Fence, OverdueTicksLeaveRoomOnTheDisk) {
-  Site site{federate("lidar", "Counter", 0) + federate("guard", "Guard", 0, "maxwait = \"20ms\"") +
-            wire("lidar.chatter", "guard.in")};
+  FencedSite site{federate("lidar", "Counter", 0) +
+                  federate("guard", "FencedGuard", 0, "maxwait = \"20ms\"") +
+                  wire("lidar.chatter", "guard.in")};
   storage::SimDisk& disk = site.disk_of("guard");
-  disk.set_capacity(reserve + quota);
+  disk.set_capacity(reserve + fence_quota);
   site.run_until(1s);
   site.kill(0);
   site.run_until(1000s);
   site.host(0).work_per_reading = 1us;
   site.start_all();
-  for (; Guard::last_seen.time < site.now() - 1s && site.now() < 1100s; site.run_for(20ms))
-    ASSERT_GT(disk.free_bytes(), reserve - 24 * quota);
+  for (; FencedGuard::last_seen.time < site.now() - 1s && site.now() < 1100s; site.run_for(20ms))
+    ASSERT_GT(disk.free_bytes(), reserve - 24 * fence_quota);
   site.expect_well();
 }
 
 TEST(Fence, AShardThatUsuallyWritesMoreThanThePaceCatchesUp) {
-  Site site{federate("camera", "Camera", 0) + federate("guard", "Guard", 0, "maxwait = \"20ms\"") +
-            wire("camera.frame", "guard.in")};
+  FencedSite site{federate("camera", "Camera", 0) +
+                  federate("guard", "FencedGuard", 0, "maxwait = \"20ms\"") +
+                  wire("camera.frame", "guard.in")};
   storage::SimDisk& disk = site.disk_of("guard");
-  disk.set_capacity(reserve + quota);
+  disk.set_capacity(reserve + fence_quota);
   site.run_until(500ms);
   site.kill(0);
   site.run_until(2s);
   site.host(0).work_per_reading = 1us;
   site.start_all();
   for (; site.now() < 8s; site.run_for(20ms)) ASSERT_GT(disk.free_bytes(), last_reserve);
-  EXPECT_GT(Guard::last_seen.time, site.now() - 100ms);
+  EXPECT_GT(FencedGuard::last_seen.time, site.now() - 100ms);
 }
 
 }  // namespace

@@ -10,7 +10,7 @@
 namespace tw::recovery {
 namespace {
 
-struct Guard : Federate {
+struct WaitingGuard : Federate {
   struct State {};
   Input<std::uint64_t> count{this, "count"};
   Timer tick{this, "tick", {.period = 100ms}};
@@ -25,12 +25,12 @@ class GuardedSite : public sim::Cluster {
   GuardedSite(std::string_view maxwait, std::uint32_t copies)
       : sim::Cluster(fmt::format(R"(
 federate.counter = {{ type = "Counter" }}
-federate.guard = {{ type = "Guard", maxwait = "{}" }}
+federate.guard = {{ type = "WaitingGuard", maxwait = "{}" }}
 connect = [{{ from = "counter.count", to = "guard.count" }}]
 apart = [{{ federates = ["counter", "guard"] }}]
 )",
                                  maxwait),
-                     catalog_of<Counter, Guard>(), 3, copies) {}
+                     catalog_of<Counter, WaitingGuard>(), 3, copies) {}
 
   ShardId guarded() { return find("guard").shard; }
   sim::Host& guards_host() { return host(leader_of(guarded()).value()); }
@@ -110,10 +110,10 @@ TEST(Grace, IsNotGivenToANeighbourThatWorksOffABacklog) {
   sim::Cluster cluster{R"(
 federate.counter = { type = "Counter", pin = 0 }
 federate.filter = { type = "Filter", pin = 1 }
-federate.guard = { type = "Guard", maxwait = "25ms", pin = 1 }
+federate.guard = { type = "WaitingGuard", maxwait = "25ms", pin = 1 }
 connect = [{ from = "counter.count", to = "filter.raw" }, { from = "filter.count", to = "guard.count" }]
 )",
-                       catalog_of<Counter, Filter, Guard>(), 2, 1};
+                       catalog_of<Counter, Filter, WaitingGuard>(), 2, 1};
   Filter::timeline = &cluster.timeline;
   const ShardId shard = cluster.find("guard").shard;
   ASSERT_EQ(cluster.find("filter").shard, shard);

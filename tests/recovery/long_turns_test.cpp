@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-struct Meter : Federate {
+struct BulkMeter : Federate {
   struct State {};
   Timer tick{this, "tick", {.period = 1s}};
   Output<bool> out{this, "out"};
@@ -21,7 +21,7 @@ struct Meter : Federate {
   }
 };
 
-struct Book : Federate {
+struct SlowBook : Federate {
   struct State {};
   Input<bool> in{this, "in"};
 
@@ -30,7 +30,7 @@ struct Book : Federate {
   }
 };
 
-struct Guard : Federate {
+struct PromptGuard : Federate {
   struct State {};
   Timer tick{this, "tick", {.period = 100ms}};
 
@@ -39,7 +39,7 @@ struct Guard : Federate {
   }
 };
 
-struct Map : Guard {
+struct Map : PromptGuard {
   struct State {
     std::string cells;
   };
@@ -93,16 +93,16 @@ using SlowBacklog = testing::TestWithParam<bool>;
 
 TEST_P(SlowBacklog, IsWorkedOffByTheSameLeaders) {
   sim::Cluster cluster{R"(
-federate.meter = { type = "Meter" }
-federate.a = { type = "Book", complete = true }
-federate.b = { type = "Book", complete = true }
-federate.c = { type = "Book", complete = true }
-federate.d = { type = "Book", complete = true }
+federate.meter = { type = "BulkMeter" }
+federate.a = { type = "SlowBook", complete = true }
+federate.b = { type = "SlowBook", complete = true }
+federate.c = { type = "SlowBook", complete = true }
+federate.d = { type = "SlowBook", complete = true }
 connect = [{ from = "meter", to = "a" }, { from = "meter", to = "b" },
            { from = "meter", to = "c" }, { from = "meter", to = "d" }]
 apart = [{ federates = ["a", "b", "c", "d"] }]
 )",
-                       catalog_of<Meter, Book>(), 4, 3};
+                       catalog_of<BulkMeter, SlowBook>(), 4, 3};
   cluster.options.snapshot_interval = 1h;
   cluster.start_all();
   cluster.set_lag("meter", 20s);
@@ -123,12 +123,12 @@ INSTANTIATE_TEST_SUITE_P(ANodeDown, SlowBacklog, testing::Bool());
 class SlowSave : public testing::Test {
  protected:
   void start(std::uint32_t state_bytes = 0) {
-    abi::Catalog catalog = catalog_of<Guard>();
+    abi::Catalog catalog = catalog_of<PromptGuard>();
     catalog.types.push_back(map);
     cluster.emplace(fmt::format(R"(
 federate.map = {{ type = "Map", params.bytes = {}, maxwait = "20ms" }}
-federate.a = {{ type = "Guard", maxwait = "20ms" }}
-federate.b = {{ type = "Guard", maxwait = "20ms" }}
+federate.a = {{ type = "PromptGuard", maxwait = "20ms" }}
+federate.b = {{ type = "PromptGuard", maxwait = "20ms" }}
 apart = [{{ federates = ["map", "a", "b"] }}]
 )",
                                 state_bytes),

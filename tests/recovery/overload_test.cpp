@@ -5,7 +5,7 @@ namespace tw::recovery {
 namespace {
 
 /// Its ticks wait for its input.
-struct Meter : Federate {
+struct BusyMeter : Federate {
   struct State {
     std::uint64_t level = 0;
     std::uint64_t total = 0;
@@ -37,7 +37,7 @@ from = "door"
 to = "adder.count"
 {1})",
                           ports, more),
-              catalog_of<Adder, Meter>(), 1),
+              catalog_of<Adder, BusyMeter>(), 1),
         shard(find("adder[0]").shard) {
     for (std::uint32_t port = 0; port < ports; ++port)
       doors_.push_back(find(fmt::format("door[{}]", port)).federate);
@@ -141,7 +141,7 @@ pin = 0
 type = "Adder"
 pin = 0
 [federate.meter]
-type = "Meter"
+type = "BusyMeter"
 pin = 1
 [[connect]]
 from = "idle"

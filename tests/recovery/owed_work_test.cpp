@@ -17,7 +17,7 @@ using testing::ElementsAre;
 using testing::Field;
 using testing::IsEmpty;
 
-struct Guard : Federate {
+struct OwingGuard : Federate {
   struct State {};
   Timer tick{this, "tick", {.period = 10ms}};
   Input<std::uint64_t> count{this, "count"};
@@ -40,7 +40,7 @@ to = "reader"
 class Guarded : public Relay {
  public:
   explicit Guarded(std::uint32_t copies, const std::string& head = "")
-      : Relay(file(head), catalog_of<Counter, Guard, Recorder>(), copies) {
+      : Relay(file(head), catalog_of<Counter, OwingGuard, Recorder>(), copies) {
     run_until(505ms);
   }
 
@@ -57,7 +57,7 @@ class Guarded : public Relay {
  private:
   static std::string file(const std::string& head) {
     std::string text = relay_file(head);
-    return text.replace(text.find("Adder\""), 6, "Guard\"\nmaxwait = \"20ms\"");
+    return text.replace(text.find("Adder\""), 6, "OwingGuard\"\nmaxwait = \"20ms\"");
   }
 };
 

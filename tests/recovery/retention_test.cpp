@@ -9,14 +9,14 @@ namespace {
 
 using testing::HasSubstr;
 
-const std::string short_window = "retention.replay_window = \"200ms\"\n";
+const std::string brief_window = "retention.replay_window = \"200ms\"\n";
 
 std::uint64_t stored(Relay& relay, std::string_view federate) {
   return relay.status_of(federate).stored_bytes;
 }
 
 TEST(Retention, TheLogStaysFlat) {
-  Relay relay{3, short_window};
+  Relay relay{3, brief_window};
   relay.run_until(3s);
   const std::uint64_t early = stored(relay, "counter");
   relay.run_until(20s);
@@ -25,7 +25,7 @@ TEST(Retention, TheLogStaysFlat) {
 }
 
 TEST(Retention, AStalledReceiverPinsOnlyItsOwnMessages) {
-  Relay relay{1, short_window};
+  Relay relay{1, brief_window};
   relay.run_until(1s);
   relay.kill(relay.home_of("adder"));
   relay.run_until(21s);
@@ -91,7 +91,7 @@ TEST(Retention, ALogAtItsQuotaWaitsForASlowIncidentKeeperButNotForAStuckOne) {
 }
 
 TEST(Retention, ASoleCopyWithAnOldDiskStopsOnceAndNamesWhatIsMissing) {
-  Relay relay{1, short_window};
+  Relay relay{1, brief_window};
   const NodeId adder = relay.home_of("adder");
   relay.run_until(1s);
   const sim::Volumes old = relay.host(adder).back_up();

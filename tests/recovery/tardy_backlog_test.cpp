@@ -58,7 +58,7 @@ struct Fusion : Federate {
   }
 };
 
-struct Tally : Sink {
+struct TardyTally : Sink {
   WideInput<std::uint64_t> number{this, "number"};
 
   static inline std::map<std::uint64_t, std::set<Tag>> seen;
@@ -84,7 +84,7 @@ struct Screen : Sink {
 class TardyBacklog : public testing::Test {
  protected:
   void start(const std::string& reader, std::size_t scans, std::size_t bytes) {
-    Tally::seen.clear();
+    TardyTally::seen.clear();
     Screen::shown = 0;
     Fusion::throws = false;
     Fusion::copies = 1;
@@ -101,7 +101,7 @@ from = "counter.count"
 to = "reader.count"
 )",
                                  scans, bytes, reader),
-                     catalog_of<Lidar, Counter, Fusion, Tally, Screen>(), 3, 3);
+                     catalog_of<Lidar, Counter, Fusion, TardyTally, Screen>(), 3, 3);
     shard_ = cluster_->find("counter").shard;
     cluster_->out_of_reach = shard_;
     cluster_->start_all();
@@ -111,7 +111,7 @@ to = "reader.count"
   void start_fusion() {
     start(R"(
 federate.reader = { type = "Fusion", maxwait = "2s" }
-federate.tally = { type = "Tally" }
+federate.tally = { type = "TardyTally" }
 [[connect]]
 from = "reader.fresh"
 to = "tally.number"
@@ -127,8 +127,8 @@ to = "tally.number"
   void expect_each_scan_once(Time end) {
     ASSERT_TRUE(cluster_->stop_at({end}, 20s));
     EXPECT_EQ(cluster_->records<history::Tardy>(shard_).size(), scans);
-    EXPECT_EQ(Tally::seen.size(), scans);
-    for (const auto& [number, tags] : Tally::seen) EXPECT_EQ(tags.size(), 1U) << number;
+    EXPECT_EQ(TardyTally::seen.size(), scans);
+    for (const auto& [number, tags] : TardyTally::seen) EXPECT_EQ(tags.size(), 1U) << number;
     expect_sound();
   }
 
@@ -180,8 +180,8 @@ TEST_F(TardyBacklog, OutlastsAQuarantineAndAFailover) {
   // If work were free, one turn could do the whole backlog and leave no middle for the failover.
   for (NodeId node = 0; node < 3; ++node) cluster_->host(node).work_per_reading = 50us;
   ASSERT_TRUE(cluster_->ask(shard_, protocol::Release{cluster_->find("reader").federate}));
-  while (Tally::seen.empty() && cluster_->now() < 12s) cluster_->run_for(100us);
-  ASSERT_LT(Tally::seen.size(), scans);
+  while (TardyTally::seen.empty() && cluster_->now() < 12s) cluster_->run_for(100us);
+  ASSERT_LT(TardyTally::seen.size(), scans);
   const NodeId leader = cluster_->leader_of(shard_).value();
   cluster_->kill(leader);
   cluster_->run_for(1s);

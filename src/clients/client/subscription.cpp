@@ -20,12 +20,12 @@ namespace {
 using namespace std::chrono_literals;
 using history::Cursor;
 
-constexpr Duration after_temporary_refusal = 100ms;
+constexpr Duration resubscribe_after_refusal = 100ms;
 /// How long a leader may stay up after the word that nodes are exiting, before its stream counts as ended.
 constexpr Duration exit_grace = 3s;
 
 /// The subscription on one shard.
-struct Lane {
+struct ShardFeed {
   ShardId shard = 0;
   std::vector<std::uint32_t> channels;
   boost::unordered_flat_map<std::uint32_t, const Source*> sources;  // By channel.
@@ -81,19 +81,19 @@ class ShardSubscription final : public PiecemealSubscription {
   void wait_until_begun() {
     std::unique_lock lock = enter();
     // A cursor must not stand for "the oldest", which will be another message by the time that it is used.
-    for (Lane& lane : lanes_)
+    for (ShardFeed& lane : lanes_)
       wait(lock, lane, [&] { return lane.begun && lane.received != protocol::earliest_cursor; });
   }
 
   void wait_until_any_has_begun() {
     std::unique_lock lock = enter();
-    wait(lock, lanes_.front(), [&] { return std::ranges::any_of(lanes_, &Lane::begun); });
+    wait(lock, lanes_.front(), [&] { return std::ranges::any_of(lanes_, &ShardFeed::begun); });
   }
 
   [[nodiscard]] bool has_begun() const override {
     const std::unique_lock lock = enter();
     if (refused_to_begin_) throw ClientError(*failure_);
-    return std::ranges::all_of(lanes_, &Lane::begun);
+    return std::ranges::all_of(lanes_, &ShardFeed::begun);
   }
 
   [[nodiscard]] const std::vector<Source>& sources() const override { return sources_; }
@@ -157,7 +157,7 @@ class ShardSubscription final : public PiecemealSubscription {
     }
     Bytes identity = to_bytes(std::array{hub_->topology().federation, hub_->topology().plan});
     for (const auto& [shard, channels] : positions) {
-      Lane& lane = lanes_.emplace_back();
+      ShardFeed& lane = lanes_.emplace_back();
       lane.shard = shard;
       for (const auto& [channel, position] : channels) {
         lane.channels.push_back(channel);
@@ -211,7 +211,7 @@ class ShardSubscription final : public PiecemealSubscription {
   void drop_arrival() {
     const Arrival& arrival = arrivals_.front();
     taken_[arrival.lane] = arrival.after;
-    Lane& lane = lanes_[arrival.lane];
+    ShardFeed& lane = lanes_[arrival.lane];
     lane.queued_bytes -= arrival.bytes();
     arrivals_.pop_front();
     if (lane.queued_bytes <= options_.window_bytes / 2) resume(lane);
@@ -223,7 +223,7 @@ class ShardSubscription final : public PiecemealSubscription {
     releases_->record({shard, federate, message.tag.time, now});
   }
 
-  void resume(Lane& lane) {
+  void resume(ShardFeed& lane) {
     if (!std::exchange(lane.paused, false)) return;
     boost::asio::post(hub_->io(), [&lane] {
       if (lane.link->leader() != nullptr) lane.link->leader()->pause(false);
@@ -231,7 +231,7 @@ class ShardSubscription final : public PiecemealSubscription {
   }
 
   template <class Predicate>
-  void wait(std::unique_lock<std::mutex>& lock, const Lane& lane, Predicate done) {
+  void wait(std::unique_lock<std::mutex>& lock, const ShardFeed& lane, Predicate done) {
     hub_->within_timeout(changed_, lock, [&] { return done() || failure_ || lane.ended; });
     flushing_ = false;
     if (done()) return;
@@ -242,7 +242,7 @@ class ShardSubscription final : public PiecemealSubscription {
 
   void check_leaders(std::unique_lock<std::mutex>& lock, Instant now) {
     next_check_ = now + 100ms;
-    for (Lane& lane : lanes_) {
+    for (ShardFeed& lane : lanes_) {
       const Instant since = std::min(lane.lost_at.value_or(now), lane.link->silent_since());
       if (lane.ended || now - std::max(since, lane.given_up_at) < hub_->options().timeout) continue;
       lane.given_up_at = now;
@@ -250,7 +250,7 @@ class ShardSubscription final : public PiecemealSubscription {
     }
   }
 
-  [[noreturn]] void give_up(std::unique_lock<std::mutex>& lock, const Lane& lane) {
+  [[noreturn]] void give_up(std::unique_lock<std::mutex>& lock, const ShardFeed& lane) {
     const std::string refusal = temporary_refusal_;
     lock.unlock();
     throw Unavailable(refusal.empty() ? hub_->run([&] { return lane.link->trouble(); }) : refusal);
@@ -259,7 +259,7 @@ class ShardSubscription final : public PiecemealSubscription {
   // These run on the hub's thread.
 
   void connect() {
-    for (Lane& lane : lanes_) {
+    for (ShardFeed& lane : lanes_) {
       lane.link =
           hub_->link_to(lane.shard, {.connected = [this, &lane](const auto&) { subscribe(lane); },
                                      .reply = [this, &lane](auto& reply) { on_reply(lane, reply); },
@@ -270,7 +270,7 @@ class ShardSubscription final : public PiecemealSubscription {
       hub_->listen_for_exit(this, [this](protocol::StopOutcome stop) { on_exit(stop.tag); });
   }
 
-  void subscribe(Lane& lane) {
+  void subscribe(ShardFeed& lane) {
     const std::scoped_lock lock(mutex_);
     if (failure_ || lane.ended) return;
     lane.link->send(protocol::Subscribe{
@@ -280,10 +280,10 @@ class ShardSubscription final : public PiecemealSubscription {
         .start = options_.from_start ? protocol::Start::earliest : protocol::Start::now});
   }
 
-  void on_reply(Lane& lane, protocol::Reply& reply) {
+  void on_reply(ShardFeed& lane, protocol::Reply& reply) {
     if (const auto* refused = std::get_if<protocol::Refused>(&reply);
         refused != nullptr && refused->temporary) {
-      lane.link->reconnect(after_temporary_refusal);
+      lane.link->reconnect(resubscribe_after_refusal);
       hub_->report(refused->reason);
     }
     std::unique_lock lock(mutex_);
@@ -303,7 +303,7 @@ class ShardSubscription final : public PiecemealSubscription {
     changed_.notify_all();
   }
 
-  void on_subscribed(Lane& lane, Cursor cursor) {
+  void on_subscribed(ShardFeed& lane, Cursor cursor) {
     if (!lane.received) lane.received = taken_[index_of(lane)] = cursor;
     lane.begun = true;
     lane.lost_at.reset();
@@ -312,7 +312,7 @@ class ShardSubscription final : public PiecemealSubscription {
     send_acknowledgement();
   }
 
-  void on_messages(Lane& lane, ByteView frame) {
+  void on_messages(ShardFeed& lane, ByteView frame) {
     std::optional<Cursor> before_first;
     std::optional<Cursor> last;
     const protocol::MessagesView batch =
@@ -353,7 +353,7 @@ class ShardSubscription final : public PiecemealSubscription {
     send_acknowledgement();
   }
 
-  void on_lost(Lane& lane) {
+  void on_lost(ShardFeed& lane) {
     const std::scoped_lock lock(mutex_);
     if (!lane.lost_at) lane.lost_at = steady_now();
     if (exit_alarm_) end(lane);
@@ -366,19 +366,19 @@ class ShardSubscription final : public PiecemealSubscription {
     stop_ = stop;
     exit_alarm_.emplace(hub_->io(), [this] {
       const std::scoped_lock held(mutex_);
-      for (Lane& lane : lanes_) end(lane);
+      for (ShardFeed& lane : lanes_) end(lane);
     });
     exit_alarm_->set(exit_grace);
-    for (Lane& lane : lanes_) {
+    for (ShardFeed& lane : lanes_) {
       resume(lane);  // What is left is no more than the sockets hold.
       if (lane.lost_at) end(lane);
     }
   }
 
-  void end(Lane& lane) {
+  void end(ShardFeed& lane) {
     if (std::exchange(lane.ended, true)) return;
     // A stop does not wait for a subscriber that is not reading, and an earlier one may have been called off.
-    const auto has_all = [this](const Lane& each) { return each.at_stop >= stop_; };
+    const auto has_all = [this](const ShardFeed& each) { return each.at_stop >= stop_; };
     if (++ended_lanes_ == lanes_.size() && !std::ranges::all_of(lanes_, has_all)) {
       failure_ =
           "the nodes exited before this subscriber had everything up to the stop; resume it after the next "
@@ -387,7 +387,7 @@ class ShardSubscription final : public PiecemealSubscription {
     changed_.notify_all();
   }
 
-  [[nodiscard]] std::size_t index_of(const Lane& lane) const { return &lane - lanes_.data(); }
+  [[nodiscard]] std::size_t index_of(const ShardFeed& lane) const { return &lane - lanes_.data(); }
 
   std::shared_ptr<Hub> hub_;
   const SubscriptionOptions options_;
@@ -400,8 +400,8 @@ class ShardSubscription final : public PiecemealSubscription {
 
   mutable std::mutex mutex_;
   std::condition_variable changed_;
-  std::vector<Lane> lanes_;    // By shard.
-  std::vector<Cursor> taken_;  // By lane.
+  std::vector<ShardFeed> lanes_;  // By shard.
+  std::vector<Cursor> taken_;     // By lane.
   std::deque<Arrival> arrivals_;
   std::size_t ended_lanes_ = 0;
   Instant next_check_{};

@@ -18,7 +18,7 @@ bool is_plain_bytes(std::span<const Schema::Node> nodes) {
   return nodes[0].kind == Kind::string || (nodes[0].kind == Kind::list && nodes[1].kind == Kind::u8);
 }
 
-std::string_view as_text(ByteView bytes) {
+std::string_view characters_of(ByteView bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
@@ -33,7 +33,7 @@ Reading convert(Format format, const Schema& schema, ByteView payload, const Unk
     return {std::move(value)};
   }
   // A device in C often sends its string's terminator too.
-  const std::string_view text = as_text(payload);
+  const std::string_view text = characters_of(payload);
   nlohmann::json json = config::parse_json(text.substr(0, text.find_last_not_of('\0') + 1));
   if (format == Format::json) return {module::from_wider_json(schema, json, unknown)};
   const config::Envelope envelope = config::open_envelope(std::move(json), unknown);
@@ -59,8 +59,8 @@ Reading read_payload(Format format, const Schema& schema, ByteView payload, cons
 std::string write_payload(Format format, const Received& message,
                           std::optional<std::chrono::milliseconds> expires) {
   const ByteView bytes = message.payload;
-  if (format == Format::encoded) return std::string{as_text(bytes)};
-  if (format == Format::raw) return std::string{as_text(bytes.subspan(sizeof(std::uint32_t)))};
+  if (format == Format::encoded) return std::string{characters_of(bytes)};
+  if (format == Format::raw) return std::string{characters_of(bytes.subspan(sizeof(std::uint32_t)))};
   nlohmann::json json = module::to_json(*message.source->schema, bytes);
   if (format == Format::envelope) {
     json = {{"id", message.id()}, {"tag", tag_json(message.tag)}, {"value", std::move(json)}};

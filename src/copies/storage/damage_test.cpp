@@ -17,7 +17,7 @@ using testing::AllOf;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-class Damage : public testing::Test, public LogRig {
+class DamagedLog : public testing::Test, public LogRig {
  protected:
   Bytes content(const std::string& name) {
     return read_whole(*disk.open(name, Access::read, Caching::cached));
@@ -63,7 +63,7 @@ class Damage : public testing::Test, public LogRig {
   }
 };
 
-TEST_F(Damage, NoSpoiledByteOrMissingFileChangesWhatIsRead) {
+TEST_F(DamagedLog, NoSpoiledByteOrMissingFileChangesWhatIsRead) {
   commit_through(10);
   reopen();
   commit_through(25);
@@ -88,27 +88,27 @@ TEST_F(Damage, NoSpoiledByteOrMissingFileChangesWhatIsRead) {
   EXPECT_GT(noticed, 18 * 148);
 }
 
-TEST_F(Damage, InTheVeryLastWriteIsNotTakenForATornTail) {
+TEST_F(DamagedLog, InTheVeryLastWriteIsNotTakenForATornTail) {
   commit_through(4);
   const std::string name = corrupt_entry(4);
   EXPECT_THAT([&] { reopen(); }, ThrowsMessage<Damaged>(AllOf(HasSubstr(name), HasSubstr("entry 4 "))));
 }
 
-TEST_F(Damage, IsShownByALaterWriteWhenTheMarkIsLost) {
+TEST_F(DamagedLog, IsShownByALaterWriteWhenTheMarkIsLost) {
   commit_through(4);
   const std::string name = corrupt_entry(3);
   lose_the_mark();
   EXPECT_THAT([&] { reopen(); }, ThrowsMessage<Damaged>(AllOf(HasSubstr(name), HasSubstr("entry 3 "))));
 }
 
-TEST_F(Damage, ToTheNewestHeaderIsShownByALaterWriteWhenTheMarkIsLost) {
+TEST_F(DamagedLog, ToTheNewestHeaderIsShownByALaterWriteWhenTheMarkIsLost) {
   commit_through(4);
   disk.corrupt(corrupt_entry(1), 0);
   lose_the_mark();
   EXPECT_THAT([&] { reopen(); }, ThrowsMessage<Damaged>(HasSubstr("entry 1 ")));
 }
 
-TEST_F(Damage, AHoleInTheUnsyncedLastWriteIsATornTailAndWhatFollowsItStaysGone) {
+TEST_F(DamagedLog, AHoleInTheUnsyncedLastWriteIsATornTailAndWhatFollowsItStaysGone) {
   commit_through(2);
   for (const Index index : {3, 4, 5}) log->append(sample_entry(index));
   disk.stop_after(1);
@@ -122,7 +122,7 @@ TEST_F(Damage, AHoleInTheUnsyncedLastWriteIsATornTailAndWhatFollowsItStaysGone) 
   EXPECT_EQ(log->last(), 4);
 }
 
-TEST_F(Damage, InAnOlderSegmentStopsTheLogWhenItIsRead) {
+TEST_F(DamagedLog, InAnOlderSegmentStopsTheLogWhenItIsRead) {
   commit_through(100);
   const std::string name = corrupt_entry(20);
   reopen();
@@ -135,7 +135,7 @@ TEST_F(Damage, InAnOlderSegmentStopsTheLogWhenItIsRead) {
   EXPECT_THAT([&] { reader.next(); }, ThrowsMessage<Damaged>(HasSubstr("entry 20 ")));
 }
 
-TEST_F(Damage, IsNotLaunderedByThinning) {
+TEST_F(DamagedLog, IsNotLaunderedByThinning) {
   commit_through(100);
   corrupt_entry(20);
   log->thin_before(90, sample_thinner);
@@ -143,7 +143,7 @@ TEST_F(Damage, IsNotLaunderedByThinning) {
   EXPECT_TRUE(log->damaged());
 }
 
-TEST_F(Damage, ANewerFormatIsNotDamage) {
+TEST_F(DamagedLog, ANewerFormatIsNotDamage) {
   disk.open(StateFile::name, Access::write, Caching::cached)->write(0, seal({}, 0, format_version + 1));
   try {
     reopen();

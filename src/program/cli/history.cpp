@@ -9,13 +9,13 @@
 namespace tw::cli {
 namespace {
 
-struct Options {
+struct HistoryCommandOptions {
   std::vector<std::filesystem::path> folders;
   std::vector<std::string> federates;
   std::vector<std::string> kinds;
 };
 
-void list_history(const Options& options) {
+void list_history(const HistoryCommandOptions& options) {
   audit::StoredHistory history{options.folders, false};
   const audit::Graph graph{history.plan()};
   audit::Listing::Filter filter{{options.kinds.begin(), options.kinds.end()},
@@ -51,7 +51,7 @@ void list_history(const Options& options) {
 }  // namespace
 
 void add_history(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<HistoryCommandOptions>();
   CLI::App& command = *app.add_subcommand("history", "List a stored history's records as JSON lines");
   add_folders(command, options->folders);
   add_federates(command, options->federates);

@@ -20,7 +20,7 @@ using Json = nlohmann::ordered_json;
 
 constexpr int exit_incomplete = 2;
 
-struct Options {
+struct IncidentsCommandOptions {
   std::vector<std::filesystem::path> folders;
   bool json = false;
   std::size_t list = 0;
@@ -119,7 +119,7 @@ std::vector<std::string> list_records(const audit::Generation& generation, const
   return texts;
 }
 
-void print_one(const Options& options, const audit::Generation& generation, const Plan& plan,
+void print_one(const IncidentsCommandOptions& options, const audit::Generation& generation, const Plan& plan,
                const audit::Graph& graph, const std::vector<report::Tally>& tallies,
                const report::Incident& incident) {
   if (options.trace > 0) {
@@ -156,7 +156,7 @@ struct Reading {
 };
 
 /// Each generation has a plan of its own, and the numbers run on through them all.
-void show_incidents(const Options& options) {
+void show_incidents(const IncidentsCommandOptions& options) {
   const std::size_t number = std::max(options.list, options.trace);
   const folder::FolderView first = folder::find_folders(options.folders).front();
   const audit::Generation current{first.identity().generation, options.folders};
@@ -193,7 +193,7 @@ void show_incidents(const Options& options) {
 }  // namespace
 
 void add_incidents(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<IncidentsCommandOptions>();
   CLI::App& command =
       *app.add_subcommand("incidents", "Group timeouts and tardy messages by their root cause");
   add_folders(command, options->folders);

@@ -8,7 +8,7 @@
 namespace tw::cli {
 namespace {
 
-struct Options {
+struct MergeCommandOptions {
   std::vector<std::filesystem::path> summaries;
   std::filesystem::path pack;
   std::filesystem::path report;
@@ -25,7 +25,7 @@ void add_fault(const std::string& spec, const Plan& plan, gather::MergeOptions& 
   }
 }
 
-void merge(Options options) {
+void merge(MergeCommandOptions options) {
   std::vector<gather::Summary> summaries;
   std::ranges::transform(options.summaries, std::back_inserter(summaries), gather::load_summary);
   const Plan plan = folder::read_plan(options.pack, summaries.front().identity.plan_fingerprint);
@@ -42,7 +42,7 @@ void merge(Options options) {
 }  // namespace
 
 void add_merge(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<MergeCommandOptions>();
   CLI::App& command =
       *app.add_subcommand("merge", "Make a run's report from its nodes' summaries, and check it");
   command.add_option("summaries", options->summaries, "The files that sum-up wrote")

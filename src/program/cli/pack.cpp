@@ -7,7 +7,7 @@
 namespace tw::cli {
 namespace {
 
-struct Options {
+struct PackCommandOptions {
   std::filesystem::path federation;
   std::filesystem::path cluster;
   std::filesystem::path out;
@@ -16,7 +16,7 @@ struct Options {
 }  // namespace
 
 void add_pack(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<PackCommandOptions>();
   CLI::App& command = *app.add_subcommand("pack", "Plan a federation once, and write each node's part of it");
   command.add_option("file", options->federation, "The federation file")->required()->type_name("FILE");
   command.add_option("--cluster", options->cluster, "The cluster file")->required()->type_name("FILE");

@@ -20,7 +20,7 @@ namespace {
 
 constexpr std::size_t differences_shown = 20;
 
-struct Options {
+struct ReplayCommandOptions {
   std::vector<std::filesystem::path> folders;
   std::vector<std::string> federates;
   std::vector<std::filesystem::path> modules;
@@ -56,7 +56,7 @@ void print_json(const replay::Outcome& outcome) {
                                     {"messages", outcome.messages}}));
 }
 
-void replay_history(const Options& options) {
+void replay_history(const ReplayCommandOptions& options) {
   compute_as_in(options.folders.front());
   audit::StoredHistory history{options.folders, false};
   const std::vector<bool> chosen = choose_federates(history.plan(), options.federates);
@@ -97,7 +97,7 @@ void replay_history(const Options& options) {
 }  // namespace
 
 void add_replay(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<ReplayCommandOptions>();
   CLI::App& command =
       *app.add_subcommand("replay", "Rerun federates from a stored history and compare bytes");
   add_folders(command, options->folders);

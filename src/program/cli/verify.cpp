@@ -14,7 +14,7 @@
 namespace tw::cli {
 namespace {
 
-struct Options {
+struct VerifyCommandOptions {
   std::vector<std::filesystem::path> folders;
   bool json = false;
   bool stopped = false;
@@ -26,7 +26,8 @@ std::vector<audit::OutputDigest> with_total(std::vector<audit::OutputDigest> out
   return outputs;
 }
 
-void print_json(const audit::Findings& findings, const std::vector<audit::OutputDigest>& digests) {
+void print_findings_as_json(const audit::Findings& findings,
+                            const std::vector<audit::OutputDigest>& digests) {
   nlohmann::ordered_json json = audit::to_json(findings);
   for (const auto& [name, messages, digest] : digests)
     json["digests"].push_back(
@@ -34,13 +35,14 @@ void print_json(const audit::Findings& findings, const std::vector<audit::Output
   fmt::print("{}\n", json_indented(json));
 }
 
-void print_text(const audit::Findings& findings, const std::vector<audit::OutputDigest>& digests) {
+void print_findings_as_text(const audit::Findings& findings,
+                            const std::vector<audit::OutputDigest>& digests) {
   for (const auto& [name, messages, digest] : digests)
     fmt::print("{:016x} {:>9} {}\n", digest, messages, name);
   fmt::print("{}", audit::to_text(findings));
 }
 
-void verify(const Options& options) {
+void verify(const VerifyCommandOptions& options) {
   audit::StoredHistory history{options.folders, true};
   audit::Verifier verifier{history.plan()};
   audit::CopiesAtHand copies = audit::take_stock(history.plan(), options.folders);
@@ -63,14 +65,14 @@ void verify(const Options& options) {
     throw Error("these folders hold no history to check");
 
   const auto digests = digester ? with_total(digester->outputs()) : std::vector<audit::OutputDigest>{};
-  (options.json ? print_json : print_text)(findings, digests);
+  (options.json ? print_findings_as_json : print_findings_as_text)(findings, digests);
   if (findings.violations.count > 0) throw CLI::RuntimeError(1);
 }
 
 }  // namespace
 
 void add_verify(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<VerifyCommandOptions>();
   CLI::App& command = *app.add_subcommand("verify", "Check a stored history against the five promises");
   add_folders(command, options->folders);
   command.add_flag("--json", options->json, "Print the findings as JSON");

@@ -15,7 +15,7 @@ namespace tw::node {
 namespace {
 
 constexpr Duration patience = std::chrono::seconds{5};
-constexpr Duration between_looks = std::chrono::milliseconds{50};
+constexpr Duration between_polls = std::chrono::milliseconds{50};
 
 /// An ingress port with no driver has no code, so its readers speak for it.
 void add_gains_of_readers(const Plan& plan, std::map<std::string, Facts>& grown) {
@@ -63,7 +63,7 @@ std::vector<TypeFacts> ask_for_facts(const net::Station& station) {
   const auto deadline = std::chrono::steady_clock::now() + patience;
   while (!calls.empty() && std::chrono::steady_clock::now() < deadline) {
     containment::leave_if_dismissed();  // To go on would keep code that nobody has compared.
-    io.run_one_for(between_looks);
+    io.run_one_for(between_polls);
   }
   return told;
 }

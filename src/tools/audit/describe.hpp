@@ -4,8 +4,11 @@
 #include <string>
 
 #include "audit/findings.hpp"
+#include "base/text.hpp"
 
 namespace tw::audit {
+
+using tw::to_text;
 
 /// "P2: shard 3, entry 812: the message for ...".
 std::string to_text(const Violation& violation);

@@ -8,6 +8,7 @@
 
 #include "audit/graph.hpp"
 #include "audit/wiring.hpp"
+#include "base/text.hpp"
 #include "history/batch.hpp"
 #include "storage/log.hpp"
 
@@ -74,6 +75,7 @@ class Listing {
   history::Passage passage_;
 };
 
+using tw::to_text;
 std::string_view to_text(history::OverrunCause cause);
 
 }  // namespace tw::audit

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/text.hpp"
 #include "change/atlas.hpp"
 
 namespace tw::change {
@@ -54,6 +55,7 @@ struct Review {
 };
 
 /// Long lists are cut short in the text, and whole in the JSON.
+using tw::to_text;
 std::string to_text(const Review& review);
 nlohmann::ordered_json to_json(const Review& review);
 

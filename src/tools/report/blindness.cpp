@@ -18,7 +18,7 @@ std::vector<std::size_t> number_loops(const audit::Graph& graph) {
   return loops;
 }
 
-SharedSpans shifted(const SharedSpans& spans, Duration delay) {
+SharedSpans delayed(const SharedSpans& spans, Duration delay) {
   if (delay == Duration{} || spans->empty()) return spans;
   auto later = std::make_shared<Spans>();
   for (const auto& span : *spans)
@@ -132,7 +132,7 @@ void add_missed(const audit::Graph& graph, const std::vector<Tally>& tallies, st
 std::vector<SharedSpans> spread_timeouts(const audit::Graph& graph, std::vector<Spans> timed_out) {
   return spread(graph, std::move(timed_out),
                 [](FederateId /*receiver*/, const audit::Source& source, const SharedSpans& blind) {
-                  return shifted(blind, source.delay.after);
+                  return delayed(blind, source.delay.after);
                 });
 }
 
@@ -145,7 +145,7 @@ std::vector<SharedSpans> find_blindness(const audit::Graph& graph, const std::ve
   add_missed(graph, tallies, own);
   const std::vector<SharedSpans> behind = spread(
       graph, std::move(own), [&](FederateId id, const audit::Source& source, const SharedSpans& senders) {
-        if (senders->empty() || !is_held(graph, id, source)) return shifted(senders, source.delay.after);
+        if (senders->empty() || !is_held(graph, id, source)) return delayed(senders, source.delay.after);
         return held(graph.federate(id), sent_on(graph, tallies, source), source.delay.after, *senders);
       });
   for (FederateId id = 0; id < graph.size(); ++id) absorb(blind[id], behind[id]);

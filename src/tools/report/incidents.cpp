@@ -16,13 +16,13 @@ using history::Verdict;
 bool is_major(const Outage& outage) { return outage.new_leader || outage.longest >= slice_width; }
 
 /// How long the federation may take to catch up after it.
-Duration aftermath(const Outage& outage) {
+Duration aftermath_of(const Outage& outage) {
   return is_major(outage) ? calm : std::min(calm, 4 * outage.longest);
 }
 
 /// The tags that a break can make late. Those that were still awaited when it began are earlier than it.
 Span reach(const Outage& outage, Span time) {
-  return {time.first - std::max(slice_width, aftermath(outage)), time.last + aftermath(outage)};
+  return {time.first - std::max(slice_width, aftermath_of(outage)), time.last + aftermath_of(outage)};
 }
 
 Verdict commonest_verdict(const Lateness& lateness) {
