@@ -183,11 +183,17 @@ struct StopRequest {
   std::uint32_t federate = 0;
 };
 
+/// What a federate's code was doing when it failed. That decides which code a release runs.
+enum class Occasion : std::uint8_t { other, start, load, save };
+
 /// The federate runs no more until it is released. Its inputs are kept.
 struct Quarantine {
+  static constexpr std::size_t format_3_fields = 3;
+
   std::uint32_t federate = 0;
   Tag tag;
   std::string reason;
+  std::optional<Occasion> occasion;  // Read it with order::occasion_of, which knows the earlier formats too.
 };
 
 struct Release {
@@ -395,7 +401,8 @@ struct Checkpoint {
   bool sessions_listed = false;  // No leader of format 1 or 2 has run since the beginning or the last change.
   SinkPlaces sink_places;
   std::vector<Lead> leads;
-  std::vector<TypeFacts> claims;  // Those of each Claim so far, in order.
+  std::vector<TypeFacts> claims;   // Those of each Claim so far, in order.
+  std::vector<Facts> state_facts;  // For each type, as in its last NewCode that had any. Or empty.
 
   static constexpr std::size_t format_1_fields = 13;
   static constexpr std::size_t format_2_fields = 16;
@@ -426,9 +433,32 @@ struct NewCode {
   std::uint32_t federate = 0;
   CodeId code = unknown_code;
   bool afresh = false;  // There is no state yet, so it starts with its own initial one.
+  /// If any: what the states of this Python type mean from here on, since no earlier code can be asked.
+  Facts state_facts;
+
+  static constexpr std::size_t format_3_fields = 3;
 };
 
-struct Saved {};
+/// Makes some bytes from earlier ones.
+struct Delta {
+  std::uint32_t front = 0;  // So many stay at each end.
+  std::uint32_t back = 0;
+  bool packed = false;  // Then `middle` is a zstd frame, whose prefix is the bytes that it replaces.
+  Bytes middle;
+};
+
+/// What a federate's steps so far have left, so that no recovery has to make them again. One follows a Python
+/// federate's steps in the same entry, and one comes before a NewCode that moves a running C++ federate.
+struct Saved {
+  std::uint32_t federate = 0;
+  bool whole = false;  // Otherwise `state` and `actions` add to the federate's last Saved or Snapshot.
+  std::uint32_t state_version = 0;
+  Delta state;
+  std::uint32_t checksum = 0;  // Of the state that results.
+  std::uint32_t spun = 0;
+  std::optional<OpenTag> open_tag;
+  std::vector<ScheduledAction> actions;  // Unless it is whole, none that a Stamp has.
+};
 
 // What the clocks were set to.
 
