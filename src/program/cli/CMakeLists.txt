@@ -18,5 +18,5 @@ tagwarden_library(cli USES
 add_executable(tagwarden main.cpp)
 add_executable(Tagwarden::tagwarden ALIAS tagwarden)
 target_link_libraries(tagwarden PRIVATE tw_cli)
-target_link_options(tagwarden PRIVATE LINKER:--wrap=socket,--wrap=accept)  # See descriptors.cpp.
+target_link_options(tw_cli INTERFACE LINKER:--wrap=socket,--wrap=accept)  # See descriptors.cpp.
 target_compile_definitions(tagwarden PRIVATE TAGWARDEN_VERSION="${PROJECT_VERSION}")

@@ -3,7 +3,7 @@
 namespace tw::shard {
 namespace {
 
-constexpr Duration between_looks = std::chrono::milliseconds{10};
+constexpr Duration between_lease_checks = std::chrono::milliseconds{10};
 
 }  // namespace
 
@@ -22,7 +22,7 @@ void LeaseBound::update() {
   const Time now = parts_.engine.now();
   if (lease.bound == Time::min() || parts_.gate.batch().empty() || now < std::max(lease.bound, next_look_))
     return;
-  next_look_ = now + between_looks;
+  next_look_ = now + between_lease_checks;
   if (!parts_.engine.has_passed_bound()) return;
   lease.bound = lease.edge_bound = Time::min();
   parts_.engine.note(lease);

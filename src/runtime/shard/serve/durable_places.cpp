@@ -7,14 +7,14 @@
 namespace tw::shard {
 namespace {
 
-constexpr std::size_t bytes_per_call = std::size_t{1} << 20U;
+constexpr std::size_t bytes_per_search = std::size_t{1} << 20U;
 /// What an entry costs however little it holds, as bytes.
 constexpr std::size_t entry_overhead = 256;
 
 }  // namespace
 
 bool DurablePlaces::advance() {
-  for (std::size_t bytes = 0; bytes < bytes_per_call;) {
+  for (std::size_t bytes = 0; bytes < bytes_per_search;) {
     const Index index = first_unread();
     if (index > parts_.gate.released() || index < parts_.log.first()) return false;
     const std::optional<storage::Entry> entry = parts_.log.read(index);
