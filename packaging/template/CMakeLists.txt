@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 set(CMAKE_BUILD_TYPE RelWithDebInfo CACHE STRING "Debug, Release or RelWithDebInfo")
 project(@NAME@ LANGUAGES CXX)
 
-find_package(Tagwarden 0.2 REQUIRED)
+find_package(Tagwarden 0.3 REQUIRED)
 tagwarden_module(federates module.cpp)
 
 enable_testing()

@@ -57,7 +57,7 @@ class CMakeTest(ScratchTest):
             git init -q -b main && git add . && git -c user.name=a -c user.email=a@b commit -qm Start""")
         self.environment["PATH"] = "/usr/bin:/bin"
         lists = self.folder / "oven/CMakeLists.txt"
-        lists.write_text(lists.read_text().replace("find_package(Tagwarden 0.2 REQUIRED)", f"""
+        lists.write_text(lists.read_text().replace("find_package(Tagwarden 0.3 REQUIRED)", f"""
             include(FetchContent)
             FetchContent_Declare(Tagwarden GIT_REPOSITORY file://{self.folder}/origin GIT_TAG main)
             FetchContent_MakeAvailable(Tagwarden)
