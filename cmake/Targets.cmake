@@ -1,6 +1,9 @@
 # A header is included as LIBRARY/FILE, so each layer is a root for includes.
 file(GLOB TAGWARDEN_LAYERS ${PROJECT_SOURCE_DIR}/src/*)
 
+# These start no thread, so the thread sanitizer has nothing to find in them.
+set(TAGWARDEN_THREADLESS_TESTS plan recovery replication sequential_model simulation)
+
 # Adds every folder under `parent` that has a CMakeLists.txt.
 function(tagwarden_add_folders parent)
   file(GLOB lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
@@ -31,6 +34,10 @@ function(tagwarden_tests name)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   target_include_directories(${name}_test PRIVATE ${TAGWARDEN_LAYERS} ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  if(TAGWARDEN_SANITIZE STREQUAL "thread" AND name IN_LIST TAGWARDEN_THREADLESS_TESTS)
+    set_target_properties(${name}_test PROPERTIES EXCLUDE_FROM_ALL ON)
+    return()
+  endif()
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
                        PROPERTIES TIMEOUT 600)
 endfunction()

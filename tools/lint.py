@@ -4,6 +4,7 @@
 import argparse
 import json
 import os
+import re
 import shlex
 import subprocess
 import sys
@@ -57,7 +58,9 @@ def is_test(path: str) -> bool:
 
 def tidy_checks(build: Path) -> Iterator[Check]:
     """A file that passed is checked again only once it is recompiled or the rules change."""
-    for entry in json.loads((build / "compile_commands.json").read_text()):
+    entries = json.loads((build / "compile_commands.json").read_text())
+    # The largest groups take minutes, so they start first.
+    for entry in sorted(entries, key=lambda entry: -Path(entry["file"]).read_text().count('.cpp"')):
         words = shlex.split(entry["command"])
         compiled = Path(entry["directory"], words[words.index("-o") + 1])
         stamp = compiled.with_suffix(".tidy")
@@ -65,6 +68,22 @@ def tidy_checks(build: Path) -> Iterator[Check]:
         if not stamp.exists() or any(cause.stat().st_mtime > stamp.stat().st_mtime for cause in causes):
             yield Check(["clang-tidy-19", "--quiet", "-p", str(build), entry["file"]],
                         stamp if compiled.exists() else None)
+
+
+def unused_usings(paths: list[str]) -> Iterator[str]:
+    """clang-tidy looks for these only in the file that it is given, and it is given groups."""
+    for path in paths:
+        text = (ROOT / path).read_text() if path.endswith(".cpp") else ""
+        for name in re.findall(r"^using [\w:]*::(\w+);", text, re.MULTILINE):
+            if len(re.findall(rf"\b{name}\b", text)) == 1:
+                yield f"{path} does not use {name}"
+
+
+def unlisted_known_issues() -> Iterator[str]:
+    readme = (ROOT / "README.md").read_text()
+    for script in ROOT.glob("tests/known_issues/*/*/repro.py"):
+        if f"({script.parent.relative_to(ROOT)})" not in readme:
+            yield f"the README's known issues lack a line for {script.parent.name}"
 
 
 def main() -> int:
@@ -85,10 +104,13 @@ def main() -> int:
     ]
     tidy = list(tidy_checks(build))
     print("lint: clang-format, flake8, mypy, shellcheck, the layers, "
-          f"and clang-tidy on {len(tidy)} new or changed files", flush=True)
+          f"and clang-tidy on {len(tidy)} new or changed groups of files", flush=True)
+    problems = [*unused_usings(files["c++"]), *unlisted_known_issues()]
+    for problem in problems:
+        print(f"lint: {problem}", flush=True)
     with ThreadPoolExecutor(options.jobs) as pool:
-        failures = list(pool.map(Check.run, checks + tidy)).count(False)
-    print(f"lint: {failures} of {len(checks + tidy)} checks failed" if failures else "lint: clean")
+        failures = len(problems) + list(pool.map(Check.run, checks + tidy)).count(False)
+    print(f"lint: {failures} checks failed" if failures else "lint: clean")
     return 1 if failures else 0
 
 

@@ -3,6 +3,12 @@ tagwarden_library(simulation USES tw_sim tw_random_federation tw_plan tw_client)
 add_executable(tagwarden-sim main.cpp)
 target_link_libraries(tagwarden-sim PRIVATE tw_simulation CLI11::CLI11)
 
+# The simulator starts no thread.
+if(TAGWARDEN_SANITIZE STREQUAL "thread")
+  set_target_properties(tw_simulation tagwarden-sim PROPERTIES EXCLUDE_FROM_ALL ON)
+  return()
+endif()
+
 # About half a minute on any machine.
 cmake_host_system_information(RESULT cores QUERY NUMBER_OF_LOGICAL_CORES)
 if(cores GREATER 12)
