@@ -13,6 +13,7 @@
 #include "folder/archive.hpp"
 #include "folder/kept_code.hpp"
 #include "module/load.hpp"
+#include "os/locale.hpp"
 #include "replay/shard_replay.hpp"
 
 namespace tw::cli {
@@ -70,6 +71,7 @@ void replay_history(const ReplayCommandOptions& options) {
       where.folders.push_back(folder::keeper_of(view).value_or(view.path()));
     kept.emplace(abi::Catalog{}, std::move(where));
   }
+  os::keep_c_locale();
   std::deque<replay::ShardReplay> shards;
   for (const ShardSpec& shard : history.plan().shards) {
     if (!shards.emplace_back(shard, catalog, chosen, kept ? &*kept : nullptr).wanted())

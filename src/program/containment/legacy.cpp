@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include <map>
+#include <memory>
 #include <utility>
 
 #include "base/error.hpp"
@@ -92,7 +93,10 @@ Legacy::Legacy(std::optional<int> status_fd)
     append({Kind::replaced});
     ::unsetenv(variable);
     inherited_ = true;
+  } else if (const std::unique_ptr<char, void (*)(void*)> name{::get_current_dir_name(), std::free}) {
+    ::setenv("PWD", name.get(), 1);  // It may have named another folder.
   }
+  if (const char* name = std::getenv("PWD")) first_folder_name_ = name;
 
   arguments_ = os::own_arguments();
   for (char** entry = environ; *entry != nullptr; ++entry) environment_.emplace_back(*entry);

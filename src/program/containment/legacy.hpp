@@ -62,6 +62,8 @@ class Legacy {
   [[nodiscard]] std::optional<KeptLog> kept(ShardId shard) const;
   /// This process has replaced another, and was not started by an operator.
   [[nodiscard]] bool is_inherited() const { return inherited_; }
+  /// The working folder as the operator named it. That name may lead elsewhere by now.
+  [[nodiscard]] const std::string& first_folder_name() const { return first_folder_name_; }
 
   /// What this process was started with, for the next to fall back on. Call it once. Throws Error.
   void set_start(ByteView start);
@@ -88,6 +90,7 @@ class Legacy {
   storage::Descriptor start_file_;
   Bytes last_start_;
   storage::Descriptor first_folder_;
+  std::string first_folder_name_;
   std::optional<int> status_fd_;
   std::map<ShardId, KeptLog> kept_;
   bool inherited_ = false;

@@ -416,14 +416,19 @@ void prepare_process(const Options& options) {
 }
 
 /// Users' code may change the working folder.
-Options with_absolute_paths(Options options) {
-  const auto anchor = [](std::filesystem::path& path) {
-    if (!path.empty()) path = std::filesystem::absolute(path);
+Options with_absolute_paths(Options options, const std::filesystem::path& named_folder) {
+  for (auto* path : {&options.cluster, &options.data, &options.keys, &options.releases, &options.bookmarks}) {
+    if (!path->empty()) *path = std::filesystem::absolute(*path);
+  }
+  // Code follows a link that has been switched to another release, but the data stays where it is.
+  const auto anchor_code = [&](std::filesystem::path& path) {
+    std::error_code gone;
+    path = std::filesystem::exists(named_folder / path, gone)
+               ? std::filesystem::canonical(named_folder, gone) / path
+               : std::filesystem::absolute(path);
   };
-  for (auto* path : {&options.federation, &options.cluster, &options.data, &options.keys, &options.releases,
-                     &options.bookmarks})
-    anchor(*path);
-  std::ranges::for_each(options.modules, anchor);
+  if (!options.federation.empty()) anchor_code(options.federation);
+  std::ranges::for_each(options.modules, anchor_code);
   return options;
 }
 
@@ -437,10 +442,10 @@ void follow_folders(const Options& as_typed) {
 }  // namespace
 
 int run(const Options& as_typed) {
-  const Options options = with_absolute_paths(as_typed);
-  prepare_process(options);
+  prepare_process(as_typed);
   follow_folders(as_typed);
-  static containment::Legacy legacy{options.status_fd};
+  static containment::Legacy legacy{as_typed.status_fd};
+  const Options options = with_absolute_paths(as_typed, legacy.first_folder_name());
   Logging logging{options.name, options.quiet};
   containment::Trap::prepare();
   std::optional<int> code;

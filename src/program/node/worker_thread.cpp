@@ -4,6 +4,7 @@
 #include "net/flow.hpp"
 #include "node/logging.hpp"
 #include "order/code.hpp"
+#include "os/locale.hpp"
 #include "os/priority.hpp"
 #include "storage/file_shelf.hpp"
 
@@ -85,6 +86,7 @@ shard::Counters WorkerThread::counters() const {
 
 void WorkerThread::run() {
   ::pthread_setname_np(::pthread_self(), fmt::format("worker {}", self_.worker).c_str());
+  os::keep_c_locale();
   std::optional<std::string> failure;
   const containment::Containment::Guard guard{around_.containment};
   try {

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <clocale>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -27,7 +28,7 @@ struct Pulse : tw::Federate {
     react.on(tick).writes(out).run([](State& state, tw::Writer<std::uint64_t> beat) {
       // The file stands for a bug that strikes at a time of the test's choosing.
       if (std::filesystem::exists("curse")) std::abort();
-      beat.set(++state.beats);
+      beat.set(state.beats += MB_CUR_MAX);  // One, in the C locale.
     });
   }
 };
@@ -64,6 +65,7 @@ struct Napper : tw::Federate {
 struct Horn : tw::Sink {
   struct Params {
     std::string moves_to;
+    std::string locale;
     std::string runs;   // At each of its first beats. A program at every one would overload a slow node.
     std::string marks;  // A file that it makes, with no process.
     bool flushes = true;
@@ -75,6 +77,7 @@ struct Horn : tw::Sink {
   void open(const Params& given) {
     params = given;
     if (!params.moves_to.empty()) std::filesystem::current_path(params.moves_to);
+    if (!params.locale.empty() && std::setlocale(LC_ALL, params.locale.c_str()) == nullptr) std::abort();
   }
   void declare(tw::Deliveries& deliver) {
     deliver.on(in, [this](const tw::Delivery<std::uint64_t>& beat) {
