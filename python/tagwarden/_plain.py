@@ -1,5 +1,6 @@
 """A call of an async function or a generator runs none of its body, and nothing here would resume it."""
 
+import functools
 import inspect
 from types import AsyncGeneratorType, CoroutineType, GeneratorType
 
@@ -7,8 +8,10 @@ MUST_RUN = "must run to its end, so it cannot be async or yield"
 
 
 def is_plain(function: object) -> bool:
-    return not (inspect.iscoroutinefunction(function) or inspect.isgeneratorfunction(function)
-                or inspect.isasyncgenfunction(function))
+    while isinstance(function, functools.partial):
+        function = function.func
+    return not any(inspect.iscoroutinefunction(each) or inspect.isgeneratorfunction(each)
+                   or inspect.isasyncgenfunction(each) for each in (function, type(function).__call__))
 
 
 def require_finished(result: object) -> None:

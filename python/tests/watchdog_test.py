@@ -1,4 +1,5 @@
 import ctypes
+import functools
 import itertools
 import os
 import queue
@@ -182,8 +183,14 @@ class WatchdogTest(unittest.TestCase):
         async def stop():
             pass
 
+        class Brake:
+            async def __call__(self):
+                pass
+
         for why, settings in [("nanoseconds", {"period": 0.01, "on_lapse": print}),
                               ("cannot be async", {"period": 1, "on_lapse": stop}),
+                              ("cannot be async", {"period": 1, "on_lapse": Brake()}),
+                              ("cannot be async", {"period": 1, "on_lapse": functools.partial(Brake())}),
                               ("nothing would stop it", {"period": 1}),
                               ("blocks", {"period": 1, "write": (os.pipe()[1], b"x")})]:
             with self.assertRaisesRegex(ValueError, why):
