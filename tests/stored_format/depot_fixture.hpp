@@ -4,7 +4,7 @@
 
 #include <boost/process/system.hpp>
 
-#include "clients/fixture.hpp"
+#include "mqtt/bridge_fixture.hpp"
 #include "stored_format/module/depot.hpp"
 
 namespace tw::test {
@@ -18,9 +18,26 @@ inline constexpr std::int64_t acknowledged = 40;  // Of their tallies, by the su
 inline constexpr std::int64_t strays = 3;         // Each was tardy. The first came before the change.
 inline constexpr std::int64_t bookings = 5;       // Their tags were still ahead, so they wait in a queue.
 inline constexpr std::int64_t made = 50;          // Of the conveyor's crates, at least so many were counted.
+
+inline constexpr std::int64_t billed = 30;          // By the Python cashier. Each has left an action pending.
+inline constexpr std::int64_t billed_at_stop = 20;  // The rest came after a stop, and so after a snapshot.
+
+inline constexpr std::int64_t bridged = 20;         // On each route, saved and acknowledged to the broker.
+inline constexpr std::int64_t saved_at_kill = 21;   // A bridge that was killed had saved so many.
+inline constexpr std::int64_t sent_to_broker = 30;  // The broker holds all after `bridged`.
+
+inline constexpr std::string_view routes = R"([[in]]
+topic = "gate"
+port = "gate"
+
+[[in]]
+topic = "booking"
+port = "booking"
+format = "envelope"
+)";
 }  // namespace stored
 
-class DepotFixture : public BooksTest {
+class DepotFixture : public Bridge {
  protected:
   Program& start_node(NodeId node, Arguments more = {}) {
     more.insert(more.begin(), {"node", "depot.toml", "--data=data", fmt::format("--name=node{}", node),
@@ -62,6 +79,16 @@ class DepotFixture : public BooksTest {
     const auto gate = publisher->port<Crate>("gate");
     for (std::int64_t number = 1; number <= last; ++number) publisher->publish(gate, crate(number));
     publisher->flush();
+  }
+
+  /// Gives the broker each of these crates for a stamped port, and for a tagged one.
+  void publish_crates(std::int64_t first, std::int64_t last) const {
+    Device device{port_, "none"};
+    for (std::int64_t number = first; number <= last; ++number) {
+      const json value{{"number", number}, {"label", crate(number).label}};
+      device.publish("gate", value.dump());
+      device.publish("booking", json{{"tag", fmt::format("{}h", number)}, {"value", value}}.dump());
+    }
   }
 
   /// Its tag was closed by the inspector's first round.

@@ -1,7 +1,9 @@
 // Data folders that each release wrote stay readable, and a federation goes on from them.
 
+#include "base/overloaded.hpp"
 #include "base/text.hpp"
 #include "folder/files.hpp"
+#include "history/batch.hpp"
 #include "model/session_homes.hpp"
 #include "node/create.hpp"
 #include "os/system_clock.hpp"
@@ -14,6 +16,13 @@ namespace tw::test {
 namespace {
 
 using testing::IsSupersetOf;
+
+/// A later version may say more.
+void expect_all_that_was_said(const json& now, const json& then) {
+  const json flat = now.flatten();
+  const json wanted = then.flatten();
+  for (const auto& [key, value] : wanted.items()) ASSERT_EQ(flat.value(key, json{}), value) << key;
+}
 
 class Unpacked : public DepotFixture {
  protected:
@@ -32,6 +41,20 @@ class Unpacked : public DepotFixture {
     const json verdict = json::parse(require(start(arguments)));
     EXPECT_EQ(verdict.at("violations"), 0);
     EXPECT_GT(verdict.at("messages_checked"), 0);
+  }
+
+  /// The kinds of the records, each of which must be as its writer listed it.
+  std::set<std::string> kinds_as_written() {
+    const std::vector<json> then = json_lines(read_text(folder_ / "history.jsonl"));
+    const std::vector<json> now = json_lines(history_of("data"));
+    EXPECT_EQ(now.size(), then.size());
+    std::set<std::string> kinds;
+    for (std::size_t line = 0; line < then.size() && !HasFailure(); ++line) {
+      SCOPED_TRACE(fmt::format("line {}", line + 1));
+      expect_all_that_was_said(now[line], then[line]);
+      kinds.insert(now[line].at("kind").get<std::string>());
+    }
+    return kinds;
   }
 
   void expect_to_go_on() {
@@ -58,13 +81,6 @@ class Unpacked : public DepotFixture {
   }
 };
 
-/// A later version may say more.
-void expect_all_that_was_said(const json& now, const json& then) {
-  const json flat = now.flatten();
-  const json wanted = then.flatten();
-  for (const auto& [key, value] : wanted.items()) ASSERT_EQ(flat.value(key, json{}), value) << key;
-}
-
 std::int64_t total(const json& listing, const char* key) {
   std::int64_t sum = 0;
   for (const json& incident : listing.at("incidents")) sum += incident.at(key).get<std::int64_t>();
@@ -81,7 +97,7 @@ class StoppedFolders : public Unpacked, public testing::WithParamInterface<std::
   StoppedFolders() { unpack(GetParam(), "stopped"); }
 };
 
-const auto released = testing::Values(1U, 2U);
+const auto released = testing::Values(1U, 2U, 3U);
 
 INSTANTIATE_TEST_SUITE_P(Released, Folders, testing::Combine(released, testing::Values("stopped", "killed")),
                          [](const auto& test) {
@@ -90,15 +106,7 @@ INSTANTIATE_TEST_SUITE_P(Released, Folders, testing::Combine(released, testing::
 INSTANTIATE_TEST_SUITE_P(Released, StoppedFolders, released, testing::PrintToStringParamName());
 
 TEST_P(Folders, HoldTheRecordsThatTheirWriterSaw) {
-  const std::vector<json> then = json_lines(read_text(folder_ / "history.jsonl"));
-  const std::vector<json> now = json_lines(history_of("data"));
-  ASSERT_EQ(now.size(), then.size());
-  std::set<std::string> kinds;
-  for (std::size_t line = 0; line < then.size(); ++line) {
-    ASSERT_NO_FATAL_FAILURE(expect_all_that_was_said(now[line], then[line])) << "line " << line + 1;
-    kinds.insert(now[line].at("kind").get<std::string>());
-  }
-  EXPECT_THAT(kinds, IsSupersetOf({"step", "message", "effect", "timeout", "tardy", "leader"}));
+  EXPECT_THAT(kinds_as_written(), IsSupersetOf({"step", "message", "effect", "timeout", "tardy", "leader"}));
 }
 
 TEST_P(Folders, HoldTheIncidentsOfBothGenerations) {
@@ -340,26 +348,125 @@ TEST_F(Generations, RecordsOutliveTwoChangesAndEveryDisk) {
   EXPECT_EQ(records(before.at("incidents").size()), listed);
 }
 
-TEST_F(Unpacked, FoldersThatWereKilledUnderALeaseGoOnWithEveryTick) {
+class BusyFolders : public Unpacked {
+ protected:
+  void expect_every_tick(Duration killed) {
+    // Timers make up every tick of an outage, so the clocks are set to make it a short one.
+    const Duration origin{folder::FolderView{folder_ / "data/node0"}.identity().origin_ns};
+    const Duration outage = std::chrono::seconds{3};
+    launch_nodes({"--fault=at=0s,node=all,skew=" + to_text(origin + killed + outage - os::wall_time())});
+    // Budgets go by the true clock, by which all of this work is years late. So it is never healthy for long.
+    await("current copies", [&] { return command({"status", "--copies"}).exit_code() == 0; });
+    {
+      Client client = connect();
+      expect_tallies(*client.subscribe<Tally>({.durable = "tallies"}), 1,
+                     (killed + outage) / conveyor_period);
+    }
+    stop_nodes();
+    expect_sound({"data", "--stopped"});
+    require(start({"replay", "data"}));
+  }
+};
+
+TEST_F(BusyFolders, ThatWereKilledUnderALeaseGoOnWithEveryTick) {
   unpack(2, "busy");
   const std::vector<json> leases = json_lines(require(start({"history", "data", "--kind=lease"})));
   const json& last = leases.at(leases.size() - 1);
   const Duration killed{last.at("clock_ns").get<std::int64_t>()};
   ASSERT_GT(Duration{last.at("until_ns").get<std::int64_t>()}, killed);
+  expect_every_tick(killed);
+}
 
-  // Timers make up every tick of an outage, so the clocks are set to make it a short one.
-  const Duration origin{folder::FolderView{folder_ / "data/node0"}.identity().origin_ns};
-  const Duration outage = std::chrono::seconds{3};
-  launch_nodes({"--fault=at=0s,node=all,skew=" + to_text(origin + killed + outage - os::wall_time())});
-  // Budgets go by the true clock, by which all of this work is years late. So it is never healthy for long.
-  await("current copies", [&] { return command({"status", "--copies"}).exit_code() == 0; });
-  {
-    Client client = connect();
-    expect_tallies(*client.subscribe<Tally>({.durable = "tallies"}), 1, (killed + outage) / conveyor_period);
+TEST_F(BusyFolders, ThatWereKilledWithTheDisksBehindGoOnWithEveryTick) {
+  unpack(3, "busy");
+  const std::vector<json> steps = json_lines(require(start({"history", "data", "--kind=step"})));
+  expect_every_tick(Duration{steps.at(steps.size() - 1).at("clock_ns").get<std::int64_t>()});
+}
+
+const auto ends = testing::Values("stopped", "killed");
+const auto name_of_end = [](const testing::TestParamInfo<std::string>& test) { return test.param; };
+
+#ifdef WITH_PYTHON
+
+class PythonFolders : public Unpacked, public testing::WithParamInterface<std::string> {
+ protected:
+  PythonFolders() { unpack(3, "python-" + GetParam()); }
+
+  /// The totals show the state, and the reminders the actions that were pending.
+  void expect_to_bill_on() {
+    start_nodes();
+    {
+      Client client = connect();
+      send_crates(client, stored::billed + 10);
+      expect_tallies(*client.subscribe<Tally>({.durable = "tallies"}), 1, stored::billed + 10);
+      expect_tallies(*client.subscribe<Tally>({.durable = "reminders"}), 1, stored::billed);
+    }
+    stop_nodes();
+    expect_sound({"data", "--stopped"});
+    require(start({"replay", "data"}));
   }
-  stop_nodes();
-  expect_sound({"data", "--stopped"});
+};
+
+INSTANTIATE_TEST_SUITE_P(Released, PythonFolders, ends, name_of_end);
+
+TEST_P(PythonFolders, HoldTheRecordsThatTheirWriterSaw) {
+  EXPECT_THAT(kinds_as_written(), IsSupersetOf({"step", "message"}));
+  expect_sound({"data"});
   require(start({"replay", "data"}));
+}
+
+TEST_P(PythonFolders, HaveStepsAfterTheLastSnapshotOnlyIfKilled) {
+  const folder::FolderView node{folder_ / "data/node0"};
+  const Plan plan = node.load_plan();
+  std::int64_t steps = 0;
+  for (const ShardId shard : node.shard_ids()) {
+    if (plan.shards.at(shard).federates.front().name != "cashier") continue;
+    storage::SimDisk disk = simulated(node.log_path(shard));
+    for (const storage::Entry& entry : entries_on(disk)) {
+      history::scan_batch(*entry.payload, Overloaded{[&](const history::Step&) { ++steps; },
+                                                     [&](const history::Snapshot&) { steps = 0; }});
+    }
+  }
+  EXPECT_EQ(steps, GetParam() == "killed" ? stored::billed - stored::billed_at_stop : 0);
+}
+
+TEST_P(PythonFolders, GoOn) { expect_to_bill_on(); }
+
+TEST_P(PythonFolders, KeepTheFeesOfTheOldTariffUnderANewOne) {
+  write("tariff.py",
+        fmt::format("def fee(number):\n    return number if number > {} else 0\n", stored::billed));
+  start_nodes();
+  Client client = connect();
+  send_crates(client, stored::billed + 10);
+  expect_tallies(*client.subscribe<Tally>({.durable = "tallies"}), 1, stored::billed + 10);
+}
+
+#endif
+
+/// With the broker's own file, which holds the bridge's session.
+class BridgedFolders : public Unpacked, public testing::WithParamInterface<std::string> {
+ protected:
+  BridgedFolders() { unpack(3, "bridge-" + GetParam()); }
+};
+
+INSTANTIATE_TEST_SUITE_P(Released, BridgedFolders, ends, name_of_end);
+
+TEST_P(BridgedFolders, HoldTheRecordsThatTheirWriterSaw) {
+  EXPECT_THAT(kinds_as_written(), IsSupersetOf({"step", "message"}));
+  expect_sound({"data"});
+  EXPECT_THAT(json_lines(require(start({"history", "data", "--kind=step", "--federate=counter"}))),
+              testing::SizeIs(GetParam() == "killed" ? stored::saved_at_kill : stored::bridged));
+}
+
+TEST_P(BridgedFolders, GetEachMessageThatTheBrokerHeldOnce) {
+  start_nodes();
+  start_broker(advised_settings());
+  Program& bridge = start_bridge(stored::routes);
+  publish_crates(stored::sent_to_broker + 1, stored::sent_to_broker + 10);
+  Client client = connect();
+  for (const char* name : {"tallies", "planned"})
+    expect_tallies(*client.subscribe<Tally>({.durable = name}), 1, stored::sent_to_broker + 10);
+  EXPECT_EQ(counts_at_exit(bridge).at("gaps"), 0);
 }
 
 class Versions : public Unpacked {
@@ -420,8 +527,9 @@ class Versions : public Unpacked {
     Program& program = reader();
     EXPECT_EQ(program.exit_code(), 1) << pattern;
     EXPECT_THAT(program.out() + program.err(),
-                HasSubstr(file.lexically_relative(folder_).string() +
-                          " is in format 4, newer than the format 3 that this Tagwarden writes"));
+                HasSubstr(fmt::format(
+                    "{} is in format {}, newer than the format {} that this Tagwarden writes",
+                    file.lexically_relative(folder_).string(), format_version + 1, format_version)));
     ASSERT_TRUE(folder::read_file(file) == later) << pattern << " was changed";
     folder::write_file(file, original);
   }

@@ -1,5 +1,5 @@
-// Runs a federation on real nodes, and archives its folders: after a kill, after a stop, and after a kill
-// in mid-stream, with the disks behind.
+// Runs federations on real nodes, and archives their folders after a kill and after a stop: one in C++, one
+// in Python and one behind an MQTT bridge. Another is killed in mid-stream, with the disks behind.
 
 #include "base/text.hpp"
 #include "folder/data_folder.hpp"
@@ -54,6 +54,33 @@ budget.count = { federates = "counter", within = "400ms" }
 budget.inspect = { federates = "inspector", within = "400ms" }
 
 subscriber.tallies = { from = "counter.tally" }
+)";
+
+constexpr std::string_view python_federation = R"(module = "cashier.py"
+
+ingress.gate = {}
+federate.cashier = { type = "Cashier" }
+connect = [{ from = "gate", to = "cashier", apart = true }]
+
+subscriber.tallies = { from = "cashier.tally" }
+subscriber.reminders = { from = "cashier.reminder" }
+)";
+
+constexpr std::string_view bridged_federation = R"(module = "depot.so"
+
+ingress.gate = {}
+ingress.booking = { tags = "client", max_ahead = "240h" }
+
+federate.counter = { type = "Counter" }
+federate.planner = { type = "Counter" }
+
+connect = [
+  { from = "gate", to = "counter", apart = true },
+  { from = "booking", to = "planner", apart = true },
+]
+
+subscriber.tallies = { from = "counter.tally" }
+subscriber.planned = { from = "planner.tally" }
 )";
 
 fs::path archive;
@@ -133,13 +160,56 @@ class Depot : public DepotFixture {
     for (Program* node : nodes_) node->exit_code();
   }
 
-  void keep_as(const std::string& name) {
+  void bill_through(std::int64_t last) {
+    Client client = connect();
+    send_crates(client, last);
+    expect_tallies(*client.subscribe<Tally>({.durable = "tallies"}), 1, last);
+  }
+
+  void await_bridged(std::int64_t last) {
+    Client client = connect();
+    expect_tallies(*client.subscribe<Tally>({.durable = "tallies"}), 1, last);
+  }
+
+  Program& start_bridged_federation() {
+    create_folders(bridged_federation);
+    start_in_the_past();
+    fs::remove(folder_ / "mosquitto.db");
+    start_broker(advised_settings());
+    Program& bridge = start_bridge(stored::routes);
+    publish_crates(1, stored::bridged);
+    await_bridged(stored::bridged);
+    await("acknowledgements",
+          [&] { return in_broker_log("Received PUBACK from quay-in") == 2 * stored::bridged; });
+    return bridge;
+  }
+
+  /// The nodes are paused while the bridge sends, so it never hears that they saved.
+  void kill_before_it_acknowledges(Program& bridge) {
+    for (const Program* node : nodes_) node->signal(SIGSTOP);
+    publish_crates(stored::bridged + 1, stored::saved_at_kill);
+    std::this_thread::sleep_for(100ms);
+    crash(bridge);
+    for (const Program* node : nodes_) node->signal(SIGCONT);
+    await_bridged(stored::saved_at_kill);
+  }
+
+  void stop_broker() {
+    ::kill(broker_.id(), SIGTERM);
+    broker_.wait();
+  }
+
+  void keep_as(const std::string& name, const std::vector<std::string>& files = {}) {
+    kept_.push_back(name);
     fs::create_directory(folder_ / name);
     fs::copy(folder_ / "data", folder_ / name / "data", fs::copy_options::recursive);
     fs::copy(folder_ / "depot.toml", folder_ / name);
+    for (const std::string& file : files) fs::copy(folder_ / file, folder_ / name);
     write(name + "/history.jsonl", history_of("data"));
     write(name + "/incidents.json", require(start({"incidents", "data", "--json"})));
   }
+
+  Arguments kept_;
 };
 
 TEST_F(Depot, IsWritten) {
@@ -162,8 +232,36 @@ TEST_F(Depot, IsWritten) {
   kill_nodes();
   keep_as("busy");
 
+  const std::vector<std::string> python_files{"cashier.py", "tariff.py"};
+  for (const std::string& file : python_files) fs::copy(fs::path{FORMATS} / "module" / file, folder_);
+  create_folders(python_federation);
+  start_in_the_past();
+  bill_through(stored::billed_at_stop);
+  stop_nodes();
+  start_in_the_past();
+  bill_through(stored::billed);
+  kill_nodes();
+  keep_as("python-killed", python_files);
+  start_in_the_past();
+  stop_nodes();
+  keep_as("python-stopped", python_files);
+
+  const std::vector<std::string> bridge_files{"bridge.toml", "mosquitto.db"};
+  kill_before_it_acknowledges(start_bridged_federation());
+  publish_crates(stored::saved_at_kill + 1, stored::sent_to_broker);
+  kill_nodes();
+  stop_broker();
+  keep_as("bridge-killed", bridge_files);
+
+  counts_at_exit(start_bridged_federation());
+  publish_crates(stored::bridged + 1, stored::sent_to_broker);
+  stop_nodes();
+  stop_broker();
+  keep_as("bridge-stopped", bridge_files);
+
   ASSERT_FALSE(HasFailure());
-  tar(folder_, {"cJf", archive, "killed", "stopped", "busy"});
+  kept_.insert(kept_.begin(), {"cJf", archive});
+  tar(folder_, kept_);
 }
 
 }  // namespace
