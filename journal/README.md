@@ -21,6 +21,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Commit and release](commit-and-release.md) | What may leave a shard, and when? How does it recover and stop? |
 | [Leases](leases.md) | What may leave before it is on disk? |
 | [Replication](replication.md) | How do copies agree when a disk may be old or empty? |
+| [Witnessed logs](witnessed-logs.md) | How is a backup that has run elsewhere told from the original? |
 | [Failover](failover.md) | How does a follower get ready within 100 ms? |
 | [Backlog](backlog.md), [the quota](quota.md) | Where do messages wait, and what bounds them? |
 | [Overtaking](overtaking.md), [catching up](catching-up.md), [overload](overload.md) | How does live work go on behind an outage, or under too much load? |

@@ -1,5 +1,7 @@
 # A backup that had been tried out outvoted two sound disks
 
+The signs that this entry describes have given way to [one rule](witnessed-logs.md), which also ends the cases that they left open.
+
 **Found by** a model testing backup and restore from outside: `ops-tried-backup-erases-history`. All three folders were copied, and the copies started a few times on a bench. One real node was then restored from the bench. Of 30 saved charges the ledger had 10, and `status` was healthy.
 
 **Cause.** Logs are ranked by term and index, which assumes one history. The bench had made another, with higher terms. Its roster also had higher start numbers, so it could tell a sound process that it had been replaced.
@@ -122,7 +124,7 @@ The commit also shows nothing if the trial has trimmed that part of its log, or 
 It cannot help `tried-backup-restored-at-upgrade`. All three disks were last written by an earlier release, which stored no commit and no start.
 Nor do two logs that agree prove one. Say that b leads and is cut off with a tail, which a restored c takes from it, while a has the later term's saved messages. The disks then look as they do after a trial, and a must win. So no rule was built on that.
 
-## Open: a change without the trial's partner
+## A change without the trial's partner
 
 A model testing the fixes from outside found `change-without-partner-of-trial`, in 3 of 3 runs. The backups of a and c are tried together, a's is restored, and `change --without c` loses 20 of 30 charges that b has. Earlier code loses the same.
 

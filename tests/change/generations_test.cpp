@@ -62,7 +62,7 @@ TEST_F(Generations, NoneStartsFromABackupThatHasRunElsewhere) {
   write_federation("timers.tick.period = \"5ms\"");
   Program& refused = start({"change", "counting.toml", "--data=data"});
   ASSERT_NE(refused.exit_code(), 0);
-  EXPECT_THAT(refused.out(), HasSubstr("the disk of node0 knows of starts that the other two never made"));
+  EXPECT_THAT(refused.out(), HasSubstr("no other disk knows the run that wrote the log of node0"));
 
   restore_node0("backup");
   change();
@@ -79,7 +79,7 @@ TEST_F(Generations, NorWithoutTheThirdDiskThatWouldTell) {
   write_federation("timers.tick.period = \"5ms\"");
   const Arguments without{"change", "counting.toml", "--data=data", "--without=node2"};
   EXPECT_THAT(expect_exit(2, without).out(),
-              HasSubstr("the disk of node0 has run beside another disk of node1"));
+              HasSubstr("no other disk knows the run that wrote the log of node0"));
 
   restore_node0("backup");
   expect_exit(0, without);

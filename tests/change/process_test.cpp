@@ -229,20 +229,10 @@ TEST_F(Change, RefusesABackupThatWasTriedWithOneOtherCopyWhileItsNodeWasDown) {
   for (const char* name : {"a", "b", "c"}) export_node(name);
   EXPECT_THAT(
       succeed({"change", "combine", "counting.toml", "--out=pack", "a.export", "b.export", "c.export"}, 2),
-      HasSubstr("the disk of a has run beside another disk of b"));
-}
-
-TEST_F(Change, AnExportHasTheCommitThatAStopSavedAndTheTermsToCompareItWith) {
-  create_on_hosts({"a", "b", "c"});
-  // A node does not wait long for a slow disk as it leaves.
-  await("a saved commit", [&] {
-    run_and_stop({"a", "b", "c"});
-    const change::SavedShard saved =
-        change::read_folder(folder::FolderView{folder_ / "host-a/a"}, {}, nullptr, true).shards.at(0);
-    EXPECT_EQ(saved.outline.at(0), (storage::Position{saved.term, saved.last}));
-    EXPECT_GT(saved.outline.size(), 2);
-    return saved.committed.index > 0;
-  });
+      HasSubstr("no other disk knows the run that wrote the log of a"));
+  EXPECT_THAT(
+      succeed({"change", "combine", "counting.toml", "--out=pack", "--without=b", "a.export", "c.export"}, 2),
+      HasSubstr("no other disk knows the run that wrote the log of a"));
 }
 
 TEST_F(Change, ALostNodeCanBeLeftOutAndACancelledChangeCannotBeInstalled) {

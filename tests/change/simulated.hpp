@@ -24,8 +24,8 @@ inline std::vector<change::SavedShard> read_copies(sim::Cluster& cluster, const 
     for (auto& [shard, volume] : host.volumes()) {
       copies.push_back(change::read_shard(
           cluster.plan().shards[shard], storage::LogReader{volume.disk}, [&] { return code; }, host.shelf));
-      change::note_starts(copies.back(), cluster.plan().shards[shard], node,
-                          storage::LogReader{volume.disk}.ballot());
+      change::add_evidence(copies.back(), cluster.plan().shards[shard], node,
+                           storage::LogReader{volume.disk});
     }
   }
   return copies;

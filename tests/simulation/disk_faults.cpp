@@ -7,13 +7,19 @@ namespace tw::simulation {
 void DiskFaults::review() {
   for (const ShardSpec& shard : world_.shards()) {
     Suspect& suspect = suspects_[shard.id];
+    const auto has_joined = [&](NodeId node) {
+      const auto status = status_of(world_, shard.id, node);
+      return status && status->role != "recovering" && status->role != "halted";
+    };
+    const auto may_be_set_aside = [&](WorkerAddress copy) {
+      return copy.node != suspect.node && explains_doubt(copy.node, shard.id) && !has_joined(copy.node);
+    };
     for (const WorkerAddress copy : shard.copies) {
       const bool doubted = suspect.node == copy.node && !suspect.damaged;
       if (!doubted && joined_.contains({copy.node, shard.id})) continue;
-      const auto status = status_of(world_, shard.id, copy.node);
-      if (!status || status->role == "recovering" || status->role == "halted") continue;
+      if (!has_joined(copy.node)) continue;
       joined_.emplace(copy.node, shard.id);
-      if (doubted) suspect = {};
+      if (doubted && std::ranges::none_of(shard.copies, may_be_set_aside)) suspect = {};
     }
   }
 }
@@ -47,6 +53,7 @@ void DiskFaults::put_back(NodeId node) {
     if (!suspect(node, shard)) continue;
     world_.say("  its disk for shard {} is old", shard);
     world_.count("disks: old");
+    restored_.emplace(node, shard);
     sim::Volume& volume = world_.cluster.host(node).volumes().at(shard);
     volume.disk = old.disk.clone();
     volume.incidents = old.incidents.clone();
@@ -61,7 +68,23 @@ void DiskFaults::vouch(NodeId node) {
     world_.say("  its disk for shard {} is vouched for", shard);
     world_.count("disks: vouched for");
     volume.origin = replication::Origin::vouched;
+    vouched_.emplace(node, shard);
   }
+}
+
+bool DiskFaults::explains_doubt(NodeId node, ShardId shard) const {
+  if (restored_.contains({node, shard})) return true;
+  const std::vector<WorkerAddress>& copies = world_.shards()[shard].copies;
+  const auto was_restored = [&](WorkerAddress copy) { return restored_.contains({copy.node, shard}); };
+  return (copies.size() == 2 && std::ranges::any_of(copies, was_restored)) ||
+         (vouched_.contains({node, shard}) && copies_lost(shard) > 0);
+}
+
+void DiskFaults::answer_refusal(NodeId node, ShardId shard) {
+  sim::Host& host = world_.cluster.host(node);
+  if (suspects_[shard].node == node) return host.wipe(shard);
+  host.volumes().at(shard).origin = replication::Origin::vouched;
+  vouched_.emplace(node, shard);
 }
 
 void DiskFaults::damage(NodeId node, ShardId shard) {

@@ -26,6 +26,12 @@ class DiskFaults {
     return suspects_[shard].node == node && suspects_[shard].damaged;
   }
 
+  /// A log may be unwitnessed only if it is old, or if its only witness has forgotten.
+  [[nodiscard]] bool explains_doubt(NodeId node, ShardId shard) const;
+  void note_refill(NodeId node, ShardId shard) { lost_[shard].insert(node); }
+  /// Replaces a log that was refused if it is old, and else vouches for it. Its node is not running.
+  void answer_refusal(NodeId node, ShardId shard);
+
   /// How many of the shard's copies have had an empty, old or damaged disk.
   [[nodiscard]] std::size_t copies_lost(ShardId shard) const {
     return lost_.contains(shard) ? lost_.at(shard).size() : 0;
@@ -44,6 +50,8 @@ class DiskFaults {
   std::vector<Suspect> suspects_;  // By shard.
   std::vector<std::vector<sim::Volumes>> backups_;
   std::set<std::pair<NodeId, ShardId>> joined_;
+  std::set<std::pair<NodeId, ShardId>> vouched_;
+  std::set<std::pair<NodeId, ShardId>> restored_;
   std::map<ShardId, std::set<NodeId>> lost_;
 };
 

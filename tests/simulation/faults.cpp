@@ -166,6 +166,28 @@ void Faults::on_disks(NodeId node, const std::function<void(ShardId, storage::Si
   }
 }
 
+constexpr std::string_view unwitnessed = "no other disk knows the run";
+
+void Faults::answer_refusals() {
+  const std::vector<sim::Happenings::Entry>& warnings = world_.cluster.happenings.warnings;
+  for (; warnings_checked_ < warnings.size(); ++warnings_checked_) {
+    const auto& [time, node, shard, text] = warnings[warnings_checked_];
+    if (!text.starts_with(unwitnessed)) continue;
+    once_refused_.emplace(node, shard);
+    if (!disks_.explains_doubt(node, shard))
+      world_.outcome.fail("halt", "at {}, shard {} halted on node {}: {}", to_text(time), shard, node, text);
+  }
+  for (const auto& [node, shard] : once_refused_) {
+    const auto status = status_of(world_, shard, node);
+    if (!status || status->role != "halted" || !status->detail.starts_with(unwitnessed)) continue;
+    world_.say("node {} is restarted, since its log of shard {} is refused", node, shard);
+    world_.count("disks: refused");
+    lose_power(node);
+    disks_.answer_refusal(node, shard);
+    start(node);
+  }
+}
+
 void Faults::check_halts() {
   const std::vector<sim::Happenings::Entry>& halts = world_.cluster.happenings.halts;
   for (; halts_checked_ < halts.size(); ++halts_checked_) {
@@ -178,6 +200,9 @@ void Faults::check_halts() {
       world_.count("halts: for a failed sync");
     } else if (disks_.was_damaged(node, shard) && mentions("damaged")) {
       world_.count("halts: for damage");
+    } else if (disks_.explains_doubt(node, shard) && mentions(unwitnessed)) {
+      world_.count("disks: unwitnessed, and refilled");
+      disks_.note_refill(node, shard);
     } else {
       world_.outcome.fail("halt", "at {}, shard {} halted on node {}: {}", to_text(time), shard, node,
                           reason);

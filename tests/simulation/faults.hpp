@@ -38,6 +38,8 @@ class Faults {
   void exit_and_start();
   /// Fails the run if a copy has halted with no fault to explain it.
   void check_halts();
+  /// Does what a copy asks for when its log is refused, and fails the run if no fault explains that.
+  void answer_refusals();
 
   [[nodiscard]] const std::vector<Alibis>& alibis() const { return alibis_; }
   [[nodiscard]] bool was_full(NodeId node, ShardId shard) const { return filled_.contains({node, shard}); }
@@ -83,6 +85,8 @@ class Faults {
   std::set<std::pair<NodeId, ShardId>> failing_syncs_;
   std::set<std::pair<NodeId, ShardId>> filled_;
   std::size_t halts_checked_ = 0;
+  std::size_t warnings_checked_ = 0;
+  std::set<std::pair<NodeId, ShardId>> once_refused_;
   Time first_fault_ = forever;
   std::vector<Time> exits_;
 };

@@ -128,7 +128,8 @@ class Run {
       return std::ranges::all_of(
           clients_, [&](const auto& client) { return client->satisfied(committed[client->shard()]); });
     };
-    if (!await("not every shard was healthy", [&] { return tend(world_); })) return false;
+    if (!await("not every shard was healthy", [&] { return faults_.answer_refusals(), tend(world_); }))
+      return false;
     StopPatience rings{world_};
     const auto served = [&] {
       world_.swamped = world_.scenario.cramped && rings.lasts() && rings.has_earned(patience / 2);

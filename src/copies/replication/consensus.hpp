@@ -13,6 +13,7 @@ namespace tw::replication {
 
 /// A position in the shard's list of copies. Copy 0 is the planned leader.
 using CopyId = std::uint32_t;
+inline constexpr std::uint32_t max_copies = std::tuple_size_v<storage::Roster>;
 
 /// How this copy's log came to be, as far as the node can tell.
 enum class Origin : std::uint8_t {
@@ -56,6 +57,7 @@ struct Status {
   bool superseded = false;           // It has halted because another process has taken its place.
   bool by_earlier = false;           // That process started before this one.
   bool has_current_follower = false;
+  bool wants_refill = false;  // The owner is to set the log aside, and start the copy again on an empty one.
 };
 
 /// Agrees on one shard's log among its copies. It does no I/O and reads no clock; `now` is monotonic.
@@ -108,8 +110,6 @@ class Consensus {
   virtual void set_hurried(bool /*hurried*/) {}
   /// The node is leaving: hand leadership to another copy if one can take it, and seek it no more.
   virtual void retire() = 0;
-  /// Call last, and let the log settle. What is saved shows up a backup that has run elsewhere.
-  virtual void save_commit() {}
 };
 
 std::unique_ptr<Consensus> make_consensus(const Settings& settings, storage::Log& log, Send send,

@@ -6,17 +6,21 @@ namespace tw::replication {
 namespace {
 
 using namespace std::chrono_literals;
-using testing::HasSubstr;
-using Disks = std::array<MemoryLog::Image, 3>;
+using Images = std::array<MemoryLog::Image, 3>;
 
-Disks disks_of(sim::Group& group) {
+Images disks_of(sim::Group& group) {
   return {group.member(0).log.disk(), group.member(1).log.disk(), group.member(2).log.disk()};
+}
+
+auto refuses(CopyId copy) {
+  return testing::ContainsRegex(
+      fmt::format("^no other disk knows the run .* of copy {}.*replace it.*--vouch", copy));
 }
 
 struct Forks : sim::Scenario {
   /// Copy 0's disk of another group, which has run more often and elected more leaders.
   static MemoryLog::Image tried_elsewhere() {
-    sim::Group bench{{.seed = 2}};
+    sim::Group bench{{.seed = 2, .is_bench = true}};
     bench.start_all(Origin::created);
     for (int run = 0; run < 3; ++run) {
       bench.run(300ms);
@@ -29,7 +33,7 @@ struct Forks : sim::Scenario {
   void expect_a_halt_that_a_replacement_ends() {
     group.run(1s);
     EXPECT_EQ(role(0), Role::halted);
-    EXPECT_THAT(detail(0), HasSubstr("the disk of copy 0 knows of starts that the other two never made"));
+    EXPECT_THAT(detail(0), refuses(0));
     group.restart(0, Origin::empty, {});
     EXPECT_TRUE(becomes_healthy());
     EXPECT_TRUE(commits());
@@ -37,7 +41,7 @@ struct Forks : sim::Scenario {
 
   void bring_back_two_old_disks() {
     found();
-    const Disks old = disks_of(group);
+    const Images old = disks_of(group);
     for (CopyId copy = 0; copy < 3; ++copy) group.restart(copy);
     ASSERT_TRUE(commits());
     ASSERT_TRUE(becomes_healthy());
@@ -68,16 +72,16 @@ TEST_F(Forks, TwoOldDisksWaitForAVouchSinceTheyLookTheSame) {
   bring_back_two_old_disks();
   group.restart(0);
   group.run(1s);
-  EXPECT_THAT(detail(1), HasSubstr("vouch"));
+  EXPECT_THAT(detail(1), refuses(0));
   group.proposals_per_step = 1;
   group.restart(0, Origin::vouched);
   EXPECT_TRUE(becomes_healthy());
 }
 
 /// Three disks of one stop, started on a bench. Returns copy 0's once it has the highest term.
-MemoryLog::Image try_out(const Disks& backups, std::span<const Origin> origins, std::uint32_t copies = 3,
+MemoryLog::Image try_out(const Images& backups, std::span<const Origin> origins, std::uint32_t copies = 3,
                          std::size_t restarts = 0) {
-  sim::Group bench{{.copies = copies, .seed = 2}};
+  sim::Group bench{{.copies = copies, .seed = 2, .is_bench = true}};
   for (CopyId copy = 0; copy < origins.size(); ++copy) bench.restart(copy, origins[copy], backups.at(copy));
   for (; restarts > 0; --restarts) {
     bench.run(200ms);
@@ -111,13 +115,26 @@ struct TriedBackups : sim::Scenario {
   }
 
   /// Restores copy 0 while the others restart.
-  void expect_a_halt(const MemoryLog::Image& disk, const std::string& reason) {
+  void expect_a_refusal(const MemoryLog::Image& disk) {
     for (CopyId copy = 1; copy < group.shape().copies; ++copy) group.restart(copy);
     group.restart(0, Origin::restarted, disk);
     group.run(1s);
     EXPECT_EQ(role(0), Role::halted);
-    EXPECT_THAT(detail(0), HasSubstr(reason));
+    EXPECT_THAT(detail(0), refuses(0));
+  }
+
+  void expect_a_halt(const MemoryLog::Image& disk) {
+    expect_a_refusal(disk);
     group.restart(0, Origin::empty, {});
+    EXPECT_TRUE(becomes_healthy());
+    EXPECT_TRUE(commits());
+  }
+
+  /// For a sound disk whose only witness is lost.
+  void expect_a_wait_for_a_vouch(CopyId copy) {
+    group.run(1s);
+    EXPECT_THAT(detail(copy), refuses(copy));
+    group.restart(copy, Origin::vouched);
     EXPECT_TRUE(becomes_healthy());
     EXPECT_TRUE(commits());
   }
@@ -142,12 +159,6 @@ struct TriedBackups : sim::Scenario {
     group.run(100ms);
   }
 
-  /// As a node does before it exits.
-  void save_commit(CopyId copy) {
-    group[copy].save_commit();
-    ASSERT_TRUE(group.run_until([&] { return log(copy).settled(); }));
-  }
-
   /// As an earlier release would have left it.
   static MemoryLog::Image without_starts(MemoryLog::Image disk) {
     disk.ballot = {disk.ballot.term, disk.ballot.voted_for, disk.ballot.incarnation};
@@ -164,28 +175,28 @@ struct TriedBackups : sim::Scenario {
 
   static constexpr std::array plainly{Origin::restarted, Origin::restarted, Origin::restarted};
   static constexpr std::array vouched{Origin::vouched, Origin::vouched, Origin::vouched};
-  Disks backups;
+  Images backups;
 };
 
 TEST_F(TriedBackups, AreNoticedThoughTheOthersHaveStartedMoreOften) {
   restart_all(3);
-  expect_a_halt(try_out(backups, plainly), "never made");
+  expect_a_halt(try_out(backups, plainly));
 }
 
 TEST_F(TriedBackups, AreNoticedThoughBothOthersWereReplaced) {
   restart_all(1);
   replace_both_others();
-  expect_a_halt(try_out(backups, plainly), "never made");
+  expect_a_halt(try_out(backups, plainly));
 }
 
 TEST_F(TriedBackups, AreNoticedThoughAllWereVouchedFor) {
   group.run(100ms);
-  expect_a_halt(try_out(backups, vouched), "never made");
+  expect_a_halt(try_out(backups, vouched));
 }
 
 TEST_F(TriedBackups, AreNoticedThoughOnlyTwoWereTried) {
   restart_all(1);
-  expect_a_halt(try_out(backups, std::span{vouched}.first(2)), "copy 0 and copy 1 have different histories");
+  expect_a_halt(try_out(backups, std::span{vouched}.first(2)));
 }
 
 TEST_F(TriedBackups, AreNoticedThoughTheThirdWasAwayThroughout) {
@@ -195,7 +206,9 @@ TEST_F(TriedBackups, AreNoticedThoughTheThirdWasAwayThroughout) {
   const MemoryLog::Image tried = try_out(backups, std::span{vouched}.first(2));
   group.restart(2);
   group.heal();
-  expect_a_halt(tried, "copy 0 and copy 1 have different histories");
+  expect_a_refusal(tried);
+  group.restart(0, Origin::empty, {});
+  expect_a_wait_for_a_vouch(1);
 }
 
 TEST_F(TriedBackups, AreNoticedByTwoThatRunThoughNoRealNodeHasRestarted) {
@@ -207,43 +220,84 @@ TEST_F(TriedBackups, AreNoticedByTwoThatRunThoughNoRealNodeHasRestarted) {
 
 TEST_F(TriedBackups, AreNoticedThoughOnlyTwoWereTriedAndTheirNodeHasNotRestarted) {
   group.run(100ms);
-  expect_a_halt(try_out(backups, std::span{vouched}.first(2)), "has run beside another disk of copy 1");
+  expect_a_halt(try_out(backups, std::span{vouched}.first(2)));
 }
 
 TEST_F(TriedBackups, AreNoticedHoweverOftenTwoWereTried) {
   group.run(100ms);
-  expect_a_halt(try_out(backups, std::span{vouched}.first(2), 3, 2 * storage::vouches_kept),
-                "has run beside");
+  expect_a_halt(try_out(backups, std::span{vouched}.first(2), 3, 16));
 }
 
 TEST_F(TriedBackups, AreNoticedThoughTheThirdWasAwaySinceTheBackup) {
   group.power_off(2);
   group.run(100ms);
-  expect_a_halt(try_out(backups, std::span{vouched}.first(2)), "has run beside");
+  expect_a_halt(try_out(backups, std::span{vouched}.first(2)));
 }
 
 TEST_F(TriedBackups, AreNoticedThoughTheSecondOfTwoWasDownSinceTheBackup) {
   group.power_off(1);
   backups = disks_of(group);
   group.run(100ms);
-  save_commit(2);
-  expect_a_halt(try_out(backups, std::span{vouched}.first(2)), "copy 0 and copy 2 have different histories");
+  expect_a_halt(try_out(backups, std::span{vouched}.first(2)));
 }
 
 TEST_F(TriedBackups, AreRefusedOnceTheSecondOfTwoThatWereTriedCannotRemember) {
   restart_until_it_forgets(1);
-  expect_a_halt(try_out(backups, std::span{vouched}.first(2)), "too old to tell");
+  expect_a_halt(try_out(backups, std::span{vouched}.first(2)));
 }
 
 TEST_F(TriedBackups, AreRefusedThoughTheirOwnStartsAreForgottenToo) {
   restart_until_it_forgets(1);
   restart_until_it_forgets(0);
-  expect_a_halt(try_out(backups, std::span{vouched}.first(2)), "too old to tell");
+  expect_a_halt(try_out(backups, std::span{vouched}.first(2)));
 }
 
 TEST_F(TriedBackups, OfAnEarlierReleaseAreNoticedOnceTheirNodeHasRunUnderThisOne) {
   group.run(100ms);
-  expect_a_halt(without_starts(try_out(backups, plainly)), "from before the upgrade");
+  expect_a_halt(without_starts(try_out(backups, plainly)));
+}
+
+TEST_F(TriedBackups, OrAtTheUpgradeItself) {
+  restart_all(1);
+  for (const CopyId copy : {1, 2}) group.restart(copy, Origin::restarted, without_starts(log(copy).disk()));
+  expect_a_halt(without_starts(try_out(backups, plainly)));
+}
+
+TEST_F(TriedBackups, AnUpgradeKeepsALogThatIsBehindAndOneWithATail) {
+  group.power_off(2);
+  group.run(100ms);
+  group.power_off(1);
+  group.run(20ms);
+  const Images disks = disks_of(group);
+  group.on_refill = [](CopyId copy) { ADD_FAILURE() << "copy " << copy << " is set aside"; };
+  for (CopyId copy = 0; copy < 3; ++copy)
+    group.restart(copy, Origin::restarted, without_starts(disks.at(copy)));
+  EXPECT_TRUE(becomes_healthy());
+}
+
+TEST_F(TriedBackups, OneThatIsBehindIsRefilledOnceTheOthersHaveJoined) {
+  const MemoryLog::Image tried = try_out(backups, plainly);
+  while (end_of(log(1)).term <= tried.ballot.term) restart_all(1);
+  std::vector<CopyId> refilled;
+  group.on_refill = [&](CopyId copy) { refilled.push_back(copy); };
+  group.restart(0, Origin::restarted, tried);
+  group.restart(1);
+  group.member(1).disk_stuck = true;
+  group.run(1s);
+  EXPECT_THAT(refilled, testing::IsEmpty());
+  group.member(1).disk_stuck = false;
+  EXPECT_TRUE(becomes_healthy());
+  EXPECT_THAT(refilled, testing::ElementsAre(0));
+}
+
+TEST_F(TriedBackups, AVouchThatNoOtherCopyHeardOfLeavesNoDoubt) {
+  group.isolate(0);
+  group.run(20ms);
+  for (const CopyId copy : {1, 2}) group.power_off(copy);
+  group.restart(0, Origin::vouched);
+  group.run(200ms);
+  group.heal();
+  restart_all(1);
 }
 
 TEST_F(TriedBackups, OneOfAnEarlierReleaseThatWasNotTriedCatchesUp) {
@@ -259,25 +313,13 @@ TEST_F(TriedBackups, ASoundDiskIsNotTakenForOneWhenItsPartnerInAVouchComesBackOl
   EXPECT_TRUE(becomes_healthy());
 }
 
-TEST_F(TriedBackups, NorOnceThatPartnerHasTakenEntriesWithoutHearingTheThird) {
-  run_two_on_a_vouch();
-  const Index end = log(1).last();
-  group.restart(2, Origin::vouched);
-  group.filter = [](CopyId, CopyId to, const Message& message) {
-    return to != 2 || !(std::holds_alternative<Vouched>(message) || std::holds_alternative<Hello>(message));
-  };
-  group.restart(1, Origin::restarted, backups[1]);
-  ASSERT_TRUE(group.run_until([&] { return log(1).synced() > end; }));
-  for (CopyId copy = 0; copy < 3; ++copy) group.power_off(copy);
-  group.run(50ms);
-  group.filter = {};
-  group.start_all(Origin::restarted);
-  EXPECT_TRUE(becomes_healthy());
-}
-
-TEST_F(TriedBackups, AreRefusedOnceTheOthersCannotRemember) {
+TEST_F(TriedBackups, AreRefilledOnceTheOthersCannotRemember) {
   restart_all(storage::starts_kept + 1);
-  expect_a_halt(try_out(backups, plainly), "too old to tell");
+  std::vector<CopyId> refilled;
+  group.on_refill = [&](CopyId copy) { refilled.push_back(copy); };
+  for (const CopyId copy : {1, 2}) group.restart(copy);
+  expect_it_to_catch_up(try_out(backups, plainly));
+  EXPECT_THAT(refilled, testing::ElementsAre(0));
 }
 
 TEST_F(TriedBackups, MisleadNoCopyThatHasClaimedItsStart) {
@@ -289,7 +331,7 @@ TEST_F(TriedBackups, MisleadNoCopyThatHasClaimedItsStart) {
   group.restart(0, Origin::restarted, tried);
   group.run(1s);
   EXPECT_EQ(role(0), Role::halted);
-  EXPECT_THAT(detail(1), HasSubstr("never made"));
+  EXPECT_THAT(detail(1), refuses(0));
   group.restart(0, Origin::empty, {});
   EXPECT_TRUE(becomes_healthy());
 }
@@ -309,7 +351,7 @@ TEST_F(TriedBackups, AndWhileEitherOtherRemembers) {
   expect_it_to_catch_up(backups[0]);
 }
 
-TEST_F(TriedBackups, ThoseTakenNodeByNodeGoOnWithAVouchForTheLast) {
+TEST_F(TriedBackups, ThoseTakenNodeByNodeGoOn) {
   group.proposals_per_step = 0;
   for (CopyId copy = 0; copy < 3; ++copy) {
     group.run(50ms);
@@ -319,9 +361,6 @@ TEST_F(TriedBackups, ThoseTakenNodeByNodeGoOnWithAVouchForTheLast) {
     group.run(300ms);
   }
   for (CopyId copy = 0; copy < 3; ++copy) group.restart(copy, Origin::restarted, backups.at(copy));
-  group.run(1s);
-  EXPECT_THAT(detail(0), HasSubstr("the disk of copy 2 knows of starts that the other two never made"));
-  group.restart(2, Origin::vouched);
   group.proposals_per_step = 1;
   EXPECT_TRUE(becomes_healthy());
 }
@@ -333,37 +372,27 @@ struct TriedBackupsOfTwo : TriedBackups {
 
 TEST_F(TriedBackupsOfTwo, AreNoticed) {
   restart_all(2);
-  expect_a_halt(tried(), "different histories");
+  expect_a_halt(tried());
 }
 
 TEST_F(TriedBackupsOfTwo, AreNoticedThoughTheirNodeHasNotRestarted) {
   group.run(100ms);
-  save_commit(1);
-  expect_a_halt(tried(), "different histories");
+  expect_a_halt(tried());
 }
 
-TEST_F(TriedBackupsOfTwo, AlsoAfterAPowerCutOnceAMinuteHasPassed) {
-  group.run(100ms);
-  group.proposals_per_step = 0;
-  group.run(61s);
-  group.proposals_per_step = 1;
-  expect_a_halt(tried(), "different histories");
-}
-
-TEST_F(TriedBackupsOfTwo, ASoundDiskIsNotTakenForOneWhenALeadersTailComesBack) {
+TEST_F(TriedBackupsOfTwo, ASoundDiskLooksLikeOneBesideABackupFromBeforeItsLastStart) {
   ASSERT_TRUE(becomes_leader(0));
   group.isolate(0);
   group.run(20ms);
-  save_commit(0);
   const MemoryLog::Image with_a_tail = log(0).disk();
   ASSERT_GT(with_a_tail.last(), log(1).last());
   group.restart(0, Origin::empty, {});
   group.restart(1);
   group.heal();
   ASSERT_TRUE(commits());
-  save_commit(1);
   group.restart(1);
-  expect_it_to_catch_up(with_a_tail);
+  group.restart(0, Origin::restarted, with_a_tail);
+  expect_a_wait_for_a_vouch(1);
 }
 
 TEST_F(TriedBackupsOfTwo, DoNotShutOutOneThatRuns) {

@@ -8,13 +8,12 @@ namespace tw::replication {
 namespace {
 
 constexpr std::size_t max_unsynced_bytes = 16 * mebibyte;
-/// Acknowledgements wait for each save of the ballot.
-constexpr Duration between_saved_commits = std::chrono::minutes{1};
 
 void add_starts(std::vector<StartNumber>& to, std::span<const StartNumber> starts) {
-  std::vector<StartNumber> all;
-  std::ranges::set_union(to, starts, std::back_inserter(all));
-  to.assign(all.end() - std::min<std::ptrdiff_t>(std::ssize(all), storage::starts_kept), all.end());
+  for (const StartNumber start : starts) {
+    if (std::ranges::count(to, start) == 0) to.push_back(start);
+  }
+  if (to.size() > storage::starts_kept) to.erase(to.begin(), to.end() - storage::starts_kept);
 }
 
 }  // namespace
@@ -52,7 +51,7 @@ void Local::begin_step(Duration now) {
   awake_ += std::clamp(now - owner_now_, Duration::zero(), 2 * settings_.heartbeat);
   owner_now_ = std::max(owner_now_, now);
   unsynced_.drop_through(log_.synced());
-  if (own_starts_on_disk_ && log_.settled()) own_starts_on_disk_.reset();
+  if (before_save_ && log_.settled()) before_save_.reset();
   commit(log_.first() - 1);  // Only committed entries are ever trimmed.
   patience_.forget_old_silences(awake_);
   settings_.election_timeout = patience_.timeout();
@@ -79,6 +78,17 @@ Duration Local::end_poll() {
   return owner_now_ + std::clamp(wait, Duration::zero(), settings_.heartbeat);
 }
 
+std::optional<std::vector<EntryStamp>> Local::read_stamps(const StampPlaces& places) {
+  std::vector<EntryStamp> stamps;
+  for (const Index index : places) {
+    if (index < log_.first() || index > log_.last()) continue;
+    const std::optional<storage::Entry> entry = log_.read(index);
+    if (!entry) return std::nullopt;
+    stamps.push_back(stamp_of(*entry));
+  }
+  return stamps;
+}
+
 void Local::append(storage::Entry entry) {
   const std::size_t cost = cost_of(entry.payload);
   unsynced_.add(entry.index, cost);
@@ -87,42 +97,14 @@ void Local::append(storage::Entry entry) {
 }
 
 void Local::truncate_after(Index index) {
-  forget_commit_after(index);
   log_.truncate_after(index);
   note_cut(index);
 }
 
 void Local::restart_after(Position position) {
-  forget_commit_after(0);
   log_.restart_after(position.index, position.term);
   note_cut(0);
   commit(position.index);
-}
-
-void Local::commit(Index index) {
-  if (index <= committed_) return;
-  committed_ = index;
-  if (log_.term_at(index) == term()) committed_in_its_term_ = {term(), index};
-}
-
-void Local::save_commit() {
-  commit_saved_at_ = awake_;
-  if (committed_in_its_term_ <= saved_commit() || !has_room()) return;
-  storage::Ballot ballot = log_.ballot();
-  ballot.committed = committed_in_its_term_;
-  log_.save_ballot(ballot);
-}
-
-void Local::save_commit_now_and_then() {
-  if (awake_ - commit_saved_at_ >= between_saved_commits) save_commit();
-}
-
-// A vouch may have given that entry up.
-void Local::forget_commit_after(Index kept) {
-  if (saved_commit().index <= kept) return;
-  storage::Ballot ballot = log_.ballot();
-  ballot.committed = {};
-  log_.save_ballot(ballot);
 }
 
 void Local::note_cut(Index kept) {
@@ -146,53 +128,47 @@ void Local::save_incarnation(std::uint64_t incarnation, CopyId voted_for) {
   log_.save_ballot(ballot);
 }
 
-void Local::save_start(CopyId copy, StartNumber start) {
+void Local::save_in_roster(CopyId copy, StartNumber start) {
   storage::Ballot ballot = log_.ballot();
   ballot.roster.at(copy) = start;
-  if (copy == settings_.self) ballot.own_end.reset();
-  // One that has never claimed goes by a number that its disk does not hold.
-  if (count_of(start) > 0) add_starts(ballot.starts.at(copy), {&start, 1});
   save_with_starts(ballot);
 }
 
-void Local::save_starts(const Starts& starts) {
+void Local::witness(CopyId peer, StartNumber start) {
+  add_starts(witnessed_.at(peer), {&start, 1});
   storage::Ballot ballot = log_.ballot();
-  for (CopyId copy = 0; copy < max_copies; ++copy) add_starts(ballot.starts[copy], starts[copy]);
-  if (ballot.starts != log_.ballot().starts) save_with_starts(ballot);
+  add_starts(ballot.starts[peer], {&start, 1});
+  save_with_starts(ballot);
 }
 
-void Local::save_vouch(CopyId copy, const storage::Vouch& vouch) {
+void Local::inherit_starts(const Starts& starts) {
   storage::Ballot ballot = log_.ballot();
-  if (std::ranges::binary_search(ballot.starts.at(copy), vouch.mark)) return;
-  add_starts(ballot.starts[copy], {&vouch.mark, 1});
-  if (copy == settings_.self) {
-    ballot.own_end.reset();
-  } else {
-    std::vector<storage::Vouch>& vouches = ballot.vouches[copy];
-    if (vouches.size() == storage::vouches_kept) vouches.erase(vouches.begin());
-    vouches.push_back(vouch);
+  for (const CopyId peer : peers_) add_starts(ballot.starts[peer], starts[peer]);
+  save_with_starts(ballot);
+}
+
+void Local::keep_only_starts(Starts starts) {
+  storage::Ballot ballot = log_.ballot();
+  for (const CopyId peer : peers_) {
+    add_starts(starts[peer], witnessed_[peer]);
+    ballot.starts[peer] = std::move(starts[peer]);
   }
   save_with_starts(ballot);
 }
 
-void Local::keep_own_end() {
-  if (log_.ballot().own_end) return;
-  storage::Ballot ballot = log_.ballot();
-  ballot.own_end = end_of(log_);
-  log_.save_ballot(ballot);
-}
-
 void Local::save_with_starts(const storage::Ballot& ballot) {
-  if (!own_starts_on_disk_) own_starts_on_disk_ = starts()[settings_.self];
+  if (ballot.roster == roster() && ballot.starts == starts()) return;
+  if (!before_save_) before_save_ = log_.ballot();
   log_.save_ballot(ballot);
 }
 
-Starts Local::starts_to_tell() const {
-  Starts told = starts();
-  if (own_starts_on_disk_) told[settings_.self] = *own_starts_on_disk_;
-  return told;
-}
+void Local::choose_own_start(std::uint64_t count) { own_start_ = (count << 32U) | (new_nonce() >> 32U); }
 
-StartNumber Local::new_start_number(std::uint64_t count) { return (count << 32U) | (new_nonce() >> 32U); }
+void Local::save_as_writer() {
+  storage::Ballot ballot = log_.ballot();
+  ballot.wrote_as = own_start_;
+  add_starts(ballot.starts[settings_.self], {&own_start_, 1});
+  save_with_starts(ballot);
+}
 
 }  // namespace tw::replication

@@ -12,8 +12,6 @@
 
 namespace tw::replication {
 
-inline constexpr std::uint32_t max_copies = std::tuple_size_v<Roster>;
-
 /// The high half of a start number counts starts, and the low half is random.
 inline std::uint64_t count_of(StartNumber start) { return start >> 32U; }
 
@@ -59,6 +57,8 @@ class Local {
 
   [[nodiscard]] const storage::Log& log() const { return log_; }
   std::optional<storage::Entry> read(Index index) { return log_.read(index); }
+  /// Of the entries that the log holds there. Nothing while one is being read.
+  std::optional<std::vector<EntryStamp>> read_stamps(const StampPlaces& places);
   void append(storage::Entry entry);
   void truncate_after(Index index);
   void restart_after(Position position);
@@ -73,32 +73,33 @@ class Local {
   void save_vote(Term term, CopyId voted_for);
   void save_incarnation(std::uint64_t incarnation, CopyId voted_for);
   [[nodiscard]] const Roster& roster() const { return log_.ballot().roster; }
-  void save_start(CopyId copy, StartNumber start);
+  void save_in_roster(CopyId copy, StartNumber start);
   [[nodiscard]] const Starts& starts() const { return log_.ballot().starts; }
-  /// Without those of its own that a crash could take back, and so make its disk look old.
-  [[nodiscard]] Starts starts_to_tell() const;
-  /// Adds them to those that are known, and leaves the roster as it is.
-  void save_starts(const Starts& starts);
-  [[nodiscard]] const Vouches& vouches() const { return log_.ballot().vouches; }
-  /// Its mark goes among the starts.
-  void save_vouch(CopyId copy, const storage::Vouch& vouch);
-  /// How far the log had come in the history that its starts tell of.
-  [[nodiscard]] Position own_end() const { return log_.ballot().own_end.value_or(end_of(log_)); }
-  /// Call before taking entries without the other disks' starts. It holds until a start of its own is saved.
-  void keep_own_end();
-  /// Unlike any other that counts as many starts as `count`.
-  StartNumber new_start_number(std::uint64_t count);
+  /// Saves a start that its own process has told this one of.
+  void witness(CopyId peer, StartNumber start);
+  /// Saves them beside those that are known.
+  void inherit_starts(const Starts& starts);
+  /// Of the peers' starts, keeps only these and the ones that this process has witnessed.
+  void keep_only_starts(Starts starts);
+  [[nodiscard]] bool is_saving_starts() const { return before_save_.has_value(); }
+  /// Its roster and starts are those that a power loss would leave.
+  [[nodiscard]] const storage::Ballot& on_disk() const {
+    return before_save_ ? *before_save_ : log_.ballot();
+  }
+
+  /// The claim or mark of this process, or zero.
+  [[nodiscard]] StartNumber own_start() const { return own_start_; }
+  /// It is unlike any other that counts as many starts as `count`.
+  void choose_own_start(std::uint64_t count);
+  /// Call once `own_start` is on other disks, and before the log is written.
+  void save_as_writer();
   /// From now on it goes by its own number in the roster.
   void join() { start_ = std::max<StartNumber>(roster()[settings_.self], 1); }
   /// Zero until it has joined.
   [[nodiscard]] StartNumber start() const { return start_; }
 
   [[nodiscard]] Index committed() const { return committed_; }
-  void commit(Index index);
-  /// It only shows that another log is of another history, so it need not be the latest.
-  [[nodiscard]] Position saved_commit() const { return log_.ballot().committed; }
-  void save_commit();
-  void save_commit_now_and_then();
+  void commit(Index index) { committed_ = std::max(committed_, index); }
 
  private:
   /// A copy should be heard again within a heartbeat, unless the term goes past `through`.
@@ -107,7 +108,6 @@ class Local {
     Term through = 0;
   };
 
-  void forget_commit_after(Index kept);
   void note_cut(Index kept);
   void save_with_starts(const storage::Ballot& ballot);
 
@@ -119,7 +119,9 @@ class Local {
   std::mt19937_64 random_;
 
   StartNumber start_ = 0;
-  std::optional<std::vector<StartNumber>> own_starts_on_disk_;  // While a save of starts is under way.
+  StartNumber own_start_ = 0;
+  Starts witnessed_;
+  std::optional<storage::Ballot> before_save_;  // While a save of the roster or of starts is under way.
   Duration owner_now_;
   Duration awake_{};
   Duration next_step_ = forever;
@@ -131,8 +133,6 @@ class Local {
   std::uint64_t appended_bytes_ = 0;
   std::uint64_t cuts_ = 0;
   Index committed_ = 0;
-  Position committed_in_its_term_;
-  Duration commit_saved_at_{};
 };
 
 }  // namespace tw::replication

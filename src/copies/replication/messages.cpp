@@ -1,5 +1,7 @@
 #include "replication/messages.hpp"
 
+#include <boost/container_hash/hash.hpp>
+
 #include "base/overloaded.hpp"
 #include "tagwarden/codec.hpp"
 
@@ -22,11 +24,6 @@ bool possible(const Append& append) {
          append.committed <= append.end.index && (!append.skip || append.previous.index <= append.committed);
 }
 
-bool possible(const std::vector<StartNumber>& starts) {
-  return starts.size() <= storage::starts_kept &&
-         std::ranges::adjacent_find(starts, std::greater_equal{}) == starts.end();
-}
-
 bool possible(const Message& message) {
   return std::visit(
       Overloaded{
@@ -39,9 +36,10 @@ bool possible(const Message& message) {
           [](const Hello& hello) { return hello.incarnation != 0 && hello.claim < largest_number; },
           [](const Report& report) {
             return possible(report.end, report.term) && report.disk <= DiskState::vouched &&
-                   std::ranges::max(report.roster) < largest_number &&
-                   (!report.starts ||
-                    std::ranges::all_of(*report.starts, [](const auto& each) { return possible(each); }));
+                   std::ranges::max(report.roster) < largest_number && report.stamps.size() <= max_copies &&
+                   (!report.starts || std::ranges::all_of(*report.starts, [](const auto& each) {
+                     return each.size() <= storage::starts_kept;
+                   }));
           },
           [](const Pull& pull) { return pull.nonce != from_leader; },
           [](const Superseded&) { return true; },
@@ -52,6 +50,8 @@ bool possible(const Message& message) {
 }
 
 }  // namespace
+
+std::uint64_t digest_of(const Starts& starts) { return boost::hash_value(starts) | 1U; }
 
 bool is_sign_of_life(ByteView head) {
   return head.front() == boost::mp11::mp_find<Message, SignOfLife>::value;

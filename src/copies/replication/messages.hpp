@@ -7,16 +7,18 @@
 #include <variant>
 
 #include "replication/disk_state.hpp"
-#include "replication/position.hpp"
+#include "replication/witness.hpp"
 
 namespace tw::replication {
 
 using storage::Roster;
 using storage::StartNumber;
 using storage::Starts;
-using storage::Vouches;
 /// When the processes in a roster started, as far as that is known. It is not stored.
-using StartTimes = std::array<std::optional<Time>, std::tuple_size_v<Roster>>;
+using StartTimes = std::array<std::optional<Time>, max_copies>;
+
+/// Where each copy's log ends, or zeros.
+using StampPlaces = std::array<Index, max_copies>;
 
 /// A random number that ties an answer to its question. Never zero.
 using Nonce = std::uint64_t;
@@ -87,6 +89,7 @@ struct Hello {
   Nonce token = 0;        // From the receiver's last Report, so that a dead process's claim is void.
   Time started{};
   std::uint64_t starts_held = 0;  // The digest of the starts that the receiver last reported.
+  StampPlaces stamps_wanted{};
 };
 
 struct Report {
@@ -97,12 +100,14 @@ struct Report {
   Nonce token = 0;
   Roster roster{};  // As far as it is on the sender's disk.
   StartTimes started{};
-  std::optional<Starts> starts;  // Unless the asker holds them.
-  Vouches vouches{};
-  Position own_end{};    // As in the ballot, or else `end`.
-  Position committed{};  // As in the ballot.
-  Outline outline{};     // Unless the sender has joined.
+  std::optional<Starts> starts;  // Those on the sender's disk, unless the asker holds them.
+  StartNumber wrote_as = 0;
+  StartNumber own_start = 0;  // The sender's claim or mark. It has none until its log is known to count.
+  std::vector<EntryStamp> stamps{};
   StartNumber start = 0;
+
+  /// Whether the sender knows that its log counts.
+  [[nodiscard]] bool is_accepted() const { return own_start != 0 || start != 0; }
 };
 
 /// Asks a copy that does not lead to stream its log.
@@ -128,13 +133,15 @@ struct SignOfLife {
 /// be kept among the starts.
 struct Vouched {
   StartNumber mark = 0;
-  Position end{};          // Of the sender's log as it started.
   bool is_answer = false;  // The receiver's mark has been stored.
   StartNumber start = 0;
 };
 
 using Message =
     std::variant<Append, Ack, VoteRequest, VoteReply, Hello, Report, Pull, Superseded, SignOfLife, Vouched>;
+
+/// Never zero.
+std::uint64_t digest_of(const Starts& starts);
 
 /// Of a message that `write_message` wrote.
 bool is_sign_of_life(ByteView head);

@@ -21,7 +21,8 @@ PeerCopy::PeerCopy(const Settings& settings, storage::Log& log, Send send, Durat
     local_.save_incarnation(next_incarnation(log.ballot()), log.ballot().voted_for);
     local_.join();
     election_.join();
-    if (disk_ == DiskState::vouched) marks_.make();
+    awaits_witness_ = disk_ == DiskState::vouched;
+    if (awaits_witness_) marks_.make();
   } else {
     recovery_.emplace(local_, disk_);
   }
@@ -85,7 +86,7 @@ bool PeerCopy::admits(CopyId from, StartNumber start) {
 void PeerCopy::learn_of_start(CopyId copy, StartNumber start, std::optional<Time> started) {
   if (start <= local_.roster()[copy]) return;
   started_[copy] = started;
-  local_.save_start(copy, start);
+  local_.save_in_roster(copy, start);
   void_word_of(copy);
   if (recovery_) recovery_->start_over();
 }
@@ -103,8 +104,7 @@ void PeerCopy::on(CopyId /*from*/, const Superseded& superseded) {
 }
 
 void PeerCopy::on(CopyId from, const Append& append, ByteView body) {
-  if (recovery_ && !recovery_->takes_entries()) return;
-  if (!trusts_rosters()) local_.keep_own_end();
+  if (awaits_witness_ || (recovery_ && !recovery_->is_writer())) return;
   if (append.pull != from_leader) {
     if (!pulls_.accept(from, append)) return;
     adopt(append.term);
@@ -161,7 +161,7 @@ void PeerCopy::write_signs_of_life(const Send& send) const {
 }
 
 void PeerCopy::on(CopyId from, const VoteRequest& request) {
-  if (recovery_) return;
+  if (recovery_ || awaits_witness_) return;
   if (!request.trial) adopt(request.term);
   if (!leadership_) election_.on_request(from, request);
 }
@@ -180,26 +180,29 @@ void PeerCopy::on(CopyId from, const Hello& hello) {
     known = {hello.incarnation, local_.new_nonce()};
     void_word_of(from);
   }
-  if (hello.token == known.token && hello.claim > saved_roster_[from]) {
+  if (hello.token == known.token && hello.claim != 0 && hello.claim >= local_.roster()[from]) {
+    local_.witness(from, hello.claim);
     learn_of_start(from, hello.claim, hello.started);
-    known.claiming = hello;
+    if (local_.is_saving_starts()) known.claiming = hello;
   }
   answer(from, hello);
 }
 
 void PeerCopy::answer(CopyId to, const Hello& hello) {
-  std::optional<Starts> starts = local_.starts_to_tell();
+  std::optional<std::vector<EntryStamp>> stamps = local_.read_stamps(hello.stamps_wanted);
+  if (!stamps) return;  // It will be asked again.
+  std::optional<Starts> starts = local_.on_disk().starts;
   if (hello.starts_held == digest_of(*starts)) starts.reset();
-  local_.send(to, Report{hello, term(), end_of(local_.log()), disk_, acquaintances_[to].token, saved_roster_,
-                         started_, std::move(starts), local_.vouches(), local_.own_end(),
-                         local_.saved_commit(), recovery_ ? outline_of(local_.log()) : Outline{}});
+  local_.send(to, Report{hello, term(), end_of(local_.log()), disk_, acquaintances_[to].token,
+                         local_.on_disk().roster, started_, std::move(starts), local_.log().ballot().wrote_as,
+                         local_.own_start(), std::move(*stamps)});
 }
 
 void PeerCopy::confirm_claims() {
-  if (saved_roster_ == local_.roster() || !local_.log().settled()) return;
-  saved_roster_ = local_.roster();
+  if (local_.is_saving_starts()) return;
   for (const CopyId peer : local_.peers()) {
-    if (const auto hello = std::exchange(acquaintances_[peer].claiming, std::nullopt)) answer(peer, *hello);
+    std::optional<Hello>& claiming = acquaintances_[peer].claiming;
+    if (claiming) answer(peer, *std::exchange(claiming, std::nullopt));
   }
 }
 
@@ -207,23 +210,19 @@ void PeerCopy::on(CopyId from, const Report& report) {
   if (!recovery_) return;
   adopt(report.term);
   if (!recovery_->accepts(from, report)) return;
-  if (!recovery_->is_stranger(from)) {
-    // The sender's own number may be one that it has not claimed yet.
-    for (const CopyId peer : local_.peers()) {
-      if (peer != from && trusts_rosters()) learn_of_start(peer, report.roster[peer], report.started[peer]);
-    }
-    pulls_.saw(from, report.end);
-  }
+  if (report.is_accepted()) pulls_.saw(from, report.end);
   recovery_->on_report(from, report);
+  if (!trusts_rosters() || !recovery_->counts(from)) return;
+  // The sender's own number may be one that it has not claimed yet.
+  for (const CopyId peer : local_.peers()) {
+    if (peer != from) learn_of_start(peer, report.roster[peer], report.started[peer]);
+  }
 }
 
-void PeerCopy::on(CopyId from, const Vouched& vouched) {
-  // An old roster would let in a dead process's mark, which the disk that replaced it has never heard of.
-  if (!recovery_) marks_.on_message(from, vouched);
-}
+void PeerCopy::on(CopyId from, const Vouched& vouched) { marks_.on_message(from, vouched); }
 
 void PeerCopy::on(CopyId from, const Pull& pull) {
-  if (!leadership_) pulls_.on_pull(from, pull);
+  if (!leadership_ && trusts_rosters()) pulls_.on_pull(from, pull);
 }
 
 void PeerCopy::suspect(CopyId copy, Duration now) {
@@ -236,7 +235,10 @@ Duration PeerCopy::poll(Duration now) {
   if (!begin_step(now)) return forever;
   confirm_claims();
   marks_.poll();
-  local_.save_commit_now_and_then();
+  if (awaits_witness_ && marks_.is_witnessed()) {
+    local_.save_as_writer();
+    awaits_witness_ = false;
+  }
   if (recovery_ && recovery_->poll()) {
     local_.join();
     recovery_.reset();
@@ -249,10 +251,6 @@ Duration PeerCopy::poll(Duration now) {
     local_.step_again();
   }
   return local_.end_poll();
-}
-
-void PeerCopy::save_commit() {
-  if (!halted_) local_.save_commit();
 }
 
 bool PeerCopy::catch_up(Duration now) {
@@ -292,7 +290,7 @@ void PeerCopy::poll_as_follower() {
 }
 
 bool PeerCopy::eligible() const {
-  if (recovery_ || retiring_ || !local_.has_room()) return false;
+  if (recovery_ || awaits_witness_ || retiring_ || !local_.has_room()) return false;
   if (reluctant_ && local_.now() < others_turn_until_) return false;
   return local_.settings().pinned ? local_.settings().self == 0 : holds_all_needed(local_.log());
 }
@@ -313,6 +311,7 @@ Status PeerCopy::status_of_role() const {
   if (halted_)
     return {.role = Role::halted, .detail = *halted_, .superseded = superseded_, .by_earlier = by_earlier_};
   if (recovery_) return recovery_->status();
+  if (awaits_witness_) return {Role::recovering, 0, "waiting to hear from another copy"};
   if (leadership_) return leadership_->status();
   if (pulls_.asking()) return {Role::candidate, 0, "fetching a better log before it leads"};
   if (election_.canvassing() || election_.standing()) {

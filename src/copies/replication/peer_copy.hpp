@@ -43,7 +43,6 @@ class PeerCopy final : public Consensus {
   void set_hurried(bool hurried) override { hurried_ = hurried; }
   void set_reluctant(bool reluctant) override { reluctant_ = reluctant && !local_.settings().pinned; }
   void retire() override { retiring_ = true; }
-  void save_commit() override;
 
  private:
   struct Acquaintance {
@@ -63,7 +62,8 @@ class PeerCopy final : public Consensus {
   void on(CopyId from, const SignOfLife& sign);
   void on(CopyId from, const Vouched& vouched);
 
-  /// Until then its own may be a stranger's: it learns of no start, ends no process, and hears every report.
+  /// Until then its own may be of another history: it learns of no start, ends no process, and hears every
+  /// report.
   [[nodiscard]] bool trusts_rosters() const;
   [[nodiscard]] bool is_shut_out(CopyId copy, StartNumber start) const;
   /// Returns false, and says so to the sender, if a later start has shut it out.
@@ -89,11 +89,11 @@ class PeerCopy final : public Consensus {
   Pulls pulls_{local_};
   VouchMarks marks_{local_};
   std::optional<Recovery> recovery_;
+  bool awaits_witness_ = false;  // It is vouched for, and no peer has stored its mark yet.
   std::optional<Intake> intake_;
   Position intake_goal_;  // It outlasts the intake, since an election brings the log no further.
   std::optional<Leadership> leadership_;
   std::array<Acquaintance, max_copies> acquaintances_;
-  Roster saved_roster_ = local_.roster();
   std::optional<std::string> halted_;
   StartTimes started_;
   bool superseded_ = false;

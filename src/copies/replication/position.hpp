@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <vector>
 
 #include "storage/log.hpp"
 
@@ -14,8 +13,7 @@ inline Position end_of(const storage::Log& log) { return position_at(log, log.la
 
 /// The first index at which `log` is sure to differ from, or go beyond, a log that ends at `other`. It is
 /// below `log.first()` if the two part before anything that `log` still holds.
-template <class Log>
-Index first_difference(const Log& log, Position other) {
+inline Index first_difference(const storage::Log& log, Position other) {
   Index low = log.first() - 1;
   Index high = std::min(other.index, log.last()) + 1;
   while (low < high) {
@@ -27,22 +25,6 @@ Index first_difference(const Log& log, Position other) {
     }
   }
   return high;
-}
-
-/// The last entry of each of a log's latest terms, newest first, and then the one before its first.
-using Outline = std::vector<Position>;
-
-template <class Log>
-Outline outline_of(const Log& log) {
-  constexpr std::size_t most_terms = 128;
-  Outline outline;
-  for (Index index = log.last(); outline.size() < most_terms;) {
-    const Term term = log.term_at(index);
-    outline.push_back({term, index});
-    if (index < log.first() || term == 0) break;
-    index = std::max(first_difference(log, {term - 1, index - 1}), log.first()) - 1;
-  }
-  return outline;
 }
 
 /// False while a copy that skipped ahead has not yet reached an entry that needs nothing it skipped.

@@ -16,19 +16,36 @@ std::uint64_t number_from_environment(const char* name, std::uint64_t otherwise)
 }
 
 // TAGWARDEN_FIRST_SEED and TAGWARDEN_SEEDS repeat a failure, or make a longer run.
-TEST(RandomFaults, NothingCommittedIsChangedOrLostAndProgressResumes) {
+sim::Tally run_seeds(sim::Backups backups, std::uint64_t usual_count) {
   const std::uint64_t first = number_from_environment("TAGWARDEN_FIRST_SEED", 1);
-  const std::uint64_t count = number_from_environment("TAGWARDEN_SEEDS", 1000);
-  std::uint64_t committed_under_faults = 0;
+  const std::uint64_t count = number_from_environment("TAGWARDEN_SEEDS", usual_count);
+  sim::Tally all;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
     try {
-      committed_under_faults += sim::run_random_faults(seed);
+      const sim::Tally one = sim::run_random_faults(seed, backups);
+      all.committed_under_faults += one.committed_under_faults;
+      all.restores_from_benches += one.restores_from_benches;
+      all.refills += one.refills;
+      all.replacements += one.replacements;
+      all.vouches += one.vouches;
     } catch (const Error& violation) {
       ADD_FAILURE() << "seed " << seed << ": " << violation.what();
     }
   }
-  RecordProperty("committed_under_faults", std::to_string(committed_under_faults));
-  EXPECT_GT(committed_under_faults, 100 * (count - 1)) << "the faults leave too little to check";
+  fmt::print("{} restores from benches, {} refills, {} replacements, {} vouches\n", all.restores_from_benches,
+             all.refills, all.replacements, all.vouches);
+  EXPECT_GT(all.committed_under_faults, 100 * (count - 1)) << "the faults leave too little to check";
+  return all;
+}
+
+TEST(RandomFaults, NothingCommittedIsChangedOrLostAndProgressResumes) {
+  run_seeds(sim::Backups::untouched, 1000);
+}
+
+TEST(RandomFaults, NorWhenADiskIsSwappedForOneFromABench) {
+  const sim::Tally all = run_seeds(sim::Backups::tried_out, 500);
+  EXPECT_GT(all.refills, 0);
+  EXPECT_GT(all.replacements, 0);
 }
 
 }  // namespace

@@ -16,46 +16,98 @@ bool Recovery::answered(CopyId peer, std::uint64_t round) const {
   return peers_[peer].latest && peers_[peer].latest->answers.round >= round;
 }
 
-bool Recovery::accepts(CopyId from, const Report& report) {
+bool Recovery::accepts(CopyId from, const Report& report) const {
   const std::uint64_t round = report.answers.round;
-  return report.answers.incarnation == hello_.incarnation && round >= first_round_ && round <= hello_.round &&
-         !answered(from, round + 1) && pasts_.note(from, report);
+  if (joining_ || report.answers.incarnation != hello_.incarnation || round < first_round_ ||
+      round > hello_.round || answered(from, round + 1))
+    return false;
+  return report.starts || (held_[from].digest != 0 && report.answers.starts_held == held_[from].digest);
 }
 
 void Recovery::on_report(CopyId from, const Report& report) {
   const std::uint64_t round = report.answers.round;
-  if (round < first_round_) return;
   Peer& peer = peers_[from];
   peer.latest = report;
   tokens_[from] = report.token;
-  const bool is_familiar = !stranger();
-  if (is_familiar && shut_out_ && round >= *shut_out_)
+  if (report.starts) held_[from] = {*report.starts, digest_of(*report.starts)};
+  judge();
+  const bool is_clear = verdicts_ && !refusal_;
+  if (is_clear && shut_out_ && round >= *shut_out_)
     peer.least_end = std::min(peer.least_end.value_or(report.end), report.end);
 
   if (std::ranges::all_of(local_.peers(), [&](CopyId copy) { return answered(copy, hello_.round); })) {
     rounds_with_too_many_empty_ = too_many_empty() ? rounds_with_too_many_empty_ + 1 : 0;
-    rounds_with_a_stranger_ = stranger() ? rounds_with_a_stranger_ + 1 : 0;
+    rounds_with_a_refusal_ = refusal_ ? rounds_with_a_refusal_ + 1 : 0;
     ++hello_.round;
   }
-  const bool heard_all = std::ranges::all_of(local_.peers(), [&](CopyId copy) { return answered(copy, 1); });
-  if (heard_all && !joining_ && !too_many_empty() && is_familiar) claim();
+  if (is_clear && !too_many_empty() && counts(local_.settings().self)) claim();
+}
+
+StampPlaces Recovery::stamps_wanted() const {
+  StampPlaces ends{};
+  ends[local_.settings().self] = local_.log().last();
+  bool any_unnamed = !has_claimed() && local_.log().ballot().wrote_as == 0 && local_.log().last() > 0;
+  for (const CopyId peer : local_.peers()) {
+    const std::optional<Report>& report = peers_[peer].latest;
+    if (!report) continue;
+    ends[peer] = report->end.index;
+    any_unnamed |= !report->is_accepted() && report->wrote_as == 0 && report->end.index > 0;
+  }
+  return any_unnamed ? ends : StampPlaces{};
+}
+
+void Recovery::judge() {
+  verdicts_.reset();
+  refusal_.reset();
+  std::optional<std::vector<EntryStamp>> stamps = local_.read_stamps(stamps_wanted());
+  if (!stamps) return;
+  Disks disks;
+  disks[local_.settings().self] = {end_of(local_.log()), local_.log().ballot().wrote_as, local_.starts(),
+                                   std::move(*stamps), has_claimed()};
+  for (const CopyId peer : local_.peers()) {
+    const std::optional<Report>& report = peers_[peer].latest;
+    if (!report) return;
+    disks[peer] = {report->end, report->wrote_as, held_[peer].starts, report->stamps, report->is_accepted()};
+  }
+  verdicts_.emplace();
+  for (CopyId copy = 0; copy < local_.settings().copies; ++copy) (*verdicts_)[copy] = judge_log(disks, copy);
+  refusal_ = find_refusal(disks, [&](CopyId copy) { return local_.name_of(copy); });
+}
+
+Starts Recovery::writers_that_count(std::size_t most) const {
+  Starts writers;
+  for (const CopyId peer : local_.peers()) {
+    if (!counts(peer)) continue;
+    const std::vector<StartNumber>& past = held_[peer].starts[peer];
+    std::ranges::copy(std::span{past}.last(std::min(most, past.size())), std::back_inserter(writers[peer]));
+    if (const StartNumber next = peers_[peer].latest->own_start;
+        next != 0 && std::ranges::count(writers[peer], next) == 0)
+      writers[peer].push_back(next);
+  }
+  return writers;
+}
+
+bool Recovery::has_stored_claim(CopyId peer) const {
+  const CopyId self = local_.settings().self;
+  return peers_[peer].latest && peers_[peer].latest->roster[self] == local_.own_start() &&
+         std::ranges::count(held_[peer].starts[self], local_.own_start()) > 0;
 }
 
 void Recovery::claim() {
+  // This disk may replace one that was their witness.
+  local_.inherit_starts(writers_that_count(1));
   const CopyId self = local_.settings().self;
-  StartNumber lowest = std::numeric_limits<StartNumber>::max();
   StartNumber highest = local_.roster()[self];
-  for (const CopyId peer : local_.peers()) {
-    local_.save_starts(pasts_.starts_on(peer));
-    lowest = std::min(lowest, peers_[peer].latest->roster[self]);
-    highest = std::max(highest, peers_[peer].latest->roster[self]);
-  }
-  if (claim_ == 0 || highest > claim_) {
-    claim_ = local_.new_start_number(count_of(highest) + 1);
-    local_.save_start(self, claim_);
+  for (const CopyId peer : local_.peers()) highest = std::max(highest, peers_[peer].latest->roster[self]);
+  if (!has_claimed() || highest > local_.own_start()) {
+    local_.choose_own_start(count_of(highest) + 1);
+    local_.save_in_roster(self, local_.own_start());
     shut_out_.reset();
     for (Peer& peer : peers_) peer.least_end.reset();
-  } else if (lowest == claim_ && !shut_out_) {
+  } else if (!shut_out_ &&
+             std::ranges::all_of(local_.peers(), [&](CopyId peer) { return has_stored_claim(peer); })) {
+    local_.save_as_writer();
+    is_writer_ = true;
     next_round();
     shut_out_ = hello_.round;
   }
@@ -64,6 +116,8 @@ void Recovery::claim() {
 void Recovery::start_over() {
   if (joining_) return;
   peers_ = {};
+  verdicts_.reset();
+  refusal_.reset();
   shut_out_.reset();
   next_round();
   first_round_ = hello_.round;
@@ -75,14 +129,16 @@ void Recovery::next_round() {
 }
 
 bool Recovery::poll() {
-  if (!joining_ && caught_up()) {
+  if (!joining_ && verdicts_ && caught_up()) {
+    // A disk that counts may still have heard of starts elsewhere, and must not be their witness here.
+    local_.keep_only_starts(writers_that_count(storage::starts_kept));
     // It may have voted in the term that it has adopted, so that vote is spent.
     local_.save_incarnation(next_incarnation(local_.log().ballot()), local_.settings().self);
     joining_ = true;
   }
   if (joining_) return local_.log().settled();
-  if (hello_.claim != claim_ && local_.log().settled()) {
-    hello_.claim = claim_;
+  if (hello_.claim != local_.own_start() && local_.log().settled()) {
+    hello_.claim = local_.own_start();
     asked_at_ = long_ago;
   }
   if (local_.due(asked_at_ + local_.settings().heartbeat)) ask();
@@ -90,9 +146,10 @@ bool Recovery::poll() {
 }
 
 void Recovery::ask() {
+  hello_.stamps_wanted = stamps_wanted();
   for (const CopyId peer : local_.peers()) {
     hello_.token = tokens_[peer];
-    hello_.starts_held = pasts_.digest(peer);
+    hello_.starts_held = held_[peer].digest;
     local_.send(peer, hello_);
   }
   asked_at_ = local_.now();
@@ -106,12 +163,6 @@ std::optional<Position> Recovery::target() const {
   }
   if (too_many_empty()) return std::nullopt;
   return best;
-}
-
-bool Recovery::takes_entries() const {
-  if (has_claimed()) return true;
-  if (pasts_.has_heard_all()) return !is_stranger(local_.settings().self);
-  return local_.now() >= local_.usual_election_timeout();  // One peer may be out of reach for long.
 }
 
 bool Recovery::needs_entries() const { return !joining_ && target() > end_of(local_.log()); }
@@ -138,12 +189,13 @@ bool Recovery::too_many_empty() const {
   return count > 1;
 }
 
-std::optional<Stranger> Recovery::stranger() const {
-  if (const auto own = has_claimed() ? std::nullopt : pasts_.judge(local_.settings().self)) return own;
-  for (const CopyId peer : local_.peers()) {
-    if (const auto found = pasts_.judge(peer)) return found;
-  }
-  return std::nullopt;
+// Setting a log aside loses a disk, and only one may be lost at a time. Of two such logs, the first goes
+// first.
+bool Recovery::can_be_spared() const {
+  return std::ranges::all_of(local_.peers(), [&](CopyId peer) {
+    return peers_[peer].latest->start != 0 ||
+           ((*verdicts_)[peer] == Verdict::set_aside && peer > local_.settings().self);
+  });
 }
 
 Status Recovery::status() const {
@@ -155,9 +207,13 @@ Status Recovery::status() const {
         "two of the shard's disks are empty, so saved messages may be lost: bring one back, or vouch for a "
         "disk that remains"};
   }
-  if (const std::optional<Stranger> found = stranger(); found && rounds_with_a_stranger_ > 1) {
-    return {found->copy == local_.settings().self ? Role::halted : Role::recovering, 0,
-            describe(*found, [&](CopyId copy) { return local_.name_of(copy); })};
+  const Verdict own = verdicts_ ? (*verdicts_)[local_.settings().self] : Verdict::counts;
+  if (refusal_ && rounds_with_a_refusal_ > 1)
+    return {own == Verdict::refused ? Role::halted : Role::recovering, 0, *refusal_};
+  if (own == Verdict::set_aside) {
+    if (!can_be_spared())
+      return waiting("waiting for the other copies to recover, so that they can refill it");
+    return {.detail = "no other disk knows the run that wrote its log", .wants_refill = true};
   }
   if (joining_) return waiting("waiting for its disk to sync");
   if (const std::optional<Position> goal = target()) {
@@ -165,13 +221,11 @@ Status Recovery::status() const {
   }
   std::vector<std::string> silent;
   for (const CopyId peer : local_.peers()) {
-    const std::optional<Report>& latest = peers_[peer].latest;
-    const bool awaited = claim_ != 0 && !shut_out_
-                             ? !latest || latest->roster[local_.settings().self] != claim_
-                             : !answered(peer, hello_.round);
+    const bool awaited =
+        has_claimed() && !shut_out_ ? !has_stored_claim(peer) : !answered(peer, hello_.round);
     if (awaited) silent.push_back(local_.name_of(peer));
   }
-  if (hello_.claim != claim_) return waiting("waiting for its disk to sync");
+  if (hello_.claim != local_.own_start()) return waiting("waiting for its disk to sync");
   return waiting(fmt::format("waiting to hear from {}{}", fmt::join(silent, " and "),
                              disk_ == DiskState::used || (disk_ == DiskState::unused && !has_history())
                                  ? ", or for an operator to vouch for this disk"

@@ -9,16 +9,16 @@
 // leaves a committed entry on one disk. Nor need the process before this one be dead: its host may only
 // have been cut off, and then replaced. So a start has three steps, each with both peers:
 //
-// 1. Ask for their rosters, and see that all disks are of one history.
+// 1. Ask for their rosters, and see which logs count (witness.hpp).
 // 2. Store a start number above all that they know of, and claim it. They store it, void what they were told,
 //    and take nothing more from a lower number.
-// 3. Ask where the log must reach, and catch up.
+// 3. Become the log's writer, ask where it must reach, and catch up.
 //
 // A new federation takes the same steps, so no two copies can found a shard that the third already has.
 
 #include <array>
 
-#include "replication/pasts.hpp"
+#include "replication/local.hpp"
 
 namespace tw::replication {
 
@@ -27,7 +27,7 @@ class Recovery {
   Recovery(Local& local, DiskState disk);
 
   /// Call first for each report. Returns false if it is void, such as for another incarnation.
-  bool accepts(CopyId from, const Report& report);
+  [[nodiscard]] bool accepts(CopyId from, const Report& report) const;
   /// The caller adopts its term.
   void on_report(CopyId from, const Report& report);
   /// A peer has started again. What its earlier process said is void, and the new one must take the claim.
@@ -35,11 +35,10 @@ class Recovery {
   /// Returns true once the copy may vote and count toward commits.
   bool poll();
 
-  /// Until it has, a peer's roster may be a stranger's.
-  [[nodiscard]] bool has_claimed() const { return claim_ != 0; }
-  [[nodiscard]] bool is_stranger(CopyId peer) const { return pasts_.judge(peer).has_value(); }
-  /// A log of another history may seem to match the leader's.
-  [[nodiscard]] bool takes_entries() const;
+  /// Until it has, its own disk may be of another history.
+  [[nodiscard]] bool has_claimed() const { return local_.own_start() != 0; }
+  [[nodiscard]] bool counts(CopyId copy) const { return verdicts_ && (*verdicts_)[copy] == Verdict::counts; }
+  [[nodiscard]] bool is_writer() const { return is_writer_; }
   /// Whether the log is known to fall short of another.
   [[nodiscard]] bool needs_entries() const;
   [[nodiscard]] Status status() const;
@@ -52,29 +51,42 @@ class Recovery {
     std::optional<Position> least_end;
   };
 
+  /// What a peer's last report that had any starts said of them.
+  struct HeldStarts {
+    Starts starts;
+    std::uint64_t digest = 0;
+  };
+
   void ask();
   void next_round();
+  void judge();
   void claim();
   [[nodiscard]] bool answered(CopyId peer, std::uint64_t round) const;
   [[nodiscard]] std::optional<Position> target() const;
   [[nodiscard]] bool has_history() const;
   [[nodiscard]] bool empty(DiskState disk) const;
   [[nodiscard]] bool too_many_empty() const;
-  [[nodiscard]] std::optional<Stranger> stranger() const;
+  [[nodiscard]] StampPlaces stamps_wanted() const;
+  /// For each peer whose log counts: up to `most` of its last writers, and the start that will be the next.
+  [[nodiscard]] Starts writers_that_count(std::size_t most) const;
+  [[nodiscard]] bool has_stored_claim(CopyId peer) const;
+  [[nodiscard]] bool can_be_spared() const;
   [[nodiscard]] bool caught_up() const;
 
   Local& local_;
   DiskState disk_;
-  Hello hello_;
-  Pasts pasts_{local_};
+  Hello hello_;  // It has the claim once that is on disk.
   Duration asked_at_ = long_ago;
-  StartNumber claim_ = 0;                  // It is told to the peers once it is on disk.
   std::uint64_t first_round_ = 1;          // Earlier answers are void.
   std::optional<std::uint64_t> shut_out_;  // The first round after both peers had stored the claim.
   std::array<Peer, max_copies> peers_;
   std::array<Nonce, max_copies> tokens_{};
   std::uint32_t rounds_with_too_many_empty_ = 0;
-  std::uint32_t rounds_with_a_stranger_ = 0;
+  std::array<HeldStarts, max_copies> held_;
+  std::optional<std::array<Verdict, max_copies>> verdicts_;  // Once all have been heard.
+  std::optional<std::string> refusal_;
+  std::uint32_t rounds_with_a_refusal_ = 0;
+  bool is_writer_ = false;
   bool joining_ = false;  // Only the ballot remains to be synced.
 };
 

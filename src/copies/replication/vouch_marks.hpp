@@ -4,8 +4,9 @@
 
 namespace tw::replication {
 
-/// Leaves a trace of each vouched start on the other disks. Backups that were tried out with a vouch would
-/// otherwise know of no start that the real nodes lack.
+/// A process that is vouched for claims no start, since that would let an old host shut out its replacement.
+/// It has a random mark witnessed instead. One peer is enough to go on, and the other is told when it is
+/// back.
 class VouchMarks {
  public:
   explicit VouchMarks(Local& local) : local_(local) {}
@@ -14,12 +15,13 @@ class VouchMarks {
   void make();
   void on_message(CopyId from, const Vouched& vouched);
   void poll();
+  [[nodiscard]] bool is_witnessed() const { return is_witnessed_; }
 
  private:
   Local& local_;
-  storage::Vouch own_;
-  bool is_on_disk_ = false;
-  std::array<bool, max_copies> is_owed_{};
+  bool is_witnessed_ = false;
+  std::array<bool, max_copies> is_untold_{};
+  std::array<StartNumber, max_copies> unanswered_{};  // Peers' marks that are on their way to the disk.
   Duration told_at_ = long_ago;
 };
 

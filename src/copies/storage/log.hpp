@@ -29,7 +29,7 @@ struct Entry {
 using StartNumber = std::uint64_t;
 /// For each of a shard's copies, the latest start that is known.
 using Roster = std::array<StartNumber, 3>;
-/// For each of a shard's copies, the last `starts_kept` starts that are known, in rising order.
+/// For each of a shard's copies, the last `starts_kept` starts that this disk is a witness of, oldest first.
 using Starts = std::array<std::vector<StartNumber>, 3>;
 inline constexpr std::size_t starts_kept = 128;
 
@@ -41,12 +41,11 @@ struct Position {
   friend auto operator<=>(const Position&, const Position&) = default;
 };
 
-/// A start that an operator vouched for, and where that copy's log then ended.
+/// Only format 3 used these.
 struct Vouch {
   StartNumber mark = 0;
   Position end;
 };
-/// For each other copy, the last `vouches_kept` that it told of, oldest first.
 using Vouches = std::array<std::vector<Vouch>, 3>;
 inline constexpr std::size_t vouches_kept = 8;
 
@@ -57,13 +56,14 @@ struct Ballot {
   std::uint64_t incarnation = 0;
   Roster roster{};
   Starts starts{};
-  Vouches vouches{};
-  /// Where the log ended before it took entries, if it has done so without the other disks' starts.
+  Vouches vouches{};  // Only format 3 used this and the next two.
   std::optional<Position> own_end{};
-  /// An entry that was committed in its own term, so every later leader has it. It may be far from the last.
   Position committed{};
+  /// The start of the last process that could write the log. Zero if none of format 4 or later could.
+  StartNumber wrote_as = 0;
 
   static constexpr std::size_t format_2_fields = 3;
+  static constexpr std::size_t format_3_fields = 8;
 };
 
 /// Returns what is to be kept of an entry's payload. It runs on a background thread.

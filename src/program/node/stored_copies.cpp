@@ -11,9 +11,7 @@ namespace tw::node {
 namespace {
 
 containment::KeptLog as_of(const storage::Log& log, Index synced) {
-  storage::Ballot ballot = log.ballot();
-  ballot.committed = {};  // It promises nothing, and may not have reached the disk.
-  return {synced, storage::checksum(to_bytes(ballot), log.term_at(synced))};
+  return {synced, storage::checksum(to_bytes(log.ballot()), log.term_at(synced))};
 }
 
 /// The folder is opened by its path, where somebody may have put a backup meanwhile.

@@ -94,7 +94,6 @@ void WorkerThread::run() {
     for (const auto& [id, copy] : copies_.all()) add(copy);
     around_.overseer.worker_ready();
     loop();
-    worker_->save_commits();
     copies_.let_settle();
     for (const auto& [id, copy] : copies_.all()) {
       if (worker_->has_joined(id)) copies_.hand_down(id);

@@ -3,7 +3,6 @@
 #include "base/random.hpp"
 #include "folder/directory_turn.hpp"
 #include "folder/incident_logs.hpp"
-#include "replication/position.hpp"
 #include "shard/incidents/incident_store.hpp"
 #include "storage/file_shelf.hpp"
 #include "storage/waiter.hpp"
@@ -126,17 +125,9 @@ Export read_folder(const folder::FolderView& folder, const OldCode& code, CodeSt
     const auto read = [&]() -> SavedShard {
       try {
         storage::LogReader log = folder.read_log(shard.id);
-        const storage::Ballot ballot = log.ballot();
-        replication::Outline outline;
-        try {
-          outline = replication::outline_of(log);
-        } catch (const Error&) {
-          if (!running) throw;  // A write that is under way hides the terms before it.
-        }
         SavedShard copy = running ? foresee_shard(shard, std::move(log), *shelf)
                                   : read_shard(shard, std::move(log), code, *shelf, kept);
-        note_starts(copy, shard, folder.node(), ballot);
-        copy.outline = std::move(outline);
+        add_evidence(copy, shard, folder.node(), folder.read_log(shard.id));
         return copy;
       } catch (const Error& error) {
         return {.id = shard.id, .trouble = error.what()};

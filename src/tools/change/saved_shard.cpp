@@ -224,13 +224,20 @@ SavedShard foresee_shard(const ShardSpec& spec, storage::LogReader log, Shelf& s
   return saved;
 }
 
-void note_starts(SavedShard& saved, const ShardSpec& spec, NodeId node, const storage::Ballot& ballot) {
+void add_evidence(SavedShard& saved, const ShardSpec& spec, NodeId node, storage::LogReader log) {
   const auto place = std::ranges::find(spec.copies, node, &WorkerAddress::node);
   saved.copy = static_cast<std::uint32_t>(place - spec.copies.begin());
-  saved.starts = ballot.starts;
-  saved.vouches = ballot.vouches;
-  saved.own_end = ballot.own_end;
-  saved.committed = ballot.committed;
+  saved.starts = log.ballot().starts;
+  saved.wrote_as = log.ballot().wrote_as;
+  // A log that names no writer must show an entry that another has. After a stop, their ends are close.
+  const Index wanted = saved.wrote_as == 0 ? 1024 : 1;
+  try {
+    log.seek(std::max(log.first() + wanted, log.last() + 1) - wanted);
+    while (const std::optional<storage::Entry> entry = log.next())
+      saved.stamps.push_back(replication::stamp_of(*entry));
+  } catch (const Error&) {
+    return;  // Those entries may be damaged or just trimmed. With fewer stamps, no more logs count.
+  }
 }
 
 }  // namespace tw::change

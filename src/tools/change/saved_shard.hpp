@@ -11,6 +11,7 @@
 #include "base/shelf.hpp"
 #include "history/notes.hpp"
 #include "model/shard_spec.hpp"
+#include "replication/witness.hpp"
 #include "storage/log_reader.hpp"
 
 namespace tw::change {
@@ -57,12 +58,15 @@ struct SavedShard {
   std::vector<Facts> facts;   // For each type, by the code that ran last, as far as that is kept.
   std::uint32_t copy = none;  // Which of the shard's copies it is, if its `starts` were read.
   storage::Starts starts{};
-  storage::Vouches vouches{};
+  storage::Vouches vouches{};  // Only format 3 used this and the next three.
   std::optional<storage::Position> own_end{};
   storage::Position committed{};
   std::vector<storage::Position> outline{};
+  storage::StartNumber wrote_as = 0;
+  std::vector<replication::EntryStamp> stamps{};  // Of its last entries.
 
   static constexpr std::size_t format_2_fields = 11;
+  static constexpr std::size_t format_3_fields = 18;
 };
 
 /// Gives the code that ran, on the word of an operator, if there is one. It is asked only if a federate has
@@ -77,6 +81,6 @@ SavedShard read_shard(const ShardSpec& spec, storage::LogReader log, const OldCo
 SavedShard foresee_shard(const ShardSpec& spec, storage::LogReader log, Shelf& shelf);
 
 /// Adds what shows whether the copy on `node` has the same history as the others.
-void note_starts(SavedShard& saved, const ShardSpec& spec, NodeId node, const storage::Ballot& ballot);
+void add_evidence(SavedShard& saved, const ShardSpec& spec, NodeId node, storage::LogReader log);
 
 }  // namespace tw::change

@@ -5,37 +5,29 @@
 
 #include "base/text.hpp"
 #include "model/stop_plan.hpp"
-#include "replication/pasts.hpp"
+#include "replication/witness.hpp"
 
 namespace tw::change {
 namespace {
 
 /// Terms and indices rank copies only within one history.
-void find_strangers(const Plan& plan, const std::vector<SavedShard>& copies, Standstill& still) {
-  std::vector<replication::DiskTraces> disks(plan.shards.size());
+void keep_logs_that_count(const Plan& plan, std::vector<SavedShard>& copies, Standstill& still) {
+  std::vector<replication::Disks> disks(plan.shards.size());
   for (const SavedShard& copy : copies) {
-    if (copy.copy == none || copy.last == 0) continue;
-    const storage::Position end = copy.own_end.value_or(storage::Position{copy.term, copy.last});
-    disks.at(copy.id).at(copy.copy).emplace(
-        replication::Traces{copy.starts, copy.vouches, end, copy.committed, copy.outline});
+    if (copy.copy != none)
+      disks.at(copy.id).at(copy.copy) = {{copy.term, copy.last}, copy.wrote_as, copy.starts, copy.stamps};
   }
   for (const ShardSpec& shard : plan.shards) {
     const auto name_of = [&](replication::CopyId copy) {
       return plan.cluster.nodes.at(shard.copies.at(copy).node).name;
     };
-    const bool lacks_a_third =
-        shard.copies.size() == replication::max_copies &&
-        !std::ranges::all_of(disks[shard.id], [](const auto& disk) { return disk.has_value(); });
-    for (replication::CopyId copy = 0; copy < shard.copies.size(); ++copy) {
-      if (!disks[shard.id].at(copy)) continue;
-      std::optional<replication::Stranger> stranger = replication::judge_disk(disks[shard.id], copy);
-      if (!stranger && lacks_a_third) stranger = replication::judge_without_third(disks[shard.id], copy);
-      if (stranger) {
-        still.obstacles.push_back(fmt::format("in shard {}, {}", shard.id, describe(*stranger, name_of)));
-        break;
-      }
-    }
+    if (const std::optional<std::string> refusal = replication::find_refusal(disks[shard.id], name_of))
+      still.obstacles.push_back(fmt::format("in shard {}, {}", shard.id, *refusal));
   }
+  std::erase_if(copies, [&](const SavedShard& copy) {
+    return copy.copy != none &&
+           replication::judge_log(disks[copy.id], copy.copy) == replication::Verdict::set_aside;
+  });
 }
 
 void choose_copies(const Plan& plan, std::vector<SavedShard> copies, Standstill& still) {
@@ -196,7 +188,7 @@ Tag next_event(const history::Snapshot& snapshot) {
 
 Standstill settle(const Atlas& atlas, std::vector<SavedShard> copies) {
   Standstill still{no_stop_yet};
-  find_strangers(atlas.plan(), copies, still);
+  keep_logs_that_count(atlas.plan(), copies, still);
   choose_copies(atlas.plan(), std::move(copies), still);
   // Shards that are at work were each read at another moment, so their links cannot be compared.
   if (!still.obstacles.empty() || still.stop == no_stop_yet) return still;

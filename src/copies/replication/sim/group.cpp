@@ -85,6 +85,13 @@ void Group::transmit(CopyId from, CopyId to, ByteView head, const SharedBytes& b
   inboxes_[to].emplace(arrival(), std::move(packet));
 }
 
+void Group::check(CopyId copy) {
+  const Member& member = members_[copy];
+  const bool is_idle = member.consensus->committed() < member.log.first() && !member.consensus->leading();
+  if (!shape_.is_bench && !(member.is_from_bench && is_idle))
+    checker_.check(copy, *member.consensus, member.log);
+}
+
 bool Group::deliver(CopyId to) {
   auto& inbox = inboxes_[to];
   bool any = false;
@@ -93,7 +100,7 @@ bool Group::deliver(CopyId to) {
     Member& member = members_[to];
     if (!member.consensus) continue;
     member.consensus->receive(packet.from, packet.bytes, now_);
-    checker_.check(to, *member.consensus, member.log);
+    check(to);
     any = true;
   }
   return any;
@@ -140,8 +147,11 @@ void Group::step(CopyId copy) {
   woken |= propose(member);
   if (!woken && now_ < member.wake_at) return;
   member.wake_at = member.consensus->poll(now_);
-  checker_.check(copy, *member.consensus, member.log);
-  if (chance(0.05)) tidy(member);
+  check(copy);
+  if (!chance(0.05)) return;
+  if (!member.consensus->status().wants_refill) return tidy(member);
+  on_refill(copy);
+  restart(copy, Origin::empty, {});
 }
 
 void Group::step() {

@@ -19,6 +19,7 @@ struct Shape {
   bool pinned = false;
   std::uint64_t seed = 1;
   bool fails_over_quickly = false;
+  bool is_bench = false;  // It may run on any mix of disks, so nothing is checked.
 };
 
 struct Weather {
@@ -36,6 +37,7 @@ struct Member {
   std::unique_ptr<Consensus> consensus;  // Null while the copy is down.
   bool paused = false;
   bool disk_stuck = false;
+  bool is_from_bench = false;  // So what its log has trimmed need not have been committed here.
   Duration sync_time{};
   Duration next_sync{};
   Duration wake_at{};
@@ -94,6 +96,8 @@ class Group {
   bool trims = true;
   /// Sees each message as it is sent. It is lost unless this returns true.
   std::function<bool(CopyId from, CopyId to, const Message&)> filter;
+  /// Called just before a copy's log is set aside at its own request.
+  std::function<void(CopyId)> on_refill = [](CopyId) {};
 
  private:
   struct Packet {
@@ -103,6 +107,7 @@ class Group {
 
   void transmit(CopyId from, CopyId to, ByteView head, const SharedBytes& body);
   bool chance(double probability);
+  void check(CopyId copy);
   bool deliver(CopyId to);
   bool propose(Member& member);
   void tidy(Member& member) const;
@@ -115,7 +120,7 @@ class Group {
   std::array<std::multimap<Duration, Packet>, 3> inboxes_;
   std::array<std::array<bool, 3>, 3> cut_{};
   std::array<std::array<Duration, 3>, 3> busy_until_{};
-  std::uint64_t proposals_ = 0;
+  std::uint64_t proposals_ = shape_.is_bench ? shape_.seed << 32U : 0;
   Checker checker_;
 };
 

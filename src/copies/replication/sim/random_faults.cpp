@@ -1,5 +1,7 @@
 #include "replication/sim/random_faults.hpp"
 
+#include <set>
+
 #include "replication/sim/group.hpp"
 
 namespace tw::replication::sim {
@@ -11,13 +13,25 @@ constexpr int bursts = 14;
 
 class RandomFaults {
  public:
-  explicit RandomFaults(std::uint64_t seed)
-      : random_(~seed), group_({.copies = one_in(8) ? 2U : 3U, .pinned = one_in(5), .seed = seed}) {
+  RandomFaults(std::uint64_t seed, Backups backups)
+      : has_benches_(backups == Backups::tried_out),
+        random_(~seed),
+        group_({.copies = one_in(8) ? 2U : 3U, .pinned = one_in(5), .seed = seed}) {
     if (!one_in(3)) group_.needed_entries = pick<Index>({0, 5, 40, 300});
     group_.trims = !one_in(4);
+    group_.filter = [this](CopyId, CopyId, const Message& message) {
+      if (const auto* vouched = std::get_if<Vouched>(&message)) marks_.insert(vouched->mark);
+      return true;
+    };
+    group_.on_refill = [this](CopyId copy) {
+      require_a_reason_for_doubt(copy);
+      forgetful_.insert(copy);
+      group_.member(copy).is_from_bench = false;
+      ++tally_.refills;
+    };
   }
 
-  std::uint64_t run() {
+  Tally run() {
     group_.start_all(Origin::created);
     change_weather();
     for (int burst = 0; burst < bursts; ++burst) {
@@ -27,12 +41,13 @@ class RandomFaults {
         inject();
         run_checked(pick({0ms, 1ms, 1ms, 2ms, 3ms, 6ms, 20ms}));
       }
+      operate();
       if (one_in(2)) end_faults();
     }
-    const Index under_faults = group_.committed();
+    tally_.committed_under_faults = group_.committed();
     end_faults();
     await_recovery();
-    return under_faults;
+    return tally_;
   }
 
  private:
@@ -49,7 +64,7 @@ class RandomFaults {
       group_.step();
       if (group_.safe_disks() >= 2) continue;
       note_recovery();
-      if (!forgetful_ || group_.safe_disks() == 0)
+      if (forgetful_.empty() || group_.safe_disks() == 0)
         throw Error("entry {} is on too few disks", group_.committed());
     }
   }
@@ -66,6 +81,7 @@ class RandomFaults {
     const CopyId copy = one_in(3) ? group_.leader().value_or(0) : any_copy();
     Member& member = group_.member(copy);
     if (one_in(2)) backups_[copy].push_back(member.log.disk());
+    if (has_benches_ && one_in(6)) return one_in(12) ? upgrade() : restore_from_bench(copy);
     switch (below(14)) {
       case 0:
         return power_off(copy);
@@ -113,7 +129,7 @@ class RandomFaults {
   }
 
   void start(CopyId copy) {
-    const bool honest = forgetful_ != copy;
+    const bool honest = !forgetful_.contains(copy);
     if (!honest && never_written(group_.member(copy).log)) {
       group_.start(copy, Origin::empty);
     } else {
@@ -122,25 +138,133 @@ class RandomFaults {
     retired_[copy] = false;
   }
 
-  void note_recovery() {
-    const Consensus* copy = forgetful_ ? group_.member(*forgetful_).consensus.get() : nullptr;
-    if (copy == nullptr) return;
-    const Role role = copy->status().role;
-    if (role != Role::recovering && role != Role::halted) forgetful_.reset();
+  bool has_joined(CopyId copy) {
+    if (!group_.member(copy).consensus) return false;
+    const Role role = group_[copy].status().role;
+    return role != Role::recovering && role != Role::halted;
   }
 
-  /// Only one disk at a time is old or empty, and one that has never been used is as good as empty.
-  void lose_disk(CopyId copy) {
-    note_recovery();
-    if (forgetful_.value_or(copy) != copy) return;
+  void note_recovery() {
+    std::erase_if(forgetful_, [&](CopyId copy) { return has_joined(copy); });
+  }
+
+  bool is_witnessed(CopyId copy) {
+    const StartNumber writer = group_.member(copy).log.disk().ballot.wrote_as;
     for (CopyId other = 0; other < group_.shape().copies; ++other) {
-      if (group_.member(other).log.disk().ballot.incarnation <= unused_incarnation) return;
+      if (other != copy &&
+          std::ranges::count(group_.member(other).log.disk().ballot.starts[copy], writer) > 0)
+        return true;
     }
-    forgetful_ = copy;
-    retired_[copy] = false;
+    return false;
+  }
+
+  /// Only one disk at a time is old or empty. One that has never been used is as good as empty, and so is one
+  /// that may yet be set aside.
+  bool begin_loss(CopyId copy) {
+    note_recovery();
+    for (CopyId other = 0; other < group_.shape().copies; ++other) {
+      if (group_.member(other).log.disk().ballot.incarnation <= unused_incarnation) return false;
+      if (other == copy) continue;
+      if (forgetful_.contains(other)) return false;
+      if (!forgetful_.contains(copy) && !has_joined(other) && !is_witnessed(other)) return false;
+    }
+    forgetful_.insert(copy);
+    retired_[copy] = group_.member(copy).is_from_bench = false;
+    losses_.insert(copy);
+    return true;
+  }
+
+  void lose_disk(CopyId copy) {
+    if (!begin_loss(copy)) return;
     const auto& backups = backups_[copy];
     if (backups.empty() || one_in(3)) return group_.restart(copy, Origin::empty, {});
+    any_restore_ = true;
+    group_.member(copy).is_from_bench = tally_.restores_from_benches > 0;  // It may be a backup of one.
     group_.restart(copy, Origin::restarted, backups[below(backups.size())]);
+  }
+
+  /// Starts any of the backups in any way, and keeps what their disks hold at several moments.
+  void run_a_bench() {
+    const std::uint32_t copies = group_.shape().copies;
+    Group bench{{.copies = copies, .pinned = group_.shape().pinned, .seed = random_(), .is_bench = true}};
+    bench.needed_entries = group_.needed_entries;
+    const bool is_fresh = one_in(2);
+    for (CopyId copy = 0; copy < copies; ++copy) {
+      const auto& backups = backups_[copy];
+      bench.member(copy).log = MemoryLog{is_fresh || backups.empty() ? group_.member(copy).log.disk()
+                                                                     : backups[below(backups.size())]};
+      tried_[copy].clear();
+    }
+    for (std::uint64_t runs = 1 + below(4); runs > 0; --runs) {
+      for (CopyId copy = 0; copy < copies; ++copy) {
+        bench.power_off(copy);
+        if (!one_in(5)) bench.start(copy, one_in(2) ? Origin::vouched : Origin::restarted);
+      }
+      bench.proposals_per_step = pick({0U, 1U, 4U});
+      for (const Duration time : {pick({2ms, 4ms, 6ms, 12ms}), pick({10ms, 70ms, 150ms})}) {
+        bench.run(time);
+        for (CopyId copy = 0; copy < copies; ++copy) tried_[copy].push_back(bench.member(copy).log.disk());
+      }
+    }
+  }
+
+  void restore_from_bench(CopyId copy) {
+    if (tried_[copy].empty() || one_in(3)) return run_a_bench();
+    if (!begin_loss(copy)) return;
+    any_restore_ = group_.member(copy).is_from_bench = true;
+    ++tally_.restores_from_benches;
+    group_.restart(copy, Origin::restarted, tried_[copy][below(tried_[copy].size())]);
+    for (CopyId other = 0; other < group_.shape().copies; ++other) {
+      if (other == copy || one_in(3)) continue;
+      power_off(other);
+      start(other);
+    }
+  }
+
+  /// Every disk is left as by a release that named no writers.
+  void upgrade() {
+    for (CopyId copy = 0; copy < group_.shape().copies; ++copy) {
+      if (!has_joined(copy)) return;
+    }
+    for (CopyId copy = 0; copy < group_.shape().copies; ++copy) {
+      power_off(copy);
+      MemoryLog::Image disk = group_.member(copy).log.disk();
+      disk.ballot.wrote_as = 0;
+      group_.member(copy).log = MemoryLog{std::move(disk)};
+    }
+    end_faults();
+  }
+
+  /// A sound log is doubted only if every disk that was its witness has been lost.
+  void require_a_reason_for_doubt(CopyId copy) {
+    const StartNumber writer = group_.member(copy).log.ballot().wrote_as;
+    const bool had_one_witness =
+        (marks_.contains(writer) && !losses_.empty()) || (group_.shape().copies == 2 && any_restore_);
+    if (!had_one_witness && !(forgetful_.contains(copy) && any_restore_) && !(has_benches_ && writer == 0))
+      throw Error("copy {} is doubted for no reason: {}", copy, group_[copy].status().detail);
+  }
+
+  /// Does what a refusal says.
+  void operate() {
+    note_recovery();
+    for (CopyId copy = 0; copy < group_.shape().copies; ++copy) {
+      if (!group_.member(copy).consensus) continue;
+      const Status status = group_[copy].status();
+      // A bench that stopped in the middle of a start looks like a replacement of the other copies.
+      if (status.superseded && tally_.restores_from_benches > 0) group_.restart(copy);
+      if (status.role != Role::halted || !status.detail.starts_with("no other disk knows")) continue;
+      require_a_reason_for_doubt(copy);
+      if (forgetful_.contains(copy)) {
+        // After an earlier loss, the others may have forgotten the starts that this backup knows.
+        if (!has_benches_ && marks_.empty() && group_.shape().copies == 3 && losses_.count(copy) == 1)
+          throw Error("a backup of copy {} is refused, though it has never run", copy);
+        ++tally_.replacements;
+        group_.restart(copy, Origin::empty, {});
+      } else {
+        ++tally_.vouches;
+        group_.restart(copy, Origin::vouched);
+      }
+    }
   }
 
   void end_faults() {
@@ -162,6 +286,7 @@ class RandomFaults {
     group_.proposals_per_step = 1;
     const Index goal = group_.committed() + 20;
     const auto healthy = [&] {
+      operate();
       for (CopyId copy = 0; copy < group_.shape().copies; ++copy) {
         if (group_[copy].committed() < goal) return false;
       }
@@ -179,15 +304,21 @@ class RandomFaults {
     throw Error("the shard did not recover:{}", states);
   }
 
+  bool has_benches_;
   std::mt19937_64 random_;
   Group group_;
   std::array<std::vector<MemoryLog::Image>, 3> backups_;
   std::array<bool, 3> retired_{};
-  std::optional<CopyId> forgetful_;  // The copy that has yet to recover from an old or empty disk.
+  std::array<std::vector<MemoryLog::Image>, 3> tried_;
+  std::set<CopyId> forgetful_;   // The copies that have yet to recover from an old or empty disk.
+  std::set<StartNumber> marks_;  // Of vouched starts.
+  std::multiset<CopyId> losses_;
+  bool any_restore_ = false;
+  Tally tally_;
 };
 
 }  // namespace
 
-std::uint64_t run_random_faults(std::uint64_t seed) { return RandomFaults(seed).run(); }
+Tally run_random_faults(std::uint64_t seed, Backups backups) { return RandomFaults(seed, backups).run(); }
 
 }  // namespace tw::replication::sim

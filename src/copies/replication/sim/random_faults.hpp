@@ -4,9 +4,18 @@
 
 namespace tw::replication::sim {
 
-/// Runs a shard through faults drawn from `seed`, ends them, and waits for every copy to be current under its
-/// planned leader. Throws Error if anything committed changes or is lost, or if the shard does not recover.
-/// Returns how many entries were committed while the faults went on.
-std::uint64_t run_random_faults(std::uint64_t seed);
+enum class Backups : std::uint8_t { untouched, tried_out };
+
+struct Tally {
+  std::uint64_t committed_under_faults = 0;
+  std::uint64_t restores_from_benches = 0;
+  std::uint64_t refills = 0;
+  std::uint64_t replacements = 0;  // This and the next are what refusals made the operator do.
+  std::uint64_t vouches = 0;
+};
+
+/// Runs one shard through faults chosen by `seed`, then ends them and waits for it to recover. Throws Error
+/// at any violation.
+Tally run_random_faults(std::uint64_t seed, Backups backups);
 
 }  // namespace tw::replication::sim

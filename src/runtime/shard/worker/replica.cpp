@@ -358,8 +358,9 @@ void Replica::keep_house(Duration now) {
   housekeeper_.inspect(now, consensus_->committed());
   mender_.scrub();
   incidents_.scrub();
-  // With other copies this can end, when an operator vouches for one of them.
   const replication::Status copy = consensus_->status();
+  if (copy.wants_refill) log_.repairs()->give_up(copy.detail);
+  // With other copies this can end, when an operator vouches for one of them.
   if (!std::exchange(stalled_, copy.role == replication::Role::halted) && stalled_) {
     if (copy.superseded) observer_.superseded(spec_, copy.by_earlier);
     if (spec_.copies.size() == 1 || copy.superseded) return halt(copy.detail);
@@ -413,10 +414,6 @@ void Replica::retire() {
   if (!halted_) keep_code(monotonic());  // The next leader must not try code that has just crashed here.
   consensus_->retire();
   if (leader_ && !can_hand_over()) leader_->wind_down();
-}
-
-void Replica::save_commit() {
-  if (!halted_) consensus_->save_commit();
 }
 
 bool Replica::can_hand_over() const { return !spec_.pinned && consensus_->status().has_current_follower; }

@@ -60,7 +60,6 @@ class Replica {
   [[nodiscard]] protocol::ShardStatus status(bool brief = false) const;
   void retire();
   [[nodiscard]] bool retired() const;
-  void save_commit();
   [[nodiscard]] const Counters& counters() const { return counters_; }
 
  private:

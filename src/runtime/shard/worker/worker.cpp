@@ -165,10 +165,6 @@ bool Worker::retired() const {
          std::ranges::all_of(replicas_, [](const auto& replica) { return replica.second->retired(); });
 }
 
-void Worker::save_commits() {
-  for (auto& [shard, replica] : replicas_) replica->save_commit();
-}
-
 Counters Worker::counters() const {
   Counters total = network_.counters();
   for (const auto& [shard, replica] : replicas_) total += replica->counters();

@@ -95,8 +95,6 @@ class Worker {
   void retire();
   /// Whether leaving now would drop no work in progress.
   [[nodiscard]] bool retired() const;
-  /// Call after the last poll, and let the logs settle.
-  void save_commits();
 
   [[nodiscard]] Counters counters() const;
 
