@@ -40,7 +40,7 @@ using ParamsOrNone = mp::mp_eval_or<NoParams, OwnParams, T>;
 /// Calls the `open` of a sink or a driver, if it has one.
 template <class T>
 void call_open(T& object, const abi::Identity& identity) {
-  if constexpr (has_open<T, ParamsOrNone<T>>)
+  if constexpr (has_open<T>)
     call_hook(open_hook, object, from_bytes<ParamsOrNone<T>>(identity.params), Self{identity});
 }
 

@@ -19,7 +19,7 @@ namespace tw {
 ///
 /// If either throws, the node logs why and starts a new one a second later.
 template <class T>
-struct Driver : detail::Owner {
+struct Driver : detail::Owner, detail::DriverHooks {
   using Value = T;
 };
 

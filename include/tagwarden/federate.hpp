@@ -17,7 +17,7 @@ namespace tw {
 ///     State initial(const Params&, const tw::Self&) const;             // Optional; else State{}.
 ///     static constexpr std::uint32_t state_version = 2;                // Optional; else 1.
 ///     static State migrate(std::uint32_t version, tw::ByteView saved); // Optional; for older versions.
-struct Federate : detail::Owner {};
+struct Federate : detail::Owner, detail::FederateHooks {};
 
 namespace detail {
 
@@ -166,7 +166,7 @@ class FederateType final : public abi::Type, public std::enable_shared_from_this
   };
 
   State initial_state(const Params& params, const Self& self) const {
-    if constexpr (has_initial<T, Params>) {
+    if constexpr (has_initial<T>) {
       return call_hook(initial_hook, prototype_, params, self);
     } else {
       return State{};
@@ -176,6 +176,10 @@ class FederateType final : public abi::Type, public std::enable_shared_from_this
   State restore(ByteView saved, std::uint32_t version) const {
     if (version == info_.state_version) return from_bytes<State>(saved);
     if constexpr (has_migrate<T>) {
+      static_assert(
+          requires { T::migrate(version, saved); },
+          "migrate is a hook: it is public and static, and one from a second base class needs `using "
+          "Base::migrate;`");
       if (version < info_.state_version) return T::migrate(version, saved);
     }
     refuse_state(info_, version);

@@ -2,21 +2,35 @@
 
 // The members that a type may leave out. One that it has is called, or does not compile.
 
+#include <fcntl.h>
+
+#include <concepts>
 #include <type_traits>
 
 #include "tagwarden/reactions.hpp"
 
 namespace tw::detail {
 
-struct HookNames {
-  int open, initial, migrate, fail_safe;
+// The base classes have a placeholder for each hook. A type has the hook unless the name still means that
+// placeholder, so one that is private, overloaded or a template is seen too.
+
+struct NoHook {};
+
+struct FederateHooks {
+  static constexpr NoHook initial{};
+  static constexpr NoHook migrate{};
 };
 
-struct Underivable {};
+struct DriverHooks {
+  /// It hides the C library's function, and so passes calls on to that.
+  static int open(const char* path, int flags, mode_t mode = 0, NoHook /*mark*/ = {}) {
+    return ::open(path, flags, mode);
+  }
+};
 
-/// A hook's name is ambiguous here if T has it too, even if it is overloaded, a template or private.
-template <class T>
-struct WithHookNames : std::conditional_t<std::is_final_v<T>, Underivable, T>, HookNames {};
+struct SinkHooks : DriverHooks {
+  static constexpr NoHook fail_safe{};
+};
 
 inline constexpr auto open_hook = [](auto& object, const auto&... given) -> decltype(object.open(given...)) {
   return object.open(given...);
@@ -33,21 +47,17 @@ concept TakesHook = std::is_invocable_v<Hook, T&, const Params&, const Self&> ||
     std::is_invocable_v<Hook, T&>;
 
 // clang-format off
-template <class T, class Params>
-constexpr bool has_open = !requires { &WithHookNames<T>::open; } || requires { &T::open; } ||
-                          TakesHook<decltype(open_hook), T, Params>;
-
-template <class T, class Params>
-constexpr bool has_initial = !requires { &WithHookNames<T>::initial; } || requires { &T::initial; } ||
-                             TakesHook<decltype(initial_hook), T, Params>;
+template <class T>
+constexpr bool has_open = !requires { { &T::open } -> std::same_as<decltype(&DriverHooks::open)>; };
 
 template <class T>
-constexpr bool has_migrate = !requires { &WithHookNames<T>::migrate; } || requires { &T::migrate; } ||
-                             requires(std::uint32_t version, ByteView saved) { T::migrate(version, saved); };
+constexpr bool has_initial = !requires { { &T::initial } -> std::same_as<const NoHook*>; };
 
 template <class T>
-constexpr bool has_fail_safe = !requires { &WithHookNames<T>::fail_safe; } || requires { &T::fail_safe; } ||
-                               requires(T& sink) { sink.fail_safe(); };
+constexpr bool has_migrate = !requires { { &T::migrate } -> std::same_as<const NoHook*>; };
+
+template <class T>
+constexpr bool has_fail_safe = !requires { { &T::fail_safe } -> std::same_as<const NoHook*>; };
 // clang-format on
 
 /// Calls `hook` with whichever of the Params and Self it takes.
@@ -55,7 +65,8 @@ template <class Hook, class T, class Params>
 auto call_hook(Hook hook, T& object, const Params& params, const Self& self) {
   static_assert(TakesHook<Hook, T, Params>,
                 "a member named open or initial is a hook: it is public, and takes (const Params&, const "
-                "tw::Self&) or fewer. Rename one that is something else");
+                "tw::Self&) or fewer. One from a second base class needs `using Base::open;` or `using "
+                "Base::initial;`. Rename one that is something else");
   if constexpr (std::is_invocable_v<Hook, T&, const Params&, const Self&>) {
     return hook(object, params, self);
   } else if constexpr (std::is_invocable_v<Hook, T&, const Params&>) {

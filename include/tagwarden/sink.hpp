@@ -23,7 +23,7 @@ namespace tw {
 /// On a pinned sink with a `command_period`, `fail_safe` runs when an owed command is not there by the sink's
 /// deadline, and when the node exits. It has another thread, so it may run during a callback. It has the
 /// sink's `time_limit`, as `open` and the callbacks do.
-struct Sink : detail::Owner {};
+struct Sink : detail::Owner, detail::SinkHooks {};
 
 /// A committed message. After a crash it may come again, with the same id.
 template <class T>
@@ -112,7 +112,13 @@ class SinkInstance final : public abi::Instance {
   }
 
   void fail_safe() override {
-    if constexpr (has_fail_safe<T>) sink_.fail_safe();
+    if constexpr (has_fail_safe<T>) {
+      static_assert(
+          requires { sink_.fail_safe(); },
+          "fail_safe is a hook: it is public, and one from a second base class needs `using "
+          "Base::fail_safe;`");
+      sink_.fail_safe();
+    }
   }
 
   [[nodiscard]] T& sink() { return sink_; }

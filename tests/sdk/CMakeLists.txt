@@ -1,7 +1,7 @@
 tagwarden_tests(sdk Tagwarden::sdk)
 
 set(refusals "captures nothing" "State by reference" "each Writer in writes" "sees a const State" "writes actions only"
-             "keep a count instead" "is a hook: it is public" "fail_safe.*private")
+             "keep a count instead" "open or initial is a hook" "fail_safe.*private" "using Base::migrate")
 add_test(NAME sdk.Compiler.RefusesCarelessHandlers
          COMMAND sh -c [[errors=$("$1" -std=c++20 -fsyntax-only -I"$2" refused_handlers.cxx 2>&1 | grep error:); shift 2
                          for text; do echo "$errors" | grep "$text" || exit 1; done]]

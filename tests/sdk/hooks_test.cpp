@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include "tagwarden/testing.hpp"
 
@@ -20,6 +21,25 @@ struct Journal : tw::Sink {
 };
 
 struct FinalJournal final : Journal {};
+
+struct Recording {
+  std::vector<std::string> calls;
+
+  void open() { calls.emplace_back("open"); }
+  void fail_safe() { calls.emplace_back("stop"); }
+};
+
+struct MixedJournal final : tw::Sink, Recording {
+  using Params = Journal::Params;
+  using Recording::fail_safe;
+  using Recording::open;
+
+  void declare(tw::Deliveries& /*deliver*/) {}
+};
+
+struct WithoutHooks final : tw::Sink {
+  static int open_null_device() { return open("/dev/null", O_WRONLY); }
+};
 
 struct Ledger : tw::Federate {
   struct Params {
@@ -50,5 +70,14 @@ TEST(Hooks, AreCalledThoughOverloaded) {
 }
 
 TEST(Hooks, AreCalledThoughTemplates) { EXPECT_EQ(tw::testing::Rig<Ledger>{}.state().balance, 1000); }
+
+TEST(Hooks, MayComeFromASecondBaseClass) {
+  EXPECT_THAT(calls_of<MixedJournal>(), testing::ElementsAre("open", "stop"));
+}
+
+TEST(Hooks, ASinkWithNoneStillCallsTheOpenOfTheCLibrary) {
+  static_assert(!tw::detail::has_open<WithoutHooks> && !tw::detail::has_fail_safe<WithoutHooks>);
+  EXPECT_EQ(::close(WithoutHooks::open_null_device()), 0);
+}
 
 }  // namespace

@@ -20,7 +20,7 @@ struct Careless : tw::Federate {
   }
 };
 
-class Secretive : public tw::Sink {
+class Secretive final : public tw::Sink {
   void open() {}
   void fail_safe() {}
 
@@ -29,3 +29,13 @@ class Secretive : public tw::Sink {
 };
 
 const auto would_never_be_opened_or_stopped = tw::catalog_of<Secretive>();
+
+struct Migrating {
+  static Careless::State migrate(std::uint32_t /*version*/, tw::ByteView /*saved*/) { return {}; }
+};
+
+struct Mixed : tw::Federate, Migrating {
+  void declare(tw::Reactions<Careless::State>& /*react*/) const {}
+};
+
+const auto lacks_a_using_declaration = tw::catalog_of<Mixed>();
