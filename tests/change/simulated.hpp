@@ -34,9 +34,9 @@ inline std::vector<change::SavedShard> read_copies(sim::Cluster& cluster, const 
 inline change::Carried carry(sim::Cluster& old, const abi::Catalog& old_code, const Plan& plan,
                              const abi::Catalog& code, const change::Drops& drops = {}) {
   storage::SimShelf shelf;
-  std::vector<Index> heirlooms(plan.shards.size());
-  std::iota(heirlooms.begin(), heirlooms.end(), 0);  // So each log starts elsewhere.
-  return change::carry(old.plan(), read_copies(old, old_code), plan, code, drops, shelf, heirlooms);
+  std::vector<Index> carried_pieces(plan.shards.size());
+  std::iota(carried_pieces.begin(), carried_pieces.end(), 0);  // So each log starts elsewhere.
+  return change::carry(old.plan(), read_copies(old, old_code), plan, code, drops, shelf, carried_pieces);
 }
 
 /// Its nodes are started at `now`, and its timers tick from `resume`.

@@ -79,7 +79,7 @@ INSTANTIATE_TEST_SUITE_P(Layouts, Formats, testing::Range(1U, format_version + 1
 TEST_P(Formats, AreReadWithTheFieldsThatTheyWereWrittenWith) {
   const std::string since_format_2 = GetParam() < 2 ? "" : Layouts::of<node::LastArithmetic>(GetParam());
   const std::string since_format_3 =
-      GetParam() < 3 ? "" : Layouts::of<node::LastClock, history::Heirloom>(GetParam());
+      GetParam() < 3 ? "" : Layouts::of<node::LastClock, history::CarriedPiece>(GetParam());
   const std::string now =
       since_format_2 + since_format_3 +
       Layouts::of<folder::Label, Plan, folder::NodePlan, storage::State, storage::SegmentHeader,

@@ -1,7 +1,7 @@
 #include "node/incident_news.hpp"
 
 #include "folder/incident_logs.hpp"
-#include "history/heirloom.hpp"
+#include "history/carried_piece.hpp"
 
 namespace tw::node {
 namespace {
@@ -27,7 +27,7 @@ protocol::IncidentNews IncidentNewsReader::read(protocol::PageCursor cursor) {
       if (!entry) break;
       bytes += entry->payload->size();
       auto page = from_bytes<history::IncidentPage>(*entry->payload);
-      std::erase_if(page.excerpts, history::is_heirloom);
+      std::erase_if(page.excerpts, history::is_carried_piece);
       std::ranges::move(page.excerpts, std::back_inserter(news.excerpts));
     }
     news.next.page = pages.position();

@@ -8,15 +8,15 @@ void CarriedGeneration::add(ShardId shard, history::Excerpt excerpt) {
 }
 
 void CarriedRecords::add(const history::Excerpt& wrapped) {
-  history::Heirloom heirloom = history::unwrap(wrapped);
-  carried_from_ = std::max(carried_from_.value_or(0), heirloom.carried_from);
-  Pieces& pieces = generations_[heirloom.generation];
-  for (history::Excerpt& excerpt : heirloom.excerpts) pieces.carried.add(heirloom.shard, std::move(excerpt));
-  if (heirloom.plan.empty()) return;
-  pieces.carried.plan_fingerprint = heirloom.plan_fingerprint;
-  pieces.plan_size = heirloom.plan_size;
-  Bytes& known = pieces.plan[heirloom.plan_offset];
-  if (known.size() < heirloom.plan.size()) known = std::move(heirloom.plan);
+  history::CarriedPiece piece = history::unwrap(wrapped);
+  carried_from_ = std::max(carried_from_.value_or(0), piece.carried_from);
+  Pieces& pieces = generations_[piece.generation];
+  for (history::Excerpt& excerpt : piece.excerpts) pieces.carried.add(piece.shard, std::move(excerpt));
+  if (piece.plan.empty()) return;
+  pieces.carried.plan_fingerprint = piece.plan_fingerprint;
+  pieces.plan_size = piece.plan_size;
+  Bytes& known = pieces.plan[piece.plan_offset];
+  if (known.size() < piece.plan.size()) known = std::move(piece.plan);
 }
 
 std::map<std::uint32_t, CarriedGeneration> CarriedRecords::take() {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "history/heirloom.hpp"
+#include "history/carried_piece.hpp"
 #include "model/plan.hpp"
 
 namespace tw::audit {
@@ -16,13 +16,13 @@ struct CarriedGeneration {
   void add(ShardId shard, history::Excerpt excerpt);
 };
 
-/// Puts earlier generations together again, from the heirlooms of any shards and copies.
+/// Puts earlier generations together again, from the carried pieces of any shards and copies.
 class CarriedRecords {
  public:
   /// Throws DecodeError.
   void add(const history::Excerpt& wrapped);
 
-  /// The highest that any heirloom gives. Nothing if there was none.
+  /// The highest that any carried piece gives. Nothing if there was none.
   [[nodiscard]] std::optional<std::uint32_t> carried_from() const { return carried_from_; }
   /// By generation, those whose plan is whole. A plan expires after its records.
   std::map<std::uint32_t, CarriedGeneration> take();

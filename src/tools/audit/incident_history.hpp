@@ -16,7 +16,7 @@ struct Generation {
 /// the logs. It is read once.
 class IncidentHistory {
  public:
-  /// Gives any heirlooms in its folders to `inherited`. Throws Error.
+  /// Gives any carried pieces in its folders to `inherited`. Throws Error.
   explicit IncidentHistory(const Generation& generation, CarriedRecords* inherited = nullptr);
 
   [[nodiscard]] const Plan& plan() const { return logs_ ? logs_->plan() : carried_plan_; }

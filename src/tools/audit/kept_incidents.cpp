@@ -19,7 +19,7 @@ std::optional<std::string> KeptIncidents::add(storage::LogReader pages, CarriedR
       oldest_page_ = std::min(oldest_page_, page.written);
       last = {page.written, page.through, std::move(page.missing)};
       for (history::Excerpt& excerpt : page.excerpts) {
-        if (!history::is_heirloom(excerpt)) {
+        if (!history::is_carried_piece(excerpt)) {
           add(std::move(excerpt));
         } else if (inherited != nullptr) {
           inherited->add(excerpt);

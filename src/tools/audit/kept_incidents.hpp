@@ -24,7 +24,7 @@ class KeptIncidents {
     Time until{};
   };
 
-  /// Takes one copy's pages, and gives their heirlooms to `inherited`. Returns the first damage in them,
+  /// Takes one copy's pages, and gives their carried pieces to `inherited`. Returns the first damage in them,
   /// which costs only the pages that it hides.
   std::optional<std::string> add(storage::LogReader pages, CarriedRecords* inherited = nullptr);
   void add(history::Excerpt excerpt);
@@ -42,7 +42,7 @@ class KeptIncidents {
   /// When the history begins, if no copy at hand ever had the records before that, and they could be within
   /// `retention`. Otherwise one of them has let those go.
   [[nodiscard]] std::optional<Time> never_kept_before(Duration retention) const;
-  /// There were records, or heirlooms, before the first entry that was passed on.
+  /// There were records, or carried pieces, before the first entry that was passed on.
   [[nodiscard]] bool lacks_its_beginning() const { return lacks_its_beginning_; }
 
  private:

@@ -130,7 +130,7 @@ std::optional<Edit> find_gained_value(const Lineage& lineage, const Plan& stored
 }  // namespace
 
 Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
-              const Drops& drops, Shelf& shelf, const std::vector<Index>& heirlooms) {
+              const Drops& drops, Shelf& shelf, const std::vector<Index>& carried_pieces) {
   const Atlas new_atlas{after};
   const Plan before = with_facts_of_senders(with_facts_of_last_code(stored, copies), new_atlas);
   const Atlas old_atlas{before};
@@ -166,7 +166,7 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   if (review.refused()) return carried;
   for (const ShardSpec& shard : after.shards) {
     carried.seeds.push_back(make_seed(shard, std::move(heirs[shard.id]), still.stop,
-                                      heirlooms.empty() ? 0 : heirlooms[shard.id]));
+                                      carried_pieces.empty() ? 0 : carried_pieces[shard.id]));
   }
   return carried;
 }

@@ -20,9 +20,9 @@ struct Carried {
   std::vector<Seed> seeds;  // By new shard. There are none if it is refused, or changes nothing.
 };
 
-/// `copies` are of the shards of `stored`, and `code` is the module of `after`. `heirlooms` has a count for
-/// each of its shards, or is empty. Throws Error if a drop names nothing.
+/// `copies` are of the shards of `stored`, and `code` is the module of `after`. `carried_pieces` has a count
+/// for each of its shards, or is empty. Throws Error if a drop names nothing.
 Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
-              const Drops& drops, Shelf& shelf, const std::vector<Index>& heirlooms = {});
+              const Drops& drops, Shelf& shelf, const std::vector<Index>& carried_pieces = {});
 
 }  // namespace tw::change

@@ -48,30 +48,30 @@ void require_every_node(const Cluster& cluster, const std::vector<Export>& expor
   }
 }
 
-std::vector<Bequest> take_bequests(std::vector<Export>& exports, const Plan& before, Bytes plan_before,
-                                   const Plan& after) {
-  Testator testator{exports.front().identity, std::move(plan_before)};
+std::vector<WrappedPieces> take_records(std::vector<Export>& exports, const Plan& before, Bytes plan_before,
+                                        const Plan& after) {
+  GenerationRecords records{exports.front().identity, std::move(plan_before)};
   for (const ShardSpec& shard : before.shards)
-    testator.incident_quotas.push_back(shard.retention.incident_quota_bytes);
+    records.incident_quotas.push_back(shard.retention.incident_quota_bytes);
   for (Export& each : exports) {
-    testator.has_all_copies &= each.records.size() == each.shards.size();
-    std::ranges::move(std::exchange(each.records, {}), std::back_inserter(testator.copies));
+    records.has_all_copies &= each.records.size() == each.shards.size();
+    std::ranges::move(std::exchange(each.records, {}), std::back_inserter(records.copies));
   }
-  return bequeath(std::move(testator), after);
+  return carry_records(std::move(records), after);
 }
 
 Carried carry_exports(const Plan& before, std::vector<Export>& exports, const config::Prepared& after,
-                      const std::vector<Bequest>& bequests, const Options& options) {
+                      const std::vector<WrappedPieces>& records, const Options& options) {
   options.progress(fmt::format("carrying {} federates over to {} shards", before.placements.size(),
                                after.plan.shards.size()));
   std::vector<SavedShard> copies;
   for (Export& each : exports) std::ranges::move(std::exchange(each.shards, {}), std::back_inserter(copies));
   const bool running =
       std::ranges::any_of(copies, [](const SavedShard& copy) { return copy.tables.stop == no_stop_yet; });
-  std::vector<Index> heirlooms(bequests.size());
-  std::ranges::transform(bequests, heirlooms.begin(), &Bequest::size);
+  std::vector<Index> carried_pieces(records.size());
+  std::ranges::transform(records, carried_pieces.begin(), &WrappedPieces::size);
   Carried carried = carry(before, std::move(copies), after.plan, after.catalog, options.drops,
-                          *storage::open_shelf(fs::temp_directory_path()), heirlooms);
+                          *storage::open_shelf(fs::temp_directory_path()), carried_pieces);
   carried.review.running = running;
   carried.review.stop = std::max(carried.review.stop, Tag{});
   carried.review.generation = exports.front().identity.generation + (carried.review.edits.empty() ? 0 : 1);
@@ -79,7 +79,7 @@ Carried carry_exports(const Plan& before, std::vector<Export>& exports, const co
 }
 
 Manifest write_pack(const fs::path& pack, const std::vector<Export>& exports, const Plan& plan,
-                    const std::vector<Seed>& seeds, const std::vector<Bequest>& bequests) {
+                    const std::vector<Seed>& seeds, const std::vector<WrappedPieces>& records) {
   Manifest manifest{exports.front().identity, exports.front().identity};
   manifest.after.plan_fingerprint = folder::fingerprint(plan);
   ++manifest.after.generation;
@@ -89,7 +89,7 @@ Manifest write_pack(const fs::path& pack, const std::vector<Export>& exports, co
   folder::Packer{plan}.write(pack);
   for (ShardId shard = 0; shard < seeds.size(); ++shard) {
     folder::store(pack / seed_file(shard), seeds[shard], folder::seed_of(manifest.after, shard));
-    folder::store(pack / bequest_file(shard), bequests[shard], folder::seed_of(manifest.after, shard));
+    folder::store(pack / pieces_file(shard), records[shard], folder::seed_of(manifest.after, shard));
   }
   folder::store(pack / manifest_file, manifest, manifest_seed);
   return manifest;
@@ -156,15 +156,15 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
   require_every_node(before.cluster, exports, options);
   for (std::size_t node = 0; node < folders.size() && !options.dry_run; ++node)
     exports[node].records = read_records(folders[node], options.progress);
-  const std::vector<Bequest> bequests = take_bequests(
+  const std::vector<WrappedPieces> records = take_records(
       exports, before, folder::read_file(folders.front().path() / folder::plan_file), after.plan);
-  Carried carried = carry_exports(before, exports, after, bequests, options);
+  Carried carried = carry_exports(before, exports, after, records, options);
   review = std::move(carried.review);
   if (options.dry_run || carried.seeds.empty()) return false;
 
   for (std::size_t node = 0; node < folders.size(); ++node) exports[node].folder = freeze(held[node]);
   discard(data / local_pack);
-  write_pack(data / local_pack, exports, after.plan, carried.seeds, bequests);
+  write_pack(data / local_pack, exports, after.plan, carried.seeds, records);
   return true;
 }
 
@@ -243,11 +243,11 @@ Combined combine(const std::vector<fs::path>& files, const fs::path& pack, const
   const config::Prepared after =
       prepare_successor(*before, options.federation, new_cluster(options, before->cluster));
   require_every_node(before->cluster, exports, options);
-  const std::vector<Bequest> bequests = take_bequests(exports, *before, std::move(plan_file), after.plan);
-  Carried carried = carry_exports(*before, exports, after, bequests, options);
+  const std::vector<WrappedPieces> records = take_records(exports, *before, std::move(plan_file), after.plan);
+  Carried carried = carry_exports(*before, exports, after, records, options);
   Combined combined{std::move(carried.review)};
   if (options.dry_run || carried.seeds.empty()) return combined;
-  combined.identity = write_pack(pack, exports, after.plan, carried.seeds, bequests).after;
+  combined.identity = write_pack(pack, exports, after.plan, carried.seeds, records).after;
   combined.review.made = true;
   return combined;
 }

@@ -2,7 +2,7 @@
 
 // The files that go from host to host during a change. docs/formats.md describes them.
 
-#include "change/bequest.hpp"
+#include "change/carry_records.hpp"
 #include "change/seed.hpp"
 #include "folder/files.hpp"
 
@@ -38,7 +38,8 @@ inline constexpr std::uint64_t export_seed = 0x6578706f7274;  // So that no othe
 inline constexpr std::uint64_t manifest_seed = 0x6368616e6765;
 
 inline std::string seed_file(ShardId shard) { return fmt::format("shard-{}.seed", shard); }
-inline std::string bequest_file(ShardId shard) { return fmt::format("shard-{}.bequest", shard); }
+/// The name stays as it was released, so that a change that was cut short can be finished.
+inline std::string pieces_file(ShardId shard) { return fmt::format("shard-{}.bequest", shard); }
 
 /// Told of each step, as a line for a person.
 using Progress = std::function<void(const std::string&)>;

@@ -45,10 +45,10 @@ void stage(const fs::path& pack, const Manifest& manifest, const std::string& no
     const std::uint64_t owner = folder::seed_of(manifest.after, shard.id);
     Seed seed = folder::load<Seed>(pack / seed_file(shard.id), owner);
     storage::Waiter waiter;
-    if (heirlooms_before(seed) > 0) {
+    if (carried_pieces_before(seed) > 0) {
       const auto pages = storage::open_log(folder::incident_log_path(staged, shard.id),
                                            shard::incident_log_options(shard.retention, waiter.wake()));
-      plant(*pages, folder::load<Bequest>(pack / bequest_file(shard.id), owner));
+      plant(*pages, folder::load<WrappedPieces>(pack / pieces_file(shard.id), owner));
       waiter.until_synced(*pages);
     }
     const auto log = storage::open_log(staging / folder::log_directory(shard.id), {.wake = waiter.wake()});

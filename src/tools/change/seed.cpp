@@ -10,22 +10,22 @@ namespace tw::change {
 namespace {
 
 /// A log that starts at 1 starts from the federates' initial states.
-constexpr Index first_after(Index heirlooms) { return heirlooms + 2; }
+constexpr Index first_after(Index carried_pieces) { return carried_pieces + 2; }
 constexpr Term first_term = 1;
 constexpr std::size_t entry_bytes = std::size_t{256} << 10U;
 constexpr std::size_t largest_entry_bytes = std::size_t{128} << 20U;
 
 class Sower {
  public:
-  Sower(Time stop, Index heirlooms) : stop_(stop), heirlooms_(heirlooms) {}
+  Sower(Time stop, Index carried_pieces) : stop_(stop), carried_pieces_(carried_pieces) {}
 
   history::Writer batch;
   bool thin = true;
   Seed seed;
 
-  [[nodiscard]] Index open_index() const { return first_after(heirlooms_) + seed.size(); }
+  [[nodiscard]] Index open_index() const { return first_after(carried_pieces_) + seed.size(); }
   void seal(Index round = 0) {
-    if (!batch.empty()) seed.push_back({thin, batch.seal({stop_, round, heirlooms_})});
+    if (!batch.empty()) seed.push_back({thin, batch.seal({stop_, round, carried_pieces_})});
   }
   void seal_if_full() {
     if (batch.size() >= entry_bytes) seal();
@@ -33,7 +33,7 @@ class Sower {
 
  private:
   Time stop_;
-  Index heirlooms_;
+  Index carried_pieces_;
 };
 
 /// Subscribers to one channel lack the same messages, each from its own place on.
@@ -69,18 +69,18 @@ void sow_messages(const ShardSpec& spec, Inheritance& heir, Sower& sower) {
 
 }  // namespace
 
-Seed make_seed(const ShardSpec& spec, Inheritance inheritance, Tag stop, Index heirlooms) {
+Seed make_seed(const ShardSpec& spec, Inheritance inheritance, Tag stop, Index carried_pieces) {
   history::Checkpoint& tables = inheritance.tables;
   const shard::Tables unused{spec};
   tables.inbound = unused.inbound;
   tables.next_arrivals = unused.next_arrivals;
   tables.subscribers = unused.subscribers;
-  tables.sinks_done = first_after(heirlooms) - 1;
+  tables.sinks_done = first_after(carried_pieces) - 1;
   tables.stop = stop;
   tables.stop_made = Time::min();
   for (history::Gap& gap : tables.gaps) gap.strays.clear();  // They are numbered as in the old shard.
 
-  Sower sower{stop.time, heirlooms};
+  Sower sower{stop.time, carried_pieces};
   sow_messages(spec, inheritance, sower);
   sower.thin = false;
   const Index checkpoint = sower.open_index();
@@ -102,13 +102,13 @@ Seed make_seed(const ShardSpec& spec, Inheritance inheritance, Tag stop, Index h
   return std::move(sower.seed);
 }
 
-Index heirlooms_before(const Seed& seed) {
+Index carried_pieces_before(const Seed& seed) {
   ByteView batch = seed.at(0).batch;
   return history::take_header(batch).noted;
 }
 
 void plant(storage::Log& log, Seed seed) {
-  const Index first_index = first_after(heirlooms_before(seed));
+  const Index first_index = first_after(carried_pieces_before(seed));
   log.restart_after(first_index - 1, first_term);
   for (SeedEntry& entry : seed) {
     log.append({log.last() + 1, first_term, first_index, entry.thin,

@@ -23,12 +23,12 @@ struct SeedEntry {
 };
 using Seed = std::vector<SeedEntry>;
 
-/// The log starts after the entries that its `heirlooms` pass for, and counts those as noteworthy. Throws
-/// Error if a federate has more than an entry can hold.
-Seed make_seed(const ShardSpec& spec, Inheritance inheritance, Tag stop, Index heirlooms);
+/// The log starts after the entries that its `carried_pieces` pass for, and counts those as noteworthy.
+/// Throws Error if a federate has more than an entry can hold.
+Seed make_seed(const ShardSpec& spec, Inheritance inheritance, Tag stop, Index carried_pieces);
 
 /// There are none in a seed of format 1 or 2.
-Index heirlooms_before(const Seed& seed);
+Index carried_pieces_before(const Seed& seed);
 
 /// Fills an empty log. Each copy gets the same, and then starts as one that has taken part before.
 void plant(storage::Log& log, Seed seed);

@@ -8,7 +8,7 @@
 namespace tw::history {
 
 /// Some excerpts of an earlier generation's shard, or a piece of that generation's plan, or neither.
-struct Heirloom {
+struct CarriedPiece {
   std::uint32_t carried_from = 0;  // No generation from this one on was left behind, wholly or in part.
   std::uint32_t generation = 0;
   std::uint32_t shard = 0;
@@ -25,17 +25,17 @@ inline BatchHeader header_of(const Excerpt& excerpt) {
 }
 
 /// The header of any other excerpt has its own index as `noted`.
-inline bool is_heirloom(const Excerpt& excerpt) { return header_of(excerpt).noted == 0; }
+inline bool is_carried_piece(const Excerpt& excerpt) { return header_of(excerpt).noted == 0; }
 
-inline Excerpt wrap(const Heirloom& heirloom, Index index, Time sealed) {
+inline Excerpt wrap(const CarriedPiece& piece, Index index, Time sealed) {
   Excerpt excerpt{.index = index, .batch = to_bytes(BatchHeader{sealed})};
-  encode(excerpt.batch, heirloom);
+  encode(excerpt.batch, piece);
   return excerpt;
 }
 
 /// Throws DecodeError.
-inline Heirloom unwrap(const Excerpt& excerpt) {
-  return from_bytes<Heirloom>(ByteView{excerpt.batch}.subspan(batch_header_bytes));
+inline CarriedPiece unwrap(const Excerpt& excerpt) {
+  return from_bytes<CarriedPiece>(ByteView{excerpt.batch}.subspan(batch_header_bytes));
 }
 
 }  // namespace tw::history

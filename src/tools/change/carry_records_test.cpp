@@ -1,4 +1,4 @@
-#include "change/bequest.hpp"
+#include "change/carry_records.hpp"
 
 #include <gmock/gmock.h>
 
@@ -17,9 +17,9 @@ history::Excerpt excerpt(Index index, Time sealed = {}, std::size_t bytes = 100)
   return made;
 }
 
-class Bequests : public testing::Test {
+class CarryRecords : public testing::Test {
  protected:
-  Bequests() {
+  CarryRecords() {
     after_.shards.resize(2);
     after_.shards[1].id = 1;
     after_.shards[0].copies.resize(1);
@@ -33,9 +33,9 @@ class Bequests : public testing::Test {
   /// What the shard with three copies gets.
   audit::CarriedRecords carry(std::vector<SavedRecords> copies) const {
     audit::CarriedRecords records;
-    const std::vector<Bequest> bequests =
-        bequeath({{}, plan_, std::move(copies), true, {1U << 20U, 1U << 20U}}, after_);
-    for (const history::Excerpt& heirloom : bequests.at(1)) records.add(heirloom);
+    const std::vector<WrappedPieces> shards =
+        carry_records({{}, plan_, std::move(copies), true, {1U << 20U, 1U << 20U}}, after_);
+    for (const history::Excerpt& piece : shards.at(1)) records.add(piece);
     return records;
   }
 
@@ -43,40 +43,40 @@ class Bequests : public testing::Test {
   Bytes plan_;
 };
 
-TEST_F(Bequests, HaveWhatAnyCopyKeptAndOnlyTheLatestCopysTail) {
+TEST_F(CarryRecords, HaveWhatAnyCopyKeptAndOnlyTheLatestCopysTail) {
   const audit::CarriedGeneration carried =
       carry({{0, 1, 9, {excerpt(1)}, {excerpt(9)}}, {0, 2, 8, {excerpt(3)}, {excerpt(8)}}}).take().at(0);
   EXPECT_THAT(carried.shards.at(0), ElementsAre(Key(1), Key(3), Key(8)));
   EXPECT_EQ(carried.plan, plan_);
 }
 
-TEST_F(Bequests, LeaveOutWhatHasExpired) {
+TEST_F(CarryRecords, LeaveOutWhatHasExpired) {
   audit::CarriedRecords records = carry({{0, 1, 2, {excerpt(1, 0h), excerpt(2, 2h)}}});
   EXPECT_EQ(records.carried_from(), 0);
   EXPECT_THAT(records.take().at(0).shards.at(0), ElementsAre(Key(2)));
 }
 
-TEST_F(Bequests, KeepTheNewestWithinTheQuotaAndSayThatOthersWereLeftBehind) {
+TEST_F(CarryRecords, KeepTheNewestWithinTheQuotaAndSayThatOthersWereLeftBehind) {
   audit::CarriedRecords records =
       carry({{0, 1, 1, {excerpt(1, 2s, 600'000)}}, {1, 1, 1, {excerpt(1, 1s, 600'000)}}});
   EXPECT_EQ(records.carried_from(), 1);
   EXPECT_THAT(records.take().at(0).shards, ElementsAre(Key(0)));
 }
 
-TEST_F(Bequests, SayThatRecordsHadBeenCrowdedOut) {
-  const auto heirloom = [](Index index) { return history::wrap({}, index, {}); };
+TEST_F(CarryRecords, SayThatRecordsHadBeenCrowdedOut) {
+  const auto piece = [](Index index) { return history::wrap({}, index, {}); };
   const history::Excerpt large = excerpt(9, {}, 600'000);
-  const SavedRecords crowded{0, 1, 9, {heirloom(2), large}};
+  const SavedRecords crowded{0, 1, 9, {piece(2), large}};
   EXPECT_EQ(carry({crowded}).carried_from(), 1);
-  EXPECT_EQ(carry({crowded, {0, 1, 9, {heirloom(1), heirloom(2), large}}}).carried_from(), 0);
-  EXPECT_EQ(carry({{0, 1, 9, {heirloom(2), excerpt(9)}}}).carried_from(), 0) << "the first has expired";
+  EXPECT_EQ(carry({crowded, {0, 1, 9, {piece(1), piece(2), large}}}).carried_from(), 0);
+  EXPECT_EQ(carry({{0, 1, 9, {piece(2), excerpt(9)}}}).carried_from(), 0) << "the first has expired";
 
   history::Excerpt later = large;
   later.before = history::BatchHeader{{}, 0, 5};
   EXPECT_EQ(carry({{0, 1, 9, {later}}}).carried_from(), 1);
 }
 
-TEST_F(Bequests, SayThatNoCopyCouldPassOnAll) {
+TEST_F(CarryRecords, SayThatNoCopyCouldPassOnAll) {
   const SavedRecords partial{0, 1, 9, {excerpt(9)}, {}, true};
   EXPECT_EQ(carry({partial, partial}).carried_from(), 1);
   EXPECT_EQ(carry({partial, {0, 1, 9, {excerpt(1), excerpt(9)}}}).carried_from(), 0);

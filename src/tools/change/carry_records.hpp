@@ -3,7 +3,7 @@
 // The timeout and tardy records that a change carries into the new shards' incident logs.
 
 #include "folder/data_folder.hpp"
-#include "history/heirloom.hpp"
+#include "history/carried_piece.hpp"
 
 namespace tw::change {
 
@@ -12,7 +12,7 @@ struct SavedRecords {
   ShardId shard = 0;
   Term term = 0;  // Of its log's last entry.
   Index last = 0;
-  std::vector<history::Excerpt> kept;  // From its incident log, so committed. With any heirlooms.
+  std::vector<history::Excerpt> kept;  // From its incident log, so committed. With any carried pieces.
   std::vector<history::Excerpt> tail;  // Later ones from its log. Only the latest copy's count.
   bool is_partial = false;             // It never had some, cannot read them, or has too many to pass on.
 };
@@ -21,10 +21,10 @@ struct SavedRecords {
 std::vector<SavedRecords> read_records(const folder::FolderView& folder,
                                        const std::function<void(const std::string&)>& complain);
 
-/// Wrapped heirlooms, numbered from 1, and oldest first.
-using Bequest = std::vector<history::Excerpt>;
+/// Numbered from 1, and oldest first.
+using WrappedPieces = std::vector<history::Excerpt>;
 
-struct Testator {
+struct GenerationRecords {
   folder::Identity identity;
   Bytes plan;  // Its file.
   std::vector<SavedRecords> copies;
@@ -33,9 +33,9 @@ struct Testator {
 };
 
 /// One for each shard of `after`, and none is empty.
-std::vector<Bequest> bequeath(Testator testator, const Plan& after);
+std::vector<WrappedPieces> carry_records(GenerationRecords records, const Plan& after);
 
 /// Fills an empty incident log.
-void plant(storage::Log& pages, Bequest bequest);
+void plant(storage::Log& pages, WrappedPieces pieces);
 
 }  // namespace tw::change

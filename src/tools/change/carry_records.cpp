@@ -1,4 +1,4 @@
-#include "change/bequest.hpp"
+#include "change/carry_records.hpp"
 
 #include <deque>
 
@@ -8,14 +8,14 @@
 namespace tw::change {
 namespace {
 
+using history::CarriedPiece;
 using history::Excerpt;
-using history::Heirloom;
 
 /// An export is one file, and is held in memory.
 constexpr std::size_t most_bytes_per_node = std::size_t{1} << 30U;
 /// As for the pages that a copy writes itself.
-constexpr std::uint64_t largest_heirloom_bytes = 128 * std::uint64_t{1024};
-constexpr std::uint64_t heirlooms_per_quota = 256;
+constexpr std::uint64_t largest_piece_bytes = 128 * std::uint64_t{1024};
+constexpr std::uint64_t pieces_per_quota = 256;
 
 std::size_t size_of(const Excerpt& excerpt) { return sizeof excerpt + excerpt.batch.size(); }
 Time sealed(const Excerpt& excerpt) { return history::header_of(excerpt).sealed; }
@@ -75,20 +75,20 @@ bool keep_newest(std::vector<Excerpt>& excerpts, std::size_t most_bytes) {
   return drops;
 }
 
-struct Estate {
+struct Gathered {
   std::map<std::uint32_t, audit::CarriedGeneration> generations;
   std::uint32_t carried_from = 0;
   Time latest{};
 };
 
 /// Whether some shard's first records may have gone for lack of room, and not for their age.
-bool was_crowded(const Testator& testator) {
+bool was_crowded(const GenerationRecords& records) {
   struct Kept {
     const Excerpt* first = nullptr;
     std::uint64_t most_bytes = 0;
   };
   std::map<ShardId, Kept> shards;
-  for (const SavedRecords& copy : testator.copies) {
+  for (const SavedRecords& copy : records.copies) {
     Kept& kept = shards[copy.shard];
     std::uint64_t bytes = 0;
     for (const Excerpt& excerpt : copy.kept) {
@@ -99,32 +99,31 @@ bool was_crowded(const Testator& testator) {
   }
   return std::ranges::any_of(shards, [&](const auto& shard) {
     const auto [first, bytes] = shard.second;
-    if (first == nullptr || !audit::crowds(bytes, testator.incident_quotas.at(shard.first))) return false;
-    return history::is_heirloom(*first) ? first->index > 1 : first->before && first->before->noted > 0;
+    if (first == nullptr || !audit::crowds(bytes, records.incident_quotas.at(shard.first))) return false;
+    return history::is_carried_piece(*first) ? first->index > 1 : first->before && first->before->noted > 0;
   });
 }
 
-bool has_a_full_copy_of_each(const Testator& testator) {
+bool has_a_full_copy_of_each(const GenerationRecords& records) {
   std::map<ShardId, bool> has_one;
-  for (const SavedRecords& copy : testator.copies) has_one[copy.shard] |= !copy.is_partial && copy.last > 0;
+  for (const SavedRecords& copy : records.copies) has_one[copy.shard] |= !copy.is_partial && copy.last > 0;
   return std::ranges::all_of(has_one, [](const auto& shard) { return shard.second; });
 }
 
-Estate gather(Testator testator) {
-  const bool is_whole =
-      testator.has_all_copies && has_a_full_copy_of_each(testator) && !was_crowded(testator);
+Gathered gather(GenerationRecords records) {
+  const bool is_whole = records.has_all_copies && has_a_full_copy_of_each(records) && !was_crowded(records);
   const auto rank = [](const SavedRecords& copy) { return std::pair{copy.term, copy.last}; };
   std::map<ShardId, std::pair<Term, Index>> best;
-  for (const SavedRecords& copy : testator.copies) best[copy.shard] = std::max(best[copy.shard], rank(copy));
+  for (const SavedRecords& copy : records.copies) best[copy.shard] = std::max(best[copy.shard], rank(copy));
 
   audit::CarriedRecords inherited;
-  audit::CarriedGeneration ending{testator.identity.plan_fingerprint, std::move(testator.plan)};
-  Estate estate;
-  for (SavedRecords& copy : testator.copies) {
+  audit::CarriedGeneration ending{records.identity.plan_fingerprint, std::move(records.plan)};
+  Gathered gathered;
+  for (SavedRecords& copy : records.copies) {
     if (rank(copy) == best[copy.shard]) std::ranges::move(copy.tail, std::back_inserter(copy.kept));
     for (Excerpt& excerpt : std::exchange(copy.kept, {})) {
-      estate.latest = std::max(estate.latest, sealed(excerpt));
-      if (history::is_heirloom(excerpt)) {
+      gathered.latest = std::max(gathered.latest, sealed(excerpt));
+      if (history::is_carried_piece(excerpt)) {
         inherited.add(excerpt);
       } else {
         ending.add(copy.shard, std::move(excerpt));
@@ -136,43 +135,43 @@ Estate gather(Testator testator) {
     const Excerpt& first = shard.second.begin()->second;
     return first.before && first.before->noted > 0;
   });
-  const std::uint32_t generation = testator.identity.generation;
-  estate.carried_from =
+  const std::uint32_t generation = records.identity.generation;
+  gathered.carried_from =
       is_whole ? inherited.carried_from().value_or(outlived ? 0 : generation) : generation + 1;
-  estate.generations = inherited.take();
-  estate.generations[generation] = std::move(ending);
-  return estate;
+  gathered.generations = inherited.take();
+  gathered.generations[generation] = std::move(ending);
+  return gathered;
 }
 
-/// Makes one new shard's bequest.
-class Heir {
+/// Makes one new shard's pieces.
+class PieceCutter {
  public:
-  Heir(const Retention& retention, const Estate& estate)
+  PieceCutter(const Retention& retention, const Gathered& gathered)
       : retention_(retention),
-        piece_bytes_(std::min(largest_heirloom_bytes, retention.incident_quota_bytes / heirlooms_per_quota)),
-        carried_from_(estate.carried_from),
-        latest_(estate.latest) {}
+        piece_bytes_(std::min(largest_piece_bytes, retention.incident_quota_bytes / pieces_per_quota)),
+        carried_from_(gathered.carried_from),
+        latest_(gathered.latest) {}
 
   void add_records(std::uint32_t generation, ShardId shard, std::map<Index, Excerpt> excerpts) {
     std::size_t bytes = piece_bytes_;
     for (auto& [index, excerpt] : excerpts) {
       if (later_by(sealed(excerpt), retention_.incidents) < latest_) continue;
       if (bytes >= piece_bytes_) {
-        open_.push_back({.heirloom = {carried_from_, generation, shard}});
+        open_.push_back({.content = {carried_from_, generation, shard}});
         bytes = 0;
       }
       bytes += size_of(excerpt);
       open_.back().sealed = std::max(open_.back().sealed, sealed(excerpt));
-      open_.back().heirloom.excerpts.push_back(std::move(excerpt));
+      open_.back().content.excerpts.push_back(std::move(excerpt));
     }
   }
 
   /// Pages are dropped in order, so the plan follows its records.
   void end_generation(std::uint32_t generation, const audit::CarriedGeneration& carried) {
     if (open_.empty()) return;
-    std::ranges::stable_sort(open_, {}, &Piece::sealed);
+    std::ranges::stable_sort(open_, {}, &OpenPiece::sealed);
     const Time end = open_.back().sealed;
-    for (const Piece& piece : std::exchange(open_, {})) add(piece.heirloom, piece.sealed);
+    for (const OpenPiece& piece : std::exchange(open_, {})) add(piece.content, piece.sealed);
     for (std::size_t offset = 0; offset < carried.plan.size(); offset += piece_bytes_) {
       const ByteView piece =
           ByteView{carried.plan}.subspan(offset, std::min(piece_bytes_, carried.plan.size() - offset));
@@ -186,22 +185,22 @@ class Heir {
     }
   }
 
-  Bequest finish() {
+  WrappedPieces finish() {
     wrapped_.push_back(history::wrap({carried_from_}, 0, latest_));
-    Bequest bequest{std::move_iterator{wrapped_.begin()}, std::move_iterator{wrapped_.end()}};
-    for (Index index = 0; Excerpt & excerpt : bequest) excerpt.index = ++index;
-    return bequest;
+    WrappedPieces pieces{std::move_iterator{wrapped_.begin()}, std::move_iterator{wrapped_.end()}};
+    for (Index index = 0; Excerpt & excerpt : pieces) excerpt.index = ++index;
+    return pieces;
   }
 
  private:
-  struct Piece {
-    Heirloom heirloom;
+  struct OpenPiece {
+    CarriedPiece content;
     Time sealed = Time::min();
   };
 
   /// A copy would drop what is past the quota at once. Such a generation counts as left behind.
-  void add(const Heirloom& heirloom, Time time) {
-    bytes_ += size_of(wrapped_.emplace_back(history::wrap(heirloom, 0, time)));
+  void add(const CarriedPiece& piece, Time time) {
+    bytes_ += size_of(wrapped_.emplace_back(history::wrap(piece, 0, time)));
     for (; wrapped_.size() > 1 && bytes_ > retention_.incident_quota_bytes; wrapped_.pop_front()) {
       bytes_ -= size_of(wrapped_.front());
       carried_from_ = std::max(carried_from_, history::unwrap(wrapped_.front()).generation + 1);
@@ -212,7 +211,7 @@ class Heir {
   std::size_t piece_bytes_;
   std::uint32_t carried_from_;
   Time latest_;
-  std::vector<Piece> open_;
+  std::vector<OpenPiece> open_;
   std::deque<Excerpt> wrapped_;
   std::size_t bytes_ = 0;
 };
@@ -259,24 +258,24 @@ std::vector<SavedRecords> read_records(const folder::FolderView& folder,
   return copies;
 }
 
-std::vector<Bequest> bequeath(Testator testator, const Plan& after) {
-  Estate estate = gather(std::move(testator));
-  std::vector<Heir> heirs;
-  heirs.reserve(after.shards.size());
-  for (const ShardSpec& shard : after.shards) heirs.emplace_back(shard.retention, estate);
+std::vector<WrappedPieces> carry_records(GenerationRecords records, const Plan& after) {
+  Gathered gathered = gather(std::move(records));
+  std::vector<PieceCutter> cutters;
+  cutters.reserve(after.shards.size());
+  for (const ShardSpec& shard : after.shards) cutters.emplace_back(shard.retention, gathered);
   const std::vector<ShardId> keepers = with_most_copies(after);
-  for (auto& [generation, carried] : estate.generations) {
+  for (auto& [generation, carried] : gathered.generations) {
     for (auto& [shard, excerpts] : carried.shards)
-      heirs[keepers[shard % keepers.size()]].add_records(generation, shard, std::move(excerpts));
-    for (Heir& heir : heirs) heir.end_generation(generation, carried);
+      cutters[keepers[shard % keepers.size()]].add_records(generation, shard, std::move(excerpts));
+    for (PieceCutter& cutter : cutters) cutter.end_generation(generation, carried);
   }
-  std::vector<Bequest> bequests(heirs.size());
-  std::ranges::transform(heirs, bequests.begin(), &Heir::finish);
-  return bequests;
+  std::vector<WrappedPieces> pieces(cutters.size());
+  std::ranges::transform(cutters, pieces.begin(), &PieceCutter::finish);
+  return pieces;
 }
 
-void plant(storage::Log& pages, Bequest bequest) {
-  for (Excerpt& excerpt : bequest) {
+void plant(storage::Log& pages, WrappedPieces pieces) {
+  for (Excerpt& excerpt : pieces) {
     history::IncidentPage page{sealed(excerpt), excerpt.index};
     page.excerpts.push_back(std::move(excerpt));
     pages.append({.index = pages.last() + 1, .payload = std::make_shared<const Bytes>(to_bytes(page))});
