@@ -54,8 +54,8 @@ TEST_F(KeyedFleet, AStateAndACertificateStayWithTheirMember) {
     publish("gate[2]", 100);
   });
   write_fleet("Kran Süd\nAGV-2\nAGV-1\n", "");
-  expect_refusal({"up", "fleet.toml", "--data=data"}, "rows have moved in the table of adder");
-  EXPECT_THAT(run({"change", "fleet.toml", "--data=data"}, 2), HasSubstr("rows have moved"));
+  expect_refusal({"up", "fleet.toml", "--data=data"}, "the table of adder was edited before it had a key");
+  EXPECT_THAT(run({"change", "fleet.toml", "--data=data"}, 2), HasSubstr("was edited before it had a key"));
 
   write_fleet("AGV-1\nAGV-2\nKran Süd\n");
   EXPECT_THAT(run({"change", "fleet.toml", "--data=data"}), HasSubstr("adder[Kran Süd]: from adder[2]"));

@@ -195,7 +195,8 @@ TEST_F(Fleet, WithoutAKeyMovedRowsAreRefusedAndAdoptingOneLosesNothing) {
   run_three({"0", "1", "2"});
   for (const std::string& file : {fleet("ac", false), fleet("cba", false), fleet("cba")}) {
     EXPECT_THAT(review(file, {.state = {"carrier[2]"}, .messages = {"carrier[2]"}}),
-                testing::AllOf(HasSubstr("rows have moved in the table of carrier"), HasSubstr("Refused")));
+                testing::AllOf(HasSubstr("the table of carrier was edited before it had a key"),
+                               HasSubstr("Refused")));
   }
   EXPECT_THAT(review(fleet("abcd", false)), testing::Not(HasSubstr("Refused")));
   EXPECT_THAT(review(fleet("abc")), HasSubstr("carrier[b]: from carrier[1]"));
@@ -207,6 +208,18 @@ TEST_F(Fleet, WithoutAKeyMovedRowsAreRefusedAndAdoptingOneLosesNothing) {
   EXPECT_THAT(carrier("b"), ElementsAre(1, 1, 10, 10));
   EXPECT_THAT(carrier("c"), ElementsAre(2, 2, 300, 300));
   EXPECT_THAT(review(fleet("abc", false)), HasSubstr("carrier has lost its key"));
+}
+
+TEST_F(Fleet, WithoutAKeyAnEditedRowKeepsItsMemberOnlyIfThatIsNamed) {
+  start(fleet("abc", false));
+  run_three({"0", "1", "2"});
+  EXPECT_THAT(review(fleet("axy", false), {.same_rows = {"gate", "carrier[1]"}}),
+              testing::AllOf(HasSubstr("the row of carrier[2] differs"), HasSubstr("Refused")));
+
+  change_to(fleet("axy", false), 3s, {.same_rows = {"gate", "carrier"}});
+  expect_clean_stop(*cluster_, 4'050ms);
+  EXPECT_THAT(carrier("1"), ElementsAre(1, 1, 10, 10));
+  EXPECT_THAT(carrier("2"), ElementsAre(2, 2, 300, 300));
 }
 
 TEST_F(Fleet, AMessageIsNeverGivenAgainUnderAnotherId) {

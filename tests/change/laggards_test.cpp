@@ -44,6 +44,24 @@ struct Biller : Federate {
   }
 };
 
+struct Tariff : Federate {
+  struct Params {
+    std::uint64_t cents = 0;
+  };
+  struct State {
+    std::uint64_t total = 0;
+  };
+  WideInput<std::uint64_t> moves{this, "moves"};
+  Output<std::uint64_t> moved{this, "moved"};
+
+  void declare(Reactions<State, Params>& react) const {
+    react.on(moves).writes(moved).run([](State& state, const Params& params, Writer<std::uint64_t> out) {
+      state.total += params.cents;
+      out.set(1);
+    });
+  }
+};
+
 const std::string truck = "[ingress.truck]\ntags = 'client'\n";
 
 std::string wire(std::string_view from, std::string_view to) {
@@ -71,6 +89,11 @@ class Laggards : public testing::Test {
   }
 
   void promise(const std::string& port, Tag progress, const std::string& session = "") {
+    publish(port, {{.progress = progress}}, session);
+  }
+
+  void publish(const std::string& port, std::vector<protocol::PublishItem> items,
+               const std::string& session = "") {
     const Placement place = cluster_->find(port);
     const auto client =
         cluster_->connect(place.shard, cluster_->leader_of(place.shard).value(), [](const auto& reply) {
@@ -80,7 +103,7 @@ class Laggards : public testing::Test {
     cluster_->request(
         client, protocol::OpenSession{session.empty() ? fmt::format("~{:032}", place.federate) : session});
     cluster_->run_for(50ms);
-    const std::vector<protocol::PublishItem> items{{.federate = place.federate, .progress = progress}};
+    for (protocol::PublishItem& item : items) item.federate = place.federate;
     cluster_->request(client, protocol::publish_of(1, items));
     cluster_->run_for(50ms);
     cluster_->disconnect(client);
@@ -94,7 +117,7 @@ class Laggards : public testing::Test {
     }
   }
 
-  abi::Catalog code_ = catalog_of<Account, Biller<false>>();
+  abi::Catalog code_ = catalog_of<Account, Biller<false>, Tariff>();
   std::unique_ptr<sim::Cluster> cluster_;
   storage::SimShelf shelf_;
 };
@@ -219,6 +242,57 @@ TEST_F(Laggards, APortsSessionsAndPromisesAreALoss) {
   std::vector<std::string> lost;
   for (const change::Loss& loss : review(stays, {.slots = {"ledger"}}).losses) lost.push_back(loss.name);
   EXPECT_THAT(lost, ElementsAre("named", "ahead", "ended"));
+}
+
+/// The truck has saved a move, for which `first` waits on a silent crane. `second` reads `first`.
+class Backlogs : public Laggards {
+ protected:
+  Backlogs() {
+    start(tariffs(""));
+    publish("truck", {{0, to_bytes(std::uint64_t{1}), Tag{700ms}}, {.progress = Tag{1min}}});
+    cluster_->stop_at({1s}, 1s);
+  }
+
+  static std::string tariffs(std::string_view raised) {
+    std::string file = truck + "[ingress.crane]\ntags = 'client'\n";
+    for (const char* name : {"first", "second", "prompt"})
+      file += fmt::format("[federate.{}]\ntype = 'Tariff'\nparams.cents = {}\n", name,
+                          name == raised ? 250 : 100);
+    return file + wire("truck", "first") + wire("crane", "first") + wire("first", "second") +
+           wire("truck", "prompt");
+  }
+
+  /// Once the crane has spoken.
+  std::vector<std::uint64_t> totals_after(const std::string& file, const change::Drops& drops = {}) {
+    const Plan next = plan(file, code_);
+    const change::Carried carried = carry(*cluster_, code_, next, code_, drops);
+    if (carried.seeds.empty()) throw Error("{}", to_text(carried.review));
+    cluster_ = start_after_change(next, code_, carried, 2'500ms, 3s);
+    cluster_->run_until(3s);
+    promise("crane", Tag{1min});
+    expect_clean_stop(*cluster_, 3'550ms);
+    const change::Atlas atlas{next};
+    change::Standstill still = change::settle(atlas, read_copies(*cluster_, code_));
+    std::vector<std::uint64_t> totals;
+    for (const char* name : {"first", "second", "prompt"})
+      totals.push_back(from_bytes<Tariff::State>(still.snapshot(atlas, atlas.find(name)).state).total);
+    return totals;
+  }
+};
+
+TEST_F(Backlogs, AreNotPricedAnewWhereTheyWaitNorFurtherDown) {
+  for (const std::string name : {"first", "second"}) {
+    EXPECT_THAT(review(tariffs(name)).obstacles,
+                ElementsAre(testing::StartsWith(name + " still has work from before the stop")));
+  }
+}
+
+TEST_F(Backlogs, DoNotHoldUpNewParamsForAFederateThatHasNone) {
+  EXPECT_THAT(totals_after(tariffs("prompt")), ElementsAre(100, 100, 100));
+}
+
+TEST_F(Backlogs, GetNewParamsIfTheirFederateIsNamed) {
+  EXPECT_THAT(totals_after(tariffs("first"), {.backlog = {"first"}}), ElementsAre(250, 100, 100));
 }
 
 }  // namespace

@@ -46,9 +46,17 @@ class OldCode : public ProcessTest {
   }
 };
 
+TEST_F(OldCode, KeepsTheWorkFromBeforeTheStopUnlessItsFederateIsNamed) {
+  EXPECT_THAT(run({"change", "ledger.toml", "--data=data"}, 2),
+              testing::AllOf(HasSubstr("with other code"), HasSubstr("--apply-to-backlog 'ledger'")));
+  write_ledger(1);
+  run({"change", "ledger.toml", "--data=data", "--nodes=2"});
+  expect_ten_steps_at_the_old_tariff();
+}
+
 TEST_F(OldCode, ComesFromWhicheverFolderHasIt) {
   lose_code({"node0", "node1"});
-  run({"change", "ledger.toml", "--data=data"});
+  run({"change", "ledger.toml", "--data=data", "--apply-to-backlog=ledger"});
   expect_ten_steps_at_the_old_tariff();
 }
 
@@ -56,7 +64,8 @@ TEST_F(OldCode, ComesFromWhicheverExportHadIt) {
   lose_code({"node0", "node1"});
   for (const std::string node : {"node0", "node1", "node2"})
     run({"change", "export", "data/" + node, "--out", node});
-  run({"change", "combine", "ledger.toml", "node0", "node1", "node2", "--out=pack"});
+  run({"change", "combine", "ledger.toml", "node0", "node1", "node2", "--out=pack",
+       "--apply-to-backlog=ledger"});
   run({"change", "install", "pack", "--data=data", "--name=node0"});
   expect_ten_steps_at_the_old_tariff();
 }
@@ -65,7 +74,7 @@ TEST_F(OldCode, IsNotReplacedUnaskedAndRunsWithItsOwnLibraryWhenGiven) {
   lose_code({"node0", "node1", "node2"});
   EXPECT_THAT(run({"change", "ledger.toml", "--data=data", "--dry-run"}, 2), HasSubstr("--old-module"));
   expect_refusal({"change", "ledger.toml", "--data=data", "--old-module=missing.so"}, "missing.so");
-  run({"change", "ledger.toml", "--data=data", "--old-module=" + module(1)});
+  run({"change", "ledger.toml", "--data=data", "--old-module=" + module(1), "--apply-to-backlog=ledger"});
   expect_ten_steps_at_the_old_tariff();
 }
 

@@ -28,10 +28,10 @@ struct Problem {
   bool warning = false;
 };
 
-/// Hashes by which a row of a data table is found again after the table was edited. Zero: there is none.
+/// Hashes that show whether a row of a data table was edited. Zero: there is none.
 struct RowMarks {
-  std::uint64_t label = 0;  // Of the cell that reads like its name.
-  std::uint64_t whole = 0;
+  std::uint64_t key = 0;    // Of its key's cell. Before format 4 it was of any cell that read like a name.
+  std::uint64_t whole = 0;  // One more than the sum of those of all its cells.
 };
 
 struct FederateDecl {

@@ -21,6 +21,7 @@ struct Bank {
   Rows rows;
   std::optional<Roster> roster;    // If it has a key column.
   std::uint32_t indices_used = 0;  // Likewise.
+  std::size_t key_column = 0;      // Likewise.
   FederateId first = 0;
   std::uint32_t type = none;     // Stays `none` if the declaration is unusable.
   abi::Mask may_be_unwired = 0;  // Optional inputs, and those that a refused connection may have meant.
@@ -51,7 +52,7 @@ bool declare_banks(Draft& draft, const Section& root);
 /// Reads a bank's key column, and gives each member its index. Throws Error.
 void read_keys(const Draft& draft, Bank& bank, const std::string& column);
 void expand_banks(Draft& draft);
-/// Notes by what each member's row can be found again.
+/// Hashes each member's row.
 void mark_rows(Draft& draft);
 void read_params(Draft& draft, const Section& root);
 /// Connections and subscribers.

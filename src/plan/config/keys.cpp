@@ -1,10 +1,9 @@
-// Who a table's row is: by its key, or else by marks from which a later table shows whether it has moved.
+// Who a table's row is, by its key; and marks that show whether a row without one was edited.
 
 #include <xxhash.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
-#include <unordered_set>
 
 #include "config/draft.hpp"
 #include "model/member_name.hpp"
@@ -38,32 +37,6 @@ std::uint64_t mark_of(const Table& table, std::uint32_t row, std::size_t column)
   return XXH3_64bits(text.data(), text.size());
 }
 
-/// Such a column is filled in again after a sort.
-bool counts_rows(const Table& table, std::size_t column) {
-  const std::uint32_t first = table.cell(0, column) == "0" ? 0 : 1;
-  for (std::uint32_t row = 0; row < table.size(); ++row) {
-    if (table.cell(row, column) != std::to_string(first + row)) return false;
-  }
-  return true;
-}
-
-/// The first column that has another word in each row, or else another number. One that names nodes or
-/// counts the rows will not do.
-std::optional<std::size_t> label_column(const Table& table, const Cluster& cluster) {
-  for (const bool only_words : {true, false}) {
-    for (std::size_t column = 0; column < table.columns().size() && table.size() > 0; ++column) {
-      std::unordered_set<std::string_view> seen{""};
-      for (const NodeSpec& node : cluster.nodes) seen.insert(node.name);
-      std::uint32_t row = 0;
-      while (row < table.size() && (!only_words || is_word(table.cell(row, column))) &&
-             seen.insert(table.cell(row, column)).second)
-        ++row;
-      if (row == table.size() && !counts_rows(table, column)) return column;
-    }
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 void read_keys(const Draft& draft, Bank& bank, const std::string& column_name) {
@@ -85,6 +58,7 @@ void read_keys(const Draft& draft, Bank& bank, const std::string& column_name) {
     }
   }
   give_indices(bank, roster, draft.stored);
+  bank.key_column = column;
   bank.roster = std::move(roster);
 }
 
@@ -92,12 +66,9 @@ void mark_rows(Draft& draft) {
   for (const Bank& bank : draft.banks) {
     if (bank.rows.table == nullptr) continue;
     const Table& table = *bank.rows.table;
-    const std::optional<std::size_t> label = label_column(table, draft.cluster);
-    bool words = label.has_value();
-    for (std::uint32_t row = 0; words && row < table.size(); ++row) words = is_word(table.cell(row, *label));
     for (std::uint32_t row = 0; row < table.size(); ++row) {
       RowMarks& marks = draft.federation.federates[bank.first + row].row;
-      if (label) marks.label = mark_of(table, row, *label) & (words ? ~std::uint64_t{} : ~word_label_bits);
+      if (bank.roster) marks.key = mark_of(table, row, bank.key_column);
       marks.whole = 1;
       for (std::size_t column = 0; column < table.columns().size(); ++column)
         marks.whole += mark_of(table, row, column);

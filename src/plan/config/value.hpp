@@ -24,10 +24,6 @@ Value spelt_by(const Value& value);
 /// Whether it reads like a name, and not like a number, a duration, a boolean or a list.
 bool is_word(std::string_view text);
 
-/// A row's label has none of these bits if its cell is no word. A number may belong to the place and not to
-/// the row, so it is weaker evidence.
-inline constexpr std::uint64_t word_label_bits = 0xFFFF;
-
 /// Throws Error for text like "2.000", which is 2 to some and 2000 to others.
 void check_whole_is_plain(const Value& value);
 

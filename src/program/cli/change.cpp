@@ -73,6 +73,11 @@ CLI::Option* add_wishes(CLI::App& command, Arguments& arguments) {
   add_names("--shift-slots", options.drops.slots, "PATTERN",
             "Let these federates keep their states, which hold nothing by slot, although their slots shift; "
             "may be repeated");
+  add_names("--same-rows", options.drops.same_rows, "PATTERN",
+            "These members have no key, and their rows were edited but not moved; may be repeated");
+  add_names(
+      "--apply-to-backlog", options.drops.backlog, "PATTERN",
+      "Let these federates do work from before the stop with their new params or code; may be repeated");
   add_names("--without", options.without, "NODE",
             "Do without the folder of this node, which is lost; may be repeated");
   add_json(command, arguments);

@@ -5,7 +5,7 @@
 #include "base/ends.hpp"
 #include "change/compare.hpp"
 #include "change/crossing.hpp"
-#include "change/moved_rows.hpp"
+#include "change/edited_rows.hpp"
 #include "config/select.hpp"
 #include "folder/pack.hpp"
 #include "module/conform.hpp"
@@ -24,7 +24,7 @@ std::set<std::string> expand(const Atlas& before, const std::vector<std::string>
     federates.push_back(before.federate(id).name);
   std::set<std::string> names;
   for (const std::string& pattern : patterns) {
-    if (pattern == "*") throw Error("what is to be dropped must be named: \"*\" will not do");
+    if (pattern == "*") throw Error("the federates must be named: \"*\" will not do");
     if (subscribers_too && subscribers.contains(pattern)) {
       names.insert(pattern);
       continue;
@@ -139,7 +139,7 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   const std::set<std::string> messages = expand(old_atlas, drops.messages, true, newcomers(lineage));
   Carried carried;
   Review& review = carried.review;
-  review.obstacles = find_moved_rows(lineage);
+  review.obstacles = find_edited_rows(lineage, expand(old_atlas, drops.same_rows, false));
   if (review.refused()) return carried;
   review.edits = compare(lineage, Purpose::change);
   if (auto gain = review.edits.empty() ? find_gained_value(lineage, stored) : std::nullopt)
@@ -161,6 +161,7 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   carry_leads(crossing);
   carry_clients(crossing);
   guard_complete_federates(crossing);
+  guard_backlogs(crossing, code, expand(old_atlas, drops.backlog, false));
   for (Loss& loss : review.losses)
     loss.allowed = (loss.what == Saved::state ? states : messages).contains(loss.name);
   if (review.refused()) return carried;

@@ -8,11 +8,13 @@
 
 namespace tw::change {
 
-/// What the user has agreed to lose: patterns of federates as they were, or durable subscribers' names.
+/// What the user has agreed to: patterns of federates as they were, or durable subscribers' names.
 struct Drops {
   std::vector<std::string> state;
   std::vector<std::string> messages;
-  std::vector<std::string> slots;  // These keep their states although their slots shift.
+  std::vector<std::string> slots;      // These keep their states although their slots shift.
+  std::vector<std::string> same_rows;  // These have no key, and their rows were edited but not moved.
+  std::vector<std::string> backlog;    // These may do work from before the stop with other params or code.
 };
 
 struct Carried {

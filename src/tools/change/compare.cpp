@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/facts.hpp"
+#include "change/edited_rows.hpp"
 #include "change/fields.hpp"
 
 // A field that is not named here is compared all the same. One that the planner chooses must be left out, or
@@ -74,6 +75,7 @@ void compare_settings(const Lineage& lineage, FederateId was, FederateId is, Pur
   const F& after = lineage.after.federate(is);
   Words words = fields.differing(before, after);
   if (before.keyed() != after.keyed() && before.name == after.name) words.emplace_back("key");
+  if (has_edited_row(lineage, is)) words.emplace_back("row");
   if (!same_widths(lineage.before, was, lineage.after, is)) words.emplace_back("widths");
   add(words, compare_shards(lineage.before.shard(was), lineage.after.shard(is)));
   const bool stands = purpose == Purpose::start && is_derived(before.maxwait) && is_derived(after.maxwait);

@@ -51,5 +51,8 @@ void carry_leads(const Crossing& crossing);
 void carry_clients(const Crossing& crossing);
 /// Finds new ways that could bring a `complete` federate a tag that it has passed, or half of a later one.
 void guard_complete_federates(const Crossing& crossing);
+/// Finds federates that would do work from before the stop with other params or code. The user has `allowed`
+/// that for some, which are named as they were.
+void guard_backlogs(const Crossing& crossing, const abi::Catalog& code, const std::set<std::string>& allowed);
 
 }  // namespace tw::change

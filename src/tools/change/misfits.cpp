@@ -6,7 +6,7 @@
 #include "base/error.hpp"
 #include "base/facts.hpp"
 #include "change/compare.hpp"
-#include "change/moved_rows.hpp"
+#include "change/edited_rows.hpp"
 #include "change/successor.hpp"
 #include "plan/planner.hpp"
 
@@ -51,8 +51,8 @@ std::vector<std::string> misfits(const Plan& stored, Federation federation) {
     throw Error("the federation file is refused:\n{}", boost::trim_copy(config::describe(outcome.problems)));
   const Atlas after{*outcome.plan};
   const Lineage lineage{before, after};
-  const std::vector<std::string> moved = find_moved_rows(lineage);
-  return moved.empty() ? in_words(compare(lineage, Purpose::start)) : moved;
+  const std::vector<std::string> edited = find_edited_rows(lineage);
+  return edited.empty() ? in_words(compare(lineage, Purpose::start)) : edited;
 }
 
 std::vector<std::string> misfits(const Cluster& stored, const Cluster& cluster) {

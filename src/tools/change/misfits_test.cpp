@@ -169,78 +169,55 @@ TEST_F(Fit, AChangedClusterIsNamed) {
               ElementsAre("the cluster has a change in its order of nodes"));
 }
 
-/// A table without a key. Each word of `rows` is a letter for its name, if it has one, and a digit for its
-/// gain.
-std::string fleet(const std::string& rows) {
+/// Each word of `rows` is a letter for its name, if it has one, and a digit for its gain.
+std::string fleet(const std::string& rows, const std::string& more = "") {
   std::string list;
   std::istringstream words{rows};
   for (std::string word; words >> word;)
     list += fmt::format("{{ name = '{}', gain = {} }},", word.substr(0, word.size() - 1), word.back());
-  return fmt::format(
-      "federate.s = {{ type = 'Sensor', rows = [{}], params = {{ gain.column = 'gain', number.step = 1 }} }}",
-      list);
+  return fmt::format("federate.s = {{ type = 'Sensor', rows = [{}], params.gain.column = 'gain' {} }}", list,
+                     more);
 }
 
 class Rows : public Fit {
  protected:
-  bool moved(const std::string& before, const std::string& after, bool marked = true) {
-    store(fleet(before));
-    for (ShardSpec& shard : plan_.shards) {
-      for (FederateSpec& federate : shard.federates) federate.row = marked ? federate.row : RowMarks{};
-    }
-    return is_refused(fleet(after));
-  }
-
   bool is_refused(const std::string& file) {
-    return testing::Value(misfits_of(file), ElementsAre(HasSubstr("have moved in the table of s")));
+    return testing::Value(misfits_of(file),
+                          ElementsAre(HasSubstr("table of s was edited before it had a key")));
   }
 };
 
-TEST_F(Rows, ThatHaveMovedAreToldFromEditsByTheirNames) {
-  for (const char* rows : {"a1 c1", "c1 b1 a1", "x1 a1 b1 c1", "b2 a3 c4", "b1 c1 d1"})
-    EXPECT_TRUE(moved("a1 b1 c1", rows)) << rows;
-  for (const char* rows : {"a2 b1 c3", "a2 b3 c4", "a1 b2 c3 d1", "a1 b2", "a1 x2 c3"})
-    EXPECT_FALSE(moved("a1 b2 c3", rows)) << rows;
+TEST_F(Rows, WithoutAKeyMayOnlyBeAddedOrRemovedAtTheEnd) {
+  store(fleet("a1 b2 c3"));
+  for (const char* rows :
+       {"a1 c3", "c3 b2 a1", "x1 a1 b2 c3", "b1 a2 c3", "a2 b3 c4", "a1 b2 c4", "a1 x2 c3"})
+    EXPECT_TRUE(is_refused(fleet(rows))) << rows;
+  for (const char* rows : {"a1 b2 c3", "a1 b2 c3 d1", "a1 b2"}) EXPECT_FALSE(is_refused(fleet(rows))) << rows;
+  EXPECT_FALSE(is_refused(fleet("a1 b2 c3", ", params.number.step = 7")));
 }
 
-TEST_F(Rows, WithoutNamesOrMarksTheirValuesTell) {
-  for (const bool marked : {true, false}) {
-    for (const char* rows : {"1 3 3", "3 3 2 1", "4 1 2 3 3", "5 6 7 8", "1 2 4"})
-      EXPECT_TRUE(moved("1 2 3 3", rows, marked)) << rows;
-    for (const char* rows : {"1 2 3 3", "1 3 3 3", "1 2 3 8", "1 2 3 3 1", "1 2 3"})
-      EXPECT_FALSE(moved("1 2 3 3", rows, marked)) << rows;
+TEST_F(Rows, GetTheirFirstKeysFromAnOldColumnOrANewOneWithNoOtherEdit) {
+  for (const char* before : {"a1 b2 c3", "1 2 3"}) {
+    store(fleet(before));
+    EXPECT_FALSE(is_refused(fleet("a1 b2 c3", ", key = 'name'"))) << before;
+    EXPECT_TRUE(is_refused(fleet("c3 b2 a1", ", key = 'name'"))) << before;
+    EXPECT_TRUE(is_refused(fleet("a1 b2 c4", ", key = 'name'"))) << before;
   }
 }
 
-/// Each pair is a row's number and gain.
-std::string numbered(const std::vector<std::pair<int, int>>& rows,
-                     const char* gain = "gain.column = 'gain'") {
-  std::string list;
-  for (const auto& row : rows) list += fmt::format("{{ code = {}, gain = {} }},", row.first, row.second);
-  return fmt::format("federate.s = {{ type = 'Sensor', rows = [{}], params = {{ {} }} }}", list, gain);
+TEST_F(Rows, WithAKeyMayBeEditedAndSorted) {
+  store(fleet("a1 b2 c3", ", key = 'name'"));
+  EXPECT_FALSE(is_refused(fleet("c4 x1 a2", ", key = 'name'")));
 }
 
-TEST_F(Rows, ThatAreAllEditedMustShowThatTheyStayed) {
-  store(numbered({{101, 10}, {102, 20}, {103, 30}}));
-  EXPECT_TRUE(is_refused(numbered({{103, 33}, {102, 22}, {101, 11}})));
-  EXPECT_TRUE(is_refused(numbered({{903, 33}, {902, 22}, {901, 11}})));
-  EXPECT_FALSE(is_refused(numbered({{101, 11}, {102, 22}, {103, 33}})));
-  EXPECT_FALSE(is_refused(numbered({{101, 10}, {102, 20}, {103, 30}}, "gain.step = 7")));
-
-  // These numbers belong to the places, and the gains have changed theirs.
-  store(numbered({{10, 15}, {20, 25}, {30, 5}}));
-  EXPECT_TRUE(is_refused(numbered({{10, 5}, {20, 15}, {30, 25}})));
-  EXPECT_TRUE(is_refused(numbered({{10, 6}, {20, 15}, {30, 26}})));
-
-  store(numbered({{10, 15}, {20, 25}, {30, 5}, {40, 25}}));
-  EXPECT_TRUE(is_refused(numbered({{10, 5}, {20, 15}, {30, 25}, {40, 25}})));
-
-  // A column that counts the rows is no proof.
-  store(numbered({{1, 10}, {2, 20}, {3, 30}}));
-  EXPECT_TRUE(is_refused(numbered({{1, 33}, {2, 22}, {3, 11}})));
-
-  store(numbered({{1, 10}, {2, 20}, {3, 30}}, ""));
-  EXPECT_THAT(misfits_of(numbered({{1, 33}, {2, 22}, {3, 11}}, "")), IsEmpty());
+TEST_F(Rows, OfAPlanWithoutMarksAreKnownByTheirSettings) {
+  store(fleet("1 2 3 3"));
+  for (ShardSpec& shard : plan_.shards) {
+    for (FederateSpec& federate : shard.federates) federate.row = {};
+  }
+  for (const char* rows : {"1 3 3", "3 3 2 1", "4 1 2 3 3", "5 6 7 8", "1 2 4", "1 2 3 8"})
+    EXPECT_TRUE(is_refused(fleet(rows))) << rows;
+  for (const char* rows : {"1 2 3 3", "1 2 3 3 1", "1 2 3"}) EXPECT_FALSE(is_refused(fleet(rows))) << rows;
 }
 
 }  // namespace

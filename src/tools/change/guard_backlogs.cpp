@@ -1,0 +1,64 @@
+// Work from before the stop belongs to the params and the code of that time. Its result must not depend on
+// whether some client happened to be silent at the stop.
+
+#include <algorithm>
+
+#include "change/compare.hpp"
+#include "change/crossing.hpp"
+#include "module/load.hpp"
+
+namespace tw::change {
+namespace {
+
+/// Tardy messages count, since their handlers have yet to run.
+bool holds_work_through(const history::Snapshot& snapshot, Tag stop) {
+  return next_event(snapshot) <= stop || std::ranges::any_of(snapshot.inputs, [&](const auto& input) {
+           return !input.queue.empty() && input.queue.front().tag <= stop;
+         });
+}
+
+/// For each federate after the change, whether it has work from before the stop, or may get some from a
+/// sender that has.
+std::vector<bool> find_backlogs(const Crossing& crossing) {
+  std::vector<FederateId> holders;
+  for (FederateId is = 0; is < crossing.after.size(); ++is) {
+    if (holds_work_through(crossing.heir(is), crossing.still.stop)) holders.push_back(is);
+  }
+  std::vector<bool> found = crossing.after.descendants(std::move(holders));
+  for (const ShardSpec& shard : crossing.after.plan().shards) {
+    for (const Owed& owed : crossing.heirs[shard.id].owed) found[shard.federates[owed.federate].id] = true;
+  }
+  return found;
+}
+
+/// Null if it would do the same as before.
+const char* alteration_of(const Crossing& crossing, const abi::Catalog& code, FederateId was, FederateId is) {
+  const abi::TypeInfo& type = crossing.after.type(is);
+  if (!compare(crossing.before.type(was), type).empty()) return "other code";
+  if (crossing.before.federate(was).params != crossing.after.federate(is).params) return "other params";
+  if (type.kind != abi::Kind::federate) return nullptr;  // The log names no other code.
+  const module::Source* source = module::source_of(*code.find(type.name));
+  const CodeId ran = crossing.still.snapshot(crossing.before, was).code;
+  if (source == nullptr || source->id == ran) return nullptr;
+  return ran == unknown_code ? "code that is not known to be the same" : "other code";
+}
+
+}  // namespace
+
+void guard_backlogs(const Crossing& crossing, const abi::Catalog& code,
+                    const std::set<std::string>& allowed) {
+  const std::vector<bool> backlogs = find_backlogs(crossing);
+  for (FederateId is = 0; is < crossing.after.size(); ++is) {
+    const FederateId was = crossing.lineage.predecessor(is);
+    if (was == none || !backlogs[is]) continue;
+    const std::string& name = crossing.before.federate(was).name;
+    const char* alteration = alteration_of(crossing, code, was, is);
+    if (alteration == nullptr || allowed.contains(name)) continue;
+    crossing.review.obstacles.push_back(fmt::format(
+        "{0} still has work from before the stop, or a sender has, and it would do that with {1}. Let "
+        "it catch up with the old files first, or accept that with --apply-to-backlog '{0}'",
+        name, alteration));
+  }
+}
+
+}  // namespace tw::change
