@@ -265,6 +265,17 @@ class Generations : public Unpacked {
     return lines;
   }
 
+  void change_by_exports() {
+    Arguments combine{"change", "combine", "depot.toml", "--out=pack"};
+    for (const std::string& node : all_) {
+      require(start({"change", "export", "data/" + node, "--out=" + node + ".export"}));
+      combine.push_back(node + ".export");
+    }
+    require(command(combine));
+    for (const std::string& node : all_)
+      require(start({"change", "install", "pack", "--data=data", "--name=" + node}));
+  }
+
   void replace_each_disk() {
     const std::string ticket = node::to_ticket(folder::FolderView{folder_ / "data/node0"}.identity());
     const auto await_copies = [&] {
@@ -335,17 +346,36 @@ TEST_F(Generations, RecordsOutliveTwoChangesAndEveryDisk) {
   EXPECT_EQ(json::parse(incidents(2).out()), before) << "none is listed twice";
 
   add_subscriber("another");
-  Arguments combine{"change", "combine", "depot.toml", "--out=pack"};
-  for (const std::string& node : all_) {
-    require(start({"change", "export", "data/" + node, "--out=" + node + ".export"}));
-    combine.push_back(node + ".export");
-  }
-  require(command(combine));
-  for (const std::string& node : all_)
-    require(start({"change", "install", "pack", "--data=data", "--name=" + node}));
+  change_by_exports();
 
   replace_each_disk();
   EXPECT_EQ(records(before.at("incidents").size()), listed);
+}
+
+TEST_F(Generations, OneThatWasLeftBehindIsCarriedOnByTheNextChange) {
+  const json before = json::parse(incidents(0).out());
+  const std::string listed = records(before.at("incidents").size());
+  add_subscriber("added");
+  require(command({"change", "depot.toml", "--data=data"}));
+  EXPECT_EQ(json::parse(incidents(0).out()), before) << "none is listed twice";
+  replace_each_disk();
+  EXPECT_EQ(records(before.at("incidents").size()), listed);
+}
+
+TEST_F(Generations, OneThatWasLeftBehindIsCarriedOnFromTheExportsOfAMajority) {
+  write("data/node0/generation-0/plan", "damaged");
+  add_subscriber("added");
+  change_by_exports();
+  for (const char* name : {"generation-0", "generation-1"}) remove_from(all_, name);
+  EXPECT_EQ(total(json::parse(incidents(0).out()), "tardy"), stored::strays);
+}
+
+TEST_F(Generations, OneThatOnlyAMinorityHasIsCarriedOnAndStillCountsAsIncomplete) {
+  remove_from({"node0", "node1"}, "generation-0");
+  add_subscriber("added");
+  require(command({"change", "depot.toml", "--data=data"}));
+  remove_from({"node2"}, "generation-0");
+  EXPECT_EQ(total(json::parse(incidents(2).out()), "tardy"), stored::strays);
 }
 
 class BusyFolders : public Unpacked {

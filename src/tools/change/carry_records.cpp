@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "audit/kept_incidents.hpp"
+#include "folder/files.hpp"
 #include "folder/incident_logs.hpp"
 
 namespace tw::change {
@@ -19,6 +20,9 @@ constexpr std::uint64_t pieces_per_quota = 256;
 
 std::size_t size_of(const Excerpt& excerpt) { return sizeof excerpt + excerpt.batch.size(); }
 Time sealed(const Excerpt& excerpt) { return history::header_of(excerpt).sealed; }
+
+/// Whether its shard had records before it.
+bool follows_others(const Excerpt& excerpt) { return excerpt.before && excerpt.before->noted > 0; }
 
 storage::Entry read_entry(storage::LogReader& log, Index index) {
   if (log.position() != index) log.seek(index);
@@ -100,7 +104,7 @@ bool was_crowded(const GenerationRecords& records) {
   return std::ranges::any_of(shards, [&](const auto& shard) {
     const auto [first, bytes] = shard.second;
     if (first == nullptr || !audit::crowds(bytes, records.incident_quotas.at(shard.first))) return false;
-    return history::is_carried_piece(*first) ? first->index > 1 : first->before && first->before->noted > 0;
+    return history::is_carried_piece(*first) ? first->index > 1 : follows_others(*first);
   });
 }
 
@@ -131,16 +135,44 @@ Gathered gather(GenerationRecords records) {
     }
   }
   // Once a shard's first records have expired, so has whatever came before them.
-  const bool outlived = std::ranges::any_of(ending.shards, [](const auto& shard) {
-    const Excerpt& first = shard.second.begin()->second;
-    return first.before && first.before->noted > 0;
-  });
+  const bool outlived = std::ranges::any_of(
+      ending.shards, [](const auto& shard) { return follows_others(shard.second.begin()->second); });
   const std::uint32_t generation = records.identity.generation;
   gathered.carried_from =
       is_whole ? inherited.carried_from().value_or(outlived ? 0 : generation) : generation + 1;
   gathered.generations = inherited.take();
   gathered.generations[generation] = std::move(ending);
   return gathered;
+}
+
+/// Adds an earlier generation's records. They close a gap only if none is left between them and the rest.
+void add_earlier(Gathered& gathered, GenerationRecords records) {
+  const bool adjoins = gathered.carried_from == records.identity.generation + 1;
+  Gathered earlier = gather(std::move(records));
+  if (adjoins) gathered.carried_from = earlier.carried_from;
+  for (auto& [number, carried] : earlier.generations) {
+    audit::CarriedGeneration& known = gathered.generations[number];
+    known.plan_fingerprint = carried.plan_fingerprint;
+    known.plan = std::move(carried.plan);
+    for (auto& [shard, excerpts] : carried.shards) {
+      for (auto& [index, excerpt] : excerpts) known.add(shard, std::move(excerpt));
+    }
+  }
+}
+
+/// The generation from which on, by these copies of `generation`, no unexpired record was left behind.
+std::uint32_t first_carried(std::uint32_t generation, const std::vector<SavedRecords>& copies) {
+  std::optional<std::uint32_t> first;
+  bool outlived = false;
+  for (const SavedRecords& copy : copies) {
+    if (copy.kept.empty()) continue;
+    outlived |= !copy.is_partial && follows_others(*std::ranges::min_element(copy.kept, {}, &Excerpt::index));
+    for (const Excerpt& excerpt : copy.kept) {
+      if (history::is_carried_piece(excerpt))
+        first = std::max(first.value_or(0), history::unwrap(excerpt).carried_from);
+    }
+  }
+  return first.value_or(outlived ? 0 : generation);
 }
 
 /// Makes one new shard's pieces.
@@ -227,10 +259,10 @@ std::vector<ShardId> with_most_copies(const Plan& plan) {
   return shards;
 }
 
-}  // namespace
-
-std::vector<SavedRecords> read_records(const folder::FolderView& folder,
-                                       const std::function<void(const std::string&)>& complain) {
+/// Takes what it reads from `room`.
+std::vector<SavedRecords> read_within(const folder::FolderView& folder, std::size_t& room,
+                                      const std::function<void(const std::string&)>& complain) {
+  const std::size_t share = room / std::max<std::size_t>(1, folder.shard_ids().size());
   std::vector<SavedRecords> copies;
   for (const ShardId shard : folder.shard_ids()) {
     SavedRecords& saved = copies.emplace_back(SavedRecords{shard});
@@ -246,20 +278,51 @@ std::vector<SavedRecords> read_records(const folder::FolderView& folder,
     if (const auto path = folder::incident_log_path(folder, shard); std::filesystem::exists(path))
       attempt([&] { through = read_kept(storage::LogReader{path}, saved, trouble); });
     attempt([&] { read_tail(folder.read_log(shard), through, saved); });
-    const std::size_t share = most_bytes_per_node / folder.shard_ids().size();
     if (keep_newest(saved.kept, share))
       trouble = fmt::format("only the newest {} MiB are taken", share >> 20U);
+    for (const Excerpt& excerpt : saved.kept) room -= size_of(excerpt);
     if (!trouble.empty()) {
       saved.is_partial = true;
-      complain(fmt::format("{} cannot pass on all timeout and tardy records of shard {}: {}",
-                           folder.node_name(), shard, trouble));
+      complain(fmt::format("{} cannot pass on all timeout and tardy records of shard {} in generation {}: {}",
+                           folder.node_name(), shard, folder.identity().generation, trouble));
     }
   }
   return copies;
 }
 
-std::vector<WrappedPieces> carry_records(GenerationRecords records, const Plan& after) {
-  Gathered gathered = gather(std::move(records));
+}  // namespace
+
+std::vector<SavedRecords> read_records(const folder::FolderView& folder,
+                                       const std::function<void(const std::string&)>& complain) {
+  std::size_t room = most_bytes_per_node;
+  return read_within(folder, room, complain);
+}
+
+std::vector<EarlierRecords> read_left_behind(const folder::FolderView& folder,
+                                             const std::vector<SavedRecords>& present,
+                                             const std::function<void(const std::string&)>& complain) {
+  std::vector<EarlierRecords> all;
+  std::size_t room = most_bytes_per_node;
+  for (std::uint32_t next = first_carried(folder.identity().generation, present); next > 0;) {
+    const std::filesystem::path path = folder::earlier_generation(folder.path(), --next);
+    if (!folder::is_data_folder(path)) continue;
+    try {
+      const folder::FolderView earlier{path};
+      std::ignore = earlier.load_plan();  // A damaged one must not fail the change later.
+      all.push_back({earlier.identity(), folder::read_file(path / folder::plan_file),
+                     read_within(earlier, room, complain)});
+      next = std::min(next, first_carried(next, all.back().copies));
+    } catch (const std::runtime_error& error) {
+      complain(fmt::format("the records in {} cannot be passed on: {}", path.string(), error.what()));
+    }
+  }
+  return all;
+}
+
+std::vector<WrappedPieces> carry_records(std::vector<GenerationRecords> generations, const Plan& after) {
+  Gathered gathered = gather(std::move(generations.back()));
+  for (auto earlier = generations.rbegin() + 1; earlier != generations.rend(); ++earlier)
+    add_earlier(gathered, std::move(*earlier));
   std::vector<PieceCutter> cutters;
   cutters.reserve(after.shards.size());
   for (const ShardSpec& shard : after.shards) cutters.emplace_back(shard.retention, gathered);

@@ -21,6 +21,19 @@ struct SavedRecords {
 std::vector<SavedRecords> read_records(const folder::FolderView& folder,
                                        const std::function<void(const std::string&)>& complain);
 
+/// What one folder has of an earlier generation.
+struct EarlierRecords {
+  folder::Identity identity;
+  Bytes plan;  // Its file.
+  std::vector<SavedRecords> copies;
+};
+
+/// From the folders `generation-N` that a node's folder keeps, those that its `present` records do not show
+/// to have been carried on. `complain` hears of any that cannot be read.
+std::vector<EarlierRecords> read_left_behind(const folder::FolderView& folder,
+                                             const std::vector<SavedRecords>& present,
+                                             const std::function<void(const std::string&)>& complain);
+
 /// Numbered from 1, and oldest first.
 using WrappedPieces = std::vector<history::Excerpt>;
 
@@ -32,8 +45,8 @@ struct GenerationRecords {
   std::vector<std::uint64_t> incident_quotas;  // Of each shard.
 };
 
-/// One for each shard of `after`, and none is empty.
-std::vector<WrappedPieces> carry_records(GenerationRecords records, const Plan& after);
+/// One for each shard of `after`, and none is empty. The `generations` are in order, and the last is ending.
+std::vector<WrappedPieces> carry_records(std::vector<GenerationRecords> generations, const Plan& after);
 
 /// Fills an empty incident log.
 void plant(storage::Log& pages, WrappedPieces pieces);

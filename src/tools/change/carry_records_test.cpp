@@ -30,11 +30,21 @@ class CarryRecords : public testing::Test {
       plan_.push_back(static_cast<std::uint8_t>(place % 251));
   }
 
+  [[nodiscard]] GenerationRecords generation(std::uint32_t number, std::vector<SavedRecords> copies = {
+                                                                       {0, 1, 1, {excerpt(1)}}}) const {
+    GenerationRecords records{{}, plan_, std::move(copies), true, {1U << 20U, 1U << 20U}};
+    records.identity.generation = number;
+    return records;
+  }
+
+  [[nodiscard]] audit::CarriedRecords carry(std::vector<SavedRecords> copies) const {
+    return carry_all({generation(0, std::move(copies))});
+  }
+
   /// What the shard with three copies gets.
-  audit::CarriedRecords carry(std::vector<SavedRecords> copies) const {
+  [[nodiscard]] audit::CarriedRecords carry_all(std::vector<GenerationRecords> generations) const {
     audit::CarriedRecords records;
-    const std::vector<WrappedPieces> shards =
-        carry_records({{}, plan_, std::move(copies), true, {1U << 20U, 1U << 20U}}, after_);
+    const std::vector<WrappedPieces> shards = carry_records(std::move(generations), after_);
     for (const history::Excerpt& piece : shards.at(1)) records.add(piece);
     return records;
   }
@@ -80,6 +90,20 @@ TEST_F(CarryRecords, SayThatNoCopyCouldPassOnAll) {
   const SavedRecords partial{0, 1, 9, {excerpt(9)}, {}, true};
   EXPECT_EQ(carry({partial, partial}).carried_from(), 1);
   EXPECT_EQ(carry({partial, {0, 1, 9, {excerpt(1), excerpt(9)}}}).carried_from(), 0);
+}
+
+TEST_F(CarryRecords, TakeUpGenerationsThatWereLeftBehindAndHideNoGap) {
+  audit::CarriedRecords all = carry_all({generation(0), generation(1), generation(2)});
+  EXPECT_EQ(all.carried_from(), 0);
+  EXPECT_THAT(all.take(), ElementsAre(Key(0), Key(1), Key(2)));
+
+  audit::CarriedRecords with_gap = carry_all({generation(0), generation(2)});
+  EXPECT_EQ(with_gap.carried_from(), 2);
+  EXPECT_THAT(with_gap.take(), ElementsAre(Key(0), Key(2)));
+
+  GenerationRecords partial = generation(0);
+  partial.has_all_copies = false;
+  EXPECT_EQ(carry_all({partial, generation(1)}).carried_from(), 1);
 }
 
 }  // namespace

@@ -48,16 +48,60 @@ void require_every_node(const Cluster& cluster, const std::vector<Export>& expor
   }
 }
 
+void add_records(Export& saved, const folder::FolderView& folder, const Progress& progress) {
+  saved.records = read_records(folder, progress);
+  saved.left_behind = read_left_behind(folder, saved.records, progress);
+}
+
+std::vector<std::uint64_t> incident_quotas(const Plan& plan) {
+  std::vector<std::uint64_t> quotas(plan.shards.size());
+  for (const ShardSpec& shard : plan.shards) quotas[shard.id] = shard.retention.incident_quota_bytes;
+  return quotas;
+}
+
+/// Any one copy may have been away when its generation ended. A majority has all that was committed.
+bool has_majorities(const Plan& plan, const std::vector<SavedRecords>& copies) {
+  std::vector<std::size_t> counts(plan.shards.size());
+  for (const SavedRecords& copy : copies) counts.at(copy.shard) += copy.last > 0 ? 1 : 0;
+  return std::ranges::all_of(
+      plan.shards, [&](const ShardSpec& shard) { return counts[shard.id] > shard.copies.size() / 2; });
+}
+
+std::vector<GenerationRecords> take_left_behind(std::vector<Export>& exports) {
+  std::map<std::uint32_t, GenerationRecords> by_number;
+  for (Export& each : exports) {
+    for (EarlierRecords& earlier : std::exchange(each.left_behind, {})) {
+      GenerationRecords& records =
+          by_number
+              .try_emplace(earlier.identity.generation,
+                           GenerationRecords{earlier.identity, std::move(earlier.plan)})
+              .first->second;
+      if (records.identity == earlier.identity)
+        std::ranges::move(earlier.copies, std::back_inserter(records.copies));
+    }
+  }
+  std::vector<GenerationRecords> generations;
+  for (auto& [number, records] : by_number) {
+    const auto plan = folder::unpack<Plan>(records.plan, records.identity.plan_fingerprint,
+                                           fmt::format("the plan of generation {}", number));
+    records.has_all_copies = has_majorities(plan, records.copies);
+    records.incident_quotas = incident_quotas(plan);
+    generations.push_back(std::move(records));
+  }
+  return generations;
+}
+
 std::vector<WrappedPieces> take_records(std::vector<Export>& exports, const Plan& before, Bytes plan_before,
                                         const Plan& after) {
-  GenerationRecords records{exports.front().identity, std::move(plan_before)};
-  for (const ShardSpec& shard : before.shards)
-    records.incident_quotas.push_back(shard.retention.incident_quota_bytes);
+  std::vector<GenerationRecords> generations = take_left_behind(exports);
+  GenerationRecords& ending =
+      generations.emplace_back(GenerationRecords{exports.front().identity, std::move(plan_before)});
+  ending.incident_quotas = incident_quotas(before);
   for (Export& each : exports) {
-    records.has_all_copies &= each.records.size() == each.shards.size();
-    std::ranges::move(std::exchange(each.records, {}), std::back_inserter(records.copies));
+    ending.has_all_copies &= each.records.size() == each.shards.size();
+    std::ranges::move(std::exchange(each.records, {}), std::back_inserter(ending.copies));
   }
-  return carry_records(std::move(records), after);
+  return carry_records(std::move(generations), after);
 }
 
 Carried carry_exports(const Plan& before, std::vector<Export>& exports, const config::Prepared& after,
@@ -155,7 +199,7 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
   if (options.old_modules.empty()) exports = read_folders(folders, after.catalog, running);
   require_every_node(before.cluster, exports, options);
   for (std::size_t node = 0; node < folders.size() && !options.dry_run; ++node)
-    exports[node].records = read_records(folders[node], options.progress);
+    add_records(exports[node], folders[node], options.progress);
   const std::vector<WrappedPieces> records = take_records(
       exports, before, folder::read_file(folders.front().path() / folder::plan_file), after.plan);
   Carried carried = carry_exports(before, exports, after, records, options);
@@ -219,7 +263,7 @@ void export_folder(const fs::path& path, const fs::path& file, const Options& op
       options.progress(fmt::format("shard {} needs another copy: {}", shard.id, shard.trouble));
   }
   if (held) {
-    saved.records = read_records(folder, options.progress);
+    add_records(saved, folder, options.progress);
     saved.folder = freeze(*held);
   }
   folder::store(file, saved, export_seed);

@@ -21,8 +21,10 @@ struct Export {
   Bytes plan;  // The plan's file, from the nodes that have a copy of the first shard.
   std::vector<SavedShard> shards;
   std::vector<SavedRecords> records;
+  std::vector<EarlierRecords> left_behind;
 
   static constexpr std::size_t format_2_fields = 4;
+  static constexpr std::size_t format_3_fields = 5;
 };
 
 /// Written last into a change's pack, beside the plan, its parts and the seeds.
