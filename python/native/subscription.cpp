@@ -1,6 +1,6 @@
 #include "client/alarm.hpp"
 #include "native/client.hpp"
-#include "native/handover.hpp"
+#include "native/message.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::python {
@@ -8,7 +8,7 @@ namespace {
 
 class PythonSubscription {
  public:
-  /// `message_type` is a tuple of a value, a tag and a port's name.
+  /// `message_type` is tagwarden.Message.
   PythonSubscription(const PythonClient& client, const SubscriptionOptions& options, Codecs codecs,
                      py::type message_type)
       : subscription_("subscription",
@@ -39,6 +39,7 @@ class PythonSubscription {
       const Duration slice = std::min<Duration>(between_signal_checks, deadline - client::steady_now());
       came = unlocked([&] { return subscription->peek(most, slice); });
     }
+    lost_ = std::make_shared<std::size_t>();
     py::list messages;
     for (const Received& received : came) {
       try {
@@ -52,7 +53,6 @@ class PythonSubscription {
       }
     }
     offered_ = messages.size();
-    if (!messages.empty()) handover_ = std::make_unique<Handover>(PyList_GET_ITEM(messages.ptr(), 0));
     return messages;
   }
 
@@ -65,14 +65,13 @@ class PythonSubscription {
   }
   void close() { subscription_.close(); }
 
-  /// The program has what was last offered.
+  /// What was last offered has been returned to the program.
   bool given = false;
 
  private:
   std::shared_ptr<Subscription> settled() {
     auto subscription = subscription_.get();
-    const std::unique_ptr<Handover> handover = std::move(handover_);
-    if (std::exchange(given, false) && !(handover && handover->failed())) {
+    if (std::exchange(given, false) && *lost_ < offered_) {
       for (; offered_ > 0; --offered_) subscription->next(Duration{});
     }
     return subscription;
@@ -106,13 +105,9 @@ class PythonSubscription {
   }
 
   py::object message_of(const Received& received) {
-    auto* const type = reinterpret_cast<PyTypeObject*>(message_type_.ptr());
-    py::object value = codecs_[received.source->index]->decode(received.payload);
-    py::object message = owned(type->tp_alloc(type, 3));
-    PyTuple_SET_ITEM(message.ptr(), 0, value.release().ptr());
-    PyTuple_SET_ITEM(message.ptr(), 1, py::cast(received.tag).release().ptr());
-    PyTuple_SET_ITEM(message.ptr(), 2, names_[received.source->index].inc_ref().ptr());
-    return message;
+    const py::object value = codecs_[received.source->index]->decode(received.payload);
+    return make_message(message_type_, {value, py::cast(received.tag), names_[received.source->index]},
+                        lost_);
   }
 
   Closable<Subscription> subscription_;
@@ -120,13 +115,14 @@ class PythonSubscription {
   std::vector<py::object> names_;  // These two are by source.
   std::vector<SharedCodec> codecs_;
   std::size_t offered_ = 0;
-  std::unique_ptr<Handover> handover_;
+  LostCount lost_;  // Of those that were last offered.
   std::string dropped_;
 };
 
 }  // namespace
 
 void bind_subscription(py::module_& core) {
+  bind_message(core);
   core.def("message_id", [](std::string port, Tag tag) {
     const Source source{std::move(port)};
     return Received{&source, tag}.id();

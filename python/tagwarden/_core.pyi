@@ -102,6 +102,14 @@ class Publisher:
     def close(self) -> None: ...
 
 
+class MessageBase:
+    def __init__(self, value: Any, tag: Tag, port: str) -> None: ...
+    @property
+    def tag(self) -> Tag: ...
+    @property
+    def port(self) -> str: ...
+
+
 class Subscription:
     given: bool
 

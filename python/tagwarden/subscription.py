@@ -1,19 +1,41 @@
 """Reading committed messages."""
 
 from collections.abc import Iterator
-from typing import Generic, NamedTuple, TypeVar
+from typing import Any, Generic, TypeVar
 
 from . import _core
 from ._scope import Scoped
-from .time import Tag, forever, wait_of
+from .time import forever, wait_of
 
 T = TypeVar("T")
 
 
-class Message(NamedTuple, Generic[T]):
+class Message(_core.MessageBase, Generic[T]):
+    """It has a `value`, a `tag` and the name of its `port`, and unpacks to those."""
+
+    __slots__ = ()
+    __match_args__ = ("value", "tag", "port")
     value: T
-    tag: Tag
-    port: str
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter((self.value, self.tag, self.port))
+
+    def __getitem__(self, place: int | slice) -> Any:
+        return tuple(self)[place]
+
+    def __eq__(self, other: object) -> bool:
+        if not isinstance(other, Message | tuple):
+            return NotImplemented
+        return tuple(self) == tuple(other)
+
+    def __hash__(self) -> int:
+        return hash(tuple(self))
+
+    def __reduce__(self) -> tuple[type, tuple[Any, ...]]:
+        return type(self), tuple(self)
+
+    def __repr__(self) -> str:
+        return f"Message(value={self.value!r}, tag={self.tag!r}, port={self.port!r})"
 
     @property
     def id(self) -> str:
@@ -31,23 +53,20 @@ class Subscription(Scoped, Generic[T]):
         self._core = core
         self.ports = core.ports()
 
-        # Python runs signals' handlers at calls and loops, but not at an assignment or a return. So nothing
-        # can come between `given` and the return. The extension notices if the caller then drops the result.
+    # Python runs signals' handlers at calls and loops, but not at an assignment or a return. So nothing can
+    # come between `given` and the return. The extension notices if the caller then drops the result.
 
-        def next(timeout: float | None = None) -> Message[T] | None:
-            """None if `timeout` seconds pass first, or the subscription has ended."""
-            message = core.offer_one(wait_of(timeout))
-            core.given = True
-            return message
+    def next(self, timeout: float | None = None) -> Message[T] | None:
+        """None if `timeout` seconds pass first, or the subscription has ended."""
+        message = self._core.offer_one(wait_of(timeout))
+        self._core.given = True
+        return message
 
-        def take(most: int = 1000, timeout: float | None = None) -> list[Message[T]]:
-            """Waits for one message as `next` does, and adds those that have come already."""
-            messages = core.offer(most, wait_of(timeout))
-            core.given = True
-            return messages
-
-        # From Python 3.12 no handler runs as a call with `*` or `**` returns, unless it is of a method.
-        self.next, self.take = next, take
+    def take(self, most: int = 1000, timeout: float | None = None) -> list[Message[T]]:
+        """Waits for one message as `next` does, and adds those that have come already."""
+        messages = self._core.offer(most, wait_of(timeout))
+        self._core.given = True
+        return messages
 
     def __iter__(self) -> Iterator[Message[T]]:
         """Ends only with `until_stop`."""

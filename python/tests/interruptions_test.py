@@ -2,8 +2,8 @@ import collections
 import functools
 import itertools
 import os
+import pickle
 import signal
-import sys
 import threading
 import unittest
 
@@ -133,8 +133,6 @@ class InterruptionsTest(unittest.TestCase):
         for read in by_keywords, by_star, through_c, by_keywords_through_c, by_iterator:
             with self.subTest(read.__name__), self.client.subscribe("ledger", from_start=True,
                                                                     of=Balance) as books:
-                if read is by_keywords_through_c and sys.version_info >= (3, 12):
-                    self.skipTest("from Python 3.12 it is the known issue python-312-partial-loses-batch")
                 got, take, iterator = [], functools.partial(books.take, 3, PATIENCE), [iter(books)]
                 while len(got) < total:
                     try:
@@ -169,6 +167,35 @@ class InterruptionsTest(unittest.TestCase):
                 take = functools.partial(books.take, 10, PATIENCE)
                 self.assertRaises(KeyboardInterrupt, read)
                 self.assertGreater(books.next(PATIENCE).value.amount, 5)
+
+    def test_a_batch_comes_again_only_if_an_exception_took_all_of_it_unread(self):
+        def read_last(batch):
+            self.assertEqual(batch[-1].port, "ledger.balance")
+            return batch
+
+        def lose(fetch):
+            with self.assertRaises(KeyboardInterrupt):
+                print(fetch(), interrupt(0, None))
+
+        with self.client.publisher() as publisher:
+            publisher.port("gate", Charge).publish_many(map(Charge, range(10)))
+        with self.client.subscribe("ledger", from_start=True, of=Balance) as books:
+            lose(lambda: books.take(3, PATIENCE))
+            self.assertEqual(books.next(PATIENCE).value.amount, 0)
+            lose(lambda: read_last(books.take(1, PATIENCE)))
+            self.assertEqual(books.next(PATIENCE).value.amount, 2)
+            books.next(PATIENCE)
+            self.assertEqual(books.next(PATIENCE).value.amount, 4)
+
+
+class MessageTest(unittest.TestCase):
+    def test_it_unpacks_compares_and_pickles(self):
+        message = tw.Message(7, tw.Tag(5, 1), port="gate.out")
+        self.assertEqual([*message], [7, tw.Tag(5, 1), "gate.out"])
+        self.assertEqual(message[0], 7)
+        self.assertEqual({message}, {pickle.loads(pickle.dumps(message))})
+        self.assertNotEqual(message, tw.Message(8, message.tag, message.port))
+        self.assertRaises(AttributeError, setattr, message, "value", 8)
 
 
 if __name__ == "__main__":
