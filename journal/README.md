@@ -96,6 +96,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [The bridge aborted when its log's disk was full](bug-bridge-aborts-when-log-fails.md)
 - [Leaders were deposed for their own work, again and again](bug-busy-leaders-deposed.md)
 - [A change let a `complete` federate miss charges, or act on half a tag](bug-change-brings-complete-old-tags.md)
+- [A change applied a new tariff to moves from before the stop](bug-change-reprices-backlog.md)
 - [A change dropped owed ticks and sessions, and listed no loss](bug-change-drops-ticks-and-sessions.md)
 - [After a clean stop, `change` delivered tardy messages a second time](bug-change-repeated-tardy-messages.md)
 - [Three slips left a change with no way out, or spoiled a folder](bug-change-wedges-folders.md)

@@ -77,4 +77,22 @@ The `by_star` case of `test_what_a_c_caller_has_passed_on_...` shows the duplica
 
 **Test.** `by_keywords` and `by_star` of `test_a_result_that_a_signal_takes_...` now run under any Python. Under 3.12 both failed before the fix. Under 3.11 they pass without it.
 
-**Open** (`python-312-partial-loses-batch`). A call that has `*` or `**` and also goes through C, as `partial(books.take)(**options)` does, is neither inlined nor watched. Under 3.12 the test skips that form, and says why.
+That left `partial(books.take)(**options)`, which goes through C and so was neither inlined nor watched.
+
+### Messages that note a read
+
+Each fix so far asked the interpreter how a message came to be freed, and each version of Python answered differently. What matters is only whether the program has seen it.
+
+**Fix.** `Message` is now a native type whose three fields note a read. A batch is offered again only if all its messages were freed unread during an exception, before the next call. So nothing that was read comes twice.
+The inspection of frames and opcodes is gone, and `take` and `next` are methods again.
+
+| Option | Verdict |
+|---|---|
+| Keep the named tuple | Unpacking and C code read a tuple's items with no call, so a read cannot be seen. |
+| A class in Python, with properties and `__del__` | `__del__` does not see the exception, and a signal's handler can run inside either. |
+| Offer again whatever was freed unread, with or without an exception | A program that calls `next()` to pass over a message would get it for ever. |
+| A native type | Chosen. |
+
+**Cost.** A message still unpacks, compares and pickles, but is no tuple.
+
+**Tests.** `test_a_result_that_a_signal_takes_...` no longer skips a form, and `test_a_batch_comes_again_only_if_...` needs no signal. The suite runs them under 3.11, and I ran them by hand under 3.12.

@@ -29,15 +29,8 @@ so that a vehicle that leaves takes nothing from the others. Keys are limited to
 
 ## Rows without a key
 
-A move and an edit cannot always be told apart. The evidence is used from the best down:
-
-1. A hash of the row's cell in the first column that has another word in each row. It survives any edit of the other cells.
-2. A hash of the whole row.
-3. For plans of format 1, which have neither: params, timers, pins and shared peers, less those that stay in place, as a cycle or a step does.
-
-A row has moved if it has left its place and stands in another. Two rows that swap all their values are therefore refused, and a key is the way out.
-A table with no names whose rows are all edited and sorted at once passes. So does, against a format 1 plan, one whose rows differ in nothing that reached the plan.
-The hashes are outside the fingerprint, so that editing a column that nothing reads needs no change.
+A move and an edit cannot be told apart. The first design guessed, from a column that read like names, from whole rows and from the settings. [Four tables beat it](bug-rows-sorted-and-edited.md), so a row without a key must now stay as it was.
+The plan has a hash of each row for that, which is outside its fingerprint.
 
 ## One comparison
 

@@ -41,3 +41,9 @@ The first fixes after the release needed new fields in the plan and in several n
 The list of layouts is now checked for each format, so a field that is added without that line fails the test.
 
 A plan's fingerprint is a hash of its fields, and a later planner need not arrive at the same plan. So the fingerprint in a folder is now only a name, and a lost disk is replaced from the stored plan.
+
+## Format 3: more than C++
+
+The archives of formats 1 and 2 have only C++ federates, so nothing checked kept Python code or a bridge's session. That of format 3 has both, killed and stopped, written by the released build.
+The bridge's sets include Mosquitto's file, since half of a session is at the broker. In the killed one a message is saved and not acknowledged. My first try paused the nodes for five such messages, and only two were saved, so it is now one.
+The module was stripped first: with its debugging information the archive took 1.6 MB, and without it 0.65 MB.
