@@ -33,7 +33,7 @@ void Election::join() {
 void Election::back(CopyId copy) {
   backed_ = copy;
   // A little short of the timeout, since the copy that times out first may have heard the leader earlier.
-  loyal_until_ = local_.now() + local_.settings().election_timeout - local_.settings().heartbeat;
+  backed_until_ = local_.now() + local_.settings().election_timeout - local_.settings().heartbeat;
   hold_back();
 }
 
@@ -47,7 +47,7 @@ void Election::lose(CopyId copy) {
   if (candidacy_ && candidacy_->supporter.value_or(copy) == copy) candidacy_ = {local_.new_nonce()};
   if (leader_ != copy) return;
   leader_.reset();
-  loyal_until_ = patient_until_ = long_ago;
+  backed_until_ = suspended_until_ = long_ago;
   canvass_at_ = local_.now() + rank() * local_.settings().heartbeat / 2;
 }
 
@@ -61,10 +61,7 @@ void Election::reset() {
 void Election::withdraw() { candidacy_.reset(); }
 
 void Election::on_request(CopyId from, const VoteRequest& request) {
-  if (request.trial) {
-    reply(from, request.nonce, grant_trial(from, request));
-    return;
-  }
+  if (request.pre_vote) return on_pre_vote_request(from, request);
   const CopyId voted_for = local_.log().ballot().voted_for;
   if (request.term < local_.term() || request.end < end_of(local_.log()) ||
       (voted_for != none && voted_for != from)) {
@@ -76,29 +73,36 @@ void Election::on_request(CopyId from, const VoteRequest& request) {
   owed_ = {from, request.nonce, first || (owed_ && owed_->first)};
 }
 
-bool Election::grant_trial(CopyId from, const VoteRequest& request) {
-  if (request.term <= local_.term()) return false;
-  const bool resigned = leader_ == from;
-  if (resigned) lose(from);
-  if (local_.now() < patient_until_) return false;
-  if (local_.now() < loyal_until_ && backed_ != from) return false;
+void Election::on_pre_vote_request(CopyId from, const VoteRequest& request) {
+  if (request.term <= local_.term()) return reply(from, request.nonce, false);
+  const bool has_resigned = leader_ == from;
+  if (has_resigned) lose(from);
+  if (!is_open_to(from)) return reply(from, request.nonce, false);
 
+  // The asker needs a leader, and this log is better.
+  if (request.end < end_of(local_.log())) canvass_at_ = std::min(canvass_at_, local_.now());
+  const bool granted = would_vote_for(from, request.end);
+  if (granted && !has_resigned) postpone_canvass();
+  reply(from, request.nonce, granted);
+}
+
+bool Election::is_open_to(CopyId candidate) const {
+  return local_.has_come(suspended_until_) && (backed_ == candidate || local_.has_come(backed_until_));
+}
+
+bool Election::would_vote_for(CopyId candidate, Position its_end) const {
   const Position end = end_of(local_.log());
-  if (request.end < end) {
-    canvass_at_ = std::min(canvass_at_, local_.now());  // The asker needs a leader, and this log is better.
-    return false;
-  }
-  if (!local_.log().settled() || local_.log().disk_full()) return false;
-  if (canvass_ && request.end == end && local_.settings().self < from) return false;
+  if (its_end < end || !local_.log().settled() || local_.log().disk_full()) return false;
+  const bool goes_first = canvass_ && its_end == end && local_.settings().self < candidate;
+  return !goes_first;
+}
 
-  // Giving way every time would let a copy that can send but not hear stall all the others.
-  const Duration timeout = local_.settings().election_timeout;
-  if (!resigned && local_.now() - gave_way_at_ > 3 * timeout) {
-    gave_way_at_ = local_.now();
-    canvass_.reset();
-    canvass_at_ = std::max(canvass_at_, local_.now() + local_.settings().heartbeat);
-  }
-  return true;
+// Doing so every time would let a copy that can send but not hear stall all the others.
+void Election::postpone_canvass() {
+  if (local_.now() - postponed_at_ <= 3 * local_.settings().election_timeout) return;
+  postponed_at_ = local_.now();
+  canvass_.reset();
+  canvass_at_ = std::max(canvass_at_, local_.now() + local_.settings().heartbeat);
 }
 
 void Election::on_reply(CopyId from, const VoteReply& reply) {
@@ -116,19 +120,20 @@ void Election::stand() {
   canvass_at_ += local_.random_wait(local_.settings().heartbeat);
 }
 
-bool Election::poll(bool eligible) {
+bool Election::has_won() const { return candidacy_ && candidacy_->supporter && local_.log().settled(); }
+
+void Election::poll(bool eligible) {
   const storage::Log& log = local_.log();
   if (owed_ && log.settled()) {
     reply(owed_->to, owed_->nonce, true);
     if (owed_->first && !leader_) back(owed_->to);
     owed_.reset();
   }
-  if (candidacy_ && candidacy_->supporter && log.settled()) {
-    reset();
-    return true;
-  }
+  if (has_won()) return;
 
-  if (local_.due(std::max(canvass_at_, patient_until_))) {
+  const Duration timeout_at = std::max(canvass_at_, suspended_until_);
+  local_.wake_at(timeout_at);
+  if (local_.has_come(timeout_at)) {
     leader_.reset();
     if (eligible && !canvass_ && log.settled()) canvass_ = {local_.new_nonce()};
   }
@@ -137,16 +142,16 @@ bool Election::poll(bool eligible) {
   // The request does not wait for the ballot, so that the candidate's sync and the voter's overlap.
   if (candidacy_) ask(*candidacy_, false);
   if (canvass_) ask(*canvass_, true);
-  return false;
 }
 
-void Election::ask(Campaign& campaign, bool trial) {
+void Election::ask(Campaign& campaign, bool pre_vote) {
   const Duration interval = local_.settings().heartbeat / 2;
-  if (!local_.due(campaign.asked_at + interval)) return;
-  const VoteRequest request{local_.term() + (trial ? 1 : 0), trial, campaign.nonce, end_of(local_.log())};
+  if (!local_.has_come(campaign.asked_at + interval)) return local_.wake_at(campaign.asked_at + interval);
+  const VoteRequest request{local_.term() + (pre_vote ? 1 : 0), pre_vote, campaign.nonce,
+                            end_of(local_.log())};
   for (const CopyId peer : local_.peers()) local_.send(peer, request);
   campaign.asked_at = local_.now();
-  local_.due(campaign.asked_at + interval);
+  local_.wake_at(campaign.asked_at + interval);
 }
 
 void Election::reply(CopyId to, Nonce nonce, bool granted) {

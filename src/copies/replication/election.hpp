@@ -15,7 +15,7 @@ class Election {
   void follow(CopyId leader);
   /// That copy has restarted, or seems dead.
   void lose(CopyId copy);
-  void be_patient(Duration duration) { patient_until_ = local_.now() + duration; }
+  void suspend_for(Duration duration) { suspended_until_ = local_.now() + duration; }
   /// The term has risen, or this copy has stopped leading.
   void reset();
   /// Waits a whole timeout before canvassing.
@@ -25,12 +25,13 @@ class Election {
   void on_reply(CopyId from, const VoteReply& reply);
   void stand();
   void withdraw();
-  /// Returns true when this copy has won.
-  bool poll(bool eligible);
+  void poll(bool eligible);
 
+  [[nodiscard]] bool has_won() const;
   [[nodiscard]] std::optional<CopyId> leader() const { return leader_; }
   [[nodiscard]] bool canvassing() const { return canvass_.has_value(); }
-  [[nodiscard]] bool standing() const { return candidacy_.has_value(); }
+  /// It stands in this term, canvasses for the next, or both.
+  [[nodiscard]] bool is_campaigning() const { return canvass_ || candidacy_; }
 
  private:
   struct Campaign {
@@ -44,19 +45,22 @@ class Election {
     bool first = false;
   };
 
-  bool grant_trial(CopyId from, const VoteRequest& request);
+  void on_pre_vote_request(CopyId from, const VoteRequest& request);
+  [[nodiscard]] bool is_open_to(CopyId candidate) const;
+  [[nodiscard]] bool would_vote_for(CopyId candidate, Position its_end) const;
+  void postpone_canvass();
   void back(CopyId copy);
-  void ask(Campaign& campaign, bool trial);
+  void ask(Campaign& campaign, bool pre_vote);
   void reply(CopyId to, Nonce nonce, bool granted);
   [[nodiscard]] int rank() const;
 
   Local& local_;
   std::optional<CopyId> leader_;
-  std::optional<CopyId> backed_;  // The last leader, or the candidate that got this copy's vote.
-  Duration loyal_until_ = long_ago;
-  Duration patient_until_ = long_ago;
+  std::optional<CopyId> backed_;         // The last leader, or the candidate that got this copy's vote.
+  Duration backed_until_ = long_ago;     // Till then no other copy gets a pre-vote.
+  Duration suspended_until_ = long_ago;  // Till then it neither canvasses nor gives any pre-vote.
   Duration canvass_at_{};
-  Duration gave_way_at_ = long_ago;
+  Duration postponed_at_ = long_ago;
   std::optional<Campaign> canvass_;
   std::optional<Campaign> candidacy_;  // It outlasts its timeout, in case the voter's disk is slow.
   std::optional<OwedVote> owed_;       // Given once it is on disk.

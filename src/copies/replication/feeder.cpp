@@ -88,14 +88,13 @@ void Feeder::earn_credit() {
   credit_ = std::min(credit_, static_cast<std::int64_t>(catch_up_window));
 }
 
-bool Feeder::may_send(bool paced) {
-  if (next_ > local_.log().last() || !responsive() || !peer_has_room_) return false;
-  if (in_flight_.bytes() >= (paced ? catch_up_window : live_window)) return false;
-  if (!paced) return true;
-  if (credit_ <= 0) return local_.due(local_.now() + pacing_step);
-  if (!local_.settings().uses_spare_time || local_.allowance().bytes > 0) return true;
-  local_.allowance().wanted = true;
-  return false;
+Feeder::Hold Feeder::hold_on_next(bool paced) const {
+  if (next_ > local_.log().last() || !responsive() || !peer_has_room_) return Hold::log_or_peer;
+  if (in_flight_.bytes() >= (paced ? catch_up_window : live_window)) return Hold::log_or_peer;
+  if (!paced) return Hold::nothing;
+  if (credit_ <= 0) return Hold::credit;
+  return local_.settings().uses_spare_time && local_.allowance().bytes <= 0 ? Hold::spare_time
+                                                                            : Hold::nothing;
 }
 
 void Feeder::poll(Pacing pacing) {
@@ -104,7 +103,10 @@ void Feeder::poll(Pacing pacing) {
   for (int sent = 0;; ++sent) {
     const bool paced = pacing == Pacing::always ||
                        (pacing == Pacing::once_behind && next_ + catch_up_lag <= local_.committed());
-    if (!may_send(paced)) break;
+    const Hold hold = hold_on_next(paced);
+    if (hold == Hold::credit) local_.wake_at(local_.now() + pacing_step);
+    if (hold == Hold::spare_time) local_.allowance().wanted = true;
+    if (hold != Hold::nothing) break;
     if (sent == entries_per_poll) {
       local_.step_again();
       break;
@@ -121,7 +123,9 @@ void Feeder::poll(Pacing pacing) {
     credit_ -= static_cast<std::int64_t>(cost);
     local_.allowance().bytes -= static_cast<std::int64_t>(cost);
   }
-  if (local_.due(sent_at_ + local_.settings().heartbeat)) send_heartbeat(false);
+  const Duration beat_at = sent_at_ + local_.settings().heartbeat;
+  local_.wake_at(beat_at);
+  if (local_.has_come(beat_at)) send_heartbeat(false);
   if (pull_ == from_leader) show_life_beside_entry();
 }
 
@@ -132,7 +136,8 @@ void Feeder::show_life_beside_entry() {
       local_.settings().fails_over_quickly ? slowest_time_per_byte_with_deadlines : slowest_time_per_byte;
   const Duration may_take = per_byte * static_cast<std::int64_t>(in_transit_.first_bytes());
   if (may_take < 2 * heartbeat || local_.now() > heard_at_ + may_take) return;
-  if (!local_.due(std::max(heard_at_, showed_life_at_) + heartbeat)) return;
+  const Duration show_at = std::max(heard_at_, showed_life_at_) + heartbeat;
+  if (!local_.has_come(show_at)) return local_.wake_at(show_at);
   local_.send(to_, SignOfLife{local_.term(), true});
   showed_life_at_ = local_.now();
 }

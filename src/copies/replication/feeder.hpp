@@ -29,12 +29,15 @@ class Feeder {
   [[nodiscard]] bool responsive() const;
 
  private:
+  /// Why the next entry must wait.
+  enum class Hold : std::uint8_t { nothing, log_or_peer, credit, spare_time };
+
   void skip_trimmed_entries();
   void go_to(Index next);
   void forget_sent_after(Index index);
   void show_life_beside_entry();
   void earn_credit();
-  bool may_send(bool paced);
+  [[nodiscard]] Hold hold_on_next(bool paced) const;
   [[nodiscard]] Append next_head() const;
   void send(const Append& append, const SharedBytes& body);
 

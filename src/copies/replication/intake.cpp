@@ -45,6 +45,7 @@ bool Intake::attach(const Append& append, const SharedBytes& payload) {
 
 bool Intake::reach(const Append& append) {
   if (holds(append.previous)) return true;
+  note_difference_at(append.previous.index);
   if (!may_drop_from(append.previous.index, append) || !append.skip) return false;
   // One restart at a time, or a stuck disk would queue a window of entries behind each.
   if (!local_.log().settled() || !local_.settings().may_drop_log()) return false;
@@ -57,6 +58,7 @@ bool Intake::reach(const Append& append) {
 bool Intake::store(const Append& append, const SharedBytes& payload) {
   const Index index = append.previous.index + 1;
   if (holds({append.entry->term, index})) return true;
+  note_difference_at(index);
   if (!may_drop_from(index, append) || !local_.has_room()) return false;
   if (index <= local_.log().last()) local_.truncate_after(index - 1);
   local_.append({.index = index,
@@ -67,11 +69,12 @@ bool Intake::store(const Append& append, const SharedBytes& payload) {
   return true;
 }
 
-bool Intake::may_drop_from(Index index, const Append& append) {
-  if (index <= local_.committed()) {
-    contradicted_ = contradicted_ || pull_ == from_leader;
-    return false;
-  }
+void Intake::note_difference_at(Index index) {
+  if (index <= local_.committed() && pull_ == from_leader) contradicted_ = true;
+}
+
+bool Intake::may_drop_from(Index index, const Append& append) const {
+  if (index <= local_.committed()) return false;
   // A copy that does not lead has no authority but its log, which must be the better one to overrule ours.
   return pull_ == from_leader || append.end > end_of(local_.log());
 }
@@ -97,11 +100,15 @@ bool Intake::wants_more() const {
   return local_.has_room() && local_.log().synced() + 1 >= local_.log().first();
 }
 
-std::optional<Position> Intake::resend_after() {
-  const storage::Log& log = local_.log();
-  if (received_ >= sent_through_ || !wants_more()) return std::nullopt;
+Duration Intake::ask_again_at() const {
+  if (received_ >= sent_through_ || !wants_more()) return forever;
   // A gap in a running stream may be only a reordering, so it gets a moment to close.
-  if (received_ && !local_.due(progress_at_ + local_.settings().heartbeat / 4)) return std::nullopt;
+  return received_ ? progress_at_ + local_.settings().heartbeat / 4 : long_ago;
+}
+
+std::optional<Position> Intake::resend_after() const {
+  if (!local_.has_come(ask_again_at())) return std::nullopt;
+  const storage::Log& log = local_.log();
   const Index before = received_ ? *received_ + 1 : agrees_before_;
   return position_at(log, std::clamp(before, log.first(), log.last() + 1) - 1);
 }
@@ -109,6 +116,7 @@ std::optional<Position> Intake::resend_after() {
 void Intake::poll(Standing standing) {
   const storage::Log& log = local_.log();
   const Index received = received_.value_or(0);
+  local_.wake_at(ask_again_at());
   const Ack ack{.term = local_.term(),
                 .pull = pull_,
                 .pass = pass_,
@@ -125,7 +133,8 @@ void Intake::poll(Standing standing) {
   const bool new_request = ack.resend_after && (!last_ack_.resend_after || ack.pass > last_ack_.pass);
   const bool news = ack.synced > last_ack_.synced || ack.counts != last_ack_.counts ||
                     ack.has_room != last_ack_.has_room || new_request;
-  if (!news && !(heard_since_ack_ && local_.due(acked_at_ + local_.settings().heartbeat))) return;
+  const Duration repeat_at = heard_since_ack_ ? acked_at_ + local_.settings().heartbeat : forever;
+  if (!news && !local_.has_come(repeat_at)) return local_.wake_at(repeat_at);
   local_.send(from_, ack);
   last_ack_ = ack;
   acked_at_ = local_.now();

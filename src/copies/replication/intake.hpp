@@ -38,12 +38,15 @@ class Intake {
   bool attach(const Append& append, const SharedBytes& payload);
   bool reach(const Append& append);
   bool store(const Append& append, const SharedBytes& payload);
-  bool may_drop_from(Index index, const Append& append);
+  void note_difference_at(Index index);
+  [[nodiscard]] bool may_drop_from(Index index, const Append& append) const;
   [[nodiscard]] bool holds(Position position) const;
   void keep_for_later(const Append& append, SharedBytes payload);
   void attach_early_ones();
   [[nodiscard]] bool wants_more() const;
-  std::optional<Position> resend_after();
+  /// When to ask for what is missing, or `forever`.
+  [[nodiscard]] Duration ask_again_at() const;
+  [[nodiscard]] std::optional<Position> resend_after() const;
 
   Local& local_;
   CopyId from_;

@@ -80,12 +80,12 @@ Feeder::Pacing Leadership::pacing_for(const Follower& peer, bool hurried) const 
   return hurried && second && !handover_ ? Feeder::Pacing::always : Feeder::Pacing::once_behind;
 }
 
-bool Leadership::poll(bool retiring, bool hurried) {
-  if (local_.due(supported_at_ + cut_off_after * local_.settings().election_timeout)) {
-    // If the others have only left first, all of them take this log when they start again.
-    local_.settings().before_handover();
-    return false;
-  }
+Duration Leadership::cut_off_at() const {
+  return supported_at_ + cut_off_after * local_.settings().election_timeout;
+}
+
+void Leadership::poll(bool retiring, bool hurried) {
+  local_.wake_at(cut_off_at());
   advance_commit();
   if (local_.log().synced() >= own_goal_) {
     own_goal_ = local_.log().last();
@@ -94,7 +94,6 @@ bool Leadership::poll(bool retiring, bool hurried) {
   }
   for (Follower& peer : followers_) peer.feeder.poll(pacing_for(peer, hurried));
   if (!local_.settings().pinned) hand_over(retiring);
-  return true;
 }
 
 bool Leadership::current(const Follower& follower) const {
@@ -104,29 +103,25 @@ bool Leadership::current(const Follower& follower) const {
 
 bool Leadership::overloaded() const { return local_.unsynced_bytes() >= max_leader_unsynced_bytes; }
 
-std::optional<CopyId> Leadership::choose_successor(bool retiring) {
-  const Duration proven = healthy_before_handback * local_.usual_election_timeout();
-  std::optional<CopyId> chosen;
-  for (Follower& peer : followers_) {
-    // An overloaded leader is doing no work, so even a slow start elsewhere is better.
-    if (!current(peer) || !peer.latest.can_lead || !(peer.latest.ready || overloaded())) {
-      peer.unfit_at = local_.now();
-      continue;
-    }
-    const bool planned = peer.id == 0 && local_.now() - peer.unfit_at >= proven;
-    const bool disk_trouble = !local_.has_room() && peer.counted > local_.log().synced();
-    if (!chosen && (planned || retiring || disk_trouble)) chosen = peer.id;
-  }
-  return chosen;
+// An overloaded leader is doing no work, so even a slow start elsewhere is better.
+bool Leadership::is_fit_to_lead(const Follower& peer) const {
+  return current(peer) && peer.latest.can_lead && (peer.latest.ready || overloaded());
 }
 
-bool Leadership::is_warming_up(std::optional<CopyId> successor, bool retiring) {
-  if (!retiring || !local_.has_room()) successor.reset();
-  for (Follower& peer : followers_) peer.feeder.set_heir(peer.id == successor);
-  if (!retiring) warm_by_ = forever;
-  if (!successor) return false;
-  warm_by_ = std::min(warm_by_, local_.now() + longest_warm_up);
-  return follower(*successor).latest.cold && !local_.due(warm_by_);
+const Leadership::Follower* Leadership::successor(bool retiring) const {
+  const Duration proven = healthy_before_handback * local_.usual_election_timeout();
+  for (const Follower& peer : followers_) {
+    if (!is_fit_to_lead(peer)) continue;
+    const bool planned = peer.id == 0 && local_.now() - peer.unfit_at >= proven;
+    const bool disk_trouble = !local_.has_room() && peer.counted > local_.log().synced();
+    if (planned || retiring || disk_trouble) return &peer;
+  }
+  return nullptr;
+}
+
+void Leadership::name_heir(const Follower* heir) {
+  for (Follower& peer : followers_) peer.feeder.set_heir(&peer == heir);
+  if (heir != nullptr) warm_by_ = std::min(warm_by_, local_.now() + longest_warm_up);
 }
 
 // The shard stands still from now until its whole log is on the successor's disk, so nothing is paced.
@@ -137,13 +132,25 @@ void Leadership::begin_handover(CopyId to) {
 }
 
 void Leadership::hand_over(bool retiring) {
+  for (Follower& peer : followers_) {
+    if (!is_fit_to_lead(peer)) peer.unfit_at = local_.now();
+  }
+  const Follower* const next = successor(retiring);
+  const Follower* const heir = retiring && local_.has_room() ? next : nullptr;
+  if (!retiring) warm_by_ = forever;
+  name_heir(heir);
+  const Duration warm_at = heir != nullptr && heir->latest.cold ? warm_by_ : long_ago;
+  local_.wake_at(warm_at);
+  if (!handover_ && next != nullptr && local_.has_come(std::max(warm_at, next_handover_at_)))
+    begin_handover(next->id);
+  if (handover_) continue_handover();
+}
+
+void Leadership::continue_handover() {
   const Settings& settings = local_.settings();
-  const std::optional<CopyId> successor = choose_successor(retiring);
-  const bool warming_up = is_warming_up(successor, retiring);
-  if (!handover_ && successor && !warming_up && local_.now() >= next_handover_at_) begin_handover(*successor);
-  if (!handover_) return;
   Follower& peer = follower(handover_->to);
-  if (local_.due(handover_->give_up_at)) {
+  local_.wake_at(handover_->give_up_at);
+  if (local_.has_come(handover_->give_up_at)) {
     handover_.reset();
     peer.unfit_at = local_.now();
     next_handover_at_ = local_.now() + rest_after_failed_handover * settings.election_timeout;
@@ -153,10 +160,10 @@ void Leadership::hand_over(bool retiring) {
   const Position end = end_of(local_.log());
   const bool drained =
       peer.counted == end.index && (local_.committed() == end.index || end.term < local_.term());
-  if (drained && local_.due(handover_->asked_at + settings.heartbeat)) {
-    peer.feeder.send_heartbeat(true);
-    handover_->asked_at = local_.now();
-  }
+  const Duration ask_at = drained ? handover_->asked_at + settings.heartbeat : forever;
+  if (!local_.has_come(ask_at)) return local_.wake_at(ask_at);
+  peer.feeder.send_heartbeat(true);
+  handover_->asked_at = local_.now();
 }
 
 bool Leadership::accepts_proposals() const { return !handover_ && !overloaded(); }

@@ -16,9 +16,11 @@ class Leadership {
   void on_support() { supported_at_ = local_.now(); }
   void on_restarted(CopyId copy);
   void suspect(CopyId copy);
-  /// Returns false once the leader is cut off, and must step down.
-  bool poll(bool retiring, bool hurried);
+  /// Not once it is cut off.
+  void poll(bool retiring, bool hurried);
 
+  /// It has heard no follower for so long that it must step down.
+  [[nodiscard]] bool is_cut_off() const { return local_.has_come(cut_off_at()); }
   [[nodiscard]] bool accepts_proposals() const;
   [[nodiscard]] std::optional<std::uint64_t> followers_free_bytes() const;
   [[nodiscard]] Status status() const;
@@ -46,9 +48,12 @@ class Leadership {
   [[nodiscard]] Feeder::Pacing pacing_for(const Follower& peer, bool hurried) const;
   [[nodiscard]] bool current(const Follower& follower) const;
   [[nodiscard]] bool overloaded() const;
-  std::optional<CopyId> choose_successor(bool retiring);
-  bool is_warming_up(std::optional<CopyId> successor, bool retiring);
+  [[nodiscard]] Duration cut_off_at() const;
+  [[nodiscard]] bool is_fit_to_lead(const Follower& peer) const;
+  [[nodiscard]] const Follower* successor(bool retiring) const;
+  void name_heir(const Follower* heir);
   void begin_handover(CopyId to);
+  void continue_handover();
   void hand_over(bool retiring);
 
   Local& local_;

@@ -67,10 +67,8 @@ void Local::heard(CopyId from, const Message& message) {
     expected_.at(from) = {awake_, std::numeric_limits<Term>::max()};
 }
 
-bool Local::due(Duration at) {
-  if (at <= awake_) return true;
-  next_step_ = std::min(next_step_, at);
-  return false;
+void Local::wake_at(Duration at) {
+  if (!has_come(at)) next_step_ = std::min(next_step_, at);
 }
 
 Duration Local::end_poll() {

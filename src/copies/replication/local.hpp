@@ -47,8 +47,9 @@ class Local {
   /// Time spent awake. A long gap between steps counts as a short one, so that a copy which was itself paused
   /// does not blame the silence on others.
   [[nodiscard]] Duration now() const { return awake_; }
-  /// Whether `at` has come. If not, the next step will be no later.
-  bool due(Duration at);
+  [[nodiscard]] bool has_come(Duration at) const { return at <= awake_; }
+  /// If `at` is still to come, the next step will be no later.
+  void wake_at(Duration at);
   void step_again() { next_step_ = awake_; }
   /// Ends a poll, and returns when the next is due on the owner's clock.
   Duration end_poll();

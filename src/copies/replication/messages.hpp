@@ -67,7 +67,7 @@ struct Ack {
 
 struct VoteRequest {
   Term term = 0;
-  bool trial = false;  // A pre-vote: `term` is the one that the sender would stand in.
+  bool pre_vote = false;  // Then `term` is the one that the sender would stand in.
   Nonce nonce = 0;
   Position end;
   StartNumber start = 0;

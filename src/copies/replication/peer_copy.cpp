@@ -17,50 +17,115 @@ bool has_all_of(const storage::Log& log, const Append& leaders) {
 
 PeerCopy::PeerCopy(const Settings& settings, storage::Log& log, Send send, Duration now)
     : local_(settings, log, std::move(send), now), disk_(disk_state_at_start(settings.origin, log)) {
-  if (disk_ == DiskState::vouched || (disk_ == DiskState::used && settings.origin == Origin::kept)) {
-    local_.save_incarnation(next_incarnation(log.ballot()), log.ballot().voted_for);
-    local_.join();
-    election_.join();
-    awaits_witness_ = disk_ == DiskState::vouched;
-    if (awaits_witness_) marks_.make();
+  if (disk_ == DiskState::vouched) {
+    begin_on_vouch();
+  } else if (disk_ == DiskState::used && settings.origin == Origin::kept) {
+    resume();
   } else {
-    recovery_.emplace(local_, disk_);
+    begin_recovery();
   }
 }
+
+void PeerCopy::begin_recovery() {
+  invariant(is<Starting>(), "a copy recovers only as it starts");
+  role_.emplace<Recovery>(local_, disk_);
+}
+
+void PeerCopy::finish_recovery() {
+  invariant(is<Recovery>() && as<Recovery>().is_done(), "a copy votes only once it has recovered");
+  role_.emplace<Voter>();
+  disk_ = DiskState::used;
+  local_.join();
+  election_.join();
+}
+
+void PeerCopy::join_as_before() {
+  invariant(is<Starting>(), "a copy skips recovery only as it starts");
+  const storage::Ballot& ballot = local_.log().ballot();
+  local_.save_incarnation(next_incarnation(ballot), ballot.voted_for);
+  local_.join();
+  election_.join();
+}
+
+void PeerCopy::begin_on_vouch() {
+  join_as_before();
+  role_.emplace<AwaitingWitness>();
+  marks_.make();
+}
+
+void PeerCopy::finish_vouch() {
+  invariant(is<AwaitingWitness>() && marks_.is_witnessed(), "a copy writes only once its start is witnessed");
+  role_.emplace<Voter>();
+  local_.save_as_writer();
+}
+
+void PeerCopy::resume() {
+  join_as_before();
+  role_.emplace<Voter>();
+}
+
+void PeerCopy::take_lead() {
+  invariant(is<Voter>() && election_.has_won(), "only a voter that has won leads");
+  election_.reset();
+  intake_.reset();
+  pulls_.ask(false);
+  pulls_.stop_serving();
+  disk_ = DiskState::used;
+  role_.emplace<Leadership>(local_);
+}
+
+void PeerCopy::step_down() {
+  invariant(leading(), "only a leader steps down");
+  role_.emplace<Voter>();
+}
+
+void PeerCopy::halt(Halted why) {
+  role_.emplace<Halted>(std::move(why));
+  intake_.reset();
+  election_.reset();
+}
+
+void PeerCopy::check_role() const {
+  invariant(is<Recovery>() == (local_.start() == 0), "a copy has a start number unless it is recovering");
+  invariant(!intake_ || takes_entries(), "only a copy that may take entries has a stream of them");
+  invariant(!election_.is_campaigning() || (is<Voter>() && !election_.leader()),
+            "only a voter with no leader campaigns");
+  invariant(!leading() || (!election_.leader() && !pulls_.asking()), "a leader follows no other copy");
+}
+
+bool PeerCopy::takes_entries() const { return is<Voter>() || (is<Recovery>() && as<Recovery>().is_writer()); }
 
 bool PeerCopy::is_peer(CopyId copy) const {
   return copy < local_.settings().copies && copy != local_.settings().self;
 }
 
-bool PeerCopy::begin_step(Duration now) {
-  if (!halted_ && local_.log().failure()) halt(*local_.log().failure());
-  if (!halted_) local_.begin_step(now);
-  return !halted_;
-}
-
-void PeerCopy::halt(std::string reason) {
-  halted_ = std::move(reason);
-  leadership_.reset();
-  intake_.reset();
-  election_.reset();
+void PeerCopy::begin_step(Duration now) {
+  if (is<Halted>()) return;
+  if (local_.log().failure()) return halt({*local_.log().failure()});
+  local_.begin_step(now);
 }
 
 void PeerCopy::adopt(Term term) {
   if (term <= local_.term()) return;
   local_.save_vote(term, none);
   election_.reset();
-  if (leadership_) election_.hold_back();
-  leadership_.reset();
+  if (leading()) {
+    step_down();
+    election_.hold_back();
+  }
   if (intake_ && intake_->pull() == from_leader) intake_.reset();
 }
 
 void PeerCopy::receive(CopyId from, ByteView message, Duration now) {
   if (!is_peer(from)) throw DecodeError("a replication message came from no other copy of the shard");
   Message head = take_message(message);
-  if (!begin_step(now)) return;
-  if (const StartNumber* start = start_of(head)) {
-    if (trusts_rosters() && !admits(from, *start)) return;
-    if (is_shut_out(from, *start) && !std::holds_alternative<Report>(head)) return;
+  begin_step(now);
+  if (is<Halted>()) return;
+  if (const StartNumber* start = start_of(head); start != nullptr && is_shut_out(from, *start)) {
+    if (trusts_rosters()) return local_.send(from, Superseded{local_.roster()[from], started_[from]});
+    if (!std::holds_alternative<Report>(head)) return;
+  } else if (start != nullptr && trusts_rosters()) {
+    learn_of_start(from, *start, std::nullopt);
   }
   local_.heard(from, head);
   std::visit(Overloaded{[&](const Append& append) { on(from, append, message); },
@@ -68,19 +133,10 @@ void PeerCopy::receive(CopyId from, ByteView message, Duration now) {
              head);
 }
 
-bool PeerCopy::trusts_rosters() const { return !recovery_ || recovery_->has_claimed(); }
+bool PeerCopy::trusts_rosters() const { return !is<Recovery>() || as<Recovery>().has_claimed(); }
 
 bool PeerCopy::is_shut_out(CopyId copy, StartNumber start) const {
   return start != 0 && start < local_.roster()[copy];
-}
-
-bool PeerCopy::admits(CopyId from, StartNumber start) {
-  if (is_shut_out(from, start)) {
-    local_.send(from, Superseded{local_.roster()[from], started_[from]});
-    return false;
-  }
-  learn_of_start(from, start, std::nullopt);
-  return true;
 }
 
 void PeerCopy::learn_of_start(CopyId copy, StartNumber start, std::optional<Time> started) {
@@ -88,32 +144,33 @@ void PeerCopy::learn_of_start(CopyId copy, StartNumber start, std::optional<Time
   started_[copy] = started;
   local_.save_in_roster(copy, start);
   void_word_of(copy);
-  if (recovery_) recovery_->start_over();
+  if (is<Recovery>()) as<Recovery>().start_over();
 }
 
 void PeerCopy::void_word_of(CopyId copy) {
   election_.lose(copy);
-  if (leadership_) leadership_->on_restarted(copy);
+  if (leading()) as<Leadership>().on_restarted(copy);
 }
 
 void PeerCopy::on(CopyId /*from*/, const Superseded& superseded) {
-  if (recovery_ || superseded.by <= local_.start()) return;
-  superseded_ = true;
-  by_earlier_ = superseded.started && *superseded.started < local_.settings().started;
-  halt("another process has taken this copy's place");
+  if (is<Recovery>() || superseded.by <= local_.start()) return;
+  halt({.reason = "another process has taken this copy's place",
+        .superseded = true,
+        .by_earlier = superseded.started && *superseded.started < local_.settings().started});
 }
 
 void PeerCopy::on(CopyId from, const Append& append, ByteView body) {
-  if (awaits_witness_ || (recovery_ && !recovery_->is_writer())) return;
+  if (!takes_entries() && !leading()) return;
   if (append.pull != from_leader) {
-    if (!pulls_.accept(from, append)) return;
+    pulls_.on_append(from, append);
+    if (!pulls_.is_asked_for(from, append)) return;
     adopt(append.term);
   } else if (append.term < term()) {
     local_.send(from, Ack{.term = term()});
     return;
   } else {
     adopt(append.term);
-    if (leadership_) return halt("two copies lead in one term, so more than one disk was old at once");
+    if (leading()) return halt({"two copies lead in one term, so more than one disk was old at once"});
     election_.follow(from);
     heir_ = append.heir;
     pulls_.ask(false);
@@ -126,7 +183,7 @@ void PeerCopy::on(CopyId from, const Append& append, ByteView body) {
   }
   intake_->on_append(append, body);
   if (intake_->contradicted()) {
-    halt("the leader's log contradicts committed entries, so more than one disk was old at once");
+    halt({"the leader's log contradicts committed entries, so more than one disk was old at once"});
   } else if (append.take_over && can_lead() && has_all_of(local_.log(), append)) {
     intake_.reset();
     election_.stand();
@@ -137,8 +194,8 @@ void PeerCopy::on(CopyId from, const Ack& ack) {
   adopt(ack.term);
   if (ack.pull != from_leader) {
     pulls_.on_ack(from, ack);
-  } else if (leadership_ && ack.term == term()) {
-    leadership_->on_ack(from, ack);
+  } else if (leading() && ack.term == term()) {
+    as<Leadership>().on_ack(from, ack);
   }
 }
 
@@ -148,7 +205,7 @@ void PeerCopy::on(CopyId from, const SignOfLife& sign) {
     election_.follow(from);
     local_.send(from, SignOfLife{term()});
   } else if (sign.start != 0) {
-    leadership_->on_support();
+    as<Leadership>().on_support();
   }
 }
 
@@ -161,9 +218,9 @@ void PeerCopy::write_signs_of_life(const Send& send) const {
 }
 
 void PeerCopy::on(CopyId from, const VoteRequest& request) {
-  if (recovery_ || awaits_witness_) return;
-  if (!request.trial) adopt(request.term);
-  if (!leadership_) election_.on_request(from, request);
+  if (!is<Voter>() && !leading()) return;
+  if (!request.pre_vote) adopt(request.term);
+  if (!leading()) election_.on_request(from, request);
 }
 
 void PeerCopy::on(CopyId from, const VoteReply& reply) {
@@ -207,12 +264,12 @@ void PeerCopy::confirm_claims() {
 }
 
 void PeerCopy::on(CopyId from, const Report& report) {
-  if (!recovery_) return;
+  if (!is<Recovery>()) return;
   adopt(report.term);
-  if (!recovery_->accepts(from, report)) return;
+  if (!as<Recovery>().accepts(from, report)) return;
   if (report.is_accepted()) pulls_.saw(from, report.end);
-  recovery_->on_report(from, report);
-  if (!trusts_rosters() || !recovery_->counts(from)) return;
+  as<Recovery>().on_report(from, report);
+  if (!trusts_rosters() || !as<Recovery>().counts(from)) return;
   // The sender's own number may be one that it has not claimed yet.
   for (const CopyId peer : local_.peers()) {
     if (peer != from) learn_of_start(peer, report.roster[peer], report.started[peer]);
@@ -222,35 +279,39 @@ void PeerCopy::on(CopyId from, const Report& report) {
 void PeerCopy::on(CopyId from, const Vouched& vouched) { marks_.on_message(from, vouched); }
 
 void PeerCopy::on(CopyId from, const Pull& pull) {
-  if (!leadership_ && trusts_rosters()) pulls_.on_pull(from, pull);
+  if (!leading() && trusts_rosters()) pulls_.on_pull(from, pull);
 }
 
 void PeerCopy::suspect(CopyId copy, Duration now) {
-  if (!is_peer(copy) || !begin_step(now)) return;
+  if (!is_peer(copy)) return;
+  begin_step(now);
+  if (is<Halted>()) return;
   election_.lose(copy);
-  if (leadership_) leadership_->suspect(copy);
+  if (leading()) as<Leadership>().suspect(copy);
 }
 
 Duration PeerCopy::poll(Duration now) {
-  if (!begin_step(now)) return forever;
+  begin_step(now);
+  if (is<Halted>()) return forever;
   confirm_claims();
   marks_.poll();
-  if (awaits_witness_ && marks_.is_witnessed()) {
-    local_.save_as_writer();
-    awaits_witness_ = false;
+  if (is<AwaitingWitness>() && marks_.is_witnessed()) finish_vouch();
+  if (is<Recovery>()) {
+    as<Recovery>().poll();
+    if (as<Recovery>().is_done()) finish_recovery();
   }
-  if (recovery_ && recovery_->poll()) {
-    local_.join();
-    recovery_.reset();
-    disk_ = DiskState::used;
-    election_.join();
-  }
-  if (!leadership_) poll_as_follower();
-  if (leadership_ && !leadership_->poll(retiring_ || reluctant_, hurried_)) {
-    leadership_.reset();
-    local_.step_again();
-  }
+  if (!leading()) poll_as_follower();
+  if (leading()) poll_as_leader();
+  check_role();
   return local_.end_poll();
+}
+
+void PeerCopy::poll_as_leader() {
+  if (!as<Leadership>().is_cut_off()) return as<Leadership>().poll(retiring_ || reluctant_, hurried_);
+  // If the others have only left first, all of them take this log when they start again.
+  local_.settings().before_handover();
+  step_down();
+  local_.step_again();
 }
 
 bool PeerCopy::catch_up(Duration now) {
@@ -265,32 +326,27 @@ bool PeerCopy::catch_up(Duration now) {
 void PeerCopy::poll_as_follower() {
   const Term term_before = term();
   // It may have the only log that can win, so it cannot stay out for good.
-  if (!reluctant_ || recovery_ || election_.leader()) {
+  if (!reluctant_ || is<Recovery>() || election_.leader()) {
     others_turn_until_ = forever;
   } else {
     others_turn_until_ = std::min(others_turn_until_, local_.now() + 2 * local_.settings().election_timeout);
   }
-  const bool won = election_.poll(eligible());
-  if (won || term() != term_before) intake_.reset();
+  election_.poll(eligible());
+  if (election_.has_won()) return take_lead();
+  if (term() != term_before) intake_.reset();
   // Nobody else can lead a pinned shard, so its leader fetches a better log instead of yielding to it.
   const bool short_of_entries =
-      recovery_ ? recovery_->needs_entries() : local_.settings().pinned && election_.canvassing();
+      is<Recovery>() ? as<Recovery>().needs_entries() : local_.settings().pinned && election_.canvassing();
   pulls_.ask(short_of_entries && !election_.leader());
   if (pulls_.asking()) election_.withdraw();
-  if (won) {
-    pulls_.stop_serving();
-    disk_ = DiskState::used;
-    leadership_.emplace(local_);
-    return;
-  }
   pulls_.serve();
   if (intake_)
     intake_->poll(
-        {.counts = !recovery_, .can_lead = can_lead(), .ready = ready_, .cold = cold_, .hurried = hurried_});
+        {.counts = is<Voter>(), .can_lead = can_lead(), .ready = ready_, .cold = cold_, .hurried = hurried_});
 }
 
 bool PeerCopy::eligible() const {
-  if (recovery_ || awaits_witness_ || retiring_ || !local_.has_room()) return false;
+  if (!is<Voter>() || retiring_ || !local_.has_room()) return false;
   if (reluctant_ && local_.now() < others_turn_until_) return false;
   return local_.settings().pinned ? local_.settings().self == 0 : holds_all_needed(local_.log());
 }
@@ -298,7 +354,7 @@ bool PeerCopy::eligible() const {
 bool PeerCopy::can_lead() const { return eligible() && holds_all_needed(local_.log()); }
 
 std::optional<CopyId> PeerCopy::leader() const {
-  return leadership_ ? local_.settings().self : election_.leader();
+  return leading() ? local_.settings().self : election_.leader();
 }
 
 Status PeerCopy::status() const {
@@ -308,13 +364,17 @@ Status PeerCopy::status() const {
 }
 
 Status PeerCopy::status_of_role() const {
-  if (halted_)
-    return {.role = Role::halted, .detail = *halted_, .superseded = superseded_, .by_earlier = by_earlier_};
-  if (recovery_) return recovery_->status();
-  if (awaits_witness_) return {Role::recovering, 0, "waiting to hear from another copy"};
-  if (leadership_) return leadership_->status();
+  if (const auto* halted = std::get_if<Halted>(&role_)) {
+    return {.role = Role::halted,
+            .detail = halted->reason,
+            .superseded = halted->superseded,
+            .by_earlier = halted->by_earlier};
+  }
+  if (is<Recovery>()) return as<Recovery>().status();
+  if (is<AwaitingWitness>()) return {Role::recovering, 0, "waiting to hear from another copy"};
+  if (leading()) return as<Leadership>().status();
   if (pulls_.asking()) return {Role::candidate, 0, "fetching a better log before it leads"};
-  if (election_.canvassing() || election_.standing()) {
+  if (election_.is_campaigning()) {
     return {Role::candidate, 0, "waiting for another copy's vote"};
   }
   if (local_.log().disk_full()) return {Role::follower, 0, "its disk is full"};
@@ -322,7 +382,7 @@ Status PeerCopy::status_of_role() const {
   return {Role::follower, 0, holds_all_needed(local_.log()) ? "" : "catching up"};
 }
 
-bool PeerCopy::accepts_proposals() const { return leadership_ && leadership_->accepts_proposals(); }
+bool PeerCopy::accepts_proposals() const { return leading() && as<Leadership>().accepts_proposals(); }
 
 Index PeerCopy::propose(SharedBytes payload, Index needed_from) {
   invariant(leading(), "only a leader proposes");

@@ -2,9 +2,8 @@
 
 #include "replication/election.hpp"
 #include "replication/intake.hpp"
-#include "replication/leadership.hpp"
 #include "replication/pulls.hpp"
-#include "replication/recovery.hpp"
+#include "replication/roles.hpp"
 #include "replication/vouch_marks.hpp"
 
 namespace tw::replication {
@@ -23,7 +22,7 @@ class PeerCopy final : public Consensus {
   bool catch_up(Duration now) override;
   void write_signs_of_life(const Send& send) const override;
 
-  [[nodiscard]] bool leading() const override { return leadership_.has_value(); }
+  [[nodiscard]] bool leading() const override { return is<Leadership>(); }
   [[nodiscard]] Term term() const override { return local_.term(); }
   [[nodiscard]] std::optional<CopyId> leader() const override;
   [[nodiscard]] Index committed() const override { return local_.committed(); }
@@ -32,14 +31,14 @@ class PeerCopy final : public Consensus {
 
   [[nodiscard]] bool accepts_proposals() const override;
   [[nodiscard]] std::optional<std::uint64_t> followers_free_bytes() const override {
-    return leadership_ ? leadership_->followers_free_bytes() : std::nullopt;
+    return leading() ? as<Leadership>().followers_free_bytes() : std::nullopt;
   }
   Index propose(SharedBytes payload, Index needed_from) override;
 
   void set_ready_to_lead(bool ready) override { ready_ = ready; }
   void set_cold(bool cold) override { cold_ = cold; }
   [[nodiscard]] bool is_heir() const override { return heir_; }
-  void be_patient(Duration duration) override { election_.be_patient(duration); }
+  void be_patient(Duration duration) override { election_.suspend_for(duration); }
   void set_hurried(bool hurried) override { hurried_ = hurried; }
   void set_reluctant(bool reluctant) override { reluctant_ = reluctant && !local_.settings().pinned; }
   void retire() override { retiring_ = true; }
@@ -50,6 +49,30 @@ class PeerCopy final : public Consensus {
     Nonce token = 0;
     std::optional<Hello> claiming;  // To be answered again once its claim is on disk.
   };
+
+  template <class Kind>
+  [[nodiscard]] bool is() const {
+    return std::holds_alternative<Kind>(role_);
+  }
+  template <class Kind>
+  [[nodiscard]] Kind& as() {
+    return std::get<Kind>(role_);
+  }
+  template <class Kind>
+  [[nodiscard]] const Kind& as() const {
+    return std::get<Kind>(role_);
+  }
+
+  // The transitions of roles.hpp.
+  void begin_recovery();
+  void finish_recovery();
+  void begin_on_vouch();
+  void finish_vouch();
+  void resume();
+  void take_lead();
+  void step_down();
+  void halt(Halted why);
+  void check_role() const;
 
   void on(CopyId from, const Append& append, ByteView body);
   void on(CopyId from, const Ack& ack);
@@ -66,18 +89,17 @@ class PeerCopy final : public Consensus {
   /// report.
   [[nodiscard]] bool trusts_rosters() const;
   [[nodiscard]] bool is_shut_out(CopyId copy, StartNumber start) const;
-  /// Returns false, and says so to the sender, if a later start has shut it out.
-  bool admits(CopyId from, StartNumber start);
   void learn_of_start(CopyId copy, StartNumber start, std::optional<Time> started);
   void void_word_of(CopyId copy);
   void answer(CopyId to, const Hello& hello);
   void confirm_claims();
 
-  /// Returns false if the copy has halted.
-  bool begin_step(Duration now);
-  void halt(std::string reason);
+  void join_as_before();
+  void begin_step(Duration now);
   void adopt(Term term);
   void poll_as_follower();
+  void poll_as_leader();
+  [[nodiscard]] bool takes_entries() const;
   [[nodiscard]] Status status_of_role() const;
   [[nodiscard]] bool is_peer(CopyId copy) const;
   [[nodiscard]] bool eligible() const;
@@ -88,16 +110,11 @@ class PeerCopy final : public Consensus {
   Election election_{local_};
   Pulls pulls_{local_};
   VouchMarks marks_{local_};
-  std::optional<Recovery> recovery_;
-  bool awaits_witness_ = false;  // It is vouched for, and no peer has stored its mark yet.
+  CopyRole role_;
   std::optional<Intake> intake_;
   Position intake_goal_;  // It outlasts the intake, since an election brings the log no further.
-  std::optional<Leadership> leadership_;
   std::array<Acquaintance, max_copies> acquaintances_;
-  std::optional<std::string> halted_;
   StartTimes started_;
-  bool superseded_ = false;
-  bool by_earlier_ = false;
   bool ready_ = false;
   bool cold_ = false;
   bool heir_ = false;

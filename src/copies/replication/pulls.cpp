@@ -48,16 +48,18 @@ void Pulls::ask(bool wanted) {
   local_.send(*source, Pull{request_->nonce});
 }
 
-bool Pulls::accept(CopyId from, const Append& append) {
+void Pulls::on_append(CopyId from, const Append& append) {
   if (Request& earlier = given_up_[from]; append.entry && earlier.nonce == append.pull) {
     // That stream was only slow, and the next would be given up in the same place.
     patience_ = std::clamp(2 * (local_.now() - earlier.heard_at), patience_, longest_patience);
     earlier = {};
   }
-  if (!request_ || request_->source != from) return false;
   // A new stream queues behind what is left of an old one.
-  request_->heard_at = local_.now();
-  return request_->nonce == append.pull;
+  if (request_ && request_->source == from) request_->heard_at = local_.now();
+}
+
+bool Pulls::is_asked_for(CopyId from, const Append& append) const {
+  return request_ && request_->source == from && request_->nonce == append.pull;
 }
 
 void Pulls::on_pull(CopyId from, const Pull& pull) {

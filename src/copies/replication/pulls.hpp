@@ -15,8 +15,9 @@ class Pulls {
   /// Keeps a stream coming from the best log in sight that is better than ours, for as long as it is wanted.
   void ask(bool wanted);
   [[nodiscard]] bool asking() const { return request_.has_value(); }
-  /// Whether the append belongs to the stream that was asked for.
-  bool accept(CopyId from, const Append& append);
+  /// Call for each append that answers any pull.
+  void on_append(CopyId from, const Append& append);
+  [[nodiscard]] bool is_asked_for(CopyId from, const Append& append) const;
 
   void on_pull(CopyId from, const Pull& pull);
   void on_ack(CopyId from, const Ack& ack);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/error.hpp"
+
 namespace tw::replication {
 
 Recovery::Recovery(Local& local, DiskState disk)
@@ -18,7 +20,7 @@ bool Recovery::answered(CopyId peer, std::uint64_t round) const {
 
 bool Recovery::accepts(CopyId from, const Report& report) const {
   const std::uint64_t round = report.answers.round;
-  if (joining_ || report.answers.incarnation != hello_.incarnation || round < first_round_ ||
+  if (stage_ == Stage::joining || report.answers.incarnation != hello_.incarnation || round < first_round_ ||
       round > hello_.round || answered(from, round + 1))
     return false;
   return report.starts || (held_[from].digest != 0 && report.answers.starts_held == held_[from].digest);
@@ -40,7 +42,7 @@ void Recovery::on_report(CopyId from, const Report& report) {
     rounds_with_a_refusal_ = refusal_ ? rounds_with_a_refusal_ + 1 : 0;
     ++hello_.round;
   }
-  if (is_clear && !too_many_empty() && counts(local_.settings().self)) claim();
+  if (is_clear && !too_many_empty() && counts(local_.settings().self)) pursue_claim();
 }
 
 StampPlaces Recovery::stamps_wanted() const {
@@ -93,28 +95,45 @@ bool Recovery::has_stored_claim(CopyId peer) const {
          std::ranges::count(held_[peer].starts[self], local_.own_start()) > 0;
 }
 
-void Recovery::claim() {
+void Recovery::pursue_claim() {
   // This disk may replace one that was their witness.
   local_.inherit_starts(writers_that_count(1));
   const CopyId self = local_.settings().self;
   StartNumber highest = local_.roster()[self];
   for (const CopyId peer : local_.peers()) highest = std::max(highest, peers_[peer].latest->roster[self]);
-  if (!has_claimed() || highest > local_.own_start()) {
-    local_.choose_own_start(count_of(highest) + 1);
-    local_.save_in_roster(self, local_.own_start());
-    shut_out_.reset();
-    for (Peer& peer : peers_) peer.least_end.reset();
-  } else if (!shut_out_ &&
-             std::ranges::all_of(local_.peers(), [&](CopyId peer) { return has_stored_claim(peer); })) {
-    local_.save_as_writer();
-    is_writer_ = true;
-    next_round();
-    shut_out_ = hello_.round;
-  }
+  if (!has_claimed() || highest > local_.own_start()) return claim_above(highest);
+  if (!shut_out_ && std::ranges::all_of(local_.peers(), [&](CopyId peer) { return has_stored_claim(peer); }))
+    begin_catching_up();
+}
+
+void Recovery::claim_above(StartNumber highest) {
+  invariant(counts(local_.settings().self), "only a copy whose log counts claims a start");
+  stage_ = std::max(stage_, Stage::claiming);
+  local_.choose_own_start(count_of(highest) + 1);
+  local_.save_in_roster(local_.settings().self, local_.own_start());
+  shut_out_.reset();
+  for (Peer& peer : peers_) peer.least_end.reset();
+}
+
+void Recovery::begin_catching_up() {
+  invariant(has_claimed(), "a copy claims a start before it writes its log");
+  stage_ = Stage::catching_up;
+  local_.save_as_writer();
+  next_round();
+  shut_out_ = hello_.round;
+}
+
+void Recovery::begin_joining() {
+  invariant(stage_ == Stage::catching_up && shut_out_, "a copy joins only while its peers have its claim");
+  stage_ = Stage::joining;
+  // A disk that counts may still have heard of starts elsewhere, and must not be their witness here.
+  local_.keep_only_starts(writers_that_count(storage::starts_kept));
+  // It may have voted in the term that it has adopted, so that vote is spent.
+  local_.save_incarnation(next_incarnation(local_.log().ballot()), local_.settings().self);
 }
 
 void Recovery::start_over() {
-  if (joining_) return;
+  if (stage_ == Stage::joining) return;
   peers_ = {};
   verdicts_.reset();
   refusal_.reset();
@@ -128,21 +147,16 @@ void Recovery::next_round() {
   asked_at_ = long_ago;
 }
 
-bool Recovery::poll() {
-  if (!joining_ && verdicts_ && caught_up()) {
-    // A disk that counts may still have heard of starts elsewhere, and must not be their witness here.
-    local_.keep_only_starts(writers_that_count(storage::starts_kept));
-    // It may have voted in the term that it has adopted, so that vote is spent.
-    local_.save_incarnation(next_incarnation(local_.log().ballot()), local_.settings().self);
-    joining_ = true;
-  }
-  if (joining_) return local_.log().settled();
+void Recovery::poll() {
+  if (stage_ == Stage::catching_up && verdicts_ && caught_up()) begin_joining();
+  if (stage_ == Stage::joining) return;
   if (hello_.claim != local_.own_start() && local_.log().settled()) {
     hello_.claim = local_.own_start();
     asked_at_ = long_ago;
   }
-  if (local_.due(asked_at_ + local_.settings().heartbeat)) ask();
-  return false;
+  const Duration ask_at = asked_at_ + local_.settings().heartbeat;
+  local_.wake_at(ask_at);
+  if (local_.has_come(ask_at)) ask();
 }
 
 void Recovery::ask() {
@@ -165,7 +179,7 @@ std::optional<Position> Recovery::target() const {
   return best;
 }
 
-bool Recovery::needs_entries() const { return !joining_ && target() > end_of(local_.log()); }
+bool Recovery::needs_entries() const { return stage_ != Stage::joining && target() > end_of(local_.log()); }
 
 bool Recovery::caught_up() const {
   const storage::Log& log = local_.log();
@@ -215,7 +229,7 @@ Status Recovery::status() const {
       return waiting("waiting for the other copies to recover, so that they can refill it");
     return {.detail = "no other disk knows the run that wrote its log", .wants_refill = true};
   }
-  if (joining_) return waiting("waiting for its disk to sync");
+  if (stage_ == Stage::joining) return waiting("waiting for its disk to sync");
   if (const std::optional<Position> goal = target()) {
     return waiting(fmt::format("catching up: {} of {} entries synced", local_.log().synced(), goal->index));
   }

@@ -32,18 +32,27 @@ class Recovery {
   void on_report(CopyId from, const Report& report);
   /// A peer has started again. What its earlier process said is void, and the new one must take the claim.
   void start_over();
-  /// Returns true once the copy may vote and count toward commits.
-  bool poll();
+  void poll();
 
+  /// The copy may now vote and count toward commits.
+  [[nodiscard]] bool is_done() const { return stage_ == Stage::joining && local_.log().settled(); }
   /// Until it has, its own disk may be of another history.
-  [[nodiscard]] bool has_claimed() const { return local_.own_start() != 0; }
+  [[nodiscard]] bool has_claimed() const { return stage_ >= Stage::claiming; }
   [[nodiscard]] bool counts(CopyId copy) const { return verdicts_ && (*verdicts_)[copy] == Verdict::counts; }
-  [[nodiscard]] bool is_writer() const { return is_writer_; }
+  [[nodiscard]] bool is_writer() const { return stage_ >= Stage::catching_up; }
   /// Whether the log is known to fall short of another.
   [[nodiscard]] bool needs_entries() const;
   [[nodiscard]] Status status() const;
 
  private:
+  /// The furthest that it has come. A claim may have to be made again, but the log stays this process's.
+  enum class Stage : std::uint8_t {
+    asking,
+    claiming,
+    catching_up,
+    joining,  // Only the ballot remains to be synced.
+  };
+
   struct Peer {
     std::optional<Report> latest;
     /// The least end reported after the claim. Each covers all that this copy helped to commit, and
@@ -60,7 +69,10 @@ class Recovery {
   void ask();
   void next_round();
   void judge();
-  void claim();
+  void pursue_claim();
+  void claim_above(StartNumber highest);
+  void begin_catching_up();
+  void begin_joining();
   [[nodiscard]] bool answered(CopyId peer, std::uint64_t round) const;
   [[nodiscard]] std::optional<Position> target() const;
   [[nodiscard]] bool has_history() const;
@@ -75,6 +87,7 @@ class Recovery {
 
   Local& local_;
   DiskState disk_;
+  Stage stage_ = Stage::asking;
   Hello hello_;  // It has the claim once that is on disk.
   Duration asked_at_ = long_ago;
   std::uint64_t first_round_ = 1;          // Earlier answers are void.
@@ -86,8 +99,6 @@ class Recovery {
   std::optional<std::array<Verdict, max_copies>> verdicts_;  // Once all have been heard.
   std::optional<std::string> refusal_;
   std::uint32_t rounds_with_a_refusal_ = 0;
-  bool is_writer_ = false;
-  bool joining_ = false;  // Only the ballot remains to be synced.
 };
 
 }  // namespace tw::replication

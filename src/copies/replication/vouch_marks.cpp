@@ -22,8 +22,9 @@ void VouchMarks::poll() {
     if (unanswered_[peer] != 0 && !local_.is_saving_starts())
       local_.send(peer, Vouched{.mark = std::exchange(unanswered_[peer], 0), .is_answer = true});
   }
-  if (std::ranges::count(is_untold_, true) == 0 || !local_.due(told_at_ + local_.settings().heartbeat))
-    return;
+  if (std::ranges::count(is_untold_, true) == 0) return;
+  const Duration tell_at = told_at_ + local_.settings().heartbeat;
+  if (!local_.has_come(tell_at)) return local_.wake_at(tell_at);
   for (const CopyId peer : local_.peers()) {
     if (is_untold_[peer]) local_.send(peer, Vouched{.mark = local_.own_start()});
   }
