@@ -126,3 +126,17 @@ check that a committed entry is on two disks whenever none is old, and the model
 violation without voiding, and found none in 10.9 million states (before that check was added): the second round
 already makes the copy fetch whatever it had acknowledged. Voiding stays, because the leader should not count a
 disk that is gone.
+
+## An explicit role
+
+A copy's role had to be inferred from four optionals and flags, and nothing said which of their combinations could occur. Nine functions that read as questions also moved timers, set flags or sent messages. That is a poor base for quicker takeovers or changes of membership.
+
+| Option | Verdict |
+|---|---|
+| An enum beside the optionals | The two could disagree. |
+| Raft's follower and candidate as separate roles | A copy may stand in one term while it canvasses for the next, and a recovering copy follows a leader too. Those stay inside `Election`. |
+| One variant that holds each role's own state | Taken. `roles.hpp` lists the transitions, each of which checks where it starts, and every poll ends by checking the role's invariants. |
+
+Questions are now `const`, and a timer is set by `wake_at` alone.
+
+To show that nothing else changed, we hashed every message, wake time and status in all 117 replication tests, 1,500 random seeds among them. The hash was the same before and after, and so were all of the simulator's counts over 400 seeds. The change adds about 190 lines.

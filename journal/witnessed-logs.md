@@ -47,6 +47,8 @@ Three copies with three faults did not finish in a minute. Nor did a first model
 | Backups never run | 0 | 1,030 | 76 | 427 | 0 |
 | Backups are tried out | 18,698 | 6,221 | 2,559 | 1,013 | 0 |
 
+Bugs planted in the C++ fail that test too. Of its 500 seeds, 69 fail with no refusal, 41 with no setting aside, 4 if a new disk inherits no starts, and 2 if none are forgotten.
+
 We guessed that with three copies and no vouch, a backup that never ran is never refused. One of those seeds refused one, after an earlier loss of the same copy's disk. The others may then have forgotten its writer, so it is refused if it is ahead.
 
 ## Cost
