@@ -14,6 +14,9 @@ Duration cost_of(sim::Cluster& cluster, Duration span) {
   return os::read_clock(CLOCK_THREAD_CPUTIME_ID) - before;
 }
 
+/// A busy host only ever adds to a cost, so the least of several tries is the nearest to the truth.
+constexpr int tries = 5;
+
 /// Its output follows an action of which none is scheduled.
 struct Agenda : Federate {
   struct Params {
@@ -46,7 +49,9 @@ TEST(NeedlessWork, AStepCostsNoMoreForActionsThatAreFarOff) {
     cluster.options.snapshot_interval = 1h;
     cluster.start_all();
     cluster.run_until(100ms);
-    return cost_of(cluster, 1s);
+    Duration least = forever;
+    for (int attempt = 0; attempt < tries; ++attempt) least = std::min(least, cost_of(cluster, 1s));
+    return least;
   };
   EXPECT_LT(cost_with(200'000), 10 * cost_with(1));
 }
@@ -70,8 +75,8 @@ struct Printer : Sink {
   }
 };
 
-/// What catching up costs, in runs of the same length with nothing to catch up.
-double cost_of_catching_up() {
+/// What catching up costs, and then a run of the same length with nothing to catch up.
+std::pair<Duration, Duration> costs_of_catching_up() {
   constexpr std::size_t printers = 1000;
   taken.assign(printers, 0);
   Relay cluster{fmt::format(R"(
@@ -86,15 +91,18 @@ double cost_of_catching_up() {
   const Duration catching_up = cost_of(cluster, 2005ms);
   EXPECT_THAT(taken, testing::Each(401));
   EXPECT_EQ(outside.contradictions, 0U);
-  return catching_up / std::chrono::duration<double>{cost_of(cluster, 2s)};
+  return {catching_up, cost_of(cluster, 2s)};
 }
 
 TEST(NeedlessWork, SinksThatHaveFailedShareOnePassOverTheLog) {
-  // A busy host adds to either cost, so the middle one of five counts.
-  std::array<double, 5> costs{};
-  std::ranges::generate(costs, cost_of_catching_up);
-  std::ranges::sort(costs);
-  EXPECT_LT(costs[2], 16);
+  Duration least_behind = forever;
+  Duration least_calm = forever;
+  for (int attempt = 0; attempt < tries; ++attempt) {
+    const auto [behind, calm] = costs_of_catching_up();
+    least_behind = std::min(least_behind, behind);
+    least_calm = std::min(least_calm, calm);
+  }
+  EXPECT_LT(least_behind, 16 * least_calm);
 }
 
 }  // namespace

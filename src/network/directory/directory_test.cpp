@@ -70,12 +70,16 @@ TEST(DirectoryWork, ANameCostsNoPassOverItsBankHoweverItIsSpelt) {
   const Plan plan = config::prepare_text(file, catalog_of<Splitter>(), config::local_cluster(1)).plan;
   Directory directory{plan};
   const auto cost_of = [&](const std::string& pattern) {
-    const std::clock_t start = std::clock();
-    const auto found = std::get<protocol::Ports>(directory.answer(protocol::FindPorts{{5000, pattern}}));
-    EXPECT_EQ(found.ports.size(), 5000) << pattern;
-    return std::clock() - start;
+    // A busy host only ever adds to a cost.
+    std::clock_t least = std::numeric_limits<std::clock_t>::max();
+    for (int attempt = 0; attempt < 5; ++attempt) {
+      const std::clock_t start = std::clock();
+      const auto found = std::get<protocol::Ports>(directory.answer(protocol::FindPorts{{5000, pattern}}));
+      least = std::min(least, std::clock() - start);
+      EXPECT_EQ(found.ports.size(), 5000) << pattern;
+    }
+    return least;
   };
-  cost_of("meter[M7]");
   const std::clock_t plain = cost_of("meter[M7..M7]");
   for (const char* pattern : {"meter [M7]", "splitter.parts[7]"})
     EXPECT_LT(cost_of(pattern), 8 * plain) << pattern;
