@@ -15,6 +15,7 @@
 #include "base/ids.hpp"
 #include "history/beat.hpp"
 #include "history/clocks.hpp"
+#include "history/relayed.hpp"
 #include "tagwarden/bytes.hpp"
 #include "tagwarden/time.hpp"
 
@@ -237,7 +238,7 @@ struct ItemsDigest {
   std::uint64_t numbers = 0;
 };
 
-/// A publisher's own note of where an item came from.
+/// Only format 3's MQTT bridge wrote these.
 using Bookmark = std::array<std::uint64_t, 3>;
 
 /// An item is a message, or a declaration of progress alone.
@@ -250,7 +251,7 @@ struct PortCount {
   std::optional<ItemsDigest> digest;  // None if any of them went unhashed.
   std::uint64_t messages = 0;
   std::uint64_t declarations = 0;
-  std::optional<Bookmark> bookmark;  // The last.
+  std::optional<Bookmark> bookmark;
 
   /// The first items, if format 1 counted them: it kept neither their kinds nor their order.
   [[nodiscard]] std::uint64_t unsorted() const { return items - messages - declarations; }
@@ -272,6 +273,7 @@ struct PortCount {
 /// A client's messages are saved through this number.
 struct Session {
   static constexpr std::size_t format_2_fields = 5;
+  static constexpr std::size_t format_3_fields = 9;
 
   std::string name;
   std::uint64_t saved = 0;
@@ -287,6 +289,8 @@ struct Session {
   std::vector<ShardId> shards;
   /// The certificate that opened it last, and whose share it counts towards. Empty: as before, or unknown.
   std::string owner;
+  std::vector<SavedId> ids;         // Of the messages since its last record. Empty in a checkpoint.
+  std::vector<BrokerQueue> queues;  // Oldest first. Empty: as before.
 };
 
 /// A place in a stream of committed messages: all of the entries before `index`, and `taken` from that one.
@@ -403,6 +407,7 @@ struct Checkpoint {
   std::vector<Lead> leads;
   std::vector<TypeFacts> claims;   // Those of each Claim so far, in order.
   std::vector<Facts> state_facts;  // For each type, as in its last NewCode that had any. Or empty.
+  std::vector<SavedId> known_ids;
 
   static constexpr std::size_t format_1_fields = 13;
   static constexpr std::size_t format_2_fields = 16;

@@ -25,6 +25,7 @@ void Tables::save(history::Checkpoint& checkpoint) const {
   }
   checkpoint.outbound = outbound;
   for (const auto& [name, session] : sessions) checkpoint.sessions.push_back(session);
+  checkpoint.known_ids = known_ids.all();
   checkpoint.sessions_listed = sessions_listed;
   checkpoint.subscribers = subscribers;
   checkpoint.acknowledged = acknowledged;
@@ -50,6 +51,8 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   outbound = checkpoint.outbound;
   sessions.clear();
   shares = {};
+  known_ids = {};
+  for (const history::SavedId& id : checkpoint.known_ids) known_ids.add(id);
   sessions_listed = checkpoint.sessions_listed;
   for (const history::Session& session : checkpoint.sessions) apply(session);
   subscribers = checkpoint.subscribers;
@@ -77,6 +80,8 @@ void Tables::apply(const history::Session& session) {
     return;
   }
   if (!session.owner.empty()) known.owner = session.owner;
+  if (!session.queues.empty()) known.queues = session.queues;
+  for (const history::SavedId& id : session.ids) known_ids.add(id);
   known.name = session.name;
   known.saved = session.saved;
   known.holder = session.holder;

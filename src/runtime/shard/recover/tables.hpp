@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "history/known_ids.hpp"
 #include "history/notes.hpp"
 #include "model/shard_spec.hpp"
 #include "shard/clock/lead_book.hpp"
@@ -27,6 +28,7 @@ struct Tables {
   std::vector<history::Receipt> outbound;
   std::map<std::string, history::Session> sessions;
   SessionShares shares;
+  history::KnownIds known_ids;
   bool sessions_listed = true;                // As in a Checkpoint.
   std::vector<history::Cursor> subscribers;   // Their places: nothing before is owed to them.
   std::vector<history::Cursor> acknowledged;  // None has a message between this and its place.
