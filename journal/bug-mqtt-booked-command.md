@@ -32,7 +32,7 @@ The same tester restarted the bridge: 1,068 of 10,000 booked commands arrived, a
 **Fix of the count.** Those that a route holds as it ends count as `stale`, and so does a burst that a broken connection leaves unwritten. A bridge that is killed prints no counts.
 `BridgeFaults.TheBookedCommandsThatEndWithABridgeAreCounted` failed before.
 
-**Still open: they are not sent** (`restart-drops-booked-commands`: 0 of 100, and 100 `stale`). That keeps to at most once. Two ways to send them were built, and both were taken out again.
+**They were still not sent, so [such a route is now refused](mqtt-identity-and-queues.md)** (`restart-drops-booked-commands`: 0 of 100, and 100 `stale`). That keeps to at most once. Two ways to send them were built, and both were taken out again.
 
 - **Read again.** A new bridge reads a bookable port from the oldest message that is kept, and sends what is tagged after its connection.
 - **Record first.** The same, but a bridge commits the tag of its last command before it sends a burst, and a new one skips through that tag. The progress of a spare ingress port stood in for a new kind of stored record.

@@ -20,9 +20,9 @@ With a stamped and two tagged ports, 21,782 messages each were saved once and in
 
 **Left.** The awaited message must be among the 256 MiB that the bridge holds, and within the broker's window of 65,535.
 
-**Still open: one dead shard stalls the other shards' stamped routes** (`dead-shard-stalls-incoming-routes`: 1 of 10 booked on the sound node). Nothing is lost.
+**Left: one dead shard stalls the other shards' stamped routes** (`dead-shard-stalls-incoming-routes`: 1 of 10 booked on the sound node). Nothing is lost.
 MQTT wants acknowledgements in order, so none passes the dead shard's message, and stamped messages cannot go ahead, as above. It needs a broker session for each shard.
-A bank's one filter would become one for each member, and what is queued would have to move between sessions at a `change`. That redesign was not tried.
+A bank's one filter would become one for each member, and what is queued would have to move between sessions at a `change`. That [came later](mqtt-identity-and-queues.md).
 
 **Tests.** `test_the_meter_is_heard_behind_a_round_that_is_refused` and `test_so_it_is_if_only_a_later_connection_brings_it`, which both failed before.
 
@@ -33,6 +33,6 @@ A model ran 80,277 messages through 99 faults inside such stalls, and none was l
 - `question-behind-refused-round`: the question for a port's latest tag went by the first publisher unless a flush was under way, and so waited behind a refused frame of its own round.
   A round's questions now all come before its first message, when nothing can be refused. To use the second publisher for all would cost each bridge more connections.
   I guessed that the empty promise which closes a round could be refused too, but a shard refuses only payloads. `test_so_it_is_if_it_shares_that_round_and_needs_a_question` failed before.
-- `expiry-question-stalls-tagged` and `fixg-dead-shard-question-stalls-tagged`: the questions for a shard's time block the one thread that feeds all ports. That is open, and nothing is lost.
+- `expiry-question-stalls-tagged` and `fixg-dead-shard-question-stalls-tagged`: the questions for a shard's time block the one thread that feeds all ports. Nothing is lost.
   To leave out the question would drop good messages after a leap of the node's time, or let one wild tag hide all later ones. To send later messages ahead during it would pass those of the round that is already taken.
-  It needs questions that do not block, for each shard, asked before a round is taken. That was not built.
+  It needs questions that do not block, for each shard, asked before a round is taken. A queue for each shard ended it.

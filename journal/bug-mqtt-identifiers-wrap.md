@@ -22,7 +22,7 @@ One broken connection lost 256 of 135,000 pulses. A clean restart changed 35,000
 
 **Cost.** 16 bytes for each message that is held, and 8 in the index. At most one more commit in 16 rounds.
 
-**Still open.** A bookmark's namesake can itself be among the first 256 resends, once the 65,000 before it have expired. Those up to it then count as `repeated`.
+**Left, until [ids replaced bookmarks](mqtt-identity-and-queues.md).** A bookmark's namesake can itself be among the first 256 resends, once the 65,000 before it have expired. Those up to it then count as `repeated`.
 A model testing the bridge from outside showed it (`namesake-after-expiries-lost`). A bare MQTT client then tried to tell the cases apart, on Mosquitto with a pulse and 65,534 expiring readings queued.
 
 | History | The next connection reads | A subscription made after the acknowledgements |

@@ -1,6 +1,6 @@
 # Resends under new identifiers are saved twice
 
-**Found by** a model testing the connectors from outside (`renumbered-resend-saved-twice`). It is open: no bridge can mend it without losing messages.
+**Found by** a model testing the connectors from outside (`renumbered-resend-saved-twice`). No bridge can mend it alone, so [routes now name an id](mqtt-identity-and-queues.md).
 
 **Cause.** A [bookmark](bug-mqtt-saved-twice.md) knows a resend by its packet identifier. RabbitMQ gives it a new one, so up to its window is saved twice on a stamped port.
 
@@ -28,4 +28,4 @@ The bridge doubles, since the other loses a confirmed message.
 
 Only a tag or an id from the device tells A from B. A port with `tags = "client"` has no doubles on such a broker.
 
-**Test.** `tests/known_issues/connectors/renumbered-resend-saved-twice` is history A.
+**Test.** `test_each_is_saved_once_however_the_broker_numbers_its_resends` is history A, with an id.

@@ -11,9 +11,15 @@ namespace tw::test {
 
 namespace process = boost::process;
 
-inline constexpr std::string_view gate_in = "[[in]]\ntopic = 'gates/+/charge'\nport = 'gate'\n";
+inline constexpr std::string_view gate_in =
+    "[[in]]\ntopic = 'gates/+/charge'\nport = 'gate'\nid = 'amount'\n";
 
 inline constexpr std::string_view meter_in = "[[in]]\ntopic = 'meter'\nport = 'meter'\nformat = 'envelope'\n";
+
+inline constexpr std::string_view two_pinned_ledgers =
+    "ingress.gate = { count = 2, pin = { step = 1 } }\n"
+    "federate.ledger = { type = 'Ledger', count = 2, pin = { step = 1 } }\n"
+    "connect = [{ from = 'gate', to = 'ledger' }]\n";
 
 inline std::string reading(Time tag, std::int64_t value) {
   return json{{"tag", fmt::format("{}ns", tag.count())}, {"value", {{"amount", value}}}}.dump();
@@ -82,6 +88,11 @@ class Bridge : public BooksTest {
     ASSERT_EQ(process::system("/usr/bin/env", process::args = arguments,
                               process::start_dir = folder_.string(), process::std_err > process::null),
               0);
+  }
+
+  void publish_with_tool(Arguments arguments) const {
+    arguments.insert(arguments.end(), {"-V", "5", "-q", "1", "-p", std::to_string(port_)});
+    run_tool("mosquitto_pub", arguments);
   }
 
   launch::ReservedPort reserved_{io_};

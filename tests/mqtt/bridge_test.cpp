@@ -104,15 +104,16 @@ TEST_F(Bridge, OverlappingAndEarlierRoutesMakeNoDuplicate) {
   Device device(port_, "none");
   Client client = connect();
   const auto balances = client.subscribe<Balance>({.durable = "books"});
-  Program& first = start_bridge(std::string{gate_in} + "[[in]]\ntopic = 'gates/north/charge'\nport = 'gate'");
+  Program& first = start_bridge(std::string{gate_in} +
+                                "[[in]]\ntopic = 'gates/north/charge'\nport = 'gate'\nat_least_once = true");
   for (const int value : {1, 2}) device.publish("gates/north/charge", amount(value));
   device.publish("gates/south/charge", amount(3));
   expect_balances(*balances, 1, 3);
   counts_at_exit(first);
 
-  // The session keeps the old subscriptions, and what waits under them.
+  // The session keeps what waits under the old subscriptions.
   device.publish("gates/north/charge", amount(4));
-  start_bridge("[[in]]\ntopic = 'gates/#'\nport = 'gate'");
+  start_bridge("[[in]]\ntopic = 'gates/#'\nport = 'gate'\nat_least_once = true");
   device.publish("gates/north/charge", amount(5));
   device.publish("gates/south/charge", amount(6));
   device.publish("gates/west", amount(7));
@@ -381,7 +382,7 @@ TEST_F(Bridge, JoinsBanksByIndexInEitherEncoding) {
   start_broker();
   Device device(port_, "ledgers/#");
   start_bridge(
-      "[[in]]\ntopic = 'gates/{}'\nport = 'gate'\nformat = 'encoded'\n"
+      "[[in]]\ntopic = 'gates/{}'\nport = 'gate'\nformat = 'encoded'\nid = '.'\n"
       "[[out]]\ntopic = 'ledgers/{}'\nport = 'ledger'\ndeadline = '1h'\nformat = 'envelope'\n");
   const Bytes charge = to_bytes(Charge{7});
   for (const char* topic : {"gates/3", "gates/2"}) device.publish(topic, {charge.begin(), charge.end()});
@@ -491,14 +492,11 @@ TEST_F(Bridge, UsesTlsAndCredentials) {
   expect_failure(try_bridge(gate_in, "tls = true"), "TLS with the broker failed");
   expect_failure(try_bridge(gate_in, settings("site.pem", "wrong")), "refused the connection");
 
-  // A balance goes out and comes back in, as a reading that lacks its tag.
-  Program& bridge = start_bridge(
-      "[[out]]\ntopic = 'round'\ndurable = 'books'\n[[in]]\ntopic = 'round'\nport = 'meter'\nformat = "
-      "'envelope'\n",
-      settings("site.pem", "right"));
-  Client client = connect();
-  charge(*client.publisher(), 1, 1);
-  bridge.await_text("it needs a tag");
+  Program& bridge = start_bridge(std::string{gate_in} + "[[out]]\ntopic = 'books'\ndurable = 'books'\n",
+                                 settings("site.pem", "right"));
+  publish_with_tool({"--cafile", "site.pem", "--cert", "site.pem", "--key", "site.key", "-u", "quay", "-P",
+                     "open sesame", "-t", "gates/north/charge", "-m", amount(1)});
+  await("its balance", [&] { return in_broker_log("Received PUBLISH from quay-out") > 0; });
   EXPECT_THAT(bridge.err(), Not(HasSubstr("sesame")));
 }
 
@@ -510,6 +508,46 @@ TEST_F(Bridge, RefusesRoutesThatCannotWork) {
   expect_failure(try_bridge("[[in]]\ntopic = 'a/{}'\nport = 'gate'"), "in no bank");
   expect_failure(try_bridge("[[in]]\ntopic = 'a'\nport = 'gate'\nformat = 'raw'"), "carries a Charge");
   expect_failure(try_bridge("[[out]]\ntopic = 'a'\nport = 'ledger'"), "bridge.toml:6: error: out");
+}
+
+TEST_F(Bridge, RefusesRoutesThatCouldGiveAWrongAnswer) {
+  launch(1, R"(ingress = { gate = {}, scale = {}, meter.tags = "client" }
+               federate.ledger.type = "Ledger"
+               federate.metered.type = "Ledger"
+               federate.billing = { type = "Ledger", complete = true }
+               subscriber.books.from = "ledger.balance"
+               connect = [{ from = "gate", to = "ledger" }, { from = "meter", to = "metered" },
+                          { from = "scale", to = "billing" }])");
+  const auto incoming = [&](const std::string& rest) -> Program& {
+    return try_bridge("[[in]]\ntopic = 'gates/#'\n" + rest);
+  };
+  expect_failure(incoming("port = 'gate'"), "cannot tell a resent message from a new one");
+  expect_failure(incoming("port = 'scale'\nat_least_once = true"), "scale feeds billing, which is complete");
+  expect_failure(incoming("port = 'meter'\nformat = 'envelope'\nid = 'n'"), "takes no id");
+  expect_failure(incoming("port = 'gate'\nid = 'n'\n[[out]]\ndurable = 'books'\ntopic = 'gates/total'"),
+                 "would come back to gate");
+  expect_failure(try_bridge("[[out]]\nport = 'meter'\ntopic = 'a'\ndeadline = '1s'"),
+                 "Let a federate pass them on");
+}
+
+TEST_F(Bridge, CommandsGoOnWhileTheBrokerRefusesEvents) {
+  launch(1);
+  write("acl", "topic readwrite brake\ntopic read books\n");
+  start_broker("allow_anonymous true\nacl_file acl");
+  Device brake(port_, "brake");
+  Device books(port_, "books");
+  Program& bridge = start_bridge(
+      "[[out]]\ntopic = 'books'\ndurable = 'books'\n"
+      "[[out]]\ntopic = 'brake'\nport = 'ledger'\ndeadline = '1h'\n");
+  const auto publisher = connect().publisher();
+  charge(*publisher, 1, 1);
+  bridge.await_text("it refused a message on books");
+  charge(*publisher, 2, 3);
+  EXPECT_THAT(amounts(brake.listen(3)), ElementsAre(1, 2, 3));
+  write("acl", "topic readwrite #\n");
+  ::kill(broker_.id(), SIGHUP);
+  EXPECT_THAT(amounts(books.listen(3)), ElementsAre(1, 2, 3));
+  counts_at_exit(bridge);
 }
 
 }  // namespace

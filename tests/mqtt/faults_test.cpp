@@ -1,15 +1,10 @@
 // Whatever stops, each message that the broker has confirmed is saved once, or accounted for.
 
-#include "client/bookmarks.hpp"
+#include "client/relay.hpp"
 #include "mqtt/bridge_fixture.hpp"
 
 namespace tw::test {
 namespace {
-
-constexpr std::string_view two_pinned_ledgers =
-    "ingress.gate = { count = 2, pin = { step = 1 } }\n"
-    "federate.ledger = { type = 'Ledger', count = 2, pin = { step = 1 } }\n"
-    "connect = [{ from = 'gate', to = 'ledger' }]\n";
 
 std::string commands(std::string_view port, std::string_view topic) {
   return fmt::format("[[out]]\nport = '{}'\ntopic = '{}'\ndeadline = '1h'\n", port, topic);
@@ -53,11 +48,6 @@ class BridgeFaults : public Bridge {
 
   void expect_booked(std::int64_t last) const {
     expect_balances(*connect().subscribe<Balance>({.durable = "books"}), 1, last);
-  }
-
-  void publish_with_tool(Arguments arguments) const {
-    arguments.insert(arguments.end(), {"-V", "5", "-q", "1", "-p", std::to_string(port_)});
-    run_tool("mosquitto_pub", arguments);
   }
 
   /// Both files send `ledger[0]` to `brake/0`. Each bridge serves it while the other is frozen.
@@ -133,15 +123,22 @@ TEST_F(BridgeFaults, ABridgeThatAnotherReaderHasOvertakenGoesOnFromTheDurablePla
   counts_at_exit(bridge);
 }
 
-TEST_F(BridgeFaults, EqualMessagesByOverlappingRoutesAreEachSavedOnce) {
+TEST_F(BridgeFaults, EqualValuesByOverlappingRoutesAreEachSavedOnce) {
   launch(1);
   start_broker();
-  const std::string routes = std::string{gate_in} + "[[in]]\ntopic = 'gates/#'\nport = 'gate'\n";
+  const std::string routes =
+      "[[in]]\ntopic = 'gates/+/charge'\nport = 'gate'\nid = 'serial'\n"
+      "[[in]]\ntopic = 'gates/north/+'\nport = 'gate'\nid = 'serial'\n";
+  Device device(port_, "none");
+  int serial = 0;
+  const auto publish = [&](int value) {
+    device.publish("gates/north/charge", json{{"amount", value}, {"serial", ++serial}}.dump());
+  };
   kill_bridge_after_a_save(routes, [&] {
-    for (int each = 0; each < 200; ++each) send(1, 1);
+    for (int each = 0; each < 200; ++each) publish(1);
   });
   start_bridge(routes);
-  send(1000, 1000);
+  publish(1000);
   const auto balances = connect().subscribe<Balance>({.durable = "books"});
   Balance balance;
   while (balance.amount != 1000) balance = balances->next(long_enough).value().as<Balance>();
@@ -282,14 +279,14 @@ TEST_F(BridgeFaults, AReadingThatExpiresOnItsWayToTheNodeIsNotStamped) {
   launch(1);
   Client client = connect();
   const auto publisher = client.publisher({.session = "relay"});
-  auto& relay = dynamic_cast<client::BookmarkingPublisher&>(*publisher);
+  auto& relay = dynamic_cast<client::Relay&>(*publisher);
   const RawPort gate = relay.raw_ports("gate").front();
   const Time now = relay.progress({&gate, 1}).front().time;
   nodes_[0]->signal(SIGSTOP);
   for (const auto& [value, life] : {std::pair<std::int64_t, Duration>{99, 1s}, {1, 1h}}) {
     Bytes payload;
     encode(payload, Charge{value});
-    relay.send_with(history::Bookmark{}, gate, {payload}, now + life);
+    relay.relay(gate, {payload}, {.last_stamp = now + life});
   }
   std::this_thread::sleep_for(1100ms);
   nodes_[0]->signal(SIGCONT);
@@ -416,69 +413,27 @@ TEST_F(BridgeFaults, RoutesWithOneTopicDoNotTakeEachOthersConnection) {
   EXPECT_THAT(bridge.err(), testing::Not(HasSubstr("no connection")));
 }
 
-TEST_F(BridgeFaults, ACommandThatIsBookedAheadGoesOnceAtItsTag) {
+TEST_F(BridgeFaults, BookedCommandsThatAFederatePassesOnOutlastTheBridge) {
   launch(1);
   start_broker();
-  start_bridge("[[out]]\ntopic = 'orders'\nport = 'meter'\ndeadline = '5s'\nformat = 'envelope'\n");
   Device device(port_, "orders");
   Client client = connect();
   const auto publisher = client.publisher();
   const auto meter = publisher->port<Charge>("meter");
-  const Time due = client.now() + 7s;
-  for (const int amount : {1, 2}) publisher->publish(meter, {amount}, Tag{due + 1ms * amount});
-  publisher->flush();
-  device.listen(1);
-  EXPECT_GT(client.now(), due - 2s);
-  const auto& heard = device.listen(2);
-  for (const int amount : {1, 2})
-    EXPECT_EQ(json::parse(heard[amount - 1].payload).at("value").at("amount"), amount);
-}
-
-TEST_F(BridgeFaults, ABookedCommandWaitsForItsTagThoughItsAgeIsOverstated) {
-  create(3,
-         "ingress.meter = { tags = 'client', pin = 2 }\nfederate.metered = { type = 'Ledger', pin = 2 }\n"
-         "connect = [{ from = 'meter', to = 'metered' }]\n");
-  run_node(0);
-  run_node(1);
-  start({"node", "books.toml", "--cluster=cluster.toml", "--name=node2", "--no-realtime",
-         "--fault=at=0s,node=2,skew=3s"});
-  await("its clock to be measured", [&] {
-    Program& status = command({"status", "--json"});
-    return status.exit_code() != 1 && !status.out().empty() &&
-           std::ranges::any_of(json::parse(status.out()).at("troubles"),
-                               [](const json& trouble) { return trouble.at("kind") == "clock"; });
+  Program* bridge = &start_bridge(commands("metered", "orders"));
+  // It books further ahead until a restart has come in time.
+  std::int64_t booked = 0;
+  Time due = Time::min();
+  for (Duration lead = 2s; client.now() >= due; lead *= 2) {
+    due = client.now() + lead;
+    publisher->wait_saved(publisher->publish(meter, {++booked}, Tag{due}));
+    crash(*bridge);
+    bridge = &start_bridge(commands("metered", "orders"));
+  }
+  device.listen([&](const auto& heard) {
+    return !heard.empty() && json::parse(heard.back().payload).at("amount") == booked;
   });
-  start_broker();
-  Device device(port_, "orders");
-  Client client = connect();
-  const auto publisher = client.publisher();
-  const auto meter = publisher->port<Charge>("meter");
-  start_bridge(commands("meter", "orders"));
-  const auto time = [&] { return Time{std::chrono::system_clock::now() - client.origin()}; };
-  const Time due = time() + 6s;
-  publisher->wait_saved(publisher->publish(meter, {1}, Tag{due}));
-  device.listen(1);
-  EXPECT_GT(time(), due - 1s);
-}
-
-TEST_F(BridgeFaults, TheBookedCommandsThatEndWithABridgeAreCounted) {
-  launch(1,
-         "ingress.meter = { tags = 'client', max_ahead = '2h', count = 2, pin = 0 }\n"
-         "federate.metered = { type = 'Ledger', count = 2, pin = 0 }\n"
-         "connect = [{ from = 'meter', to = 'metered' }]\n");
-  start_broker();
-  Device device(port_, "orders");
-  Program& bridge = start_bridge(commands("meter", "orders"));
-  Client client = connect();
-  const auto publisher = client.publisher();
-  const auto later = publisher->port<Charge>("meter[0]");
-  for (const int amount : {1, 2, 3})
-    publisher->publish(later, {amount}, Tag{client.now() + 1h + 1s * amount});
-  publisher->flush();
-  // It stands behind them in the shard's log.
-  publisher->publish(publisher->port<Charge>("meter[1]"), {4}, Tag{client.now() + 1s});
-  device.listen(1);
-  EXPECT_EQ(counts_at_exit(bridge)["stale"], 3);
+  EXPECT_GE(client.now(), due);
 }
 
 TEST_F(BridgeFaults, AnEventIsAcknowledgedOnlyOnceEachRouteOfItsSubscriberHasSentIt) {
@@ -518,7 +473,7 @@ TEST_F(BridgeFaults, ItStartsWithoutAShardThatIsDownAndTakesItUpLater) {
       "[[out]]\ntopic = 'alone/1'\nport = 'ledger[1]'\ndeadline = '1h'\n"
       "[[out]]\ntopic = 'alone/0'\nport = 'ledger[0]'\ndeadline = '1h'\n"
       "[[out]]\ntopic = 'bank/{}'\nport = 'ledger'\ndeadline = '1h'\n"
-      "[[in]]\ntopic = 'gate'\nport = 'gate[1]'\n");
+      "[[in]]\ntopic = 'gate'\nport = 'gate[1]'\nid = 'amount'\n");
   Client client = connect();
   const auto publisher = client.publisher();
   const auto gate = publisher->port<Charge>("gate[0]");

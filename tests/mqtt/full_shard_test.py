@@ -34,7 +34,7 @@ federate.ledger.type = "Ledger"
 subscriber.books.from = "ledger.booked"
 connect = [{ from = "gate", to = "ledger.note" }, { from = "meter", to = "ledger.reading" }]
 """
-GATE = '[[in]]\ntopic = "gate"\nport = "gate"\n'
+GATE = '[[in]]\ntopic = "gate"\nport = "gate"\nid = "."\n'
 METER = '[[in]]\ntopic = "meter"\nport = "meter"\nformat = "envelope"\n'
 
 

@@ -1,6 +1,7 @@
 """The bridge against a scripted broker, for what a real one does only by chance."""
 
 import os
+import random
 import signal
 import socket
 import subprocess
@@ -8,7 +9,7 @@ import time
 import unittest
 from contextlib import suppress
 
-from local_cluster import PATIENCE, cluster_of, first, wait_for
+from local_cluster import cluster_of, first, wait_for
 from scripted_broker import ScriptedBrokerTest, message, tagged
 
 MODULE = """
@@ -29,13 +30,20 @@ connect = [{ from = "gate", to = "reader" }]
 
 
 class OddBrokersTest(ScriptedBrokerTest):
-    def start(self, tags, module=MODULE):
+    def start(self, tags, module=MODULE, lines='id = "."'):
         self.cluster = self.enterContext(cluster_of(FEDERATION % tags))
         (self.cluster.folder / "reader.py").write_text(module)
         self.client = self.enterContext(self.cluster.start("--nodes", "1"))
         self.saved = self.enterContext(self.client.subscribe("gate"))
-        return self.start_bridge('[[in]]\ntopic = "gate"\nport = "gate"\n'
-                                 f'format = "{"envelope" if tags == "client" else "json"}"\n')
+        lines = 'format = "envelope"' if tags == "client" else lines
+        return self.start_bridge(f'[[in]]\ntopic = "gate"\nport = "gate"\n{lines}\n')
+
+    def replace_bridge(self):
+        self.bridge.kill()
+        self.bridge.wait()
+        self.bridge = subprocess.Popen(self.bridge.args, stderr=subprocess.DEVNULL)
+        self.addCleanup(self.bridge.wait)
+        self.addCleanup(self.bridge.kill)
 
     def hold(self, connection, *messages):
         """The bridge reads these while it waits for the node with the first round, and is then cut off."""
@@ -107,20 +115,52 @@ class OddBrokersTest(ScriptedBrokerTest):
         self.accept(message(1, 1, resent=True, expires=3600), message(0, 3))
         self.expect([1, 2, 3])
 
-    def test_a_bookmark_does_not_stay_open_until_its_identifier_comes_round(self):
+    def test_each_is_saved_once_however_the_broker_numbers_its_resends(self):
+        """The broker forgets the last acknowledgements at each break, and numbers all anew."""
+        chance = random.Random(1)
         connection = self.start("node")
-        connection.link.sendall(message(1, 7) + b"".join(message(each, "bad") for each in range(2, 65536)))
-        give_up = time.monotonic() + PATIENCE
-        # It must have no pause, in which it would close the bookmark anyway.
-        while len(connection.acknowledged) < 20 * 256 and time.monotonic() < give_up:
-            time.sleep(0.001)
-        self.bridge.kill()
-        self.bridge.wait()
-        successor = subprocess.Popen(self.bridge.args, stderr=subprocess.DEVNULL)
-        self.addCleanup(successor.wait)
-        self.addCleanup(successor.kill)
+        waiting = list(range(1, 2001))
+        for _ in range(8):
+            chance.choice([connection.cut, self.replace_bridge])()
+            numbers = chance.sample(range(1, 300), chance.randrange(100, 250))
+            connection = self.accept(*(message(number, value, resent=chance.random() < 0.5)
+                                       for number, value in zip(numbers, waiting)))
+            wait_for("the acknowledgements", lambda: len(connection.acknowledged) == len(numbers))
+            del waiting[:chance.randrange(len(numbers))]
+        connection.link.sendall(b"".join(message(value, value) for value in waiting))
+        self.expect(list(range(1, 2001)))
+
+    def test_resends_are_known_behind_more_new_messages_than_a_port_keeps_ids(self):
+        connection = self.start("node")
+        connection.link.sendall(message(1, 0))
+        wait_for("the acknowledgement", lambda: connection.acknowledged)
+        self.replace_bridge()
+        newer = (message(value, value) for value in range(1, 1000))
+        self.accept(*newer, message(1000, 0, resent=True), message(1001, 1000))
+        self.expect(list(range(1001)))
+
+    def test_without_an_id_an_equal_message_under_the_same_identifier_is_a_new_one(self):
+        """So it comes when the 65,534 between them have expired."""
+        connection = self.start("node", lines="at_least_once = true")
+        connection.breaks_at_acknowledgement = True
+        connection.link.sendall(message(1, 7))
+        wait_for("the acknowledgement", lambda: connection.acknowledged)
         self.accept(message(1, 7, resent=True), message(2, 8))
         self.expect([7, 7, 8])
+
+    def test_a_route_that_the_broker_begins_to_refuse_holds_up_no_other(self):
+        self.start("node", lines='id = "."\n[[in]]\ntopic = "dock"\nport = "gate"\nid = "."').cut()
+        connection = self.accept(message(1, 1), denied=b"dock")
+        self.expect([1])
+        self.assertIn("refused the subscription to dock", self.log.read_text())
+        connection.denied = None
+        wait_for("another try", lambda: "has all its subscriptions" in self.log.read_text())
+
+    def test_nonsense_from_the_broker_costs_only_the_connection(self):
+        self.start("node").link.sendall(b"\xf0\0")
+        self.accept(message(1, 1))
+        self.expect([1])
+        self.assertIn("does not keep to MQTT 5", self.log.read_text())
 
     def test_a_probe_that_is_cut_short_leaves_no_session_to_expire(self):
         """On a broker that names sessions by the login, it would be the bridge's own."""
@@ -129,8 +169,7 @@ class OddBrokersTest(ScriptedBrokerTest):
         self.assertEqual({never_expires in request for request in list(self.unanswered)}, {True})
 
     def test_a_copy_that_it_holds_is_no_second_message(self):
-        copies = [message(2 * value + copy, value, subscription=1 + copy) for value in range(1, 200)
-                  for copy in (0, 1)]
+        copies = [message(2 * value + copy, value) for value in range(1, 200) for copy in (0, 1)]
         self.hold(self.start("node"), message(1, 0), *copies)
         self.accept(resumed=False).send(message(1, 200))
         self.expect(list(range(201)))

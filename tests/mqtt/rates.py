@@ -60,7 +60,7 @@ class Rig:
 def seconds_for(rig: Rig, way: str, form: str, note: str, count: int) -> float:
     line = json.dumps({"amount": 12, "note": note})
     if way == "in":
-        bridge = rig.paused_bridge(f"[[in]]\nport = 'gate'\nformat = '{form}'")
+        bridge = rig.paused_bridge(f"[[in]]\nport = 'gate'\nat_least_once = true\nformat = '{form}'")
         reader = rig.tagwarden("tail", "ledger", "--from-start", "--count", count, stderr=subprocess.DEVNULL)
         encoded = struct.pack("<q?I", 12, True, len(note)) + note.encode()
         (rig.folder / "line").write_bytes(encoded if form == "encoded" else line.encode())

@@ -18,10 +18,10 @@ def packet(head, body):
     return bytes([head, len(body)]) + body
 
 
-def message(number, value, *, resent=False, subscription=1, expires=0, topic="gate"):
+def message(number, value, *, resent=False, expires=0, topic="gate"):
     """At QoS 0 if the number is 0. It `expires` after so many seconds."""
     head, identifier = (0x32 | 8 * resent, struct.pack(">H", number)) if number else (0x30, b"")
-    properties = bytes([0x0B, subscription]) + struct.pack(">BI", 0x02, expires) * bool(expires)
+    properties = struct.pack(">BI", 0x02, expires) * bool(expires)
     header = bytes([0, len(topic)]) + topic.encode() + identifier + bytes([len(properties)]) + properties
     return packet(head, header + json.dumps(value).encode())
 
@@ -31,9 +31,11 @@ def tagged(value):
 
 
 class Connection:
-    def __init__(self, link, resumed, marked, greeting):
+    def __init__(self, link, resumed, marked, greeting, denied):
         self.link = link
+        self.denied = denied  # A filter.
         self.acknowledged = []
+        self.breaks_at_acknowledgement = False
         self.pings = 0
         threading.Thread(target=self.serve, args=[resumed, marked, greeting], daemon=True).start()
 
@@ -45,8 +47,11 @@ class Connection:
                     self.link.sendall(packet(0x20, bytes([resumed, 0, 0])) + greeting)
                 elif kind == PUBACK:
                     self.acknowledged += struct.unpack(">H", body[:2])
+                    if self.breaks_at_acknowledgement:
+                        return
                 elif kind == SUBSCRIBE:
-                    self.link.sendall(packet(0x90, body[:2] + b"\0\1"))
+                    verdict = 0x87 if self.denied and self.denied in body else 1
+                    self.link.sendall(packet(0x90, body[:2] + bytes([0, verdict])))
                 elif kind == UNSUBSCRIBE:
                     self.link.sendall(packet(0xB0, body[:2] + bytes([0, 0 if marked else 0x11])))
                 elif kind == PING:
@@ -91,5 +96,5 @@ class ScriptedBrokerTest(unittest.TestCase):
                     self.unanswered.append(request)
                     link.close()
 
-    def accept(self, *messages, resumed=True, marked=True):
-        return Connection(self.callers.get(timeout=PATIENCE), resumed, marked, b"".join(messages))
+    def accept(self, *messages, resumed=True, marked=True, denied=None):
+        return Connection(self.callers.get(timeout=PATIENCE), resumed, marked, b"".join(messages), denied)

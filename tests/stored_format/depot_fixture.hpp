@@ -29,6 +29,7 @@ inline constexpr std::int64_t sent_to_broker = 30;  // The broker holds all afte
 inline constexpr std::string_view routes = R"([[in]]
 topic = "gate"
 port = "gate"
+id = "number"
 
 [[in]]
 topic = "booking"

@@ -1,31 +1,37 @@
 #include "client/piecemeal.hpp"
 
-#include "client/hub.hpp"
+#include "client/publisher.hpp"
 
 namespace tw::client {
+namespace {
 
-std::set<std::string> Piecemeal::tagged_by_clients(Client& client, const std::string& pattern) {
-  std::set<std::string> names;
-  for (const protocol::PortEntry& port :
-       client.hub_->find_ports(protocol::FindPorts{{pattern}}, nullptr, {}).ports) {
-    if (port.ingress == protocol::Ingress::client_tags) names.insert(port.name);
-  }
-  return names;
-}
-
-std::vector<RawPort> Piecemeal::ingress_ports(Client& client, const std::string& pattern) {
-  protocol::Ports found = client.hub_->find_ports(protocol::FindPorts{{pattern}}, nullptr, {});
-  const auto schemas = std::make_shared<const std::vector<Schema>>(std::move(found.schemas));
-  std::vector<RawPort> ports;
-  for (protocol::PortEntry& entry : found.ports) {
-    if (entry.ingress == protocol::Ingress::no) throw ClientError(entry.name + " is not an ingress port");
-    ports.push_back({.name = std::move(entry.name),
-                     .client_tags = entry.ingress == protocol::Ingress::client_tags,
-                     .schema = {schemas, &(*schemas)[entry.schema]}});
+std::vector<FoundPort> found_in(protocol::Ports answer) {
+  const auto schemas = std::make_shared<const std::vector<Schema>>(std::move(answer.schemas));
+  std::vector<FoundPort> ports;
+  for (protocol::PortEntry& entry : answer.ports) {
+    ports.push_back({.port = {.name = std::move(entry.name),
+                              .client_tags = entry.ingress == protocol::Ingress::client_tags,
+                              .schema = {schemas, &(*schemas)[entry.schema]}},
+                     .shard = entry.shard,
+                     .federate = entry.federate,
+                     .is_ingress = entry.ingress != protocol::Ingress::no,
+                     .complete_reader = std::move(entry.complete_reader)});
   }
   return ports;
 }
 
-Time Piecemeal::earliest_time(Client& client) { return client.hub_->clock().earliest(); }
+}  // namespace
+
+std::unique_ptr<Relay> Piecemeal::relay(Client& client, ShardId shard, PublisherOptions options) {
+  return make_relay(client.hub_, shard, std::move(options));
+}
+
+std::vector<FoundPort> Piecemeal::find_ports(Client& client, const std::string& pattern) {
+  return found_in(client.hub_->find_ports(protocol::FindPorts{{pattern}}, nullptr, {}));
+}
+
+std::vector<FoundPort> Piecemeal::find_source(Client& client, const std::string& durable) {
+  return found_in(client.hub_->find_ports(protocol::FindSubscriber{durable}, nullptr, {}));
+}
 
 }  // namespace tw::client

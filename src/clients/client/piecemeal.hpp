@@ -1,7 +1,6 @@
 #pragma once
 
-#include <set>
-
+#include "client/relay.hpp"
 #include "tagwarden/client.hpp"
 
 namespace tw::client {
@@ -13,16 +12,26 @@ class PiecemealSubscription : public Subscription {
   [[nodiscard]] virtual bool has_begun() const = 0;
 };
 
+/// An output or an ingress port, as the directory knows it. It has no handle.
+struct FoundPort {
+  RawPort port;
+  ShardId shard = 0;
+  std::uint32_t federate = 0;
+  bool is_ingress = false;
+  std::string complete_reader;  // As in protocol::PortEntry.
+};
+
+/// For a client that serves each shard whether or not the others run.
 class Piecemeal {
  public:
   /// Returns once it has begun on any shard.
   static std::unique_ptr<PiecemealSubscription> subscribe(Client& client, const std::string& pattern);
-  /// The sources whose messages come once they are saved, which may be long before their tags.
-  static std::set<std::string> tagged_by_clients(Client& client, const std::string& pattern);
-  /// The ports as a publisher finds them, but with no handles. It opens no session, and waits for no shard.
-  static std::vector<RawPort> ingress_ports(Client& client, const std::string& pattern);
-  /// The earliest that the nodes' time can be.
-  static Time earliest_time(Client& client);
+  static std::unique_ptr<Relay> relay(Client& client, ShardId shard, PublisherOptions options);
+
+  // These wait for no shard.
+  static std::vector<FoundPort> find_ports(Client& client, const std::string& pattern);
+  /// The one that a durable subscriber reads.
+  static std::vector<FoundPort> find_source(Client& client, const std::string& durable);
 };
 
 }  // namespace tw::client

@@ -11,7 +11,6 @@
 #include "base/overloaded.hpp"
 #include "base/random.hpp"
 #include "base/text.hpp"
-#include "client/bookmarks.hpp"
 #include "client/epoch.hpp"
 #include "client/outbox.hpp"
 #include "model/session_homes.hpp"
@@ -47,13 +46,6 @@ void check(const RawPort& port, const Outgoing& message) {
     refuse(fmt::format("{} is not a possible tag", to_text(*message.tag)));
   }
 }
-
-/// What a port takes.
-struct Range {
-  Tag first;
-  Time latest{};
-  std::vector<std::uint32_t> dicts;
-};
 
 /// The session on one shard.
 struct Lane {
@@ -93,19 +85,18 @@ struct Lane {
   std::string temporary_refusal;
   std::optional<protocol::GetProgress> question;  // Asked again on each connection, until it is answered.
   bool asked = false;
-  std::map<std::uint32_t, Range> answer;  // By federate.
-  bool gathered = false;                  // It has items that `together` holds back.
+  std::map<std::uint32_t, PortRange> answer;  // By federate.
+  bool gathered = false;                      // It has items that `together` holds back.
 };
 
-class SessionPublisher final : public BookmarkingPublisher {
+class SessionPublisher final : public Relay {
  public:
-  SessionPublisher(std::shared_ptr<Hub> hub, PublisherOptions options)
+  SessionPublisher(std::shared_ptr<Hub> hub, PublisherOptions options, std::optional<ShardId> home)
       : hub_(std::move(hub)),
         options_(std::move(options)),
         session_(options_.session.empty() ? unique_session_name() : options_.session),
         replays_(options_.replays && !options_.session.empty()),
-        home_shard_(options_.session.empty() ? std::nullopt
-                                             : home_of_session(session_, hub_->topology().session_homes)) {}
+        home_shard_(options_.session.empty() ? std::nullopt : home) {}
 
   ~SessionPublisher() override {
     if (options_.session.empty()) {
@@ -160,25 +151,66 @@ class SessionPublisher final : public BookmarkingPublisher {
   }
 
   std::uint64_t send(const RawPort& port, const Outgoing& message) override {
-    return send_with(std::nullopt, port, message, std::nullopt);
-  }
-
-  std::vector<std::vector<std::uint32_t>> dicts_of(std::span<const RawPort> ports) override {
-    return ask_about(ports, &Range::dicts);
-  }
-
-  std::optional<history::Bookmark> bookmark_on(const RawPort& port) override {
-    return count_earlier(port).bookmark;
-  }
-
-  std::uint64_t take_expired() override { return expired_.exchange(0); }
-
-  std::uint64_t send_with(const std::optional<history::Bookmark>& bookmark, const RawPort& port,
-                          const Outgoing& message, std::optional<Time> last_stamp) override {
     check(port, message);
     std::unique_lock lock = enter();
     wait_for_room(lock, *route_of(port).lane);
-    return add(port, message, bookmark, last_stamp);
+    return add(port, message);
+  }
+
+  void keep_to(ShardId shard) { only_shard_ = shard; }
+
+  void add_port(const std::string& name, std::uint32_t federate) override {
+    hub_->run([&] {
+      const std::scoped_lock lock(mutex_);
+      go_home();
+      routes_.push_back({&lane_of(only_shard_.value()), federate, name});
+    });
+  }
+
+  std::vector<PortRange> ranges_of(std::span<const RawPort> ports) override {
+    hub_->require_home();
+    const std::scoped_lock one_at_a_time(asking_);
+    std::unique_lock lock = enter();
+    // A question that timed out is still under way, and its answer must not be taken for this one's.
+    await_answers(lock);
+    std::map<Lane*, std::set<std::uint32_t>> wanted;
+    for (const RawPort& port : ports) wanted[route_of(port).lane].insert(route_of(port).federate);
+    for (const auto& [lane, federates] : wanted) {
+      lane->question = protocol::GetProgress{.federates = {federates.begin(), federates.end()}};
+      post_pump(*lane);
+    }
+    await_answers(lock);
+    std::vector<PortRange> ranges;
+    for (const RawPort& port : ports)
+      ranges.push_back(route_of(port).lane->answer.at(route_of(port).federate));
+    return ranges;
+  }
+
+  std::uint64_t relay(const RawPort& port, const Outgoing& message, const protocol::Relayed& terms) override {
+    check(port, message);
+    std::unique_lock lock = enter();
+    wait_for_room(lock, *route_of(port).lane);
+    return add(port, message, terms);
+  }
+
+  LeftOut take_left_out() override {
+    const std::unique_lock lock = enter();
+    return std::exchange(left_out_, {});
+  }
+
+  std::vector<history::BrokerQueue> earlier_queues() override {
+    hear_all_lanes();
+    const std::unique_lock lock = enter();
+    return earlier_queues_;
+  }
+
+  void save_queues(std::vector<history::BrokerQueue> queues) override {
+    const std::scoped_lock one_at_a_time(asking_);
+    std::unique_lock lock = enter();
+    await_answers(lock);
+    home_->question = {.queues = std::move(queues)};
+    post_pump(*home_);
+    await_answers(lock);
   }
 
   std::uint64_t send_all(const RawPort& port, std::span<const Outgoing> messages) override {
@@ -251,11 +283,11 @@ class SessionPublisher final : public BookmarkingPublisher {
   }
 
   std::vector<Tag> progress(std::span<const RawPort> ports) override {
-    return ask_about(ports, &Range::first);
+    return ask_about(ports, &PortRange::first);
   }
 
   std::vector<Time> latest(std::span<const RawPort> ports) override {
-    return ask_about(ports, &Range::latest);
+    return ask_about(ports, &PortRange::latest);
   }
 
   void together(const std::function<void()>& sends) override {
@@ -315,23 +347,14 @@ class SessionPublisher final : public BookmarkingPublisher {
   }
 
   template <class End>
-  std::vector<End> ask_about(std::span<const RawPort> ports, End Range::*end) {
-    hub_->require_home();
-    const std::scoped_lock one_at_a_time(asking_);
-    std::unique_lock lock = enter();
-    // A question that timed out is still under way, and its answer must not be taken for this one's.
-    wait_for_lanes(lock, [](const Lane& lane) { return lane.question.has_value(); });
-    std::map<Lane*, std::set<std::uint32_t>> wanted;
-    for (const RawPort& port : ports) wanted[route_of(port).lane].insert(route_of(port).federate);
-    for (const auto& [lane, federates] : wanted) {
-      lane->question = {{federates.begin(), federates.end()}};
-      post_pump(*lane);
-    }
-    wait_for_lanes(lock, [](const Lane& lane) { return lane.question.has_value(); });
+  std::vector<End> ask_about(std::span<const RawPort> ports, End PortRange::*end) {
     std::vector<End> ends;
-    for (const RawPort& port : ports)
-      ends.push_back(route_of(port).lane->answer.at(route_of(port).federate).*end);
+    std::ranges::transform(ranges_of(ports), std::back_inserter(ends), end);
     return ends;
+  }
+
+  void await_answers(std::unique_lock<std::mutex>& lock) {
+    wait_for_lanes(lock, [](const Lane& lane) { return lane.question.has_value(); });
   }
 
   [[nodiscard]] std::unique_lock<std::mutex> enter() const {
@@ -382,12 +405,11 @@ class SessionPublisher final : public BookmarkingPublisher {
   }
 
   std::uint64_t add(const RawPort& port, const Outgoing& message,
-                    const std::optional<history::Bookmark>& bookmark = std::nullopt,
-                    std::optional<Time> last_stamp = std::nullopt) {
+                    const std::optional<protocol::Relayed>& relayed = std::nullopt) {
     if (failure_) std::rethrow_exception(failure_);
     const Route& route = route_of(port);
-    route.lane->outbox.add(++numbered_, {route.federate, message.payload, message.tag, message.progress,
-                                         std::nullopt, bookmark, last_stamp});
+    route.lane->outbox.add(
+        ++numbered_, {route.federate, message.payload, message.tag, message.progress, std::nullopt, relayed});
     check_replay(*route.lane);
     if (replaying_) check_turns();
     if (gathering_ == 0) {
@@ -645,7 +667,8 @@ class SessionPublisher final : public BookmarkingPublisher {
                             },
                             [&](const protocol::ShardsListed& listed) { on_home_answered(listed); },
                             [&](const protocol::Saved& saved) {
-                              expired_ += saved.expired;
+                              left_out_.expired += saved.expired;
+                              left_out_.repeated += saved.repeated;
                               lane.outbox.saved(saved.through);
                             },
                             [&](const protocol::PortProgress& told) { on_progress(lane, told); },
@@ -657,10 +680,12 @@ class SessionPublisher final : public BookmarkingPublisher {
 
   static void on_progress(Lane& lane, const protocol::PortProgress& told) {
     if (!std::exchange(lane.asked, false) || told.tags.size() != lane.question->federates.size() ||
-        told.latest.size() != told.tags.size() || told.dicts.size() != told.tags.size())
+        told.latest.size() != told.tags.size() || told.dicts.size() != told.tags.size() ||
+        told.known_ids.size() != told.tags.size())
       throw DecodeError("progress came that was not asked for");
     for (std::size_t i = 0; i < told.tags.size(); ++i)
-      lane.answer[lane.question->federates[i]] = {told.tags[i], told.latest[i], told.dicts[i]};
+      lane.answer[lane.question->federates[i]] = {told.tags[i], told.latest[i], told.dicts[i],
+                                                  told.known_ids[i]};
     lane.question.reset();
   }
 
@@ -679,7 +704,8 @@ class SessionPublisher final : public BookmarkingPublisher {
       birth_ = opened.birth;
       all_listed_ = opened.all_listed;
       awaiting_home_.clear();
-      on_listed(opened.shards, first);
+      if (first) earlier_queues_ = opened.queues;
+      if (!only_shard_) on_listed(opened.shards, first);
       list_lanes();
     }
     try {
@@ -774,6 +800,7 @@ class SessionPublisher final : public BookmarkingPublisher {
   const std::string session_;
   const bool replays_;
   const std::optional<ShardId> home_shard_;
+  std::optional<ShardId> only_shard_;  // Of a relay.
   const std::uint64_t holder_ = random_number();
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::vector<Receipt> receipts_;
@@ -790,7 +817,8 @@ class SessionPublisher final : public BookmarkingPublisher {
   std::deque<std::vector<Lane*>> awaiting_home_;  // What each ListShards under way will vouch for.
   std::vector<Route> routes_;                     // By handle.
   std::map<std::string, std::uint32_t> handles_;
-  std::atomic<std::uint64_t> expired_ = 0;
+  LeftOut left_out_;
+  std::vector<history::BrokerQueue> earlier_queues_;
   std::uint64_t numbered_ = 0;
   int gathering_ = 0;  // Calls of `together` that are under way.
   std::vector<Lane*> gathered_;
@@ -804,7 +832,14 @@ class SessionPublisher final : public BookmarkingPublisher {
 std::unique_ptr<Publisher> make_publisher(std::shared_ptr<Hub> hub, PublisherOptions options) {
   if (protocol::is_nameless(options.session))
     throw ClientError("a session's name of 33 bytes may not begin with ~, which marks those that have none");
-  return std::make_unique<SessionPublisher>(std::move(hub), std::move(options));
+  const std::optional<ShardId> home = home_of_session(options.session, hub->topology().session_homes);
+  return std::make_unique<SessionPublisher>(std::move(hub), std::move(options), home);
+}
+
+std::unique_ptr<Relay> make_relay(std::shared_ptr<Hub> hub, ShardId shard, PublisherOptions options) {
+  auto relay = std::make_unique<SessionPublisher>(std::move(hub), std::move(options), shard);
+  relay->keep_to(shard);
+  return relay;
 }
 
 }  // namespace tw::client

@@ -1,9 +1,11 @@
 #pragma once
 
 #include "client/hub.hpp"
+#include "client/relay.hpp"
 
 namespace tw::client {
 
 std::unique_ptr<Publisher> make_publisher(std::shared_ptr<Hub> hub, PublisherOptions options);
+std::unique_ptr<Relay> make_relay(std::shared_ptr<Hub> hub, ShardId shard, PublisherOptions options);
 
 }  // namespace tw::client

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <future>
+#include <list>
 #include <map>
 
 #include "mqtt/inbound.hpp"
@@ -18,29 +19,95 @@ constexpr Duration reconnect_delay = 500ms;
 /// For all routes to be checked before any is served. One whose shard is down takes until that is back.
 constexpr Duration time_to_check = 2s;
 
-void keep_running(Leg& leg, const Shared& shared, const std::stop_token& stop,
-                  const std::function<void()>& first_ready) {
-  bool was_ready = false;
-  std::string trouble;
-  const auto ready = [&] {
-    if (!std::exchange(trouble, {}).empty()) shared.say("connected to the broker");
-    if (!std::exchange(was_ready, true)) first_ready();
-  };
-  while (!stop.stop_requested()) {
+/// Runs each leg on a thread of its own, so that none waits for another's shard or connection.
+class Legs {
+ public:
+  using Make = std::function<std::unique_ptr<Leg>()>;
+
+  /// The bridge is ready once so many `lasting` ones are.
+  Legs(std::size_t lasting, const Shared& shared, std::stop_source stop)
+      : lasting_(lasting), shared_(shared), stop_(std::move(stop)) {}
+
+  void start(const std::string& name, const Make& make, bool lasts) {
+    const std::scoped_lock lock(mutex_);
+    threads_.push_back(std::async(std::launch::async, [=, this] { serve(name, make, lasts); }));
+  }
+
+  void await_made(std::size_t count) const {
+    while (made_ < count && boot_time() < checked_by_ && os::rest(2ms, stop_.get_token())) continue;
+  }
+
+  /// Also waits for those that start meanwhile. Throws the first failure.
+  void join() {
+    for (std::unique_lock lock(mutex_); !threads_.empty(); lock.lock()) {
+      const std::list<std::future<void>> awaited = std::exchange(threads_, {});
+      lock.unlock();
+      for (const std::future<void>& thread : awaited) thread.wait();
+    }
+    if (failure_) std::rethrow_exception(failure_);
+  }
+
+ private:
+  void serve(const std::string& name, const Make& make, bool lasts) {
+    std::unique_ptr<Leg> leg;
     try {
-      leg.run(stop, ready);
-    } catch (const Redial& cause) {
-      shared.say(cause.what());
-    } catch (const BrokerLost& lost) {
-      if (std::exchange(trouble, lost.what()) != lost.what()) {
-        shared.say(fmt::format("no connection to the broker at {}:{}, so trying again: {}",
-                               shared.broker.host, shared.broker.port, trouble));
-      }
-      os::rest(reconnect_delay, stop);
+      if (stop_.stop_requested()) return;
+      leg = make();
+      if (lasts) ++made_;
+      await_made(lasting_);
+      keep_running(*leg, name, lasts);
+      leg->finish();
+    } catch (const std::exception& error) {
+      const std::scoped_lock lock(mutex_);
+      if (failure_) return;
+      failure_ = std::current_exception();
+      // Any leg may be stuck in an outage, so the cause cannot wait for it.
+      if (lasting_ > 1 || leg) shared_.say(fmt::format("stopping: {}", error.what()));
+      stop_.request_stop();
     }
   }
-  leg.finish();
-}
+
+  void keep_running(Leg& leg, const std::string& name, bool lasts) {
+    const std::string broker = fmt::format("the broker at {}:{}", shared_.broker.host, shared_.broker.port);
+    bool is_awaited = lasts;
+    bool may_yet_begin = lasts;
+    std::string trouble;
+    const auto ready = [&] {
+      if (!std::exchange(trouble, {}).empty()) shared_.say(name + " is connected to the broker");
+      if (std::exchange(is_awaited, false) && ++ready_ == lasting_) shared_.say("the bridge is ready");
+    };
+    const auto rest_after = [&](const BrokerLost& lost) {
+      if (std::exchange(trouble, lost.what()) != lost.what())
+        shared_.say(fmt::format("{} has no connection to {}, and tries again: {}", name, broker, trouble));
+      os::rest(reconnect_delay, stop_.get_token());
+    };
+    while (!stop_.stop_requested()) {
+      try {
+        return leg.run(stop_.get_token(), ready);
+      } catch (const Redial& cause) {
+        shared_.say(cause.what());
+      } catch (const BrokerRefusal& refusal) {
+        // If it refuses all of them from the start, the bridge is set up wrongly, and to end harms no route.
+        if (std::exchange(may_yet_begin, false) && ++refused_ == lasting_ && !shared_.has_served)
+          throw Error("cannot use {}: {}", broker, refusal.what());
+        rest_after(refusal);
+      } catch (const BrokerLost& lost) {
+        rest_after(lost);
+      }
+    }
+  }
+
+  const std::size_t lasting_;
+  const Shared& shared_;
+  std::stop_source stop_;
+  const Duration checked_by_ = boot_time() + time_to_check;
+  std::atomic<std::size_t> made_ = 0;
+  std::atomic<std::size_t> ready_ = 0;
+  std::atomic<std::size_t> refused_ = 0;
+  std::mutex mutex_;
+  std::exception_ptr failure_;
+  std::list<std::future<void>> threads_;
+};
 
 /// A connection is named by its topic, wherever its route stands in the file. The routes of a durable
 /// subscriber share one.
@@ -67,52 +134,30 @@ void run_bridge(Client& client, const Settings& settings, Counts& counts, std::s
                 const std::function<void(const std::string&)>& say) {
   const Shared shared{settings.broker, counts, say};
   // Any connection takes something from a bridge that still runs, which a wrong file must not do.
-  check_inbound(client, settings.in);
+  const Routing routing(settings.in, std::bind_front(client::Piecemeal::find_ports, std::ref(client)));
+  for (const OutRoute& route : settings.out) check_outbound(client, route, routing);
+
   const auto outs = by_connection(settings.out);
   Fence fence(settings.broker);
   const bool shares_fence = std::ranges::count(settings.out, "", &OutRoute::durable) > 1;
-  const std::size_t legs = outs.size() + (settings.in.empty() ? 0 : 1);
-  std::atomic<std::size_t> made = 0;
-  std::atomic<std::size_t> unready = legs;
-  const auto await_made = [&, until = boot_time() + time_to_check](std::size_t count) {
-    while (made < count && boot_time() < until && os::rest(2ms, stop.get_token())) continue;
-  };
-  const auto serve = [&](const std::function<std::unique_ptr<Leg>()>& make) {
-    std::unique_ptr<Leg> leg;
-    try {
-      if (stop.stop_requested()) return;
-      leg = make();
-      ++made;
-      await_made(legs);
-      keep_running(*leg, shared, stop.get_token(), [&] {
-        if (--unready == 0) say("the bridge is ready");
-      });
-    } catch (const std::exception& error) {
-      // Any leg may be stuck in an outage, so the cause cannot wait for it.
-      if (legs > 1 || leg) say(fmt::format("stopping: {}", error.what()));
-      stop.request_stop();
-      throw;
-    }
-  };
-
-  std::vector<std::future<void>> threads;
-  threads.reserve(legs);
-  for (const auto& out : outs) {
-    threads.push_back(std::async(std::launch::async, serve, [&] {
-      const auto& [suffix, routes] = out;
-      const bool commands = routes.front().durable.empty();
-      const bool is_fence = commands && !shares_fence;
-      return make_outbound(client, routes, fence_name(settings.broker) + (is_fence ? "" : suffix),
-                           commands && shares_fence ? &fence : nullptr, shared);
-    }));
+  Legs legs(outs.size() + routing.ports_by_shard().size(), shared, std::move(stop));
+  Inbound inbound(client, routing, shared, [&](const std::string& former) {
+    legs.start(former, std::bind_front(make_former_queue, std::ref(inbound), former), false);
+  });
+  for (const auto& [suffix, routes] : outs) {
+    const bool commands = routes.front().durable.empty();
+    const std::string name = fence_name(settings.broker) + (commands && !shares_fence ? "" : suffix);
+    legs.start(name,
+               std::bind_front(make_outbound, std::ref(client), routes, name,
+                               commands && shares_fence ? &fence : nullptr, std::cref(shared)),
+               true);
   }
-  if (!settings.in.empty()) {
-    // It takes the session from any bridge that still runs, so the other routes are checked first.
-    await_made(outs.size());
-    threads.push_back(
-        std::async(std::launch::async, serve, [&] { return make_inbound(client, settings.in, shared); }));
-  }
-  for (std::future<void>& thread : threads) thread.get();
+  // These take the session from any bridge that still runs, so the other routes are checked first.
+  legs.await_made(outs.size());
+  for (const auto& [shard, ports] : routing.ports_by_shard())
+    legs.start(inbound.queues.of(shard).name, std::bind_front(make_shard_queue, std::ref(inbound), shard),
+               true);
+  legs.join();
 }
 
 }  // namespace tw::mqtt

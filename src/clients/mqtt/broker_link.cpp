@@ -1,7 +1,6 @@
 #include "mqtt/broker_link.hpp"
 
 #include <mosquitto.h>
-#include <xxhash.h>
 
 #include "base/overloaded.hpp"
 #include "tagwarden/client_age.hpp"
@@ -18,6 +17,8 @@ constexpr std::size_t most_held = std::size_t{256} << 20U;
 /// MQTT counts expiry in whole seconds.
 constexpr Duration shortest_pause = 1s;
 constexpr Duration patience_at_stop = 700ms;
+/// Mosquitto may sync after each packet, but a broker need not take many in one.
+constexpr std::size_t filters_at_once = 8;
 
 const char* text_of(Reason reason) { return mosquitto_reason_string(static_cast<int>(reason)); }
 
@@ -28,7 +29,15 @@ void expect_accepted(Reason reason, std::string_view what) {
   if (reason < failed) return;
   if (reason == unavailable || reason == busy || reason == over_quota || reason == over_rate)
     throw BrokerLost("it put off {}: {}", what, text_of(reason));
-  throw Error("the broker refused {}: {}", what, text_of(reason));
+  throw BrokerRefusal("it refused {}: {}", what, text_of(reason));
+}
+
+std::optional<std::string> refusal_of(const std::string& filter, Reason answer) {
+  if (answer >= Reason::failed)
+    return fmt::format("it refused the subscription to {}: {}", filter, text_of(answer));
+  if (answer == Reason::granted_at_most_once)
+    return fmt::format("it offers {} only at QoS 0, which may lose messages", filter);
+  return std::nullopt;
 }
 
 template <class Done>
@@ -65,18 +74,35 @@ std::uint16_t BrokerLink::next_packet() {
 }
 
 Reason BrokerLink::subscribe(const std::string& filter) {
-  std::optional<std::uint32_t> number;
-  if (terms_.numbers_subscriptions)
-    number = 1 + XXH3_64bits(filter.data(), filter.size()) % most_variable_number;
-  socket_.send(subscribe_packet(request_ = next_packet(), filter, number));
+  subscribe_later({&filter, 1});
   await("a subscription", [&] { return request_ == 0; });
   return verdict_;
+}
+
+std::map<std::string, std::string> BrokerLink::subscribe_all(std::span<const std::string> filters) {
+  std::map<std::string, std::string> refusals;
+  while (!filters.empty()) {
+    const auto some = filters.first(std::min(filters.size(), filters_at_once));
+    filters = filters.subspan(some.size());
+    subscribe_later(some);
+    await("a subscription", [&] { return request_ == 0; });
+    if (!refusal_of(some.front(), verdict_)) continue;
+    // A broker may refuse them all because of one.
+    for (const std::string& filter : some) {
+      if (const auto refusal = refusal_of(filter, subscribe(filter))) refusals[filter] = *refusal;
+    }
+  }
+  return refusals;
 }
 
 Reason BrokerLink::unsubscribe(const std::string& filter) {
   unsubscribe_later(filter);
   await("the end of a subscription", [&] { return request_ == 0; });
   return verdict_;
+}
+
+void BrokerLink::subscribe_later(std::span<const std::string> filters) {
+  socket_.send(subscribe_packet(request_ = next_packet(), filters));
 }
 
 void BrokerLink::unsubscribe_later(const std::string& filter) {
@@ -101,11 +127,14 @@ void BrokerLink::acknowledge(std::uint16_t packet, std::size_t held) {
 }
 
 std::optional<int> BrokerLink::publish(const Publication& publication) {
+  if (publication.confirmed && !terms_.confirms)
+    throw BrokerRefusal("it takes messages only at QoS 0, which may lose events");
   const std::uint16_t number = next_packet();
   std::optional<Bytes> packet = publish_packet(publication, number);
   // The broker hangs up on a packet that is even one byte over its limit.
   if (!packet || packet->size() > terms_.most_packet_bytes) return std::nullopt;
   if (publication.confirmed) {
+    topics_[number] = publication.topic;
     beyond_window_.emplace_back(number, std::move(*packet));
   } else {
     socket_.send(*packet);
@@ -162,8 +191,7 @@ void BrokerLink::read(ByteView bytes) {
   try {
     while (std::optional<Packet> packet = take_packet(rest)) std::visit(handlers, *packet);
   } catch (const DecodeError& error) {
-    // It would come again on each new connection.
-    throw Error("the broker does not keep to MQTT 5: {}", error.what());
+    throw BrokerRefusal("it does not keep to MQTT 5: {}", error.what());
   }
   unread_.erase(unread_.begin(), unread_.end() - std::ssize(rest));
 }
@@ -186,7 +214,8 @@ void BrokerLink::take(Answer answer) {
     request_ = 0;
     verdict_ = answer.reason;
   } else if (unconfirmed_.erase(answer.packet) > 0) {
-    if (answer.reason != Reason::too_large) expect_accepted(answer.reason, "a message");
+    const auto topic = topics_.extract(answer.packet);
+    if (answer.reason != Reason::too_large) expect_accepted(answer.reason, "a message on " + topic.mapped());
     answers_[answer.packet] = answer.reason == Reason::too_large;
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 #include <unordered_map>
 
@@ -9,8 +10,10 @@
 
 namespace tw::mqtt {
 
-/// Throws Error for a refusal, or BrokerLost for one that may pass.
+/// Throws BrokerRefusal, or only BrokerLost if the broker says that it will pass.
 void expect_accepted(Reason reason, std::string_view what);
+/// Why that answer to a subscription will not do, if so.
+std::optional<std::string> refusal_of(const std::string& filter, Reason answer);
 
 /// One MQTT 5 connection. It never reconnects, and acknowledges nothing unasked. Only `wake` is for another
 /// thread.
@@ -26,17 +29,22 @@ class BrokerLink {
 
   [[nodiscard]] bool has_had_resend() const { return has_had_resend_; }
 
-  // These two wait for the broker's answer.
+  // These wait for the broker's answer.
   Reason subscribe(const std::string& filter);
+  /// Returns those that it did not get, each with the cause.
+  std::map<std::string, std::string> subscribe_all(std::span<const std::string> filters);
   Reason unsubscribe(const std::string& filter);
 
   // These leave with the next exchange.
+  void subscribe_later(std::span<const std::string> filters);
   void unsubscribe_later(const std::string& filter);
   /// Waits for any that is under way. Returns its number, and is answered once `pongs` has reached that.
   std::uint64_t ping();
   [[nodiscard]] std::uint64_t pongs() const { return pongs_; }
-  /// Whether the broker has answered the last of those two calls.
+  /// Whether the broker has answered the last of those calls.
   [[nodiscard]] bool answered() const { return request_ == 0 && pongs_ >= awaited_pong_; }
+  /// Its answer to the last subscription, or the end of one.
+  [[nodiscard]] Reason verdict() const { return verdict_; }
   /// Each message is given back once, in order. Only those at QoS 1 have a packet.
   void acknowledge(std::uint16_t packet, std::size_t held);
   /// Returns its number, or nothing if it is over the broker's stated limit.
@@ -92,6 +100,7 @@ class BrokerLink {
   std::size_t held_ = 0;
   bool overflowed_ = false;
   std::uint64_t lost_ = 0;
+  std::unordered_map<std::uint16_t, std::string> topics_;  // Of the publications that await an answer.
   std::deque<std::pair<std::uint16_t, Bytes>> beyond_window_;
   std::set<std::uint16_t> unconfirmed_;
   std::vector<std::uint16_t> unwritten_;  // At QoS 0.

@@ -28,7 +28,7 @@ asio::ssl::context tls_context(const BrokerSettings& broker) {
       context.use_private_key_file(broker.key_file, asio::ssl::context::pem);
     }
   } catch (const boost::system::system_error& error) {
-    throw Error("cannot read the TLS files: {}", error.code().message());
+    throw BrokerRefusal("cannot read the TLS files: {}", error.code().message());
   }
   return context;
 }
@@ -57,8 +57,8 @@ struct BrokerSocket::Parts {
     if (error.category() != asio::error::get_ssl_category() || has_read)
       throw BrokerLost("{}", error.message());
     const long verdict = SSL_get_verify_result(stream.native_handle());
-    throw Error("TLS with the broker failed: {}",
-                verdict == X509_V_OK ? error.message() : X509_verify_cert_error_string(verdict));
+    throw BrokerRefusal("TLS with the broker failed: {}",
+                        verdict == X509_V_OK ? error.message() : X509_verify_cert_error_string(verdict));
   }
 
   template <class Start>

@@ -14,6 +14,11 @@ struct BrokerLost : Error {
   using Error::Error;
 };
 
+/// The broker said no, or something that makes no sense. That may pass too, as its settings change.
+struct BrokerRefusal : BrokerLost {
+  using BrokerLost::BrokerLost;
+};
+
 inline constexpr Duration answer_timeout = std::chrono::seconds{10};
 
 /// Bytes to and from the broker, with TLS if the settings ask for it. Only `wake` is for another thread.

@@ -1,14 +1,35 @@
 #pragma once
 
-#include "mqtt/leg.hpp"
-#include "tagwarden/client.hpp"
+#include "mqtt/queues.hpp"
+#include "mqtt/shard_feed.hpp"
+#include "mqtt/spare.hpp"
 
 namespace tw::mqtt {
 
-/// From topics to ingress ports. The broker hears that a message has arrived only once it is saved.
-std::unique_ptr<Leg> make_inbound(Client& client, const std::vector<InRoute>& routes, const Shared& shared);
+/// What the legs from topics to ingress ports share. To make it takes no session, and waits for no shard.
+struct Inbound {
+  Inbound(Client& client, const Routing& routing, const Shared& shared,
+          std::function<void(const std::string&)> drain)
+      : routing(routing),
+        shared(shared),
+        complaints(shared),
+        spare(shared, routing.filters()),
+        queues(routing, shared, std::move(drain)) {
+    for (const auto& [shard, ports] : routing.ports_by_shard())
+      feeds.try_emplace(shard, client, ports, shared, complaints);
+  }
 
-/// Throws if the routes do not fit their ports. It takes no session, and waits for no shard.
-void check_inbound(Client& client, const std::vector<InRoute>& routes);
+  const Routing& routing;
+  const Shared& shared;
+  Complaints complaints;
+  Spare spare;
+  Queues queues;
+  std::map<ShardId, ShardFeed> feeds;
+};
+
+/// Reads a shard's own queue. To make it waits for that shard.
+std::unique_ptr<Leg> make_shard_queue(Inbound& inbound, ShardId shard);
+/// Hands a former queue's topics to its heirs, saves what it holds, and removes it from the broker.
+std::unique_ptr<Leg> make_former_queue(Inbound& inbound, const std::string& name);
 
 }  // namespace tw::mqtt

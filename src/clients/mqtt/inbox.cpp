@@ -55,6 +55,12 @@ void Inbox::advance() {
     return;
   }
   stored_ = storing_;
+  if (phase_ == Phase::subscribing) answer_ = link_.verdict();
+  if (const std::optional<std::string> filter = std::exchange(to_subscribe_, {})) {
+    phase_ = Phase::subscribing;
+    link_.subscribe_later({&*filter, 1});
+    return;
+  }
   phase_ = stored_ == present_ ? Phase::idle : Phase::changing;
   if (phase_ == Phase::idle) return;
   storing_ = present_;
@@ -113,6 +119,23 @@ void Inbox::acknowledge(const std::vector<Message>& round) {
     to_acknowledge_.emplace_back(message.packet, BrokerLink::held_by(message));
   if (std::ranges::any_of(round, &Message::packet)) ++present_.rounds;
   link_.wake();
+}
+
+void Inbox::ask_for_answer() {
+  const std::scoped_lock lock(mutex_);
+  ++present_.rounds;
+  link_.wake();
+}
+
+void Inbox::subscribe(std::string filter) {
+  const std::scoped_lock lock(mutex_);
+  to_subscribe_ = std::move(filter);
+  link_.wake();
+}
+
+std::optional<Reason> Inbox::take_answer() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(answer_, {});
 }
 
 bool Inbox::holds_unacknowledged() {

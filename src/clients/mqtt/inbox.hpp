@@ -31,6 +31,11 @@ class Inbox {
   void visit(const std::function<void(Message&)>& visitor);
   void throw_if_failed();
   void acknowledge(const std::vector<Message>& round);
+  /// It is not settled until the broker has answered once more.
+  void ask_for_answer();
+  /// One at a time: `take_answer` gives the broker's, once that has come.
+  void subscribe(std::string filter);
+  std::optional<Reason> take_answer();
   /// Whether any message at QoS 1 waits, stored or not, or has gone unread.
   bool holds_unacknowledged();
   /// Whether only a new connection can bring more.
@@ -44,7 +49,7 @@ class Inbox {
   Rest close(Duration wait = {});
 
  private:
-  enum class Phase : std::uint8_t { idle, changing, saving };
+  enum class Phase : std::uint8_t { idle, subscribing, changing, saving };
 
   /// Counts since the connection began.
   struct Tally {
@@ -66,6 +71,8 @@ class Inbox {
   std::condition_variable changed_;
   std::deque<Message> messages_;
   std::vector<std::pair<std::uint16_t, std::size_t>> to_acknowledge_;
+  std::optional<std::string> to_subscribe_;
+  std::optional<Reason> answer_;
   std::uint64_t taken_ = 0;
   Tally present_;
   Tally storing_;

@@ -15,7 +15,7 @@ struct Redial : BrokerLost {
 
 struct Counts {
   std::atomic<std::uint64_t> saved = 0;
-  std::atomic<std::uint64_t> repeated = 0;  // Resent and saved, or behind their port's progress.
+  std::atomic<std::uint64_t> repeated = 0;  // With a known id, or behind their port's progress.
   std::atomic<std::uint64_t> rejected = 0;
   std::atomic<std::uint64_t> sent = 0;
   std::atomic<std::uint64_t> stale = 0;  // Commands, and incoming messages that expired.
@@ -28,6 +28,7 @@ struct Shared {
   const BrokerSettings& broker;
   Counts& counts;
   std::function<void(const std::string&)> say;
+  mutable std::atomic<bool> has_served = false;  // The broker has let some leg begin its work.
 };
 
 /// One direction of traffic, with a thread and a connection to the broker of its own.
@@ -35,7 +36,7 @@ class Leg {
  public:
   virtual ~Leg() = default;
 
-  /// Connects, calls `ready`, and works until it is stopped. After a BrokerLost it is called again.
+  /// Connects, calls `ready`, and works until it is stopped or done. After a BrokerLost it is called again.
   virtual void run(const std::stop_token& stop, const std::function<void()>& ready) = 0;
   /// Comes last, after a stop.
   virtual void finish() {}

@@ -3,83 +3,59 @@
 // The messages that are read and not yet saved, in the order of their first coming. It does no I/O.
 //
 // It outlasts a connection, whose messages then become *strays*: a broker that died may never have stored the
-// last of them, and one at QoS 0 never comes again. A resend takes its stray's place. A stray is lost once a
-// later message has come, or the broker has no more to send.
-//
-// Mosquitto may have more under way than there are packet identifiers, so an identifier and a content do not
-// name one message. Resends come in order, and are matched in order.
+// last of them, and one at QoS 0 never comes again. Nothing waits for a resend. If that of a stray with an
+// identity comes in time, it takes the stray's place, and otherwise the port finds that it is a repeat.
 
 #include <deque>
-#include <functional>
 #include <list>
-#include <map>
 
-#include "mqtt/repeats.hpp"
+#include "mqtt/packets.hpp"
+#include "mqtt/routing.hpp"
 
 namespace tw::mqtt {
 
+/// The most messages of a connection that are saved and not known to be acknowledged.
+inline constexpr std::size_t round_size = 256;
+
+/// Of the topic and the payload.
+history::MessageId id_of(const Message& message);
+
 class Lineup {
  public:
-  /// What to do with a stray that is lost.
-  enum class Need : std::uint8_t {
-    save,
-    save_if_session_is_lost,  // Otherwise it has expired, or comes under another identifier.
-    none,
-  };
-
-  struct Entry {
-    Message message;
-    Need need = Need::save;
-    bool is_of_last_round = false;
-  };
-
-  using PortAndTag = std::pair<PortHandle, Tag>;
+  explicit Lineup(const Routing& routing) : routing_(routing) {}
 
   /// The broker has stored the first `stored` of them.
   void add(std::deque<Message> messages, std::size_t stored);
-  /// Sorts each port's messages among the places that they have.
-  void sort(const std::function<std::optional<PortAndTag>(const Message&)>& tag_of);
-  /// Shows those that a round would bring as things stand, in their order.
+  /// Sorts each tagged port's messages among the places that they have.
+  void sort_by_tag();
   void visit(const std::function<void(Message&)>& visitor);
-  /// `all_resent` says that the broker has had room to resend all that it has.
-  std::vector<Message> take_round(bool all_resent);
+  /// A stray comes with no packet, since it is owed no acknowledgement.
+  std::vector<Message> take_round();
 
-  /// Lets `review` change the needs of the connection's messages, which then become strays.
-  void end_connection(const std::function<void(std::span<Entry* const>)>& review);
-  /// The broker has lost the session, and all that it had stored.
+  void end_connection();
+  /// The broker has lost the session, so it resends none of the strays.
   void give_up_on_broker();
+  /// Drops the strays that would be saved twice if the broker resent them. Those that it may lack stay, or
+  /// are returned if their ports could not keep so many ids.
+  std::vector<Message> leave_to_broker();
 
   [[nodiscard]] bool empty() const { return entries_.empty(); }
-  /// Whether any message of this connection is owed an acknowledgement.
-  [[nodiscard]] bool holds_unacknowledged() const;
-  /// Whether there is a stray that perhaps nobody else has.
-  [[nodiscard]] bool holds_only_copy() const;
-  /// Whether all of them could be saved as part of the last round.
-  [[nodiscard]] bool fits_last_round() const;
-  std::list<Entry> take_all();
+  [[nodiscard]] bool holds_strays() const;
 
  private:
-  using Identity = std::pair<std::uint16_t, std::uint64_t>;
-
-  struct Slot : Entry {
-    std::int64_t arrival = 0;    // Counts the messages at QoS 1, in the broker's order.
-    bool is_superseded = false;  // The broker has given its identity to a new message.
+  struct Entry {
+    Message message;
+    const Routing::Target* target = nullptr;
+    bool is_stored = false;
   };
+  using Place = std::list<Entry>::iterator;
 
-  static Identity identity_of(const Message& message) { return {message.packet, content_of(message)}; }
-  static bool may_be_resent(const Slot& slot);
-  void append(Entry entry);
-  void add_resend(Entry entry);
-  void supersede(const Identity& identity);
   void index();
 
-  std::list<Slot> entries_;
-  std::map<std::pair<Identity, std::int64_t>, Slot*> awaited_;  // By arrival too.
-  std::int64_t arrivals_ = 0;
-  std::int64_t resent_to_ = 0;        // The arrival that this connection's resends have reached.
-  bool is_past_last_round_ = true;    // This connection resends no more of it.
-  std::vector<Identity> last_round_;  // The broker may resend these, which came before all strays.
-  std::size_t last_round_bytes_ = 0;
+  const Routing& routing_;
+  std::list<Entry> entries_;
+  std::map<history::MessageId, Place> strays_;  // Those with an identity.
+  std::deque<Place> behind_strays_;             // Owed an acknowledgement before any later resend is.
 };
 
 }  // namespace tw::mqtt

@@ -1,7 +1,6 @@
 #include "mqtt/outbound.hpp"
 
 #include <bit>
-#include <map>
 
 #include "client/piecemeal.hpp"
 #include "mqtt/node_time.hpp"
@@ -16,7 +15,6 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t most_in_burst = 256;
 constexpr std::size_t most_burst_bytes = std::size_t{1} << 20U;
-constexpr std::size_t most_booked_bytes = std::size_t{64} << 20U;
 
 class Outbound final : public Leg {
  public:
@@ -27,21 +25,18 @@ class Outbound final : public Leg {
         client_id_(std::move(client_id)),
         fence_(fence),
         shared_(shared) {
-    if (commands()) bookable_ = client::Piecemeal::tagged_by_clients(client, route_.port);
     subscribe();
     for (const Source& source : subscription_->sources()) {
       std::vector<Target>& targets = targets_.emplace_back();
-      for (const OutRoute& route : routes) {
-        check_format(route.format, *source.schema, source.name);
+      for (const OutRoute& route : routes)
         targets.push_back({topic_for(route.topic, source.name), route.format});
-      }
     }
   }
 
   ~Outbound() override {
     if (!commands()) return;
     // No later bridge sends them.
-    shared_.counts.stale += booked_.size() + std::ranges::count(burst_, Fate::open, &Event::fate);
+    shared_.counts.stale += std::ranges::count(burst_, Fate::open, &Event::fate);
   }
 
   void run(const std::stop_token& stop, const std::function<void()>& ready) override {
@@ -73,6 +68,7 @@ class Outbound final : public Leg {
   void run_once(const std::stop_token& stop, const std::function<void()>& ready) {
     const std::shared_ptr<Fence::Hold> hold = fence_ != nullptr ? fence_->take(stop) : nullptr;
     BrokerLink link(shared_.broker, client_id_);
+    shared_.has_served = true;
     if (commands()) skip_earlier_commands(stop);
     bool is_ready = false;
     const auto say_if_ready = [&] {
@@ -80,7 +76,6 @@ class Outbound final : public Leg {
       is_ready = true;
       ready();
     };
-    say_if_ready();
     // If one of these broke the last connection, its answer must not drown in those after it.
     for (Event& event : burst_) send(link, {&event, 1});
     while (!stop.stop_requested()) {
@@ -190,9 +185,7 @@ class Outbound final : public Leg {
   /// Commands start with the next one, so there is no place from which they could be read again.
   void subscribe() {
     if (commands()) {
-      auto fresh = client::Piecemeal::subscribe(client_, route_.port);
-      for (auto& [tag, command] : booked_) command.source = &fresh->sources().at(command.source->index);
-      subscription_ = std::move(fresh);
+      subscription_ = client::Piecemeal::subscribe(client_, route_.port);
       not_before_ = client_.now();
     } else {
       subscription_ = client_.subscribe_raw({.durable = route_.durable});
@@ -225,37 +218,11 @@ class Outbound final : public Leg {
     }
   }
 
-  static std::size_t held_by(const Received& command) { return 2 * sizeof command + command.payload.size(); }
-
-  /// A command that is tagged ahead waits until its tag has surely come. Sent before, it could go by a later
-  /// connection too.
-  std::optional<Received> next_due(Duration wait) {
-    for (std::size_t read = 0; read < most_in_burst; ++read, wait = 0ms) {
-      if (!booked_.empty()) {
-        const Duration left = booked_.begin()->first.time - client::Piecemeal::earliest_time(client_);
-        if (left < 0ns) {
-          booked_bytes_ -= held_by(booked_.begin()->second);
-          return std::move(booked_.extract(booked_.begin()).mapped());
-        }
-        wait = std::min(wait, left);
-      }
-      std::optional<Received> message = next(wait);
-      if (!message || !bookable_.contains(message->source->name)) return message;
-      if (booked_bytes_ > most_booked_bytes && client_.age(message->tag) < 0ns) {
-        ++shared_.counts.stale;
-      } else {
-        booked_bytes_ += held_by(*message);
-        booked_.emplace(message->tag, std::move(*message));
-      }
-    }
-    return std::nullopt;
-  }
-
   void gather(Duration wait) {
     // It may have come from a leader whose clock was ahead.
     if (commands()) not_before_ = std::min(not_before_, latest_node_time(client_));
     for (std::size_t taken = 0, bytes = 0; taken < most_in_burst && bytes < most_burst_bytes; ++taken) {
-      const std::optional<Received> message = next_due(taken == 0 ? wait : 0ms);
+      const std::optional<Received> message = next(taken == 0 ? wait : 0ms);
       if (!message) return;
       // A deposed leader may start a subscription a little in the past, where an earlier bridge has been.
       if (message->tag.time < not_before_ || is_stale(message->tag)) {
@@ -297,9 +264,6 @@ class Outbound final : public Leg {
   std::unique_ptr<Subscription> subscription_;
   std::string first_place_;  // Of a durable subscription.
   Time not_before_ = Time::min();
-  std::set<std::string> bookable_;  // The sources whose tags may lie ahead.
-  std::multimap<Tag, Received> booked_;
-  std::size_t booked_bytes_ = 0;
   std::uint64_t oversized_commands_ = 0;
   bool just_refused_ = false;
   std::vector<std::vector<Target>> targets_;  // By source.
@@ -307,6 +271,29 @@ class Outbound final : public Leg {
 };
 
 }  // namespace
+
+void check_outbound(Client& client, const OutRoute& route, const Routing& incoming) {
+  const bool commands = route.durable.empty();
+  for (const client::FoundPort& found : commands ? client::Piecemeal::find_ports(client, route.port)
+                                                 : client::Piecemeal::find_source(client, route.durable)) {
+    const RawPort& source = found.port;
+    check_format(route.format, *source.schema, source.name);
+    const std::string topic = topic_for(route.topic, source.name);
+    if (commands && source.client_tags) {
+      throw Error(
+          "the commands for {} come straight from {}, whose client may tag them ahead, and a bridge that "
+          "ended "
+          "before their time would lose them. Let a federate pass them on, and name its output",
+          topic, source.name);
+    }
+    if (const Routing::Target* echo = incoming.target_of(topic)) {
+      throw Error(
+          "what the bridge publishes on {} would come back to {}, by the route from {}. Give one of the two "
+          "routes another topic",
+          topic, echo->port.name, echo->route->topic);
+    }
+  }
+}
 
 std::unique_ptr<Leg> make_outbound(Client& client, const std::vector<OutRoute>& routes, std::string client_id,
                                    Fence* fence, const Shared& shared) {

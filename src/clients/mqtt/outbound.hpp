@@ -2,6 +2,7 @@
 
 #include "mqtt/fence.hpp"
 #include "mqtt/leg.hpp"
+#include "mqtt/routing.hpp"
 #include "tagwarden/client.hpp"
 
 namespace tw::mqtt {
@@ -12,5 +13,8 @@ namespace tw::mqtt {
 /// Commands need a `fence`, unless their own connection has its name.
 std::unique_ptr<Leg> make_outbound(Client& client, const std::vector<OutRoute>& routes, std::string client_id,
                                    Fence* fence, const Shared& shared);
+
+/// Throws if a route does not fit its outputs, or would feed the `incoming` ones. It waits for no shard.
+void check_outbound(Client& client, const OutRoute& route, const Routing& incoming);
 
 }  // namespace tw::mqtt

@@ -103,7 +103,7 @@ Welcome read_welcome(ByteView body) {
     if (property == MQTT_PROP_MAXIMUM_PACKET_SIZE) welcome.most_packet_bytes = value;
     if (property == MQTT_PROP_RECEIVE_MAXIMUM) welcome.window = std::max(value, 1U);
     if (property == MQTT_PROP_SERVER_KEEP_ALIVE) welcome.keepalive = value;
-    if (property == MQTT_PROP_SUBSCRIPTION_ID_AVAILABLE) welcome.numbers_subscriptions = value != 0;
+    if (property == MQTT_PROP_MAXIMUM_QOS) welcome.confirms = value != 0;
   });
   return welcome;
 }
@@ -116,7 +116,6 @@ Message read_message(std::uint32_t flags, ByteView body) {
   if (qos == 1) message.packet = static_cast<std::uint16_t>(take_number<2>(body));
   if (qos == 1 && message.packet == 0) throw DecodeError("a message has the packet identifier 0");
   take_properties(body, [&](std::uint32_t property, std::uint32_t value) {
-    if (property == MQTT_PROP_SUBSCRIPTION_IDENTIFIER) message.subscriptions.push_back(value);
     if (property == MQTT_PROP_MESSAGE_EXPIRY_INTERVAL) message.expiry = std::chrono::seconds{value};
   });
   message.payload = copy_of(body);
@@ -127,7 +126,9 @@ Answer read_answer(std::uint32_t kind, ByteView body) {
   const auto packet = static_cast<std::uint16_t>(take_number<2>(body));
   if (kind == CMD_PUBACK) return {packet, take_reason(body)};
   take(body, take_variable(body));
-  return {packet, static_cast<Reason>(take_number<1>(body))};
+  if (body.empty()) throw DecodeError("an answer gives no reason");
+  const auto [least, most] = std::ranges::minmax(body);
+  return {packet, Reason{most} >= Reason::failed ? Reason{most} : Reason{least}};
 }
 
 template <std::size_t Size>
@@ -238,17 +239,14 @@ Bytes acknowledge_packet(std::uint16_t packet) {
   return packet_of(CMD_PUBACK, body);
 }
 
-Bytes subscribe_packet(std::uint16_t packet, const std::string& filter, std::optional<std::uint32_t> number) {
-  Bytes properties;
-  if (number) {
-    put_variable(properties, MQTT_PROP_SUBSCRIPTION_IDENTIFIER);
-    put_variable(properties, *number);
-  }
+Bytes subscribe_packet(std::uint16_t packet, std::span<const std::string> filters) {
   Bytes body;
   put_number<2>(body, packet);
-  put_sized(body, properties);
-  put_text(body, filter);
-  put_number<1>(body, 1U | MQTT_SUB_OPT_SEND_RETAIN_NEVER);
+  put_sized(body, {});
+  for (const std::string& filter : filters) {
+    put_text(body, filter);
+    put_number<1>(body, 1U | MQTT_SUB_OPT_SEND_RETAIN_NEVER);
+  }
   return packet_of(CMD_SUBSCRIBE | 2U, body);
 }
 

@@ -35,7 +35,7 @@ struct Welcome {
   std::uint32_t most_packet_bytes = most_variable_number;
   std::uint32_t window = 65'535;
   std::uint32_t keepalive = 0;  // Seconds. Zero: as asked.
-  bool numbers_subscriptions = true;
+  bool confirms = true;         // It takes QoS 1.
 };
 
 struct Message {
@@ -43,14 +43,13 @@ struct Message {
   Bytes payload;
   std::uint16_t packet = 0;  // Zero at QoS 0.
   bool resent = false;
-  std::vector<std::uint32_t> subscriptions;
   std::optional<Duration> expiry;  // What is left of it. BrokerLink makes it a boot time.
   bool waited_unread = false;      // It came at some time during a pause of the bridge.
-  bool is_stray = false;           // An earlier connection brought it, and it is no copy.
+  bool is_stray = false;           // An earlier connection brought it.
   bool went_ahead = false;         // It has been dealt with before its round.
 };
 
-/// To a publication, a subscription or the end of one.
+/// To a publication, a subscription or the end of one. For several filters it has the worst reason.
 struct Answer {
   std::uint16_t packet = 0;
   Reason reason{};
@@ -94,7 +93,7 @@ Bytes connect_packet(const Greeting& greeting);
 std::optional<Bytes> publish_packet(const Publication& publication, std::uint16_t packet);
 Bytes acknowledge_packet(std::uint16_t packet);
 /// At QoS 1, without retained messages.
-Bytes subscribe_packet(std::uint16_t packet, const std::string& filter, std::optional<std::uint32_t> number);
+Bytes subscribe_packet(std::uint16_t packet, std::span<const std::string> filters);
 Bytes unsubscribe_packet(std::uint16_t packet, const std::string& filter);
 Bytes ping_packet();
 

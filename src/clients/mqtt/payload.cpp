@@ -22,7 +22,16 @@ std::string_view characters_of(ByteView bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
-Reading convert(Format format, const Schema& schema, ByteView payload, const UnknownField& unknown) {
+/// A dot leads into an object, unless it is part of a field's name.
+bool has_field(const nlohmann::json& json, const std::string& path) {
+  if (const auto field = json.find(path); field != json.end()) return !field->is_null();
+  const std::size_t dot = path.find('.');
+  const auto inner = json.find(path.substr(0, dot));
+  return inner != json.end() && has_field(*inner, path.substr(dot + 1));
+}
+
+Reading convert(const InRoute& route, const Schema& schema, ByteView payload, const UnknownField& unknown) {
+  const Format format = route.format;
   if (format == Format::encoded) {
     if (!module::conforms(schema, payload)) throw Error("the bytes are not an encoded {}", schema.name);
     return {copy_of(payload)};
@@ -35,7 +44,14 @@ Reading convert(Format format, const Schema& schema, ByteView payload, const Unk
   // A device in C often sends its string's terminator too.
   const std::string_view text = characters_of(payload);
   nlohmann::json json = config::parse_json(text.substr(0, text.find_last_not_of('\0') + 1));
-  if (format == Format::json) return {module::from_wider_json(schema, json, unknown)};
+  if (format == Format::json) {
+    Bytes value = module::from_wider_json(schema, json, [&](const std::string& field) {
+      if (field != route.id) unknown(field);
+    });
+    if (!route.id.empty() && route.id != whole_payload && !has_field(json, route.id))
+      throw Error("it lacks the field '{}', which is its route's id", route.id);
+    return {std::move(value)};
+  }
   const config::Envelope envelope = config::open_envelope(std::move(json), unknown);
   if (!envelope.port.empty()) throw Error("the topic chooses the port, so the message names none");
   Reading reading{.tag = envelope.tag, .progress = envelope.progress};
@@ -50,10 +66,11 @@ void check_format(Format format, const Schema& schema, const std::string& port) 
     throw Error("the raw format is for a string or a list of bytes, but {} carries a {}", port, schema.name);
 }
 
-Reading read_payload(Format format, const Schema& schema, ByteView payload, const UnknownField& unknown) {
+Reading read_payload(const InRoute& route, const Schema& schema, ByteView payload,
+                     const UnknownField& unknown) {
   if (payload.size() > config::max_json_bytes)
     throw Error("it has {} bytes, and the limit is {}", payload.size(), config::max_json_bytes);
-  return convert(format, schema, payload, unknown);
+  return convert(route, schema, payload, unknown);
 }
 
 std::string write_payload(Format format, const Received& message,

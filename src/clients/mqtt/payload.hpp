@@ -23,7 +23,7 @@ void check_format(Format format, const Schema& schema, const std::string& port);
 using UnknownField = std::function<void(const std::string&)>;
 
 Reading read_payload(
-    Format format, const Schema& schema, ByteView payload,
+    const InRoute& route, const Schema& schema, ByteView payload,
     const UnknownField& unknown = [](const std::string&) {});
 
 /// `expires` is a command's deadline, since 1970.

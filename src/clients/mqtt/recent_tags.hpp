@@ -4,9 +4,11 @@
 #include <deque>
 #include <unordered_map>
 
-#include "mqtt/repeats.hpp"
+#include "tagwarden/time.hpp"
 
 namespace tw::mqtt {
+
+using PortHandle = std::uint32_t;
 
 /// The tags of the latest messages that were saved. They tell a repeat from a message that was overtaken.
 class RecentTags {

@@ -117,10 +117,17 @@ BrokerSettings read_broker(const Section& section, const fs::path& folder) {
 }
 
 InRoute read_in(const Section& section) {
-  section.allow({"topic", "port", "format"});
-  return {.topic = section.require("topic", as_filter).value_or(""),
-          .port = section.require("port", as_text).value_or(""),
-          .format = section.get("format", as_format).value_or(Format::json)};
+  section.allow({"topic", "port", "format", "id", "at_least_once"});
+  InRoute route{.topic = section.require("topic", as_filter).value_or(""),
+                .port = section.require("port", as_text).value_or(""),
+                .format = section.get("format", as_format).value_or(Format::json),
+                .id = section.get("id", as_string).value_or(""),
+                .at_least_once = section.get("at_least_once", as_bool).value_or(false)};
+  if (route.id.empty()) return route;
+  if (route.at_least_once) section.error("at_least_once", "with an id, each message is saved exactly once");
+  if (route.id != whole_payload && (route.format == Format::raw || route.format == Format::encoded))
+    section.error("id", "only JSON has fields. If a device never sends the same bytes twice, say id = \".\"");
+  return route;
 }
 
 OutRoute read_out(const Section& section) {

@@ -15,6 +15,9 @@ namespace tw::mqtt {
 /// In a topic, it stands for a member's key, or else its index.
 inline constexpr std::string_view index_mark = "{}";
 
+/// As a route's id, it stands for all of the payload.
+inline constexpr std::string_view whole_payload = ".";
+
 enum class Format : std::uint8_t { json, envelope, raw, encoded };
 
 struct BrokerSettings {
@@ -35,6 +38,8 @@ struct InRoute {
   std::string topic;
   std::string port;
   Format format = Format::json;
+  std::string id;  // The field that makes each of a device's messages differ, if any.
+  bool at_least_once = false;
 };
 
 /// Either commands from `port`, with a deadline, or the events of a durable subscriber.

@@ -48,17 +48,48 @@ struct Frame {
 
 TEST(Payload, JsonMayHaveZeroBytesOnlyAtItsEnd) {
   const auto read = [](const Bytes& payload) {
-    return from_bytes<std::int64_t>(*read_payload(Format::json, schema_of<std::int64_t>(), payload).value);
+    return from_bytes<std::int64_t>(*read_payload({}, schema_of<std::int64_t>(), payload).value);
   };
   EXPECT_EQ(read({'7', '7', 0, 0}), 77);
   EXPECT_THAT([&] { read({'1', 0, '2', 0}); }, ThrowsMessage<Error>(HasSubstr("a zero byte")));
   EXPECT_THROW(read({0}), Error);
 }
 
+TEST(Settings, AnIdMustFitItsRoute) {
+  const auto refusal = [](const char* cause) { return ThrowsMessage<Error>(HasSubstr(cause)); };
+  const auto with = [](const std::string& lines) {
+    return [=] { return parse("host = 'x'", "[[in]]\ntopic = 'a'\nport = 'gate'\n" + lines); };
+  };
+  EXPECT_THAT(with("id = 'n'\nat_least_once = true"), refusal("exactly once"));
+  EXPECT_THAT(with("id = 'n'\nformat = 'raw'"), refusal("only JSON has fields"));
+  EXPECT_EQ(with("id = '.'\nformat = 'raw'")().in[0].id, whole_payload);
+}
+
+struct Weight {
+  std::int64_t kg = 0;
+};
+
+TEST(Payload, ItMustHaveItsRoutesId) {
+  const auto fits = [](const char* id, std::string_view text) {
+    try {
+      return read_payload({.id = id}, schema_of<Weight>(), Bytes{text.begin(), text.end()}).value.has_value();
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  EXPECT_TRUE(fits("n", R"({"kg": 1, "n": 0})"));
+  EXPECT_TRUE(fits("head.n", R"({"kg": 1, "head": {"n": "x"}})"));
+  EXPECT_TRUE(fits("head.n", R"({"kg": 1, "head.n": "x"})"));
+  EXPECT_TRUE(fits(".", R"({"kg": 1})"));
+  EXPECT_FALSE(fits("n", R"({"kg": 1})"));
+  EXPECT_FALSE(fits("n", R"({"kg": 1, "n": null})"));
+  EXPECT_FALSE(fits("head.n", R"({"kg": 1, "head": 7, "n": 1})"));
+}
+
 TEST(Payload, RawBytesPassUnchanged) {
   const Source source{.name = "camera", .schema = std::make_shared<Schema>(schema_of<Frame>())};
   check_format(Format::raw, *source.schema, source.name);
-  const Bytes value = *read_payload(Format::raw, *source.schema, Bytes{0, 255, 7}).value;
+  const Bytes value = *read_payload({.format = Format::raw}, *source.schema, Bytes{0, 255, 7}).value;
   EXPECT_THAT(from_bytes<Frame>(value).bytes, testing::ElementsAre(0, 255, 7));
   EXPECT_EQ(write_payload(Format::raw, {&source, {}, value}, {}), std::string("\0\xFF\7", 3));
 }

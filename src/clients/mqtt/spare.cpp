@@ -42,43 +42,47 @@ void Spare::renew(const std::stop_token& stop) {
   for (const std::string& filter : filters_)
     expect_accepted(link.subscribe(filter), "the subscription to " + filter);
   is_second_ = !is_second_;
+  due_ = boot_time() + shared_.broker.keepalive;
 }
 
-bool Spare::set_up(const std::stop_token& stop) {
-  if (!is_possible_) return false;
+void Spare::set_up(const std::stop_token& stop) {
+  const std::unique_lock lock(working_, std::try_to_lock);
+  if (!lock || !is_possible_) return;
   try {
     probe(stop);
     renew(stop);
-    return true;
   } catch (const std::exception&) {
-    return false;
+    due_ = {};
   }
 }
 
-void Spare::keep_up(const std::stop_token& stop, bool is_set_up) {
+void Spare::keep_up(const std::stop_token& stop) {
+  std::unique_lock lock(working_, std::defer_lock);
+  while (!lock.try_lock()) {
+    if (!os::rest(between_looks, stop)) return;
+  }
   const auto complain = [&](std::string_view cause) {
     if (std::exchange(has_complained_, true)) return;
     shared_.say(fmt::format("there is no spare session, so a crash of Mosquitto may cost more: {}", cause));
   };
   // The first probe may have come before the bridge had a session.
   bool is_probed = false;
-  Duration due = boot_time() + (is_set_up ? shared_.broker.keepalive : Duration{});
   for (Duration wait = between_looks; is_possible_ && os::rest(wait, stop);) {
-    if (spent_bytes_ < most_spent_bytes && boot_time() < due) continue;
+    if (spent_bytes_ < most_spent_bytes && boot_time() < due_) continue;
     try {
       if (!is_probed) probe(stop);
       is_probed = true;
       renew(stop);
-      due = boot_time() + shared_.broker.keepalive;
       wait = between_looks;
     } catch (const std::exception& error) {
       // One failure may only mean that the broker has gone.
       if (wait > between_looks && is_possible_) complain(error.what());
-      due = {};
+      due_ = {};
       wait = std::min(2 * wait, longest_wait);
     }
   }
   if (!is_possible_) complain(one_session);
+  due_ = {};  // The broker may have gone, and the spare with it.
 }
 
 }  // namespace tw::mqtt

@@ -55,16 +55,11 @@ class Silence {
   };
 
   void add_wiring(const ShardSpec& shard) {
-    std::vector<FederateId> senders(shard.all_channels());
+    const std::vector<FederateId> senders = shard.senders_by_channel();
     for (const FederateSpec& federate : shard.federates) {
       for (const OutputSpec& output : federate.outputs) {
-        std::fill_n(senders.begin() + output.first_channel, output.width, federate.id);
         if (output.loop != none) loops_[shard.loops[output.loop].id].push_back(&federate);
       }
-    }
-    for (const InboundLinkSpec& link : shard.inbound)
-      std::ranges::transform(link.imports, senders.begin() + link.first_channel, &ImportSpec::sender);
-    for (const FederateSpec& federate : shard.federates) {
       for (const InputSpec& input : federate.inputs)
         readers_[senders[input.channel]].push_back({&federate, &input});
     }

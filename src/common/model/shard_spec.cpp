@@ -34,6 +34,17 @@ Channel ShardSpec::all_channels() const {
   return inbound.back().first_channel + static_cast<Channel>(inbound.back().imports.size());
 }
 
+std::vector<FederateId> ShardSpec::senders_by_channel() const {
+  std::vector<FederateId> senders(all_channels());
+  for (const FederateSpec& federate : federates) {
+    for (const OutputSpec& output : federate.outputs)
+      std::fill_n(senders.begin() + output.first_channel, output.width, federate.id);
+  }
+  for (const InboundLinkSpec& link : inbound)
+    std::ranges::transform(link.imports, senders.begin() + link.first_channel, &ImportSpec::sender);
+  return senders;
+}
+
 std::uint32_t ShardSpec::writer_of(Channel channel) const {
   std::span<const FederateSpec> left = federates;
   while (const FederateSpec* found = writer_near_middle(left)) {

@@ -140,6 +140,7 @@ struct ShardSpec {
   [[nodiscard]] Channel all_channels() const;
   /// The federate that writes one of the shard's own channels.
   [[nodiscard]] std::uint32_t writer_of(Channel channel) const;
+  [[nodiscard]] std::vector<FederateId> senders_by_channel() const;
   /// "guard[7].brake", or "tally[2].charges[40]" for a slot of a wide output.
   [[nodiscard]] std::string channel_name(Channel channel) const;
 };

@@ -12,6 +12,7 @@
 #include "config/roster.hpp"
 #include "config/select.hpp"
 #include "config/suggest.hpp"
+#include "model/complete_readers.hpp"
 #include "model/member_name.hpp"
 #include "model/session_homes.hpp"
 #include "plan/lookup.hpp"
@@ -136,8 +137,10 @@ struct Directory::Names {
   std::vector<std::string> federates;                                   // By FederateId.
   std::unordered_map<std::string_view, std::vector<FederateId>> banks;  // A bank's ids follow its order.
   std::unordered_map<std::string_view, config::Roster> rosters;         // Of the banks with keys.
+  std::vector<const FederateSpec*> complete_readers;                    // By FederateId.
 
-  explicit Names(const Plan& plan) : federates(plan::federate_names(plan)) {
+  explicit Names(const Plan& plan)
+      : federates(plan::federate_names(plan)), complete_readers(find_complete_readers(plan)) {
     for (FederateId id = 0; id < federates.size(); ++id)
       banks[split_brackets(federates[id]).name].push_back(id);
     for (const auto& [bank, members] : banks) {
@@ -216,7 +219,13 @@ protocol::Ports Directory::find_ports(const std::vector<std::string>& patterns) 
     }
     if (list.size() == before) throw Error("{} has no outputs", pattern);
   }
-  return list.take();
+  protocol::Ports found = list.take();
+  for (protocol::PortEntry& port : found.ports) {
+    const FederateSpec* reader =
+        names_->complete_readers[plan_.shards[port.shard].federates[port.federate].id];
+    if (port.ingress != protocol::Ingress::no && reader != nullptr) port.complete_reader = reader->name;
+  }
+  return found;
 }
 
 protocol::Ports Directory::find_subscriber(const std::string& name) const {

@@ -57,6 +57,20 @@ class DirectoryTest : public testing::Test {
   Directory directory{plan};
 };
 
+TEST(Directory, AnIngressPortNamesACompleteFederateThatItFeedsThroughOthers) {
+  constexpr std::string_view chain = R"(
+    ingress = { far = {}, apart = {} }
+    federate.middle = { type = "Splitter", widths.parts = 1, pin = 0 }
+    federate.billing = { type = "Splitter", widths.parts = 1, pin = 1, complete = true }
+    federate.other = { type = "Splitter", widths.parts = 1 }
+    connect = [{ from = "far", to = "middle.in" }, { from = "middle.parts", to = "billing.in" },
+               { from = "apart", to = "other.in" }])";
+  const Plan plan = config::prepare_text(chain, catalog_of<Splitter>(), config::local_cluster(3)).plan;
+  const auto found = std::get<protocol::Ports>(Directory{plan}.answer(protocol::FindPorts{{"far", "apart"}}));
+  EXPECT_EQ(found.ports.at(0).complete_reader, "billing");
+  EXPECT_EQ(found.ports.at(1).complete_reader, "");
+}
+
 // Processor time, against that of the plainest spelling: a pass over the bank for each pattern is many
 // times as much.
 TEST(DirectoryWork, ANameCostsNoPassOverItsBankHoweverItIsSpelt) {

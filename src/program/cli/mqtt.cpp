@@ -47,7 +47,7 @@ void bridge(const MqttOptions& options) {
   const bool ended = running.wait_for(grace) == std::future_status::ready;
   print(counts);
   if (ended) return running.get();
-  // Nothing that is unsaved has been acknowledged, and the next bridge knows what is saved.
+  // Nothing that is unsaved has been acknowledged.
   remark("left without waiting for the federation or the broker; unacknowledged messages will come again");
   std::_Exit(signalled ? exit_unavailable : 1);
 }
@@ -69,6 +69,7 @@ void add_mqtt(CLI::App& app) {
   [[in]]
   topic = "meters/{}/reading"
   port = "meter"
+  id = "serial"
   [[out]]
   port = "guard.brake"
   topic = "machines/{}/brake"

@@ -27,8 +27,7 @@ struct ItemView {
   std::optional<Tag> tag;
   std::optional<Tag> progress;
   std::optional<Mark> mark;
-  std::optional<history::Bookmark> bookmark;
-  std::optional<Time> last_stamp;
+  std::optional<Relayed> relayed;
 };
 
 inline void put_item(Bytes& out, const ItemView& item) {
@@ -38,8 +37,7 @@ inline void put_item(Bytes& out, const ItemView& item) {
   encode(out, item.tag);
   encode(out, item.progress);
   ItemMark mark;
-  if (item.bookmark) mark = *item.bookmark;
-  if (item.last_stamp) mark = Perishable{*item.last_stamp, item.bookmark};
+  if (item.relayed) mark = *item.relayed;
   if (item.mark) mark = *item.mark;
   encode(out, mark);
 }
@@ -56,11 +54,7 @@ inline ItemView take_item(ByteView& in) {
   ItemMark mark;
   decode(in, mark);
   if (const auto* replayed = std::get_if<Mark>(&mark)) item.mark = *replayed;
-  if (const auto* bookmark = std::get_if<history::Bookmark>(&mark)) item.bookmark = *bookmark;
-  if (const auto* perishable = std::get_if<Perishable>(&mark)) {
-    item.bookmark = perishable->bookmark;
-    item.last_stamp = perishable->last_stamp;
-  }
+  if (const auto* relayed = std::get_if<Relayed>(&mark)) item.relayed = *relayed;
   return item;
 }
 
@@ -79,8 +73,7 @@ inline history::PortCount count_of(const ItemView& item) {
           .items = 1,
           .digest = item.mark ? std::optional{digest_of(*item.mark)} : std::nullopt,
           .messages = is_message ? 1U : 0U,
-          .declarations = is_message ? 0U : 1U,
-          .bookmark = item.bookmark};
+          .declarations = is_message ? 0U : 1U};
 }
 
 inline constexpr std::uint8_t messages_kind = boost::mp11::mp_find<Reply, Messages>::value;

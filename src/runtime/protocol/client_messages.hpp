@@ -54,14 +54,16 @@ struct Mark {
   std::uint64_t number = 0;  // The publisher's, which counts across shards.
 };
 
-/// For a stamped port. A message that would get a later stamp is left out, and keeps its place.
-struct Perishable {
-  Time last_stamp{};
-  std::optional<history::Bookmark> bookmark;
+/// For another system's message to a stamped port. One that would get a later stamp, or whose id the port
+/// knows, is left out, and keeps its place.
+struct Relayed {
+  std::optional<Time> last_stamp;
+  std::optional<history::MessageId> id;
+  std::uint32_t pinned_ids = 0;  // As in history::SavedId.
 };
 
 struct Unmarked {};
-using ItemMark = std::variant<Unmarked, Mark, history::Bookmark, Perishable>;
+using ItemMark = std::variant<Unmarked, Mark, Relayed>;
 
 /// One with no payload and no progress keeps the place of a refused item, and has a tag if that was a
 /// message.
@@ -137,6 +139,7 @@ struct Release {
 /// Asks how far some ingress ports have got, within an open session. The answer waits for a commit.
 struct GetProgress {
   std::vector<std::uint32_t> federates;
+  std::vector<history::BrokerQueue> queues;  // If there are any, that commit saves them with the session.
 };
 
 using Request =
@@ -154,6 +157,7 @@ struct SessionOpened {
   std::uint64_t birth = 0;
   std::vector<ShardId> shards;  // From its home.
   bool all_listed = true;       // Otherwise an earlier format may have saved it on other shards too.
+  std::vector<history::BrokerQueue> queues;
 };
 
 struct Epoch {
@@ -167,8 +171,10 @@ struct ShardsListed {
 
 struct Saved {
   std::uint64_t through = 0;
-  Tag last_tag;               // Of the last message that this Publish added, if it added one.
-  std::uint32_t expired = 0;  // The perishable ones that it left out.
+  Tag last_tag;  // Of the last message that this Publish added, if it added one.
+  // The relayed ones that it left out.
+  std::uint32_t expired = 0;
+  std::uint32_t repeated = 0;
 };
 
 struct SessionClosed {};
@@ -326,6 +332,7 @@ struct PortProgress {
   std::vector<Tag> tags;     // For each port that was asked about, the first that it can still take.
   std::vector<Time> latest;  // And the latest time that it takes just now.
   std::vector<std::vector<std::uint32_t>> dicts;  // And the nodes of its schema that may not repeat a key.
+  std::vector<std::uint32_t> known_ids;           // And how many ids it keeps.
 };
 
 using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,

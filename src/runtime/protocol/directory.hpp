@@ -130,6 +130,7 @@ struct PortEntry {
   std::uint32_t channel = 0;
   std::uint32_t schema = 0;  // In Ports::schemas.
   Ingress ingress = Ingress::no;
+  std::string complete_reader;  // Of an ingress port: a `complete` federate that it feeds, if there is one.
 };
 
 struct Ports {

@@ -34,14 +34,51 @@ void list_at_homes(SessionsByShard& by_shard, const Plan& plan) {
   }
 }
 
+/// Any shard may now have the ports that a bridge's queues were for, so each gets all that any has listed.
+void carry_queues(const Crossing& crossing, SessionsByShard& by_shard) {
+  std::map<std::string, history::Session> bridges;
+  for (const SavedShard& shard : crossing.still.shards) {
+    for (const history::Session& session : shard.tables.sessions) {
+      for (const history::BrokerQueue& queue : session.queues) {
+        history::Session& bridge = bridges[session.name];
+        bridge.owner = session.owner;
+        const auto known = std::ranges::find(bridge.queues, queue.name, &history::BrokerQueue::name);
+        known == bridge.queues.end() ? bridge.queues.push_back(queue) : known->include(queue);
+      }
+    }
+  }
+  for (const ShardSpec& shard : crossing.after.plan().shards) {
+    if (!has_ingress(shard)) continue;
+    for (const auto& [name, bridge] : bridges) {
+      history::Session& session = by_shard[shard.id][name] = bridge;
+      session.name = name;
+    }
+  }
+}
+
+void carry_known_ids(const Crossing& crossing) {
+  for (const SavedShard& shard : crossing.still.shards) {
+    for (history::SavedId saved : shard.tables.known_ids) {
+      const FederateId is =
+          crossing.successor(crossing.before.plan().shards[shard.id].federates.at(saved.federate).id);
+      if (is == none) continue;
+      const Placement place = crossing.after.plan().placements[is];
+      saved.federate = place.federate;
+      crossing.heirs[place.shard].tables.known_ids.push_back(saved);
+    }
+  }
+}
+
 /// A session's count follows its ports. A nameless one has none, and ends here with its publisher.
 void carry_sessions(const Crossing& crossing) {
   SessionsByShard by_shard(crossing.heirs.size());
   std::map<std::string_view, std::uint64_t> births = births_of(crossing);
   std::set<std::string_view> kept;
+  carry_queues(crossing, by_shard);
   for (const SavedShard& shard : crossing.still.shards) {
     for (const history::Session& session : shard.tables.sessions) {
-      if (session.birth != 0 && session.birth != births[session.name]) continue;
+      // A bridge's session is at home on each of its shards.
+      if (session.queues.empty() && session.birth != 0 && session.birth != births[session.name]) continue;
       for (history::PortCount port : session.ports) {
         const FederateSpec& old = crossing.before.plan().shards[shard.id].federates.at(port.federate);
         const FederateId is = crossing.successor(old.id);
@@ -115,6 +152,7 @@ void carry_subscribers(const Crossing& crossing) {
 
 void carry_clients(const Crossing& crossing) {
   carry_sessions(crossing);
+  carry_known_ids(crossing);
   carry_subscribers(crossing);
 }
 

@@ -143,7 +143,7 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request,
           .owner = permit.holder});
   const history::Session& session = sessions.at(request.name);
   parts_.reply_after_commit(client, protocol::SessionOpened{saved, session.ports, birth, session.shards,
-                                                            parts_.tables.sessions_listed});
+                                                            parts_.tables.sessions_listed, session.queues});
 }
 
 void IngressDesk::list_shards(ClientId client, const protocol::ListShards& request) {
@@ -236,6 +236,25 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
       too_far_ahead(item.federate, earliest));
 }
 
+void IngressDesk::take_in(const protocol::ItemView& item, protocol::Saved& saved,
+                          std::vector<history::SavedId>& ids) {
+  const Tag tag = item.tag ? *item.tag : parts_.engine.next_ingress_tag(item.federate);
+  if (item.relayed) {
+    const auto& [last_stamp, id, pinned_ids] = *item.relayed;
+    if (id && parts_.tables.known_ids.is_repeat({item.federate, pinned_ids, *id})) {
+      ++saved.repeated;
+      return;
+    }
+    if (last_stamp && tag.time > *last_stamp) {
+      ++saved.expired;
+      return;
+    }
+    if (id) parts_.tables.known_ids.add(ids.emplace_back(history::SavedId{item.federate, pinned_ids, *id}));
+  }
+  saved.last_tag = tag;
+  parts_.engine.publish(item.federate, tag, item.payload.value());
+}
+
 void IngressDesk::publish(ClientId client, const protocol::Publish& request, const protocol::Permit& permit,
                           const std::optional<std::string>& no_room) {
   Connection* connection = connection_of(client);
@@ -243,6 +262,7 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
   const history::Session& before = parts_.tables.sessions.at(connection->session);
   const bool counts_ports = !protocol::is_nameless(before.name);
   std::vector<history::PortCount> ports;
+  std::vector<history::SavedId> ids;
   const std::size_t room = room_for(before);
   std::set<std::uint32_t> new_ports;
   const auto overflows = [&](std::uint32_t federate) {
@@ -268,13 +288,7 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
     } else if (no_room && item.payload) {
       refusal = {number, true, *no_room};
     } else {
-      if (item.payload && item.last_stamp &&
-          parts_.engine.next_ingress_tag(item.federate).time > *item.last_stamp) {
-        ++saved.expired;
-      } else if (item.payload) {
-        saved.last_tag = item.tag ? *item.tag : parts_.engine.next_ingress_tag(item.federate);
-        parts_.engine.publish(item.federate, saved.last_tag, *item.payload);
-      }
+      if (item.payload) take_in(item, saved, ids);
       if (item.progress) parts_.engine.promise(item.federate, *item.progress);
       saved.through = number;
       if (!counts_ports || item.federate >= ports_.size() || ports_[item.federate].schema == nullptr)
@@ -287,7 +301,9 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
     history::Session more = same_as(before);
     more.saved = saved.through;
     more.ports = std::move(ports);
-    record(more);
+    parts_.tables.apply(more);
+    more.ids = std::move(ids);  // The tables have these already.
+    parts_.engine.note(more);
   }
   if (!refusal || saved.through >= request.first_number) parts_.reply_after_commit(client, saved);
   if (!refusal) return;
@@ -309,9 +325,15 @@ void IngressDesk::tell_progress(ClientId client, const protocol::GetProgress& re
     answer.tags.push_back(parts_.engine.next_ingress_tag(federate));
     answer.latest.push_back(latest_on(federate));
     answer.dicts.push_back(ports_[federate].dicts);
+    answer.known_ids.push_back(parts_.tables.known_ids.count_on(federate));
   }
+  const history::Session& known = parts_.tables.sessions.at(connection->session);
+  if (SessionShares::places_for(request.queues) > room_for(known) + SessionShares::places_for(known.queues))
+    return parts_.reply_after_commit(client, out_of_room(known.owner));
+  history::Session more = same_as(known);
+  more.queues = request.queues;
   // Only a commit shows that this leader has not been deposed.
-  record(same_as(parts_.tables.sessions.at(connection->session)));
+  record(more);
   parts_.reply_after_commit(client, std::move(answer));
 }
 

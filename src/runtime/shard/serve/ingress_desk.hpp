@@ -55,6 +55,8 @@ class IngressDesk {
                                                          const protocol::Permit& permit) const;
   [[nodiscard]] std::optional<std::string> fault_in(const protocol::ItemView& item,
                                                     const protocol::Permit& permit) const;
+  /// Publishes a sound message, unless its terms leave it out. `ids` gets its own, if it has one.
+  void take_in(const protocol::ItemView& item, protocol::Saved& saved, std::vector<history::SavedId>& ids);
   /// The latest time that the port takes just now.
   [[nodiscard]] Time latest_on(std::uint32_t federate) const;
   [[nodiscard]] std::string too_far_ahead(std::uint32_t federate, Tag tag) const;

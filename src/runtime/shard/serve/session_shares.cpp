@@ -8,7 +8,7 @@ namespace tw::shard {
 namespace {
 
 std::size_t places_of(const history::Session& session) {
-  return session.ports.size() + session.shards.size();
+  return session.ports.size() + session.shards.size() + SessionShares::places_for(session.queues);
 }
 
 std::size_t room(std::size_t held, std::size_t by_all, std::size_t most) {
@@ -16,6 +16,16 @@ std::size_t room(std::size_t held, std::size_t by_all, std::size_t most) {
 }
 
 }  // namespace
+
+std::size_t SessionShares::places_for(const std::vector<history::BrokerQueue>& queues) {
+  constexpr std::size_t place_bytes = 64;
+  std::size_t places = 0;
+  for (const history::BrokerQueue& queue : queues) {
+    places += 1 + queue.name.size() / place_bytes;
+    for (const std::string& filter : queue.filters) places += 1 + filter.size() / place_bytes;
+  }
+  return places;
+}
 
 bool SessionShares::is_lasting(const history::Session& session) {
   return !protocol::is_nameless(session.name) && (session.saved > 0 || places_of(session) > 0);

@@ -26,6 +26,8 @@ class SessionShares {
 
   /// A later publisher has something to learn from it. Any other session is fleeting.
   static bool is_lasting(const history::Session& session);
+  /// What a session's list of them counts for.
+  static std::size_t places_for(const std::vector<history::BrokerQueue>& queues);
 
   void add(const history::Session& session);
   void remove(const history::Session& session);

@@ -1,0 +1,205 @@
+#include "mqtt/shard_feed.hpp"
+
+#include "base/text.hpp"
+#include "history/known_ids.hpp"
+#include "module/conform.hpp"
+#include "mqtt/lineup.hpp"
+#include "mqtt/node_time.hpp"
+
+namespace tw::mqtt {
+namespace {
+
+/// A node's word on its clock serves this long to reject a tag, so that a flood of wild ones costs few
+/// commits.
+constexpr Duration word_lasts = std::chrono::seconds{1};
+
+bool is_perishable(const Delivery& delivery) {
+  return delivery.message->expiry && !delivery.target->port.client_tags;
+}
+
+}  // namespace
+
+ShardFeed::ShardFeed(Client& client, const std::vector<client::FoundPort>& ports, const Shared& shared,
+                     Complaints& complaints)
+    : client_(client), found_(ports), shared_(shared), complaints_(complaints) {}
+
+std::unique_ptr<client::Relay> ShardFeed::make_relay(std::string session) const {
+  // Its callers limit what is under way. To wait for room would keep out what a full shard waits for.
+  auto relay = client::Piecemeal::relay(
+      client_, found_.front().shard,
+      {.session = std::move(session), .window_bytes = std::numeric_limits<std::size_t>::max()});
+  for (const client::FoundPort& each : found_) relay->add_port(each.port.name, each.federate);
+  return relay;
+}
+
+void ShardFeed::open() {
+  const std::scoped_lock lock(mutex_);
+  if (!ports_.empty()) return;
+  relay_ = make_relay("mqtt-" + shared_.broker.client_id);
+  std::vector<RawPort> ports;
+  std::ranges::transform(found_, std::back_inserter(ports), &client::FoundPort::port);
+  const Duration asked_at = boot_time();
+  for (const client::PortRange& range : relay_->ranges_of(ports)) {
+    recent_tags_.begin(ports_.size(), range.first);
+    ports_.push_back({range, asked_at, range.known_ids});
+  }
+}
+
+bool ShardFeed::was_used_earlier() const {
+  return std::ranges::any_of(found_, [&](const auto& each) { return relay_->used_earlier(each.port); });
+}
+
+void ShardFeed::check_in() { relay_->advance(found_.front().port, Tag{}); }
+
+/// A shard hears no question that stands behind a message which it refuses.
+Publisher& ShardFeed::asker() {
+  if (is_saved()) return *relay_;
+  if (!second_relay_) second_relay_ = make_relay("");
+  return *second_relay_;
+}
+
+/// Anything that the node would refuse is thrown here. So a refusal means that the bridge is set up wrongly,
+/// and it ends with the message unacknowledged.
+Reading ShardFeed::read(const Delivery& delivery) {
+  const Message& message = *delivery.message;
+  const RawPort& port = delivery.target->port;
+  Reading reading =
+      read_payload(*delivery.target->route, *port.schema, message.payload,
+                   [&](const std::string& field) { complaints_.note_unknown(message.topic, field); });
+  if (reading.value && reading.value->size() > max_payload_bytes)
+    throw Error("its value has {} bytes, and the limit is {}", reading.value->size(), max_payload_bytes);
+  if (reading.value && module::repeats_a_key(*port.schema, ports_[port.handle].dicts, *reading.value))
+    throw Error("it has one key twice");
+  if (port.client_tags &&
+      (reading.value.has_value() != reading.tag.has_value() || (!reading.value && !reading.progress)))
+    throw Error("it needs a tag and a value, or progress, or both");
+  return reading;
+}
+
+/// Only the node's clock decides this. One wrong tag would make every later message look like a repeat.
+bool ShardFeed::is_too_far_ahead(const RawPort& port, Tag tag) {
+  Port& range = ports_[port.handle];
+  if (tag == Tag::never() || tag.time <= range.latest) return false;
+  const Duration now = boot_time();
+  if (now - range.asked_at < word_lasts && tag.time > range.latest + word_lasts) return true;
+  range.asked_at = now;
+  range.latest = asker().latest({&port, 1}).front();
+  return tag.time > range.latest;
+}
+
+std::vector<ShardFeed::Item> ShardFeed::sift(std::span<const Delivery> deliveries) {
+  std::vector<Item> items;
+  std::vector<Dropped> dropped;
+  std::size_t overtaken = 0;
+  for (const Delivery& delivery : deliveries) {
+    const auto drop = [&](std::atomic<std::uint64_t>& count, std::string cause) {
+      ++count;
+      dropped.push_back({delivery.message, std::move(cause)});
+    };
+    Reading reading;
+    try {
+      reading = read(delivery);
+    } catch (const Error& error) {
+      drop(shared_.counts.rejected, error.what());
+      continue;
+    }
+    const RawPort& port = delivery.target->port;
+    Port& range = ports_[port.handle];
+    const std::array tags{reading.tag.value_or(Tag{}), reading.progress.value_or(Tag{})};
+    const auto* wild = std::ranges::find_if(tags, [&](Tag tag) { return is_too_far_ahead(port, tag); });
+    if (wild != tags.end()) {
+      drop(shared_.counts.rejected,
+           fmt::format("{} is too far ahead of the node's clock: the max_ahead of {} allows {} just now. "
+                       "Tags count from the federation's origin",
+                       to_text(*wild), port.name, to_text(range.latest)));
+      continue;
+    }
+    // Behind a progress that is itself wild, it is no repeat. The node then says what is wrong.
+    if (reading.tag && *reading.tag < range.first && !is_too_far_ahead(port, range.first)) {
+      if (recent_tags_.was_never_saved(port.handle, *reading.tag)) ++overtaken;
+      drop(shared_.counts.repeated, fmt::format("the port is already past tag {}", to_text(*reading.tag)));
+      continue;
+    }
+    if (reading.tag) recent_tags_.add(port.handle, *reading.tag);
+    range.first = std::max({range.first, reading.tag ? reading.tag->next() : Tag{}, tags.back()});
+    items.push_back({delivery, std::move(reading)});
+  }
+  complaints_.drop(dropped);
+  if (overtaken > 0) {
+    ++shared_.counts.gaps;
+    complaints_.complain(
+        fmt::format("there is a gap: {} messages came after their ports had passed their tags", overtaken));
+  }
+  return items;
+}
+
+/// `known_ids` may count too many, since a repeat adds none. That only keeps some for longer.
+void ShardFeed::add_id(const Item& item, protocol::Relayed& terms) {
+  using history::KnownIds;
+  Port& port = ports_[item.target->port.handle];
+  if (item.outlasts_round) port.pinned_ids = port.known_ids + 1;
+  port.known_ids =
+      std::min({port.known_ids + 1, port.pinned_ids + KnownIds::latest_kept, KnownIds::most_kept});
+  terms.id = id_of(*item.message);
+  terms.pinned_ids = port.pinned_ids;
+}
+
+void ShardFeed::send(std::span<const Delivery> deliveries) {
+  const std::scoped_lock lock(mutex_);
+  // All questions come first, while nothing is under way that they could stand behind.
+  const std::vector<Item> items = sift(deliveries);
+  // The node judges these too, by its own time, so it must first say what that is.
+  std::vector<RawPort> perishable;
+  for (const Item& item : items) {
+    if (is_perishable(item)) perishable.push_back(item.target->port);
+  }
+  Time node_time{};
+  Duration as_of{};
+  if (!perishable.empty()) {
+    node_time = std::ranges::max(asker().progress(perishable)).time;
+    as_of = boot_time();
+    node_time = std::max(node_time, latest_node_time(client_));
+  }
+
+  for (const Item& item : items) {
+    if (is_perishable(item) && item.message->expiry < boot_time()) {
+      ++shared_.counts.stale;
+      continue;
+    }
+    protocol::Relayed terms;
+    if (is_perishable(item)) terms.last_stamp = later_by(node_time, item.message->expiry.value() - as_of);
+    if (!item.target->route->id.empty()) add_id(item, terms);
+    const RawPort& port = item.target->port;
+    const auto& [value, tag, progress] = item.reading;
+    last_sent_ = ports_[port.handle].last_sent = relay_->relay(port, {value, tag, progress}, terms);
+    ++uncounted_;
+  }
+}
+
+void ShardFeed::flush() {
+  const std::uint64_t sent = uncounted_.exchange(0);
+  relay_->wait_saved(last_sent_);
+  const auto [expired, repeated] = relay_->take_left_out();
+  shared_.counts.stale += expired;
+  shared_.counts.repeated += repeated;
+  shared_.counts.saved += sent - expired - repeated;
+  if (repeated > 0)
+    complaints_.complain(fmt::format("passed over {} messages whose ids were saved already", repeated));
+}
+
+bool ShardFeed::is_saved(const RawPort& port) {
+  const std::scoped_lock lock(mutex_);
+  return ports_.empty() || relay_->saved() >= ports_[port.handle].last_sent;
+}
+
+void ShardFeed::expect_resends() {
+  const std::scoped_lock lock(mutex_);
+  for (Port& port : ports_) port.pinned_ids = port.known_ids;
+}
+
+void ShardFeed::resends_are_over() {
+  const std::scoped_lock lock(mutex_);
+  for (Port& port : ports_) port.pinned_ids = 0;
+}
+
+}  // namespace tw::mqtt

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "mqtt/complaints.hpp"
+#include "mqtt/payload.hpp"
+#include "mqtt/recent_tags.hpp"
+#include "mqtt/routing.hpp"
+
+namespace tw::mqtt {
+
+struct Delivery {
+  const Message* message = nullptr;
+  const Routing::Target* target = nullptr;
+  bool outlasts_round = false;  // It may come again, though its round has been acknowledged.
+};
+
+/// Saves incoming messages on one shard, and waits for no other. Any thread may call it.
+class ShardFeed {
+ public:
+  ShardFeed(Client& client, const std::vector<client::FoundPort>& ports, const Shared& shared,
+            Complaints& complaints);
+
+  /// Takes the session from any earlier bridge, at the first call. That comes before all the others.
+  void open();
+  [[nodiscard]] std::vector<history::BrokerQueue> earlier_queues() const { return relay_->earlier_queues(); }
+  [[nodiscard]] bool was_used_earlier() const;
+  void save_queues(std::vector<history::BrokerQueue> queues) { relay_->save_queues(std::move(queues)); }
+  /// Waits for nothing. Throws if an earlier call has shown that a later bridge has the session.
+  void check_in();
+
+  /// Those that do not fit their ports are counted and logged.
+  void send(std::span<const Delivery> deliveries);
+  /// Waits until all that was sent is saved, and counts it.
+  void flush();
+  [[nodiscard]] bool is_saved() const { return relay_->saved() >= last_sent_; }
+  bool is_saved(const RawPort& port);
+
+  /// The ports keep the ids that they have now, however many more come, until `resends_are_over`.
+  void expect_resends();
+  void resends_are_over();
+
+ private:
+  struct Port : client::PortRange {
+    Duration asked_at{};  // A boot time, before the node gave `latest`.
+    std::uint32_t pinned_ids = 0;
+    std::uint64_t last_sent = 0;
+  };
+
+  /// A message that fits its port.
+  struct Item : Delivery {
+    Reading reading;
+  };
+
+  [[nodiscard]] std::unique_ptr<client::Relay> make_relay(std::string session) const;
+  Publisher& asker();
+  Reading read(const Delivery& delivery);
+  bool is_too_far_ahead(const RawPort& port, Tag tag);
+  std::vector<Item> sift(std::span<const Delivery> deliveries);
+  void add_id(const Item& item, protocol::Relayed& terms);
+
+  Client& client_;
+  const std::vector<client::FoundPort>& found_;
+  const Shared& shared_;
+  Complaints& complaints_;
+  std::mutex mutex_;
+  std::unique_ptr<client::Relay> relay_;
+  std::unique_ptr<client::Relay> second_relay_;
+  std::vector<Port> ports_;  // By handle.
+  RecentTags recent_tags_;
+  std::atomic<std::uint64_t> last_sent_ = 0;
+  std::atomic<std::uint64_t> uncounted_ = 0;
+};
+
+}  // namespace tw::mqtt
