@@ -75,6 +75,15 @@ class Judge(tw.Sink):
 class Brake(Judge):
     def fail_safe(self):
         print("engaged", flush=True)
+
+class Clutch(Crasher):
+    def fail_safe(self):
+        if not os.path.exists(HERE + "/tried"):
+            os.mkdir(HERE + "/tried")
+            hog = threading.Thread(target=lambda: ctypes.PyDLL(None).sleep(3600))
+            hog.start()
+            hog.join()
+        print("engaged", flush=True)
 """
 
 FEDERATION = """
@@ -109,6 +118,19 @@ class SinkTest(unittest.TestCase):
         self.start('type = "Hog", command_period = "1s", time_limit = "1s"')
         self.await_log("stopped after the hog")
         self.assertNotIn("failed", self.cluster.log.read_text())
+
+    def test_a_node_that_is_killed_has_its_device_stopped(self):
+        self.start('type = "Brake", command_period = "1h"')
+        with self.client.publisher() as publisher:
+            publisher.port("gate").publish(2)
+        self.await_log("judged 2")
+        self.cluster.kill("node0")
+        self.await_log("engaged")
+
+    def test_a_node_whose_gil_is_kept_for_ever_is_killed_and_has_its_device_stopped(self):
+        self.start('type = "Clutch", command_period = "1s", time_limit = "300ms"')
+        self.await_log("the node was killed, since it hung")
+        self.assertIn("engaged", self.cluster.log.read_text())
 
     def test_a_busy_interpreter_hides_no_fail_safe_that_hangs(self):
         self.start('type = "Sleeper", command_period = "1s", time_limit = "1s"')

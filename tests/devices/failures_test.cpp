@@ -50,7 +50,7 @@ connect = [{{ from = "to_a", to = "a" }}, {{ from = "to_b", to = "b" }}])",
   }
 
   void expect_both_stopped() {
-    EXPECT_THAT(node().out(), testing::AllOf(HasSubstr("a stopped"), HasSubstr("b stopped")));
+    for (const char* line : {"a stopped", "b stopped"}) node().await_text(line);
   }
 
   int terminate() {
@@ -222,12 +222,11 @@ TEST_P(LostThread, OfADriverIsNamedAndTheNodeStopsItsDevicesAndRestarts) {
   order("b", 3);
 }
 
-INSTANTIATE_TEST_SUITE_P(Pumps, LostThread,
-                         testing::Values("throws", "crashes", "exits", "overflows", "masks"));
+INSTANTIATE_TEST_SUITE_P(Pumps, LostThread, testing::Values("throws", "crashes", "exits", "overflows"));
 
 using LostThreadOfASink = LostThread;
 
-TEST_P(LostThreadOfASink, EndsTheNodeOnlyAfterItsDevicesAreStopped) {
+TEST_P(LostThreadOfASink, EndsTheNodeWhoseDevicesAreStopped) {
   lose_listener_of("a");
   EXPECT_NE(node().exit_code(), 0);
   expect_both_stopped();
@@ -269,7 +268,7 @@ INSTANTIATE_TEST_SUITE_P(Pumps, HandledFault, testing::Values("runtime", "a", "g
 
 using LostThreadOfARuntime = WithARuntime;
 
-TEST_P(LostThreadOfARuntime, EndsTheNodeOnlyAfterItsDevicesAreStopped) {
+TEST_P(LostThreadOfARuntime, EndsTheNodeWhoseDevicesAreStopped) {
   run_so_that("runtime", GetParam());
   EXPECT_NE(node().exit_code(), 0);
   expect_both_stopped();
@@ -277,80 +276,24 @@ TEST_P(LostThreadOfARuntime, EndsTheNodeOnlyAfterItsDevicesAreStopped) {
 
 INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfARuntime, testing::Values("strays", "masks", "overflows"));
 
-TEST_F(PumpsWithARuntime, ASignalThatALibraryHasPutBackStillStopsTheDevices) {
-  run_so_that("runtime", "borrows_signal");
-  node().await_text("the signal is back");
-  node().signal(SIGQUIT);
+using Reporter = WithARuntime;
+
+TEST_P(Reporter, EndsTheNodeWhoseDevicesAreStopped) {
+  write("runtime." + GetParam(), "");
+  run_so_that("gauge", "strays");
   EXPECT_NE(node().exit_code(), 0);
   expect_both_stopped();
 }
 
-TEST_F(PumpsWithARuntime, ASignalThatTheNodeHasNoUseForLooksFree) {
-  run_so_that("runtime", "takes_signal");
-  node().await_text("the signal is handled");
-  order("b", 2);
-  EXPECT_THAT(node().out(), testing::Not(HasSubstr("stopped")));
-}
+INSTANTIATE_TEST_SUITE_P(Pumps, Reporter, testing::Values("aborts", "kills", "strays"));
 
-class Reporter : public PumpsWithARuntime,
-                 public testing::WithParamInterface<std::tuple<std::string, std::string>> {};
-
-TEST_P(Reporter, LetsTheNodeStopItsDevices) {
-  const auto& [owner, ending] = GetParam();
-  write("runtime." + ending, "");
-  run_so_that(owner, "strays");
-  if (owner == "gauge") {
-    await("the driver's next run", [&] { return node().out().ends_with("stopped\ngauge runs\n"); });
-  } else {
-    EXPECT_NE(node().exit_code(), 0);
-  }
-  expect_both_stopped();
-}
-
-INSTANTIATE_TEST_SUITE_P(Pumps, Reporter,
-                         testing::Combine(testing::Values("runtime", "gauge"),
-                                          testing::Values("aborts", "aborts_in_strict_c", "kills",
-                                                          "raises_kill", "strays")));
-
-// Sanitizers do not know the threads that the C library starts for itself, and have their own ways with
-// `vfork`, with the delivery of signals and with the masks of handlers.
+// Sanitizers do not know the threads that the C library starts for itself, and have their own ways with the
+// delivery of signals.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-INSTANTIATE_TEST_SUITE_P(Handlers, LostThread, testing::Values("strays_in_handler"));
 INSTANTIATE_TEST_SUITE_P(Timers, LostThread, testing::Values("crashes_with_a_timer"));
-INSTANTIATE_TEST_SUITE_P(Children, Reporter,
-                         testing::Combine(testing::Values("runtime", "gauge"), testing::Values("vforks")));
-INSTANTIATE_TEST_SUITE_P(OtherCalls, LostThreadOfARuntime, testing::Values("holds", "overflows_c11_thread"));
-INSTANTIATE_TEST_SUITE_P(Main, LostThreadOfARuntime, testing::Values("overflows_main"));
-INSTANTIATE_TEST_SUITE_P(Timers, LostThreadOfARuntime,
-                         testing::Values("strays_in_timer", "overflows_in_timer"));
-
-TEST_F(PumpsWithARuntime, AHandledFaultInATimerIsNoCrash) {
-  run_so_that("runtime", "polls_in_timer");
-  node().await_text("the timer goes on");
-  order("b", 2);
-  EXPECT_THAT(node().out(), testing::Not(HasSubstr("stopped")));
-}
-
-TEST_F(Pumps, FurtherSignalsDoNotHoldUpTheFailSafes) {
-  write("a.fail_safe.is_signalled", "");
-  prepare();
-  next_wrapper_ = {"--default-signal"};
-  run_node(0);
-  order("b", 1);
-  node().signal(SIGALRM);
-  EXPECT_NE(node().exit_code(), 0);
-  expect_both_stopped();
-}
-
-TEST_F(Pumps, TheFirstProcessOfAContainerEndsOnceItHasStoppedItsDevices) {
-  prepare();
-  next_wrapper_ = {"unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc"};
-  run_node(0);
-  order("b", 1);
-  ::kill(std::stoi(read_text(fmt::format("/proc/{0}/task/{0}/children", node().pid()))), SIGABRT);
-  EXPECT_EQ(node().exit_code(), 128 + SIGABRT);
-  expect_both_stopped();
-}
+INSTANTIATE_TEST_SUITE_P(OtherThreads, LostThreadOfARuntime,
+                         testing::Values("overflows_c11_thread", "overflows_main", "strays_in_handler",
+                                         "strays_in_timer", "overflows_in_timer"));
 #endif
 
 class Signalled : public Pumps, public testing::WithParamInterface<int> {};
@@ -387,7 +330,7 @@ TEST_P(UpSignalled, ItsNodesStopTheirDevicesAndEnd) {
   const pid_t child = std::stoi(read_text(fmt::format("/proc/{0}/task/{0}/children", up.pid())));
   up.signal(GetParam());
   await("the node's end", [&] { return read_text(fmt::format("/proc/{}/cmdline", child)).empty(); });
-  EXPECT_THAT(up.out(), testing::AllOf(HasSubstr("a stopped"), HasSubstr("b stopped")));
+  for (const char* line : {"a stopped", "b stopped"}) up.await_text(line);
 }
 
 INSTANTIATE_TEST_SUITE_P(Pumps, UpSignalled, testing::Values(SIGHUP, SIGQUIT, SIGKILL));

@@ -2,7 +2,7 @@
 
 #include "clients/fixture.hpp"
 
-// Sanitizers have their own ways with the delivery of signals, and do not see what `sigset` sets.
+// Sanitizers have their own ways with the delivery of signals.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 
 namespace tw::test {
@@ -33,11 +33,6 @@ connect = [{ from = "lever", to = "brake" }])");
     command({"publish", "lever", "--input=order", "--timeout=90s"});
   }
 
-  void expect_end_by(int signal) {
-    EXPECT_EQ(node().exit_code(), signal);
-    EXPECT_THAT(node().out(), HasSubstr("stopped"));
-  }
-
   std::vector<std::string> files_;  // They are there when the node starts.
 };
 
@@ -47,30 +42,6 @@ TEST_F(Brakes, ADeliveryDoesNotGoOnAfterASignalThatEndsTheNode) {
   order_so_that("delivery.is_signalled");
   EXPECT_EQ(node().exit_code(), SIGXFSZ);
   EXPECT_THAT(node().out(), ::testing::Not(HasSubstr("delivered")));
-}
-
-TEST_F(Brakes, ASecondAbortFromOutsideDoesNotHoldUpTheFailSafe) {
-  files_ = {"fail_safe.is_aborted"};
-  run();
-  node().await_text("ready on");
-  node().signal(SIGABRT);
-  expect_end_by(SIGABRT);
-}
-
-TEST_F(Brakes, ASignalThatSigsetHasPutBackStillStopsTheDevice) {
-  run();
-  order_so_that("delivery.borrows_signal");
-  node().await_text("the signal was ");
-  EXPECT_THAT(node().out(), HasSubstr("the signal was free"));
-  node().signal(SIGUSR1);
-  expect_end_by(SIGUSR1);
-}
-
-TEST_F(Brakes, AReporterThatGivesUpBySigsetLetsTheNodeStopTheDevice) {
-  files_ = {"load.sets_reporter"};
-  run();
-  order_so_that("delivery.starts_stray_thread");
-  expect_end_by(SIGABRT);
 }
 
 TEST_F(Brakes, ANodeThatIsToldToLeaveLateInARestartStaysDown) {

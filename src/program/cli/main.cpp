@@ -3,6 +3,7 @@
 #include "cli/command.hpp"
 #include "cli/descriptors.hpp"
 #include "cli/output.hpp"
+#include "node/fail_safe_process.hpp"
 #include "os/cut_files.hpp"
 #include "os/stacks.hpp"
 
@@ -47,6 +48,8 @@ int main(int argc, char** argv) {
       "a host is not fit.");
 
   try {
+    if (argc > 0 && std::string_view{argv[0]} == tw::node::fail_safe_process_name)
+      return tw::node::run_fail_safe_process();
     app.parse(argc, argv);
     if (app.get_subcommands().empty()) {
       fmt::print(stderr, "{}", app.help());

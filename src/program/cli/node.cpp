@@ -5,6 +5,7 @@
 #include "cli/descriptors.hpp"
 #include "cli/run_options.hpp"
 #include "gather/usage.hpp"
+#include "node/container_init.hpp"
 
 namespace tw::cli {
 
@@ -62,6 +63,7 @@ void add_node(CLI::App& app) {
 Exit codes: 0 after a stop, SIGTERM, SIGHUP or Ctrl-C; 1 it could not start, or a shard halted;
 3 as 1, but the federation has stopped, so it must not be restarted.)");
   command.callback([options] {
+    node::leave_process_1_as_init(options->data / options->name);
     discard_closed_output();
     compute_as_in(options->data / options->name);
     if (options->cluster.empty()) options->cluster = options->data / "cluster.toml";

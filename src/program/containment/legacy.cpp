@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/time.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -30,7 +31,8 @@ enum class Kind : std::uint32_t {
   requested,
   occasion,
   started,
-  replaced
+  replaced,
+  in_terminal
 };
 
 template <class Record>
@@ -93,10 +95,13 @@ Legacy::Legacy(std::optional<int> status_fd)
     append({Kind::replaced});
     ::unsetenv(variable);
     inherited_ = true;
+    while (::waitpid(-1, nullptr, WNOHANG) > 0) continue;  // Nobody else knows of the children that it left.
   } else if (const std::unique_ptr<char, void (*)(void*)> name{::get_current_dir_name(), std::free}) {
     ::setenv("PWD", name.get(), 1);  // It may have named another folder.
   }
   if (const char* name = std::getenv("PWD")) first_folder_name_ = name;
+  if (!inherited_ && storage::Descriptor{::open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC)})
+    append({Kind::in_terminal});
 
   arguments_ = os::own_arguments();
   for (char** entry = environ; *entry != nullptr; ++entry) environment_.emplace_back(*entry);
@@ -107,6 +112,10 @@ Legacy::Legacy(std::optional<int> status_fd)
 }
 
 void Legacy::append(const Record& record) { std::ignore = ::write(file_.get(), &record, sizeof record); }
+
+bool Legacy::began_in_terminal() const {
+  return std::ranges::count(read_all<Record>(file_.get()), Kind::in_terminal, &Record::kind) > 0;
+}
 
 void Legacy::convict(const Verdict& verdict) {
   tainted_ = true;

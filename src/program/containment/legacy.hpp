@@ -14,7 +14,7 @@
 
 namespace tw::containment {
 
-/// What must be done before the process goes, however it goes.
+/// What the process tries to do when it sees its own end coming.
 class LastDuty {
  public:
   virtual ~LastDuty() = default;
@@ -64,6 +64,11 @@ class Legacy {
   [[nodiscard]] bool is_inherited() const { return inherited_; }
   /// The working folder as the operator named it. That name may lead elsewhere by now.
   [[nodiscard]] const std::string& first_folder_name() const { return first_folder_name_; }
+  /// The working folder and the environment, as they were before any users' code ran.
+  [[nodiscard]] const storage::Descriptor& first_folder() const { return first_folder_; }
+  [[nodiscard]] char* const* first_environment() const { return envp_.data(); }
+  /// Whether the operator started it with a controlling terminal.
+  [[nodiscard]] bool began_in_terminal() const;
 
   /// What this process was started with, for the next to fall back on. Call it once. Throws Error.
   void set_start(ByteView start);

@@ -1,26 +1,26 @@
 #include "containment/offspring.hpp"
 
+#include <dlfcn.h>
 #include <pthread.h>
 #include <threads.h>
 
 #include <array>
 #include <atomic>
+#include <bit>
 #include <cerrno>
+#include <csignal>
 #include <cstdint>
 #include <cstdlib>
 #include <utility>
 
-#include "containment/c_library.hpp"
 #include "containment/signal_stack.hpp"
 
 namespace tw::containment {
 namespace {
 
 using Routine = void* (*)(void*);
-using Callback = void (*)(sigval);
 
 constexpr std::array fault_signals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP};
-constexpr std::size_t most_timer_callbacks = 256;
 
 struct Lineage {
   ~Lineage();
@@ -35,8 +35,6 @@ struct Start {
 };
 
 std::atomic<bool> following = false;
-/// They are kept for good, since one may run after its timer is deleted.
-std::array<std::atomic<Callback>, most_timer_callbacks> timer_callbacks;
 constinit thread_local Guardian* guardian_of_thread = nullptr;
 constinit thread_local Lineage* own_lineage = nullptr;
 
@@ -67,18 +65,6 @@ void let_faults_in() {
   ::pthread_sigmask(SIG_UNBLOCK, &faults, nullptr);
 }
 
-void prepare_for_faults() {
-  make_for_this_thread<SignalStack>();
-  let_faults_in();
-}
-
-int change_mask(CLibrary::ChangeMask* change, int how, const sigset_t* signals, sigset_t* earlier) {
-  if (signals == nullptr || how == SIG_UNBLOCK) return change(how, signals, earlier);
-  sigset_t allowed = *signals;
-  leave_out_faults(allowed);
-  return change(how, &allowed, earlier);
-}
-
 void* begin_thread(void* given) {
   std::unique_ptr<Start> start{static_cast<Start*>(given)};
   const Routine routine = start->routine;
@@ -88,12 +74,13 @@ void* begin_thread(void* given) {
     guardian_of_thread = guardian;
   }
   start.reset();
-  prepare_for_faults();
+  make_for_this_thread<SignalStack>();
+  let_faults_in();
   return routine(argument);
 }
 
 int create_thread(pthread_t* thread, const pthread_attr_t* attributes, Routine routine, void* argument) {
-  const auto create = c_library().pthread_create;
+  static const auto create = std::bit_cast<decltype(&create_thread)>(::dlsym(RTLD_NEXT, "pthread_create"));
   if (!following) return create(thread, attributes, routine, argument);
   auto* const start = new (std::nothrow)
       Start{routine, argument, own_lineage != nullptr ? own_lineage->for_offspring : nullptr};
@@ -122,51 +109,11 @@ int create_c11_thread(thrd_t* thread, thrd_start_t routine, void* argument) {
   return thrd_error;
 }
 
-int hold_signal(int signal) {
-  sigset_t held;
-  ::sigemptyset(&held);
-  return ::sigaddset(&held, signal) != 0 ? -1 : ::sigprocmask(SIG_BLOCK, &held, nullptr);
-}
-
-template <std::size_t Place>
-void begin_timer_thread(sigval value) {
-  prepare_for_faults();
-  timer_callbacks[Place].load()(value);
-}
-
-template <std::size_t... Places>
-Callback wrap(Callback callback, std::index_sequence<Places...> /*places*/) {
-  static constexpr std::array wrappers{&begin_timer_thread<Places>...};
-  for (std::size_t place = 0; place < wrappers.size(); ++place) {
-    Callback found = nullptr;
-    if (timer_callbacks.at(place).compare_exchange_strong(found, callback) || found == callback)
-      return wrappers.at(place);
-  }
-  return callback;
-}
-
-/// The C library starts a timer's threads by inner calls, with every signal blocked.
-int create_timer(clockid_t clock, sigevent* event, timer_t* timer) {
-  const auto create = c_library().timer_create;
-  if (!following || event == nullptr || event->sigev_notify != SIGEV_THREAD ||
-      event->sigev_notify_function == nullptr)
-    return create(clock, event, timer);
-  sigevent wrapped = *event;
-  wrapped.sigev_notify_function =
-      wrap(event->sigev_notify_function, std::make_index_sequence<most_timer_callbacks>{});
-  return create(clock, &wrapped, timer);
-}
-
 }  // namespace
 
 void follow_new_threads() {
   following = true;
   let_faults_in();
-}
-
-void leave_out_faults(sigset_t& mask) {
-  if (!following) return;
-  for (const int signal : fault_signals) ::sigdelset(&mask, signal);
 }
 
 void appoint(std::shared_ptr<Guardian> guardian) {
@@ -188,18 +135,4 @@ extern "C" int pthread_create(pthread_t* thread, const pthread_attr_t* attribute
 extern "C" int thrd_create(thrd_t* thread, thrd_start_t routine, void* argument) {
   return tw::containment::create_c11_thread(thread, routine, argument);
 }
-
-extern "C" int timer_create(clockid_t clock, sigevent* event, timer_t* timer) noexcept {
-  return tw::containment::create_timer(clock, event, timer);
-}
-
-extern "C" int pthread_sigmask(int how, const sigset_t* signals, sigset_t* earlier) noexcept {
-  return tw::containment::change_mask(tw::containment::c_library().pthread_sigmask, how, signals, earlier);
-}
-
-extern "C" int sigprocmask(int how, const sigset_t* signals, sigset_t* earlier) noexcept {
-  return tw::containment::change_mask(tw::containment::c_library().sigprocmask, how, signals, earlier);
-}
-
-extern "C" int sighold(int signal) noexcept { return tw::containment::hold_signal(signal); }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -2,7 +2,6 @@
 
 // Threads that users' code starts have no call that a trap could abandon.
 
-#include <csignal>
 #include <memory>
 
 #include "containment/verdict.hpp"
@@ -17,12 +16,9 @@ class Guardian {
   virtual void lose_thread(Offence offence, const void* place) = 0;
 };
 
-/// From now on each new thread has a signal stack, and the guardian of the thread that started it. No thread
-/// can block the signals of faults, for which the kernel would end the process at once.
+/// From now on each new thread has a signal stack, and the guardian of the thread that started it. It starts
+/// with the signals of faults unblocked, or the kernel would end the process at once for one.
 void follow_new_threads();
-
-/// Takes the signals of faults out of a mask, once threads are followed.
-void leave_out_faults(sigset_t& mask);
 
 /// For the threads that the calling one starts from now on, and for theirs.
 void appoint(std::shared_ptr<Guardian> guardian);

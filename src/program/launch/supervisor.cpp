@@ -38,6 +38,7 @@ class Supervisor {
     int pauses = 0;       // Faults that keep it paused.
     int kills = 0;        // Faults that keep it dead.
     bool killed = false;  // By a fault, so it is to start again.
+    bool silent_since_pause = false;
     bool to_wipe = false;
     std::jthread wiper;
   };
@@ -117,6 +118,7 @@ Outcome Supervisor::run() {
 }
 
 void Supervisor::on_bulletin(NodeId node, const node::Bulletin& bulletin) {
+  if (members_[node].pauses == 0) members_[node].silent_since_pause = false;
   if (const auto* stopped = std::get_if<protocol::StopOutcome>(&bulletin)) {
     if (!outcome_.stop) on_stopped({.complete = stopped->complete, .tag = stopped->tag});
   }
@@ -134,6 +136,10 @@ void Supervisor::on_bulletin(NodeId node, const node::Bulletin& bulletin) {
 void Supervisor::on_exit(NodeId node, int wait_status) {
   Member& member = members_[node];
   const int signal = WIFSIGNALED(wait_status) ? WTERMSIG(wait_status) : 0;
+  if (!member.killed && member.silent_since_pause && signal == SIGKILL && phase_ != Phase::dismissing) {
+    say(name(node) + " was killed in its pause, so that its devices could be stopped");
+    member.killed = true;
+  }
   if (member.killed && signal == SIGKILL) return revive(node);
   member.killed = false;
   // A node that has only just been started has no handler for the signal yet.
@@ -202,6 +208,7 @@ void Supervisor::begin_fault(Kind kind, NodeId node) {
   if (kind == Kind::cut) return say(name(node) + " is cut off");  // The node does that itself.
   if (kind == Kind::pause) {
     ++member.pauses;
+    member.silent_since_pause = true;
     member.process.signal(SIGSTOP);
     return say(name(node) + " is paused");
   }
@@ -231,6 +238,7 @@ void Supervisor::starve(NodeId node, Duration stopped_for, Time from, Time until
   if (phase_ == Phase::dismissing) return;
   if (from >= until) return say(name(node) + " is no longer starved");
   ++members_[node].pauses;
+  members_[node].silent_since_pause = true;
   members_[node].process.signal(SIGSTOP);
   at(std::min(from + stopped_for, until), [=, this] {
     if (--members_[node].pauses == 0) members_[node].process.signal(SIGCONT);

@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 #include <future>
 
+#include "node/last_calls.hpp"
 #include "node/logging.hpp"
 #include "node/side_trap.hpp"
 #include "os/priority.hpp"
@@ -14,9 +15,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration between_openings = 1s;
-/// Sinks are opened in turn, but one that takes this long holds up no other. It seldom comes alone.
-constexpr Duration first_turn = 250ms;
-constexpr Duration later_turn = 10ms;
 /// For a restart that cannot be an orderly one.
 constexpr Duration hurried_stop = 1s;
 /// Each costs a restart of the node. After the first, the device may still need its fail-safe.
@@ -38,7 +36,7 @@ class FailSafes::LentSink final : public abi::Instance {
     require_sound();
     const Duration as_of = boot_time();
     abi::Delivery judged = delivery;
-    judged.lag = std::max(delivery.lag, owner_.now_() - delivery.tag.time);
+    judged.lag = std::max(delivery.lag, owner_.setup_.now() - delivery.tag.time);
     // An earlier process may have obeyed it, and has stopped the device since.
     const bool inherited = judged.lag > as_of - owner_.started_;
     device_.bank.watchdog->supervise(
@@ -46,6 +44,7 @@ class FailSafes::LentSink final : public abi::Instance {
         [&](bool fresh) {
           require_sound();  // It may have waited for a fail-safe that crashed.
           judged.stale = !fresh;
+          if (fresh) device_.expect_command_after(as_of);
           obey(judged);
         },
         device_.position);
@@ -62,6 +61,7 @@ class FailSafes::LentSink final : public abi::Instance {
   /// A jump must land here first, or the watchdog would not hear that the command has ended.
   void obey(const abi::Delivery& delivery) {
     std::exception_ptr thrown;
+    device_.state->begin_call();
     const auto failure = order::attempt(device_.spec().id, [&] {
       try {
         device_.sink->deliver(delivery);
@@ -69,6 +69,7 @@ class FailSafes::LentSink final : public abi::Instance {
         thrown = std::current_exception();
       }
     });
+    device_.state->end_call();
     if (failure) device_.delivery_abandoned = true;
     // The trouble is over, but this says nothing for the fail-safe, so its failure stays on record.
     if (!failure && !thrown && !delivery.stale && device_.at_fault.exchange(false))
@@ -101,11 +102,11 @@ class FailSafes::LendingType final : public abi::Type {
   std::shared_ptr<const abi::Type> type_;
 };
 
-FailSafes::FailSafes(const std::vector<ShardSpec>& shards, abi::Catalog catalog, NodeId self, bool realtime,
-                     std::function<Time()> now, containment::Containment& containment, Overseer& overseer)
-    : catalog_(std::move(catalog)), now_(std::move(now)), containment_(containment), overseer_(overseer) {
-  for (const ShardSpec& shard : shards) {
-    if (!shard.pinned || shard.copies.front().node != self) continue;
+FailSafes::FailSafes(const Setup& setup, bool realtime, containment::Containment& containment,
+                     Overseer& overseer)
+    : setup_(setup), catalog_(setup.catalog), containment_(containment), overseer_(overseer) {
+  for (const ShardSpec& shard : setup.shards) {
+    if (!shard.pinned || shard.copies.front().node != setup.station.node) continue;
     for (std::uint32_t federate = 0; federate < shard.federates.size(); ++federate) {
       const FederateSpec& spec = shard.federates[federate];
       if (spec.command_period == Duration{}) continue;
@@ -118,6 +119,8 @@ FailSafes::FailSafes(const std::vector<ShardSpec>& shards, abi::Catalog catalog,
   }
   if (watched_.empty()) return;
 
+  start_process();
+  started_ = boot_time();
   for (std::shared_ptr<const abi::Type>& type : catalog_.types) {
     if (type->info().has_fail_safe) type = std::make_shared<LendingType>(*this, type);
   }
@@ -128,8 +131,13 @@ FailSafes::FailSafes(const std::vector<ShardSpec>& shards, abi::Catalog catalog,
   std::promise<void> tried;
   const std::future<void> all_tried = tried.get_future();
   usher_ = std::jthread{[this, tried = std::move(tried)](const std::stop_token& stop) mutable {
-    open_all(stop);
+    const bool free = await_devices(first_opening_turn, stop);
+    if (free) open_all(stop);
     tried.set_value();
+    if (!free) {
+      spdlog::warn("it opens no device until those that its last process left running have been stopped");
+      if (await_devices(forever, stop)) open_all(stop);
+    }
     while (os::rest(between_openings, stop)) open_all(stop);
   }};
   all_tried.wait();
@@ -147,6 +155,14 @@ FailSafes::~FailSafes() {
   }
 }
 
+void FailSafes::start_process() {
+  DeviceList list{::getpid(), setup_.folder.node_name(), modules_of(setup_.catalog)};
+  for (const Watched& device : watched_) list.devices.push_back({device.spec(), device.type.info().name});
+  process_.emplace(std::move(list), setup_.folder.path(), containment_.legacy());
+  for (std::size_t position = 0; position < watched_.size(); ++position)
+    watched_[position].state = &process_->states()[position];
+}
+
 void FailSafes::watch(Bank& bank, bool realtime, bool python) {
   if (bank.devices.empty()) return;
   std::vector<CommandSchedule> schedules;
@@ -162,15 +178,23 @@ void FailSafes::watch(Bank& bank, bool realtime, bool python) {
       schedules, [this, &bank](std::size_t position) { fire(*bank.devices[position]); }, on_start);
 }
 
+bool FailSafes::await_devices(Duration patience, const std::stop_token& stop) const {
+  constexpr Duration between_tries = 10ms;
+  for (Duration waited{}; !process_->take_devices(); waited += between_tries) {
+    if (waited >= patience || !os::rest(between_tries, stop)) return false;
+  }
+  return true;
+}
+
 /// Suspects come last, since one may hang again.
 void FailSafes::open_all(const std::stop_token& stop) {
-  Duration turn = first_turn;
+  Duration turn = first_opening_turn;
   for (std::uint32_t convictions = 0; convictions < most_convictions; ++convictions) {
     for (Watched& device : watched_) {
       if (stop.stop_requested()) return;
       if (device.opening || device.open || device.abandoned) continue;
       const std::uint32_t found = containment_.legacy().convictions(device.spec().id);
-      if (found == convictions && !have_opened(device, turn)) turn = later_turn;
+      if (found == convictions && !have_opened(device, turn)) turn = later_opening_turn;
       if (found < most_convictions || !device.why_closed.empty()) continue;
       device.why_closed = "it has crashed or hung twice";
       complain(device, fmt::format("{} has no fail-safe until it is released: {}", device.spec().name,
@@ -219,9 +243,12 @@ std::optional<std::string> FailSafes::heed(Watched& device, const order::Failure
 
 void FailSafes::open(Watched& device) {
   const FederateSpec& spec = device.spec();
+  device.state->begin_call();
   const auto failure = order::attempt(
       spec.id, [&] { device.sink = order::instantiate(device.shard, device.federate, device.type); });
+  device.state->end_call();
   if (!failure) {
+    device.expect_command_after(boot_time());
     if (!device.why_closed.empty()) spdlog::info("{} is open, and has its fail-safe", spec.name);
     device.judge = dynamic_cast<const LateJudge*>(device.sink.get());
     absolve(device);
@@ -229,7 +256,9 @@ void FailSafes::open(Watched& device) {
     if (device.has_lapsed) device.bank.watchdog->fire(device.position);
   } else if (const std::optional<std::string> place = heed(device, *failure)) {
     spdlog::error("opening {} was stopped at {}: {}", spec.name, *place, failure->reason);
-  } else if (std::exchange(device.why_closed, failure->reason) != failure->reason) {
+  } else {
+    device.state->set_stopped();
+    if (std::exchange(device.why_closed, failure->reason) == failure->reason) return;
     complain(device,
              fmt::format("{} cannot be opened, so it has no fail-safe. It is tried again each second: {}",
                          spec.name, failure->reason));
@@ -239,7 +268,9 @@ void FailSafes::open(Watched& device) {
 void FailSafes::fire(Watched& device) {
   device.has_lapsed = true;
   if (!device.open || device.abandoned) return;
+  const std::uint64_t calls = device.state->begin_stop();
   const auto failure = order::attempt(device.spec().id, [&] { device.sink->fail_safe(); });
+  device.state->end_stop(calls, !failure);
   if (!failure) return absolve(device);
   const std::optional<std::string> place = heed(device, *failure);
   complain(device, fmt::format("the fail-safe of {} failed{}: {}", device.spec().name,

@@ -2,7 +2,8 @@
 
 // A shard makes a sink when it first has a message for it, and drops it with its leadership. A fail-safe must
 // work when there is neither. So the node makes such sinks itself before it opens any log, keeps them until
-// it exits, and lends them to the shard through the catalog.
+// it exits, and lends them to the shard through the catalog. What it leaves running is stopped by its
+// fail-safe process.
 
 #include <array>
 #include <boost/asio/executor_work_guard.hpp>
@@ -14,6 +15,8 @@
 #include <vector>
 
 #include "model/shard_spec.hpp"
+#include "node/fail_safe_process.hpp"
+#include "node/setup.hpp"
 #include "node/surroundings.hpp"
 #include "order/user_code.hpp"
 #include "tagwarden/client_watchdog.hpp"
@@ -24,8 +27,7 @@ namespace tw::node {
 class FailSafes : containment::LastDuty {
  public:
   /// Returns once each has been opened, has failed to, or is slow about it. That goes on in the background.
-  FailSafes(const std::vector<ShardSpec>& shards, abi::Catalog catalog, NodeId self, bool realtime,
-            std::function<Time()> now, containment::Containment& containment, Overseer& overseer);
+  FailSafes(const Setup& setup, bool realtime, containment::Containment& containment, Overseer& overseer);
   /// Stops the devices, if nobody has.
   ~FailSafes() override;
   FailSafes(const FailSafes&) = delete;
@@ -34,7 +36,10 @@ class FailSafes : containment::LastDuty {
   /// The catalog for the node's workers.
   [[nodiscard]] const abi::Catalog& catalog() const { return catalog_; }
 
-  [[nodiscard]] bool has_devices() const { return !watched_.empty(); }
+  /// The main thread calls this a few times a second.
+  void tend_process() {
+    if (process_) process_->replace_if_dead();
+  }
 
   /// Fires every fail-safe, unless it has before, and no command is fresh from now on. Returns whether all
   /// have ended within `patience`.
@@ -53,6 +58,7 @@ class FailSafes : containment::LastDuty {
     const abi::Type& type;
     Bank& bank;
     std::size_t position = 0;  // In its bank.
+    DeviceState* state = nullptr;
     std::unique_ptr<abi::Instance> sink;
     const LateJudge* judge = nullptr;  // The sink, if it is one.
     std::string why_closed;
@@ -64,6 +70,9 @@ class FailSafes : containment::LastDuty {
     std::atomic<bool> abandoned = false;  // Its `open` or its fail-safe was, so this process calls neither.
 
     [[nodiscard]] const FederateSpec& spec() const { return shard.federates[federate]; }
+    void expect_command_after(Duration time) const {
+      state->expect_command_by(later_by(later_by(time, spec().command_period), spec().deadline));
+    }
   };
 
   struct Bank {
@@ -71,7 +80,10 @@ class FailSafes : containment::LastDuty {
     std::optional<Watchdog> watchdog;
   };
 
+  void start_process();
   void watch(Bank& bank, bool realtime, bool python);
+  /// Returns whether they are this process's to open within `patience`.
+  [[nodiscard]] bool await_devices(Duration patience, const std::stop_token& stop) const;
   void open_all(const std::stop_token& stop);
   /// Returns whether the call has ended within `turn`.
   bool have_opened(Watched& device, Duration turn);
@@ -84,11 +96,12 @@ class FailSafes : containment::LastDuty {
   void absolve(Watched& device);
   void discharge() override;
 
+  const Setup& setup_;
   abi::Catalog catalog_;
-  std::function<Time()> now_;
   containment::Containment& containment_;
   Overseer& overseer_;
-  Duration started_ = boot_time();
+  std::optional<FailSafeProcess> process_;
+  Duration started_{};
   std::deque<Watched> watched_;
   std::map<std::string, Watched*, std::less<>> by_name_;
   std::array<Bank, 2> banks_;  // In C++ and in Python, so that the former never wait for the GIL.

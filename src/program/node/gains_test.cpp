@@ -20,7 +20,7 @@ void ask_a_silent_node_after_sigterm() {
     node.host = "127.0.0.1";
     node.port = silent.local_endpoint().port();
   }
-  containment::heed_dismissal();
+  containment::heed_dismissal(false);
   ASSERT_EQ(std::raise(SIGTERM), 0);
   ask_for_facts(station);
 }

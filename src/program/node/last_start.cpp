@@ -19,8 +19,8 @@ std::optional<abi::Catalog> load_if_unchanged(const module::Files& files, CodeId
   }
 }
 
-abi::Catalog load_copy(module::Files files, CodeId id, const folder::DataFolder& folder) {
-  const std::filesystem::path copy = folder.path() / folder::code_directory / code_name(id);
+abi::Catalog load_copy(module::Files files, CodeId id, const std::filesystem::path& folder) {
+  const std::filesystem::path copy = folder / folder::code_directory / code_name(id);
   const module::Source kept = module::read_kept(copy);
   if (kept.id != id) throw Error("the files in {} are damaged, or not all there", copy.string());
   return module::load_in_place_of(std::move(files), kept);
@@ -39,7 +39,7 @@ std::vector<LastStart::Module> modules_of(const abi::Catalog& catalog) {
   return modules;
 }
 
-abi::Catalog load_again(std::span<const LastStart::Module> modules, const folder::DataFolder& folder) {
+abi::Catalog load_again(std::span<const LastStart::Module> modules, const std::filesystem::path& folder) {
   abi::Catalog all;
   for (const LastStart::Module& each : modules) {
     module::Files files;

@@ -26,6 +26,6 @@ struct LastStart {
 std::vector<LastStart::Module> modules_of(const abi::Catalog& catalog);
 
 /// Each comes from its own files if those are unchanged, or else from the folder's copy. Throws Error.
-abi::Catalog load_again(std::span<const LastStart::Module> modules, const folder::DataFolder& folder);
+abi::Catalog load_again(std::span<const LastStart::Module> modules, const std::filesystem::path& folder);
 
 }  // namespace tw::node

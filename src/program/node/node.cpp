@@ -79,7 +79,7 @@ class Node final : Overseer {
   Logging& logging_;
   Duration began_ = os::wall_time();
   net::EventLoop loop_;
-  net::asio::posix::stream_descriptor signals_{loop_.io(), containment::heed_dismissal()};
+  net::asio::posix::stream_descriptor signals_;
   std::uint64_t signal_count_ = 0;
   Setup setup_;
   const NodeSpec& self_;
@@ -116,12 +116,11 @@ class Node final : Overseer {
 Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging)
     : options_(options),
       logging_(logging),
+      signals_(loop_.io(), containment::heed_dismissal(legacy.began_in_terminal())),
       setup_(options, legacy),
       self_(setup_.station.cluster.nodes[setup_.station.node]),
       containment_(legacy, setup_.shards, setup_.catalog.interpreter, options.realtime),
-      fail_safes_(
-          setup_.shards, setup_.catalog, setup_.station.node, options.realtime,
-          [this] { return setup_.now(); }, containment_, *this),
+      fail_safes_(setup_, options.realtime, containment_, *this),
       listener_(loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this),
                 room_for_callers(setup_.station.cluster, setup_.station.node, setup_.shards, setup_.stops)),
       directory_(setup_, controls_, monitor_, [this](const protocol::StopOutcome& outcome) {
@@ -145,8 +144,6 @@ std::optional<int> Node::run() {
   for (auto& [number, worker] : workers_) {
     for (auto& [other_number, other] : workers_) worker.transport().add_neighbour(other.transport());
   }
-  // From here on devices may move, so the node must outlive its parent. `tell` notices that it has gone.
-  if (options_.status_fd && fail_safes_.has_devices()) ::prctl(PR_SET_PDEATHSIG, SIGCONT);
   for (auto& [number, worker] : workers_) worker.start();
   running_workers_ = workers_.size();
   worker_ready();  // The main thread counts as one, so that a node with no shards gets ready too.
@@ -258,6 +255,7 @@ void Node::memory_suspect(Duration delay) {
 
 void Node::tick() {
   containment_.still_alive();
+  fail_safes_.tend_process();
   drivers_->heed_lost_threads();
   const bool recovered =
       std::ranges::all_of(workers_, [](auto& worker) { return worker.second.recovered(); });

@@ -103,7 +103,7 @@ Code choose_code(const Options& options, const Setup& setup, const Cluster& plan
   } catch (const std::exception& refusal) {
     if (!setup.last_start) throw;
     warn_of_fallback("code and time limits", refusal);
-    return {load_again(setup.last_start->modules, setup.folder), setup.last_start->time_limits};
+    return {load_again(setup.last_start->modules, setup.folder.path()), setup.last_start->time_limits};
   }
 }
 

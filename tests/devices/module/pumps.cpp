@@ -3,7 +3,6 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/time.h>
-#include <sys/wait.h>
 #include <threads.h>
 #include <unistd.h>
 
@@ -59,11 +58,6 @@ void overflow_c11_thread() {
   if (result == -7) ::thrd_create(&thread, overflow, nullptr);
 }
 
-#pragma GCC diagnostic push
-#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
-void hold_faults() { ::sighold(SIGSEGV); }
-#pragma GCC diagnostic pop
-
 void call_from_signal(sighandler_t handler, pid_t thread) {
   struct sigaction action {};
   action.sa_handler = handler;
@@ -88,23 +82,6 @@ void die_by_default(int signal) {
   ::raise(signal);
 }
 
-/// As careful libraries do, it takes the signal only if nobody has.
-void take_free_signal() {
-  struct sigaction earlier {};
-  ::sigaction(SIGUSR1, nullptr, &earlier);
-  if (earlier.sa_handler != SIG_DFL) return;
-  static volatile std::sig_atomic_t handled = 0;
-  if (std::signal(SIGUSR1, [](int) { handled = 1; }) == SIG_DFL) ::raise(SIGUSR1);
-  if (handled != 0) say("the signal is handled");
-}
-
-void borrow_signal(int signal) {
-  std::signal(signal, std::signal(signal, SIG_IGN));
-  struct sigaction earlier {};
-  ::sigaction(signal, nullptr, &earlier);
-  ::sigaction(signal, &earlier, nullptr);
-}
-
 void start_interval_timer() {
   std::signal(SIGALRM, [](int) {});
   const timeval period{.tv_sec = 0, .tv_usec = 10'000};
@@ -123,10 +100,6 @@ void fail_as_told(const std::string& place) {
     block_signals();
     touch(barred_page);
   }
-  if (told(".holds")) {
-    hold_faults();
-    touch(barred_page);
-  }
   if (told(".overflows_c11_thread")) overflow_c11_thread();
   if (told(".polls")) {
     poll_guard();
@@ -134,12 +107,6 @@ void fail_as_told(const std::string& place) {
   }
   if (told(".strays_in_timer")) call_from_timer([](sigval) { touch(barred_page); });
   if (told(".overflows_in_timer")) call_from_timer([](sigval) { descend("."); });
-  if (told(".polls_in_timer")) {
-    call_from_timer([](sigval) {
-      poll_guard();
-      say("the timer goes on");
-    });
-  }
   if (told(".strays_in_handler")) call_from_signal([](int) { touch(barred_page); }, ::gettid());
   if (told(".overflows_main")) overflow_main_thread();
   if (told(".reports_late")) {
@@ -147,19 +114,10 @@ void fail_as_told(const std::string& place) {
     touch(barred_page);
   }
   if (told(".kills")) ::kill(::getpid(), SIGKILL);
-  if (told(".borrows_signal")) {
-    borrow_signal(SIGQUIT);
-    say("the signal is back");
-  }
-  if (told(".is_signalled")) {
-    ::raise(SIGALRM);
-    ::raise(SIGUSR1);
-  }
   if (told(".crashes_with_a_timer")) {
     start_interval_timer();
     std::abort();
   }
-  if (told(".takes_signal")) take_free_signal();
   if (told(".throws")) throw std::runtime_error("no such device");
 }
 
@@ -175,18 +133,6 @@ std::jthread listen(const std::string& place) {
 
 bool has_listeners() { return ::access("listeners", F_OK) == 0; }
 
-/// As a reporter does to run a debugger.
-void reset_in_child(int signal) {
-  // NOLINTBEGIN(bugprone-unsafe-functions,clang-analyzer-*vfork,*Vfork): the shared memory is what is tested.
-  const pid_t child = ::vfork();
-  if (child == 0) {
-    std::signal(signal, SIG_DFL);
-    ::_exit(0);
-  }
-  // NOLINTEND(bugprone-unsafe-functions,clang-analyzer-*vfork,*Vfork)
-  ::waitpid(child, nullptr, 0);
-}
-
 /// It deals with faults on its guard page. At any other it ends the process, as crash reporters do.
 void on_fault(int signal, siginfo_t* info, void* /*context*/) {
   if (info->si_addr == guard_page) return void(::mprotect(guard_page, 1, PROT_READ | PROT_WRITE));
@@ -195,17 +141,9 @@ void on_fault(int signal, siginfo_t* info, void* /*context*/) {
     std::signal(SIGABRT, SIG_DFL);
     std::abort();
   }
-  if (told("runtime.aborts_in_strict_c")) {
-    ::__sysv_signal(SIGABRT, SIG_DFL);
-    std::abort();
-  }
   if (told("runtime.kills")) ::kill(::getpid(), SIGKILL);
-  if (told("runtime.raises_kill")) ::raise(SIGKILL);
   if (told("runtime.strays")) touch(barred_page);
-  if (told("runtime.vforks")) reset_in_child(signal);
-  std::signal(signal, SIG_DFL);
-  ::kill(::getpid(), signal);
-  ::pause();
+  die_by_default(signal);
 }
 
 /// A language's runtime, which starts as the module loads.

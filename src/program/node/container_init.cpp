@@ -1,0 +1,55 @@
+#include "node/container_init.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+#include <thread>
+
+#include "base/error.hpp"
+#include "storage/descriptor.hpp"
+
+namespace tw::node {
+namespace {
+
+/// Returns the node's wait status.
+int relay_signals(pid_t node, const sigset_t& signals) {
+  while (true) {
+    siginfo_t info{};
+    const int signal = ::sigwaitinfo(&signals, &info);
+    // A terminal sends its keys' signals to the node as well, but its hangup only here.
+    if (signal > 0 && signal != SIGCHLD && (info.si_code != SI_KERNEL || signal == SIGHUP))
+      ::kill(node, signal);
+    int status = 0;
+    for (pid_t ended = 0; (ended = ::waitpid(-1, &status, WNOHANG)) > 0;) {
+      if (ended == node) return status;
+    }
+  }
+}
+
+}  // namespace
+
+void leave_process_1_as_init(const std::filesystem::path& folder) {
+  if (::getpid() != 1) return;
+  sigset_t all;
+  ::sigfillset(&all);
+  sigset_t before;
+  ::pthread_sigmask(SIG_BLOCK, &all, &before);
+  std::signal(SIGCHLD, SIG_DFL);  // While it is ignored, no child can be waited for.
+  const pid_t node = ::fork();
+  if (node < 0) throw Error("cannot start the node's process: {}", std::strerror(errno));
+  if (node == 0) return void(::pthread_sigmask(SIG_SETMASK, &before, nullptr));
+
+  const storage::Descriptor lock{::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  const int status = relay_signals(node, all);
+  // With no child left, the lock is another container's.
+  while (::waitpid(-1, nullptr, WNOHANG) >= 0 && ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 &&
+         errno == EWOULDBLOCK)
+    std::this_thread::sleep_for(std::chrono::milliseconds{10});
+  constexpr int signalled = 128;  // As a shell reports it.
+  std::_Exit(WIFEXITED(status) ? WEXITSTATUS(status) : signalled + WTERMSIG(status));
+}
+
+}  // namespace tw::node
