@@ -28,6 +28,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Coming back](coming-back.md) | How does a pinned node make up for ten seconds within one? |
 | [Starved hosts](starved-hosts.md) | Why did a slow host never recover, and how long should an election wait? |
 | [Quarantine](quarantine.md) | What happens when users' code crashes or hangs? |
+| [The fail-safe process](fail-safe-process.md) | Who stops the devices of a node that was killed? |
 | [Arithmetic](arithmetic.md) | How do hosts with other processors compute the same bytes? |
 | [Stops](stops.md) | What ends a stop that nobody finishes, and where does a requested one fall? |
 | [A node's time](node-time.md) | How does work go on when a clock steps, or was ahead? |

@@ -1,6 +1,6 @@
 # A handled fault ended the node, and a blocked one skipped its fail-safes
 
-**Found by** a model that was set to break [the earlier fix](bug-node-ends-without-fail-safes.md).
+**Found by** a model that was set to break [the earlier fix](bug-node-ends-without-fail-safes.md). The [fail-safe process](fail-safe-process.md) has since replaced the stand-ins for the C library's signal functions that this entry describes.
 
 ## A fault that a library handles
 
@@ -64,9 +64,9 @@ The kernel spares process 1 those signals, so a node that is a container's first
 
 A wrong guess was that a reporter which faults itself dies with the signal blocked. The trap has put the mask back by then, and `Reporter` with `strays` keeps it so.
 
-**Open.** `unseen-ends-skip-fail-safes` and `signal-parks-delivery-with-lock` have a case for each line of [the manual's list](../docs/clients.md#the-fail-safe).
+These ends were left over.
 
-| End | Why it stays |
+| End | Why it stayed |
 |---|---|
 | SIGKILL from outside, and bare system calls | No code of the node runs. |
 | A handler that is set after the module has loaded | Putting the trap before it would quarantine a JVM that is started in `open`, since every fault in a call is a crash. |
@@ -74,7 +74,7 @@ A wrong guess was that a reporter which faults itself dies with the signal block
 | An overflow in a callback of `aio_read` or `mq_notify` | Not tried. The first would mean editing the caller's own request. |
 | SIGTERM set back to the default | Not tried. |
 
-No fix can close the first row: a process that the kernel has ended runs nothing, and a second process has neither the device's handle nor the sink's state.
+I wrongly held that no fix could close the first row, since a second process has neither the device's handle nor the sink's state.
 
 `sighold` and `thrd_create` got around the program's own `sigprocmask` and `pthread_create` by inner calls. It now has its own of both, so a driver also answers for its C11 threads. Both cases of `OtherCalls/LostThreadOfARuntime` failed before.
 

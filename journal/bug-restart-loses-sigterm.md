@@ -20,8 +20,8 @@
 - At first a restart exited with 0 if the flag was set, on the guess that the devices had been stopped. But after a crash with the device's lock held, only the next process can stop it. `Brakes.*WhoseLockWasLost` failed before.
 - A start that threw left the handler in place, so SIGTERM could not end a node that hung in a module's destructor. The default action is now put back then too. `Brakes.ANodeThatHasFailedToStart*` failed before.
 
-**Open.** `first-process-misses-early-signal`: at a first start nobody has blocked the signal, so process 1 loses one that comes before it has a handler. No program can set one before it is loaded.
+**A limit.** At a first start nobody has blocked the signal, so process 1 loses one that comes before it has a handler. No program can set one before it is loaded.
 
 The first fix's regressions, now closed, were the finds `late-sigterm-hides-stuck-fail-safe` and `failed-start-ignores-sigterm`.
 
-**Open: `early-sigterm-cancels-rescuing-restart`,** found by a model testing the repair from outside, and older than it. After a crash with the device's lock held, only the next process can stop the device. A SIGTERM that the event loop still reads forbids that restart. No fix was tried.
+**A further case** was found by a model testing the repair from outside, and older than it. After a crash with the device's lock held, only the next process can stop the device. A SIGTERM that the event loop still reads forbids that restart. The [fail-safe process](fail-safe-process.md) ended it.

@@ -23,7 +23,7 @@ I had guessed that going on was harmless, since no memory is damaged. These were
 | Block such signals on those threads | Programs that they start would inherit the mask, and a library's thread may hold the lock too. |
 | Go on, but count no delivery as done, and call the fail-safes again | Not tried. The command could still start the device just before the end. |
 
-**Open.** `signal-parks-delivery-with-lock`. A signal that lands on another thread than the one that keeps the GIL is a case of `unseen-ends-skip-fail-safes`.
+The [fail-safe process](fail-safe-process.md) ended this bug, and replaced all the handlers of this entry.
 
 ## SIGABRT, again and again
 
