@@ -263,8 +263,7 @@ TEST_F(Carried, WhatLeftUnderALeaseAndWasLostIsNotSentTwice) {
   // With one copy and no lease, the recorder keeps what the adder loses.
   std::string file = recovery::relay_file();
   file.insert(file.find("type = \"Recorder\""), "pin = 2\ncopies = 1\n");
-  Plan planned = plan(file, 3);
-  planned.shards[planned.placements.back().shard].lease = {};
+  const Plan planned = plan(file, 3);
   start(planned);
   cluster_->run_until(545ms);
   recovery::lose_power_under_leases(*cluster_, 10ms);

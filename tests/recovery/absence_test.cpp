@@ -32,8 +32,8 @@ struct Fuser : Federate {
 /// lidar -> relay -> guard -> brake -> recorder, each on a node of its own. The relay waits without limit.
 class Chain : public sim::Cluster {
  public:
-  explicit Chain(const std::string& lidar_settings)
-      : sim::Cluster(file(lidar_settings), catalog_of<Counter, Adder, Fuser, Recorder>(), 7, 3) {
+  explicit Chain(const std::string& lidar_settings) : Chain(planned(lidar_settings)) {}
+  explicit Chain(Plan plan) : sim::Cluster(std::move(plan), catalog()) {
     outside = {};
     start_all();
     run_until(505ms);
@@ -70,7 +70,12 @@ class Chain : public sim::Cluster {
   NodeId home_of(std::string_view federate) { return shard_of(federate).copies[0].node; }
   static Time last_decision() { return outside.sums.rbegin()->first.time; }
 
+  static Plan planned(const std::string& lidar_settings) {
+    return sim::plan_text(file(lidar_settings), catalog(), 7, 3);
+  }
+
  private:
+  static abi::Catalog catalog() { return catalog_of<Counter, Adder, Fuser, Recorder>(); }
   static std::string file(const std::string& lidar_settings) {
     return fmt::format(R"(
       federate.lidar = {{ type = "Counter"{} }}
@@ -107,8 +112,17 @@ TEST(Absence, AGuardDecidesOnTimeWithoutASenderThatOneMachineKeepsAway) {
   }
 }
 
+/// The guard can time out the pinned lidar, so format 2 put it at the edge.
+Plan plan_with_an_edge() {
+  Plan plan = Chain::planned(", pin = 0");
+  for (ShardSpec& shard : plan.shards) {
+    if (shard.federates.front().name == "guard") shard.edges = std::vector{0U};
+  }
+  return plan;
+}
+
 TEST(Absence, ALeaseOfFormatTwoDoesNotBindTheEdge) {
-  Chain chain{", pin = 0"};
+  Chain chain{plan_with_an_edge()};
   for (NodeId node = 0; node < 7; ++node) chain.kill(node);
   append_lease(chain, chain.shard_of("guard"), {.until = 1s, .edge_bound = Time::min()});
   chain.cut_power_for_good(chain.home_of("lidar"));
@@ -117,7 +131,7 @@ TEST(Absence, ALeaseOfFormatTwoDoesNotBindTheEdge) {
 }
 
 TEST(Absence, ALeaseOfFormatOneBindsTheEdgeToo) {
-  Chain chain{", pin = 0"};
+  Chain chain{plan_with_an_edge()};
   chain.run_until(525ms);
   const NodeId absent = chain.home_of("lidar");
   for (NodeId node = 0; node < 7; ++node) chain.kill(node);

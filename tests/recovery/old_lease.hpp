@@ -41,8 +41,8 @@ inline void mark_as_uncommitted(sim::Cluster& cluster, const ShardSpec& receiver
     rewrite_from(*log, log->first(), amend, [&] { closed.runner.run_all(); });
 }
 
-/// Runs on for `lost`, and then leaves the disks as a power cut could in format 2: each shard whose plan has
-/// a lease ends under one, and lacks all that has left it meanwhile.
+/// Runs on for `lost`, and then leaves the disks as a power cut could in format 2: each shard that took
+/// leases ends under one, and lacks all that has left it meanwhile.
 inline void lose_power_under_leases(sim::Cluster& cluster, Duration lost) {
   const Time synced_until = cluster.now();
   std::vector<sim::Volumes> synced(cluster.plan().cluster.nodes.size());
@@ -50,14 +50,13 @@ inline void lose_power_under_leases(sim::Cluster& cluster, Duration lost) {
   cluster.run_for(lost);
   for (NodeId node = 0; node < synced.size(); ++node) {
     cluster.lose_power(node);
-    std::erase_if(synced[node], [&](const auto& volume) {
-      return cluster.plan().shards[volume.first].lease == Duration{};
-    });
+    std::erase_if(synced[node],
+                  [&](const auto& volume) { return !took_leases(cluster.plan().shards[volume.first]); });
     cluster.host(node).put_back(synced[node]);
   }
   for (const ShardSpec& shard : cluster.plan().shards) {
-    if (shard.lease > Duration{})
-      append_lease(cluster, shard, {.until = synced_until + shard.lease, .edge_bound = Time::min()});
+    if (took_leases(shard))
+      append_lease(cluster, shard, {.until = synced_until + lease_length, .edge_bound = Time::min()});
   }
 }
 

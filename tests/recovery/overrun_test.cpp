@@ -387,8 +387,7 @@ TEST(Overrun, ABoundThatHasLetGoIsNotBlamedForAFreeze) {
                                 federate.listener = { type = "Listener", maxwait = "15ms", timers.tick.period = "10ms" }
                                 connect = [{ from = "port", to = "listener" }])",
                              catalog, 1, 1};
-  ShardSpec shard = cluster.plan().shards[0];
-  shard.edges = std::vector<std::uint32_t>{};
+  const ShardSpec& shard = cluster.plan().shards[0];
   storage::SimShelf shelf;
   order::State state{shard, catalog, shelf};
   history::Writer batch;

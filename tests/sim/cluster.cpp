@@ -13,14 +13,14 @@ using namespace std::chrono_literals;
 
 constexpr Duration client_delay = 100us;
 
+}  // namespace
+
 Plan plan_text(std::string_view federation, const abi::Catalog& catalog, std::uint32_t nodes,
                std::uint32_t copies) {
   tw::Cluster cluster = config::local_cluster(nodes);
   cluster.copies = copies;
   return config::prepare_text(federation, catalog, cluster).plan;
 }
-
-}  // namespace
 
 class Cluster::Witness final : public shard::Observer {
  public:

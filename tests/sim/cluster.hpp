@@ -49,6 +49,10 @@ struct Happenings {
   std::map<FederateId, std::size_t> overruns;
 };
 
+/// From the text of a federation file.
+Plan plan_text(std::string_view federation, const abi::Catalog& catalog, std::uint32_t nodes,
+               std::uint32_t copies);
+
 class Cluster : private Surroundings {
  public:
   /// Time starts 100 ms before the origin, with no node running.

@@ -1,6 +1,7 @@
 #include "simulation/run.hpp"
 
 #include "simulation/client.hpp"
+#include "simulation/edges.hpp"
 #include "simulation/endless.hpp"
 #include "simulation/history_checks.hpp"
 #include "simulation/hold_check.hpp"
@@ -71,10 +72,7 @@ class Run {
         world_.shards(), [](const ShardSpec& shard) { return !shard.realtime && !shard.outbound.empty(); });
     bool long_outage = dice.one_in(bulk_sender ? 3 : 20) || world_.scenario.cramped;
     // Likewise for a federate that can time out a sender that one machine can keep away.
-    const bool has_edge = std::ranges::any_of(world_.shards(), [](const ShardSpec& shard) {
-      return shard.realtime && !shard.edges.value().empty();
-    });
-    bool long_absence = world_.nodes() > 2 && dice.one_in(has_edge ? 1 : 12);
+    bool long_absence = world_.nodes() > 2 && dice.one_in(has_edge(world_.cluster.plan()) ? 1 : 12);
     pass(dice.pick({0ms, 3ms, 120ms, 120ms, 120ms, 200ms}));
     for (std::uint64_t burst = 0; burst < 8 * scale && chronicle_.entries_written() < 800 * scale; ++burst) {
       if (dice.one_in(16)) faults_.stop_and_restart();

@@ -118,10 +118,10 @@ struct ShardSpec {
   Retention retention;
   Duration
       commit_spacing{};  // The least time between batches, to leave a shared disk to shards with deadlines.
-  Duration lease{};      // How far ahead it takes leases. Zero: all its work waits for the commit.
+  Duration lease{};      // Only earlier releases planned one; see order/old_lease.hpp.
   Duration hop{};        // These two are the cluster's.
   Duration max_skew{};
-  /// The federates whose steps no lease covers; see edges.hpp. Format 1 lacks it, so loading works it out.
+  /// The federates whose steps such a lease did not cover.
   std::optional<std::vector<std::uint32_t>> edges;
   std::vector<Facts> facts;  // Of `types`, by the code that it was planned with. Earlier formats have none.
 

@@ -26,7 +26,6 @@ Plan two_node_plan() {
   plan.shards = {
       {.id = 0, .copies = {{0, 1}, {1, 1}}}, {.id = 1, .copies = {{1, 0}}}, {.id = 2, .copies = {{0, 0}}}};
   plan.shards[2].federates = {{.name = "ledger"}};
-  for (ShardSpec& shard : plan.shards) shard.edges.emplace();
   return plan;
 }
 

@@ -53,13 +53,8 @@ Plan FolderView::load_plan() const { return read_plan(path_, identity_.plan_fing
 
 NodePlan FolderView::load_node_plan() const {
   auto part = load<NodePlan>(path_ / node_plan_file, seed_of(identity_, node_));
-  // A part of format 1 has no edges or ancestries, and it takes the whole plan to find them.
-  if (!part.shards.empty() && !part.shards.front().edges) {
-    const Plan whole = load_plan();
-    for (ShardSpec& shard : part.shards) shard.edges = whole.shards.at(shard.id).edges;
-    part.legend = make_legend(whole);
-  }
-  if (part.stops.copies.empty()) part.stops = plan_stops(load_plan());  // Before format 3.
+  if (part.legend.ancestries.empty()) part.legend = make_legend(load_plan());  // Format 1.
+  if (part.stops.copies.empty()) part.stops = plan_stops(load_plan());         // Before format 3.
   return part;
 }
 

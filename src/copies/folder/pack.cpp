@@ -1,7 +1,6 @@
 #include "folder/pack.hpp"
 
 #include "folder/files.hpp"
-#include "model/edges.hpp"
 
 namespace tw::folder {
 namespace {
@@ -81,9 +80,7 @@ Kit read_kit(const fs::path& pack, const std::string& node_name) {
 }
 
 Plan read_plan(const fs::path& pack, std::uint64_t plan_fingerprint) {
-  auto plan = load<Plan>(pack / plan_file, plan_fingerprint);
-  if (!plan.shards.empty() && !plan.shards.front().edges) mark_edges(plan);
-  return plan;
+  return load<Plan>(pack / plan_file, plan_fingerprint);
 }
 
 }  // namespace tw::folder

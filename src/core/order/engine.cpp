@@ -15,7 +15,7 @@ constexpr Duration late_tick = 20ms;
 constexpr int most_draining_sweeps = 8;
 /// How far ahead the ceiling is logged: fewer commits when idle, against a later first stamp after a
 /// failover.
-constexpr Duration ceiling_lease = 50ms;
+constexpr Duration ceiling_lead = 50ms;
 /// While the clock is behind a port's floor, its messages must not use up their readers' microsteps.
 constexpr std::uint32_t most_stamps_at_one_time = 100;
 
@@ -32,8 +32,6 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
       stepper_(state),
       spinners_(state.members.size()),
       scout_(state, agenda_, wakes_, waits_.deadlines()) {
-  for (const std::uint32_t federate : state.spec.edges.value_or(std::vector<std::uint32_t>{}))
-    state.members[federate].at_edge = true;
   for (const auto& [federate, failure] : state.broken) {
     const Member& member = state.members[federate];
     if (!member.quarantined)
@@ -111,7 +109,7 @@ bool Engine::begin_sweep(Time heard) {
       first_alarm < now() - late_tick && agenda_.any() && ++draining_sweeps_ < most_draining_sweeps;
   if (!drains) {
     draining_sweeps_ = 0;
-    horizon_ = std::max(horizon_, std::min({now(), later_by(first_alarm, sweep_width), last_tick_}));
+    horizon_ = std::max(horizon_, std::min(now(), later_by(first_alarm, sweep_width)));
   }
   wakes_.ring_until(horizon_, [&](std::uint32_t federate) { agenda_[federate] = true; });
   if (dispatch_.can_serve_line() && dispatch_.serve_line()) ++activity_;
@@ -120,7 +118,7 @@ bool Engine::begin_sweep(Time heard) {
   spinners_.begin_sweep(agenda_);
   if (agenda_.any()) return true;
   backlog_front_.clear();
-  if (last_tick_ == forever) waits_.caught_up();
+  waits_.caught_up();
   return false;
 }
 
@@ -256,7 +254,7 @@ void Engine::visit_ingress(std::uint32_t federate) {
   if (!ingress.client_tags && !member.ended) {
     member.floor = std::max(member.floor, Tag{now() + 1ns});
     if (member.floor > Tag{state_.ceiling}) {
-      state_.ceiling = member.floor.time + ceiling_lease;
+      state_.ceiling = member.floor.time + ceiling_lead;
       note(history::Ceiling{state_.ceiling});
     }
     // On a grid, so that a timer on the same grid finds the port known as soon as it is due.

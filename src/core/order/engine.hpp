@@ -40,8 +40,6 @@ class Engine {
   [[nodiscard]] Time horizon() const { return horizon_; }
   /// So far that it meets no deadline anyway.
   [[nodiscard]] bool is_far_behind() const { return horizon_ < now() - std::chrono::milliseconds{250}; }
-  /// Lets no later tick through, until this is raised. `forever` lifts it.
-  void hold_ticks_after(Time time) { last_tick_ = time; }
   /// When the clock next lets a federate start a tag.
   [[nodiscard]] Time next_event() { return wakes_.next(); }
   /// How far it has got, if it is swamped with queued messages; otherwise `forever`.
@@ -168,7 +166,6 @@ class Engine {
   std::function<void(std::uint32_t, Tag)> prepare_;
   std::size_t cursor_ = Agenda::npos;  // The federate visited last in this sweep.
   Time horizon_ = Time::min();  // After an outage, ticks are let through in order rather than all at once.
-  Time last_tick_ = forever;
   Time paused_after_ = forever;
   Time paused_since_ = forever;
   std::vector<bool> held_timers_;

@@ -126,7 +126,6 @@ struct alignas(cache_line_bytes) Member {
   bool ended = false;
   bool open = false;           // It is between the two phases of `open_tag`.
   bool gives_results = false;  // It is a sink, or has a budget.
-  bool at_edge = false;        // No lease covers its steps. See model/edges.hpp.
   FederateId id = 0;
   std::uint32_t spun = 0;  // How much of the allowance for microsteps it has used at the time of `floor`.
   std::multimap<Tag, Action> actions;

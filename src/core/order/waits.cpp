@@ -17,8 +17,10 @@ Waits::Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& w
       seen_in_(state.members.size()),
       loop_seen_in_(state.spec.loops.size()) {}
 
-Time Waits::deadline(const Member& member, const Input& input, Tag event) {
-  if (is_bound(member, input)) return forever;
+Time Waits::deadline(std::uint32_t federate, const Input& input, Tag event) {
+  if (old_lease_ && old_lease_->binds(federate, input)) [[unlikely]]
+    return forever;
+  const Member& member = state_.members[federate];
   const Duration wait = std::min(member.patience(), input.absent_after);
   // It would take all the time of the other repliers, who have not been asked yet.
   if (input.reply && !member.open && input.is_silent_since_timeout() && wait != forever) return event.time;
@@ -32,9 +34,9 @@ bool Waits::satisfied(std::uint32_t federate, Tag event) {
   member.each_input_open_at(event, [&](const Input& input) {
     if (input.settled_before(member.needed(input, event))) return;
     known = false;
-    if (is_bound(member, input) && std::min(member.maxwait, input.absent_after) != forever)
-      held_by_bound_ = std::max(held_by_bound_, event.time);
-    earliest = std::min(earliest, deadline(member, input, event));
+    if (old_lease_) [[unlikely]]
+      old_lease_->note_wait(federate, input, event);
+    earliest = std::min(earliest, deadline(federate, input, event));
   });
   deadlines_.set(federate, earliest);
   return known;
@@ -125,7 +127,7 @@ void Waits::time_out(std::uint32_t federate, Tag event, Time heard) {
   member.each_input_open_at(event, [&](Input& input) {
     const std::uint32_t position = member.position_of(input);
     const Tag needed = member.needed(input, event);
-    if (input.settled_before(needed) || deadline(member, input, event) > heard) return;
+    if (input.settled_before(needed) || deadline(federate, input, event) > heard) return;
     recorder_.note_late(history::Timeout{federate, position, event, input.known, needed});
     member.time_out({position, input.known, needed});
     input.known = needed;
@@ -164,22 +166,6 @@ void Waits::shift(Duration shift) {
   }
 }
 
-bool Waits::has_passed_bound() const {
-  for (std::uint32_t federate = 0; federate < state_.members.size(); ++federate) {
-    const Member& member = state_.members[federate];
-    const Duration least = state_.spec.federates[federate].maxwait.least;
-    const auto times_out = [least](const Input& input) {
-      return std::min(least, input.absent_after) != forever;
-    };
-    // What a quarantined federate has scheduled is known only once it is released and replayed.
-    if ((member.quarantined ? member.floor : member.next_event()).time < bound_of(member) ||
-        (std::ranges::any_of(member.inputs, times_out) &&
-         std::ranges::any_of(member.inputs, [&](const Input& input) { return is_bound(member, input); })))
-      return false;
-  }
-  return true;
-}
-
 Duration Waits::held_for(const Member& member, Tag tag) const {
   return recorder_.now() - std::max({later_by(tag.time, member.patience()), member.first_arrival(tag),
                                      member.haste.excuses_until(tag)});
@@ -188,9 +174,7 @@ Duration Waits::held_for(const Member& member, Tag tag) const {
 history::OverrunCause Waits::cause_of(std::uint32_t federate, Tag tag, Duration held) {
   const Member& member = state_.members[federate];
   if (member.lag > Duration{}) return history::OverrunCause::frozen;
-  // A tag that has gone on waiting since the bound let go may have been frozen as well.
-  const bool just_freed = recorder_.now() <= later_by(last_bound_step_, history::hold_tolerance);
-  if (was_bound(member, tag) || (just_freed && followed_bound(member, tag)))
+  if (old_lease_ && old_lease_->explains(federate, tag, recorder_.now()))
     return history::OverrunCause::recovering;
   return excuses_.cause_of(tag.time, held,
                            shifted(state_.spec.federates[federate].maxwait.most, member.shift));
@@ -198,10 +182,10 @@ history::OverrunCause Waits::cause_of(std::uint32_t federate, Tag tag, Duration 
 
 void Waits::account(std::uint32_t federate, Tag tag) {
   const Member& member = state_.members[federate];
-  if (was_bound(member, tag)) last_bound_step_ = recorder_.now();
+  if (old_lease_) old_lease_->note_late_step(federate, tag, recorder_.now());
   const Duration held = held_for(member, tag);
   if (held <= history::hold_tolerance) return;
-  if (followed_bound(member, tag)) excuses_.charge_recovery(tag.time, held);
+  if (old_lease_ && old_lease_->delayed(federate, tag)) excuses_.charge_recovery(tag.time, held);
   recorder_.note_late(history::Overrun{federate, tag, held, cause_of(federate, tag, held)});
 }
 

@@ -6,6 +6,7 @@
 #include "order/excuses.hpp"
 #include "order/frontiers.hpp"
 #include "order/grace.hpp"
+#include "order/old_lease.hpp"
 #include "order/recorder.hpp"
 
 namespace tw::order {
@@ -46,9 +47,8 @@ class Waits {
   /// Since the takeover, senders could not be heard before this time.
   void listen_from(Time time);
   /// No input is timed out for a tag before the lease's bound.
-  void bind(const history::Lease& lease) { lease_ = lease; }
-  /// No tag before the bound is left to run, or to be closed by a timeout.
-  [[nodiscard]] bool has_passed_bound() const;
+  void bind(const history::Lease& lease) { old_lease_.emplace(state_, lease); }
+  [[nodiscard]] bool has_passed_bound() const { return !old_lease_ || old_lease_->is_passed(); }
   /// Moves every maxwait that has leeway. The shift has just been logged.
   void shift(Duration shift);
   /// Nothing is left to run, so the last outage is made up for.
@@ -60,22 +60,8 @@ class Waits {
   [[nodiscard]] const Calendar& deadlines() const { return deadlines_; }
 
  private:
-  [[nodiscard]] Time bound_of(const Member& member) const {
-    return member.at_edge ? lease_.edge_bound : lease_.bound;
-  }
-  /// A timeout closes every tag that is still open, however much later its own event is.
-  [[nodiscard]] bool is_bound(const Member& member, const Input& input) const {
-    return input.known.time < bound_of(member);
-  }
   /// Since the tag should have started.
   [[nodiscard]] Duration held_for(const Member& member, Tag tag) const;
-  [[nodiscard]] bool was_bound(const Member& member, Tag tag) const {
-    return tag.time < bound_of(member) || (bound_of(member) != Time::min() && tag.time <= held_by_bound_);
-  }
-  /// Or it came due while such a tag was waiting.
-  [[nodiscard]] bool followed_bound(const Member& member, Tag tag) const {
-    return was_bound(member, tag) || (bound_of(member) != Time::min() && tag.time <= last_bound_step_);
-  }
   history::OverrunCause cause_of(std::uint32_t federate, Tag tag, Duration held);
 
   struct Expired {
@@ -84,7 +70,7 @@ class Waits {
     std::uint32_t federate = 0;
   };
 
-  Time deadline(const Member& member, const Input& input, Tag event);
+  Time deadline(std::uint32_t federate, const Input& input, Tag event);
   bool awaits_runnable_sender(std::uint32_t federate, Tag event);
   /// Looks at each sender once in a search, and leaves its own senders to be explored.
   bool is_runnable(std::uint32_t sender, Tag event);
@@ -102,9 +88,7 @@ class Waits {
   std::deque<std::uint32_t> urgent_;
   Agenda is_urgent_;
 
-  history::Lease lease_{.edge_bound = Time::min()};
-  Time held_by_bound_ = Time::min();  // The latest event that has waited for such an input.
-  Time last_bound_step_ = Time::min();
+  std::optional<OldLease> old_lease_;
   Time recovered_ = Time::min();
   Grace grace_;
   Excuses excuses_;

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "plan/completeness.hpp"
-#include "plan/leases.hpp"
 #include "plan/maxwaits.hpp"
 #include "plan/placement.hpp"
 #include "plan/ranks.hpp"
@@ -66,7 +65,6 @@ std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluste
   const std::vector<Maxwait> maxwaits = derive_maxwaits(topology, plan, ranks, findings);
   if (findings.failed()) return std::nullopt;
   wire_shards(topology, loops, ranks, maxwaits, plan);
-  allow_leases(plan);
   spare_hubs(lanes, plan);
   for (ShardSpec& shard : plan.shards) {
     shard.hop = cluster.hop;

@@ -19,7 +19,7 @@ constexpr Term seed_term = 1;  // Every leader after a change has a later one.
 void compare_ends(const ShardSpec& sender, ShardId to, audit::Bundle sent, audit::Bundle received,
                   bool stop_completed, audit::Findings& findings) {
   if (sent.count == received.count && sent.sum == received.sum) return;
-  // Under a lease a message may also arrive before it is on its sender's disks.
+  // Under an earlier release's lease a message could also arrive before it was on its sender's disks.
   const bool may_differ =
       sent.count > received.count || (sent.count < received.count && sender.lease > Duration{});
   if (may_differ && !stop_completed) {

@@ -15,9 +15,6 @@ constexpr Duration usual_slice = 1ms;
 constexpr Duration pressed_slice = 150us;
 constexpr int runs_per_slice = 4'096;
 
-/// While ticks are held back, no alarm says when they may go on.
-constexpr Duration held_ticks_poll = 2ms;
-
 /// For a process that has just started to get its links and clients.
 constexpr Duration time_to_connect = 500ms;
 
@@ -55,7 +52,7 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       admission_(parts_, links_, fence_, seat.clock.source(), [this] { return no_room(); }),
       subscriptions_(parts_, seat.node, seat.trimmer),
       pacer_(parts_, subscriptions_),
-      ticks_(parts_, links_),
+      ticks_(parts_),
       sinks_(parts_, seat.clock, clock_log_, replayed_->ends_with_places()),
       snapshotter_(parts_, seat.options.snapshot_interval, monotonic()),
       stops_(parts_, seat.options, seat.stop_line, seat.started, replayed_->last_sealed()),
@@ -108,7 +105,7 @@ Time Leader::admit(Time start) {
 
 void Leader::run_federates(Time heard, Time start) {
   clock_log_.update();
-  ticks_.hold_if_buried();
+  ticks_.begin_slice();
   const Slice slice = slice_from(admit(start));
   const std::function<bool()> is_out_of_time = [this, end = monotonic() + usual_slice] {
     return monotonic() >= end;
@@ -121,11 +118,11 @@ void Leader::run_federates(Time heard, Time start) {
     if ((!is_last && is_over(slice, read_clock())) || runs == runs_per_slice) break;
   }
   has_work_ = has_work_ || admission_.has_due();
-  ticks_.review(has_work_);
+  ticks_.end_slice(has_work_);
 }
 
 bool Leader::may_catch_up() {
-  if (!is_far_behind() || !has_work_ || !may_log() || held_since_) return false;
+  if (!is_far_behind() || !may_log() || held_since_) return false;
   read_clock();
   return ticks_.commits_keep_up();
 }
@@ -144,7 +141,7 @@ void Leader::work(Time heard) {
     if (const Duration now = monotonic(); now >= fence_.due_at(now) && fence_.review(now)) has_work_ = true;
     if (const auto since = std::exchange(held_since_, std::nullopt))
       engine_.excuse(history::OverrunCause::capped, start - *since);
-    if (!is_far_behind() || !has_work_) run_federates(heard, start);
+    if (!is_far_behind()) run_federates(heard, start);
   } else if (!held_since_) {
     held_since_ = start;
   }
@@ -218,7 +215,6 @@ Duration Leader::release() {
   }
   if (!may_log()) return until(wake, now);
   wake = std::min(wake, fence_.due_at(now));
-  if (is_far_behind() && !has_work_) wake = std::min(wake, now + held_ticks_poll);
   if (is_far_behind() && !held_since_) return until(std::min(wake, snapshot_at_), now);
   if (has_work_ || held_since_) return {};
 

@@ -12,7 +12,7 @@ LeaseBound::LeaseBound(const LeaderParts& parts) : parts_(parts) {
   lease.bound = std::max(lease.bound, lease.until);
   // A lease of format 1 leaves this at `forever`, since it covered the steps at the edge too.
   lease.edge_bound = std::min(lease.edge_bound, lease.bound);
-  parts.engine.bind(lease);
+  if (lease.bound != Time::min()) parts.engine.bind(lease);
   if (std::exchange(lease.until, Time::min()) != Time::min()) parts.engine.note(lease);
 }
 

@@ -4,8 +4,7 @@
 
 namespace tw::shard {
 
-/// A log of format 1 or 2 may end under a lease, which let work leave before it was on any disk. That work
-/// must come out the same again, so no input is timed out before the lease's end: the bound.
+/// Keeps the record of a lease that an earlier release left in the log; see order/old_lease.hpp.
 class LeaseBound {
  public:
   /// Turns a lease that is still in force into a bound.

@@ -68,10 +68,6 @@ void Links::reconnected(WorkerAddress peer, Duration now) {
   for (auto& [shard, link] : inbound_) link.reconnected(peer, now);
 }
 
-bool Links::hears_all() const {
-  return std::ranges::all_of(inbound_, [](const auto& each) { return each.second.in_touch(); });
-}
-
 void Links::sealed(Index index) {
   for (auto& [shard, link] : inbound_) link.sealed(index);
 }

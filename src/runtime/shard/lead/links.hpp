@@ -29,7 +29,6 @@ class Links final : private link::Wire {
   bool catch_up(Duration now);
 
   [[nodiscard]] bool hears(ShardId sender) const { return inbound_.at(sender).in_touch(); }
-  [[nodiscard]] bool hears_all() const;
   link::Exports& exports() { return exports_; }
   [[nodiscard]] const link::Exports& exports() const { return exports_; }
 

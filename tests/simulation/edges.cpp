@@ -1,10 +1,10 @@
-#include "model/edges.hpp"
+#include "simulation/edges.hpp"
 
 #include <map>
 
 #include "model/triggers.hpp"
 
-namespace tw {
+namespace tw::simulation {
 namespace {
 
 constexpr std::size_t copies_to_spare_one = 3;
@@ -29,12 +29,12 @@ class Silence {
     for (const ShardSpec& shard : plan.shards) add_wiring(shard);
   }
 
-  std::vector<bool> spread(Absentees absentees) {
+  std::vector<bool> spread() {
     for (const ShardSpec& shard : plan_.shards) {
       for (const FederateSpec& federate : shard.federates) {
-        if (absentees.clients && federate.ingress.client_tags) fall_silent(federate.id);
+        if (federate.ingress.client_tags) fall_silent(federate.id);
       }
-      if (absentees.shards && hangs_on_one_machine(shard)) leave_out(shard);
+      if (hangs_on_one_machine(shard)) leave_out(shard);
     }
     while (!unexplored_.empty()) {
       const FederateId id = unexplored_.back();
@@ -114,20 +114,13 @@ bool has_other_events(const FederateSpec& federate, const abi::TypeInfo& type) {
 
 }  // namespace
 
-std::vector<bool> find_exposed(const Plan& plan, Absentees absentees) {
-  return Silence{plan}.spread(absentees);
+bool has_edge(const Plan& plan) {
+  const std::vector<bool> exposed = Silence{plan}.spread();
+  return std::ranges::any_of(plan.shards, [&](const ShardSpec& shard) {
+    return shard.realtime && std::ranges::any_of(shard.federates, [&](const FederateSpec& federate) {
+             return exposed[federate.id] && has_other_events(federate, shard.types[federate.type]);
+           });
+  });
 }
 
-void mark_edges(Plan& plan) {
-  const std::vector<bool> exposed = find_exposed(plan, {.clients = true, .shards = true});
-  for (ShardSpec& shard : plan.shards) {
-    std::vector<std::uint32_t>& edges = shard.edges.emplace();
-    for (std::uint32_t position = 0; position < shard.federates.size(); ++position) {
-      const FederateSpec& federate = shard.federates[position];
-      if (exposed[federate.id] && has_other_events(federate, shard.types[federate.type]))
-        edges.push_back(position);
-    }
-  }
-}
-
-}  // namespace tw
+}  // namespace tw::simulation
