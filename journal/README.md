@@ -115,6 +115,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [`status`, `drain` and `restart` gave a go-ahead that lost data or stopped a shard](bug-false-go-aheads.md)
 - [A forked child's own client could hang](bug-forked-child-deadlocks.md)
 - [Full shards deadlocked, refused the client that they waited for, or ignored the quota](bug-full-shards-jam.md)
+- [Two full shards kept each other full through links that carried nothing](bug-full-shards-hold-silent-links.md)
 - [`status --copies` gave a go-ahead after a running node's folder was deleted](bug-go-ahead-for-a-deleted-folder.md)
 - [The grace after a pause was renewed without end, and was too long](bug-grace-without-end.md)
 - [A guard waited for a neighbour's whole backlog](bug-guard-waits-for-backlog.md)

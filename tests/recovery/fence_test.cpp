@@ -126,6 +126,32 @@ TEST(Fence, ALedgerWithALiveSubscriberGoesOnOnceItsSenderIsBack) {
   site.expect_well();
 }
 
+// A new leader keeps its log until each link has been through it, though it may have no message for that
+// link.
+TEST(Fence, TwoFullShardsDoNotHoldLinksThatBringThemNothing) {
+  std::string file = "retention = { replay_window = \"200ms\", quota = \"12KiB\" }\n";
+  for (const int side : {0, 1}) {
+    file += federate(fmt::format("clock{}", side), "Counter", side) +
+            federate(fmt::format("silent{}", side), "Join", side, R"(optional = ["in", "gate"])") +
+            federate(fmt::format("guard{}", side), "FencedGuard", 1 - side) +
+            wire(fmt::format("silent{}.out", side), fmt::format("guard{}.in", side));
+  }
+  Relay site{file, catalog_of<Counter, Join, FencedGuard>(), 1};
+  site.run_for(1s);
+  for (const NodeId alone : {0, 1}) {
+    site.kill(0);
+    site.kill(1);
+    site.start(alone);
+    site.run_for(20s);
+  }
+  site.start_all();
+  site.run_for(30s);
+  for (const char* name : {"clock0", "clock1"}) {
+    const storage::Log& log = *site.host(site.home_of(name)).log(site.find(name).shard);
+    EXPECT_LT(log.last() - log.first(), 500) << name;
+  }
+}
+
 TEST(Fence, TwoFullShardsThatSendToEachOtherWorkOffTheirBacklogs) {
   std::string file = federate("meter", "Counter", 2) + door(2);
   for (const int side : {0, 1}) {

@@ -118,6 +118,14 @@ Time Exports::newest_in(ByteView batch) const {
   return newest;
 }
 
+bool Exports::has_message_for(std::uint32_t link, ByteView batch) const {
+  bool found = false;
+  history::scan_batch(batch, [&](const history::Emit& emit) {
+    found |= std::ranges::count(routes(emit.channel), link, &Route::link) > 0;
+  });
+  return found;
+}
+
 void Exports::leap(Outbound& link, Index index) {
   const Arrears& arrears = link.arrears();
   if (!arrears.defers(index) || !arrears.covers_all()) return;
@@ -133,6 +141,10 @@ std::size_t Exports::serve_backlog(std::uint32_t position, storage::Log& log, st
   Outbound& link = links_[position];
   std::size_t bytes = 0;
   while (const std::optional<storage::Entry> entry = read(log, link.wanted(released_), bytes, most)) {
+    if (link.is_held() && has_message_for(position, *entry->payload)) {
+      link.hold_at_message();
+      break;
+    }
     bool dated = false;
     std::optional<Time> newest;
     history::scan_batch(*entry->payload, [&](const history::Emit& emit) {

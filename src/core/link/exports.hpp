@@ -59,6 +59,7 @@ class Exports {
   /// `newest` is the entry's, once it has been needed.
   void add_message(Index index, ByteView batch, std::optional<Time>& newest, Route route,
                    const history::Emit& emit);
+  [[nodiscard]] bool has_message_for(std::uint32_t link, ByteView batch) const;
   [[nodiscard]] Time newest_in(ByteView batch) const;
   /// Defers, unread, the entries after `index` that are known to be stale.
   void leap(Outbound& link, Index index);

@@ -74,7 +74,7 @@ void Outbound::receive(WorkerAddress from, Subscribe subscribe, const storage::L
   receiver_ = from;
   session_ = subscribe.session;
   receiver_full_.reset();
-  live_ = false;
+  live_ = held_at_message_ = false;
   serial_ = bytes_sent_ = bytes_acknowledged_ = bytes_at_repayment_ = 0;
   through_ = std::max({rewinds ? position.committed() : position.index, receipt_.position, receipt_.clear});
   rewound_ = rewinds;
@@ -94,6 +94,7 @@ void Outbound::receive(const Ack& ack, Duration now) {
   arrears_.close_before(ack.closed_before);
   receiver_full_ = ack.full;
   if (is_held()) live_ = false;
+  held_at_message_ &= is_held();
   heard_at_ = now;
 }
 
@@ -128,7 +129,8 @@ void Outbound::finish_repaying(Index index, Duration now) {
 bool Outbound::may_catch_up() const { return is_catching_up() && in_flight() < backlog_window; }
 
 std::optional<Index> Outbound::wanted(Index released) const {
-  if (!may_catch_up() || through_ >= released) return std::nullopt;
+  const bool may_go_on = is_held() ? !held_at_message_ : may_catch_up();
+  if (!may_go_on || through_ >= released) return std::nullopt;
   return through_ + 1;
 }
 

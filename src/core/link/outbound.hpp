@@ -29,6 +29,11 @@ class Outbound {
 
   /// The entry that it is ready to send, if it has a receiver with room.
   [[nodiscard]] std::optional<Index> wanted(Index released) const;
+  /// A full receiver holds back only messages. The link still passes entries that have none for it, or they
+  /// could never be trimmed, and two full shards would keep each other full.
+  [[nodiscard]] bool is_held() const { return receiver_full_ && receiver_full_->holds_link; }
+  /// The wanted entry has a message, so it waits for the end of the hold.
+  void hold_at_message() { held_at_message_ = true; }
   /// It keeps up with the commits, so frontiers can go with its messages.
   [[nodiscard]] bool live() const { return live_; }
   [[nodiscard]] bool is_catching_up() const { return receiver_ && !live_ && !is_held(); }
@@ -89,7 +94,6 @@ class Outbound {
  private:
   [[nodiscard]] bool still_has(const history::LinkPosition& position, const storage::Log& log) const;
   [[nodiscard]] bool has_news() const;
-  [[nodiscard]] bool is_held() const { return receiver_full_ && receiver_full_->holds_link; }
   [[nodiscard]] bool may_catch_up() const;
   [[nodiscard]] std::vector<history::Lead> leads_for(ByteView messages) const;
   void send_parcel(Duration now);
@@ -107,6 +111,7 @@ class Outbound {
   std::optional<WorkerAddress> receiver_;
   SessionId session_;
   bool live_ = false;
+  bool held_at_message_ = false;
   bool rewound_ = false;  // The receiver has yet to be told.
   std::uint64_t serial_ = 0;
   Index through_ = 0;
