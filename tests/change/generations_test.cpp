@@ -56,7 +56,9 @@ TEST_F(Generations, NoneStartsFromABackupThatHasRunElsewhere) {
   for (const char* name : {"backup", "bench"})
     fs::copy(folder_ / "data", folder_ / name, fs::copy_options::recursive);
   up();
-  expect_exit(0, {"up", "counting.toml", "--data=bench", "--nodes=3", "--for=290ms", "--no-realtime"});
+  // A tried log that is not ahead is only set aside. Each run adds a term, so these outdo the one above.
+  for (int run = 0; run < 6; ++run)
+    expect_exit(0, {"up", "counting.toml", "--data=bench", "--nodes=3", "--for=50ms", "--no-realtime"});
 
   restore_node0("bench");
   write_federation("timers.tick.period = \"5ms\"");

@@ -65,9 +65,8 @@ std::optional<std::string> find_refusal(const Disks& disks,
   if (names.empty()) return std::nullopt;
   return fmt::format(
       "no other disk knows the run that wrote the log of {}. If a disk has run elsewhere, as a backup that "
-      "was "
-      "tried out, replace it. If none has, another is old or lost: start the node whose disk is current with "
-      "--vouch",
+      "was tried out, replace it. If none has, another is old or lost: start the node whose disk is current "
+      "with --vouch",
       fmt::join(names, ", nor that of "));
 }
 
