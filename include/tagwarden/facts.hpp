@@ -27,6 +27,9 @@ constexpr std::string_view enumerator_name() {
   return named && std::cmp_equal(+number, Value) ? name : std::string_view{};
 }
 
+/// What stands for the port in the facts of Params. No port can have this name.
+inline constexpr const char* params_as_port = "its Params";
+
 inline constexpr int first_enumerator = -16;
 inline constexpr int enumerators_sought = 256 - first_enumerator;
 
@@ -114,6 +117,7 @@ class FactFinder {
       add((path + " name ").append(names[step]), number);
     }
     if (facts_.size() == before) add(path + " enum", type_name<Enum>());
+    if (!port_.empty() && port_ != params_as_port) add(path + " called", type_name<Enum>());
   }
 
   Facts& facts_;

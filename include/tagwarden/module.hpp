@@ -42,9 +42,6 @@ PortMeanings meanings_of(const std::string& type) {
   return meanings;
 }
 
-/// What stands for the port in the facts of Params. No port can have this name.
-inline constexpr const char* params_as_port = "its Params";
-
 template <class T>
 void find_facts(const std::string& type, Facts& facts) {
   if (type != name_of<T>()) return;

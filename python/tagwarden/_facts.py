@@ -26,6 +26,9 @@ def facts_of(hint: Any, port: str = "") -> Iterator[tuple[str, str, str]]:
             if namesakes[member.name.lower()] == 1:
                 yield port, f"{path} name {member.name.lower()}", number
             yield port, f"{path} spelling {member.name}", number  # Tells mW from MW.
+        if shape.form == Form.member and port not in ("", PARAMS):
+            for topic, sense in further_names(shape.python_type):
+                yield port, f"{path} {topic}", sense
 
 
 def members_of(kind: Any) -> list[Any]:
@@ -33,6 +36,18 @@ def members_of(kind: Any) -> list[Any]:
     listed = list(kind)
     zero = [member for member in kind.__members__.values() if member.value == 0 and member not in listed]
     return listed + zero[:1]
+
+
+def further_names(kind: Any) -> Iterator[tuple[str, str]]:
+    """What else the other end of a connection may call the enum's numbers."""
+    yield "called", kind.__name__
+    listed = {member.name for member in members_of(kind)}
+    for name, member in kind.__members__.items():
+        number = str(int(member.value))
+        if member.name not in listed:  # A mask goes by its number, so that new code may widen it.
+            yield f"mask {number}" if name == member.name else f"mask {number} {name}", name
+        elif name not in listed:
+            yield f"alias {name}", number
 
 
 def facts_for_client(hint: Any) -> list[tuple[str, str]]:

@@ -175,8 +175,8 @@ TEST_F(Ends, ThatAnEarlierReleaseConnectedStartOnANewDisk) {
 
 TEST_F(Ends, AClientWithOtherUnitsOrEnumeratorsIsRefused) {
   run(side_by_side, 1, 7);
-  EXPECT_EQ((refusal_to_publish<seconds, Fewer>()),
-            "stays.span unit is 1/1000 s, but in this program it is 1/1 s");
+  EXPECT_THAT((refusal_to_publish<seconds, Fewer>()),
+              HasSubstr("stays.span unit is 1/1000 s, but in this program it is 1/1 s"));
   EXPECT_THAT((refusal_to_publish<milliseconds, Swapped>()), HasSubstr("kind value 0 is charge"));
   // Only the port's second reader knows of that value.
   EXPECT_THAT((refusal_to_publish<milliseconds, WithFine>()), HasSubstr("kind value 2 is gift"));

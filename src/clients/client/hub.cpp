@@ -49,10 +49,11 @@ void check_type(const std::string& port, const Schema& actual, const Schema& exp
 
 void check_facts(const std::string& port, const Facts& actual, const Facts& expected) {
   for (const std::span<const Fact> end : by_port(actual)) {
-    if (const auto found = disagreement(end, expected)) {
-      throw ClientError(fmt::format("{}{} is {}, but in this program it is {}", port, found->subject,
-                                    found->one, found->other));
-    }
+    const std::vector<Disagreement> found = disagreements(end, expected);
+    if (found.empty()) continue;
+    throw ClientError(fmt::format("{}{} is {}, but in this program it is {}. {}", port, found[0].subject,
+                                  found[0].one, found[0].other,
+                                  how_to_agree({"this program's type", expected}, {port, end})));
   }
 }
 
@@ -174,7 +175,7 @@ protocol::Ports Hub::find_ports(protocol::Question question, const Schema* expec
     }
     if (expected == nullptr || checked[port.schema]) continue;
     check_type(port.name, found.schemas[port.schema], *expected);
-    check_facts(port.name, found.facts[port.schema], facts);
+    check_facts(port.name, found.facts[port.schema], with_short_names(facts));
     checked[port.schema] = true;
   }
   return found;

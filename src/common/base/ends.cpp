@@ -1,44 +1,20 @@
 #include "base/ends.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <array>
-#include <limits>
+#include <charconv>
 #include <map>
 #include <set>
+
+#include "base/facts.hpp"
+#include "tagwarden/facts.hpp"
 
 namespace tw {
 namespace {
 
-using Names = std::map<std::string_view, std::string_view>;  // An enum's, by number.
-
-struct Field {
-  std::string_view unit;
-  Names names;
-};
-
-/// By path.
-std::map<std::string_view, Field> fields_in(std::span<const Fact> facts) {
-  std::map<std::string_view, Field> fields;
-  for (const Fact& fact : facts) {
-    const std::string_view path = std::string_view{fact.subject}.substr(0, fact.subject.find(' '));
-    std::string_view topic = std::string_view{fact.subject}.substr(path.size());
-    const auto is_about = [&](std::string_view start) {
-      if (!topic.starts_with(start)) return false;
-      topic.remove_prefix(start.size());
-      return true;
-    };
-    if (is_about(" unit")) {
-      fields[path].unit = fact.sense;
-    } else if (is_about(" value ")) {
-      fields[path].names.try_emplace(topic, fact.sense);
-    } else if (is_about(" spelling ")) {  // Python's other names are in lower case.
-      fields[path].names[fact.sense] = topic;
-    }
-  }
-  return fields;
-}
-
 bool is_capital(char letter) { return letter >= 'A' && letter <= 'Z'; }
+bool is_capital_or_digit(char letter) { return is_capital(letter) || (letter >= '0' && letter <= '9'); }
 
 std::string folded(std::string_view name) {
   std::string letters;
@@ -48,143 +24,239 @@ std::string folded(std::string_view name) {
   return letters;
 }
 
-bool is_digit(char letter) { return letter >= '0' && letter <= '9'; }
-
-bool starts_a_word(std::string_view name, std::size_t place) {
-  const char last = name[place - 1];
-  return last == '_' || (is_capital(name[place]) && !is_capital(last)) ||
-         (is_digit(name[place]) && !is_digit(last));
-}
-
-using Prefixes = std::set<std::string>;  // Folded.
-
-/// Each run of words that a name starts with, short of one that turns the rest into its opposite.
-Prefixes fronts_of(std::string_view name) {
-  constexpr std::array<std::string_view, 6> denials{"not", "no", "non", "un", "dont", "never"};
-  Prefixes fronts;
-  for (std::size_t word = 0, place = 1; place < name.size(); ++place) {
-    if (!starts_a_word(name, place)) continue;
-    if (std::ranges::count(denials, folded(name.substr(word, place - word))) > 0) break;
-    fronts.insert(folded(name.substr(0, place)));
-    word = place;
-  }
-  return fronts;
-}
-
-/// Words that only some names have tell values apart. But a C enum may end in a count, such as `NUM_PATHS`,
-/// so it is enough that most have them, and all whose numbers the other end knows.
-Prefixes prefixes_of(const Names& names, const Names& others) {
-  std::map<std::string, std::pair<std::size_t, std::size_t>> bearers;  // Among all, and among the shared.
-  std::size_t shared = 0;
-  for (const auto& [number, name] : names) {
-    shared += others.count(number);
-    for (const std::string& front : fronts_of(name)) {
-      ++bearers[front].first;
-      bearers[front].second += others.count(number);
-    }
-  }
-  Prefixes prefixes;
-  for (const auto& [front, count] : bearers) {
-    if (2 * count.first > names.size() && count.second == shared) prefixes.insert(front);
-  }
-  return prefixes;
-}
-
-struct Name {
+struct Enumerator {
   std::string_view spelling;
-  std::string letters;
-  Prefixes prefixes;  // What it may be read without, which includes nothing.
-};
-using Enum = std::map<std::string_view, Name>;  // By number.
-
-Enum read_names(const Names& names, const Prefixes& prefixes) {
-  Enum read;
-  for (const auto& [number, spelling] : names) {
-    Name& name = read[number] = {spelling, folded(spelling), {""}};
-    std::ranges::set_intersection(fronts_of(spelling), prefixes,
-                                  std::inserter(name.prefixes, name.prefixes.end()));
-  }
-  return read;
-}
-
-constexpr std::size_t same_but_for_style = 1;
-constexpr std::size_t unrelated = std::numeric_limits<std::size_t>::max();
-
-/// Zero for the same spelling. It grows with the prefixes that must be left out.
-std::size_t distance(const Name& one, const Name& other) {
-  if (one.spelling == other.spelling) return 0;
-  std::size_t least = unrelated;
-  for (const std::string& first : one.prefixes) {
-    for (const std::string& second : other.prefixes) {
-      if (!first.empty() && !second.empty()) continue;  // `OPEN_DOOR` is not `SHUT_DOOR`, nor `kV` `mV`.
-      if (one.letters.compare(first.size(), std::string::npos, other.letters, second.size()) == 0)
-        least = std::min(least, same_but_for_style + first.size() + second.size());
-    }
-  }
-  return least;
-}
-
-/// A name that the other end spells differently, or not at all, for the same number.
-struct Loose {
   std::string_view number;
-  Name name;
-  std::size_t distance = unrelated;
+  bool is_mask = false;  // Of several bits of a Python Flag. It may grow with the flag.
+  std::string letters = folded(spelling);
+  bool needs_spelling = false;  // Another number of its enum has the same letters.
+
+  [[nodiscard]] bool is_named_as(const Enumerator& other) const {
+    return needs_spelling || other.needs_spelling ? spelling == other.spelling : letters == other.letters;
+  }
 };
 
-std::vector<Loose> loose_in(const Enum& names, const Enum& others) {
-  std::vector<Loose> loose;
-  for (const auto& [number, name] : names) {
-    const auto other = others.find(number);
-    const std::size_t apart = other == others.end() ? unrelated : distance(name, other->second);
-    if (apart > 0) loose.push_back({number, name, apart});
+struct Field {
+  std::string_view unit;
+  std::string_view enum_name;
+  std::vector<Enumerator> names;  // A number's own name comes before its aliases.
+  bool is_enum = false;
+  bool is_python = false;
+
+  [[nodiscard]] const Enumerator* find(std::string_view number) const {
+    const auto found = std::ranges::find(names, number, &Enumerator::number);
+    return found == names.end() ? nullptr : &*found;
   }
-  return loose;
+
+  /// One with the same number, if there is any.
+  [[nodiscard]] const Enumerator* find_namesake(const Enumerator& name) const {
+    const Enumerator* found = nullptr;
+    for (const Enumerator& own : names) {
+      if (own.is_named_as(name) && (found == nullptr || own.number == name.number)) found = &own;
+    }
+    return found;
+  }
+
+  [[nodiscard]] bool shares_a_name(const Field& other, std::string_view number) const {
+    return std::ranges::any_of(names, [&](const Enumerator& name) {
+      const Enumerator* namesake = name.number == number ? other.find_namesake(name) : nullptr;
+      return namesake != nullptr && namesake->number == number;
+    });
+  }
+
+  /// C++ tells of its enumerators only in a range.
+  [[nodiscard]] bool may_hide(std::string_view number) const {
+    std::int64_t value = std::numeric_limits<std::int64_t>::max();
+    std::from_chars(number.begin(), number.end(), value);
+    return is_enum && !is_python &&
+           (value < detail::first_enumerator ||
+            value >= detail::first_enumerator + detail::enumerators_sought);
+  }
+};
+using Fields = std::map<std::string_view, Field>;  // By path.
+
+/// A subject such as ".path value 1".
+struct Subject {
+  explicit Subject(std::string_view text) : path(take_word(text)), topic(take_word(text)), item(text) {}
+
+  static std::string_view take_word(std::string_view& text) {
+    const std::string_view word = text.substr(0, text.find(' '));
+    text.remove_prefix(std::min(word.size() + 1, text.size()));
+    return word;
+  }
+
+  std::string_view path;
+  std::string_view topic;
+  std::string_view item;
+};
+
+void add_names_without_k(std::vector<Enumerator>& names) {
+  const auto has_k = [](std::string_view name) {
+    return name.size() > 1 && name[0] == 'k' && is_capital_or_digit(name[1]);
+  };
+  if (!std::ranges::all_of(names, has_k, &Enumerator::spelling)) return;
+  for (const Enumerator& name : std::vector{names}) names.push_back({name.spelling.substr(1), name.number});
 }
 
-/// The `others` are a part of the `whole`.
-std::optional<Disagreement> compare_names(const std::string& path, const Enum& ones, const Enum& others,
-                                          const Enum& whole) {
-  for (const Loose& one : loose_in(ones, others)) {
-    if (one.distance == unrelated && others.contains(one.number)) {
-      return Disagreement{(path + " value ").append(one.number), std::string{one.name.spelling},
-                          std::string{others.at(one.number).spelling}};
+Fields fields_in(std::span<const Fact> facts) {
+  Fields fields;
+  const auto read = [&](std::string_view topic, const auto& take) {
+    for (const Fact& fact : facts) {
+      if (const Subject subject{fact.subject}; subject.topic == topic)
+        take(fields[subject.path], subject.item, std::string_view{fact.sense});
+    }
+  };
+  read("unit", [](Field& field, auto, auto unit) { field.unit = unit; });
+  read("called", [](Field& field, auto, auto name) { field.enum_name = name; });
+  read("enum", [](Field& field, auto, auto) { field.is_enum = true; });
+  read("spelling", [](Field& field, auto name, auto number) {
+    field.is_python = true;
+    field.names.push_back({name, number});
+  });
+  read("value", [](Field& field, auto number, auto name) {
+    field.is_enum = true;
+    if (field.find(number) == nullptr) field.names.push_back({name, number});  // Python's is in lower case.
+  });
+  for (auto& [path, field] : fields) add_names_without_k(field.names);
+  read("mask", [](Field& field, auto item, auto name) {
+    field.names.push_back({name, Subject::take_word(item), true});
+  });
+  read("alias", [](Field& field, auto name, auto number) { field.names.push_back({name, number}); });
+  for (auto& [path, field] : fields) {
+    for (Enumerator& name : field.names) {
+      name.needs_spelling = std::ranges::any_of(field.names, [&](const Enumerator& other) {
+        return other.letters == name.letters && other.number != name.number &&
+               other.spelling != name.spelling;
+      });
     }
   }
-  // `mW` may pass for `MW`, but not if the other end has an `mW` too.
-  const std::vector<Loose> loose = loose_in(ones, whole);
-  for (const Loose& other : loose_in(others, ones)) {
-    for (const Loose& one : loose) {
-      if (distance(one.name, other.name) < std::min(one.distance, other.distance)) {
-        return Disagreement{(path + " name ").append(one.name.spelling), std::string{one.number},
-                            std::string{other.number}};
-      }
-    }
+  return fields;
+}
+
+/// Empty unless `name` starts with those words, in any style.
+std::string_view without_words(std::string_view name, std::string_view words) {
+  const std::string letters = folded(words);
+  for (std::size_t place = 1; place < name.size(); ++place) {
+    const char last = name[place - 1];
+    const bool starts_a_word = last == '_' || (is_capital_or_digit(name[place]) && !is_capital(last));
+    if (starts_a_word && folded(name.substr(0, place)) == letters) return name.substr(place);
   }
-  return std::nullopt;
+  return {};
+}
+
+/// The numbers that both know, and share no name for.
+std::vector<std::string_view> disputed_numbers(const Field& one, const Field& other) {
+  std::vector<std::string_view> numbers;
+  for (const Enumerator& name : one.names) {
+    if (one.find(name.number) == &name && other.find(name.number) != nullptr &&
+        !one.shares_a_name(other, name.number))
+      numbers.push_back(name.number);
+  }
+  std::ranges::sort(numbers, {}, [](std::string_view number) { return std::pair{number.size(), number}; });
+  return numbers;
+}
+
+/// Each name that has another number at the other end, with its namesake there.
+std::set<std::pair<const Enumerator*, const Enumerator*>> disputed_names(const Field& one,
+                                                                         const Field& other) {
+  const auto elsewhere = [](const Enumerator& name, const Field& field) {
+    const Enumerator* found = field.find_namesake(name);
+    return found == nullptr || found->number == name.number || name.is_mask || found->is_mask ? nullptr
+                                                                                              : found;
+  };
+  std::set<std::pair<const Enumerator*, const Enumerator*>> pairs;
+  for (const Enumerator& name : one.names) {
+    if (const Enumerator* namesake = elsewhere(name, other)) pairs.emplace(&name, namesake);
+  }
+  for (const Enumerator& name : other.names) {
+    if (const Enumerator* namesake = elsewhere(name, one)) pairs.emplace(namesake, &name);
+  }
+  return pairs;
+}
+
+/// Empty unless aliases at that end would settle it all.
+std::string aliases_for(const NamedEnd& end, const NamedEnd& other) {
+  Fields others = fields_in(other.facts);
+  std::vector<std::string> enums;
+  std::size_t settled = 0;
+  for (const auto& [path, field] : fields_in(end.facts)) {
+    if (!field.is_python) continue;  // A compiler tells only the first name of a number.
+    std::vector<std::string> aliases;
+    for (const std::string_view number : disputed_numbers(field, others[path]))
+      aliases.push_back(fmt::format("`{} = {}`", others[path].find(number)->spelling, number));
+    settled += aliases.size();
+    if (!aliases.empty())
+      enums.push_back(fmt::format("{} to the enum of {}{}", fmt::join(aliases, ", "), end.name, path));
+  }
+  return settled < disagreements(end.facts, other.facts).size() ? ""
+                                                                : fmt::to_string(fmt::join(enums, ", and "));
 }
 
 }  // namespace
 
-std::optional<Disagreement> disagreement(std::span<const Fact> one, std::span<const Fact> other) {
-  return disagreement(one, other, other);
+Facts with_short_names(Facts declared) {
+  std::ranges::sort(declared);
+  std::set<Fact> facts;
+  for (const Fact& fact : declared) {
+    if (Subject{fact.subject}.topic != "called") facts.insert(fact);
+  }
+  for (const std::span<const Fact> port : by_port(declared)) {
+    for (const auto& [path, field] : fields_in(port)) {
+      if (field.enum_name.empty()) continue;
+      for (const Enumerator& name : field.names) {
+        const Enumerator rest{without_words(name.spelling, field.enum_name)};
+        if (rest.letters.empty() || field.find_namesake(rest) != nullptr) continue;
+        const std::string short_name{rest.spelling};
+        facts.insert(
+            name.is_mask
+                ? Fact{port[0].port, fmt::format("{} mask {} {}", path, name.number, short_name), short_name}
+                : Fact{port[0].port, fmt::format("{} alias {}", path, short_name), std::string{name.number}});
+      }
+    }
+  }
+  return {facts.begin(), facts.end()};
 }
 
-std::optional<Disagreement> disagreement(std::span<const Fact> one, std::span<const Fact> other,
-                                         std::span<const Fact> part) {
-  auto wholes = fields_in(other);
-  const auto others = fields_in(part);
-  for (const auto& [path, field] : fields_in(one)) {
-    const auto found = others.find(path);
-    if (found == others.end()) continue;
-    const std::string_view unit = found->second.unit;
-    if (!field.unit.empty() && !unit.empty() && field.unit != unit)
-      return Disagreement{std::string{path} + " unit", std::string{field.unit}, std::string{unit}};
-    const Names& whole = wholes[path].names;
-    const Prefixes prefixes = prefixes_of(whole, field.names);
-    if (auto names =
-            compare_names(std::string{path}, read_names(field.names, prefixes_of(field.names, whole)),
-                          read_names(found->second.names, prefixes), read_names(whole, prefixes)))
-      return names;
+std::vector<Disagreement> disagreements(std::span<const Fact> one, std::span<const Fact> other) {
+  std::vector<Disagreement> found;
+  const auto add = [&](std::string subject, std::string_view first, std::string_view second) {
+    found.push_back({std::move(subject), std::string{first}, std::string{second}});
+  };
+  Fields others = fields_in(other);
+  for (const auto& [path, ours] : fields_in(one)) {
+    const Field& theirs = others[path];
+    if (!ours.unit.empty() && !theirs.unit.empty() && ours.unit != theirs.unit)
+      add(fmt::format("{} unit", path), ours.unit, theirs.unit);
+    for (const std::string_view number : disputed_numbers(ours, theirs))
+      add(fmt::format("{} value {}", path, number), ours.find(number)->spelling,
+          theirs.find(number)->spelling);
+    for (const auto& [name, namesake] : disputed_names(ours, theirs))
+      add(fmt::format("{} name {}", path, name->spelling), name->number, namesake->number);
+  }
+  return found;
+}
+
+std::string how_to_agree(const NamedEnd& one, const NamedEnd& other) {
+  std::string aliases = aliases_for(one, other);
+  if (aliases.empty()) aliases = aliases_for(other, one);  // NOLINT(readability-suspicious-call-argument)
+  return "Give both the same units, and enumerators of the same names and numbers" +
+         (aliases.empty() ? "" : ". Or, if they mean the same, add the aliases " + aliases);
+}
+
+std::optional<Disagreement> find_unknown_name(std::span<const Fact> client,
+                                              std::span<const std::span<const Fact>> ends) {
+  std::vector<Fields> known;
+  std::ranges::transform(ends, std::back_inserter(known), fields_in);
+  for (const auto& [path, field] : fields_in(client)) {
+    for (const Enumerator& name : field.names) {
+      const auto knows = [&, path = path](Fields& end) {
+        const Field& theirs = end[path];
+        return theirs.find(name.number) != nullptr || theirs.may_hide(name.number) ||
+               (name.is_mask && theirs.find_namesake(name) != nullptr);
+      };
+      if (std::ranges::none_of(known, knows))
+        return Disagreement{fmt::format("{} value {}", path, name.number), std::string{name.spelling}};
+    }
   }
   return std::nullopt;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-// Whether the two ends of a message's way mean the same by its bytes.
+// Whether two ends of a message's way mean the same by its bytes. Each is given by the facts of one port.
 
 #include <optional>
 #include <span>
@@ -9,19 +9,32 @@
 
 namespace tw {
 
+/// Sorts the facts that a program declares. An enum may be renamed, so its own name is dropped. Enumerators
+/// that start with it get an alias without it: `PATH_CLEAR` in `Path` is also `CLEAR`.
+Facts with_short_names(Facts declared);
+
 struct Disagreement {
   std::string subject;  // Such as ".path value 1",
   std::string one;      // and what each end makes of it.
   std::string other;
 };
 
-/// Each has the facts of one port. Only what both know of counts. The ends may be in different languages, so
-/// `too_close` is also `TooClose`, `kTooClose` and `REASON_TOO_CLOSE`, if the whole enum has that prefix.
-std::optional<Disagreement> disagreement(std::span<const Fact> one, std::span<const Fact> other);
+/// Only what both know of counts. They agree on a number if they share a name for it, and no name may have
+/// two numbers. Case and underscores count only where they tell an enum's own names apart, and a `k` that all
+/// its names start with may be left out.
+std::vector<Disagreement> disagreements(std::span<const Fact> one, std::span<const Fact> other);
 
-/// The same, but only a `part` of the other's facts counts.
-std::optional<Disagreement> disagreement(std::span<const Fact> one, std::span<const Fact> other,
-                                         std::span<const Fact> part);
+struct NamedEnd {
+  std::string name;
+  std::span<const Fact> facts;
+};
+
+/// Tells the user how to make ends agree, with the aliases that would do so.
+std::string how_to_agree(const NamedEnd& one, const NamedEnd& other);
+
+/// A number that a client has a name for, in `one`, and none of the `ends` has.
+std::optional<Disagreement> find_unknown_name(std::span<const Fact> client,
+                                              std::span<const std::span<const Fact>> ends);
 
 /// An ingress port with no driver has the facts of the first input that it feeds. Those of another that knows
 /// more are kept beside them, as of a port whose name starts with this.

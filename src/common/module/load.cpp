@@ -7,6 +7,7 @@
 #include <cstring>
 #include <functional>
 
+#include "base/ends.hpp"
 #include "base/error.hpp"
 #include "base/facts.hpp"
 #include "base/installation.hpp"
@@ -30,9 +31,7 @@ class LoadedType final : public abi::Type, public FactSource {
       : type_(std::move(type)),
         source_(std::move(source)),
         meanings_(std::move(meanings)),
-        facts_(std::move(facts)) {
-    std::ranges::sort(facts_);
-  }
+        facts_(with_short_names(std::move(facts))) {}
 
   [[nodiscard]] const abi::TypeInfo& info() const override { return type_->info(); }
   [[nodiscard]] std::unique_ptr<abi::Instance> create(const abi::Identity& identity) const override {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "base/ends.hpp"
 #include "base/facts.hpp"
@@ -102,6 +103,8 @@ class Wiring {
     return found;
   }
 
+  static bool is_for_clients(const Bank& bank) { return bank.ingress && !bank.section.has("driver"); }
+
   [[nodiscard]] bool typed(const Bank& ingress) const {
     return !draft_.type_of(ingress).outputs[0].schema.nodes.empty();
   }
@@ -110,7 +113,7 @@ class Wiring {
     const Bank& sender = *from.end.bank;
     abi::PortInfo& output = draft_.type_of(sender).outputs[from.port];
     const abi::PortInfo& input = draft_.type_of(*to.end.bank).inputs[to.port];
-    if (sender.ingress && !sender.section.has("driver")) {
+    if (is_for_clients(sender)) {
       const bool is_first = !typed(sender);
       if (is_first) output.schema = input.schema;
       std::map<std::string, Facts>& facts = draft_.federation.facts;
@@ -128,41 +131,50 @@ class Wiring {
     if (python && output.schema.nodes == input.schema.nodes &&
         input.schema.nodes[0].kind != Schema::Kind::record)
       return;
-    throw Error(
-        "{}.{} {} {}, but {}.{} takes {}{}", sender.name(), output.name,
-        sender.ingress && !sender.section.has("driver") ? "already feeds an input that takes" : "sends",
-        output.schema.name, to.end.bank->name(), input.name, input.schema.name,
-        output.schema.name == input.schema.name ? " with other fields" : "");
+    throw Error("{}.{} {} {}, but {}.{} takes {}{}", sender.name(), output.name,
+                is_for_clients(sender) ? "already feeds an input that takes" : "sends", output.schema.name,
+                to.end.bank->name(), input.name, input.schema.name,
+                output.schema.name == input.schema.name ? " with other fields" : "");
   }
 
-  void match_facts(const PortEnd& from, const PortEnd& to) {
-    const Bank& sender = *from.end.bank;
-    const std::string& output = draft_.type_of(sender).outputs[from.port].name;
-    const abi::TypeInfo& receiver = draft_.type_of(*to.end.bank);
-    const std::string& input = receiver.inputs[to.port].name;
-    const std::span<const Fact> taken = about(federation_.facts[receiver.name], input);
+  [[nodiscard]] NamedEnd facts_at(const PortEnd& end, Side side) const {
+    const abi::TypeInfo& type = draft_.type_of(*end.end.bank);
+    const std::string& port = (side == Side::input ? type.inputs : type.outputs)[end.port].name;
+    return {fmt::format("{}.{}", end.end.bank->name(), port), about(federation_.facts[type.name], port)};
+  }
+
+  /// A start goes by the federation's table of names instead, which also has those of earlier code.
+  void match_facts(const NamedEnd& reader, const NamedEnd& other, std::string_view relation = {}) const {
+    if (draft_.purpose != Purpose::plan) return;
+    const std::vector<Disagreement> found = disagreements(reader.facts, other.facts);
+    if (found.empty()) return;
+    throw Error("{}{} is {}, but for {}{} it is {}. {}", reader.name, found[0].subject, found[0].one,
+                other.name, relation, found[0].other, how_to_agree(reader, other));
+  }
+
+  void add_further_reader(const Bank& sender, const NamedEnd& reader) {
     Facts& known = federation_.facts[draft_.type_of(sender).name];
-    const bool by_clients = sender.ingress && !sender.section.has("driver");
-    bool adds_something = !taken.empty();
-    for (const std::span<const Fact> sent : by_clients ? by_port(known) : std::vector{about(known, output)}) {
-      adds_something &= !std::ranges::includes(sent, taken, {}, &Fact::subject, &Fact::subject);
-      const auto found = draft_.purpose == Purpose::plan ? disagreement(sent, taken) : std::nullopt;
-      if (!found) continue;
-      throw Error(
-          "{}{} is {}, but {} {}. Give both the same units, and enumerators of the same names and numbers",
-          fmt::format("{}.{}", to.end.bank->name(), input), found->subject, found->other,
-          by_clients ? fmt::format("{} already feeds an input where it is", sender.name())
-                     : fmt::format("for {}.{} it is", sender.name(), output),
-          found->one);
-    }
-    if (!by_clients || !adds_something) return;
+    if (std::ranges::includes(about(known, "out"), reader.facts, {}, &Fact::subject, &Fact::subject)) return;
     Facts more;
-    for (const Fact& fact : taken) {
+    for (const Fact& fact : reader.facts) {
       if (!module::marks_a_dict(fact))
-        more.push_back(
-            {fmt::format("{}{}.{}", further_reader, receiver.name, input), fact.subject, fact.sense});
+        more.push_back({fmt::format("{}{}", further_reader, reader.name), fact.subject, fact.sense});
     }
     known = with_other_subjects(known, more);
+  }
+
+  /// The sender may have no name for a number, so those that read one message must agree with each other.
+  void match_other_readers(const Bank& sender, const Connection& connection, const NamedEnd& reader) {
+    if (reader.facts.empty()) return;
+    // Clients have one type for all of a bank's ports.
+    const FederateId member = is_for_clients(sender) ? none : connection.from;
+    auto& readers = readers_[{&sender, member, connection.output, connection.output_slot}];
+    if (readers.contains(reader.facts.data())) return;
+    for (const auto& [facts, other] : readers) {
+      if (compared_readers_.emplace(facts, reader.facts.data()).second)
+        match_facts(reader, other, fmt::format(", which {} also feeds,", sender.name()));
+    }
+    readers.emplace(reader.facts.data(), reader);
   }
 
   [[nodiscard]] const std::vector<std::string>* meanings_of(const Bank& bank,
@@ -175,7 +187,7 @@ class Wiring {
                       const abi::PortInfo& input) {
     const std::vector<std::string>* taken = meanings_of(receiver, input);
     if (taken == nullptr) return;
-    const bool by_clients = sender.ingress && !sender.section.has("driver");
+    const bool by_clients = is_for_clients(sender);
     const std::vector<std::string>* sent =
         by_clients ? client_meanings_.try_emplace(&sender, taken).first->second : meanings_of(sender, output);
     if (sent == nullptr || *sent == *taken) return;
@@ -225,7 +237,10 @@ class Wiring {
   void expand(const Section& section, const PortEnd& from, const PortEnd& to) {
     if (too_many_) throw AlreadyReported{};
     match_types(from, to);
-    match_facts(from, to);
+    const Bank& sender = *from.end.bank;
+    const NamedEnd reader = facts_at(to, Side::input);
+    if (!is_for_clients(sender)) match_facts(reader, facts_at(from, Side::output));
+    if (is_for_clients(sender)) add_further_reader(sender, reader);
     std::array ends{from.end, to.end};
     const Rows rows = pair_ends(section, ends);
     const std::size_t total = federation_.connections.size() + rows.count;
@@ -242,7 +257,9 @@ class Wiring {
                                   .location = location};
       const bool left_out = connection.from == none || connection.to == none ||
                             (from.slot && options.slot.find(item) == nullptr);
-      if (!left_out) add(connection, options, item);
+      if (left_out) continue;
+      add(connection, options, item);
+      match_other_readers(sender, federation_.connections.back(), reader);
     }
   }
 
@@ -313,6 +330,10 @@ class Wiring {
 
   Draft& draft_;
   std::map<const Bank*, const std::vector<std::string>*> client_meanings_;  // Of each port's first receiver.
+  /// By sender, output and slot. A type's input is known by where its facts are.
+  std::map<std::tuple<const Bank*, FederateId, std::uint16_t, std::uint32_t>, std::map<const Fact*, NamedEnd>>
+      readers_;
+  std::set<std::pair<const Fact*, const Fact*>> compared_readers_;
   Federation& federation_;
   std::vector<abi::Mask> wired_;                                 // The inputs of each federate.
   std::unordered_map<std::uint64_t, std::uint32_t> next_slots_;  // By federate and output.

@@ -125,11 +125,11 @@ std::vector<std::string> misfits_with_other_ends(const Gains& gains, const abi::
     versions.push_back(atlas.facts(other_id));
     const std::span<const Fact> whole = about(facts_of(*catalog.find(gain->first)), port);
     for (const Facts& version : versions) {
-      const auto found = disagreement(about(version, other_port), whole, gained);
-      if (!found) continue;
+      const auto found = disagreements(about(version, other_port), whole);
+      if (found.empty()) continue;
       misfits.push_back(
           fmt::format("type changed: {}, at its connection with {} ({}{} was {}, and is now {})", gain->first,
-                      other.name, other_port, found->subject, found->one, found->other));
+                      other.name, other_port, found[0].subject, found[0].one, found[0].other));
       return;
     }
   };

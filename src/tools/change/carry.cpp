@@ -87,7 +87,7 @@ Plan with_facts_of_senders(Plan plan, const Atlas& after) {
       const std::string& output = sender.outputs[source.output].name;
       if (!seen.insert({type.name, new_type, input, sender.name, output}).second) continue;
       const std::span<const Fact> said = about(atlas.facts(source.sender), output);
-      if (heir == none || !disagreement(said, about(after.facts(heir), input))) continue;
+      if (heir == none || disagreements(said, about(after.facts(heir), input)).empty()) continue;
       Facts sent;
       for (const Fact& fact : said) sent.push_back({input, fact.subject, fact.sense});
       heard[type.name] = with_other_subjects(heard[type.name], sent);
