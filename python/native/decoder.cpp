@@ -1,5 +1,3 @@
-#include <fmt/format.h>
-
 #include "native/layout.hpp"
 #include "tagwarden/codec.hpp"
 
@@ -148,25 +146,29 @@ class Decoder {
     // A state may have items that take no bytes. Its count is not a stranger's.
     if (!exact && shape.kind == Kind::list && count > in_.size())
       throw DecodeError("a list is longer than its bytes");
-    if (shape.form == Form::mapping) {
-      py::object entries = py::dict{};
-      for (std::size_t i = 0; i < count; ++i) {
-        const py::object key = read(child.children[0]);
-        entries[key] = read(child.children[1]);
-        if (!exact && py::len(entries) == i) refuse_repeated(key);
-      }
-      return entries;
-    }
+    if (shape.form == Form::mapping) return read_mapping(child, count);
     py::list items;
     for (std::size_t i = 0; i < count; ++i) items.append(read(child));
     return shape.form == Form::tuple ? owned(PyList_AsTuple(items.ptr())) : py::object{items};
   }
 
-  [[noreturn]] static void refuse_repeated(const py::object& key) {
-    throw DecodeError(
-        fmt::format("the message has the key {:.100} twice, which a dict cannot hold: take it as a list of "
-                    "records with a `key` and a `value`",
-                    std::string{py::repr(key)}));
+  py::object read_mapping(const Shape& entry, std::size_t count) {
+    py::object mapping = py::dict{};
+    std::optional<py::list> entries;  // All of them, once a key has come twice.
+    for (std::size_t i = 0; i < count; ++i) {
+      const py::object key = read(entry.children[0]);
+      const py::object value = read(entry.children[1]);
+      if (exact) {
+        mapping[key] = value;
+      } else if (!entries) {
+        if (PyDict_SetDefault(mapping.ptr(), key.ptr(), value.ptr()) == nullptr)
+          throw py::error_already_set();
+        if (py::len(mapping) == i) entries = py::list{mapping.attr("items")()};
+      }
+      if (entries) entries->append(py::make_tuple(key, value));
+    }
+    if (!entries) return mapping;
+    return py::module_::import("tagwarden._repeated_keys").attr("RepeatedKeys")(*entries);
   }
 
   /// No constructor runs, so nothing but the bytes decides what comes out.

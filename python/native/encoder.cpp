@@ -226,8 +226,8 @@ class Encoder {
   }
 
   void write_items(const Shape& shape, py::handle value) {
-    if (exact || shape.form == Form::mapping) require_container(shape, value);
     if (shape.form == Form::mapping) return write_mapping(shape, value);
+    if (exact) require_container(shape, value);
     if (write_buffer(shape, value)) return;
     if (exact && shape.form == Form::view)
       throw Misfit{true, "expected a read-only memoryview of the declared numbers"};
@@ -246,16 +246,26 @@ class Encoder {
   }
 
   void write_mapping(const Shape& shape, py::handle value) {
+    if (!exact && !PyDict_CheckExact(value.ptr()) &&
+        py::isinstance(value, py::module_::import("tagwarden._repeated_keys").attr("RepeatedKeys"))) {
+      write_count(shape, py::len(value));
+      for (const py::handle entry : value.attr("items")())
+        write_entry(shape.children[0], entry[py::int_{0}], entry[py::int_{1}]);
+      return;
+    }
+    require_container(shape, value);
     const py::dict entries = owned(PyDict_Copy(value.ptr()));
     write_count(shape, entries.size());
-    for (const auto& [key, item] : entries) {
-      try {
-        write(shape.children[0].children[0], key);
-        write(shape.children[0].children[1], item);
-      } catch (Misfit& misfit) {
-        misfit.path.insert(0, fmt::format("[{}]", std::string{py::repr(key)}));
-        throw;
-      }
+    for (const auto& [key, item] : entries) write_entry(shape.children[0], key, item);
+  }
+
+  void write_entry(const Shape& entry, py::handle key, py::handle item) {
+    try {
+      write(entry.children[0], key);
+      write(entry.children[1], item);
+    } catch (Misfit& misfit) {
+      misfit.path.insert(0, fmt::format("[{}]", std::string{py::repr(key)}));
+      throw;
     }
   }
 

@@ -164,9 +164,15 @@ class MessageTest(unittest.TestCase):
         self.assertTrue(clash("mW", "MW mW"))
 
     def test_a_key_that_comes_twice_is_not_passed_over(self):
-        pairs = codec_of(list[tuple[float, int]]).encode([(0.0, 1000), (-0.0, 5)])
-        with self.assertRaisesRegex(tw.DecodeError, "the key -0.0 twice"):
-            codec_of(dict[float, int]).decode(pairs)
+        entries = [(0.0, 1000), (1.0, 7), (-0.0, 5), (2.0, 9)]
+        pairs = codec_of(list[tuple[float, int]]).encode(entries)
+        fees = codec_of(dict[float, int]).decode(pairs)
+        self.assertEqual((list(fees.items()), sum(fees.values()), len(fees)), (entries, 1021, 4))
+        self.assertEqual((fees[1.0], fees.get(3.0), 0.0 in fees), (7, None, True))
+        self.assertNotEqual(fees, dict(entries))
+        for choose_one in (lambda: fees[0.0]), (lambda: fees.get(0.0)), (lambda: dict(fees)):
+            self.assertRaisesRegex(tw.DecodeError, "the key 0.0 twice", choose_one)
+        self.assertEqual(codec_of(dict[float, int]).encode(fees), pairs)
 
     def test_a_list_that_nobody_could_read_is_refused(self):
         with self.assertRaisesRegex(ValueError, "send their count"):
