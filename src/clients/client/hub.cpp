@@ -1,10 +1,10 @@
 #include "client/hub.hpp"
 
-#include "base/ends.hpp"
 #include "base/error.hpp"
 #include "base/facts.hpp"
 #include "base/text.hpp"
 #include "client/fork_guard.hpp"
+#include "client/known_names.hpp"
 #include "trust/thread_state.hpp"
 
 namespace tw::client {
@@ -45,16 +45,6 @@ void check_type(const std::string& port, const Schema& actual, const Schema& exp
   throw ClientError(fmt::format(
       "{} carries {}, which does not have the shape of this program's {}{}", port, actual.name, expected.name,
       named ? fmt::format(" (they differ at the field \"{}\")", theirs->field) : ""));
-}
-
-void check_facts(const std::string& port, const Facts& actual, const Facts& expected) {
-  for (const std::span<const Fact> end : by_port(actual)) {
-    const std::vector<Disagreement> found = disagreements(end, expected);
-    if (found.empty()) continue;
-    throw ClientError(fmt::format("{}{} is {}, but in this program it is {}. {}", port, found[0].subject,
-                                  found[0].one, found[0].other,
-                                  how_to_agree({"this program's type", expected}, {port, end})));
-  }
 }
 
 }  // namespace
@@ -166,8 +156,9 @@ Expected Hub::ask(protocol::Question question) {
   throw ClientError(unknown != nullptr ? unknown->reason : "a node gave an answer of the wrong kind");
 }
 
-protocol::Ports Hub::find_ports(protocol::Question question, const Schema* expected, const Facts& facts) {
-  auto found = ask<protocol::Ports>(std::move(question));
+protocol::Ports Hub::find_ports(const protocol::Question& question, const Schema* expected,
+                                const Facts& facts) {
+  auto found = ask<protocol::Ports>(question);
   std::vector<bool> checked(std::min(found.schemas.size(), found.facts.size()));
   for (const protocol::PortEntry& port : found.ports) {
     if (port.shard >= topology().shards.size() || port.schema >= checked.size()) {
@@ -175,9 +166,9 @@ protocol::Ports Hub::find_ports(protocol::Question question, const Schema* expec
     }
     if (expected == nullptr || checked[port.schema]) continue;
     check_type(port.name, found.schemas[port.schema], *expected);
-    check_facts(port.name, found.facts[port.schema], with_short_names(facts));
     checked[port.schema] = true;
   }
+  if (expected != nullptr) require_known_names(*this, question, found, facts);
   return found;
 }
 

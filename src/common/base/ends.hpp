@@ -36,8 +36,4 @@ std::string how_to_agree(const NamedEnd& one, const NamedEnd& other);
 std::optional<Disagreement> find_unknown_name(std::span<const Fact> client,
                                               std::span<const std::span<const Fact>> ends);
 
-/// An ingress port with no driver has the facts of the first input that it feeds. Those of another that knows
-/// more are kept beside them, as of a port whose name starts with this.
-inline constexpr std::string_view further_reader = "what it feeds to ";
-
 }  // namespace tw

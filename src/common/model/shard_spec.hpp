@@ -133,6 +133,8 @@ struct ShardSpec {
     return type < facts.size() ? facts[type] : unknown;
   }
 
+  /// For a node that has a copy.
+  [[nodiscard]] bool may_be_led_by(NodeId node) const { return !pinned || copies.front().node == node; }
   [[nodiscard]] bool runs_python() const { return std::ranges::any_of(types, &abi::TypeInfo::python); }
   /// Between a leader's messages to a follower that has nothing to save.
   [[nodiscard]] Duration heartbeat() const { return std::chrono::milliseconds{realtime ? 10 : 50}; }

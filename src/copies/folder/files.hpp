@@ -17,7 +17,8 @@ inline constexpr const char* lock_file = "tagwarden-lock";  // Made first: it cl
 inline constexpr const char* frozen_file = "frozen";        // A change has read it, so it must not run on.
 inline constexpr const char* drained_file = "drained";
 inline constexpr const char* superseded_file = "superseded";
-inline constexpr const char* facts_file = "facts";
+inline constexpr const char* facts_file = "facts";  // Only format 3 wrote it.
+inline constexpr const char* claims_file = "claims";
 inline constexpr const char* code_directory = "code";
 // In the directory of a log that the federation was created with, before and after it is first opened.
 inline constexpr const char* unstarted_file = "unstarted";

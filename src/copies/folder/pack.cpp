@@ -13,7 +13,7 @@ fs::path part_file(const fs::path& pack, const std::string& node_name) {
 
 }  // namespace
 
-std::uint64_t fingerprint(const Plan& plan) {
+std::uint64_t fingerprint_without_names(const Plan& plan) {
   Cluster cluster = plan.cluster;
   for (NodeSpec& node : cluster.nodes) node = {.name = node.name, .threads = node.threads};
   std::vector<Budget> budgets = plan.budgets;
@@ -28,7 +28,6 @@ std::uint64_t fingerprint(const Plan& plan) {
       federate.time_limit = {};
       federate.row = {};
     }
-    // The facts are left out, since they may grow with new code.
     Bytes covered;
     for_each_stored_field(shard, 2, [&](const auto& field) { encode(covered, field); });
     sum = storage::checksum(covered, sum);
@@ -36,6 +35,19 @@ std::uint64_t fingerprint(const Plan& plan) {
   cover(plan.placements);
   cover(budgets);
   cover(plan.plain_math);
+  return sum;
+}
+
+// A node runs the plan's names without asking, so no folder may be made with others.
+std::uint64_t fingerprint(const Plan& plan) {
+  std::uint64_t sum = fingerprint_without_names(plan);
+  for (const ShardSpec& shard : plan.shards) {
+    for (const Facts& facts : shard.facts) {
+      for (const Fact& fact : facts) {
+        if (!fact.port.empty()) sum = storage::checksum(to_bytes(fact), sum);
+      }
+    }
+  }
   return sum;
 }
 

@@ -35,6 +35,8 @@ struct Kit {
 /// Covers all of the plan but what may change: hosts, ports, time limits, the marks of rows and the places in
 /// its files.
 std::uint64_t fingerprint(const Plan& plan);
+/// It leaves out the units and enumerators of ports too.
+std::uint64_t fingerprint_without_names(const Plan& plan);
 
 class Packer {
  public:

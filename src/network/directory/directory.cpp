@@ -5,7 +5,6 @@
 #include <numeric>
 #include <unordered_map>
 
-#include "base/ends.hpp"
 #include "base/error.hpp"
 #include "base/overloaded.hpp"
 #include "config/pattern.hpp"
@@ -53,6 +52,8 @@ void check_length(std::string_view pattern) {
 /// Gathers ports, and each of their types once.
 class PortList {
  public:
+  explicit PortList(const NameTable& table) : table_(table) {}
+
   /// Adds the outputs of a federate that `output` names, or all of them.
   void add_outputs(const ShardSpec& shard, std::uint32_t federate, const std::optional<Indexed>& output) {
     count_match();
@@ -100,7 +101,7 @@ class PortList {
     const FederateSpec& spec = shard.federates[federate];
     const abi::TypeInfo& type = shard.types[spec.type];
     protocol::PortEntry entry{.shard = shard.id, .federate = federate, .channel = channel};
-    entry.schema = schema_number(type.outputs[port], shard.planned_facts(spec.type));
+    entry.schema = schema_number(type.name, type.outputs[port]);
     if (type.kind == abi::Kind::ingress) {
       entry.name = spec.name;
       entry.ingress = spec.ingress.client_tags ? protocol::Ingress::client_tags : protocol::Ingress::stamped;
@@ -110,14 +111,11 @@ class PortList {
     ports_.ports.push_back(std::move(entry));
   }
 
-  std::uint32_t schema_number(const abi::PortInfo& output, const Facts& of_its_type) {
+  std::uint32_t schema_number(const std::string& type, const abi::PortInfo& output) {
     const auto [known, added] = schema_numbers_.try_emplace(&output.schema);
     std::uint32_t& number = known->second;
     if (!added) return number;
-    Facts facts;
-    std::ranges::copy_if(of_its_type, std::back_inserter(facts), [&](const Fact& fact) {
-      return fact.port == output.name || fact.port.starts_with(further_reader);
-    });
+    Facts facts = table_.for_clients(type, output.name);
     for (; number < ports_.schemas.size(); ++number) {
       if (ports_.schemas[number] == output.schema && ports_.facts[number] == facts) return number;
     }
@@ -126,6 +124,7 @@ class PortList {
     return number;
   }
 
+  const NameTable& table_;
   protocol::Ports ports_;
   std::map<const Schema*, std::uint32_t> schema_numbers_;
   std::size_t matches_ = 0;
@@ -206,7 +205,7 @@ std::vector<FederateId> Directory::select(std::string_view pattern) {
 }
 
 protocol::Ports Directory::find_ports(const std::vector<std::string>& patterns) {
-  PortList list;
+  PortList list{table_};
   for (const std::string_view pattern : patterns) {
     check_length(pattern);
     const std::size_t dot = find_output_dot(pattern);
@@ -234,7 +233,7 @@ protocol::Ports Directory::find_subscriber(const std::string& name) const {
   for (const ShardSpec& shard : plan_.shards) {
     for (const SubscriberSpec& subscriber : shard.subscribers) {
       if (subscriber.name == name) {
-        PortList list;
+        PortList list{table_};
         list.add_channel(shard, subscriber.channel);
         return list.take();
       }

@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "model/plan.hpp"
+#include "model/name_table.hpp"
 #include "protocol/directory.hpp"
 
 namespace tw::directory {
@@ -19,6 +19,8 @@ class Directory {
 
   /// A bad question gets an Unknown. Exit gets Exiting, and acting on it is up to the caller.
   protocol::Answer answer(const protocol::Question& question);
+  /// Ports have these names too from now on.
+  void add_claims(std::span<const TypeFacts> claims) { table_.add(claims); }
 
  private:
   struct Names;
@@ -30,6 +32,7 @@ class Directory {
   std::vector<FederateId> select(std::string_view pattern);
 
   const Plan& plan_;
+  NameTable table_{plan_};
   std::size_t may_step_over_ = 0;  // Keys that the ranges of this question may still pass by.
   std::unique_ptr<Names> names_;   // Built at the first question, since most nodes are never asked one.
 };

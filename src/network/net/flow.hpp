@@ -21,7 +21,7 @@ inline bool may_take_detour(Flow flow) {
   using Kind = shard::Envelope::Kind;
   const auto kind = static_cast<Kind>(flow >> 56U);
   return kind == Kind::link_control || kind == Kind::parcel || kind == Kind::stop_question ||
-         kind == Kind::stop_answer;
+         kind == Kind::stop_answer || kind == Kind::claim || kind == Kind::claims;
 }
 
 }  // namespace tw::net

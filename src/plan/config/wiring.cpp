@@ -152,17 +152,6 @@ class Wiring {
                 other.name, relation, found[0].other, how_to_agree(reader, other));
   }
 
-  void add_further_reader(const Bank& sender, const NamedEnd& reader) {
-    Facts& known = federation_.facts[draft_.type_of(sender).name];
-    if (std::ranges::includes(about(known, "out"), reader.facts, {}, &Fact::subject, &Fact::subject)) return;
-    Facts more;
-    for (const Fact& fact : reader.facts) {
-      if (!module::marks_a_dict(fact))
-        more.push_back({fmt::format("{}{}", further_reader, reader.name), fact.subject, fact.sense});
-    }
-    known = with_other_subjects(known, more);
-  }
-
   /// The sender may have no name for a number, so those that read one message must agree with each other.
   void match_other_readers(const Bank& sender, const Connection& connection, const NamedEnd& reader) {
     if (reader.facts.empty()) return;
@@ -240,7 +229,6 @@ class Wiring {
     const Bank& sender = *from.end.bank;
     const NamedEnd reader = facts_at(to, Side::input);
     if (!is_for_clients(sender)) match_facts(reader, facts_at(from, Side::output));
-    if (is_for_clients(sender)) add_further_reader(sender, reader);
     std::array ends{from.end, to.end};
     const Rows rows = pair_ends(section, ends);
     const std::size_t total = federation_.connections.size() + rows.count;

@@ -2,7 +2,6 @@
 
 #include "base/error.hpp"
 #include "net/listener.hpp"
-#include "node/gains.hpp"
 
 namespace tw::node {
 namespace {
@@ -81,10 +80,15 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool
       return clients_.send(client, to_bytes(find(*asked)));
     if (const auto* stated = std::get_if<protocol::StateAddress>(&question))
       return clients_.send(client, to_bytes(hear(*stated)));
-    if (std::holds_alternative<protocol::GetFacts>(question))
-      return clients_.send(client, to_bytes(protocol::Answer{protocol::NotedFacts{setup_.facts}}));
+    // These are read first, so that the names are at least as new.
+    const bool has_all_names = has_all_names_;
+    const bool is_claiming = !setup_.names.claimant().is_settled();
     std::optional<protocol::NodeStatus> own = controls_.answer(question);
     answer = own ? std::move(*own) : directory().answer(question);
+    if (auto* ports = std::get_if<protocol::Ports>(&answer)) {
+      ports->has_all_names = has_all_names;
+      ports->is_claiming_names = is_claiming;
+    }
     if (auto* overview = std::get_if<protocol::Overview>(&answer)) {
       for (NodeId node = 0; node < overview->nodes.size(); ++node) {
         overview->nodes[node].host = nodes_.at(node).host;
@@ -120,7 +124,9 @@ protocol::Answer DirectoryServer::hear(const protocol::StateAddress& stated) {
 }
 
 directory::Directory& DirectoryServer::directory() {
-  if (!directory_) directory_.emplace(plan_.emplace(with_gains(setup_.load_plan(), setup_.facts)));
+  if (!directory_) directory_.emplace(plan_.emplace(setup_.load_plan()));
+  if (const auto claims = setup_.names.claimant().committed(); std::exchange(claims_, claims) != claims)
+    directory_->add_claims(*claims);
   return *directory_;
 }
 

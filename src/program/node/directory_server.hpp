@@ -28,6 +28,8 @@ class DirectoryServer {
   void pass_on(net::Stream stream, ShardId shard, net::Transport& worker);
   /// Clients are told of that node's address from now on. Any thread may call it.
   void note_address(NodeId node, std::string host, std::uint16_t port);
+  /// The node leads the shard that keeps the table of names, or has ceased to. Any thread may call it.
+  void set_has_all_names(bool has) { has_all_names_ = has; }
 
  private:
   void on_frame(net::ClientTable::Id client, ByteView frame, bool operates);
@@ -46,6 +48,8 @@ class DirectoryServer {
   std::map<NodeId, protocol::NodeEntry> unlinked_;        // No client but an operator calls these.
   std::optional<Plan> plan_;
   std::optional<directory::Directory> directory_;
+  std::shared_ptr<const shard::Claims> claims_;  // Those that it has been given.
+  std::atomic<bool> has_all_names_ = false;
   std::optional<Permits> permits_;
   bool quitting_ = false;
   std::jthread thread_;

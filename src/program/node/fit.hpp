@@ -4,30 +4,21 @@
 // say the same, so that an edit is never silently ignored.
 
 #include <filesystem>
-#include <functional>
 #include <span>
 #include <vector>
 
-#include "base/facts.hpp"
-#include "folder/data_folder.hpp"
 #include "model/plan.hpp"
 #include "tagwarden/abi.hpp"
 
 namespace tw::node {
+
+std::string describe_misfits(std::span<const std::string> misfits, const std::string& what);
 
 /// Throws Error if they differ.
 void require_fit(const Cluster& cluster, const Cluster& before);
 /// Loads modules. Throws Error if their types are not those of these shards.
 abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
                                  std::span<const ShardSpec> shards);
-
-/// Any kept version may still run, or have sent what waits. So what a type adds to the plan's facts must
-/// agree with every version of it, and of the other ends of its connections. Call it before the catalog's
-/// modules are kept, so that refused code bars no rollback. The node may have missed a version, so it
-/// calls `ask_others` about what is new to it. Throws Error.
-void require_fit_with_kept(const abi::Catalog& catalog, std::span<const ShardSpec> shards,
-                           const folder::DataFolder& folder,
-                           const std::function<std::vector<TypeFacts>()>& ask_others);
 
 struct Code {
   abi::Catalog catalog;

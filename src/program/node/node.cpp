@@ -55,6 +55,7 @@ class Node final : Overseer {
   std::optional<std::string> route(const protocol::Hello& hello, net::Stream& stream);
   void await_signal();
   void tick();
+  void review_names();
   void tell(const Bulletin& bulletin);
   void tell_counters();
   void tell_of_correction();
@@ -157,6 +158,7 @@ std::optional<int> Node::run() {
 
   while (!leaving_ || running_workers_ > 0) loop_.turn(forever);
 
+  review_names();
   tell_counters();
   drivers_->request_stop();
   if (!fail_safes_.stop_devices(time_to_quit)) exit_without("a fail-safe that is stuck", failure_code());
@@ -175,9 +177,10 @@ std::optional<int> Node::run() {
 }
 
 void Node::open_shards() {
-  const Surroundings surroundings{options_,      setup_.station, fail_safes_.catalog(), setup_.faults,
-                                  setup_.folder, *this,          containment_,          setup_.legend,
-                                  *setup_.codes, setup_.clock,   setup_.stops};
+  const Surroundings surroundings{
+      options_,     setup_.station, fail_safes_.catalog(), setup_.faults, setup_.folder,
+      *this,        containment_,   setup_.legend,         *setup_.codes, setup_.names.claimant(),
+      setup_.clock, setup_.stops};
   for (const ShardSpec& spec : setup_.shards) {
     const std::uint32_t number =
         std::ranges::find(spec.copies, setup_.station.node, &WorkerAddress::node)->worker;
@@ -263,11 +266,21 @@ void Node::tick() {
   tell_counters();
   tell_of_correction();
   if (herald_) herald_->poll();
+  review_names();
   // One node sees an agreed stop through, unless the process that started the nodes does.
   if (options_.stop_at && !options_.status_fd && leads_first_shard_ && setup_.now() > *options_.stop_at) {
     coordinate_stop(Tag{*options_.stop_at});
   }
   after(100ms, [this] { tick(); });
+}
+
+void Node::review_names() {
+  const std::optional<std::string> refusal = setup_.names.poll();
+  if (!refusal || leaving_) return;
+  spdlog::error("{}", *refusal);
+  failed_ = true;
+  stay_down();
+  retire();
 }
 
 void Node::tell(const Bulletin& bulletin) {
@@ -366,6 +379,7 @@ void Node::worker_ended(std::optional<std::string> failure) {
 }
 
 void Node::shard_serving(ShardId shard, bool serving) {
+  if (shard == setup_.stops.decider) directory_.set_has_all_names(serving);
   if (shard == 0) loop_.post([this, serving] { leads_first_shard_ = serving; });
 }
 

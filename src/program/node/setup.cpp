@@ -3,11 +3,9 @@
 #include <malloc.h>
 
 #include "config/load.hpp"
-#include "folder/grown_facts.hpp"
 #include "net/listener.hpp"
 #include "node/arithmetic.hpp"
 #include "node/fit.hpp"
-#include "node/gains.hpp"
 #include "node/identity.hpp"
 #include "node/logging.hpp"
 #include "os/system_clock.hpp"
@@ -23,9 +21,8 @@ std::optional<LastStart> last_start_of(const containment::Legacy& legacy) {
 }
 
 void warn_of_fallback(std::string_view what, const std::exception& refusal) {
-  spdlog::warn(
-      "nobody asked for this restart, so it keeps the {} that it had. Any other start would fail: {}", what,
-      refusal.what());
+  spdlog::warn("nobody asked for this restart, so it keeps the {} that it had. The files are refused: {}",
+               what, refusal.what());
 }
 
 Cluster choose_cluster(const Options& options, const std::optional<LastStart>& last) {
@@ -82,7 +79,7 @@ void warn_if_out_of_reach(const std::string& listen_host, const Cluster& cluster
   }
 }
 
-Code load_code(const Options& options, const Setup& setup, const Cluster& planned) {
+Code load_code(const Options& options, Setup& setup, const Cluster& planned) {
   Code code;
   if (options.federation.empty()) {
     require_fit(setup.station.cluster, planned);
@@ -91,19 +88,22 @@ Code load_code(const Options& options, const Setup& setup, const Cluster& planne
     code = load_fitting(options.federation, setup.station.cluster, setup.folder.load_plan(),
                         std::ranges::any_of(setup.shards, &ShardSpec::runs_python));
   }
-  require_fit_with_kept(code.catalog, setup.shards, setup.folder,
-                        [&] { return ask_for_facts(setup.station); });
+  setup.names.claim(code.catalog, setup.shards, setup.station.node);
+  if (setup.last_start && !setup.names.claimant().may_run_all())
+    throw Error("the modules have new enumerators, which only `restart` or a start by hand may add");
   folder::keep_code(setup.folder, code.catalog);
   return code;
 }
 
-Code choose_code(const Options& options, const Setup& setup, const Cluster& planned) {
+Code choose_code(const Options& options, Setup& setup, const Cluster& planned) {
   try {
     return load_code(options, setup, planned);
   } catch (const std::exception& refusal) {
     if (!setup.last_start) throw;
     warn_of_fallback("code and time limits", refusal);
-    return {load_again(setup.last_start->modules, setup.folder.path()), setup.last_start->time_limits};
+    Code code{load_again(setup.last_start->modules, setup.folder.path()), setup.last_start->time_limits};
+    setup.names.claim(code.catalog, setup.shards, setup.station.node);
+    return code;
   }
 }
 
@@ -154,7 +154,6 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
   stops = std::move(part.stops);
   Code code = choose_code(options, *this, part.cluster);
   catalog = std::move(code.catalog);
-  facts = folder::note_facts(folder, catalog);
   if (!code.time_limits.empty()) {
     for (ShardSpec& shard : shards) {
       for (FederateSpec& federate : shard.federates) federate.time_limit = code.time_limits[federate.id];

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/facts.hpp"
 #include "containment/legacy.hpp"
 #include "folder/data_folder.hpp"
 #include "folder/kept_code.hpp"
@@ -8,6 +7,7 @@
 #include "node/clock_record.hpp"
 #include "node/fault.hpp"
 #include "node/last_start.hpp"
+#include "node/names.hpp"
 #include "node/node.hpp"
 #include "os/system_clock.hpp"
 #include "skew/node_clock.hpp"
@@ -37,7 +37,7 @@ struct Setup {
   folder::DataFolder folder;
   std::string listen_host;
   abi::Catalog catalog;
-  std::vector<TypeFacts> facts;  // See folder::noted_facts.
+  Names names{folder};
   std::optional<folder::KeptCode> codes;
   std::vector<ShardSpec> shards;  // Those with a copy on this node.
   std::string name;               // The federation's.

@@ -8,6 +8,7 @@
 #include "node/device_faults.hpp"
 #include "node/fault.hpp"
 #include "node/node.hpp"
+#include "shard/names/claimant.hpp"
 #include "skew/node_clock.hpp"
 
 namespace tw::node {
@@ -44,6 +45,7 @@ struct Surroundings {
   containment::Containment& containment;
   const Legend& legend;
   CodeStore& codes;
+  shard::Claimant& claimant;
   skew::NodeClock& clock;
   const StopPlan& stops;
 };

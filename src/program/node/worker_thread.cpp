@@ -122,6 +122,7 @@ void WorkerThread::add(const StoredCopy& copy) {
                                 .stopped_at = options.stopped_at};
   replica.incidents = copy.incidents.get();
   replica.codes = &around_.codes;
+  replica.claimant = &around_.claimant;
   if (bookmarks_) replica.bookmarks = &*bookmarks_;
   if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
   for (const WorkerAddress holder : copy.spec->copies)

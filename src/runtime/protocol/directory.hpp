@@ -7,7 +7,6 @@
 #include <variant>
 #include <vector>
 
-#include "base/facts.hpp"
 #include "base/ids.hpp"
 #include "history/excerpt.hpp"
 #include "protocol/client_messages.hpp"
@@ -91,11 +90,8 @@ struct StateAddress {
   std::uint16_t port = 0;
 };
 
-/// A node asks this before it starts with an enumerator that is new to it. The answer is NotedFacts.
-struct GetFacts {};
-
 using Question = std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain,
-                              Restart, GetReading, FindNodes, StateAddress, GetFacts>;
+                              Restart, GetReading, FindNodes, StateAddress>;
 
 struct NodeEntry {
   std::string name;
@@ -136,7 +132,9 @@ struct PortEntry {
 struct Ports {
   std::vector<Schema> schemas;
   std::vector<PortEntry> ports;
-  std::vector<Facts> facts;  // For each schema. An ingress port may have those of several readers.
+  std::vector<Facts> facts;        // For each schema. An ingress port may have those of several readers.
+  bool has_all_names = false;      // The node leads the shard that keeps the table of names.
+  bool is_claiming_names = false;  // Its own code has some that are not in there yet.
 };
 
 struct FederateEntry {
@@ -184,17 +182,11 @@ struct Whereabouts {
   std::vector<NodeEntry> nodes;  // In the order asked.
 };
 
-/// Of all the code that the node has started with in this generation.
-struct NotedFacts {
-  std::vector<TypeFacts> types;
-};
-
 /// The question was malformed or named something that does not exist.
 struct Unknown {
   std::string reason;
 };
 
-using Answer =
-    std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading, Whereabouts, NotedFacts>;
+using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading, Whereabouts>;
 
 }  // namespace tw::protocol

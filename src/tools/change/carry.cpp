@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/ends.hpp"
+#include "change/carry_names.hpp"
 #include "change/compare.hpp"
 #include "change/crossing.hpp"
 #include "change/edited_rows.hpp"
@@ -53,23 +54,6 @@ std::vector<std::string> newcomers(const Lineage& lineage) {
   return names;
 }
 
-/// The plan's own may be from before new code, or from a release that had none.
-Plan with_facts_of_last_code(Plan plan, const std::vector<SavedShard>& copies) {
-  for (const SavedShard& copy : copies) {
-    ShardSpec& shard = plan.shards.at(copy.id);
-    shard.facts.resize(shard.types.size());
-    for (std::size_t type = 0; type < copy.facts.size(); ++type) {
-      Facts& facts = shard.facts.at(type);
-      if (shard.types[type].kind != abi::Kind::federate) {
-        facts = with_other_subjects(facts, copy.facts[type]);  // A node may have missed a version.
-      } else if (!copy.facts[type].empty()) {
-        facts = copy.facts[type];
-      }
-    }
-  }
-  return plan;
-}
-
 /// An input may hold a value that only its sender's code has a name for. The sender spells it in its own
 /// style, so a reader that will agree with it is not held to that spelling.
 Plan with_facts_of_senders(Plan plan, const Atlas& after) {
@@ -101,7 +85,6 @@ Plan with_facts_of_senders(Plan plan, const Atlas& after) {
 }
 
 /// A node may have refused such a value for what an earlier version made of it, so the plan must hear of it.
-/// That holds also if the last code has it already: some node may keep a version that never ran.
 std::optional<Edit> find_gained_value(const Lineage& lineage, const Plan& stored) {
   std::set<std::string_view> seen;
   for (FederateId is = 0; is < lineage.after.size(); ++is) {
@@ -132,7 +115,7 @@ std::optional<Edit> find_gained_value(const Lineage& lineage, const Plan& stored
 Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
               const Drops& drops, Shelf& shelf, const std::vector<Index>& carried_pieces) {
   const Atlas new_atlas{after};
-  const Plan before = with_facts_of_senders(with_facts_of_last_code(stored, copies), new_atlas);
+  const Plan before = with_facts_of_senders(with_all_facts(stored, copies), new_atlas);
   const Atlas old_atlas{before};
   const Lineage lineage{old_atlas, new_atlas};
   const std::set<std::string> states = expand(old_atlas, drops.state, false);
@@ -144,7 +127,9 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   review.edits = compare(lineage, Purpose::change);
   if (auto gain = review.edits.empty() ? find_gained_value(lineage, stored) : std::nullopt)
     review.edits = {*gain};
-  if (review.edits.empty() && folder::fingerprint(before) == folder::fingerprint(after)) return carried;
+  if (review.edits.empty() &&
+      folder::fingerprint_without_names(before) == folder::fingerprint_without_names(after))
+    return carried;
   if (review.edits.empty())
     review.edits.push_back({"settings changed", "the federation", "its order or its shards"});
 
@@ -160,6 +145,7 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   carry_inputs(crossing);
   carry_leads(crossing);
   carry_clients(crossing);
+  carry_names(crossing);
   guard_complete_federates(crossing);
   guard_backlogs(crossing, code, expand(old_atlas, drops.backlog, false));
   for (Loss& loss : review.losses)

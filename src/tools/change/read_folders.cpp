@@ -7,8 +7,8 @@
 
 #include "base/scratch_directory.hpp"
 #include "change/node_folder.hpp"
-#include "folder/grown_facts.hpp"
 #include "folder/kept_code.hpp"
+#include "folder/kept_names.hpp"
 #include "module/load.hpp"
 
 namespace tw::change {
@@ -34,17 +34,15 @@ class NamedCode final : public CodeStore {
   folder::KeptCode kept_;
 };
 
-void add_facts_of_sinks_and_drivers(const folder::FolderView& folder, CodeStore& kept, Export& saved) {
-  const std::vector<TypeFacts> noted = folder::noted_facts(folder.path(), folder.identity());
-  for (const ShardSpec& shard : folder.load_node_plan().shards) {
+/// A folder may come to a change straight from format 3, whose logs have no names.
+void add_format_3_names(const folder::FolderView& folder, Export& saved) {
+  const std::vector<TypeFacts> noted = folder::format_3_names(folder.path(), folder.identity());
+  const folder::NodePlan part = folder.load_node_plan();
+  for (const ShardSpec& shard : part.shards) {
+    if (!shard.may_be_led_by(part.node)) continue;
     std::vector<Facts>& facts = std::ranges::find(saved.shards, shard.id, &SavedShard::id)->facts;
-    for (std::uint32_t type = 0; type < facts.size(); ++type) {
-      const abi::TypeInfo& info = shard.types[type];
-      // A port without a driver has a type of its own making.
-      if (info.kind == abi::Kind::federate || info.name.starts_with("ingress ")) continue;
-      const Facts& known = shard.facts.empty() ? facts_of(noted, info.name) : shard.planned_facts(type);
-      facts[type] = folder::grown_facts(folder.path(), kept, info, known);
-    }
+    for (std::uint32_t type = 0; type < facts.size(); ++type)
+      facts[type] = with_other_subjects(facts[type], facts_of(noted, shard.types[type].name));
   }
 }
 
@@ -59,7 +57,7 @@ std::vector<Export> read_all(const std::vector<folder::FolderView>& folders, con
     readers.push_back(std::async(std::launch::async, [&, first] {
       for (std::size_t next = first; next < folders.size(); next += threads) {
         exports[next] = read_folder(folders[next], given, &named, running);
-        add_facts_of_sinks_and_drivers(folders[next], named, exports[next]);
+        add_format_3_names(folders[next], exports[next]);
       }
     }));
   }

@@ -24,21 +24,25 @@ constexpr std::size_t backlogs_in_status = 8;
 Duration until(Duration at, Duration from) { return at == forever ? forever : std::max(at, from) - from; }
 
 /// Opens the first batch before the engine, which may write as it starts.
-history::Writer& first_batch(CommitGate& gate, const Seat& seat, Replayer& replayed, Time now) {
+history::Writer& first_batch(CommitGate& gate, const Seat& seat, Replayer& replayed,
+                             const history::Claim& claim, Time now) {
   gate.batch().clock(now);
   gate.batch().note(history::Resume{seat.node, seat.consensus.term(), seat.started, true});
+  if (seat.spec.id == seat.options.stop_plan.decider)
+    log_claim(claim, replayed.tables(), gate, seat.options.claimant);
   settle_code(replayed.state(), replayed.tables(), gate.batch());
   return gate.batch();
 }
 
 }  // namespace
 
-Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round& round)
+Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round& round,
+               const history::Claim& claim)
     : seat_(seat),
       replayed_(std::move(replayed)),
       epoch_(seat.log.last() + 1),
       gate_(seat.consensus, seat.log.last(), round),
-      engine_(replayed_->state(), first_batch(gate_, seat, *replayed_, seat.clock.local()),
+      engine_(replayed_->state(), first_batch(gate_, seat, *replayed_, claim, seat.clock.local()),
               seat.clock.local()),
       parts_{seat.spec, replayed_->state(), replayed_->tables(), engine_,       gate_,
              seat.log,  seat.network,       seat.observer,       seat.long_work},
@@ -245,6 +249,11 @@ void Leader::on_stop_answer(const StopAnswer& answer) {
   read_clock();
   stops_.on_answer(answer);
   has_work_ = true;
+}
+
+void Leader::on_claim(WorkerAddress from, ShardId its_shard, const ClaimRequest& request) {
+  if (seat_.spec.id != seat_.options.stop_plan.decider) throw DecodeError("that shard keeps no claims");
+  if (serving() && may_log()) answer_claim(parts_, seat_.options.claimant, from, its_shard, request);
 }
 
 std::optional<std::string> Leader::no_room() const {

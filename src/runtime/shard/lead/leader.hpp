@@ -11,6 +11,7 @@
 #include "shard/lead/links.hpp"
 #include "shard/lead/seal_pacer.hpp"
 #include "shard/lead/tick_pacer.hpp"
+#include "shard/names/claims.hpp"
 #include "shard/recover/replayer.hpp"
 #include "shard/recover/snapshotter.hpp"
 #include "shard/serve/sink_feed.hpp"
@@ -44,8 +45,9 @@ struct Seat {
 /// that it had not committed.
 class Leader {
  public:
-  /// `replayed` has been fed the whole log.
-  Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round& round);
+  /// `replayed` has been fed the whole log. The `claim` goes into its first batch.
+  Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round& round,
+         const history::Claim& claim);
 
   /// Its first batch is committed, so it knows that it leads.
   [[nodiscard]] bool serving() const { return gate_.released() >= epoch_; }
@@ -57,6 +59,7 @@ class Leader {
   void on_recalled(WorkerAddress from, Recalled answer) {
     subscriptions_.on_recalled(from, std::move(answer), monotonic());
   }
+  void on_claim(WorkerAddress from, ShardId its_shard, const ClaimRequest& request);
   void on_reconnect(WorkerAddress peer) { links_.reconnected(peer, monotonic()); }
   /// `answer` sends the client the shard's status.
   void on_request(ClientId client, const protocol::Request& request, const protocol::Permit& permit,

@@ -85,6 +85,7 @@ void Replayer::feed(const storage::Entry& entry) {
       [&](const history::Resume& resume) { tables_.sessions_listed &= resume.lists_sessions; },
       [&](const history::Session& session) { tables_.apply(session); },
       [&](const history::SubscriberPosition& position) { tables_.apply(position); },
+      [&](const history::Claim& claim) { tables_.apply(claim); },
       [&](const history::Lease& lease) { tables_.lease = lease; },
       [&](const history::Remake& remake) { tables_.remake = remake; },
       [&](const history::Stops& stops) { tables_.stops = stops; },

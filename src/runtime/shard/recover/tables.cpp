@@ -32,6 +32,7 @@ void Tables::save(history::Checkpoint& checkpoint) const {
   checkpoint.sinks_done = sinks_done;
   checkpoint.sink_places = sink_places;
   checkpoint.lease = lease;
+  checkpoint.claims = claims;
   checkpoint.remake = remake;
   checkpoint.stops = stops;
   checkpoint.leads = leads.all();
@@ -60,6 +61,7 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   sinks_done = checkpoint.sinks_done;
   sink_places = checkpoint.sink_places;
   lease = checkpoint.lease;
+  claims = checkpoint.claims;
   remake = checkpoint.remake;
   stops = checkpoint.stops;
   leads = {};

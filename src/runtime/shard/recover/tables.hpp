@@ -19,6 +19,9 @@ struct Tables {
   void save(history::Checkpoint& checkpoint) const;
   /// Throws Error if the checkpoint is another shard's.
   void restore(const history::Checkpoint& checkpoint);
+  void apply(const history::Claim& claim) {
+    claims.insert(claims.end(), claim.types.begin(), claim.types.end());
+  }
   void apply(const history::Session& session);
   void apply(const history::SubscriberPosition& position);
 
@@ -38,6 +41,7 @@ struct Tables {
   history::Remake remake;
   history::Stops stops;
   LeadBook leads;
+  std::vector<TypeFacts> claims;
   std::vector<Index> last_snapshots;  // For each federate; 0 if it has none.
   /// The entries in which federates left earlier code, until a committed round has saved them since.
   std::map<std::uint32_t, Index> moved_at;

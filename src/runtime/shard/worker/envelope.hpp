@@ -21,6 +21,8 @@ struct Envelope {
     code,
     stop_question,
     stop_answer,
+    claim,
+    claims,
     sign_of_life,  // Of the consensus, but in a lane where no entry is ahead of it.
     beacon
   };

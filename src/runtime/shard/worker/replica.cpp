@@ -110,6 +110,14 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
     if (leader_) leader_->on_stop_question(from, question);
     return;
   }
+  if (envelope.kind == Envelope::Kind::claim) {
+    if (leader_) leader_->on_claim(from, envelope.from, from_bytes<ClaimRequest>(message));
+    return;
+  }
+  if (envelope.kind == Envelope::Kind::claims) {
+    if (is_claiming_) options_.claimant->learn(from_bytes<Claims>(message));
+    return;
+  }
   const replication::CopyId copy = copy_at(from);
   if (copy == none || from == self_) throw DecodeError("the sender holds no other copy of that shard");
   if (envelope.kind == Envelope::Kind::borrow || envelope.kind == Envelope::Kind::lent)
@@ -195,8 +203,8 @@ Duration Replica::poll(Time heard) {
     const Duration now = monotonic();
     return mender_.poll(now, 0) - now;
   }
+  Duration wait = is_claiming_ ? pursue_claim() : forever;
   Duration wake = poll_consensus();
-  Duration wait = forever;
   if (!leader_ && consensus_->accepts_proposals() && clock_check_.passes() && take_over()) wait = {};
   if (clock_check_.is_waiting()) wait = 10ms;
   const Duration began = leader_ ? monotonic() : forever;
@@ -275,7 +283,17 @@ bool Replica::stand_by() {
   return more;
 }
 
+Duration Replica::pursue_claim() {
+  Claimant& claimant = *options_.claimant;
+  is_claiming_ = !claimant.is_settled();
+  // The shard with the table cannot wait for itself, so its copies are judged as they take over.
+  lacks_names_ = keeps_claims() ? !claimant.objections().empty() : !claimant.may_run(spec_);
+  review_reluctance();
+  return is_claiming_ ? send_claim(claimant, spec_.id, options_.stop_plan, network_, monotonic()) : forever;
+}
+
 bool Replica::take_over() {
+  if (lacks_names_) return false;
   leader_term_ = consensus_->term();
   bool more = false;
   long_work_.replay([&] { more = rebuilder_.replay_through(log_.last()); });
@@ -287,12 +305,15 @@ bool Replica::take_over() {
   }
   std::optional<Rebuilder::Rebuilt> rebuilt = rebuilder_.finish();
   if (!rebuilt) return false;
+  std::optional<history::Claim> claim{std::in_place};
+  if (is_claiming_ && keeps_claims()) claim = options_.claimant->judge(rebuilt->replayer->tables().claims);
+  if (!claim) return true;
   clock_check_.keep_up_with(rebuilt->replayer->state());
   const Seat seat{
       spec_,       self_.node, options_, clock_.started(), log_,     room_,     housekeeper_.trimmer(),
       *consensus_, roll_,      clock_,   pressure_,        network_, observer_, counters_,
       stop_line_,  long_work_};
-  leader_ = std::make_unique<Leader>(seat, std::move(rebuilt->replayer), rebuilt->round);
+  leader_ = std::make_unique<Leader>(seat, std::move(rebuilt->replayer), rebuilt->round, *claim);
   keep_code(monotonic());
   for (const auto& [federate, lag] : lags_) leader_->set_lag(federate, lag);
   if (retiring_ && !can_hand_over()) leader_->wind_down();
@@ -392,6 +413,11 @@ protocol::ShardStatus Replica::status(bool brief) const {
   status.damage = mender_.describe_damage();
   status.borrows_incidents = incidents_.is_borrowing();
   status.incident_failure = incidents_.failure();
+  if (!halted_ && lacks_names_) {
+    status.role = roles.front();
+    status.detail = fmt::format("it cannot lead until shard {} has recorded its code's new enumerators",
+                                options_.stop_plan.decider);
+  }
   if (!halted_ && mender_.is_in_doubt()) {
     status.role = roles.front();
     status.detail =

@@ -78,8 +78,13 @@ class Replica {
   bool take_over();
   [[nodiscard]] bool can_hand_over() const;
   [[nodiscard]] std::optional<CodeId> lacking_code() const;
+  [[nodiscard]] bool keeps_claims() const { return spec_.id == options_.stop_plan.decider; }
+  /// Returns how long it can wait.
+  Duration pursue_claim();
   /// A copy that lacks code, or entries that others wait for, leaves the lead to one that has them.
-  void review_reluctance() { consensus_->set_reluctant(drained_ || lacking_code() || mender_.is_stuck()); }
+  void review_reluctance() {
+    consensus_->set_reluctant(drained_ || lacks_names_ || lacking_code() || mender_.is_stuck());
+  }
   void keep_code(Duration now);
   bool has_kept_incidents();
   void halt(const std::string& reason);
@@ -113,6 +118,8 @@ class Replica {
   bool serving_ = false;
   bool retiring_ = false;
   bool drained_ = false;
+  bool is_claiming_ = options_.claimant != nullptr;
+  bool lacks_names_ = false;  // The table lacks some of its code's, so it must not lead.
   std::optional<CodeId> lack_told_;
   std::set<ClientId> clients_;  // Those that the leader has served.
   std::map<std::uint32_t, Duration> lags_;

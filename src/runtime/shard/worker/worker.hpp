@@ -21,6 +21,7 @@
 
 namespace tw::shard {
 
+class Claimant;
 class IncidentStore;
 class Replica;
 
@@ -48,6 +49,8 @@ struct ReplicaOptions {
   /// It outlives the worker. With none, the log does not say which code ran, and the catalog stands in for
   /// any.
   CodeStore* codes = nullptr;
+  /// It outlives the worker. With none, the code has no names but the plan's.
+  Claimant* claimant = nullptr;
 };
 
 /// Everything that one thread of a node does: it runs copies of shards. It does no I/O, so the same code runs

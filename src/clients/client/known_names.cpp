@@ -1,0 +1,83 @@
+#include "client/known_names.hpp"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "base/ends.hpp"
+#include "base/facts.hpp"
+#include "client/canvass.hpp"
+#include "model/stop_plan.hpp"
+
+namespace tw::client {
+namespace {
+
+/// Throws ClientError if they contradict a name.
+std::optional<std::string> find_name_unknown_to(const protocol::Ports& found, const Facts& own) {
+  std::set<std::uint32_t> compared;
+  std::optional<std::string> unknown;
+  for (const protocol::PortEntry& port : found.ports) {
+    if (port.schema >= found.facts.size()) throw ClientError("a node gave a malformed list of ports");
+    if (!compared.insert(port.schema).second) continue;
+    const std::vector<std::span<const Fact>> ends = by_port(found.facts[port.schema]);
+    for (const std::span<const Fact> end : ends) {
+      const std::vector<Disagreement> all = disagreements(end, own);
+      if (all.empty()) continue;
+      throw ClientError(fmt::format("{}{} is {}, but in this program it is {}. {}", port.name, all[0].subject,
+                                    all[0].one, all[0].other,
+                                    how_to_agree({"this program's message", own}, {end.front().port, end})));
+    }
+    if (const auto name = unknown ? std::nullopt : find_unknown_name(own, ends)) {
+      unknown = fmt::format("{}{} is {} in this program, and has no name in the federation", port.name,
+                            name->subject, name->one);
+    }
+  }
+  return unknown;
+}
+
+/// The answers of the hub's own node, and of those that may lead the shard with the table of names.
+std::vector<protocol::Ports> ask_keepers_of_names(Hub& hub, const protocol::Question& question) {
+  const std::vector<protocol::ShardEntry>& shards = hub.topology().shards;
+  const std::vector<NodeId>& nodes = shards.at(decider_among(shards)).copies;
+  std::vector<Errand> errands;
+  errands.reserve(nodes.size());
+  for (const NodeId node : nodes)
+    errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, question));
+  canvass(hub, errands, std::min<Duration>(hub.options().timeout, std::chrono::seconds{2}));
+  std::vector<protocol::Ports> answers{hub.find_ports(question, nullptr, {})};
+  for (const Errand& errand : errands) {
+    if (!errand.answer) continue;
+    auto answer = from_bytes<protocol::Answer>(*errand.answer);
+    if (auto* ports = std::get_if<protocol::Ports>(&answer)) answers.push_back(std::move(*ports));
+  }
+  return answers;
+}
+
+}  // namespace
+
+void require_known_names(Hub& hub, const protocol::Question& question, const protocol::Ports& found,
+                         const Facts& declared) {
+  const Facts own = with_short_names(declared);
+  const std::optional<std::string> unknown = find_name_unknown_to(found, own);
+  if (!unknown) return;
+  // Names are never taken back, so any node's yes is enough. But a node may not have heard of the latest.
+  for (const Instant deadline = instant_in(hub.options().timeout); steady_now() < deadline;
+       std::this_thread::sleep_for(std::chrono::milliseconds{100})) {
+    std::optional<std::string> refusal;
+    bool may_grow = false;
+    for (const protocol::Ports& answer : ask_keepers_of_names(hub, question)) {
+      std::optional<std::string> lacking = find_name_unknown_to(answer, own);
+      if (!lacking) return;
+      if (answer.has_all_names) refusal = std::move(lacking);
+      may_grow = may_grow || answer.is_claiming_names;
+    }
+    if (refusal && !may_grow) {
+      throw ClientError(
+          *refusal +
+          ". Restart the nodes with code that has it first, or leave it out, or take a plain integer");
+    }
+  }
+  throw Unavailable(*unknown + " so far: the shard that records new names is out of reach");
+}
+
+}  // namespace tw::client

@@ -1,0 +1,42 @@
+#include "shard/names/claims.hpp"
+
+#include "shard/worker/envelope.hpp"
+
+namespace tw::shard {
+namespace {
+
+template <class Message>
+Bytes claim_frame(const Envelope& envelope, const Message& message) {
+  Bytes frame;
+  envelope.pack(frame);
+  encode(frame, message);
+  return frame;
+}
+
+}  // namespace
+
+Duration send_claim(Claimant& claimant, ShardId from, const StopPlan& keeper, Network& network,
+                    Duration now) {
+  if (const std::optional<ClaimRequest> request = claimant.next_request(now)) {
+    const Bytes frame = claim_frame({Envelope::Kind::claim, keeper.decider, from}, *request);
+    for (const WorkerAddress copy : keeper.copies) network.send(copy, frame, nullptr);
+  }
+  return std::chrono::milliseconds{10};  // Another thread may get the answer.
+}
+
+void log_claim(const history::Claim& claim, Tables& tables, CommitGate& gate, Claimant* claimant) {
+  if (!claim.types.empty()) gate.batch().note(claim);
+  tables.apply(claim);
+  if (claimant != nullptr) gate.after_commit([claimant, all = tables.claims] { claimant->learn(all); });
+}
+
+void answer_claim(const LeaderParts& parts, Claimant* claimant, WorkerAddress from, ShardId its_shard,
+                  const ClaimRequest& request) {
+  if (request.judged_against == parts.tables.claims.size() && !request.claim.types.empty())
+    log_claim(request.claim, parts.tables, parts.gate, claimant);
+  Bytes frame = claim_frame({Envelope::Kind::claims, its_shard, parts.spec.id}, parts.tables.claims);
+  parts.gate.after_commit(
+      [&network = parts.network, from, frame = std::move(frame)] { network.send(from, frame, nullptr); });
+}
+
+}  // namespace tw::shard

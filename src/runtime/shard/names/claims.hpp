@@ -1,0 +1,22 @@
+#pragma once
+
+// How claims travel, and how the shard that keeps them logs them.
+
+#include "model/stop_plan.hpp"
+#include "shard/lead/leader_parts.hpp"
+#include "shard/names/claimant.hpp"
+
+namespace tw::shard {
+
+/// Sends the node's request if it is due. The answer comes to its copy of the shard `from`. Returns how long
+/// it can wait.
+Duration send_claim(Claimant& claimant, ShardId from, const StopPlan& keeper, Network& network, Duration now);
+
+/// Adds to the open batch. The node's own `claimant` hears of the list once that is committed.
+void log_claim(const history::Claim& claim, Tables& tables, CommitGate& gate, Claimant* claimant);
+
+/// Logs the claim if it was judged against the whole list, and answers after the commit.
+void answer_claim(const LeaderParts& parts, Claimant* claimant, WorkerAddress from, ShardId its_shard,
+                  const ClaimRequest& request);
+
+}  // namespace tw::shard
