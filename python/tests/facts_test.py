@@ -14,6 +14,16 @@ federate.guard.type = "Guard"
 connect = [{ from = "gate", to = "lidar" }, { from = "lidar", to = "guard" }]
 """
 
+TWO_READERS = """
+module = ["decoder.py", "lidar.py", "guard.py"]
+ingress.gate.count = 2
+federate.decoder = { type = "Decoder", count = 2 }
+federate.lidar.type = "Lidar"
+federate.guard.type = "Guard"
+connect = [{ from = "gate", to = "decoder" }, { from = "decoder[0]", to = "lidar" },
+           { from = "decoder[%d]", to = "guard" }]
+"""
+
 RELAY = """
 import enum
 from dataclasses import dataclass
@@ -62,7 +72,9 @@ class FactsTest(unittest.TestCase):
         shifted = enum.Enum("Path", "CLEAR TOO_CLOSE")
         with self.assertRaisesRegex(tw.ClientError, "value 1 is TOO_CLOSE, but in this program it is CLEAR"):
             client.subscribe("guard.passed", of=shifted)
-        sound = enum.Enum("Path", "CLEAR TOO_CLOSE BLIND", start=0)
+        with self.assertRaisesRegex(tw.ClientError, "value 2 is BLIND in this program, and has no name"):
+            client.subscribe("guard.passed", of=enum.Enum("Path", "CLEAR TOO_CLOSE BLIND", start=0))
+        sound = enum.Enum("Path", "CLEAR TOO_CLOSE", start=0)
         with client.publisher() as publisher, client.subscribe("guard.passed", of=sound) as passed:
             with self.assertRaisesRegex(tw.ClientError, "gate value 1 is TooClose"):
                 publisher.port("gate", shifted)
@@ -80,6 +92,35 @@ class FactsTest(unittest.TestCase):
         self.write_flags("Guard", CLEAR=0, BLOCKED=1)
         checked = tagwarden("check", self.cluster.file)
         self.assertIn("guard.given value 0 is CLEAR, but for lidar.passed it is UNKNOWN", checked.stdout)
+
+    def test_they_also_agree_on_a_name_for_several_bits(self):
+        for name in ("Lidar", "Guard"):
+            self.write_flags(name, FRONT=1, REAR=2, WORN=3)
+        self.run_once()
+        self.write_flags("Guard", FRONT=1, REAR=2, SOUND=3)
+        checked = tagwarden("check", self.cluster.file)
+        self.assertIn("guard.given value 3 is SOUND, but for lidar.passed it is WORN", checked.stdout)
+        with self.assertRaisesRegex(RuntimeError, "mask 3 was WORN, and is now SOUND"):
+            self.cluster.start().close()
+
+    def test_a_shared_word_is_no_prefix_and_the_aliases_that_are_printed_do(self):
+        self.write_flags("Lidar", low=1, high=2)
+        self.write_flags("Guard", TOO_LOW=1, TOO_HIGH=2)
+        checked = tagwarden("check", self.cluster.file)
+        self.assertIn("`low = 1`, `high = 2` to the enum of guard.given", checked.stdout)
+        for members in dict(TOO_LOW=1, TOO_HIGH=2, low=1, high=2), dict(PATH_LOW=1, PATH_HIGH=2):
+            self.write_flags("Guard", **members)
+            self.assertEqual(tagwarden("check", self.cluster.file).returncode, 0)
+
+    def test_readers_of_one_plain_integer_agree_with_each_other(self):
+        self.write("Lidar", "CLEAR TOO_CLOSE", start=1)
+        plain = RELAY.format(name="Decoder", paths="", start=0, modes="HALT").replace("(Path)", "(tw.i32)")
+        (self.cluster.folder / "decoder.py").write_text(plain)
+        self.cluster.file.write_text(TWO_READERS % 0)
+        self.assertIn("guard.given value 1 is TOO_CLOSE, but for lidar.given, which decoder also feeds",
+                      tagwarden("check", self.cluster.file).stdout)
+        self.cluster.file.write_text(TWO_READERS % 1)
+        self.assertEqual(tagwarden("check", self.cluster.file).returncode, 0)
 
     def test_a_flag_may_gain_a_bit_that_its_mask_includes(self):
         for members in ({"ANY": 3}, {"DARK": 4, "ANY": 7}):

@@ -1,7 +1,9 @@
 // Two ends that would read one message differently. The modules are versions of module/stays.cpp.
 
+#include "base/facts.hpp"
 #include "clients/fixture.hpp"
-#include "folder/data_folder.hpp"
+#include "folder/files.hpp"
+#include "node/create.hpp"
 
 namespace tw::test {
 namespace {
@@ -59,7 +61,7 @@ class Ends : public BooksTest {
 
   void stop() {
     EXPECT_EQ(command({"stop"}).exit_code(), 0);
-    nodes_[0]->exit_code();
+    std::exchange(nodes_[0], nullptr)->exit_code();
   }
 
   void end(NodeId node) {
@@ -69,37 +71,72 @@ class Ends : public BooksTest {
     nodes_[node] = nullptr;
   }
 
-  /// Returns what the node says until it is ready, or has given up.
-  std::string start(NodeId node) {
-    end(node);
-    run_node(node);
-    std::string said;
-    await("a verdict", [&] {
-      said = nodes_[node]->err();
-      return said.find("ready on") != std::string::npos || said.find("Undo") != std::string::npos;
-    });
-    if (said.find("Undo") != std::string::npos) std::exchange(nodes_[node], nullptr)->exit_code();
-    return said;
-  }
-
-  std::string start_with(NodeId node, int desk, int till) {
+  void start_with(NodeId node, int desk, int till) {
     end(node);
     put(desk, till);
-    return start(node);
+    run_node(node);
+    nodes_[node]->await_text("ready on");
   }
 
-  /// Gives each node a new folder, whose plan has no facts, as that of an earlier release has none.
-  void forget_facts_and_code() const {
+  /// Returns what the node says before it gives up.
+  std::string refusal_to_start(NodeId node, int desk, int till) {
+    end(node);
+    put(desk, till);
+    run_node(node);
+    return last_words(node);
+  }
+
+  std::string last_words(NodeId node) {
+    Program& program = *std::exchange(nodes_[node], nullptr);
+    EXPECT_EQ(program.exit_code(), 1);
+    return program.err();
+  }
+
+  void restart_all_with(int desk, int till) {
+    for (NodeId node = 0; node < nodes_.size(); ++node) end(node);
+    put(desk, till);
+    run_all();
+  }
+
+  void create_on_three_nodes() {
+    addresses_.clear();
+    write_cluster(3);
+    put(1, 1);
+    write("books.toml", in_a_row);
+    EXPECT_EQ(command({"init", "books.toml", "--start-in=0s"}).exit_code(), 0);
+    nodes_.resize(3);
+  }
+
+  /// `source` gives the plan.
+  Program& replace_first_disk(const std::string& source) {
+    end(0);
+    fs::remove_all(folder_ / "tagwarden-data/node0");
+    const folder::FolderView other{folder_ / "tagwarden-data/node1"};
+    return command({"init", source, "--name=node0", "--replace=" + node::to_ticket(other.identity())});
+  }
+
+  /// As format 3 did at each start.
+  void note_as_format_3(const std::vector<TypeFacts>& names) const {
+    const folder::FolderView data{folder_ / "tagwarden-data/node0"};
+    folder::store(data.path() / folder::facts_file, names, folder::seed_of(data.identity(), 0));
+  }
+
+  /// Gives each node a new folder, with the plan that an earlier release would have made.
+  void replan(const std::function<void(ShardSpec&)>& edit) const {
     fs::rename(folder_ / "tagwarden-data", folder_ / "earlier");
     fs::create_directory(folder_ / "tagwarden-data");
     const folder::FolderView earlier{folder_ / "earlier/node0"};
     Plan plan = earlier.load_plan();
-    for (ShardSpec& shard : plan.shards) shard.facts.clear();
+    std::ranges::for_each(plan.shards, edit);
     const auto identity = folder::new_identity(folder::fingerprint(plan), earlier.identity().origin_ns);
     for (NodeId node = 0; node < nodes_.size(); ++node) {
       folder::DataFolder::create(folder_ / fmt::format("tagwarden-data/node{}", node),
                                  folder::Packer{plan}.kit_for(node), identity);
     }
+  }
+
+  void forget_facts() const {
+    replan([](ShardSpec& shard) { shard.facts.clear(); });
   }
 
   /// Empty if the call is not refused.
@@ -150,27 +187,18 @@ TEST_F(Ends, NorDoesAChangeConnectThem) {
 
 TEST_F(Ends, ThatOneIngressPortFeedsGainNoValueUnderTwoNames) {
   run(side_by_side, 1, 1);
-  stop();
-  put(6, 7);
-  run_node(0);
-  await("a verdict", [&] {
-    const std::string said = nodes_[0]->err();
-    return said.find("ready on") != std::string::npos || said.find("Undo") != std::string::npos;
-  });
-  EXPECT_THAT(nodes_[0]->err(), HasSubstr("value 2 was fine, and is now gift"));
+  EXPECT_THAT(refusal_to_start(0, 6, 7),
+              testing::AllOf(HasSubstr("kind value 2"), HasSubstr("gift"), HasSubstr("fine")));
 }
 
-TEST_F(Ends, ThatAnEarlierReleaseConnectedStartOnANewDisk) {
-  run(side_by_side, 1, 1);
+TEST_F(Ends, ThatAnEarlierReleaseNeverComparedMustAgreeToo) {
+  run(in_a_row, 1, 1);
   stop();
-  forget_facts_and_code();
-  put(6, 7);
-  run_node(0);
-  await("a verdict", [&] {
-    const std::string said = nodes_[0]->err();
-    return said.find("ready on") != std::string::npos || said.find("Undo") != std::string::npos;
-  });
-  EXPECT_THAT(nodes_[0]->err(), HasSubstr("ready on"));
+  forget_facts();
+  EXPECT_THAT(refusal_to_start(0, 6, 7), HasSubstr("value 2 is gift, but for Desk.passed it is fine"));
+  restart_all_with(7, 7);
+  EXPECT_EQ((refusal_to_publish<milliseconds, Styled>()), "");
+  EXPECT_THAT((refusal_to_publish<milliseconds, WithFine>()), HasSubstr("kind value 2 is gift"));
 }
 
 TEST_F(Ends, AClientWithOtherUnitsOrEnumeratorsIsRefused) {
@@ -201,88 +229,98 @@ TEST_F(Ends, AClientIsAlsoComparedOnAValueThatCameAfterThePlan) {
   }
 }
 
-TEST_F(Ends, ANameOutlastsTheCodeThatHadIt) {
+TEST_F(Ends, ANameOutlastsTheCodeThatHadItAndTheNodesNoteOfIt) {
   run(in_a_row, 1, 1);
-  for (const int version : {6, 1}) ASSERT_THAT(start_with(0, 1, version), HasSubstr("ready on"));
+  for (const int version : {6, 1}) restart_all_with(1, version);
   end(0);
-  fs::remove_all(folder_ / "tagwarden-data/node0/code");
-  EXPECT_THAT(start_with(0, 1, 7), HasSubstr("value 2 was fine, and is now gift"));
-  EXPECT_THAT(start_with(0, 7, 1), HasSubstr("value 2 was fine, and is now gift"));
-  ASSERT_THAT(start_with(0, 1, 1), HasSubstr("ready on"));
+  write("tagwarden-data/node0/claims", "garbled");
+  EXPECT_THAT(refusal_to_start(0, 1, 7), HasSubstr("value 2 was fine, and is now gift"));
+  EXPECT_THAT(refusal_to_start(0, 7, 1), HasSubstr("value 2 is fine, but for Desk.passed it is gift"));
+  restart_all_with(1, 1);
   stop();
   put(7, 7);
   ASSERT_EQ(command({"change", "books.toml"}).exit_code(), 0);
-  EXPECT_THAT(start(0), HasSubstr("ready on"));
+  run_all();
 }
 
-/// Node 0 is down while the desk gains `fine`.
+TEST_F(Ends, KeepANameThatFormatThreeNoted) {
+  run(in_a_row, 1, 1);
+  stop();
+  note_as_format_3({{"Till", {{"stays", ".kind name fine", "2"}, {"stays", ".kind value 2", "fine"}}}});
+  put(1, 7);
+  Program& change = command({"change", "books.toml", "--dry-run"});
+  EXPECT_EQ(change.exit_code(), 0);
+  EXPECT_THAT(change.out(), HasSubstr("value 2 was fine, and is now gift"));
+  EXPECT_THAT(refusal_to_start(0, 1, 7), HasSubstr("value 2 was fine, and is now gift"));
+  restart_all_with(1, 1);
+  EXPECT_EQ((refusal_to_publish<milliseconds, Fewer>()), "");
+  fs::remove(folder_ / "tagwarden-data/node0/facts");
+  EXPECT_THAT(refusal_to_start(0, 1, 7), HasSubstr("value 2 was fine, and is now gift"));
+}
+
+/// Node 0 keeps its code while the others' desk gains `fine`.
 class MissedVersion : public Ends {
  protected:
   MissedVersion() {
-    addresses_.clear();
-    Cluster cluster = write_cluster(3);
-    for (NodeSpec& node : cluster.nodes) node.host = "localhost";  // A name takes longer to call.
-    write("cluster.toml", config::cluster_file_text(cluster));
-    put(1, 1);
-    write("books.toml", in_a_row);
-    EXPECT_EQ(command({"init", "books.toml", "--start-in=0s"}).exit_code(), 0);
-    nodes_.resize(3);
+    create_on_three_nodes();
     run_all();
-    end(0);
-    for (const NodeId node : {1, 2}) EXPECT_THAT(start_with(node, 6, 1), HasSubstr("ready on"));
+    for (const NodeId node : {1, 2}) {
+      start_with(node, 6, 1);
+      await("the name", [&] { return refusal_to_publish<milliseconds, WithFine>().empty(); });
+    }
   }
 };
 
-TEST_F(MissedVersion, TheOtherNodesSpeakForIt) {
-  EXPECT_THAT(start_with(0, 7, 1), HasSubstr("Desk (given.kind value 2 was fine, and is now gift)"));
-  EXPECT_THAT(start_with(0, 1, 7), HasSubstr("with Desk (passed.kind value 2 was fine, and is now gift)"));
-  EXPECT_THAT(start_with(0, 6, 6), HasSubstr("ready on"));
+TEST_F(MissedVersion, ItsNodeLetsAClientHaveTheName) {
+  addresses_.resize(1);
+  EXPECT_EQ((refusal_to_publish<milliseconds, WithFine>()), "");
+  EXPECT_THAT((refusal_to_publish<milliseconds, Styled>()), HasSubstr("value 2 is fine"));
 }
 
-TEST_F(MissedVersion, TheyDoSoAfterARollbackToo) {
-  for (const NodeId node : {1, 2}) ASSERT_THAT(start_with(node, 1, 1), HasSubstr("ready on"));
-  EXPECT_THAT(start_with(0, 1, 7), HasSubstr("value 2 was fine, and is now gift"));
+TEST_F(MissedVersion, ItBindsThatNodeAlsoAfterARollback) {
+  EXPECT_THAT(refusal_to_start(0, 7, 1), HasSubstr("Desk (given.kind value 2 was fine, and is now gift)"));
+  restart_all_with(1, 1);
+  EXPECT_THAT(refusal_to_start(0, 1, 7), HasSubstr("value 2 is gift, but for Desk.passed it is fine"));
+  restart_all_with(6, 6);
 }
 
-TEST_F(MissedVersion, ANodeThatHadNobodyToAskBarsNoOther) {
-  for (const NodeId node : {1, 2}) end(node);
-  ASSERT_THAT(start_with(0, 7, 1), HasSubstr("ready on"));
-  EXPECT_THAT(start_with(1, 6, 1), HasSubstr("ready on"));
+TEST_F(MissedVersion, TheSilenceOfTheOthersIsNoConsent) {
+  end(0);
+  fs::remove(folder_ / "tagwarden-data/node0/claims");
+  for (const NodeId node : {1, 2}) nodes_[node]->signal(SIGSTOP);
+  start_with(0, 1, 7);
+  for (const NodeId node : {1, 2}) nodes_[node]->signal(SIGCONT);
+  EXPECT_THAT(last_words(0), HasSubstr("value 2 is gift, but for Desk.passed it is fine"));
 }
 
-/// The plan has no facts, and node 0 has yet to start on its disk.
-class NewDisk : public Ends {
- protected:
-  NewDisk() {
-    addresses_.clear();
-    write_cluster(3);
-    put(1, 1);
-    write("books.toml", in_a_row);
-    EXPECT_EQ(command({"init", "books.toml", "--start-in=0s"}).exit_code(), 0);
-    nodes_.resize(3);
-    forget_facts_and_code();
-  }
-};
-
-TEST_F(NewDisk, TheOtherNodesTellItWhatIsAnEdit) {
-  for (const NodeId node : {1, 2}) ASSERT_THAT(start_with(node, 6, 6), HasSubstr("ready on"));
-  EXPECT_THAT(start_with(0, 6, 7), HasSubstr("value 2 was fine, and is now gift"));
-  EXPECT_THAT(start_with(0, 7, 7), HasSubstr("value 2 was fine, and is now gift"));
-  EXPECT_THAT(start_with(0, 6, 6), HasSubstr("ready on"));
+TEST_F(Ends, ANewDiskIsHeldToNamesThatItsPlanLacks) {
+  create_on_three_nodes();
+  forget_facts();
+  restart_all_with(6, 6);
+  ASSERT_EQ(replace_first_disk("--pack=tagwarden-data/node1").exit_code(), 0);
+  EXPECT_THAT(refusal_to_start(0, 7, 7), HasSubstr("value 2 was fine, and is now gift"));
+  restart_all_with(6, 6);
 }
 
-TEST_F(NewDisk, ItMayStartWithEndsThatDisagreeIfTheOthersRunThem) {
-  for (const NodeId node : {1, 2, 0}) EXPECT_THAT(start_with(node, 6, 7), HasSubstr("ready on"));
+TEST_F(Ends, ANewDiskGetsNoPlanWithOtherNames) {
+  create_on_three_nodes();
+  put(7, 7);
+  Program& refused = replace_first_disk("books.toml");
+  EXPECT_EQ(refused.exit_code(), 1);
+  EXPECT_THAT(refused.err(), HasSubstr("--pack"));
+  put(1, 1);
+  EXPECT_EQ(replace_first_disk("books.toml").exit_code(), 0);
 }
 
 // Python is not built with sanitizers.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 
 constexpr std::string_view python_ends = R"(
+import enum
 import tagwarden as tw
 
-# No copy of the module has this file, as none that an earlier release kept has a folder on sys.path.
-exec(open("{}").read())
+Sent = enum.IntEnum("Kind", "{}", start=0)
+Read = enum.IntEnum("Kind", "{}", start=0)
 
 class Desk(tw.Federate):
     tick = tw.Timer(period=100 * tw.ms)
@@ -300,15 +338,8 @@ class Till(tw.Sink):
         pass
 )";
 
-TEST_F(Ends, AKeptVersionThatReadsAnEditedFileExcusesNothing) {
-  const auto edit = [&](std::string_view read) {
-    write("kinds.txt", fmt::format(R"(import enum
-Sent = enum.IntEnum("Kind", "CHARGE REFUND FINE", start=0)
-Read = enum.IntEnum("Kind", "CHARGE REFUND {}", start=0))",
-                                   read));
-    write("ends.py", fmt::format(python_ends, (folder_ / "kinds.txt").string()) + "# " + std::string{read});
-  };
-  edit("");
+TEST_F(Ends, ThatFormatThreeConnectedByAPrefixRunOnButGainNoMoreSuchNames) {
+  write("ends.py", fmt::format(python_ends, "CHARGE", "CHARGE"));
   write("books.toml", R"(
 module = "ends.py"
 federate.desk.type = "Desk"
@@ -317,12 +348,23 @@ connect = [{ from = "desk", to = "till" }]
 )");
   ASSERT_EQ(command({"init", "books.toml", "--start-in=0s"}).exit_code(), 0);
   nodes_.resize(1);
-  forget_facts_and_code();
-  ASSERT_THAT(start(0), HasSubstr("ready on"));
-  edit("GIFT");
-  EXPECT_THAT(start(0), HasSubstr("value 2 was FINE, and is now GIFT"));
-  edit("FINE");
-  EXPECT_THAT(start(0), HasSubstr("ready on"));
+  replan([](ShardSpec& shard) {
+    for (Facts& facts : shard.facts) {
+      if (!about(facts, "stays").empty())
+        facts = {{"stays", " name a_charge", "0"},
+                 {"stays", " spelling A_CHARGE", "0"},
+                 {"stays", " value 0", "a_charge"}};
+    }
+  });
+  note_as_format_3(
+      {{"Desk", {{"passed", " spelling FINE", "1"}}}, {"Till", {{"stays", " spelling A_FINE", "1"}}}});
+  write("ends.py", fmt::format(python_ends, "CHARGE FINE", "A_CHARGE A_FINE"));
+  EXPECT_NE(command({"check", "books.toml"}).exit_code(), 0);
+  run_all();
+  stop();
+  write("ends.py", fmt::format(python_ends, "CHARGE FINE GIFT", "A_CHARGE A_FINE A_GIFT"));
+  run_node(0);
+  EXPECT_THAT(last_words(0), HasSubstr("`GIFT = 2` to the enum of Till.stays"));
 }
 
 #endif
@@ -347,12 +389,19 @@ connect = [{ from = "stays", to = "till" }, { from = "stays", to = "desk" }]
   }
 }
 
-TEST_F(Ends, AClientMayKnowFewerOrMoreValuesOrTakePlainNumbers) {
+TEST_F(Ends, AClientMayKnowFewerValuesOrTakePlainNumbers) {
   run(side_by_side, 1, 7);
   EXPECT_EQ((refusal_to_publish<milliseconds, Styled>()), "");
   EXPECT_EQ((refusal_to_publish<milliseconds, Fewer>()), "");
   EXPECT_EQ((refusal_to_publish<std::int64_t, std::uint8_t>()), "");
-  EXPECT_EQ((refusal_to_read<milliseconds, WithFine>({.ports = {"desk.passed"}})), "");
+}
+
+TEST_F(Ends, AClientMayNotKnowAValueThatNewCodeCouldNameOtherwise) {
+  run(side_by_side, 1, 1);
+  const auto unknown =
+      HasSubstr("kind value 2 is fine in this program, and has no name in the federation. Restart");
+  EXPECT_THAT((refusal_to_publish<milliseconds, WithFine>()), unknown);
+  EXPECT_THAT((refusal_to_read<milliseconds, WithFine>({.ports = {"desk.passed"}})), unknown);
 }
 
 }  // namespace

@@ -236,12 +236,8 @@ connect = [{ from = "stays", to = "till" }]
 
   void expect_refusal(const std::string& cause) {
     run_node(0);
-    await("a verdict", [&] {
-      const std::string said = nodes_[0]->err();
-      return said.find("ready on") != std::string::npos || said.find("Undo") != std::string::npos;
-    });
+    ASSERT_EQ(nodes_[0]->exit_code(), 1);
     ASSERT_THAT(nodes_[0]->err(), HasSubstr(cause));
-    EXPECT_EQ(nodes_[0]->exit_code(), 1);
   }
 };
 
@@ -274,17 +270,12 @@ TEST_P(GrownSink, AVersionThatAnEarlierReleaseKeptReturnsOnlyByAChange) {
 TEST_P(GrownSink, VersionsThatAnEarlierReleaseKeptBarNoEdit) {
   inherit_both_names();
   std::ofstream{folder_ / module_, std::ios::app} << '\n';
-  run_node(0);
-  await("a verdict", [&] {
-    const std::string said = nodes_[0]->err();
-    return said.find("ready on") != std::string::npos || said.find("Undo") != std::string::npos;
-  });
-  EXPECT_THAT(nodes_[0]->err(), HasSubstr("ready on"));
+  run_all();
 }
 
-TEST_P(GrownSink, ADamagedRecordOfFactsBarsNoStart) {
+TEST_P(GrownSink, ADamagedRecordOfClaimsBarsNoStart) {
   stop();
-  write("tagwarden-data/node0/facts", "garbled");
+  write("tagwarden-data/node0/claims", "garbled");
   run_all();
 }
 
@@ -344,16 +335,14 @@ connect = [{ from = "stays", to = "desk" }, { from = "desk", to = "till" }]
     stop();
     put(desk, till);
     run_node(0);
-    await("a verdict", [&] {
-      const std::string said = nodes_[0]->err();
-      return said.find("ready on") != std::string::npos || said.find("Undo") != std::string::npos;
-    });
+    ASSERT_EQ(nodes_[0]->exit_code(), 1);
     ASSERT_THAT(nodes_[0]->err(), AllOf(HasSubstr(other_end), HasSubstr(cause)));
-    EXPECT_EQ(nodes_[0]->exit_code(), 1);
   }
 
   void expect_that_only_a_change_brings(int desk, int till) {
-    ASSERT_NO_FATAL_FAILURE(expect_refusal(desk, till, "with Desk", "value 2 was fine, and is now gift"));
+    ASSERT_NO_FATAL_FAILURE(expect_refusal(
+        desk, till, "Desk",
+        desk == 1 ? "value 2 is gift, but for Desk.passed it is fine" : "value 2 was fine, and is now gift"));
     Program& change = command({"change", "books.toml"});
     EXPECT_EQ(change.exit_code(), 0) << change.out() << change.err();
     ASSERT_THAT(change.out(), HasSubstr("gift"));
@@ -399,7 +388,7 @@ TEST_F(GrownSender, TheSinkAloneDoesSoOnlyByAChangeAfterTheSenderHasLostIt) {
 TEST_F(GrownSender, ItsKeptCodeCannotReturnOnceAChangeHasGivenTheSinkAnotherMeaning) {
   restart_with(1, 1);
   ASSERT_NO_FATAL_FAILURE(expect_that_only_a_change_brings(1, 7));
-  expect_refusal(6, 7, "with Till", "value 2 was gift, and is now fine");
+  expect_refusal(6, 7, "Till", "value 2 is gift, but for Desk.passed it is fine");
 }
 
 TEST_F(GrownSender, ItsKeptCodeMayReturnAfterARollbackOrARefusal) {
@@ -413,16 +402,15 @@ TEST_F(GrownSender, ItsKeptCodeMayReturnAfterARollbackOrARefusal) {
 TEST_F(GrownSender, ItCannotGiveAValueThatItHasLostAnotherNameThanItsSinkHas) {
   restart_with(6, 6);
   restart_with(1, 6);
-  expect_refusal(7, 6, "with Till", "value 2 was fine, and is now gift");
+  expect_refusal(7, 6, "changed: Desk", "value 2 was fine, and is now gift");
 }
 
-TEST_F(GrownSender, KeptVersionsThatAChangeHasSetApartReturnOnlyByAChange) {
+TEST_F(GrownSender, TheLastNameOfAValueOutlastsAChangeToCodeThatLacksIt) {
   restart_with(6, 6);
   ASSERT_NO_FATAL_FAILURE(change_to(7, 7));
   ASSERT_NO_FATAL_FAILURE(change_to(1, 1));
-  ASSERT_NO_FATAL_FAILURE(expect_refusal(6, 6, "with Desk", "value 2 was gift, and is now fine"));
-  start_with(1, 1);
-  expect_that_only_a_change_brings(7, 7);
+  ASSERT_NO_FATAL_FAILURE(expect_refusal(6, 6, "changed: Desk", "value 2 was gift, and is now fine"));
+  start_with(7, 7);
 }
 
 }  // namespace
