@@ -98,11 +98,11 @@ class Ends : public BooksTest {
     run_all();
   }
 
-  void create_on_three_nodes() {
+  void create_on_three_nodes(std::string_view federation = in_a_row) {
     addresses_.clear();
     write_cluster(3);
     put(1, 1);
-    write("books.toml", in_a_row);
+    write("books.toml", federation);
     EXPECT_EQ(command({"init", "books.toml", "--start-in=0s"}).exit_code(), 0);
     nodes_.resize(3);
   }
@@ -300,6 +300,23 @@ TEST_F(Ends, ANewDiskIsHeldToNamesThatItsPlanLacks) {
   ASSERT_EQ(replace_first_disk("--pack=tagwarden-data/node1").exit_code(), 0);
   EXPECT_THAT(refusal_to_start(0, 7, 7), HasSubstr("value 2 was fine, and is now gift"));
   restart_all_with(6, 6);
+}
+
+TEST_F(Ends, AStaleModuleCountsOnlyOnANodeThatMayRunIt) {
+  create_on_three_nodes(R"(
+module = ["stays.so", "till.so"]
+ingress.stays = {}
+federate.desk.type = "Desk"
+federate.till = { type = "Till", pin = "node0" }
+connect = [{ from = "stays", to = "desk" }, { from = "desk", to = "till" }]
+)");
+  forget_facts();
+  for (const NodeId node : {1, 2}) start_with(node, 6, 7);
+  start_with(0, 6, 6);
+  await("its names", [&] {
+    return refusal_to_publish<milliseconds, WithFine>().empty() && command({"status"}).exit_code() == 0;
+  });
+  EXPECT_THAT(refusal_to_start(0, 6, 7), HasSubstr("Till (stays.kind value 2 was fine, and is now gift)"));
 }
 
 TEST_F(Ends, ANewDiskGetsNoPlanWithOtherNames) {
