@@ -1,4 +1,5 @@
 import array
+import enum
 import itertools
 import os
 import signal
@@ -29,22 +30,29 @@ connect = [{ from = "gate", to = "ledger.charge" }, { from = "meter", to = "mete
 """
 
 RELAY = """
-from dataclasses import dataclass
+import enum
 import tagwarden as tw
 
-@dataclass
-class Fee:
-    key: int
-    value: int
+Fee = enum.Enum("Fee", {"LIFT": 1, "STAY": 2, "WASH": 4})
 
 class Relay(tw.Federate):
-    keys = tw.Input(list[int])
-    fees = tw.Output(list[Fee])
+    given = tw.Input(Fee)
+    fee = tw.Output(Fee)
 
-    @tw.on(keys, writes=[fees])
-    def relay(self, keys):
-        self.fees.set([Fee(key, 0) for key in keys])
+    @tw.on(given, writes=[fee])
+    def relay(self, given):
+        self.fee.set(given)
 """
+
+
+class Fee(enum.Enum):
+    LIFT = 1
+    STAY = 2
+    WASH = 4
+
+    @classmethod
+    def _missing_(cls, value):
+        raise LookupError(f"no fee has the number {value}")
 
 
 @dataclass(frozen=True)
@@ -74,17 +82,17 @@ class ClientTest(unittest.TestCase):
         (cluster.folder / "relay.py").write_text(RELAY)
         client = self.enterContext(cluster.start())
         with client.publisher() as publisher:
-            publisher.port("gate").publish_many([[1], [2], [3, 3], [4]])
+            publisher.port("gate").publish_many([1, 2, 3, 4])
         first(client.subscribe("relay", from_start=True), 4)
-        fees = client.subscribe("relay", from_start=True, of=dict[int, int])
+        fees = client.subscribe("relay", from_start=True, of=Fee)
         got = []
         while len(got) < 2:
             got += fees.take(timeout=PATIENCE)
-        self.assertEqual([each.value for each in got], [{1: 0}, {2: 0}])
-        self.assertEqual(len(client.subscribe("relay", cursor=fees.cursor).next(PATIENCE).value), 2)
-        with self.assertRaisesRegex(tw.DecodeError, "the key 3 twice"):
+        self.assertEqual([each.value for each in got], [Fee.LIFT, Fee.STAY])
+        self.assertEqual(client.subscribe("relay", cursor=fees.cursor).next(PATIENCE).value, 3)
+        with self.assertRaisesRegex(LookupError, "the number 3"):
             fees.take(timeout=PATIENCE)
-        self.assertEqual(fees.next(PATIENCE).value, {4: 0})
+        self.assertEqual(fees.next(PATIENCE).value, Fee.WASH)
         with self.assertRaisesRegex(tw.ClientError, "could not be decoded"):
             fees.cursor
 
