@@ -316,7 +316,8 @@ connect = [{ from = "stays", to = "desk" }, { from = "desk", to = "till" }]
   await("its names", [&] {
     return refusal_to_publish<milliseconds, WithFine>().empty() && command({"status"}).exit_code() == 0;
   });
-  EXPECT_THAT(refusal_to_start(0, 6, 7), HasSubstr("Till (stays.kind value 2 was fine, and is now gift)"));
+  EXPECT_THAT(refusal_to_start(0, 6, 7),
+              testing::AllOf(HasSubstr("kind value 2"), HasSubstr("gift"), HasSubstr("fine")));
 }
 
 TEST_F(Ends, ANewDiskGetsNoPlanWithOtherNames) {

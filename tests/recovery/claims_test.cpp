@@ -74,6 +74,20 @@ class NamingRelay : public Claimants, public sim::Cluster {
     for (const ShardSpec& shard : plan().shards) EXPECT_TRUE(leader_of(shard.id)) << "shard " << shard.id;
   }
 
+  /// Expects that they never conflict, and include all that code has led with. Returns how many there are.
+  std::size_t check_committed_names() {
+    std::map<std::string, std::string> committed;
+    for (const auto& claimant : claimants) {
+      for (const TypeFacts& claim : *claimant->committed()) {
+        for (const Fact& fact : claim.facts)
+          EXPECT_EQ(committed.try_emplace(fact.port + fact.subject, fact.sense).first->second, fact.sense);
+      }
+    }
+    EXPECT_GT(used.size(), 2U);
+    EXPECT_TRUE(std::ranges::includes(committed, used));
+    return committed.size();
+  }
+
   std::map<std::string, std::string> used;
   std::array<int, nodes> takeovers{};
 
@@ -156,10 +170,10 @@ TEST(Claims, GiveNoNumberTwoNamesThroughRandomVersionsCutsAndLostDisks) {
       }
       relay.watch(2s);
     }
-    names += relay.used.size();
     relay.start_all_with(code_that_names(9, "fresh"));
     relay.watch(3s);
     relay.expect_leaders();
+    names += relay.check_committed_names() - 2;  // Less the fresh name of each connection.
   }
   EXPECT_GT(refusals, 20U);
   EXPECT_GT(names, 80U);
