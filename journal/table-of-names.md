@@ -76,3 +76,6 @@ One guess stays by choice: `kV kW` passes for `V W`. Without the rule for `k`, t
 
 tests/recovery/claims_test.cpp runs random versions, cuts, power losses and lost disks in the simulator, and checks that all code which ever led gave each number one name.
 tests/code/ends_test.cpp has the known issues' cases on real nodes, and python/tests/facts_test.py and keys_test.py those in Python.
+
+The random test first proved its own worth by counting the names that code had led with, against a bound of 80 out of 160. That is about the mean, since each end has a name half the time, and it failed with 78 while no number had two names.
+It now counts the committed names, and also checks that they never conflict and include all that led.
