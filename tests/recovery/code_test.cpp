@@ -257,6 +257,23 @@ TEST(Code, AShardWaitsForCodeThatNoCopyHasUntilOneIsBroughtIt) {
   }
 }
 
+TEST(Code, OnceAMoveIsCommittedTheEarlierCodeIsNotNeeded) {
+  Deployment relay;
+  relay.run_until(555ms);
+  relay.options.snapshot_interval = 10s;
+  relay.put_everywhere(version<2>());
+  for (const bool keeps_it : {true, false}) {
+    for (NodeId node = 0; node < 3; ++node) {
+      relay.kill(node);
+      if (!keeps_it) relay.host(node).kept_code.clear();
+    }
+    relay.start_all();
+    relay.run_for(2s);
+  }
+  relay.expect_versions({1, 2});
+  EXPECT_EQ(relay.quarantines(), 0U);
+}
+
 TEST(Code, AfterACleanStopTheEarlierCodeIsNotNeeded) {
   Deployment relay;
   ASSERT_TRUE(relay.stop_at({500ms}));

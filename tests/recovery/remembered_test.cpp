@@ -58,7 +58,7 @@ TEST(Remembered, AReleaseLiftsTheBarOfACopyThatTakesOverMuchLater) {
   relay.run_until(500ms);
   for (const WorkerAddress copy : relay.plan().shards[adder.shard].copies) {
     relay.host(copy.node).post(
-        copy.worker, [=](shard::Worker& worker) { worker.bar(adder.shard, adder.federate, "it hung"); });
+        copy.worker, [=](shard::Worker& worker) { worker.bar(adder.shard, adder.federate, {"it hung"}); });
   }
   relay.run_until(1s);
   ASSERT_EQ(relay.status_of("adder").quarantined.size(), 1U);

@@ -63,16 +63,19 @@ class AttachedInstance final : public abi::Instance {
 
 class AttachedType final : public abi::Type {
  public:
-  AttachedType(const abi::Type& inner, FederateId id, Devices& devices, CodeId version)
-      : inner_(inner), id_(id), devices_(devices), version_(version) {}
+  AttachedType(const abi::Type& inner, bool python, FederateId id, Devices& devices, CodeId version)
+      : inner_(inner), id_(id), devices_(devices), version_(version) {
+    info_.python = python;
+  }
 
-  [[nodiscard]] const abi::TypeInfo& info() const override { return inner_.info(); }
+  [[nodiscard]] const abi::TypeInfo& info() const override { return info_; }
   [[nodiscard]] std::unique_ptr<abi::Instance> create(const abi::Identity& identity) const override {
     return std::make_unique<AttachedInstance>(inner_.create(identity), id_, devices_, version_);
   }
 
  private:
   const abi::Type& inner_;
+  abi::TypeInfo info_ = inner_.info();
   FederateId id_;
   Devices& devices_;
   CodeId version_;
@@ -86,8 +89,9 @@ abi::Catalog attach(const Scenario& scenario, Devices& devices, CodeId version) 
   abi::Catalog catalog;
   const Federation& federation = scenario.federation;
   for (FederateId id = 0; id < federation.federates.size(); ++id) {
-    if (const abi::Type* type = scenario.catalog.find(federation.types[federation.federates[id].type].name))
-      catalog.types.push_back(std::make_shared<AttachedType>(*type, id, devices, version));
+    const abi::TypeInfo& planned = federation.types[federation.federates[id].type];
+    if (const abi::Type* type = scenario.catalog.find(planned.name))
+      catalog.types.push_back(std::make_shared<AttachedType>(*type, planned.python, id, devices, version));
   }
   return catalog;
 }

@@ -106,6 +106,7 @@ void check_notes(World& world, const ShardSpec& shard, const History& history) {
       [&](const history::NewCode& note) {
         world.count("code: federates that moved to other code", note.afresh ? 0 : 1);
       },
+      [&](const history::Saved&) { world.count("code: states logged with steps or moves"); },
       [&](const history::Timeout&) { ++timeouts; },
       [&](const history::Tardy&) { ++tardies; },
       [&](const history::Overtaken& note) {

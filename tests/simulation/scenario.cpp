@@ -55,6 +55,17 @@ void mark_complete_where_possible(Federation federation, const Cluster& cluster,
   }
 }
 
+/// They keep their shards, so some share one with C++ federates, as in a cycle.
+void pass_some_off_as_python(Scenario& scenario) {
+  for (FederateId id = 0; id < scenario.federation.federates.size(); ++id) {
+    abi::TypeInfo& type = scenario.federation.types[scenario.federation.federates[id].type];
+    type.python = type.kind == abi::Kind::federate && id % 3 != 0;
+    const Placement place = scenario.plan.placements[id];
+    ShardSpec& shard = scenario.plan.shards[place.shard];
+    shard.types[shard.federates[place.federate].type].python = type.python;
+  }
+}
+
 }  // namespace
 
 Scenario make_scenario(std::uint64_t seed) {
@@ -95,6 +106,7 @@ Scenario make_scenario(std::uint64_t seed) {
       .cramped = cramped};
   if (reserve != 0) scenario.disk_capacity = reserve + 4 * room_bytes;
   if (cramped) scenario.fence_lead = dice.pick({200ms, 1000ms});
+  if (seed % 4 == 3) pass_some_off_as_python(scenario);
   return scenario;
 }
 

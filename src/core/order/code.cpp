@@ -11,44 +11,28 @@ namespace {
 std::mutex condemned_mutex;
 std::map<CodeId, std::string> condemned;
 
-bool says(const history::Quarantine& quarantine, std::string_view failure) {
-  return quarantine.reason.find(failure) != std::string::npos;
-}
-
-/// The thread's owner bars a federate whose call was cut short, and must give the same reason.
-std::string failed_at(Occasion occasion, FederateId id, const Failure& failure) {
-  std::string reason = reason_for(occasion, failure.reason);
-  if (failure.abandoned) occasions[id] = occasion;
-  if (overdue.contains(id)) overdue[id] = reason;
-  return reason;
-}
-
 /// Makes `instance` unless there is one. Returns why it failed, if it did.
-std::optional<std::string> start(State& state, std::uint32_t federate, const abi::Type& type,
-                                 const std::optional<SavedState>& saved,
-                                 std::unique_ptr<abi::Instance>& instance) {
-  const FederateId id = state.members[federate].id;
-  if (!instance) {
-    const auto failure = attempt(id, instance, [&] { instance = instantiate(state.spec, federate, type); });
-    if (failure) return failed_at(Occasion::start, id, *failure);
-  }
-  if (!saved) return std::nullopt;
-  const auto failure = attempt(id, instance, [&] { instance->load(saved->bytes, saved->version); });
-  if (failure) return failed_at(Occasion::load, id, *failure);
-  return std::nullopt;
+std::optional<Failure> start(State& state, std::uint32_t federate, const abi::Type& type,
+                             const std::optional<SavedState>& saved,
+                             std::unique_ptr<abi::Instance>& instance) {
+  std::optional<Failure> failure;
+  calls.occasion = Occasion::start;
+  if (!instance)
+    failure = state.attempt(federate, instance, [&] { instance = instantiate(state.spec, federate, type); });
+  calls.occasion = Occasion::load;
+  if (saved && !failure)
+    failure = state.attempt(federate, instance, [&] { instance->load(saved->bytes, saved->version); });
+  calls.occasion = Occasion::other;
+  return failure;
 }
 
 /// Throws SaveFailed.
 std::optional<SavedState> state_of(State& state, std::uint32_t federate) {
   const Member& member = state.members[federate];
-  if (!member.instance) {
-    const auto parked = state.parked.find(federate);
-    return parked == state.parked.end() ? std::nullopt : parked->second.state;
-  }
-  SavedState saved{.version = member.type->code->info().state_version};
-  if (const auto failure = state.attempt(federate, [&] { member.instance->save(saved.bytes); }))
-    throw SaveFailed(failure->reason);
-  return saved;
+  if (state.logged[federate]) return state.logged[federate];
+  if (member.instance) return save_instance(state, federate);
+  const auto parked = state.parked.find(federate);
+  return parked == state.parked.end() ? std::nullopt : parked->second.state;
 }
 
 bool runs_code(const Member& member) {
@@ -62,41 +46,47 @@ const Facts& facts_in(const State& state, CodeId code, std::uint32_t federate) {
   return type == nullptr || facts_of(*type).empty() ? state.spec.planned_facts(spec.type) : facts_of(*type);
 }
 
-/// How the own code would misread what the code that the log names has saved, if it would.
-std::optional<std::string> misreading(const State& state, std::uint32_t federate) {
+/// What the federate's saved state means. Null if that is sure to be what the own code means by it.
+const Facts* earlier_facts(const State& state, std::uint32_t federate) {
+  if (state.codes == nullptr) return nullptr;
+  const std::uint32_t type = state.spec.federates[federate].type;
+  if (!state.state_facts[type].empty()) return &state.state_facts[type];
   const CodeId code = state.made_by[federate];
-  if (state.codes == nullptr || code == own_code(state, federate)) return std::nullopt;
+  if (code == own_code(state, federate)) return nullptr;
+  return std::ranges::count(state.codes->stood_in_for(), code) > 0 ? &state.spec.planned_facts(type)
+                                                                   : &facts_in(state, code, federate);
+}
+
+/// How the own code would misread what the code that the log names has saved, if it would.
+std::optional<Failure> misreading(const State& state, std::uint32_t federate) {
+  const Facts* earlier = earlier_facts(state, federate);
+  if (earlier == nullptr) return std::nullopt;
   const Facts& own = facts_of(*state.members[federate].type->code);
-  const Facts& earlier = std::ranges::count(state.codes->stood_in_for(), code) > 0
-                             ? state.spec.planned_facts(state.spec.federates[federate].type)
-                             : facts_in(state, code, federate);
-  if (const auto found = contradiction(about_state(earlier), about_state(own)))
-    return fmt::format("{}{}. That takes a higher state_version, and a change", load_failure, *found);
-  if (const auto found = contradiction_in_ports(earlier, own))
-    return fmt::format("it would misread messages or parameters: {}. That takes a change", *found);
+  if (const auto found = contradiction(about_state(*earlier), about_state(own))) {
+    return Failure{.reason = *found + ". That takes a higher state_version, and a change",
+                   .occasion = Occasion::load};
+  }
+  if (const auto found = contradiction_in_ports(*earlier, own))
+    return Failure{fmt::format("it would misread messages or parameters: {}. That takes a change", *found)};
   return std::nullopt;
 }
 
 /// As `start`, with the own code.
-std::optional<std::string> start_own(State& state, std::uint32_t federate,
-                                     const std::optional<SavedState>& saved,
-                                     std::unique_ptr<abi::Instance>& instance) {
+std::optional<Failure> start_own(State& state, std::uint32_t federate, const std::optional<SavedState>& saved,
+                                 std::unique_ptr<abi::Instance>& instance) {
   if (auto objection = saved ? misreading(state, federate) : std::nullopt) return objection;
   return start(state, federate, *state.members[federate].type->code, saved, instance);
 }
 
-/// As `start_own`, for a federate that can keep the instance that it has.
-std::optional<std::string> try_own(State& state, std::uint32_t federate,
-                                   const std::optional<SavedState>& saved,
-                                   std::unique_ptr<abi::Instance>& instance) {
+/// As `start_own`, for a federate that can go on with other code.
+std::optional<Failure> try_own(State& state, std::uint32_t federate, const std::optional<SavedState>& saved,
+                               std::unique_ptr<abi::Instance>& instance) {
   const CodeId code = own_code(state, federate);
-  if (auto reason = why_condemned(code)) return reason;
-  calls.why_abandoned = nullptr;
-  std::optional<std::string> refusal = start_own(state, federate, saved, instance);
-  const FederateId id = state.members[federate].id;
-  const bool abandoned = calls.why_abandoned != nullptr;
-  if (abandoned) failed_trials.insert(id);
-  if (refusal && (abandoned || overdue.erase(id) > 0)) condemn(code, *refusal);
+  if (auto reason = why_condemned(code)) return Failure{std::move(*reason)};
+  calls.is_trial = true;
+  std::optional<Failure> refusal = start_own(state, federate, saved, instance);
+  calls.is_trial = false;
+  if (refusal && (refusal->abandoned || refusal->interrupted)) condemn(code, refusal->describe());
   return refusal;
 }
 
@@ -108,18 +98,18 @@ void start_or_park(State& state, std::uint32_t federate, CodeId code, std::optio
   if (!runs_code(member)) return;
   if (state.codes == nullptr || state.written_off.contains(federate) || code == own_code(state, federate)) {
     if (auto failure = start_own(state, federate, saved, member.instance))
-      state.mark_broken(federate, member.floor, std::move(*failure));
+      state.mark_broken(federate, member.floor, *failure);
     return;
   }
-  std::optional<std::string> failure;
+  std::optional<Failure> failure;
   if (const abi::Catalog* catalog = state.codes->find(code)) {
     const abi::Type* type = catalog->find(member.type->info->name);
     if (type == nullptr || !same_interface(type->info(), *member.type->info)) {
-      failure = "it has no such type";
+      failure = Failure{"it has no such type"};
     } else if (std::ranges::count(state.codes->stood_in_for(), code) > 0) {
       failure = start_own(state, federate, saved, member.instance);
     } else if (puts_off) {
-      failure = "it has failed to start before";
+      failure = Failure{"it has failed to start before"};
     } else {
       failure = start(state, federate, *type, saved, member.instance);
     }
@@ -143,18 +133,22 @@ std::optional<std::string> why_condemned(CodeId code) {
 }
 
 bool blames_state(const history::Quarantine& quarantine) {
-  return says(quarantine, start_failure) || says(quarantine, save_failure) || says(quarantine, load_failure);
+  return occasion_of(quarantine) != Occasion::other;
 }
 
 bool distrust_code(State& state, const history::Quarantine& quarantine) {
   if (!blames_state(quarantine)) return false;
-  return (says(quarantine, start_failure) ? state.put_off : state.written_off)
+  return (occasion_of(quarantine) == Occasion::start ? state.put_off : state.written_off)
       .insert(quarantine.federate)
       .second;
 }
 
 void take_up(State& state, std::uint32_t federate, CodeId code, std::optional<SavedState> saved) {
-  start_or_park(state, federate, code, std::move(saved), state.put_off.contains(federate));
+  if (!state.members[federate].type->logs_state)
+    return start_or_park(state, federate, code, std::move(saved), state.put_off.contains(federate));
+  destroy(state.members[federate].id, state.members[federate].instance);
+  state.made_by[federate] = code;
+  state.logged[federate] = std::move(saved);
 }
 
 void follow(State& state, const history::NewCode& note) {
@@ -163,7 +157,7 @@ void follow(State& state, const history::NewCode& note) {
   try {
     if (!note.afresh && runs_code(member)) saved = state_of(state, note.federate);
   } catch (const SaveFailed& failure) {
-    state.mark_broken(note.federate, member.floor, std::string{save_failure} + failure.what());
+    state.mark_broken(note.federate, member.floor, failure.failure());
   }
   if (runs_code(member)) destroy(member.id, member.instance);
   take_up(state, note.federate, note.code, std::move(saved));
@@ -175,11 +169,15 @@ void require_instance(State& state, std::uint32_t federate) {
     start_or_park(state, federate, code, state_of(state, federate), false);
   const auto parked = state.parked.extract(federate);
   if (!parked) return;
-  const std::optional<std::string>& failure = parked.mapped().failure;
+  const std::optional<Failure>& failure = parked.mapped().failure;
   if (!failure) state.lacking[federate] = code;
   state.mark_broken(federate, state.members[federate].floor,
-                    fmt::format("it has steps to make again with the code {}, but {}", code_name(code),
-                                failure.value_or("this node lacks that")));
+                    {fmt::format("it has steps to make again with the code {}, but {}", code_name(code),
+                                 failure ? failure->describe() : "this node lacks that")});
+}
+
+bool has_code_of(const State& state, std::uint32_t federate) {
+  return state.codes == nullptr || state.codes->find(state.made_by[federate]) != nullptr;
 }
 
 CodeId own_code(const State& state, std::uint32_t federate) {
@@ -201,7 +199,7 @@ Handover hand_to_own_code(State& state, std::uint32_t federate) {
   Member& member = state.members[federate];
   Handover handover{{federate, own_code(state, federate)}};
   if (!member.instance || !is_stood_in_for(state, federate)) {
-    const std::optional<SavedState> saved = state_of(state, federate);
+    const std::optional<SavedState>& saved = handover.state = state_of(state, federate);
     std::unique_ptr<abi::Instance> instance;
     handover.note.afresh = !saved;
     handover.refusal = (member.instance ? try_own : start_own)(state, federate, saved, instance);
@@ -212,6 +210,51 @@ Handover hand_to_own_code(State& state, std::uint32_t federate) {
   state.made_by[federate] = handover.note.code;
   state.parked.erase(federate);
   return handover;
+}
+
+bool runs_with_other_code(const State& state, std::uint32_t federate) {
+  const CodeId code = state.made_by[federate];
+  return state.logged[federate] && state.codes != nullptr && code != unknown_code &&
+         code != own_code(state, federate) && !state.released.contains(federate);
+}
+
+std::optional<std::string> load_logged_state(State& state, std::uint32_t federate) {
+  Member& member = state.members[federate];
+  if (!member.type->logs_state || member.health != Health::sound) return std::nullopt;
+  std::optional<SavedState>& logged = state.logged[federate];
+  if (member.quarantined) {
+    // A release brings another replay. Until then it is in snapshots only if its state is at hand.
+    if (!logged && !member.instance) state.mark_broken(state.quarantined.at(federate));
+    return std::nullopt;
+  }
+  const bool may_refuse = runs_with_other_code(state, federate);
+  if (const auto failure =
+          member.instance ? std::nullopt
+                          : (may_refuse ? try_own : start_own)(state, federate, logged, member.instance)) {
+    destroy(member.id, member.instance);
+    if (may_refuse) return failure->describe();
+    state.mark_broken(federate, member.floor, *failure);
+    return std::nullopt;
+  }
+  try {
+    if (!logged) logged = save_instance(state, federate);
+  } catch (const SaveFailed& failure) {
+    state.mark_broken(federate, member.floor, failure.failure());
+  }
+  return std::nullopt;
+}
+
+std::optional<history::NewCode> name_own_code(State& state, std::uint32_t federate) {
+  const Member& member = state.members[federate];
+  history::NewCode note{federate, own_code(state, federate), state.is_blank[federate]};
+  Facts& known = state.state_facts[state.spec.federates[federate].type];
+  const std::span<const Fact> own = about_state(facts_of(*member.type->code));
+  // A state may still hold an enumerator that the code has dropped.
+  if (!std::ranges::includes(known, own))
+    note.state_facts = known = with_other_subjects({own.begin(), own.end()}, known);
+  const bool is_news = state.released.erase(federate) > 0 || !note.state_facts.empty();
+  if (std::exchange(state.made_by[federate], note.code) == note.code && !is_news) return std::nullopt;
+  return note;
 }
 
 }  // namespace tw::order

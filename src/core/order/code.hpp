@@ -1,7 +1,8 @@
 #pragma once
 
 // Which code a federate runs. The log names it in each snapshot and at each change, and no other code makes a
-// step that the log has, or that may have left the shard.
+// step that the log has, or that may have left the shard. A federate that logs its state needs none of its
+// steps made again, so it runs the own code of whichever process leads.
 
 #include "order/occasion.hpp"
 #include "order/state.hpp"
@@ -16,6 +17,7 @@ bool blames_state(const history::Quarantine& quarantine);
 bool distrust_code(State& state, const history::Quarantine& quarantine);
 
 /// Has `code` load the federate's state, or start it. If that cannot be, the federate is parked or broken.
+/// One that logs its state gets no instance until it needs one.
 void take_up(State& state, std::uint32_t federate, CodeId code, std::optional<SavedState> saved);
 
 /// As the leader did that wrote the note.
@@ -23,6 +25,9 @@ void follow(State& state, const history::NewCode& note);
 
 /// For a federate without an instance that has a step to make. It gets one, or is broken.
 void require_instance(State& state, std::uint32_t federate);
+
+/// Whether this process can run the code that makes the federate's next step.
+bool has_code_of(const State& state, std::uint32_t federate);
 
 /// The code of this process for that federate.
 CodeId own_code(const State& state, std::uint32_t federate);
@@ -40,10 +45,21 @@ std::optional<std::string> why_condemned(CodeId code);
 
 struct Handover {
   history::NewCode note;
-  std::optional<std::string> refusal;  // By the own code. Nothing has changed then.
+  std::optional<Failure> refusal;   // By the own code. Nothing has changed then.
+  std::optional<SavedState> state;  // What the own code was given, unless it was a stand-in already.
 };
 
 /// Gives the federate to the own code. Throws SaveFailed.
 Handover hand_to_own_code(State& state, std::uint32_t federate);
+
+/// Whether the federate logs its state, and the log shows that other code than the own can run with that.
+bool runs_with_other_code(const State& state, std::uint32_t federate);
+
+/// Gives a federate that logs its state an instance of the own code, unless it is not to run. If that fails
+/// and it `runs_with_other_code`, this returns why, and nothing has changed. Otherwise a failure breaks it.
+std::optional<std::string> load_logged_state(State& state, std::uint32_t federate);
+
+/// For a federate that was loaded so. Gives the note that names its code, unless the log has that.
+std::optional<history::NewCode> name_own_code(State& state, std::uint32_t federate);
 
 }  // namespace tw::order

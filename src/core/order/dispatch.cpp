@@ -89,7 +89,7 @@ bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, Tag tag
   const auto failure = state_.attempt(federate, [&] { handlers_.handle_tardy(federate, event); });
   if (state_.voids(federate, failure)) return false;
   if (failure) {
-    quarantine(federate, tag, "its tardy handler failed: " + failure->reason);
+    quarantine(federate, tag, {"its tardy handler failed: " + failure->reason});
     return false;
   }
   const std::size_t logged = recorder_.batch().size();
@@ -144,11 +144,14 @@ bool Dispatch::serve_line() {
   return served.count > 0;
 }
 
-void Dispatch::quarantine(std::uint32_t federate, Tag tag, std::string reason) {
-  reason.resize(std::min(reason.size(), max_reason_bytes));
-  const history::Quarantine note{federate, tag, reason};
+void Dispatch::quarantine(std::uint32_t federate, Tag tag, const Failure& failure) {
+  quarantine({federate, tag, failure.describe(), failure.occasion});
+}
+
+void Dispatch::quarantine(history::Quarantine note) {
+  note.reason.resize(std::min(note.reason.size(), max_reason_bytes));
   recorder_.note(note);
-  state_.mark_broken(federate, tag, std::move(reason));
+  state_.mark_broken(note);
   state_.quarantine(note);
 }
 

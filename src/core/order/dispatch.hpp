@@ -32,7 +32,8 @@ class Dispatch {
   std::size_t claim_logged();
   void note_committed(std::size_t bytes) { claimed_bytes_ -= bytes; }
 
-  void quarantine(std::uint32_t federate, Tag tag, std::string reason);
+  void quarantine(std::uint32_t federate, Tag tag, const Failure& failure);
+  void quarantine(history::Quarantine note);
 
   [[nodiscard]] std::uint64_t subscribed_messages() const { return subscribed_messages_; }
 

@@ -11,6 +11,7 @@ namespace tw::order {
 Member* EffectCheck::rerun(std::uint32_t federate) {
   if (federate >= state_.members.size()) return nullptr;
   Member& member = state_.members[federate];
+  if (member.type->logs_state && !member.instance && !has_code_of(state_, federate)) return nullptr;
   return member.health == Health::sound && member.type->kind == abi::Kind::federate ? &member : nullptr;
 }
 
@@ -91,7 +92,7 @@ void EffectCheck::end_batch() {
 
 void EffectCheck::differs(std::uint32_t federate, Tag tag, std::string_view how) {
   if (state_.members[federate].health != Health::broken)
-    state_.mark_broken(federate, tag, fmt::format("it replays differently: {}", how));
+    state_.mark_broken(federate, tag, {fmt::format("it replays differently: {}", how)});
 }
 
 }  // namespace tw::order

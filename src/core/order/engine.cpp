@@ -34,8 +34,9 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
       scout_(state, agenda_, wakes_, waits_.deadlines()) {
   for (const auto& [federate, failure] : state.broken) {
     const Member& member = state.members[federate];
-    if (!member.quarantined)
-      quarantine(federate, failure.tag == Tag{} ? member.floor : failure.tag, failure.reason);
+    if (member.quarantined) continue;
+    dispatch_.quarantine(
+        {federate, failure.tag == Tag{} ? member.floor : failure.tag, failure.reason, failure.occasion});
   }
   for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
     Member& member = state.members[federate];
@@ -175,7 +176,7 @@ void Engine::step(std::uint32_t federate, Tag tag) {
   });
   if (state_.voids(federate, failure)) return;
   if (failure) [[unlikely]]
-    return quarantine(federate, tag, failure->reason);
+    return quarantine(federate, tag, *failure);
   if (later_by(tag.time, member.patience()) < later_by(now(), state_.spec.hop)) [[unlikely]]
     judge_hold(federate, tag);
   history::Writer& batch = recorder_.timed(tag.time);
@@ -189,9 +190,13 @@ void Engine::step(std::uint32_t federate, Tag tag) {
   furthest_ = later(furthest_, tag);
   const Duration old_maxwait = member.maxwait;
   const bool had_ended = member.ended;
+  if (member.type->logs_state) [[unlikely]]
+    states_.add_step(federate, stepper_);
   stepper_.finish(recorder_.logged_time());
   if (consumed > 0) backlog_front_.count_step(stepper_.present().front()->queue.next_tag(), now());
   record_effects(federate, tag, old_maxwait, had_ended);
+  if (member.type->logs_state) [[unlikely]]
+    states_.end_step(federate);
   if (stepper_.feeds_back()) [[unlikely]]
     count_round(federate, tag);
 }

@@ -14,6 +14,7 @@
 #include "order/dispatch.hpp"
 #include "order/scout.hpp"
 #include "order/spinners.hpp"
+#include "order/state_log.hpp"
 #include "order/waits.hpp"
 
 namespace tw::order {
@@ -57,6 +58,9 @@ class Engine {
   /// Such a channel has nothing more before `frontier`.
   void hear_frontier(Channel channel, Tag frontier);
   Frontiers& frontiers() { return frontiers_; }
+  StateLog& states() { return states_; }
+  /// Whether the open batch can take more steps or snapshots.
+  [[nodiscard]] bool has_room() const { return recorder_.has_room(); }
   [[nodiscard]] const State& state() const { return state_; }
 
   /// The first tag that an ingress port can still take; Tag::never() once its stream has ended.
@@ -114,8 +118,8 @@ class Engine {
   /// The thread's latest stall that matters. What waited for it to end counts as held meanwhile.
   void set_stall(history::Stall stall) { recorder_.set_stall(stall); }
   void set_lag(std::uint32_t federate, Duration lag);
-  void quarantine(std::uint32_t federate, Tag tag, std::string reason) {
-    dispatch_.quarantine(federate, tag, std::move(reason));
+  void quarantine(std::uint32_t federate, Tag tag, const Failure& failure) {
+    dispatch_.quarantine(federate, tag, failure);
   }
 
   /// Until it is set to null, `prepare` is called before each step. It may quarantine the federate.
@@ -160,6 +164,7 @@ class Engine {
   Waits waits_;
   Dispatch dispatch_;
   Stepper stepper_;
+  StateLog states_{state_, recorder_, dispatch_};
   Spinners spinners_;
   Scout scout_;
   BacklogFront backlog_front_;

@@ -99,6 +99,7 @@ struct MemberType {
   const abi::TypeInfo* info = nullptr;
   const abi::Type* code = nullptr;  // Null for an ingress port.
   abi::Kind kind = abi::Kind::federate;
+  bool logs_state = false;  // With its steps, as a Python federate does. See state_log.hpp.
   abi::Mask reply_inputs = 0;
   abi::Mask handled_tardy = 0;
   std::vector<OutputTriggers> outputs;

@@ -35,7 +35,9 @@ class Recorder {
     return batch_;
   }
 
-  [[nodiscard]] bool has_room() const { return batch_.size() < history::batch_bytes_for_work; }
+  [[nodiscard]] bool has_room() const { return batch_.size() < room_; }
+  /// Whether what has yet to be written would fill the batch.
+  void set_full(bool full) { room_ = full ? 0 : history::batch_bytes_for_work; }
   [[nodiscard]] const history::Writer& batch() const { return batch_; }
 
   template <class Note>
@@ -82,6 +84,7 @@ class Recorder {
   Unheard part_of_outage(Time tag);
 
   history::Writer& batch_;
+  std::size_t room_ = history::batch_bytes_for_work;
   Time started_;
   Time now_;
   Time read_;  // Behind `now_` after a step backwards.

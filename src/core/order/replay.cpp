@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "base/python_hooks.hpp"
 #include "order/code.hpp"
+#include "order/delta.hpp"
 #include "order/snapshot.hpp"
 
 namespace tw::order {
@@ -41,6 +42,14 @@ void look_ahead(const State& state, std::size_t federate) {
 
 }  // namespace
 
+void Replay::begin_batch(ByteView records) {
+  if (!state_.spec.runs_python()) return;
+  ++batch_;
+  saved_in_.resize(state_.members.size());
+  history::scan_records(
+      records, [&](const history::Saved& saved) { item(std::span{saved_in_}, saved.federate) = batch_; });
+}
+
 Member* Replay::awake(std::uint32_t federate) {
   Member& member = item(std::span{state_.members}, federate);
   return member.health == Health::dormant ? nullptr : &member;
@@ -57,6 +66,8 @@ void Replay::operator()(const history::Step& step) {
     member->floor = step.tag.next();
     return;
   }
+  if (member->type->logs_state && pass_over(step)) [[unlikely]]
+    return;
   if (!member->instance && member->type->kind == abi::Kind::federate && member->health == Health::sound)
       [[unlikely]]
     require_instance(state_, step.federate);
@@ -75,6 +86,24 @@ void Replay::operator()(const history::Step& step) {
   }
   stepper_.finish(now_);
   if (member->health != Health::sound) compared_.federate = none;
+}
+
+bool Replay::pass_over(const history::Step& step) {
+  Member& member = state_.members[step.federate];
+  if (purpose_ == Purpose::check) python_codes_.insert(state_.made_by[step.federate]);
+  // Formats 1 to 3 logged no states with the steps.
+  if (batch_ == 0 || saved_in_[step.federate] != batch_) {
+    if (!member.instance && member.health == Health::sound) require_instance(state_, step.federate);
+    state_.logged[step.federate].reset();
+    state_.is_blank[step.federate] = false;
+    return false;
+  }
+  if (purpose_ == Purpose::check && (member.instance || has_code_of(state_, step.federate))) return false;
+  destroy(member.id, member.instance);
+  if (stepper_.gather(step.federate, step.tag) != step.consumed)
+    state_.mark_broken(step.federate, step.tag, {"it does not have the events that the log gives it"});
+  stepper_.finish(now_);
+  return true;
 }
 
 void Replay::operator()(const history::Emit& emit) {
@@ -110,7 +139,7 @@ void Replay::expect_no_more_emits() {
 
 void Replay::differs(const std::string& how) {
   if (state_.members[compared_.federate].health == Health::broken) return;
-  state_.mark_broken(compared_.federate, compared_.tag, "it replays differently: " + how);
+  state_.mark_broken(compared_.federate, compared_.tag, {"it replays differently: " + how});
 }
 
 void Replay::route(Channel channel, Tag tag, ByteView payload) {
@@ -174,21 +203,75 @@ void Replay::operator()(const history::Skip& skip) {
 void Replay::operator()(const history::NewCode& note) {
   expect_no_more_emits();
   if (awake(note.federate) != nullptr) follow(state_, note);
+  state_.released.erase(note.federate);
+  if (!note.state_facts.empty())
+    state_.state_facts[state_.spec.federates[note.federate].type] = note.state_facts;
 }
 
 void Replay::operator()(const history::Snapshot& snapshot) {
   expect_no_more_emits();
   const Member* member = awake(snapshot.federate);
+  state_.is_blank[snapshot.federate] = false;
   if (member == nullptr) return restore(state_, snapshot);
-  if (member->health != Health::sound || !member->instance) return;
-  if (snapshot.state_version != member->type->code->info().state_version) return;
+  if (!member->type->logs_state)
+    return compare_state(snapshot.federate, snapshot.state, snapshot.state_version);
+  reach({.federate = snapshot.federate,
+         .whole = true,
+         .spun = snapshot.spun,
+         .open_tag = snapshot.open_tag,
+         .actions = snapshot.actions},
+        {snapshot.state, snapshot.state_version});
+}
+
+void Replay::operator()(const history::Saved& saved) {
+  expect_no_more_emits();
+  const Member* member = awake(saved.federate);
+  state_.is_blank[saved.federate] = false;
+  if (member == nullptr || (member->health == Health::broken && !saved.whole)) return;
+  const std::optional<SavedState>& before = state_.logged[saved.federate];
+  Bytes bytes = apply_delta(before && !saved.whole ? ByteView{before->bytes} : ByteView{}, saved.state);
+  if (checksum_of(bytes) != saved.checksum)
+    throw Error("the saved state of {} does not follow from the one before",
+                state_.spec.federates[saved.federate].name);
+  reach(saved, {std::move(bytes), saved.state_version});
+}
+
+void Replay::reach(const history::Saved& saved, SavedState state) {
+  Member& member = state_.members[saved.federate];
+  if (saved.whole && state_.lacking.erase(saved.federate) > 0) {
+    state_.broken.erase(saved.federate);
+    member.health = Health::sound;
+  }
+  if (member.health != Health::sound) return;
+  if (purpose_ == Purpose::check && member.instance) {
+    compare_state(saved.federate, state.bytes, state.version);
+  } else {
+    destroy(member.id, member.instance);
+    member.spun = saved.spun;
+    if (saved.open_tag) member.open_tag = *saved.open_tag;
+    // The log does not say when an action was scheduled, so it counts as punctual.
+    if (saved.open_tag && saved.open_tag->actions != 0) member.opened = {};
+    if (saved.whole) member.drop_actions_through(Tag::never());
+    for (const history::ScheduledAction& action : saved.actions)
+      member.schedule(action.tag, {action.action, {}, action.payload});
+  }
+  if (member.type->logs_state) {
+    state_.logged[saved.federate] = std::move(state);
+  } else if (!member.instance) {
+    state_.parked[saved.federate] = {std::move(state)};  // Until the NewCode that follows.
+  }
+}
+
+void Replay::compare_state(std::uint32_t federate, const Bytes& saved, std::uint32_t version) {
+  const Member& member = state_.members[federate];
+  if (member.health != Health::sound || !member.instance) return;
+  if (version != member.type->code->info().state_version) return;
   bool same = false;
-  const auto failure =
-      state_.attempt(snapshot.federate, [&] { same = is_in_state(*member, snapshot.state); });
+  const auto failure = state_.attempt(federate, [&] { same = is_in_state(member, saved); });
   if (!same || failure) {
     state_.mark_broken(
-        snapshot.federate, snapshot.floor,
-        failure ? failure->reason : "it replays differently: its state is not the one in its snapshot");
+        federate, member.floor,
+        failure.value_or(Failure{"it replays differently: its state is not the one in its snapshot"}));
   }
 }
 

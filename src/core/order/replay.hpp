@@ -12,8 +12,16 @@ namespace tw::order {
 /// Throws Error if a record does not fit the shard.
 class Replay {
  public:
-  explicit Replay(State& state) : state_(state), stepper_(state) {}
+  enum class Purpose : std::uint8_t {
+    check,    // It makes every step again for which it has the code.
+    recover,  // It passes over a step whose batch has the state after it.
+  };
 
+  explicit Replay(State& state, Purpose purpose = Purpose::check)
+      : state_(state), stepper_(state), purpose_(purpose) {}
+
+  /// Call before the first record of each batch.
+  void begin_batch(ByteView records);
   /// Call after the last record of each batch.
   void end_batch() { expect_no_more_emits(); }
 
@@ -31,6 +39,7 @@ class Replay {
   void operator()(const history::Skip& skip);
   /// Wakes a dormant federate, or checks the state of one that is awake.
   void operator()(const history::Snapshot& snapshot);
+  void operator()(const history::Saved& saved);
   void operator()(const history::NewCode& note);
   void operator()(const history::Ceiling& ceiling) { state_.ceiling = ceiling.time; }
   void operator()(const history::StopAt& stop) { state_.set_stop(stop); }
@@ -40,17 +49,27 @@ class Replay {
     state_.ended_imports.push_back(end.channel);
   }
   void operator()(const history::Quarantine& note) { state_.quarantine(note); }
-  void operator()(const history::Release& release) { state_.release(release.federate); }
+  void operator()(const history::Release& release) {
+    state_.release(release.federate);
+    state_.released.insert(release.federate);
+  }
 
   /// Of the last step.
   [[nodiscard]] const abi::Effects& effects() const { return stepper_.effects(); }
   [[nodiscard]] std::uint64_t steps_rerun() const { return steps_rerun_; }
   [[nodiscard]] std::uint64_t messages_compared() const { return messages_compared_; }
+  /// Those that have made Python federates' steps so far.
+  [[nodiscard]] const std::set<CodeId>& python_codes() const { return python_codes_; }
 
  private:
   /// Null if it is dormant.
   Member* awake(std::uint32_t federate);
   ChannelState& channel_at(Channel channel);
+  /// For a federate that logs its state. Returns false if its code has to make the step.
+  bool pass_over(const history::Step& step);
+  /// The log says that the federate is now in that state.
+  void reach(const history::Saved& saved, SavedState state);
+  void compare_state(std::uint32_t federate, const Bytes& saved, std::uint32_t version);
   void route(Channel channel, Tag tag, ByteView payload);
   const abi::Effects::Write* next_expected_emit();
   void expect_no_more_emits();
@@ -58,6 +77,10 @@ class Replay {
 
   State& state_;
   Stepper stepper_;
+  Purpose purpose_;
+  std::uint64_t batch_ = 0;
+  std::vector<std::uint64_t> saved_in_;  // For each federate, the last batch with a Saved.
+  std::set<CodeId> python_codes_;
   Time now_{};
   history::Step compared_{.federate = none};  // The step whose emits are being compared.
   std::size_t next_write_ = 0;

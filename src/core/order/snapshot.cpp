@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "order/code.hpp"
+#include "order/delta.hpp"
 
 namespace tw::order {
 namespace {
@@ -15,7 +16,44 @@ std::vector<std::pair<Tag, Bytes>> waiting_at(const Member& member, std::uint32_
   return all;
 }
 
+std::vector<history::ScheduledAction> actions_of(const Member& member) {
+  std::vector<history::ScheduledAction> actions;
+  actions.reserve(member.actions.size());
+  for (const auto& [tag, action] : member.actions) actions.push_back({tag, action.action, action.payload});
+  return actions;
+}
+
+void save_into(Bytes& bytes, State& state, std::uint32_t federate) {
+  if (const auto failure = state.attempt(federate, [&] { state.members[federate].instance->save(bytes); }))
+    throw SaveFailed(failure->reason);
+  if (bytes.size() > history::most_state_bytes) throw SaveFailed("it is larger than the limit of 64 MiB");
+}
+
 }  // namespace
+
+SavedState save_instance(State& state, std::uint32_t federate) {
+  SavedState saved{.version = state.members[federate].type->code->info().state_version};
+  save_into(saved.bytes, state, federate);
+  return saved;
+}
+
+history::Saved saved_since(const State& state, std::uint32_t federate, const SavedState& saved,
+                           ByteView before, std::vector<history::ScheduledAction> actions) {
+  const Member& member = state.members[federate];
+  return {.federate = federate,
+          .state_version = saved.version,
+          .state = delta_between(before, saved.bytes),
+          .checksum = checksum_of(saved.bytes),
+          .spun = member.spun,
+          .open_tag = member.open ? std::optional{member.open_tag} : std::nullopt,
+          .actions = std::move(actions)};
+}
+
+history::Saved saved_whole(const State& state, std::uint32_t federate, const SavedState& saved) {
+  history::Saved note = saved_since(state, federate, saved, {}, actions_of(state.members[federate]));
+  note.whole = true;
+  return note;
+}
 
 std::size_t backlog_bytes(const Member& member) {
   std::size_t bytes = member.latecomers.size_in_bytes();
@@ -38,8 +76,7 @@ history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::S
   if (state.spec.federates[federate].budget != none) snapshot.beat = member.beat;
   if (member.open) snapshot.open_tag = member.open_tag;
   for (const Timer& timer : member.timers) snapshot.next_ticks.push_back(timer.next);
-  for (const auto& [tag, action] : member.actions)
-    snapshot.actions.push_back({tag, action.action, action.payload});
+  snapshot.actions = actions_of(member);
   auto range = member.timeouts.begin();
   for (std::uint32_t position = 0; position < member.inputs.size(); ++position) {
     const std::size_t earlier = snapshot.inputs.size();
@@ -52,10 +89,12 @@ history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::S
       snapshot.inputs.back().queue.push_back({tag, std::move(payload)});
     }
   }
-  if (member.instance) {
+  if (const std::optional<SavedState>& logged = state.logged[federate]) {
+    snapshot.state_version = logged->version;
+    snapshot.state = logged->bytes;
+  } else if (member.instance) {
     snapshot.state_version = member.type->code->info().state_version;
-    const auto failure = state.attempt(federate, [&] { member.instance->save(snapshot.state); });
-    if (failure) throw SaveFailed(failure->reason);
+    save_into(snapshot.state, state, federate);
   }
   return snapshot;
 }
@@ -104,6 +143,7 @@ void save_tables(const State& state, history::Checkpoint& checkpoint) {
   checkpoint.stop_requested = state.stop_requested;
   checkpoint.gaps = state.gaps;
   checkpoint.ended_imports = state.ended_imports;
+  if (state.spec.runs_python()) checkpoint.state_facts = state.state_facts;
   for (const auto& [federate, note] : state.quarantined) checkpoint.quarantined.push_back(note);
   if (state.spec.loops.empty()) return;
   for (const ChannelState& channel : state.channels) {
@@ -115,6 +155,8 @@ void restore_tables(State& state, const history::Checkpoint& checkpoint) {
   for (const history::Gap& gap : checkpoint.gaps) state.add_gap(gap);
   state.ceiling = checkpoint.ceiling;
   state.ended_imports = checkpoint.ended_imports;
+  state.state_facts = checkpoint.state_facts;
+  state.state_facts.resize(state.spec.types.size());
   state.stop = checkpoint.stop;
   state.stop_made = checkpoint.stop_made;
   state.stop_requested = checkpoint.stop_requested;

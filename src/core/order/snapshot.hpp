@@ -11,9 +11,20 @@ std::size_t backlog_bytes(const Member& member);
 
 struct SaveFailed : std::runtime_error {
   using std::runtime_error::runtime_error;
+
+  [[nodiscard]] Failure failure() const { return {.reason = what(), .occasion = Occasion::save}; }
 };
 
-/// Throws SaveFailed if the user's code fails. An earlier snapshot may be given for its memory.
+/// The federate has an instance. Throws SaveFailed.
+SavedState save_instance(State& state, std::uint32_t federate);
+
+/// For a federate whose state is now `saved`, and was `before` when it had not yet scheduled those `actions`.
+history::Saved saved_since(const State& state, std::uint32_t federate, const SavedState& saved,
+                           ByteView before, std::vector<history::ScheduledAction> actions);
+history::Saved saved_whole(const State& state, std::uint32_t federate, const SavedState& saved);
+
+/// A state that is logged with the steps must be up to date. Throws SaveFailed if the user's code fails. An
+/// earlier snapshot may be given for its memory.
 history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::Snapshot spent = {});
 
 /// Wakes a dormant federate. If its code refuses the state, it is marked broken.

@@ -19,8 +19,11 @@ Bytes interface_of(const abi::TypeInfo& type) {
 }
 
 MemberType describe(const abi::TypeInfo& info, const abi::Catalog& catalog) {
-  MemberType type{
-      .info = &info, .kind = info.kind, .reply_inputs = reply_inputs(info), .outputs = output_triggers(info)};
+  MemberType type{.info = &info,
+                  .kind = info.kind,
+                  .logs_state = info.python && info.kind == abi::Kind::federate,
+                  .reply_inputs = reply_inputs(info),
+                  .outputs = output_triggers(info)};
   for (const abi::ReactionInfo& reaction : info.reactions) type.handled_tardy |= reaction.tardy_inputs;
   if (info.kind == abi::Kind::ingress) return type;
   type.code = catalog.find(info.name);
@@ -59,7 +62,10 @@ State::State(const ShardSpec& shard, const abi::Catalog& catalog, Shelf& backlog
       shelf(backlog_shelf, count_inputs(shard)),
       channels(shard.all_channels()),
       codes(store),
-      made_by(shard.federates.size(), unknown_code) {
+      made_by(shard.federates.size(), unknown_code),
+      logged(shard.federates.size()),
+      is_blank(shard.federates.size(), true),
+      state_facts(shard.types.size()) {
   types_.reserve(spec.types.size());
   for (const abi::TypeInfo& info : spec.types) types_.push_back(describe(info, catalog));
 
@@ -77,10 +83,9 @@ State::State(const ShardSpec& shard, const abi::Catalog& catalog, Shelf& backlog
 
   for (const FederateSpec& federate : spec.federates) add_member(federate);
   wire_channels();
-  for (const auto& [federate, reason] : barred) mark_broken(federate, {}, reason);
+  for (const auto& [federate, failure] : barred) mark_broken(federate, {}, failure);
   if (codes != nullptr) return;
-  for (std::uint32_t federate = 0; federate < members.size(); ++federate)
-    take_up(*this, federate, unknown_code, {});
+  for (std::uint32_t federate = 0; federate < members.size(); ++federate) require_instance(*this, federate);
 }
 
 State::~State() {
@@ -193,9 +198,13 @@ void State::end_stream(Member& member) {
   for (Timer& timer : member.timers) timer.next = forever;
 }
 
-void State::mark_broken(std::uint32_t federate, Tag tag, std::string reason) {
-  members[federate].health = Health::broken;
-  broken.try_emplace(federate, history::Quarantine{federate, tag, std::move(reason)});
+void State::mark_broken(std::uint32_t federate, Tag tag, const Failure& failure) {
+  mark_broken({federate, tag, failure.describe(), failure.occasion});
+}
+
+void State::mark_broken(const history::Quarantine& note) {
+  members[note.federate].health = Health::broken;
+  broken.try_emplace(note.federate, note);
 }
 
 void State::quarantine(const history::Quarantine& note) {

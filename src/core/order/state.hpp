@@ -31,7 +31,7 @@ struct ChannelState {
 };
 
 /// Federates whose code must not run, with the reasons.
-using Barred = std::map<std::uint32_t, std::string>;
+using Barred = std::map<std::uint32_t, Failure>;
 
 struct SavedState {
   Bytes bytes;
@@ -41,8 +41,8 @@ struct SavedState {
 /// A federate with no instance, since the code that the log names is not at hand or could not take it up.
 /// That does no harm until it has a step to make.
 struct Parked {
-  std::optional<SavedState> state;     // None: the initial one.
-  std::optional<std::string> failure;  // None: the code is not at hand.
+  std::optional<SavedState> state;  // None: the initial one.
+  std::optional<Failure> failure;   // None: the code is not at hand.
 };
 
 /// How fast a backlog of tardy messages goes to a handler.
@@ -75,7 +75,16 @@ class State {
   /// Runs some of a federate's code, and returns why it failed if it did.
   template <class Call>
   std::optional<Failure> attempt(std::uint32_t federate, Call&& call) {
-    return order::attempt(members[federate].id, members[federate].instance, call);
+    return attempt(federate, members[federate].instance, call);
+  }
+  /// The same with another instance than the member's.
+  template <class Call>
+  std::optional<Failure> attempt(std::uint32_t federate, std::unique_ptr<abi::Instance>& instance,
+                                 Call&& call) {
+    std::optional<Failure> failure = order::attempt(members[federate].id, instance, call);
+    if (failure && failure->interrupted && interrupted != nullptr && !calls.is_trial) [[unlikely]]
+      interrupted->emplace(federate, *failure);
+    return failure;
   }
 
   /// After `attempt`: whether suspect memory may have shaped its outcome, which must then have no effect. The
@@ -94,7 +103,8 @@ class State {
   void add_gap(const history::Gap& gap);
   void end_stream(Member& member);
   /// Marks its state as lost, for the engine to quarantine.
-  void mark_broken(std::uint32_t federate, Tag tag, std::string reason);
+  void mark_broken(std::uint32_t federate, Tag tag, const Failure& failure);
+  void mark_broken(const history::Quarantine& note);
   void quarantine(const history::Quarantine& note);
   void release(std::uint32_t federate);
 
@@ -102,7 +112,8 @@ class State {
   SharedShelf shelf;  // For long backlogs.
   PayloadPool pool;
   TardyPace pace;
-  bool is_throwaway = false;  // None of its steps is logged, so they go on when memory is suspect.
+  Barred* interrupted = nullptr;  // The copy's list of those that ran out of time, which outlasts this.
+  bool is_throwaway = false;      // None of its steps is logged, so they go on when memory is suspect.
   std::vector<Member> members;
   std::vector<ChannelState> channels;
   Time ceiling{};
@@ -120,7 +131,12 @@ class State {
   /// Their code has failed to start them, so it is tried again only for a step that no other code may make.
   std::set<std::uint32_t> put_off;
   std::map<std::uint32_t, Parked> parked;
-  std::map<std::uint32_t, CodeId> lacking;  // Broken for want of that code.
+  std::map<std::uint32_t, CodeId> lacking;  // Broken for want of that code, until the log has their state.
+  /// For each federate that logs its state, the last that it logged. Its instance may be a batch ahead.
+  std::vector<std::optional<SavedState>> logged;
+  std::vector<bool> is_blank;        // A replay has met no state of theirs, and no Python step.
+  std::vector<Facts> state_facts;    // As in a Checkpoint.
+  std::set<std::uint32_t> released;  // No code has taken them up since.
 
  private:
   void add_member(const FederateSpec& federate);

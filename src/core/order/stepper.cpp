@@ -202,9 +202,7 @@ void Stepper::finish(Time now) {
     }
   }
   for (const abi::Effects::Write& write : effects_.writes) {
-    if (!write.action) continue;
-    const Tag due = write.delay == Duration{} ? tag.next() : tag.after(write.delay);
-    member.schedule(due, {write.port, now, copy_of(effects_.payload(write))});
+    if (write.action) member.schedule(due_tag(write), {write.port, now, copy_of(effects_.payload(write))});
   }
   if (!member.timeouts.empty() && !member.open) {
     std::erase_if(member.timeouts, [&](const TimedOut& range) { return range.until <= member.floor; });

@@ -32,11 +32,16 @@ class Stepper {
   /// Runs a tardy handler. Throws like `react`.
   void handle_tardy(std::uint32_t federate, const abi::TardyEvent& event);
 
+  [[nodiscard]] const abi::Turn& turn() const { return turn_; }
   [[nodiscard]] const abi::Effects& effects() const { return effects_; }
   /// The inputs with a message at this tag, in source order.
   [[nodiscard]] std::span<Input* const> present() const { return present_; }
   [[nodiscard]] Channel channel_of(const abi::Effects::Write& write) const {
     return member_->outputs[write.port].first_channel + write.slot;
+  }
+  /// Of an action that the step has written.
+  [[nodiscard]] Tag due_tag(const abi::Effects::Write& write) const {
+    return write.delay == Duration{} ? turn_.tag.next() : turn_.tag.after(write.delay);
   }
   /// The step has written an action, or into a cycle, that can come back to it within an instant.
   [[nodiscard]] bool feeds_back() const { return spin_ > 0; }

@@ -7,13 +7,12 @@
 #include <csetjmp>
 #include <cstring>
 #include <exception>
-#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "model/shard_spec.hpp"
+#include "order/occasion.hpp"
 
 // The compiler's own jump saves three words and the C library's takes a few times as long, but the sanitizers
 // can follow only the latter.
@@ -31,6 +30,10 @@ struct Failure {
   std::string reason;
   /// The call was left in the middle, so nothing that it used may be used again, or even destroyed.
   bool abandoned = false;
+  Occasion occasion = Occasion::other;
+  bool interrupted = false;  // Python left the call in good order, at its time limit.
+
+  [[nodiscard]] std::string describe() const { return reason_for(occasion, reason); }
 };
 
 /// What one thread is doing in the module. Whoever owns the thread may watch this, and may end a call from a
@@ -42,17 +45,13 @@ struct Calls {
   sigjmp_buf* landing = nullptr;
   const char* why_abandoned = nullptr;
   femode_t float_mode{};  // As it was before the first call.
+  Occasion occasion = Occasion::other;
+  /// The call is new code's first try at a federate that can do without. A failure is then that code's.
+  bool is_trial = false;
 
   static FederateId federate_of(std::uint64_t call) { return static_cast<FederateId>(call); }
 };
 [[gnu::tls_model("initial-exec")]] inline constinit thread_local Calls calls;
-
-/// Python federates that were interrupted on this thread, and why. The thread's owner takes them out.
-inline thread_local std::map<FederateId, std::string> overdue;
-
-/// Federates whose failed call on this thread was new code's first try at them. It is that code which is to
-/// blame, and they keep the code that they have. The thread's owner takes them out too.
-inline thread_local std::set<FederateId> failed_trials;
 
 /// A call has been abandoned in this process, so any federate's state may be damaged.
 inline constinit std::atomic<bool> memory_suspect = false;
@@ -99,17 +98,17 @@ template <class Call>
 std::optional<Failure> attempt(FederateId federate, Call&& call) {
   const CallScope scope;
   sigjmp_buf landing;
-  if (TAGWARDEN_SET_LANDING(landing) != 0) return Failure{calls.why_abandoned, true};
+  if (TAGWARDEN_SET_LANDING(landing) != 0) return Failure{calls.why_abandoned, true, calls.occasion};
   CallScope::enter(federate, landing);
   try {
     call();
     return std::nullopt;
   } catch (const abi::Overdue& error) {
-    return Failure{overdue[federate] = error.what()};
+    return Failure{.reason = error.what(), .occasion = calls.occasion, .interrupted = true};
   } catch (const std::exception& error) {
-    return Failure{error.what()};
+    return Failure{.reason = error.what(), .occasion = calls.occasion};
   } catch (...) {
-    return Failure{"it threw something that is not a std::exception"};
+    return Failure{.reason = "it threw something that is not a std::exception", .occasion = calls.occasion};
   }
 }
 

@@ -120,10 +120,7 @@ bool Legacy::began_in_terminal() const {
 void Legacy::convict(const Verdict& verdict) {
   tainted_ = true;
   append({Kind::convicted, verdict.federate, static_cast<std::uint32_t>(verdict.offence)});
-}
-
-void Legacy::set_occasion(FederateId federate, order::Occasion occasion) {
-  append({Kind::occasion, federate, static_cast<std::uint32_t>(occasion)});
+  append({Kind::occasion, verdict.federate, static_cast<std::uint32_t>(verdict.occasion)});
 }
 
 void Legacy::pardon(FederateId federate) { append({Kind::pardoned, federate}); }

@@ -39,8 +39,6 @@ class Legacy {
   explicit Legacy(std::optional<int> status_fd);
 
   void convict(const Verdict& verdict);
-  /// Adds to its last conviction.
-  void set_occasion(FederateId federate, order::Occasion occasion);
   void pardon(FederateId federate);
   /// Those that stand, from this process and the ones before it.
   [[nodiscard]] std::vector<Verdict> verdicts() const;

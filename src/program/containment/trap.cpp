@@ -180,8 +180,12 @@ void Trap::spring(Offence offence, const void* place) {
   Trap* trap = own_trap;
   // A child that the module has forked has a copy of the trap.
   if (trap == nullptr || trap->current_call() == 0 || trap->process_ != ::getpid()) return;
-  const Verdict verdict{order::Calls::federate_of(trap->calls_.current.exchange(0)), offence, place,
-                        describe(offence)};
+  const Verdict verdict{order::Calls::federate_of(trap->calls_.current.exchange(0)),
+                        offence,
+                        place,
+                        describe(offence),
+                        trap->calls_.occasion,
+                        trap->calls_.is_trial};
   order::memory_suspect = true;
   trap->legacy_.convict(verdict);
   if (trap->untaken_ == most_verdicts) trap->legacy_.restart();

@@ -16,7 +16,8 @@ struct Verdict {
   Offence offence = Offence::bad_access;
   const void* place = nullptr;   // The instruction that it had come to.
   const char* reason = nullptr;  // With any Python traceback. Null in one from an earlier process.
-  order::Occasion occasion{};    // Known only to Legacy.
+  order::Occasion occasion{};
+  bool is_trial = false;  // As in order::Calls.
 };
 
 /// Safe in a signal handler.

@@ -231,8 +231,7 @@ bool FailSafes::stop_opening(Duration patience) {
 }
 
 std::optional<std::string> FailSafes::heed(Watched& device, const order::Failure& failure) {
-  const bool interrupted = order::overdue.erase(device.spec().id) > 0;
-  if (!failure.abandoned && !interrupted) return std::nullopt;
+  if (!failure.abandoned && !failure.interrupted) return std::nullopt;
   device.abandoned = true;
   if (failure.abandoned) return heed_side_trap(overseer_);
   // Python has left the call in good order, but it is the next process that quarantines the sink.

@@ -135,34 +135,24 @@ void WorkerThread::add(const StoredCopy& copy) {
   for (const containment::Verdict& verdict : around_.containment.legacy().verdicts()) {
     const std::uint32_t federate = position_in(*copy.spec, verdict.federate);
     if (federate != none)
-      worker_->bar(copy.spec->id, federate, order::reason_for(verdict.occasion, describe(verdict.offence)));
+      worker_->bar(copy.spec->id, federate, {describe(verdict.offence), true, verdict.occasion});
   }
 }
 
 void WorkerThread::heed_verdicts() {
-  // This copy may have lost the lead while the call ran, and must not run it again when it next leads.
-  for (const auto& [overdue, reason] : std::exchange(order::overdue, {})) {
-    for (const auto& [id, copy] : copies_.all()) {
-      const std::uint32_t federate = position_in(*copy.spec, overdue);
-      if (federate != none) worker_->bar(id, federate, reason);
-    }
-    loop_.wake();
-  }
   for (const containment::Verdict& verdict : containment::Containment::Guard::take_verdicts()) {
-    const order::Occasion occasion = std::exchange(order::occasions[verdict.federate], {});
     for (const auto& [id, copy] : copies_.all()) {
       const std::uint32_t federate = position_in(*copy.spec, verdict.federate);
       if (federate == none) continue;
       spdlog::error("{} was stopped at {}: {}", copy.spec->federates[federate].name,
                     containment::locate(verdict.place), verdict.reason);
-      if (order::failed_trials.erase(verdict.federate) > 0) {
+      if (verdict.is_trial) {
         const ShardSpec& spec = *copy.spec;
         around_.containment.legacy().condemn(
             around_.codes.own(spec.types[spec.federates[federate].type].name), verdict);
       } else {
-        around_.containment.legacy().set_occasion(verdict.federate, occasion);
-        worker_->bar(id, federate, order::reason_for(occasion, verdict.reason));
-        if (occasion == order::Occasion::other)
+        worker_->bar(id, federate, {verdict.reason, true, verdict.occasion});
+        if (verdict.occasion == order::Occasion::other)
           crash_series_.note(*copy.spec, copy.spec->federates[federate], verdict);
       }
       around_.overseer.memory_suspect({});

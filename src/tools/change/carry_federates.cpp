@@ -97,7 +97,7 @@ class Survivor {
     carry_timers();
     carry_actions();
     if (const history::Quarantine* note = note_on(old_shard_.tables.quarantined, old_position_)) {
-      shard.tables.quarantined.push_back({heir_.federate, note->tag, note->reason});
+      shard.tables.quarantined.push_back({heir_.federate, note->tag, note->reason, note->occasion});
       ++crossing_.review.kept.quarantined;
     }
   }

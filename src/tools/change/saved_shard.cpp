@@ -95,7 +95,7 @@ void read_federates(const ShardSpec& spec, storage::LogReader& log, const shard:
     history::Snapshot& snapshot = saved.federates.emplace_back(order::take_snapshot(state, federate));
     if (state.broken.contains(federate)) {
       saved.unreadable.push_back({federate, "it has taken steps since its last snapshot"});
-    } else if (replayer.tables().last_snapshots[federate] == 0) {
+    } else if (state.is_blank[federate]) {
       snapshot.state_version = never_ran;
     }
   }
@@ -117,6 +117,10 @@ void read_facts(const ShardSpec& spec, CodeStore& kept, SavedShard& saved) {
     const abi::Catalog* catalog = kept.find(snapshot.code);
     if (const abi::Type* found = catalog == nullptr ? nullptr : catalog->find(spec.types[type].name))
       saved.facts[type] = facts_of(*found);
+  }
+  for (std::uint32_t type = 0; type < saved.tables.state_facts.size(); ++type) {
+    const Facts& logged = saved.tables.state_facts[type];
+    if (!logged.empty()) saved.facts[type] = with_other_subjects(logged, spec.planned_facts(type));
   }
 }
 

@@ -30,11 +30,15 @@ std::optional<CodeId> lacking_code(const order::State& state, const Tables& tabl
   }
   const Time until = remake_until(tables, at_end);
   if (until == Time::min()) return std::nullopt;
-  for (const auto& [federate, parked] : state.parked) {
+  for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
     const order::Member& member = state.members[federate];
+    if (!runs_code(member) || member.quarantined || member.floor.time >= until) continue;
     // No earlier start has noted that unnamed code got past its bound, so only an open lease counts.
     if (state.made_by[federate] == unknown_code && !(at_end && tables.lease.in_force())) continue;
-    if (!parked.failure && !member.quarantined && member.floor.time < until) return state.made_by[federate];
+    const auto parked = state.parked.find(federate);
+    if (member.type->logs_state ? !order::has_code_of(state, federate)
+                                : parked != state.parked.end() && !parked->second.failure)
+      return state.made_by[federate];
   }
   return std::nullopt;
 }
@@ -45,6 +49,11 @@ void settle_code(order::State& state, Tables& tables, history::Writer& batch) {
   if (std::exchange(tables.remake.until, until) != until) batch.note(tables.remake);
   for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
     const order::Member& member = state.members[federate];
+    if (member.type->logs_state) {
+      if (!runs_code(member) || member.quarantined) continue;
+      if (const auto note = order::name_own_code(state, federate)) batch.note(*note);
+      continue;
+    }
     if (!runs_code(member) || (member.instance && !order::is_stood_in_for(state, federate))) continue;
     const CodeId code = state.made_by[federate];
     const bool stands_in = order::may_stand_in(state, federate);
@@ -53,9 +62,9 @@ void settle_code(order::State& state, Tables& tables, history::Writer& batch) {
       if (member.instance && !order::is_stood_in_for(state, federate)) continue;
       state.mark_broken(
           federate, member.floor,
-          fmt::format("it has steps to make again that only the code {} may make", code_name(code)));
-    } else if (order::Handover handover = order::hand_to_own_code(state, federate); handover.refusal) {
-      state.mark_broken(federate, member.floor, std::move(*handover.refusal));
+          {fmt::format("it has steps to make again that only the code {} may make", code_name(code))});
+    } else if (const order::Handover handover = order::hand_to_own_code(state, federate); handover.refusal) {
+      state.mark_broken(federate, member.floor, *handover.refusal);
     } else {
       batch.note(handover.note);
       // Until its next snapshot, a node that is not a stand-in needs the earlier code.
@@ -69,7 +78,9 @@ CodeKeeper::CodeKeeper(const LeaderParts& parts, const CodeRoll& roll, Clock& cl
   const order::State& state = parts.state;
   if (state.codes == nullptr) return;
   for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
-    if (runs_code(state.members[federate]) && state.made_by[federate] != order::own_code(state, federate))
+    const order::Member& member = state.members[federate];
+    if (runs_code(member) && !member.type->logs_state &&
+        state.made_by[federate] != order::own_code(state, federate))
       behind_.insert(behind_.end(), federate);
   }
   if (!agreed_ || behind_.empty()) return;
@@ -86,7 +97,7 @@ Duration CodeKeeper::poll(Duration now) {
   if (remaking) end_remake();
   agreed_ = roll_.is_agreed(now);
   int left = agreed_ ? portion_federates : 0;
-  for (auto next = behind_.begin(); left > 0 && next != behind_.end();) {
+  for (auto next = behind_.begin(); left > 0 && next != behind_.end() && parts_.engine.has_room();) {
     const std::uint32_t federate = *next++;
     if (!has_remade(federate)) continue;
     behind_.erase(federate);
@@ -123,15 +134,17 @@ void CodeKeeper::move_on(std::uint32_t federate) {
     const order::Handover handover = order::hand_to_own_code(parts_.state, federate);
     if (!handover.refusal) {
       parts_.tables.moved_at[federate] = parts_.gate.open_index();
+      parts_.gate.after_commit([this, federate] { parts_.tables.moved_at.erase(federate); });
+      if (handover.state) parts_.engine.note(order::saved_whole(parts_.state, federate, *handover.state));
       return parts_.engine.note(handover.note);
     }
     if (!refusal_.empty()) return;
     refusal_ = fmt::format("{} keeps the code {}, since with the code {} {}",
                            parts_.spec.federates[federate].name, code_name(parts_.state.made_by[federate]),
-                           code_name(handover.note.code), *handover.refusal);
+                           code_name(handover.note.code), handover.refusal->describe());
     parts_.observer.warn(parts_.spec, refusal_);
   } catch (const order::SaveFailed& failure) {
-    parts_.engine.quarantine(federate, member.floor, std::string{order::save_failure} + failure.what());
+    parts_.engine.quarantine(federate, member.floor, failure.failure());
   }
 }
 
@@ -146,10 +159,11 @@ std::optional<std::uint32_t> CodeKeeper::moving() const {
   return std::nullopt;
 }
 
-std::vector<CodeId> CodeKeeper::running() const {
+std::vector<CodeId> CodeKeeper::running(bool only_needed) const {
   const order::State& state = parts_.state;
   std::vector<CodeId> codes;
   for (std::uint32_t federate = 0; federate < state.made_by.size(); ++federate) {
+    if (only_needed && state.members[federate].type->logs_state) continue;
     const CodeId code = state.made_by[federate];
     if (code != unknown_code && std::ranges::count(codes, code) == 0 && !state.members[federate].quarantined)
       codes.push_back(code);

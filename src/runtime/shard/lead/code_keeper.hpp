@@ -12,22 +12,22 @@ namespace tw::shard {
 /// that includes the code for steps that were lost under a lease.
 std::optional<CodeId> lacking_code(const order::State& state, const Tables& tables, bool at_end);
 
-/// For a leader's first batch, before any of the federates' code runs. Afterwards each has an instance of
-/// code that the log names, or is broken.
+/// For a leader's first batch, before any federate makes a step. Afterwards each has an instance of code that
+/// the log names, or is broken or in quarantine.
 void settle_code(order::State& state, Tables& tables, history::Writer& batch);
 
-/// Moves a leader's federates from the code that the log names to this process's own. That waits until the
-/// other copies have it too, and until the federate is past any step that may have been let out and lost.
+/// Moves a leader's C++ federates from the code that the log names to this process's own. That waits until
+/// the other copies have it too, and until the federate is past any step that may have been let out and lost.
 class CodeKeeper {
  public:
   CodeKeeper(const LeaderParts& parts, const CodeRoll& roll, Clock& clock);
 
   /// Returns when to call it again.
   Duration poll(Duration now);
-  /// The code of the federates that are not in quarantine.
-  [[nodiscard]] std::vector<CodeId> running() const;
-  /// A federate that is about to move, or has not been saved since it did. A disk that was replaced now would
-  /// lack the code to replay it.
+  /// The code of the federates that are not in quarantine. `only_needed`: by another copy, to take over.
+  [[nodiscard]] std::vector<CodeId> running(bool only_needed) const;
+  /// A federate that is about to move, or whose state since then is not committed. A disk that was replaced
+  /// now would lack the code to replay it.
   [[nodiscard]] std::optional<std::uint32_t> moving() const;
   /// Why the own code could not take some federate over. It keeps the code that it has.
   [[nodiscard]] const std::string& refusal() const { return refusal_; }

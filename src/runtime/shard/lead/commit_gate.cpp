@@ -19,6 +19,14 @@ std::size_t CommitGate::seal(order::News news, Time now) {
   return size;
 }
 
+std::vector<history::Quarantine> CommitGate::drop_open_batch() {
+  std::vector<history::Quarantine> quarantines;
+  history::scan_records(batch_.view(), [&](const history::Quarantine& note) { quarantines.push_back(note); });
+  batch_.clear();
+  actions_.clear();
+  return quarantines;
+}
+
 Time CommitGate::waiting_since() const {
   const auto oldest =
       std::ranges::find_if(waiting_, [](const Cleared& each) { return each.batch != nullptr; });

@@ -53,6 +53,8 @@ class CommitGate {
 
   /// Proposes the open batch, and returns its size.
   std::size_t seal(order::News news, Time now);
+  /// Forgets the open batch and the actions that wait for it, and returns its quarantines.
+  std::vector<history::Quarantine> drop_open_batch();
   /// The next thing that may leave, if there is one.
   std::optional<Cleared> take_cleared();
   /// Runs the actions whose entries are let out. Returns whether there were any.

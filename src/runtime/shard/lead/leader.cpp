@@ -162,11 +162,25 @@ void Leader::part() {
   seal();
 }
 
+bool Leader::save_states() {
+  if (!engine_.states().has_unsaved()) return true;
+  Clock& clock = seat_.clock.source();
+  const Duration began = clock.busy();
+  seat_.long_work.save([&] { dropped_ = engine_.states().save_all(); });
+  pacer_.saved_states(clock.busy() - began, clock.monotonic());
+  if (!dropped_) return true;
+  for (const history::Quarantine& quarantine : gate_.drop_open_batch()) engine_.note(quarantine);
+  sinks_.part();
+  gate_.seal({}, engine_.now());
+  return false;
+}
+
 void Leader::seal() {
   const Duration now = monotonic();
-  if (!seat_.consensus.accepts_proposals()) return;
+  if (!seat_.consensus.accepts_proposals() || dropped_) return;
   if (!wants_replay_) hold_watch_.look(may_log());
   if (!parted_ && now < pacer_.next_seal_at(has_work_)) return;
+  if (!save_states()) return;
   stops_.await_commit();
   if (!wants_replay_) lease_bound_.update();
   if (const std::size_t tardy = engine_.claim_tardy_bytes()) {
@@ -307,9 +321,9 @@ void Leader::release_federate(ClientId client, std::uint32_t federate, std::func
   wants_replay_ = true;
 }
 
-void Leader::quarantine(std::uint32_t federate, const std::string& reason) {
+void Leader::quarantine(std::uint32_t federate, const order::Failure& failure) {
   const order::Member& member = parts_.state.members[federate];
-  if (!member.quarantined) engine_.quarantine(federate, member.floor, reason);
+  if (!member.quarantined) engine_.quarantine(federate, member.floor, failure);
 }
 
 void Leader::on_client_closed(ClientId client) {
@@ -357,7 +371,7 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.uncommitted_bytes = gate_.uncommitted_bytes();
   status.hold = hold();
   status.bound = parts_.tables.lease.bound;
-  status.code.running = running_code();
+  status.code.running = code_keeper_.running(false);
   status.code.refusal = code_keeper_.refusal();
   status.code.moving = code_keeper_.moving();
   status.backlogs = backlogs();

@@ -66,7 +66,7 @@ class Leader {
                   std::function<void()> answer);
   void on_client_closed(ClientId client);
   void set_lag(std::uint32_t federate, Duration lag) { engine_.set_lag(federate, lag); }
-  void quarantine(std::uint32_t federate, const std::string& reason);
+  void quarantine(std::uint32_t federate, const order::Failure& failure);
 
   /// Runs federates for a moment, and proposes what they did.
   void work(Time heard);
@@ -93,7 +93,10 @@ class Leader {
   /// A federate was released, and its state can only come from a fresh replay.
   [[nodiscard]] bool wants_replay() const { return wants_replay_ && !gate_.has_unsealed() && settled(); }
   [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
-  [[nodiscard]] std::vector<CodeId> running_code() const { return code_keeper_.running(); }
+  [[nodiscard]] std::vector<CodeId> needed_code() const { return code_keeper_.running(true); }
+  /// Why it has dropped its open batch. It has then proposed its last, and only a fresh replay can go on.
+  [[nodiscard]] std::optional<order::StateLog::Obstacle> dropped() const { return dropped_; }
+  void save_each_step_for(Duration span) { engine_.states().save_each_step_until(engine_.now() + span); }
   /// `brief` leaves out what costs a pass over the federates.
   void describe(protocol::ShardStatus& status, bool brief) const;
   [[nodiscard]] std::optional<protocol::FederateStatus> explain(const protocol::Explain& asked);
@@ -121,6 +124,8 @@ class Leader {
   Time admit(Time start);
   void run_federates(Time heard, Time start);
   bool may_catch_up();
+  /// Adds the states of the open batch's steps. Returns false if it had to drop the batch instead.
+  bool save_states();
   void seal();
 
   Seat seat_;
@@ -155,6 +160,7 @@ class Leader {
   bool winding_down_ = false;
   bool wants_replay_ = false;
   bool parted_ = false;
+  std::optional<order::StateLog::Obstacle> dropped_;
   std::optional<std::string> failure_;
 };
 

@@ -14,6 +14,10 @@ constexpr Duration busy_spacing = 500us;
 // A batch that nobody waits for, such as arrivals that complete no tag, stays open for more.
 // This is off the usual 10 ms grid, or it would often be sealed just ahead of an urgent one.
 constexpr Duration unawaited_spacing = 25ms;
+// A state takes as long to save after one step as after thousands, so saving gets a quarter of the time at
+// most.
+constexpr int work_per_save = 3;
+constexpr std::size_t full_batch_bytes_with_states = 4 * full_batch_bytes;
 
 }  // namespace
 
@@ -27,6 +31,15 @@ bool SealPacer::is_awaited() const {
 }
 
 Duration SealPacer::next_seal_at(bool has_work) const {
+  if (!parts_.engine.states().has_unsaved()) return spaced_seal_at(has_work);
+  if (!parts_.engine.has_room() || parts_.gate.batch().size() >= full_batch_bytes_with_states)
+    return Duration::min();
+  return std::max(spaced_seal_at(has_work), next_save_at_);
+}
+
+void SealPacer::saved_states(Duration took, Duration now) { next_save_at_ = now + work_per_save * took; }
+
+Duration SealPacer::spaced_seal_at(bool has_work) const {
   const ShardSpec& spec = parts_.spec;
   CommitGate& gate = parts_.gate;
   const std::size_t waiting = gate.batch().size();

@@ -19,7 +19,7 @@ CodeRoll::CodeRoll(const ShardSpec& spec, WorkerAddress self, CodeStore* codes, 
   if (codes == nullptr || (spec.pinned && self != spec.copies.front())) return;
   for (const FederateSpec& federate : spec.federates) {
     const abi::TypeInfo& type = spec.types[federate.type];
-    if (type.kind != abi::Kind::federate) continue;
+    if (type.kind != abi::Kind::federate || type.python) continue;
     if (const CodeId code = codes->own(type.name); std::ranges::count(own_, code) == 0) own_.push_back(code);
   }
   started_with_ = own_;
@@ -27,7 +27,7 @@ CodeRoll::CodeRoll(const ShardSpec& spec, WorkerAddress self, CodeStore* codes, 
     const CodeId code = codes->own(type.name);
     if (code != unknown_code && std::ranges::count(started_with_, code) == 0) started_with_.push_back(code);
   }
-  if (own_.empty() || spec.pinned) return;
+  if ((own_.empty() && !spec.runs_python()) || spec.pinned) return;
   report_.offered = codes->stood_in_for();
   report_.offered.insert(report_.offered.end(), own_.begin(), own_.end());
   for (const WorkerAddress copy : spec.copies) {

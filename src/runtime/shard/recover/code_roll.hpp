@@ -50,7 +50,7 @@ class CodeRoll {
   const ShardSpec& spec_;
   CodeStore* codes_;
   Network& network_;
-  std::vector<CodeId> own_;  // Of the federates alone, since only they make steps.
+  std::vector<CodeId> own_;  // Of the C++ federates alone, since only their steps are made again.
   std::vector<CodeId> started_with_;
   std::map<WorkerAddress, std::optional<Peer>> peers_;  // The others that could lead.
   CodeReport report_;

@@ -19,7 +19,8 @@ bool runs_own_code(const order::State& state) {
     const order::Member& member = state.members[federate];
     if (member.type->kind != abi::Kind::federate || member.quarantined || state.broken.contains(federate))
       continue;
-    if (!member.instance || state.made_by[federate] != order::own_code(state, federate)) return false;
+    if (!member.instance) return false;
+    if (!member.type->logs_state && state.made_by[federate] != order::own_code(state, federate)) return false;
   }
   return true;
 }
@@ -35,8 +36,8 @@ void look_ahead(Rebuilder& rebuilder, storage::Log& log, Clock& clock, Time now,
   std::unique_ptr<Replayer> replayed;
   while (!replayed) {
     log.poll();
-    if (!has_time() || log.failure() || rebuilder.failure()) return;
-    if (rebuilder.replay_through(log.last())) continue;
+    if (!has_time() || log.failure() || rebuilder.failure() || rebuilder.refusal()) return;
+    if (rebuilder.prepare_to_lead()) continue;
     if (std::optional<Rebuilder::Rebuilt> rebuilt = rebuilder.finish()) {
       replayed = std::move(rebuilt->replayer);
     } else {

@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 // A portion of replay ends at the first of these. The same thread sends other shards' heartbeats.
 constexpr std::size_t portion_bytes = 128 * std::size_t{1024};
 constexpr Duration portion_time = 2ms;
+/// After a refusal, whose cause may be outside the code.
+constexpr Duration between_loads = 1s;
 
 }  // namespace
 
@@ -35,6 +37,37 @@ bool Rebuilder::replay_through(Index last) {
   }
 }
 
+bool Rebuilder::prepare_to_lead() {
+  if (replay_through(log_.last())) return true;
+  return next() > log_.last() && !lacking_code() && load_portion(loaded_, false);
+}
+
+bool Rebuilder::try_own_code() { return wants_trial_ && has_read() && load_portion(tried_, true); }
+
+bool Rebuilder::load_portion(std::uint32_t& next, bool only_of_other_code) {
+  order::State& state = replayer_->state();
+  if (!spec_.runs_python()) next = static_cast<std::uint32_t>(state.members.size());
+  const Duration began = clock_.monotonic();
+  if (began < next_load_at_) return false;
+  for (; next < state.members.size(); ++next) {
+    if (clock_.monotonic() - began >= portion_time) return true;
+    if (only_of_other_code && !order::runs_with_other_code(state, next)) continue;
+    const std::optional<std::string> failure = order::load_logged_state(state, next);
+    if (!failure) continue;
+    const std::string refusal = fmt::format(
+        "this node cannot lead, since its code {} cannot take {} over: {}. Start it with the code {} again, "
+        "or with mended code",
+        code_name(order::own_code(state, next)), spec_.federates[next].name, *failure,
+        code_name(state.made_by[next]));
+    if (!std::exchange(refusal_, refusal)) observer_.warn(spec_, refusal);
+    next_load_at_ = clock_.monotonic() + between_loads;
+    break;
+  }
+  if (next == state.members.size()) refusal_.reset();
+  wants_trial_ = false;
+  return false;
+}
+
 std::optional<Index> Rebuilder::next() const {
   return replayer_ ? std::optional{replayer_->next()} : std::nullopt;
 }
@@ -45,15 +78,15 @@ std::optional<CodeId> Rebuilder::lacking_code() const {
 }
 
 std::optional<Rebuilder::Rebuilt> Rebuilder::finish() {
-  if (!replayer_ || replayer_->next() <= log_.last()) return std::nullopt;
+  if (!replayer_ || replayer_->next() <= log_.last() || loaded_ < spec_.federates.size()) return std::nullopt;
   const Round* round = rounds_.latest(log_);
   if (round == nullptr) return std::nullopt;
   return Rebuilt{std::move(replayer_), *round};
 }
 
-void Rebuilder::bar(std::uint32_t federate, std::string reason) {
+void Rebuilder::bar(std::uint32_t federate, order::Failure failure) {
   if (replayer_ && !replayer_->state().broken.contains(federate)) abandon();
-  barred_[federate] = std::move(reason);
+  barred_[federate] = std::move(failure);
   barred_at_[federate] = log_.last();
 }
 
@@ -68,9 +101,11 @@ bool Rebuilder::begin() {
   const Round* round = rounds_.latest(log_);
   if (round == nullptr || round->replay_from() < log_.first()) return false;
   replayer_ = std::make_unique<Replayer>(spec_, catalog_, shelf_, *round, barred_, codes_);
+  replayer_->state().interrupted = &interrupted_;
   std::erase_if(distrusted_, [&](const auto& each) { return each.first != round->index; });
   for (const auto& [since, note] : distrusted_) order::distrust_code(replayer_->state(), note);
   begun_at_ = log_.last();
+  loaded_ = 0;
   return true;
 }
 
@@ -86,6 +121,7 @@ bool Rebuilder::replay_portion(Index last) {
       return false;
     }
     replayer_->feed(*entry);
+    loaded_ = 0;
     bytes += entry->payload->size();
     if (honour_releases(entry->index) || distrust_earlier_code()) {
       abandon();

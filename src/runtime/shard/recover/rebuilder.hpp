@@ -30,25 +30,38 @@ class Rebuilder {
 
   /// Returns whether it stopped only to let other work run.
   bool replay_through(Index last);
+  /// The same for the whole log. It then has the own code load the states that were logged with steps.
+  bool prepare_to_lead();
+  /// Whether the own code has yet to be tried on such states. A follower does that once, so that a rolling
+  /// restart finds bad code while other nodes still have the good.
+  [[nodiscard]] bool wants_trial() const { return wants_trial_; }
+  /// Tries it on those that other code runs with, as far as the replay has got. Returns as `replay_through`.
+  bool try_own_code();
+  /// Why the own code cannot take over a federate, and this copy therefore cannot lead.
+  [[nodiscard]] const std::optional<std::string>& refusal() const { return refusal_; }
   /// The entry that it wants next, if a replay is under way.
   [[nodiscard]] std::optional<Index> next() const;
   [[nodiscard]] bool has_read() const { return replayer_ && replayer_->last_term(); }
   /// Code that this copy does not have, and could not lead without as the replay stands.
   [[nodiscard]] std::optional<CodeId> lacking_code() const;
-  /// Hands the state over, if the whole log has been replayed.
+  /// Hands the state over, if `prepare_to_lead` has got through.
   std::optional<Rebuilt> finish();
   void abandon() { replayer_.reset(); }
   /// Why the log cannot be replayed at all.
   [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
 
   /// Runs none of that federate's code until the log holds a later release.
-  void bar(std::uint32_t federate, std::string reason);
+  void bar(std::uint32_t federate, order::Failure failure);
+  /// Those whose calls have run out of time since it was last asked, in any state that it built.
+  order::Barred take_interrupted() { return std::exchange(interrupted_, {}); }
   [[nodiscard]] bool awaits_release() const { return !barred_.empty(); }
 
  private:
   [[nodiscard]] bool fits_log() const;
   bool begin();
   bool replay_portion(Index last);
+  /// Goes on from the federate `next`.
+  bool load_portion(std::uint32_t& next, bool only_of_other_code);
   /// Returns whether the entry just replayed gives a broken federate another chance.
   bool honour_releases(Index index);
   /// Returns whether it has shown that a federate's earlier code cannot start it, or give up its state.
@@ -65,9 +78,15 @@ class Rebuilder {
   std::unique_ptr<Replayer> replayer_;
   Index begun_at_ = 0;  // The end of the log at that time.
   order::Barred barred_;
+  order::Barred interrupted_;
   std::multimap<Index, history::Quarantine> distrusted_;  // By the round after which the log says so.
   std::map<std::uint32_t, Index> barred_at_;              // Only a release after this entry lifts the bar.
   std::optional<std::string> failure_;
+  std::uint32_t loaded_ = 0;  // The federates before this one are ready to run, as the replay stands.
+  std::uint32_t tried_ = 0;
+  bool wants_trial_ = codes_ != nullptr && spec_.runs_python() && !spec_.pinned;
+  std::optional<std::string> refusal_;
+  Duration next_load_at_ = Duration::min();
 };
 
 }  // namespace tw::shard

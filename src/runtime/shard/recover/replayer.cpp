@@ -13,6 +13,8 @@ template <class Record>
 concept Replayed = std::is_invocable_v<order::Replay&, const Record&>;
 template <class Record>
 concept Checked = std::is_invocable_v<order::EffectCheck&, const Record&>;
+template <class Record>
+concept OfFederates = Replayed<Record> || Checked<Record>;
 
 }  // namespace
 
@@ -20,7 +22,7 @@ Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& sh
                    const order::Barred& barred, CodeStore* codes)
     : state_(spec, catalog, shelf, barred, codes),
       tables_(spec),
-      replay_(state_),
+      replay_(state_, order::Replay::Purpose::recover),
       round_(round.index),
       checkpoint_(round.done.checkpoint),
       next_(round.replay_from()),
@@ -61,6 +63,7 @@ void Replayer::feed(const storage::Entry& entry) {
   ends_with_places_ = false;
   ByteView batch = *entry.payload;
   last_sealed_ = history::take_header(batch).sealed;
+  replay_.begin_batch(batch);
   const Overloaded visit{
       [&](const history::Release& release) {
         replay_(release);
@@ -91,7 +94,9 @@ void Replayer::feed(const storage::Entry& entry) {
       [&](const history::Stops& stops) { tables_.stops = stops; },
       [&](const history::Lead& lead) { tables_.leads.add(lead); },
       [&](const history::NewCode& move) {
-        if (state_.made_by.at(move.federate) != unknown_code) tables_.moved_at[move.federate] = entry.index;
+        const bool ran = state_.members.at(move.federate).instance || state_.lacking.contains(move.federate);
+        if (ran && state_.made_by[move.federate] != unknown_code)
+          tables_.moved_at[move.federate] = entry.index;
         replay_(move);
       },
       [&](const history::SinksDone& done) {
@@ -99,20 +104,19 @@ void Replayer::feed(const storage::Entry& entry) {
         ends_with_places_ = done.places.through > 0;
         if (ends_with_places_) tables_.sink_places = done.places;
       },
-      [&]<class Record>(const Record& record) requires Replayed<Record> ||
-          Checked<Record>{if constexpr (Checked<Record>){if (check_)(*check_)(record);
-}
-if constexpr (Replayed<Record>) replay_(record);
-if constexpr (std::is_same_v<Record, history::Step>) {
-  if (check_) check_->stepped(replay_.effects());
-}
-}  // namespace tw::shard
-}
-;
-history::scan_batch(*entry.payload, visit);
-replay_.end_batch();
-if (check_) check_->end_batch();
-++next_;
+      [&]<OfFederates Record>(const Record& record) {
+        if constexpr (Checked<Record>) {
+          if (check_) (*check_)(record);
+        }
+        if constexpr (Replayed<Record>) replay_(record);
+        if constexpr (std::is_same_v<Record, history::Step>) {
+          if (check_) check_->stepped(replay_.effects());
+        }
+      }};
+  history::scan_records(batch, visit);
+  replay_.end_batch();
+  if (check_) check_->end_batch();
+  ++next_;
 }
 
 }  // namespace tw::shard

@@ -20,7 +20,6 @@ constexpr std::size_t most_backlog_with_deadlines = std::size_t{1} << 20U;
 constexpr std::size_t most_backlog = std::size_t{16} << 20U;
 /// So that snapshots stay a bounded share of the log.
 constexpr std::uint64_t logged_per_saved_byte = 3;
-constexpr std::size_t max_state_bytes = std::size_t{64} << 20U;
 constexpr std::size_t bytes_per_poll = 64 * std::size_t{1024};
 /// About what a follower can replay while it waits out an election.
 constexpr std::size_t quick_replay_bytes = std::size_t{6} << 20U;
@@ -157,17 +156,16 @@ void Snapshotter::begin(Duration now) {
 void Snapshotter::write(std::uint32_t federate) {
   const order::Member& member = parts_.state.members[federate];
   Index& last_snapshot = parts_.tables.last_snapshots[federate];
+  parts_.engine.states().save(federate);
   if (member.health == order::Health::sound && is_worth_saving(federate)) {
     try {
       snapshot_ = order::take_snapshot(parts_.state, federate, std::move(snapshot_));
-      if (snapshot_.state.size() > max_state_bytes)
-        throw order::SaveFailed("it is larger than the limit of 64 MiB");
       parts_.engine.note(snapshot_);
       last_snapshot = parts_.gate.open_index();
       saved_[federate] = {member.floor, logged_};
       return;
     } catch (const order::SaveFailed& failure) {
-      parts_.engine.quarantine(federate, member.floor, std::string{order::save_failure} + failure.what());
+      parts_.engine.quarantine(federate, member.floor, failure.failure());
     }
   }
   round_.done.stragglers.push_back({federate, last_snapshot});

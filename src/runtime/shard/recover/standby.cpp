@@ -25,13 +25,14 @@ bool Standby::poll(Duration now) {
   // What it has yet to be sent may say that the code of its last snapshots has been quarantined.
   const bool is_too_early = consensus_.is_catching_up() && !rebuilder_.has_read();
   const bool may_have_to_lead = wants_it_back || now < ready_until_ || consensus_.is_heir();
-  if (!watches && (is_too_early || !may_have_to_lead)) {
+  if (!watches && (is_too_early || !(may_have_to_lead || rebuilder_.wants_trial()))) {
     rebuilder_.abandon();
     consensus_.set_ready_to_lead(!planned_);
     consensus_.set_cold(true);
     return false;
   }
-  const bool more = rebuilder_.replay_through(consensus_.committed());
+  const bool more = rebuilder_.replay_through(consensus_.committed()) ||
+                    (!consensus_.is_catching_up() && consensus_.leader() && rebuilder_.try_own_code());
   const std::optional<Index> next = rebuilder_.next();
   consensus_.set_ready_to_lead((next && *next + ready_within > consensus_.committed()) ||
                                consensus_.is_heir());

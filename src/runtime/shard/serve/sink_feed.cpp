@@ -58,7 +58,7 @@ bool SinkFeed::deliver(const history::Effect& effect, bool again) {
   std::unique_ptr<abi::Instance>& sink = sinks_[effect.federate];
   const bool timed = spec.budget != none && !effect.tardy;
   const Time began = timed ? parts_.observer.release_time() : Time{};
-  const auto failure = order::attempt(spec.id, sink, [&] {
+  const auto failure = parts_.state.attempt(effect.federate, sink, [&] {
     if (!sink)
       sink =
           order::instantiate(parts_.spec, effect.federate, *parts_.state.members[effect.federate].type->code);
@@ -70,8 +70,8 @@ bool SinkFeed::deliver(const history::Effect& effect, bool again) {
   });
   if (timed && !failure) report_release(effect.federate, effect.tag, began, again);
   unrecorded_ |= !failure;
-  if (failure && failure->abandoned) {
-    parts_.engine.quarantine(effect.federate, effect.tag, failure->reason);
+  if (failure && (failure->abandoned || failure->interrupted)) {
+    parts_.engine.quarantine(effect.federate, effect.tag, *failure);
   } else if (failure && (!retries_.contains(effect.federate) || retries_[effect.federate].inherited)) {
     parts_.observer.warn(parts_.spec,
                          fmt::format("sink {} failed, and gets the message again until it succeeds: {}",

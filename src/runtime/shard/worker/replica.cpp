@@ -203,6 +203,8 @@ Duration Replica::poll(Time heard) {
     const Duration now = monotonic();
     return mender_.poll(now, 0) - now;
   }
+  // This copy may have lost the lead while such a call ran, and must not run it again when it next leads.
+  for (auto& [federate, failure] : rebuilder_.take_interrupted()) bar(federate, std::move(failure));
   Duration wait = is_claiming_ ? pursue_claim() : forever;
   Duration wake = poll_consensus();
   if (!leader_ && consensus_->accepts_proposals() && clock_check_.passes() && take_over()) wait = {};
@@ -213,6 +215,7 @@ Duration Replica::poll(Time heard) {
     leader_->release();
     leader_->work(heard);
     wake = poll_consensus();
+    if (!leader_) wait = {};
   }
   if (leader_) {
     if (retiring_ && !can_hand_over()) leader_->wind_down();  // Its heirs may have left since.
@@ -244,9 +247,9 @@ void Replica::allow_for_slow_call(Duration lasted) {
   if (lasted > timeout) consensus_->be_patient(std::min<Duration>(3 * timeout + lasted / 4, 3s));
 }
 
-void Replica::bar(std::uint32_t federate, std::string reason) {
-  if (leader_) leader_->quarantine(federate, reason);
-  rebuilder_.bar(federate, std::move(reason));
+void Replica::bar(std::uint32_t federate, order::Failure failure) {
+  if (leader_) leader_->quarantine(federate, failure);
+  rebuilder_.bar(federate, std::move(failure));
 }
 
 bool Replica::has_joined() const {
@@ -295,14 +298,16 @@ Duration Replica::pursue_claim() {
 bool Replica::take_over() {
   if (lacks_names_) return false;
   leader_term_ = consensus_->term();
+  if (dropped_ && order::memory_suspect) return false;  // The next process goes on.
   bool more = false;
-  long_work_.replay([&] { more = rebuilder_.replay_through(log_.last()); });
+  long_work_.replay([&] { more = rebuilder_.prepare_to_lead(); });
   if (more) return true;
   if (rebuilder_.failure()) halt(*rebuilder_.failure());
   if (rebuilder_.lacking_code()) {
     if (!roll_.lacking()) keep_code(monotonic());
     return false;
   }
+  review_reluctance();
   std::optional<Rebuilder::Rebuilt> rebuilt = rebuilder_.finish();
   if (!rebuilt) return false;
   std::optional<history::Claim> claim{std::in_place};
@@ -314,6 +319,8 @@ bool Replica::take_over() {
       *consensus_, roll_,      clock_,   pressure_,        network_, observer_, counters_,
       stop_line_,  long_work_};
   leader_ = std::make_unique<Leader>(seat, std::move(rebuilt->replayer), rebuilt->round, *claim);
+  if (std::exchange(dropped_, std::nullopt) == order::StateLog::Obstacle::size)
+    leader_->save_each_step_for(10s);
   keep_code(monotonic());
   for (const auto& [federate, lag] : lags_) leader_->set_lag(federate, lag);
   if (retiring_ && !can_hand_over()) leader_->wind_down();
@@ -321,10 +328,12 @@ bool Replica::take_over() {
 }
 
 void Replica::step_down_if_deposed() {
-  if (leader_ && (!consensus_->leading() || consensus_->term() != leader_term_)) step_down();
+  if (leader_ && (!consensus_->leading() || consensus_->term() != leader_term_ || leader_->dropped()))
+    step_down();
 }
 
 void Replica::step_down() {
+  if (leader_) dropped_ = leader_->dropped();
   leader_.reset();
   consensus_->set_ready_to_lead(false);
   if (std::exchange(serving_, false)) observer_.serving(spec_, false);
@@ -359,7 +368,7 @@ void Replica::keep_code(Duration now) {
   const std::optional<CodeId> wanted = rebuilder_.lacking_code();
   if (wanted && options_.codes->find(*wanted) != nullptr) rebuilder_.abandon();
   if (leader_) {
-    roll_.poll(leader_->running_code(), now);
+    roll_.poll(leader_->needed_code(), now);
   } else {
     roll_.poll(wanted && consensus_->leading() ? std::optional{std::vector{*wanted}} : std::nullopt, now);
   }
@@ -426,7 +435,7 @@ protocol::ShardStatus Replica::status(bool brief) const {
   }
   for (const replication::CopyId behind : copy.behind) status.behind.push_back(spec_.copies[behind].node);
   if (leader_) leader_->describe(status, brief);
-  if (status.code.refusal.empty()) status.code.refusal = roll_.refusal();
+  if (status.code.refusal.empty()) status.code.refusal = rebuilder_.refusal().value_or(roll_.refusal());
   return status;
 }
 

@@ -52,7 +52,7 @@ class Replica {
   void add_signs(std::vector<Sign>& signs, Duration repeat_for);
 
   void set_lag(std::uint32_t federate, Duration lag);
-  void bar(std::uint32_t federate, std::string reason);
+  void bar(std::uint32_t federate, order::Failure failure);
   [[nodiscard]] bool has_joined() const;
   /// Drops its leader and what that had not proposed. If it still leads, the next poll makes another.
   void step_down();
@@ -81,9 +81,10 @@ class Replica {
   [[nodiscard]] bool keeps_claims() const { return spec_.id == options_.stop_plan.decider; }
   /// Returns how long it can wait.
   Duration pursue_claim();
-  /// A copy that lacks code, or entries that others wait for, leaves the lead to one that has them.
+  /// A copy that lacks fit code, or entries that others wait for, leaves the lead to one that has them.
   void review_reluctance() {
-    consensus_->set_reluctant(drained_ || lacks_names_ || lacking_code() || mender_.is_stuck());
+    consensus_->set_reluctant(drained_ || lacks_names_ || lacking_code() || rebuilder_.refusal() ||
+                              mender_.is_stuck());
   }
   void keep_code(Duration now);
   bool has_kept_incidents();
@@ -120,6 +121,7 @@ class Replica {
   bool drained_ = false;
   bool is_claiming_ = options_.claimant != nullptr;
   bool lacks_names_ = false;  // The table lacks some of its code's, so it must not lead.
+  std::optional<order::StateLog::Obstacle> dropped_;  // Why its last leader gave up a batch, if it did.
   std::optional<CodeId> lack_told_;
   std::set<ClientId> clients_;  // Those that the leader has served.
   std::map<std::uint32_t, Duration> lags_;

@@ -140,8 +140,8 @@ void Worker::set_lag(ShardId shard, std::uint32_t federate, Duration lag) {
   replicas_.at(shard)->set_lag(federate, lag);
 }
 
-void Worker::bar(ShardId shard, std::uint32_t federate, std::string reason) {
-  replicas_.at(shard)->bar(federate, std::move(reason));
+void Worker::bar(ShardId shard, std::uint32_t federate, order::Failure failure) {
+  replicas_.at(shard)->bar(federate, std::move(failure));
 }
 
 bool Worker::has_joined(ShardId shard) const { return replicas_.at(shard)->has_joined(); }

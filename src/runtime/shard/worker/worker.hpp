@@ -8,6 +8,7 @@
 #include "base/code_store.hpp"
 #include "base/shelf.hpp"
 #include "history/bookmarks.hpp"
+#include "order/user_code.hpp"
 #include "protocol/permit.hpp"
 #include "replication/consensus.hpp"
 #include "shard/clock/beacon_network.hpp"
@@ -86,7 +87,7 @@ class Worker {
   void set_lag(ShardId shard, std::uint32_t federate, Duration lag);
 
   /// Runs none of that federate's code until an operator releases it. A copy that leads quarantines it.
-  void bar(ShardId shard, std::uint32_t federate, std::string reason);
+  void bar(ShardId shard, std::uint32_t federate, order::Failure failure);
   /// Whether that copy has passed the restart rule, and has not halted.
   [[nodiscard]] bool has_joined(ShardId shard) const;
 
