@@ -81,39 +81,48 @@ void import_signal() {
   ::sigaction(SIGINT, &earlier, nullptr);
 }
 
-void add_types(const char* file, const char* home, abi::Catalog& catalog) {
+using Copies = std::map<std::string, std::string>;
+
+void add_types(const char* file, const Copies& copies, abi::Catalog& catalog) {
   static Interpreter* const interpreter = [] {
     import_signal();
     import_package();
     return new Interpreter;
   }();
   catalog.interpreter = interpreter;
-  const py::object refusal = py::module_::import("tagwarden._hosting")
-                                 .attr("load")(py::bytes{file}, py::bytes{home}, py::capsule{&catalog});
+  const py::dict kept;
+  for (const auto& [path, copy] : copies) kept[py::bytes{path}] = py::bytes{copy};
+  const py::object refusal =
+      py::module_::import("tagwarden._hosting").attr("load")(py::bytes{file}, kept, py::capsule{&catalog});
   if (!refusal.is_none()) throw std::runtime_error(refusal.cast<std::string>());
 }
 
 }  // namespace
 }  // namespace tw::python
 
-/// `home` is empty, or for a kept version the folder of the present one.
-extern "C" [[gnu::visibility("default")]] void tagwarden_python_catalog(const char* file, const char* home,
+/// `copies` are the kept files to run, by the paths that they stand for.
+extern "C" [[gnu::visibility("default")]] void tagwarden_python_catalog(const char* file,
+                                                                        const tw::python::Copies& copies,
                                                                         tw::abi::Catalog& catalog) {
   if (Py_IsInitialized() == 0) tw::python::start_python();
   const pybind11::gil_scoped_acquire gil;
-  tw::python::add_types(file, home, catalog);
+  tw::python::add_types(file, copies, catalog);
+}
+
+extern "C" [[gnu::visibility("default")]] void tagwarden_python_forget() {
+  if (Py_IsInitialized() == 0) return;
+  const pybind11::gil_scoped_acquire gil;
+  pybind11::module_::import("tagwarden._modules").attr("forget_modules")();
 }
 
 /// The path and content of each file that a loaded one was run from, by the name to keep it under. Its own
-/// name is empty. `findings` is what it found around it.
+/// name is empty.
 extern "C" [[gnu::visibility("default")]] void tagwarden_python_files(
-    const char* file, std::map<std::string, std::pair<std::string, std::string>>& files,
-    std::string& findings) {
+    const char* file, std::map<std::string, std::pair<std::string, std::string>>& files) {
   namespace py = pybind11;
   const py::gil_scoped_acquire gil;
   try {
     const py::module_ hosting = py::module_::import("tagwarden._hosting");
-    findings = hosting.attr("findings_of")(py::bytes{file}).cast<std::string>();
     for (const py::handle each : hosting.attr("files_run")(py::bytes{file})) {
       const auto [name, path, content] = each.cast<std::tuple<std::string, std::string, std::string>>();
       files[name] = {path, content};

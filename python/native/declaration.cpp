@@ -40,8 +40,8 @@ Declaration::Declaration(py::type given, std::string name, abi::Kind kind, Share
            .state_version = state_version,
            .has_fail_safe = kind == abi::Kind::sink && py::hasattr(type, "fail_safe"),
            .python = true} {
-  if (const py::object by_name = state ? type.attr("_constants") : py::object{py::none()}; !by_name.is_none())
-    constants.emplace(by_name);
+  if (const py::object found = state ? type.attr("_constants") : py::object{py::none()}; !found.is_none())
+    constants.emplace(found.attr("at_start"));
   if (!params) return;
   info.params = params->schema();
   params->encode(info.default_params, defaults);

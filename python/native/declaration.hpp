@@ -31,7 +31,9 @@ class Declaration {
   py::type type;
   SharedCodec params;
   SharedCodec state;
-  std::optional<Constants> constants;  // Of its module, if its state could hold any.
+  /// Of its module, if its state could hold any. They grow as handlers import files.
+  mutable std::optional<Constants> constants;
+  mutable Py_ssize_t modules_searched = 0;  // The size of `sys.modules` when they last did.
   std::vector<SharedCodec> inputs;
   std::vector<SharedCodec> outputs;
   std::vector<SharedCodec> actions;

@@ -20,6 +20,7 @@ class Decoder {
     // Only a first reading can tell where the values end.
     const ByteView values = all.first(all.size() - in_.size());
     if (exact && skip(constants_mark)) tw::decode(in_, namings_);
+    if (!namings_.empty() && constants_ != nullptr && constants_->prepare) constants_->prepare(namings_);
     if (exact && skip(aliases_mark)) aliases_ = std::exchange(in_, {});
     if (in_.empty() && (!aliases_.empty() || !namings_.empty())) {
       in_ = values;

@@ -62,6 +62,7 @@ class Encoder {
   }
 
   void write_identities() {
+    if (!constants_->imports.empty()) namings_.push_back({naming_of_imports, constants_->imports});
     if (!namings_.empty()) {
       append(out_, view_of(constants_mark));
       tw::encode(out_, namings_);

@@ -1,5 +1,6 @@
 #include "base/python_hooks.hpp"
 #include "native/calls.hpp"
+#include "native/layout.hpp"
 #include "native/turn.hpp"
 
 namespace tw::python {
@@ -19,6 +20,8 @@ class InContext {
   py::handle context_;
 };
 
+py::module_ import_hook() { return py::module_::import("tagwarden._import_hook"); }
+
 class PythonFederate final : public abi::Instance, public StateJudge {
  public:
   PythonFederate(const Declaration& declared, const abi::Identity& identity)
@@ -26,6 +29,7 @@ class PythonFederate final : public abi::Instance, public StateJudge {
         index_(identity.index),
         seat_(std::make_shared<Seat>(Seat{declared, detail::slots_for(declared.info, identity)})),
         context_(declared.type.attr("_new_context")()),
+        late_imports_(import_hook().attr("LATE")),
         self_(blank_instance(declared, identity)) {
     const InContext scope{context_};
     furnish(self_, seat_);
@@ -45,7 +49,7 @@ class PythonFederate final : public abi::Instance, public StateJudge {
 
   ~PythonFederate() override {
     const Entry entry;
-    self_ = context_ = given_ = {};
+    self_ = context_ = late_imports_ = given_ = {};
     seat_.reset();
   }
 
@@ -67,12 +71,14 @@ class PythonFederate final : public abi::Instance, public StateJudge {
   void save(Bytes& out) const override {
     call_python([&] {
       refuse_other_attributes();
-      if (declared_.state) declared_.state->save(out, self_.attr("state"), seat_->constants);
+      catch_up_with_imports();
+      if (!declared_.state) return append(out, view_of(seat_->constants.imports));
+      declared_.state->save(out, self_.attr("state"), seat_->constants);
     });
   }
 
   [[nodiscard]] bool is_in_state(ByteView saved) const override {
-    bool same = saved.empty();
+    bool same = true;
     call_python([&] {
       refuse_other_attributes();
       if (declared_.state) same = declared_.state->matches(self_.attr("state"), saved);
@@ -83,9 +89,10 @@ class PythonFederate final : public abi::Instance, public StateJudge {
   void load(ByteView state, std::uint32_t version) override {
     call_python([&] {
       const InContext scope{context_};
+      seat_->constants.prepare = [this](const std::vector<Naming>& namings) { import_files_of(namings); };
       if (version == declared_.info.state_version) {
-        if (declared_.state) put(self_, "state", declared_.state->restore(state, seat_->constants));
-        return;
+        if (declared_.state) return put(self_, "state", declared_.state->restore(state, seat_->constants));
+        return import_files_of({{naming_of_imports, {state.begin(), state.end()}}});
       }
       if (version > declared_.info.state_version || !declared_.state || !py::hasattr(self_, "migrate"))
         detail::refuse_state(declared_.info, version);
@@ -95,7 +102,9 @@ class PythonFederate final : public abi::Instance, public StateJudge {
       const py::object old =
           py::module_::import("tagwarden.federate").attr("Saved")(bytes_of(state), restore);
       Bytes migrated;
-      declared_.state->save(migrated, self_.attr("migrate")(version, old), seat_->constants);
+      const py::object fresh = self_.attr("migrate")(version, old);
+      catch_up_with_constants();
+      declared_.state->save(migrated, fresh, seat_->constants);
       put(self_, "state", declared_.state->restore(migrated, seat_->constants));
     });
   }
@@ -119,6 +128,32 @@ class PythonFederate final : public abi::Instance, public StateJudge {
  private:
   [[nodiscard]] detail::Frame frame_for(const abi::Turn& turn, abi::Effects& effects) const {
     return {declared_.info, turn, effects, nullptr, this, seat_->slots.get(), index_};
+  }
+
+  void catch_up_with_imports() const {
+    if (context_.contains(late_imports_)) {
+      const InContext scope{context_};
+      seat_->constants.imports = import_hook().attr("save_imports")().cast<std::string>();
+    }
+    catch_up_with_constants();
+  }
+
+  void catch_up_with_constants() const {
+    const Py_ssize_t modules = PyDict_Size(PyImport_GetModuleDict());
+    if (!declared_.constants || declared_.modules_searched == modules) return;
+    declared_.constants->add(declared_.type.attr("_constants").attr("of_later_imports")());
+    declared_.modules_searched = modules;
+  }
+
+  /// Those that handlers had imported when the state was saved.
+  void import_files_of(const std::vector<Naming>& namings) const {
+    if (namings.back().frozen == naming_of_imports)
+      import_hook().attr("restore_imports")(namings.back().name);
+    for (const Naming& naming : namings) {
+      if (naming.frozen == naming_of_imports || seat_->constants.has(naming.name)) continue;
+      py::module_::import("tagwarden._constants").attr("import_file_of")(naming.name);
+      catch_up_with_constants();
+    }
   }
 
   /// Such as a cached_property makes, past __setattr__.
@@ -162,6 +197,7 @@ class PythonFederate final : public abi::Instance, public StateJudge {
   std::uint32_t index_;
   std::shared_ptr<Seat> seat_;
   py::object context_;
+  py::object late_imports_;  // A variable that is set in it by a handler's import that sets any other.
   py::object self_;
   py::object given_;  // The names of the attributes that the runtime set.
 };

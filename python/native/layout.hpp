@@ -35,6 +35,9 @@ struct Naming {
   std::string name;
 };
 
+/// In a last Naming, whose name lists the files that handlers have imported into the federate's contexts.
+inline constexpr std::uint32_t naming_of_imports = 0xFFFF'FFFF;
+
 inline constexpr std::string_view constants_mark = "constants:";
 
 /// Whether both would be saved as the same values in a state.

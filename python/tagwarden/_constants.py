@@ -5,19 +5,21 @@ import contextlib
 import functools
 import hashlib
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from types import CodeType, FunctionType, MappingProxyType, ModuleType
 from typing import Any
 
 from ._core import Form
 from ._facts import parts_of as shapes_in
-from ._lookups import LIBRARY
+from ._import_hook import import_if_there
+from ._modules import Module, loaded
 from ._shapes import name_of, shape_of
-from ._versions import companions_of
+from ._sources import Loader, found
 
 PLAIN = {bool, int, float, str, bytes, type(None)}
 COLLECTIONS: tuple[Any, ...] = (tuple, list, set, frozenset)
 LONGEST_PATH = 120
+WITHOUT_CONSTANTS = {"tagwarden", *sys.stdlib_module_names}
 
 
 def is_frozen(kind: type) -> bool:
@@ -31,8 +33,12 @@ def attributes_of(value: Any) -> Any:
     return {}
 
 
+def is_own_file(attributes: Any) -> bool:
+    return type(attributes.get("__loader__")) is Loader
+
+
 def is_own(kind: type) -> bool:
-    return LIBRARY in attributes_of(sys.modules.get(kind.__module__))
+    return is_own_file(attributes_of(sys.modules.get(kind.__module__)))
 
 
 def members_of(attributes: Any) -> Iterator[tuple[str, Any]]:
@@ -48,7 +54,7 @@ def parts_of(value: Any) -> Iterator[tuple[str, Any]]:
         for base in value.__mro__:
             yield from (part for part in members_of(vars(base)) if is_own(base) or is_frozen(type(part[1])))
     elif kind is FunctionType:
-        if LIBRARY in value.__globals__:
+        if is_own_file(value.__globals__):
             yield from ((f"().default[{n}]", each) for n, each in enumerate(value.__defaults__ or ()))
             yield from members_of(value.__kwdefaults__ or {})
             yield from (("()", value.__code__), ("().module", sys.modules.get(value.__globals__["__name__"])))
@@ -75,7 +81,7 @@ def parts_of_module(attributes: Any) -> Iterator[tuple[str, Any]]:
     inside = f"{attributes.get('__name__')}."
     for name, value in members_of(attributes):
         kind = type(value)
-        if (LIBRARY in attributes or is_frozen(value if issubclass(kind, type) else kind)
+        if (is_own_file(attributes) or is_frozen(value if issubclass(kind, type) else kind)
                 or kind is ModuleType and str(vars(value).get("__name__")).startswith(inside)):
             yield name, value
 
@@ -87,10 +93,11 @@ def shortened(path: str) -> str:
     return "#" + hashlib.sha256(path.encode(errors="surrogatepass")).hexdigest()[:24]
 
 
-def constants_from(roots: dict[str, object], is_wanted: Callable[[type], bool]) -> dict[str, object]:
+def constants_from(roots: dict[str, object], is_wanted: Callable[[type], bool],
+                   searched: Iterable[object] = ()) -> dict[str, object]:
     """By their paths from the roots, the shortest first. One may have several."""
     constants = {name: root for name, root in roots.items() if is_wanted(type(root))}
-    seen = {id(root): root for root in roots.values()}
+    seen = {id(root): root for root in (*roots.values(), *searched)}
     unread = collections.deque(roots.items())
     while unread:
         path, whole = unread.popleft()
@@ -109,21 +116,44 @@ def constants_in(root: object, name: str) -> dict[str, object]:
     return constants_from({name: root}, is_frozen)
 
 
-@functools.cache
-def constants_of(module: ModuleType, kinds: frozenset[type]) -> dict[str, object]:
+class ModuleConstants:
     """A file joins the end of `sys.modules` once it has run, so a constant's maker names it first.
 
-    Another module's files give no names, since a kept version lacks them.
+    Files that only another module imports give no names, since that module may go.
     """
-    library, own = vars(module).get(LIBRARY), companions_of(module)
-    files: dict[str, object] = {
-        f"<{name.rpartition('>.')[2]}>": each for name, each in list(sys.modules.items())
-        if library and attributes_of(each).get(LIBRARY) is library and attributes_of(each).get("__spec__")
-        and attributes_of(each).get("__file__") in own}
-    return constants_from(files | {"": module}, kinds.__contains__)
+
+    def __init__(self, module: Module, kinds: frozenset[type]) -> None:
+        self.module = module
+        self.kinds = kinds
+        self.files: dict[str, object] = {f"<{name}>": each for name, each in list(sys.modules.items())
+                                         if name in module.own_files} | {"": module.top_level}
+        self.at_start = constants_from(self.files, kinds.__contains__)
+        self.later: dict[str, object] = {}
+
+    def of_later_imports(self) -> dict[str, object]:
+        settled = self.module.imported.union(*(each.imported - self.module.names for each in loaded.values()))
+        files: dict[str, object] = {
+            f"<{name}>": each for name, each in list(sys.modules.items())
+            if name in found and name not in settled and f"<{name}>" not in self.files
+            and name.partition(".")[0] not in WITHOUT_CONSTANTS}
+        if files:
+            searched = [part for each in self.files.values()
+                        for part in (each, *attributes_of(each).values())]
+            self.later |= constants_from(files, self.kinds.__contains__, searched)
+            self.files |= files
+        return self.later
 
 
-def constants_for(state: Any, module: ModuleType) -> dict[str, object] | None:
+constants_of = functools.cache(ModuleConstants)
+
+
+def import_file_of(constant: str) -> None:
+    """It may be one that only a handler imports."""
+    if constant.startswith("<"):
+        import_if_there(constant[1:].partition(">")[0])
+
+
+def constants_for(state: Any, module: Module) -> ModuleConstants | None:
     """Those that a state of that type could hold. None if it has no place for any."""
     shapes = shapes_in(shape_of(state, name_of(state), ()), "")
     kinds = {shape.python_type or tuple for _, shape in shapes if shape.form in (Form.tuple, Form.frozen)}

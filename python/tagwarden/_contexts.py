@@ -9,19 +9,21 @@ import dataclasses
 import decimal
 import dis
 import functools
-import importlib.util
+import importlib
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from decimal import Context
 from importlib.machinery import ModuleSpec
 from types import CodeType, FrameType, ModuleType
-from typing import Any
+from typing import Any, TypeVar
 
 from . import _decimals as plain
 from ._core import set_on_type
 from ._decimals import FIELDS, TEMPLATES, TRAPS, Key, Settings, in_force, settings_of
 from .errors import DeclarationError
+
+T = TypeVar("T")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -78,16 +80,16 @@ def learn(context: Context) -> None:
 
 
 class Run:
-    """A module's top level, while it runs."""
+    """A module's top level while it runs, or an import that comes later."""
 
-    def __init__(self) -> None:
-        self.imported: set[str] = set()
+    def __init__(self, imported: Iterable[str], to_reset: Iterable[Context]) -> None:
+        self.imported = set(imported)
         self.steps: list[Step] = []  # Of the innermost file.
         self.recent: set[Step] = set()  # What would tell nothing new.
         self.meanings: dict[Context, set[Context]] = {}  # Of what files took while another module ran.
         self.has_lent = False
         self.drafts: set[Context] = set()  # Copies that are still being set up.
-        self.to_put_back = {each: settings_of(each) for each in originals if each not in implicit}
+        self.to_put_back = {each: settings_of(each) for each in to_reset}
         for context in self.to_put_back:
             plain.put(context, originals[context])
             context.clear_flags()
@@ -377,14 +379,45 @@ def watch() -> None:
         set_on_type(Context, name, attribute)
 
 
-def run_top_level(code: Callable[[], None]) -> None:
+def run_top_level(code: Callable[[], None]) -> frozenset[str]:
+    """Gives the files that it has imported."""
     watch()
-    run = thread.run = Run()
+    run = thread.run = Run((), originals.keys() - implicit)
     try:
         code()
     finally:
         thread.run = None
         run.finish()
+    return frozenset(run.imported)
+
+
+def run_later(an_import: Callable[[], T], imported: Iterable[str]) -> T:
+    """In contexts on which the `imported` files have had their effect."""
+    own = in_force()
+    if watched := own not in originals and own:
+        learn(watched)
+    thread.run = Run(imported, ())
+    try:
+        return an_import()
+    finally:
+        thread.run = None
+        if watched:
+            del originals[watched]
+            owners.pop(id(watched.traps), None)
+        if (installed := in_force()) and installed is not own:
+            plain.setcontext(plain.copy(installed))
+
+
+def setters_among(names: Iterable[str]) -> list[str]:
+    """Those of the files, and of what they import, that set anything in a context. As they began to run."""
+    met: dict[str, None] = {}
+    unmet = list(names)[::-1]
+    while unmet:
+        if (name := unmet.pop()) in traces and name in sys.modules and name not in met:
+            met[name] = None
+            unmet += [step for step in reversed(traces[name]) if isinstance(step, str)]
+    return [name for name in met
+            if any(isinstance(step, (Assigned, Installed, Bound)) for step in traces[name])]
 
 
 def modules_named(name: str, fromlist: Sequence[str]) -> Iterator[str]:
@@ -393,9 +426,3 @@ def modules_named(name: str, fromlist: Sequence[str]) -> Iterator[str]:
     if "*" in fromlist:
         fromlist = getattr(sys.modules.get(name), "__all__", ())
     yield from (f"{name}.{item}" for item in fromlist)
-
-
-def before_import(name: str, package: str | None, fromlist: Sequence[str] | None = None) -> None:
-    if thread.run and (package or not name.startswith(".")):
-        for each in modules_named(importlib.util.resolve_name(name, package), fromlist or ()):
-            thread.run.meet(each)

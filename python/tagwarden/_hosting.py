@@ -1,6 +1,5 @@
 """What a node calls: it turns a file's classes into types, and exceptions into text."""
 
-import contextvars
 import dataclasses
 import functools
 import inspect
@@ -8,16 +7,16 @@ import os
 import traceback
 import typing
 from pathlib import Path
-from types import ModuleType, TracebackType
+from types import TracebackType
 from typing import Any
 
-from . import _lookups, _versions
+from . import _contexts, _import_hook, _sources
 from ._constants import constants_for
 from ._core import Cause, Declaration, Role
 from ._facts import PARAMS, facts_of
+from ._modules import Module, load_module
 from ._plain import MUST_RUN, is_plain
 from ._shapes import codec_of, hints_of
-from ._versions import Version
 from .errors import DeclarationError
 from .federate import Federate
 from .ports import Member, Timer, TypedMember
@@ -26,7 +25,8 @@ from .sink import Sink
 
 MOST_FRAMES = 12
 MOST_CHARACTERS = 4000  # Reasons are logged, and every status carries them.
-IMPORTERS = {_lookups.__file__, _versions.__file__}  # Like Python's own, they are left out of a traceback.
+# Like Python's own, they are left out of a traceback.
+IMPORTERS = {_contexts.__file__, _import_hook.__file__, _sources.__file__}
 RESERVED = {"state", "params", *vars(Federate), *vars(Sink), *Federate.__annotations__}
 
 
@@ -43,61 +43,47 @@ def describe(error: BaseException, trace: TracebackType | None) -> str:
     return text.encode(errors="backslashreplace").decode()
 
 
-present: dict[Path, tuple[Version, set[str]]] = {}
-"""What each file was last loaded as, and the names of its types' classes."""
+def as_path(file: bytes) -> Path:
+    return _sources.normal(os.fsdecode(file))
 
 
 def files_run(file: bytes) -> list[tuple[bytes, bytes, bytes]]:
-    """The name to keep it under, the path and the content of each that a loaded file was run from.
+    """The name to keep it under, the path and the content of each that a loaded file is made of.
 
     Its own name is empty.
     """
-    version, _ = present[Path(os.fsdecode(file))]
-    return [(b"", file, version.source),
-            *((os.fsencode(name), os.fsencode(version.origins.get(name, version.home / name)), text)
-              for name, text in version.companions.items())]
+    module = load_module(as_path(file))
+    return [(b"", file, module.source), *((os.fsencode(name), os.fsencode(path), _sources.read(path))
+                                          for name, path in module.kept_files().items())]
 
 
-def findings_of(file: bytes) -> bytes:
-    version, _ = present[Path(os.fsdecode(file))]
-    return version.findings.encode() if version.findings else b""
-
-
-def kept_version(file: Path, home: Path) -> Version:
-    """At home with the present module that has its classes, if there is one."""
-    kept = Version.kept(file)
-    homes = [((0, 0), home), *((kept.likeness(classes), each.home) for each, classes in present.values())]
-    _, kept.home = max(homes, key=lambda each: each[0])
-    return kept
-
-
-def load(file: bytes, home: bytes, catalog: object) -> str | None:
-    """Adds the file's public classes to the catalog, or says why not. Only a kept version has a `home`."""
-    path = Path(os.fsdecode(file))
+def load(file: bytes, copies: dict[bytes, bytes], catalog: object) -> str | None:
+    """Adds the file's public classes to the catalog, or says why not. Only kept code has `copies`."""
+    path = as_path(file)
+    _sources.copies.update({as_path(each): as_path(copy) for each, copy in copies.items()})
+    if copies:
+        _sources.kept_folders.append(as_path(copies[file]).with_name("with"))
     try:
-        version = kept_version(path, Path(os.fsdecode(home))) if home else Version.present(path)
-        module = version.run()
+        module = load_module(path)
     except BaseException as error:
         trace = error.__traceback__
-        while trace and os.fsencode(trace.tb_frame.f_code.co_filename) != file:
+        while trace and trace.tb_frame.f_code.co_filename != str(path):
             trace = trace.tb_next
         return "\n" + describe(error, trace)
-    classes = {name: value for name, value in vars(module).items()
+    classes = {name: value for name, value in vars(module.top_level).items()
                if isinstance(value, type) and issubclass(value, (Federate, Sink))
                and value not in (Federate, Sink) and not name.startswith("_")}
-    if not home:
-        present[path] = version, set(classes)
     for given in dict.fromkeys(classes.values()):
         try:
-            if not home:  # Earlier code must make its steps as it did.
+            if not copies:  # Earlier code must make its steps as it did.
                 refuse_hidden_reactions(given)
-            declare(given, module, version.context).add_to(catalog)
+            declare(given, module).add_to(catalog)
         except Exception as error:
             return f"in the type {given.__name__}, {error}"
     return None if classes else "it has no subclass of tagwarden.Federate or tagwarden.Sink"
 
 
-def declare(given: Any, module: ModuleType, context: contextvars.Context) -> Declaration:
+def declare(given: Any, module: Module) -> Declaration:
     is_sink = issubclass(given, Sink)
     attributes = {name: value for base in reversed(given.__mro__) for name, value in vars(base).items()}
     params, state = hint_of(given, "params"), None if is_sink else hint_of(given, "state")
@@ -109,7 +95,8 @@ def declare(given: Any, module: ModuleType, context: contextvars.Context) -> Dec
         if attributes["state"] is not vars(Federate)["state"]:
             raise DeclarationError("`state` takes only a type hint: make the first state in initial()")
         given._state_type = state
-        given._context = context
+        given._context = module.context.copy()
+        given._context.run(_import_hook.IMPORTED.set, module.imported)
         given._constants = constants_for(state, module)
     declaration = Declaration(given, vars(given).get("type_name", given.__name__), is_sink,
                               params and codec_of(params), params and defaults_of(params),

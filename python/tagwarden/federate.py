@@ -63,7 +63,7 @@ class Federate:
     _seat: _core.Seat
     _state_type: ClassVar[type]
     _context: ClassVar[Context]
-    _constants: ClassVar[dict[str, object] | None]
+    _constants: ClassVar[object]
 
     if not TYPE_CHECKING:
         state = StateCopy()

@@ -1,5 +1,5 @@
 tagwarden_module(python_neighbours neighbours.cpp)
-foreach(name IN ITEMS bound counter gauge rates)
+foreach(name IN ITEMS bound gauge)
   Python_add_library(python_${name} MODULE ${name}.cpp)
   set_target_properties(python_${name} PROPERTIES OUTPUT_NAME ${name} CXX_VISIBILITY_PRESET hidden
                                                   LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

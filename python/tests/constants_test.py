@@ -76,14 +76,11 @@ class ConstantsTest(unittest.TestCase):
         (self.cluster.folder / "crane.py").write_text(CRANE.format(members=members, answer=answer))
         (self.cluster.folder / "kinds.py").write_text(kinds)
 
-    def answer_of_a_run(self, beginning=""):
-        """New code may take over only after some answers."""
+    def answer_of_a_run(self):
         with self.cluster.start() as client, client.subscribe("crane") as answers:
             with client.publisher() as publisher:
-                answer = None
-                while answer is None or not answer.startswith(beginning):
-                    publisher.port("gate").publish(1)
-                    answer = first(answers, 1)[0].value
+                publisher.port("gate").publish(1)
+            answer = first(answers, 1)[0].value
             client.stop()
         self.cluster.wait()
         return answer
@@ -116,7 +113,7 @@ class ConstantsTest(unittest.TestCase):
         for version, idle, expected in (1, 0, True), (2, 0, True), (3, 9, False):
             self.write(JOB, f"({version}, state.job is kinds.IDLE, state.job.tonnes)",
                        f"{KINDS}\nIDLE = Job({idle})")
-            self.assertEqual(self.answer_of_a_run(f"({version}"), str((version, expected, 0)))
+            self.assertEqual(self.answer_of_a_run(), str((version, expected, 0)))
 
     def test_new_code_may_reach_the_constant_in_another_way(self):
         crane = CRANE.replace("import kinds\n", "import kinds as {alias}\n{more}\n")
@@ -125,7 +122,7 @@ class ConstantsTest(unittest.TestCase):
             (self.cluster.folder / "crane.py").write_text(crane.format(
                 alias=alias, more=more, members=JOB.replace("kinds", alias),
                 answer=f"({version}, state.job is {alias}.IDLE)"))
-            self.assertEqual(self.answer_of_a_run(f"({version}"), str((version, True)))
+            self.assertEqual(self.answer_of_a_run(), str((version, True)))
 
     def test_a_file_of_another_module_does_not_name_it(self):
         self.cluster = self.enterContext(cluster_of("""
@@ -139,7 +136,7 @@ class ConstantsTest(unittest.TestCase):
         for version, shifts in (1, f"import kinds\nNIGHT = {night}"), (2, ""):
             self.write(JOB.replace("kinds.IDLE", night), f"({version}, state.job is {night})")
             (self.cluster.folder / "shifts.py").write_text(shifts)
-            self.assertEqual(self.answer_of_a_run(f"({version}"), str((version, True)))
+            self.assertEqual(self.answer_of_a_run(), str((version, True)))
 
     def test_it_may_move_from_a_file_into_the_module(self):
         self.write(JOB, 1)
@@ -147,7 +144,19 @@ class ConstantsTest(unittest.TestCase):
         (self.cluster.folder / "kinds.py").write_text(KINDS.replace("IDLE", "SPARE"))
         (self.cluster.folder / "crane.py").write_text(CRANE.replace("HOME =", "IDLE = Job(0)\nHOME =").format(
             members=JOB.replace("kinds.", ""), answer="(2, state.job is IDLE)"))
-        self.assertEqual(self.answer_of_a_run("(2"), "(2, True)")
+        self.assertEqual(self.answer_of_a_run(), "(2, True)")
+
+    def test_it_may_be_in_a_file_that_only_a_handler_imports(self):
+        self.write(JOB + """
+
+    def rests(self):
+        import jobs
+        if self.state.job is kinds.IDLE:
+            self.state.job = jobs.REST
+        return self.state.job is jobs.REST""", "self.rests()")
+        (self.cluster.folder / "jobs.py").write_text("import kinds\nREST = kinds.Job(8)")
+        for _ in range(3):
+            self.assertEqual(self.answer_of_a_run(), "True")
 
     def test_the_names_of_deep_constants_are_short_and_distinct(self):
         track = None
@@ -169,7 +178,7 @@ class ConstantsTest(unittest.TestCase):
         return self.State([saved.read(self.Old).job, kinds.BROKEN])""",
                    "(2, state.jobs[0] is kinds.IDLE, state.jobs[1] is kinds.BROKEN)")
         self.assertEqual(tagwarden("change", self.cluster.file, "--data", self.cluster.data).returncode, 0)
-        self.assertEqual(self.answer_of_a_run("(2"), "(2, True, True)")
+        self.assertEqual(self.answer_of_a_run(), "(2, True, True)")
 
     def test_a_list_that_a_constant_shares_with_another_field_stays_shared(self):
         members = """

@@ -48,16 +48,28 @@ EVERYTHING = ("import up, also_up, usual, via, strict, local, reads, unit, money
 SHOW = """
 import contextvars, decimal
 decimal.getcontext()
-print(sorted((each.name, str(value)) for each, value in contextvars.copy_context().items()))
+print(sorted((each.name, str(value)) for each, value in contextvars.copy_context().items()
+             if not each.name.startswith('tagwarden')))
 """
 LOAD = """
 import sys, pathlib
-from tagwarden._versions import Version
-versions = [Version.present(pathlib.Path(name).absolute()) for name in sys.argv[2:]]
-for version in versions:
-    version.run()
-for version in versions:
-    version.context.run(exec, sys.argv[1], {})
+from tagwarden._modules import load_module
+for module in [load_module(pathlib.Path(name)) for name in sys.argv[2:]]:
+    module.context.run(exec, sys.argv[1], {})
+"""
+HANDLERS = """
+from tagwarden import Federate, _import_hook
+import contextvars, sys
+line, show = sys.stdin.read().split("---")
+Federate._context = contextvars.copy_context()
+first, second, restarted = (Federate._new_context() for _ in range(3))
+for context in first, second, second:
+    context.run(exec, line, {})
+if _import_hook.LATE in first:
+    restarted.run(_import_hook.restore_imports, first.run(_import_hook.save_imports))
+for context in first, second, restarted:
+    context.run(exec, show, {})
+restarted.run(exec, line + show, {})
 """
 
 
@@ -68,9 +80,9 @@ class ContextsTest(unittest.TestCase):
         for name, text in FILES.items():
             (self.folder / name).write_text(text)
 
-    def python(self, *arguments):
+    def python(self, *arguments, given=None):
         return subprocess.run([sys.executable, "-B", *arguments], cwd=self.folder, capture_output=True,
-                              text=True)
+                              text=True, input=given)
 
     def load(self, first, second, then=SHOW):
         (self.folder / "first.py").write_text(first + "\n# The first.")
@@ -142,6 +154,16 @@ class ContextsTest(unittest.TestCase):
             self.expect_as_if_alone("", f"import {name}")
             for first, second in itertools.product(["", used], repeat=2):
                 self.expect_as_if_alone(f"{first}import {name}", f"{second}import {name}")
+
+    def test_what_a_handlers_import_sets_is_set_once_for_each_federate_and_outlives_a_restart(self):
+        lines = [f"import {name}\n" for name in ("up", "via", "more", "whole", "copied", "unit", "usual",
+                                                 "money.euro", "least", "back", "local", "keeps")]
+        for line in *lines, "import decimal\nwith decimal.localcontext():\n    import up\n":
+            with self.subTest(line):
+                (self.folder / "first.py").write_text(OWN)
+                loaded = self.python("-c", LOAD, HANDLERS, "first.py", given=f"{line}---{SHOW}")
+                alone = self.python("-c", OWN + line + SHOW)
+                self.assertEqual(loaded.stdout, 4 * alone.stdout, loaded.stderr)
 
     def test_the_default_context_can_still_be_changed(self):
         self.expect_as_if_alone("", "import decimal, money\ndecimal.DefaultContext.prec = 7")

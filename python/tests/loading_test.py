@@ -1,19 +1,14 @@
-"""A node runs the bytes that it hashed, in the same way in every program."""
+"""Imports are Python's own, a node runs the files that it started with, and `replay` those that it kept."""
 
-import decimal
 import os
 import py_compile
 import shutil
-import subprocess
-import sys
 import textwrap
 import unittest
-from pathlib import Path
 from unittest import mock
 
 from local_cluster import BUILD, cluster_of, first, tagwarden
 from tagwarden import MessageRefused
-from tagwarden._versions import Version
 
 MODULE = """
 import tagwarden as tw
@@ -31,25 +26,6 @@ class {name}(tw.Federate):
 """
 BY_PATH = "import importlib, os, sys\nsys.path.insert(0, os.path.join(os.path.dirname(__file__), 'lib'))\n"
 OUTSIDE = "import os, sys\nsys.path.insert(0, os.path.dirname(__file__) + '/../lib')\n"
-LOADING = """
-import importlib.util, pathlib, pkgutil, sys
-HERE = pathlib.Path(__file__).parent
-def load(name, path):
-    spec = importlib.util.spec_from_file_location(name, path)
-    plugin = sys.modules[name] = importlib.util.module_from_spec(spec)
-    spec.loader.exec_module(plugin)
-    return plugin
-"""
-BESIDE = """
-import pathlib, sys
-from unittest import mock
-from tagwarden._versions import Version
-present = Version.present(pathlib.Path(sys.argv[1]))
-for version in present, *(Version.kept(pathlib.Path(each)) for each in sys.argv[2:]), present:
-    version.home = present.home
-    if road := getattr(version.run(), "Road", None):
-        road.reply(mock.Mock(**{"answer.set": print}), 1)
-"""
 
 
 def module(answer, name="Road", top="", before="pass", members=""):
@@ -85,6 +61,7 @@ class LoadingTest(unittest.TestCase):
         self.cluster.crash()
         replay = tagwarden("replay", self.cluster.data)
         self.assertEqual(replay.returncode, 0, replay.stdout)
+        return replay.stdout
 
     def test_a_late_import_gets_the_file_that_the_node_was_started_with(self):
         self.create({"road.py": module("tariff.CENTS + fees.night.CENTS", before="import tariff, fees.night"),
@@ -95,7 +72,7 @@ class LoadingTest(unittest.TestCase):
         self.assertEqual(self.ask(), "25")
         self.expect_replay()
 
-    def test_earlier_code_keeps_the_files_that_it_reached_by_way_of_the_path(self):
+    def test_replayed_code_keeps_the_files_that_it_reached_by_way_of_the_path(self):
         top = BY_PATH + "import tariff\nfuel = importlib.import_module('fuel')"
         self.create({"road.py": module("tariff.CENTS + fuel.CENTS + fees.night.CENTS", top=top,
                                        before="import fees.night"),
@@ -106,8 +83,7 @@ class LoadingTest(unittest.TestCase):
         self.assertEqual(self.ask(), "123")
         self.cluster.crash()
         self.start()
-        while (answer := self.ask()) != "3000":
-            self.assertEqual(answer, "123")
+        self.assertEqual(self.ask(), "3000")
         self.expect_replay()
 
     def test_a_namespace_package_may_have_parts_in_several_folders_on_the_path(self):
@@ -122,12 +98,10 @@ class LoadingTest(unittest.TestCase):
         self.assertEqual(self.ask(), "23")
         self.cluster.crash()
         self.start()
-        while (answer := self.ask()) != "2003":
-            self.assertEqual(answer, "23")
+        self.assertEqual(self.ask(), "2003")
         self.expect_replay()
 
-    def expect_earlier_code(self, before, after, change, gone=(), installed=None):
-        """The restart may have no need of it, so it is also run alone, and beside the present code."""
+    def expect_new_code(self, before, after, change, gone=()):
         self.start()
         self.assertEqual(self.ask(), before)
         self.cluster.crash()
@@ -135,21 +109,10 @@ class LoadingTest(unittest.TestCase):
         for path in (self.cluster.folder / name for name in gone):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
         self.start()
-        while (answer := self.ask()) != after:
-            self.assertEqual(answer, before)
-        path = f"{self.cluster.folder / installed}:" if installed else ""
-        with mock.patch.dict(os.environ, PYTHONPATH=path + os.environ["PYTHONPATH"]):
-            self.expect_replay()
-        self.expect_side_by_side(before, after)
+        self.assertEqual(self.ask(), after)
+        self.assertIn("2 steps, 2 messages compared", self.expect_replay())
 
-    def expect_side_by_side(self, before, after):
-        beside = subprocess.run([sys.executable, "-BP", "-c", BESIDE, self.cluster.folder / self.modules[0],
-                                 *self.cluster.data.glob("*/code/*/module.py")],
-                                text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
-        self.assertEqual(set(beside.stdout.splitlines()), {before, after})
-        self.assertEqual(beside.stdout.splitlines()[-1], after)
-
-    def test_earlier_code_gets_its_own_files_however_it_imports_them(self):
+    def test_replayed_code_gets_its_own_files_however_it_imports_them(self):
         top = BY_PATH + textwrap.dedent("""
             import importlib.util, pickle, pkgutil, pydoc
             def ways():
@@ -162,9 +125,9 @@ class LoadingTest(unittest.TestCase):
         names = [*"abcdef", "g/night"]
         self.create({"road.py": module("set(AT_FIRST + ways())", top=top)}
                     | {f"lib/{name}.py": "CENTS = 1" for name in names})
-        self.expect_earlier_code("{1}", "{2}", {f"lib/{name}.py": "CENTS = 2" for name in [*names, "h"]})
+        self.expect_new_code("{1}", "{2}", {f"lib/{name}.py": "CENTS = 2" for name in [*names, "h"]})
 
-    def test_earlier_code_keeps_what_it_imports_from_outside_its_folder(self):
+    def test_replayed_code_keeps_what_it_imports_from_outside_its_folder(self):
         top = textwrap.dedent("""
             import pathlib, sys
             ROOT = pathlib.Path(__file__).parent.parent
@@ -175,34 +138,15 @@ class LoadingTest(unittest.TestCase):
         answer = "{each.CENTS for each in (tariff, late, shared.fuel, left, right)}"
         self.create({"app/road.py": module(answer, top=top, before="import late")}
                     | {f"{name}.py": "CENTS = 1" for name in names}, modules=["app/road.py"])
-        self.expect_earlier_code("{1}", "{2}", {f"{name}.py": "CENTS = 2" for name in names})
+        self.expect_new_code("{1}", "{2}", {f"{name}.py": "CENTS = 2" for name in names})
 
-    def test_versions_share_an_extension_that_can_be_loaded_only_once(self):
+    def test_modules_share_an_extension_that_can_be_loaded_only_once(self):
         top = "import os, sys\nsys.path.append(os.path.dirname(__file__) + '/../built')\nimport gauge"
         self.create({"a/road.py": module("gauge.Gauge().mm", top=top), "built/notes.txt": "",
                      "b/rail.py": module("gauge.Gauge().mm", "Rail", top)},
                     ["Road"], ["a/road.py", "b/rail.py"])
         shutil.copy(BUILD / "python/tests/gauge.so", self.cluster.folder / "built")
-        self.expect_earlier_code("1435", "-1435", {"a/road.py": module("-gauge.Gauge().mm", top=top)})
-
-    def test_versions_share_such_an_extension_within_the_modules_folder(self):
-        top = BY_PATH + "import gauge"
-        self.create({"road.py": module("gauge.Gauge().mm", top=top), "lib/notes.txt": ""})
-        shutil.copy(BUILD / "python/tests/gauge.so", self.cluster.folder / "lib")
-        self.expect_earlier_code("1435", "-1435", {"road.py": module("-gauge.Gauge().mm", top=top)})
-
-    def test_so_does_earlier_code_with_a_like_extension_that_is_now_installed(self):
-        self.create({"road.py": module("gauge.Gauge().mm", top=BY_PATH + "import gauge"), "lib/notes.txt": "",
-                     "site/notes.txt": ""})
-        for folder in "lib", "site":
-            self.add_extension(folder)
-        path = f"{self.cluster.folder / 'site'}:{os.environ['PYTHONPATH']}"
-        self.enterContext(mock.patch.dict(os.environ, PYTHONPATH=path))
-        self.start()
-        self.assertEqual(self.ask(), "1435")
-        self.cluster.crash()
-        self.write({"road.py": module("-gauge.Gauge().mm", top="import gauge")})
-        self.expect_side_by_side("1435", "-1435")
+        self.expect_new_code("1435", "-1435", {"a/road.py": module("-gauge.Gauge().mm", top=top)})
 
     def add_extension(self, package, name="gauge"):
         shutil.copy(BUILD / f"python/tests/{name}.so", self.cluster.folder / package)
@@ -220,15 +164,15 @@ class LoadingTest(unittest.TestCase):
                      "lib/pricing/__init__.py": pricing % 1, "lib/tariff.py": "CENTS = 1"},
                     modules=["app/road.py"])
         self.add_extension("lib/pricing")
-        self.expect_earlier_code("(True, 1, 1)", "(True, 2, 2)",
-                                 {"lib/tariff.py": "CENTS = 2", "lib/pricing/__init__.py": pricing % 2})
+        self.expect_new_code("(True, 1, 1)", "(True, 2, 2)",
+                             {"lib/tariff.py": "CENTS = 2", "lib/pricing/__init__.py": pricing % 2})
 
     def test_so_is_the_modules_own_folder_as_a_package_whatever_it_holds(self):
         top = "import os, sys\nsys.path.insert(0, os.path.dirname(__file__) + '/..')\nfrom track import rates"
         self.create({"track/road.py": module("rates.CENTS", top=top), "track/rates.py": "CENTS = 1"},
                     modules=["track/road.py"])
         self.add_extension("track", "bound")
-        self.expect_earlier_code("1", "2", {"track/rates.py": "CENTS = 2"})
+        self.expect_new_code("1", "2", {"track/rates.py": "CENTS = 2"})
 
     def create_namesakes(self, extension):
         top = OUTSIDE + f"import track.rates, track.{extension}"
@@ -239,26 +183,79 @@ class LoadingTest(unittest.TestCase):
                         f"{name}/lib/track/rates.py": f"CENTS = {cents}"})
             self.add_extension(f"{name}/lib/track", extension)
 
-    def test_each_module_has_its_own_outside_package_with_an_extension(self):
-        self.create_namesakes("gauge")
-        self.start()
-        self.assertEqual((self.ask("Rail"), self.ask("Road")), ("1", "2"))
+    def expect_refusal(self, *files):
+        checked = tagwarden("check", self.cluster.file)
+        self.assertEqual(checked.returncode, 1, checked.stdout)
+        for part in "rename one of them", *files:
+            self.assertIn(part, checked.stdout)
 
-    def test_modules_of_two_folders_get_a_copy_each_of_one_extension(self):
-        top = OUTSIDE + "import counter\nCOUNT = counter.next(), os.path.basename(counter.__file__)"
-        self.create({"a/road.py": module("COUNT", top=top), "b/rail.py": module("COUNT", "Rail", top),
-                     "lib/notes.txt": ""}, ["Road", "Rail"], ["a/road.py", "b/rail.py"])
-        self.add_extension("lib", "counter")
-        self.start()
-        self.assertEqual({self.ask("Road"), self.ask("Rail")}, {"(1, 'counter.so')"})
-
-    def test_two_packages_that_extensions_bind_to_one_name_are_refused_unless_they_are_alike(self):
+    def test_two_outside_packages_of_one_name_are_refused(self):
         self.create_namesakes("bound")
-        self.assertIn("an extension binds each", tagwarden("check", self.cluster.file).stdout)
-        self.write({"Road/lib/track/rates.py": "CENTS = 1"})
-        self.assertEqual(tagwarden("check", self.cluster.file).returncode, 0)
+        self.expect_refusal("Rail/lib/track", "Road/lib/track")
 
-    def test_such_a_package_is_not_refused_behind_an_installed_one(self):
+    def test_so_is_any_name_by_which_two_modules_mean_different_files(self):
+        appended = BY_PATH.replace("insert(0, ", "append(")
+        for top, before, lib in [("import tariff", "pass", ""), ("", "import tariff", ""),
+                                 (BY_PATH + "importlib.import_module('tariff')", "pass", "lib/"),
+                                 (appended + "import tariff", "pass", "lib/")]:
+            tariffs = [f"{folder}/{lib}tariff.py" for folder in "ab"]
+            self.create({"a/road.py": module(0, "Road", top, before),
+                         "b/rail.py": module(0, "Rail", top, before)}
+                        | dict.fromkeys(tariffs, ""), ["Road", "Rail"], ["a/road.py", "b/rail.py"])
+            self.expect_refusal(*tariffs)
+
+    def test_so_is_a_file_with_the_name_of_one_that_python_has_loaded(self):
+        self.create({"road.py": module(0, top="from signal import Level"), "signal.py": "class Level: pass"})
+        self.expect_refusal(f"{self.cluster.folder}/signal.py")
+
+    def test_a_handler_cannot_import_a_file_that_was_not_read_and_has_changed(self):
+        self.create({"road.py": module("importlib.import_module(f'tariff{number}').CENTS", top=BY_PATH),
+                     "lib/tariff1.py": "CENTS = 20", "lib/tariff2.py": "CENTS = 20"})
+        self.start()
+        self.assertEqual(self.ask(), "20")
+        self.write({"lib/tariff2.py": "CENTS = 1000"})
+        with self.client.publisher() as publisher:
+            publisher.port("gate").publish(2)
+        self.assertIn("lib/tariff2.py has changed", self.cluster.quarantined(self.client)["Road"])
+
+    def test_files_that_nothing_imports_are_not_kept(self):
+        self.create({"app/road.py": module(0, top=OUTSIDE + "from fees import night"), "app/script.py": "",
+                     "lib/fees/night.py": "", "lib/fees/scratch.py": ""}, modules=["app/road.py"])
+        self.start()
+        self.assertEqual({each.name for each in self.cluster.data.glob("*/code/**/*.py")},
+                         {"module.py", "night.py"})
+
+    def test_a_recovery_calls_no_reaction_whatever_code_the_steps_ran(self):
+        members = """
+            state: int
+            def initial(self):
+                return 0"""
+        book = "self.state += number * runpy.run_path(os.path.dirname(__file__) + '/rule.py')['CENTS']"
+        self.create({"road.py": module("self.state", top="import os, runpy", before=book, members=members)})
+        for run in range(1, 5):
+            self.write({"rule.py": f"CENTS = {10 ** run}"})
+            self.start()
+            self.assertEqual([self.ask(), self.ask()], [f"{n}{'2' * (run - 1)}0" for n in (1, 2)])
+            self.cluster.crash()
+        verified = tagwarden("verify", self.cluster.data)
+        self.assertEqual(verified.returncode, 0, verified.stdout)
+
+    def test_rounding_that_a_handlers_import_sets_holds_for_each_federate_and_after_a_crash(self):
+        answer = "decimal.Decimal('12.5').quantize(1)"
+        before = "if number == 1: import money"
+        self.create({"road.py": module(answer, top="import decimal", before=before)
+                     + module(answer, "Rail", before=before, members="state: int"),
+                     "money.py": "import decimal\ndecimal.getcontext().rounding = decimal.ROUND_HALF_UP"},
+                    ["Road", "Rail"])
+        for numbers in {2: "12", 1: "13"}, {2: "13"}:
+            self.start()
+            with self.client.subscribe("Road", "Rail") as answers, self.client.publisher() as publisher:
+                for number, expected in numbers.items():
+                    publisher.port("gate").publish(number)
+                    self.assertEqual([each.value for each in first(answers, 2)], [expected] * 2)
+            self.expect_replay()
+
+    def test_a_namesake_is_not_refused_behind_an_installed_one(self):
         self.create_namesakes("bound")
         top = OUTSIDE.replace("insert(0, ", "append(") + "import track.bound"
         self.write({"Road/app/main.py": module("track.rates.CENTS", "Road", top),
@@ -268,67 +265,7 @@ class LoadingTest(unittest.TestCase):
             checked = tagwarden("check", self.cluster.file)
         self.assertEqual(checked.returncode, 0, checked.stdout)
 
-    def test_versions_share_an_outside_package_in_which_one_extension_imports_another(self):
-        top = OUTSIDE + "import track.bound, track.rates"
-        answer = "(track.bound.rates is track.rates, %d)"
-        self.create({"a/road.py": module(answer % 1, top=top), "lib/track/__init__.py": ""},
-                    modules=["a/road.py"])
-        self.add_extension("lib/track", "bound")
-        self.add_extension("lib/track", "rates")
-        self.expect_earlier_code("(True, 1)", "(True, 2)", {"a/road.py": module(answer % 2, top=top)},
-                                 installed="lib")
-
-    def test_an_extension_that_is_built_for_two_pythons_does_not_bind_its_package(self):
-        self.create({"a/road.py": module("track.CENTS", top=OUTSIDE + "import track"),
-                     "lib/track/__init__.py": "CENTS = 1"}, modules=["a/road.py"])
-        # It holds the name `track.rates`, as one that Cython built holds its own.
-        for name in "rates.so", "rates.cpython-39-x86_64-linux-gnu.so":
-            shutil.copy(BUILD / "python/tests/bound.so", self.cluster.folder / "lib/track" / name)
-        self.expect_earlier_code("1", "2", {"lib/track/__init__.py": "CENTS = 2"})
-
-    def test_an_outside_package_that_an_extension_binds_to_its_name_counts_as_installed(self):
-        self.expect_counted_as_installed(OUTSIDE + "os.listdir(sys.path[0])")
-
-    def test_it_does_so_in_an_appended_folder_too(self):
-        self.expect_counted_as_installed(OUTSIDE.replace("insert(0, ", "append(")
-                                         + "os.listdir(sys.path[-1])")
-
-    def expect_counted_as_installed(self, top):
-        top += "\nimport tariff, track.bound"
-        answer = "(tariff.CENTS, track.__name__, track.bound.rates is track.rates)"
-        self.create({"a/road.py": module(answer, top=top), "lib/track/__init__.py": "",
-                     "lib/track/rates.py": "", "lib/tariff.py": "CENTS = 1"}, modules=["a/road.py"])
-        self.add_extension("lib/track", "bound")
-        self.expect_earlier_code(*(str((cents, "track", True)) for cents in (1, 2)),
-                                 {"lib/tariff.py": "CENTS = 2"}, installed="lib")
-        self.assertEqual(list(self.cluster.data.glob("*/code/**/bound.so")), [])
-
-    def test_what_is_kept_from_outside_does_not_depend_on_where_the_module_is(self):
-        self.create({})
-        source = f"import sys\nsys.path.append('{self.cluster.folder}/common')\nimport anywhere"
-        source += "\nimport importlib.metadata\nlist(importlib.metadata.distributions())"
-        self.write({"a/road.py": source, "b/c/road.py": source, "common/anywhere.py": "",
-                    "common/script.py": ""})
-        versions = [Version.present(self.cluster.folder / name / "road.py") for name in ("a", "b/c")]
-        for version in versions:
-            version.run()
-            self.assertEqual(list(version.companions), [Path("^/common/anywhere.py")])
-
-    def test_earlier_code_lists_the_plugins_that_it_had(self):
-        top = BY_PATH + textwrap.dedent("""
-            import glob, pathlib, pkgutil
-            LIB = sys.path[0]
-            NAMES = [each.name for each in pkgutil.iter_modules([LIB])]
-            FILES = [[name for name in os.listdir(LIB) if os.path.isfile(f"{LIB}/{name}") and ".py" in name],
-                     glob.glob(LIB + "/*.py"), list(pathlib.Path(LIB).glob("*.py"))]""")
-        answer = "(sum(importlib.import_module(name).CENTS for name in NAMES), set(map(len, FILES)))"
-        self.create({"road.py": module(answer, top=top), "lib/toll.py": "CENTS = 1", "lib/notes.txt": "",
-                     "lib/fuel.py": "CENTS = 20", "lib/night/__init__.py": "CENTS = 300"})
-        self.expect_earlier_code("(321, {2})", "(3001, {3})",
-                                 dict.fromkeys(["lib/a.py", "lib/b.py", "lib/c/__init__.py"], "CENTS = 1000"),
-                                 gone=["lib/fuel.py", "lib/night"])
-
-    def test_earlier_code_finds_no_file_in_a_folder_that_had_none(self):
+    def test_replayed_code_finds_no_file_in_a_folder_that_had_none(self):
         top = BY_PATH + textwrap.dedent("""
             import glob, pathlib, pkgutil
             HERE = pathlib.Path(__file__).parent
@@ -340,20 +277,20 @@ class LoadingTest(unittest.TestCase):
                      *glob.glob(f"{HERE}/c/*.py"), *filter(os.path.exists, [HERE / "d.py"])]
             assert CENTS == 2 or not FOUND""")
         self.create({"road.py": module("CENTS", top=top), "c/notes.txt": ""})
-        self.expect_earlier_code("1", "2", {f"{name}.py": "CENTS = 2"
-                                            for name in ("lib/tariff", "a/a", "b/b", "c/c", "d")})
+        self.expect_new_code("1", "2", {f"{name}.py": "CENTS = 2"
+                                        for name in ("lib/tariff", "a/a", "b/b", "c/c", "d")})
 
-    def test_earlier_code_lists_the_plugins_that_it_had_in_its_own_folder(self):
+    def test_replayed_code_lists_the_plugins_that_it_had_in_its_own_folder(self):
         top = BY_PATH.replace("'lib'", "''") + textwrap.dedent("""
             import pkgutil
             FEES = {each.name: importlib.import_module(each.name).CENTS
                     for each in pkgutil.iter_modules([sys.path[0]]) if each.name.startswith("fee_")}""")
         self.create({"road.py": module("FEES", top=top), "fee_toll.py": "CENTS = 1", "script.py": ""})
-        self.expect_earlier_code("{'fee_toll': 1}", "{'fee_fuel': 2}", {"fee_fuel.py": "CENTS = 2"},
-                                 gone=["fee_toll.py"])
+        self.expect_new_code("{'fee_toll': 1}", "{'fee_fuel': 2}", {"fee_fuel.py": "CENTS = 2"},
+                             gone=["fee_toll.py"])
         self.assertEqual(list(self.cluster.data.glob("*/code/**/script.py")), [])
 
-    def test_earlier_code_finds_its_own_files_in_sys_modules(self):
+    def test_replayed_code_finds_its_own_files_in_sys_modules(self):
         top = BY_PATH + textwrap.dedent("""
             import tariff, fees.night
             from sys import modules
@@ -366,78 +303,20 @@ class LoadingTest(unittest.TestCase):
         names = "lib/tariff.py", "fees/night.py"
         self.create({"road.py": module("set(AT_FIRST + ways())", top=top)}
                     | dict.fromkeys(names, "CENTS = 1"))
-        self.expect_earlier_code("{1}", "{2}", dict.fromkeys(names, "CENTS = 2"))
-
-    def expect_beside_a_comment(self, top, answer, files, renamed=()):
-        """Earlier code runs beside the same with a comment, and both answer 1."""
-        source = module(answer, top=LOADING + textwrap.dedent(top))
-        self.create({"road.py": source} | files)
-        self.start()
-        self.assertEqual(self.ask(), "1")
-        self.cluster.crash()
-        self.write({"road.py": source + "# A comment."})
-        for old, new in renamed:
-            (self.cluster.folder / old).rename(self.cluster.folder / new)
-        self.expect_side_by_side("1", "1")
-
-    def test_a_file_that_earlier_code_runs_by_its_path_has_the_name_that_it_was_given(self):
-        self.expect_beside_a_comment("toll = load('toll', HERE / 'plugins/toll.py')",
-                                     "int(toll.__name__ == 'toll')", {"plugins/toll.py": ""})
-
-    def test_earlier_code_loads_plugins_by_the_finder_of_their_folder(self):
-        top = """
-            sys.path.append(str(HERE / "lib"))
-            CENTS = 1
-            for each in pkgutil.iter_modules([str(HERE / "plugins"), str(HERE / "lib")]):
-                spec = each.module_finder.find_spec(each.name)
-                spec.loader.exec_module(plugin := importlib.util.module_from_spec(spec))
-                CENTS += plugin.CENTS"""
-        self.expect_beside_a_comment(top, "CENTS",
-                                     {"plugins/toll.py": "CENTS = 2", "lib/rebate.py": "CENTS = -2"})
-
-    def test_the_folder_of_a_file_that_is_run_by_its_path_hides_no_library(self):
-        self.expect_beside_a_comment("import calendar\nrates = load('rates', HERE / 'calendar/rates.py')",
-                                     "rates.CENTS * calendar.isleap(8)", {"calendar/rates.py": "CENTS = 1"})
-
-    def test_earlier_code_lists_a_file_that_counts_as_data_under_its_new_name(self):
-        top = "CENTS = sum(load(each.stem, each).CENTS for each in HERE.glob('plugins/*.py'))"
-        self.expect_beside_a_comment(top, "CENTS", {"plugins/toll.py": "CENTS = 1"},
-                                     renamed=[("plugins/toll.py", "plugins/levy.py")])
-
-    def test_a_file_that_is_run_by_its_path_may_differ_between_hosts(self):
-        source = LOADING + "load('settings', HERE / 'settings.py')"
-        self.create({"a/road.py": source, "a/settings.py": "PORT = 1",
-                     "b/road.py": source, "b/settings.py": "PORT = 2"})
-        for host in "ab":
-            version = Version.present(self.cluster.folder / host / "road.py")
-            version.run()
-            self.assertEqual(version.companions, {})
-
-    def test_what_is_installed_in_its_folder_or_made_and_deleted_is_not_kept(self):
-        top = textwrap.dedent("""
-            import ours, pathlib, runpy
-            made = pathlib.Path(__file__).with_name("made.py")
-            made.write_text("CENTS = 1")
-            CENTS = runpy.run_path(str(made))["CENTS"]
-            made.unlink()""")
-        self.create({"road.py": top, "site/ours.py": ""})
-        with mock.patch("sys.path", [str(self.cluster.folder / "site"), *sys.path]), \
-                mock.patch("tagwarden._search_path.given_entries", lambda: set(sys.path)):
-            version = Version.present(self.cluster.folder / "road.py")
-            self.assertEqual((version.run().CENTS, version.companions), (1, {}))
+        self.expect_new_code("{1}", "{2}", dict.fromkeys(names, "CENTS = 2"))
 
     def test_replay_runs_the_kept_files_of_an_absolute_entry(self):
         self.create({"app/lib/tariff.py": "CENTS = 1"}, modules=["app/road.py"])
         app = self.cluster.folder / "app"
         top = f"import sys\nsys.path.append('{app}/lib')\nimport tariff"
         self.write({"app/road.py": module("tariff.CENTS", top=top)})
-        self.expect_earlier_code("1", "2", {"app/lib/tariff.py": "CENTS = 2"})
+        self.expect_new_code("1", "2", {"app/lib/tariff.py": "CENTS = 2"})
 
     def test_a_namespace_package_has_its_parts_wherever_and_whenever_python_would_find_them(self):
         top = BY_PATH + textwrap.dedent("""
-            import acme.beside, acme.first, acme.installed.rates, old.first
+            import acme.beside, acme.first, acme.installed.rates
             sys.path.append(sys.path[0] + "2")
-            import acme.later, old.later""")
+            import acme.later, old.first, old.later""")
         answer = ("({each.CENTS for each in (acme.beside, acme.first, acme.later, old.first, old.later)},"
                   " acme.installed.rates.__name__)")
         names = "acme/beside", "lib/acme/first", "lib2/acme/later", "lib/old/first", "lib2/old/later"
@@ -447,79 +326,19 @@ class LoadingTest(unittest.TestCase):
                      "site/acme/installed/rates.py": ""} | {f"{name}.py": "CENTS = 1" for name in names})
         path = f"{self.cluster.folder / 'site'}:{os.environ['PYTHONPATH']}"
         self.enterContext(mock.patch.dict(os.environ, PYTHONPATH=path))
-        self.expect_earlier_code("({1}, 'acme.installed.rates')", "({2}, 'acme.installed.rates')",
-                                 {f"{name}.py": "CENTS = 2" for name in names})
+        self.expect_new_code("({1}, 'acme.installed.rates')", "({2}, 'acme.installed.rates')",
+                             {f"{name}.py": "CENTS = 2" for name in names})
 
     def test_a_package_on_the_path_comes_before_a_folder_of_its_name(self):
         top = BY_PATH.replace("'lib'", "'acme'") + "import acme"
         self.create({"road.py": module("acme.CENTS", top=top), "acme/acme/__init__.py": "CENTS = 1"})
-        self.expect_earlier_code("1", "2", {"acme/acme/__init__.py": "CENTS = 2"})
-
-    def test_a_module_that_imports_its_own_folder_as_a_package_keeps_no_earlier_code(self):
-        top = "import os, sys\nsys.path.append(os.path.dirname(os.path.dirname(__file__)))\nimport port.fees"
-        self.create({"port/road.py": top, "port/fees.py": "", "port/data/tagwarden-folder": "",
-                     "port/data/code/1/module.py": ""})
-        version = Version.present(self.cluster.folder / "port/road.py")
-        version.run()
-        self.assertEqual(sorted(path.name for path in version.companions), ["fees.py", "road.py"])
-
-    def test_a_folder_that_a_module_appends_to_the_path_comes_before_another_modules(self):
-        top = "import os, sys\nsys.path.append(os.path.dirname(__file__) + '/lib')\nimport tariff"
-        self.create({"a/road.py": module("tariff.CENTS", top=top), "a/lib/tariff.py": "CENTS = 20",
-                     "b/rail.py": module("tariff.CENTS", "Rail", top), "b/lib/tariff.py": "CENTS = 1000"},
-                    ["Road", "Rail"], ["a/road.py", "b/rail.py"])
-        self.start()
-        self.assertEqual([self.ask("Road"), self.ask("Rail")], ["20", "1000"])
-
-    def test_each_module_gets_its_own_files_by_way_of_the_path(self):
-        answer, top = "(tariff.CENTS, hasattr(json, 'dumps'))", BY_PATH + "import json, tariff"
-        self.create({"a/road.py": module(answer, top=top), "b/rail.py": module(answer, "Rail", top),
-                     "a/lib/tariff.py": "CENTS = 20", "a/lib/json/tidy.py": "",
-                     "b/lib/tariff.py": "CENTS = 1000"}, ["Road", "Rail"], ["a/road.py", "b/rail.py"])
-        self.start()
-        self.assertEqual([self.ask("Road"), self.ask("Rail")], ["(20, True)", "(1000, True)"])
+        self.expect_new_code("1", "2", {"acme/acme/__init__.py": "CENTS = 2"})
 
     def test_a_file_on_the_path_that_a_library_imports_first_runs_once(self):
         top = BY_PATH + "import pickle\nRate = pickle.loads(b'ctariff\\nRate\\n.')\nimport tariff"
         self.create({"road.py": module("Rate is tariff.Rate", top=top), "lib/tariff.py": "class Rate: pass"})
         self.start()
         self.assertEqual(self.ask(), "True")
-
-    def test_a_file_on_the_path_that_only_a_handler_makes_known_is_not_run(self):
-        self.create({"road.py": module("importlib.import_module('tariff').CENTS", top=BY_PATH),
-                     "lib/tariff.py": "CENTS = 20"})
-        self.start()
-        with self.client.publisher() as publisher:
-            publisher.port("gate").publish(1)
-        self.assertIn("import it at the top level", self.cluster.quarantined(self.client)["Road"])
-
-    def test_nor_is_it_said_to_be_missing(self):
-        self.create({"road.py": module("importlib.util.find_spec('tariff')", top=BY_PATH),
-                     "lib/tariff.py": ""})
-        self.start()
-        with self.client.publisher() as publisher:
-            publisher.port("gate").publish(1)
-        self.assertIn("import it at the top level", self.cluster.quarantined(self.client)["Road"])
-
-    def test_code_that_was_kept_without_its_files_on_the_path_gets_the_present_ones(self):
-        self.create({"road.py": BY_PATH + "import cents, wheel_of_ours", "lib/cents.py": "CENTS = 20",
-                     "lib/wheel_of_ours.py": "", "lib/ours-1.dist-info/RECORD": "wheel_of_ours.py,,",
-                     "kept/module.py": BY_PATH + "from cents import CENTS"})
-        present = Version.present(self.cluster.folder / "road.py")
-        present.run()
-        self.assertEqual(list(present.companions), [Path("lib/cents.py")])
-        kept = Version.kept(self.cluster.folder / "kept/module.py")
-        kept.home = present.home
-        self.assertEqual(kept.run().CENTS, 20)
-
-    def test_each_module_gets_the_files_beside_it(self):
-        answer, top = "tariff.CENTS + calendar.DAYS", "import calendar, tariff"
-        self.create({"a/road.py": module(answer, top=top), "b/rail.py": module(answer, "Rail", top),
-                     "a/tariff.py": "CENTS = 20", "a/calendar.py": "DAYS = 5",
-                     "b/tariff.py": "CENTS = 1000", "b/calendar.py": "DAYS = 7"},
-                    ["Road", "Rail"], ["a/road.py", "b/rail.py"])
-        self.start()
-        self.assertEqual([self.ask("Road"), self.ask("Rail")], ["25", "1007"])
 
     def test_a_companion_goes_by_its_plain_name_for_every_module_of_its_folder(self):
         top = "import gettext, importlib.util, pickle, tariff\ngettext.install('port')"
@@ -533,7 +352,7 @@ class LoadingTest(unittest.TestCase):
     def test_a_module_cannot_import_what_only_another_has_beside_it(self):
         self.create({"a/road.py": module(0, top="import tariff"), "a/tariff.py": "",
                      "b/rail.py": module(0, "Rail", "import tariff")}, ["Road"], ["a/road.py", "b/rail.py"])
-        self.assertIn("put a copy beside", tagwarden("check", self.cluster.file).stdout)
+        self.assertIn("put that folder on sys.path", tagwarden("check", self.cluster.file).stdout)
 
     def test_rounding_that_initial_sets_holds_for_that_federate_alone(self):
         members = """
@@ -562,19 +381,6 @@ class LoadingTest(unittest.TestCase):
         os.utime(file, ns=(written, written))
         self.start()
         self.assertEqual(self.ask(), "40")
-
-    def test_earlier_code_reads_the_data_files_of_its_own_module(self):
-        top = "import pathlib\nCENTS = (pathlib.Path(__file__).parent / 'tariff.txt').read_text()"
-        self.create({"a/road.py": module("CENTS", top=top), "b/rail.py": module("CENTS", "Rail", top),
-                     "a/tariff.txt": "25", "b/tariff.txt": "1000"}, ["Road", "Rail"],
-                    ["a/road.py", "b/rail.py"])
-        self.start()
-        self.assertEqual(self.ask("Rail"), "1000")
-        self.cluster.crash()
-        self.write({"b/rail.py": module("CENTS + '!'", "Rail", top)})
-        self.start()
-        while (answer := self.ask("Rail")) != "1000!":
-            self.assertEqual(answer, "1000")
 
     def test_what_the_top_level_sets_for_its_thread_holds_in_its_handlers_alone(self):
         answer = "decimal.Decimal('0.125').quantize(decimal.Decimal('0.01'))"
@@ -626,16 +432,6 @@ class LoadingTest(unittest.TestCase):
         self.start()
         self.assertEqual(self.ask("Rail"), "True")
 
-    def test_modules_share_a_file_that_has_a_standard_name(self):
-        answer = "signal.Level is rules.Level is importlib.import_module('signal').Level"
-        self.create({"road.py": module(0, top="import rules"),
-                     "rail.py": module(answer, "Rail", "import importlib, signal, rules"),
-                     "signal.py": "class Level: pass", "rules.py": "from signal import Level"},
-                    ["Road", "Rail"], ["road.py", "rail.py"])
-        self.start()
-        self.assertEqual(self.ask("Rail"), "True")
-        self.expect_replay()
-
     def test_rounding_that_an_installed_package_sets_holds_for_each_module_and_for_earlier_code(self):
         answer, top = "decimal.Decimal('0.125').quantize(decimal.Decimal('0.01'))", "import decimal, money"
         self.create({"road.py": module(answer, top=top), "rail.py": module(answer, "Rail", top),
@@ -648,16 +444,8 @@ class LoadingTest(unittest.TestCase):
         self.cluster.crash()
         self.write({"rail.py": module(f"-{answer}", "Rail", top)})
         self.start()
-        while (answer := self.ask("Rail")) != "-0.13":
-            self.assertEqual(answer, "0.13")
+        self.assertEqual(self.ask("Rail"), "-0.13")
         self.expect_replay()
-
-    def test_a_module_that_two_kept_versions_have_gets_that_rounding_in_both(self):
-        companions = {Path("money.py"): b"import decimal; decimal.getcontext().rounding = 'ROUND_UP'"}
-        for folder in Path("monday"), Path("tuesday"):
-            version = Version(folder / "road.py", folder, b"import money", companions)
-            version.run()
-            self.assertEqual(version.context.run(decimal.getcontext).rounding, decimal.ROUND_UP)
 
     def test_a_shared_frozen_record_outlives_a_restart_and_a_constant_fails_no_replay(self):
         members = """
@@ -743,7 +531,8 @@ class LoadingTest(unittest.TestCase):
                 return []"""
         self.create({"road.py": module("self.seen", top="import functools", members=members)})
         self.start()
-        self.ask()
+        with self.client.publisher() as publisher:
+            publisher.port("gate").publish(1)
         self.assertIn("self.seen would not be saved", self.cluster.quarantined(self.client)["Road"])
 
     def test_a_value_that_was_refused_can_be_replaced(self):

@@ -12,11 +12,12 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import tagwarden as tw
 from federates import Charge, Cloud
-from local_cluster import MODULES, cluster_of
+from local_cluster import MODULES, cluster_of, first
 
 FLOATS = array.array("f", range(16_384))
 SMALL = Charge(12, "a short note")
@@ -95,6 +96,52 @@ def measure_federates(data: str | None) -> None:
                 print(f"{name:7} {kind:13} {20 * count / (time.monotonic() - began):11,.0f} reactions/s")
 
 
+TILL = """
+import tagwarden as tw
+
+class Till(tw.Federate):
+    charge = tw.Input(int)
+    total = tw.Output(int)
+    state: dict[int, int]
+
+    def initial(self):
+        return dict.fromkeys(range(%d), 0)
+
+    @tw.on(charge, writes=[total])
+    def book(self, number):
+        account = number * 7919 %% len(self.state)
+        self.state[account] += number
+        self.total.set(self.state[account])
+"""
+
+
+def measure_states(data: str | None) -> None:
+    """What a step costs its node, by the size of the state, in a flood and with one message at a time."""
+    for size in 100, 10_000, 1_000_000:
+        with cluster_of("""
+                module = "till.py"
+                ingress.gate = {}
+                federate.till.type = "Till"
+                connect = [{ from = "gate", to = "till" }]""", data) as cluster:
+            (cluster.folder / "till.py").write_text(TILL % (size // 16))
+            client = cluster.start()
+            totals = client.subscribe("till", window_bytes=1 << 28)
+            node, = cluster.nodes().values()
+            threads = list(Path(f"/proc/{node}/task").glob("*/schedstat"))
+
+            def nanoseconds() -> int:
+                return sum(int(each.read_text().split()[0]) for each in threads if each.exists())
+
+            with client.publisher() as publisher:
+                for how, batch, rounds in ("in a flood", 500_000, 1), ("one at a time", 1, 300):
+                    began = nanoseconds()
+                    for start in range(0, rounds * batch, batch):
+                        publisher.port("gate").publish_many(range(start, start + batch))
+                        first(totals, batch)
+                    each = (nanoseconds() - began) / (rounds * batch)
+                    print(f"{size:9,} bytes, {how:13} {each / 1e3:8.2f} us")
+
+
 def measure_isolation(data: str | None) -> None:
     """How late C++ federates with a maxwait of 20 ms are, while the Python that feeds them takes its time."""
     for busy in "0ms", "200ms":
@@ -133,8 +180,8 @@ def measure_fail_safe(data: str | None) -> None:
         print(f"{how} late: median {statistics.median(late) * 1e3:.2f} ms, worst {max(late) * 1e3:.2f} ms")
 
 
-PARTS = {"client": measure_client, "federates": measure_federates, "isolation": measure_isolation,
-         "fail-safe": measure_fail_safe}
+PARTS = {"client": measure_client, "federates": measure_federates, "states": measure_states,
+         "isolation": measure_isolation, "fail-safe": measure_fail_safe}
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)

@@ -106,6 +106,12 @@ TEST_P(SameBytes, AFederateKeepsItsCodeIfTheNewOneHasItsFieldsInAnotherOrder) {
   Program& restart = command({"restart", "--trial=200ms", "--allow-outage"});
   EXPECT_EQ(restart.exit_code(), 2);
   EXPECT_THAT(restart.out(), HasSubstr("State was {owed, credit}, and is now {credit, owed}"));
+  if (GetParam() == "python") {
+    // No earlier Python is run, so the only node needs a rollback.
+    put(1);
+    Program& rollback = command({"restart", "--trial=200ms", "--allow-outage"});
+    ASSERT_EQ(rollback.exit_code(), 0) << rollback.out() << rollback.err();
+  }
   EXPECT_EQ(balance_after("1ms", 1000), 61);
 }
 
@@ -124,7 +130,8 @@ TEST_P(SameBytes, AStandInDoesNotGetAStateThatItWouldMisread) {
   nodes_[0] = &command(
       {"node", "books.toml", "--name=node0", "--no-realtime", "--stand-in-for=" + kept.filename().string()});
   nodes_[0]->await_text("State was {owed, credit}");
-  EXPECT_THAT(nodes_[0]->err(), HasSubstr("ledger is quarantined"));
+  EXPECT_THAT(nodes_[0]->err(),
+              HasSubstr(GetParam() == "python" ? "cannot take ledger over" : "ledger is quarantined"));
 }
 
 TEST_P(SameBytes, NeitherAStartNorAChangeGivesSavedMessagesAnotherMeaning) {

@@ -463,8 +463,24 @@ TEST_P(PythonFolders, HaveStepsAfterTheLastSnapshotOnlyIfKilled) {
 TEST_P(PythonFolders, GoOn) { expect_to_bill_on(); }
 
 TEST_P(PythonFolders, KeepTheFeesOfTheOldTariffUnderANewOne) {
-  write("tariff.py",
-        fmt::format("def fee(number):\n    return number if number > {} else 0\n", stored::billed));
+  const std::string old_tariff = read_text(folder_ / "tariff.py");
+  const std::string new_tariff =
+      fmt::format("def fee(number):\n    return number if number > {} else 0\n", stored::billed);
+  write("tariff.py", new_tariff);
+  if (GetParam() == "killed") {
+    // Its last steps have no states in the log, so they need their own files once.
+    launch_nodes({});
+    await("the refusal", [&] {
+      Program& status = command({"status"});
+      return status.exit_code() == 2 && status.out().find("LACKS THE CODE") != std::string::npos;
+    });
+    for (Program* node : nodes_) node->signal(SIGKILL);
+    for (Program* node : nodes_) node->exit_code();
+    write("tariff.py", old_tariff);
+    start_nodes();
+    stop_nodes();
+    write("tariff.py", new_tariff);
+  }
   start_nodes();
   Client client = connect();
   send_crates(client, stored::billed + 10);

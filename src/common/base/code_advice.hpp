@@ -13,8 +13,10 @@ inline std::string how_to_supply(CodeId code, std::string_view node) {
         code_name(code));
   }
   return fmt::format(
-      "Copy code/{} into the data folder of {} from a node that has it, or start it with that module. "
-      "If the folder is there, the node's log says why it does not load.",
+      "Copy code/{0} into the data folder of {1} from a node that has it, or start it with that module. "
+      "If the folder is there, the node's log says why it does not load. "
+      "Python is never run from there: put the module's earlier files back for one start, or pass "
+      "`--stand-in-for {0}`.",
       code_name(code), node);
 }
 

@@ -65,28 +65,27 @@ Function* python_entry(const char* name, const fs::path& module) {
   return reinterpret_cast<Function*>(entry);
 }
 
-abi::Catalog python_types(const fs::path& path, const fs::path& home = {}) {
+/// `copies` are the kept files to run, by the paths that they stand for.
+abi::Catalog python_types(const fs::path& path, const std::map<std::string, std::string>& copies = {}) {
   const auto fill =
-      python_entry<void(const char*, const char*, abi::Catalog&)>("tagwarden_python_catalog", path);
+      python_entry<void(const char*, decltype(copies), abi::Catalog&)>("tagwarden_python_catalog", path);
   abi::Catalog catalog;
-  ask(path, [&] { fill(fs::absolute(path).c_str(), home.c_str(), catalog); });
+  ask(path, [&] { fill(fs::absolute(path).c_str(), copies, catalog); });
   return catalog;
 }
 
 Source python_source(const fs::path& path) {
   using Contents = std::map<std::string, std::pair<std::string, std::string>>;
-  const auto list = python_entry<void(const char*, Contents&, std::string&)>("tagwarden_python_files", path);
+  const auto list = python_entry<void(const char*, Contents&)>("tagwarden_python_files", path);
   const fs::path file = fs::absolute(path);
   Contents run;
-  std::string findings;
-  ask(path, [&] { list(file.c_str(), run, findings); });
+  ask(path, [&] { list(file.c_str(), run); });
   const auto kept_as = [](const std::string& name) {
     return name.empty() ? std::string{python_name} : std::string{companions} + name;
   };
   Files files;
   for (const auto& [name, each] : run) files[kept_as(name)] = each.first;
   Source source{std::move(files)};
-  source.findings.assign(findings.begin(), findings.end());
   for (const auto& [name, each] : run) {
     const std::string& content = each.second;
     if (source.read(kept_as(name)) != Bytes(content.begin(), content.end()))
@@ -189,21 +188,25 @@ abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded
     void* const library = open_beside(kept, loaded);
     return with_details(library_types(library, kept.main()), library, kept.main(), nullptr);
   }
-  const auto present = std::ranges::find_if(loaded, &Source::is_python);
-  const fs::path home = fs::absolute((present == loaded.end() ? kept : **present).main()).parent_path();
-  return with_details(python_types(kept.main(), home), nullptr, kept.main(), nullptr);
+  const fs::path among_companions = fs::absolute(kept.main()).parent_path() / companions / python_name;
+  return with_details(python_types(among_companions, {{among_companions, kept.main()}}), nullptr, kept.main(),
+                      nullptr);
 }
 
 abi::Catalog load_in_place_of(Files files, const Source& kept) {
   const auto source = std::make_shared<Source>(kept);
   source->files = std::move(files);
   source->runs_from_copy = true;
-  if (kept.is_python())
-    return with_details(python_types(kept.main(), source->main().parent_path()), nullptr, kept.main(),
-                        source);
+  if (kept.is_python()) {
+    std::map<std::string, std::string> copies;
+    for (const auto& [name, path] : source->files) copies[path] = kept.files.at(name);
+    return with_details(python_types(source->main(), copies), nullptr, kept.main(), source);
+  }
   void* const library = open_beside(kept, {});
   return with_details(library_types(library, kept.main()), library, kept.main(), source);
 }
+
+void forget_python() { python_entry<void()>("tagwarden_python_forget", "a module")(); }
 
 abi::Catalog load_all(std::span<const std::filesystem::path> paths) {
   abi::Catalog all;

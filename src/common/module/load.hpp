@@ -23,10 +23,13 @@ const Source* source_of(const abi::Type& type);
 const std::vector<std::string>* meanings_of(const abi::Type& type, const std::string& port);
 
 /// The types of an earlier version of the modules that are `loaded`, with which it shares nothing that
-/// differs. Throws Error.
+/// differs. One in Python must be the only Python that the process loads. Throws Error.
 abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded);
 
 /// What `load` gave while those `files` were the same as the `kept` copy of them. Throws Error.
 abi::Catalog load_in_place_of(Files files, const Source& kept);
+
+/// The Python modules that were loaded so far will not be used, and other versions may take their place.
+void forget_python();
 
 }  // namespace tw::module

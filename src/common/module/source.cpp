@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <nlohmann/json.hpp>
 
 #include "base/error.hpp"
 #include "module/elf_image.hpp"
@@ -61,6 +62,24 @@ Source read_kept(const fs::path& folder) {
     if (entry.is_regular_file() && !name.starts_with(findings_name)) files[name] = entry.path();
   }
   return Source{std::move(files)};
+}
+
+bool has_same_files(const Source& kept, const Source& present) {
+  // By their places among the kept files. Several folders outside the module's may share one.
+  std::multimap<std::string, fs::path> folders{{std::string{companions}, present.main().parent_path()}};
+  if (std::ifstream findings{kept.main().parent_path() / findings_name}) {
+    const nlohmann::json entries = nlohmann::json::parse(findings).at("entries");
+    for (const auto& [folder, place] : entries.items())
+      folders.emplace(fmt::format("{}{}/", companions, place.get<std::string>()), folder);
+  }
+  return std::ranges::all_of(kept.hashes, [&](const auto& file) {
+    if (present.hashes.contains(file.first)) return present.hashes.at(file.first) == file.second;
+    return std::ranges::any_of(folders, [&](const auto& folder) {
+      if (!file.first.starts_with(folder.first)) return false;
+      const fs::path path = folder.second / file.first.substr(folder.first.size());
+      return fs::is_regular_file(path) && hash_of(content_of(path)) == file.second;
+    });
+  });
 }
 
 bool is_installed(const std::string& name, const std::string& path) {

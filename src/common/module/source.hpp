@@ -19,7 +19,7 @@ inline constexpr std::string_view library_name = "module.so";
 inline constexpr std::string_view python_name = "module.py";
 /// The other names start with this.
 inline constexpr std::string_view companions = "with/";
-/// It lies among kept files, but may differ between hosts, so it is not one of them.
+/// Format 3 put it among kept Python files, to say where they came from. It is not one of them.
 inline constexpr std::string_view findings_name = "found.json";
 
 struct Source {
@@ -34,7 +34,6 @@ struct Source {
   Files files;
   std::map<std::string, std::uint64_t> hashes;
   CodeId id = unknown_code;
-  Bytes findings;               // What a Python module found around it as it loaded.
   bool runs_from_copy = false;  // So its libraries are not loaded under their own names.
 };
 
@@ -43,6 +42,9 @@ Bytes content_of(const std::filesystem::path& path);
 
 /// Of a folder in which a source's files were put under their names. Throws Error.
 Source read_kept(const std::filesystem::path& folder);
+
+/// Whether each file of that kept Python module is the same as where the `present` one would find it.
+bool has_same_files(const Source& kept, const Source& present);
 
 /// Whether the library of that name, found at `path`, is the system's or Tagwarden's.
 bool is_installed(const std::string& name, const std::string& path);

@@ -18,24 +18,8 @@ constexpr std::chrono::hours of_use{24};
 
 void note_use(const fs::path& kept) { ::utimensat(AT_FDCWD, kept.c_str(), nullptr, 0); }
 
-void write_findings(const module::Source& source, const fs::path& kept) {
-  if (source.findings.empty()) return;
-  const fs::path file = kept / module::findings_name;
-  if (!fs::exists(file) || module::content_of(file) != source.findings)
-    storage::write_atomically(*storage::open_disk(kept), file.filename(), source.findings);
-}
-
-void refresh(const module::Source& source, const fs::path& kept) {
-  // A node whose disk is full must still start with code that it has kept.
-  try {
-    write_findings(source, kept);
-  } catch (const storage::DiskFull&) {  // NOLINT(bugprone-empty-catch)
-  }
-  note_use(kept);
-}
-
 void copy(const module::Source& source, const fs::path& kept) {
-  if (fs::exists(kept) && module::read_kept(kept).id == source.id) return refresh(source, kept);
+  if (fs::exists(kept) && module::read_kept(kept).id == source.id) return note_use(kept);
   const fs::path draft = kept.string() + std::string{storage::draft_suffix};
   fs::remove_all(kept);
   fs::remove_all(draft);
@@ -44,7 +28,6 @@ void copy(const module::Source& source, const fs::path& kept) {
     storage::make_directory(to.parent_path());
     storage::write_atomically(*storage::open_disk(to.parent_path()), to.filename(), source.read(name));
   }
-  write_findings(source, draft);
   const std::unique_ptr<storage::Disk> disk = storage::open_disk(kept.parent_path());
   disk->rename(draft.filename(), kept.filename());
   disk->sync_names();
@@ -125,6 +108,11 @@ const abi::Catalog* KeptCode::load(CodeId code, const fs::path& kept) {
     if (source.id != code) throw Error("its files are damaged, or not all there");
     if (options_.notes_use) note_use(kept);
     refused_.insert(code);
+    if (source.is_python() && code != options_.python) {
+      // An earlier release gave the same files another name.
+      const auto is_same = [&](const module::Source* own) { return module::has_same_files(source, *own); };
+      return std::ranges::any_of(sources_, is_same) ? &loaded_.emplace(code, own_).first->second : nullptr;
+    }
     return &loaded_.emplace(code, module::load_kept(source, sources_)).first->second;
   } catch (const std::exception& error) {
     if (refused_.contains(code) || warned_.insert(code).second)

@@ -20,7 +20,8 @@ class KeptCode final : public CodeStore {
   struct Options {
     std::vector<std::filesystem::path> folders;
     std::vector<CodeId> stood_in_for;
-    bool notes_use = false;  // Which keeps it from being deleted.
+    bool notes_use = false;        // Which keeps it from being deleted.
+    CodeId python = unknown_code;  // The only kept Python that it may load, in a process that has no other.
     std::function<void(const std::string&)> warn = [](const std::string&) {};
   };
 

@@ -40,6 +40,10 @@ std::vector<LastStart::Module> modules_of(const abi::Catalog& catalog) {
 }
 
 abi::Catalog load_again(std::span<const LastStart::Module> modules, const std::filesystem::path& folder) {
+  const auto is_python = [](const LastStart::Module& each) {
+    return each.files.at(0).name == module::python_name;
+  };
+  if (std::ranges::any_of(modules, is_python)) module::forget_python();
   abi::Catalog all;
   for (const LastStart::Module& each : modules) {
     module::Files files;

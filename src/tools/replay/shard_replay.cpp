@@ -7,19 +7,25 @@ namespace tw::replay {
 void Outcome::add(const Outcome& more) {
   steps += more.steps;
   messages += more.messages;
-  from_start += more.from_start;
-  from_snapshot += more.from_snapshot;
-  not_rerun += more.not_rerun;
-  without_code += more.without_code;
+  federates.resize(std::max(federates.size(), more.federates.size()));
+  for (FederateId id = 0; id < more.federates.size(); ++id)
+    federates[id] = std::max(federates[id], more.federates[id]);
+  for (const CodeId code : more.python_codes) {
+    if (std::ranges::count(python_codes, code) == 0) python_codes.push_back(code);
+  }
   differences.insert(differences.end(), more.differences.begin(), more.differences.end());
   std::ranges::sort(differences, {}, [](const Difference& it) { return std::pair{it.tag, it.federate}; });
+  std::set<FederateId> seen;
+  std::erase_if(differences, [&](const Difference& it) { return !seen.insert(it.federate).second; });
 }
 
 ShardReplay::ShardReplay(const ShardSpec& spec, const abi::Catalog& catalog, const std::vector<bool>& chosen,
-                         CodeStore* codes)
-    : spec_(spec), catalog_(catalog), codes_(codes) {
-  for (const FederateSpec& federate : spec.federates)
-    chosen_.push_back(chosen[federate.id] && spec.types[federate.type].kind == abi::Kind::federate);
+                         CodeStore* codes, std::optional<CodeId> python)
+    : spec_(spec), catalog_(catalog), codes_(codes), python_(python) {
+  for (const FederateSpec& federate : spec.federates) {
+    const abi::TypeInfo& type = spec.types[federate.type];
+    chosen_.push_back(chosen[federate.id] && type.kind == abi::Kind::federate && (type.python || !python));
+  }
   wanted_ = std::ranges::count(chosen_, true) > 0;
 }
 
@@ -34,8 +40,12 @@ void ShardReplay::feed(const storage::Entry& entry) {
   // A Release later in the log clears a federate's mark, so note it now.
   const order::State& state = replayer_->state();
   for (const auto& [federate, mark] : state.broken) {
+    const auto lacking = state.lacking.find(federate);
+    if (lacking != state.lacking.end() && state.members[federate].type->logs_state &&
+        lacking->second != python_)
+      continue;
     const bool is_first = broken_.try_emplace(federate, mark).second;
-    if (is_first && state.lacking.contains(federate)) without_code_.insert(federate);
+    if (is_first && lacking != state.lacking.end()) without_code_.insert(federate);
   }
 }
 
@@ -43,20 +53,24 @@ void ShardReplay::retire_replayer() {
   if (!replayer_) return;
   outcome_.steps += replayer_->replay().steps_rerun();
   outcome_.messages += replayer_->replay().messages_compared();
+  std::ranges::copy(replayer_->replay().python_codes(), std::back_inserter(outcome_.python_codes));
   replayer_.reset();
 }
 
 Outcome ShardReplay::finish() {
   for (std::uint32_t federate = 0; federate < chosen_.size(); ++federate) {
     if (!chosen_[federate]) continue;
+    const FederateSpec& spec = spec_.federates[federate];
+    outcome_.federates.resize(std::max<std::size_t>(outcome_.federates.size(), spec.id + 1));
     if (without_code_.contains(federate)) {
-      ++outcome_.without_code;
+      outcome_.federates[spec.id] = Rerun::without_code;
       continue;
     }
     const bool ran = replayer_ && replayer_->state().members[federate].health != order::Health::dormant;
-    ++(!ran ? outcome_.not_rerun : first_ == 1 ? outcome_.from_start : outcome_.from_snapshot);
+    outcome_.federates[spec.id] = !ran          ? Rerun::not_at_all
+                                  : first_ == 1 ? Rerun::from_start
+                                                : Rerun::from_snapshot;
     if (const auto broken = broken_.find(federate); broken != broken_.end()) {
-      const FederateSpec& spec = spec_.federates[federate];
       outcome_.differences.push_back({spec.id, spec.name, broken->second.tag, broken->second.reason});
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -19,16 +20,25 @@ struct Difference {
   std::string how;
 };
 
+/// How a federate was rerun. Where passes over the log disagree, the later of these counts.
+enum class Rerun : std::uint8_t {
+  not_at_all,  // What is left of the log has no snapshot of it.
+  from_snapshot,
+  from_start,
+  without_code,  // It came to a step whose code is not kept.
+};
+
 struct Outcome {
   std::uint64_t steps = 0;
   std::uint64_t messages = 0;
-  std::uint64_t from_start = 0;  // Federates rerun from their initial state,
-  std::uint64_t from_snapshot = 0;
-  std::uint64_t not_rerun = 0;     // and those with no snapshot in what is left of the log.
-  std::uint64_t without_code = 0;  // Those that came to a step whose code is not kept, with no difference.
+  std::vector<std::optional<Rerun>> federates;  // By id. None for one that was not chosen.
   std::vector<Difference> differences;
+  std::vector<CodeId> python_codes;  // Those that have made steps. Each takes a pass in a process of its own.
 
-  /// Keeps the differences in tag order.
+  [[nodiscard]] std::size_t count(Rerun how) const {
+    return std::ranges::count(federates, std::optional{how});
+  }
+  /// Keeps each federate's first difference, in tag order.
   void add(const Outcome& more);
 };
 
@@ -36,9 +46,10 @@ struct Outcome {
 class ShardReplay {
  public:
   /// `spec`, `catalog` and `codes` outlive it. `chosen` has a flag for each FederateId. With `codes` each
-  /// step is rerun by the code that made it, and otherwise by the catalog's.
+  /// step is rerun by the code that made it, and otherwise by the catalog's. They have only one Python
+  /// code, if any, and the steps of the others are passed over.
   ShardReplay(const ShardSpec& spec, const abi::Catalog& catalog, const std::vector<bool>& chosen,
-              CodeStore* codes = nullptr);
+              CodeStore* codes = nullptr, std::optional<CodeId> python = {});
 
   /// Whether any federate that has code to rerun was chosen.
   [[nodiscard]] bool wanted() const { return wanted_; }
@@ -52,6 +63,7 @@ class ShardReplay {
   const ShardSpec& spec_;
   const abi::Catalog& catalog_;
   CodeStore* codes_;
+  std::optional<CodeId> python_;
   std::vector<bool> chosen_;  // By position in the shard.
   bool wanted_ = false;
   std::unique_ptr<Shelf> shelf_ = storage::open_shelf(std::filesystem::temp_directory_path());

@@ -1,36 +1,17 @@
-"""A federate with steps since its snapshot crashes as it starts. A node that missed its quarantine returns
-with the mended module. --control: it has made no steps."""
+"""A C++ federate with steps since its snapshot crashes as it starts. A node that missed its quarantine
+returns with the mended module. --control: it has made no steps."""
+import os
 import time
 
-from rig import CONTROL, Cluster, main, read, until, write
-
-MODULE = """
-import os
-from dataclasses import dataclass
-import tagwarden as tw
-
-class Ledger(tw.Federate):
-    @dataclass
-    class State:
-        total: int = 0
-
-    tick = tw.Timer(offset=%d * tw.ms, period=10 * tw.ms)
-
-    def initial(self) -> State:
-        if %s and os.path.exists("damaged"):
-            os.abort()
-        return self.State()
-
-    @tw.on(tick)
-    def count(self) -> None:
-        self.state.total += 1
-"""
-OFFSET_MS = 3_600_000 if CONTROL else 0
+from rig import CONTROL, Cluster, build, main, read, until, write
 
 
 def scenario():
-    write("books.py", MODULE % (OFFSET_MS, True))
-    write("fed.toml", 'module = "books.py"\nfederate.ledger.type = "Ledger"\n')
+    build("module.cpp", "books.so", "-DVERSION=1")
+    build("module.cpp", "mended.so", "-DVERSION=2")
+    if CONTROL:
+        write("idle", "")
+    write("fed.toml", 'module = "books.so"\nfederate.ledger.type = "Ledger"\n')
     cluster = Cluster("abc")
     cluster.init()
     cluster.start()
@@ -40,7 +21,7 @@ def scenario():
     cluster.start("ab", "--vouch", wait=False)
     until("the quarantine", lambda: "QUARANTINED" in cluster.tw("status", ok=None).text.upper(), 60)
     time.sleep(5)
-    write("books.py", MODULE % (OFFSET_MS, False))
+    os.replace("mended.so", "books.so")
     cluster.start("c")
     time.sleep(10)
     crashes = read("c.log").count("was stopped at")
