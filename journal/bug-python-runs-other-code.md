@@ -1,5 +1,7 @@
 # Python ran other code than the log names
 
+The importer that this entry describes is gone: [Python states are now logged](logged-python-state.md).
+
 Closes `connectors-python-late-import`, `operator-python-import-in-handler-runs-new-file`, `connectors-python-same-name-companions`, `connectors-python-stale-bytecode` and `connectors-python-kept-code-wrong-folder`.
 Found by models testing the connectors and the operator's tools from outside. The [unlanded work](unlanded-speed-work.md) had met the first too.
 

@@ -23,6 +23,6 @@ A copy that caught up from a running leader knew of commits at once, so it read 
 **Cost.** A planned leader's replay no longer overlaps with its catching up. It starts from a later snapshot instead.
 
 **Left.** A copy that is cut off, or that asks in the moment before the quarantine's snapshot round is committed, has no such snapshot to start from. And any copy runs the earlier code if the federate made steps after its last snapshot, since those must be made again.
-`stale-copy-runs-quarantined-code` shows the last on real nodes: the node crashes once and restarts itself, and nothing is lost. No fix was tried. With no such steps the first did not reproduce, in five runs in which the node returned while both peers were paused.
+`stale-copy-runs-quarantined-code` shows the last on real nodes, for C++, since [Python steps are not made again](logged-python-state.md): the node crashes once and restarts itself, and nothing is lost. No fix was tried. With no such steps the first did not reproduce, in five runs in which the node returned while both peers were paused.
 
 **Test.** `Code.ACopyThatCatchesUpFromALeaderDoesNotStartWhatWasQuarantinedMeanwhile` failed without the fix. Its code throws where a real one would crash.
