@@ -206,6 +206,29 @@ TEST_F(NewCode, APythonFederateReplaysWithThePackagesThatItImportedThen) {
   EXPECT_THAT(quarantines(), IsEmpty());
 }
 
+TEST_F(NewCode, ARollingRestartStopsBeforePythonThatCannotStartHasEveryNode) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "Python is not built with sanitizers";
+#endif
+  module_ = "chain.py";
+  write(module_, python_chain);
+  write("unit.txt", "1");
+  fs::create_directory(folder_ / "tariff");
+  write("tariff/rates.py", "WEIGHT = 1");
+  launch(3, chain);
+  await_sums(30);
+  write(module_, std::string{python_chain} + "\nAdder.initial = lambda self: 1 / 0\n");
+  Program& refused = command({"restart", "--trial=200ms"});
+  EXPECT_EQ(refused.exit_code(), 2);
+  EXPECT_THAT(refused.out(), HasSubstr("ZeroDivisionError"));
+  await_sums(30);
+  write(module_, python_chain);
+  restart(0);
+  await_health();
+  EXPECT_THAT(versions(), ElementsAre(1));
+  EXPECT_THAT(quarantines(), IsEmpty());
+}
+
 TEST_F(NewCode, ARollingRestartDeploysItAndAnotherRollsItBack) {
   launch_chain();
   for (const int version : {2, 1}) {

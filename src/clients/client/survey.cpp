@@ -113,7 +113,8 @@ std::optional<std::string> passing_risk(const Survey& survey, ShardId id, NodeId
   if (shard.leader() != nullptr && shard.copies.size() > 1 && std::ranges::none_of(shard.copies, could_lead))
     return fmt::format("no other copy has the code that shard {} runs", id);
   const bool needs_it = certain_outage(survey, id, node).has_value();
-  if (shard.leader() == nullptr && (!needs_it || shard.copy_on(node)->status))
+  const CopyState& own = *shard.copy_on(node);
+  if (shard.leader() == nullptr && (!needs_it || own.status) && !own.has_unfit_code())
     return fmt::format("shard {} has no leader", id);
   return std::nullopt;
 }

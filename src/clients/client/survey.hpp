@@ -23,6 +23,8 @@ struct CopyState {
   std::string failure;  // If there is no status.
 
   [[nodiscard]] bool sound() const { return status && is_sound(*status); }
+  /// Its node's code cannot take some federate over. If the shard has no leader, waiting will not help.
+  [[nodiscard]] bool has_unfit_code() const { return status && !status->code.refusal.empty(); }
 };
 
 struct ShardState {

@@ -130,7 +130,7 @@ Lines Neighbourhood::await_return(std::uint64_t earlier, Duration limit) {
     for (const ShardId shard : shards_) {
       const client::CopyState& copy = *survey_.shards[shard].copy_on(node_);
       if (auto trouble = client::trouble_of(survey_, shard, copy)) lines.push_back(std::move(*trouble));
-      if (survey_.shards[shard].leader() == nullptr)
+      if (survey_.shards[shard].leader() == nullptr && !copy.has_unfit_code())
         lines.push_back(fmt::format("shard {} has no leader", shard));
     }
     return lines;
@@ -142,7 +142,8 @@ Lines Neighbourhood::await_handback(Duration limit, bool bulk_too) {
     Lines lines;
     for (const ShardId shard : shards_) {
       if (!bulk_too && !survey_.shards[shard].realtime) continue;
-      if (survey_.shards[shard].copies.front().node == node_ && !leads(shard))
+      const client::CopyState& planned = survey_.shards[shard].copies.front();
+      if (planned.node == node_ && !leads(shard) && (bulk_too || !planned.has_unfit_code()))
         lines.push_back(fmt::format("it does not lead shard {} yet", shard));
     }
     return lines;

@@ -15,6 +15,11 @@ void review_rollout(const client::Survey& survey, const Turns& turns, Objections
         return names.contains(survey.nodes[copy.node].entry.name);
       });
     };
+    for (const client::CopyState& copy : shard.copies) {
+      if (&copy != leader && copy.has_unfit_code() &&
+          turns.taken.contains(survey.nodes[copy.node].entry.name))
+        objections.lasting.push_back(copy.status->code.refusal);
+    }
     if (leader == nullptr || copies_on(turns.taken) == 0 || copies_on(turns.to_come) > 0) continue;
     const protocol::CodeStatus& code = leader->status->code;
     const auto other = std::ranges::find_if(shard.copies, [&](const client::CopyState& copy) {
