@@ -77,11 +77,17 @@ TEST_F(LoneClock, ALeadThatNoPeerHeardCountsAfterAnOutageAsLong) {
   run_all();
   Client client = connect();
   const auto commands = client.subscribe<std::uint64_t>({.ports = {"counter.count"}});
-  await("the lead in the age of an old tag", [&] {
-    const Duration old = client.age(Tag{});
-    const Duration later = client.age(Tag{1h});
-    return old > later + 1h + 2s;
+  const auto has_lead = [&](Time time) {
+    const Time by_that_tag = time + client.age(Tag{time});
+    return by_that_tag > 1h + client.age(Tag{1h}) + 2s;
+  };
+  await("the lead in the age of a tag that was made under it", [&] {
+    for (Time time{}; time < client.now(); time += 1s) {
+      if (has_lead(time)) return true;
+    }
+    return false;
   });
+  EXPECT_FALSE(has_lead({}));
 }
 
 using OnlyNode = BooksTest;

@@ -5,8 +5,6 @@
 #include "config/load.hpp"
 #include "protocol/client_frames.hpp"
 #include "recovery/relay.hpp"
-#include "shard/clock/lead_book.hpp"
-#include "shard/clock/message_ages.hpp"
 
 namespace tw::recovery {
 namespace {
@@ -52,6 +50,17 @@ void expect_stale_through(const std::string& drive, Time last) {
     ASSERT_TRUE(arrival.stale) << drive << " " << to_text(arrival.tag);
   }
   EXPECT_GT(old, 0) << drive;
+}
+
+/// Each of a pilot's commands between those tags has come to `drive`, with that verdict.
+void expect_due(Time from, Time until, bool stale) {
+  std::set<Tag> seen;
+  for (const Journey::Arrival& arrival : journey.arrivals["drive"]) {
+    if (arrival.tag.time < from || arrival.tag.time >= until) continue;
+    ASSERT_EQ(arrival.stale, stale) << to_text(arrival.tag);
+    seen.insert(arrival.tag);
+  }
+  EXPECT_EQ(std::ssize(seen), (until - from) / 20ms);
 }
 
 /// Three drives on node 2, each with a pilot on the node of its number.
@@ -141,7 +150,9 @@ TEST_P(CommandAges, WhatItLeftWaitingStaysStaleThoughTheSinkRestarts) {
   }
   relay_.run_for(1s);
   restart(0, {});
-  relay_.run_for(5s);
+  // Node 0 has gone on from its log, 3 s ahead. Its commands are truly late until it has given that up, in 6
+  // s.
+  relay_.run_for(2s);
   watch_for(1s);
   for (const char* drive : {"drive0", "drive1", "drive2"}) expect_all(drive, false);
 }
@@ -158,7 +169,8 @@ TEST_P(CommandAges, WhatItSendsOnlyOnceItIsSetRightIsStale) {
     relay_.start(2);
     relay_.run_for(outage);
     restart(0, {});
-    watch_for(8s);
+    // It may go on from its log, 3 s ahead, and gives that up at half speed.
+    watch_for(6s);
     expect_stale_through("drive0", last);
     watch_for(1s);
     expect_all("drive0", false);
@@ -273,8 +285,8 @@ TEST_F(OwnLead, ALeaderThatIsSetRightWhileItRunsTellsIt) {
   cluster_.run_for(8500ms);
   const protocol::ShardStatus status = pilots_status();
   ASSERT_LT(status.now, cluster_.now() + 10ms);
-  EXPECT_TRUE(std::ranges::any_of(status.earlier_leads, [last](const history::Lead& lead) {
-    return lead.through >= last && lead.by > 3900ms;
+  EXPECT_TRUE(std::ranges::any_of(status.earlier_leads, [last](const protocol::EarlierLead& lead) {
+    return lead.after < last && lead.through >= last && lead.by > 3900ms;
   }));
   journey.arrivals.clear();
   cluster_.start(3);
@@ -411,15 +423,15 @@ TEST_F(FailingOverPort, ClientsAreToldHowFarAheadThoseStampsAre) {
   const protocol::ShardStatus status = relay_.status_of("from");
   relay_.run_for(4s);
   const Time stamp = journey.arrivals["drive"].at(0).tag.time;
-  EXPECT_TRUE(std::ranges::any_of(status.earlier_leads, [&](const history::Lead& lead) {
-    return lead.through >= stamp && lead.by >= stamp - saved && lead.by < 3100ms;
+  EXPECT_TRUE(std::ranges::any_of(status.earlier_leads, [&](const protocol::EarlierLead& lead) {
+    return lead.after < stamp && lead.through >= stamp && lead.by >= stamp - saved && lead.by < 3100ms;
   }));
 }
 
-/// Node 0 is 4 s ahead. It has the port `from`, whose commands wait for their drive.
+/// Node 0 is ahead. It has the port `from`, whose commands wait for their drive.
 class WaitingCommands : public testing::Test {
  protected:
-  WaitingCommands(NodeId drive, Duration after)
+  WaitingCommands(NodeId drive, Duration after, Duration lead = 4s)
       : relay_{fmt::format(R"(
 ingress.from = {{ tags = "node", pin = 0 }}
 federate.drive = {{ type = "Drive", pin = {}, deadline = "500ms" }}
@@ -430,7 +442,7 @@ apart = [{{ federates = ["from", "drive"] }}]
                catalog_of<Pilot, Drive>(), 3} {
     journey = {.now = [this] { return relay_.now(); }};
     relay_.run_until(1s);
-    restart(0, 4s);
+    restart(0, lead);
   }
 
   void restart(NodeId node, Duration clock_offset) {
@@ -480,16 +492,15 @@ TEST_F(OnOneHost, ALeadThatLastsDelaysNothing) {
   EXPECT_FALSE(journey.arrivals["drive"][0].stale);
 }
 
-struct AnHourLater : WaitingCommands {
-  AnHourLater() : WaitingCommands(2, 1h + 30s) {
-    publish_around_the_setting();
-    set_clocks(1h);
-    relay_.run_for(2s);
-  }
+/// The slew in that wait would leave too little of the lead for the deadline.
+struct MinutesLater : WaitingCommands {
+  MinutesLater() : WaitingCommands(2, 2min, 700ms) {}
 };
 
-TEST_F(AnHourLater, TheSinksNextLeaderKnowsTheLead) {
-  restart(2, 1h);
+TEST_F(MinutesLater, TheSinksNextLeaderKnowsTheWholeLead) {
+  publish_around_the_setting();
+  relay_.run_for(90s);
+  restart(2, {});
   expect_only_the_first_stale();
 }
 
@@ -498,7 +509,6 @@ class RestartedHost : public testing::Test {
  protected:
   RestartedHost() {
     journey = {.now = [this] { return relay_.now(); }};
-    relay_.host(0).records_clock = true;
     relay_.run_until(2s);
   }
 
@@ -554,29 +564,117 @@ TEST_F(RestartedHost, WhatItsTimeHasLostForGoodOutlastsAnotherRestart) {
   relay_.run_for(5s);
   restart({}, {});
   relay_.run_until(28s);
-  expect_stale_through("drive", 26s);
+  expect_due(20s, 21900ms, false);
+  expect_due(25200ms, 26900ms, true);
 }
 
-TEST(OldLeads, OutlastALaterAndSmallerOne) {
-  ShardSpec shard;
-  shard.inbound.emplace_back();
-  shard::MessageAges ages;
-  shard::LeadBook book;
-  const Bytes messages = to_bytes(std::int64_t{1});
-  for (int seconds = 0; seconds < 3000; ++seconds) {
-    const Time sent = seconds * 1s;
-    const Duration lead = 40s - seconds * 10ms;
-    ages.hear(shard, shard.inbound[0].from, {.sent = sent, .arrived = sent, .offset = {1s, {}}}, messages,
-              lead - 1s, {}, false);
-    book.add({sent, lead});
+TEST_F(RestartedHost, ItsCommandsAreFreshThoughItHearsItsPeersOnlyLongAfterALeapSecond) {
+  for (NodeId node = 0; node < 3; ++node) relay_.host(node).clock_offset = -1s;
+  relay_.run_for(2s);
+  relay_.isolate(0);
+  restart(-1s, 3s);
+  relay_.run_for(5s);
+  relay_.heal();
+  expect_all_fresh();
+}
+
+TEST_F(RestartedHost, ASecondRestartSpoilsNothingThatWasMadeByTheRightClock) {
+  restart(3s, {});
+  relay_.run_until(5s);
+  restart({}, 4s);
+  relay_.run_for(2500ms);
+  restart({}, {});
+  relay_.run_until(33s);
+  expect_due(20s, 21900ms, false);
+  expect_due(23s, 27900ms, true);
+  expect_due(29100ms, 32900ms, false);
+}
+
+/// A pilot on node 0, whose commands wait for 12 s at a drive on node 2.
+class Outages : public testing::TestWithParam<std::uint32_t> {
+ protected:
+  Outages() {
+    journey = {.now = [this] { return relay_.now(); }};
+    relay_.run_until(1s);
   }
-  for (const int seconds : {0, 1000, 2999}) {
-    const Duration lead = 40s - seconds * 10ms;
-    const Duration setting = ages.origin_of(shard, InputSpec{}, seconds * 1s).setting;
-    EXPECT_GE(setting, lead);
-    EXPECT_LE(setting, lead + 50ms);
-    EXPECT_GE(book.find(none, 0, seconds * 1s).by, lead);
+
+  void restart_all(Duration outage, Duration clock_offset, std::initializer_list<NodeId> booting = {}) {
+    for (NodeId node = 0; node < 3; ++node) {
+      relay_.kill(node);
+      relay_.host(node).clock_offset = clock_offset;
+    }
+    relay_.run_for(outage);
+    for (const NodeId node : booting) relay_.host(node).boot();
+    relay_.start_all();
   }
+
+  /// Of the commands that were tagged between those times.
+  void expect_made(Time from, Time until, bool stale) {
+    relay_.run_until(30s);
+    expect_due(from + 12s, until + 12s, stale);
+  }
+
+  Relay relay_{R"(
+federate.pilot = { type = "Pilot", pin = 0 }
+federate.drive = { type = "Drive", pin = 2, deadline = "500ms" }
+connect = [{ from = "pilot", to = "drive", after = "12s" }]
+)",
+               catalog_of<Pilot, Drive>(), GetParam()};
+};
+INSTANTIATE_TEST_SUITE_P(Copies, Outages, testing::Values(1U, 3U));
+
+TEST_P(Outages, ALeadThatAllSharedCountsThoughItEndsWhileTheyAreDown) {
+  restart_all({}, 3s);
+  relay_.run_until(4s);
+  restart_all(4s, {});
+  expect_made(5s, 6500ms, true);
+  expect_made(9s, 15s, false);
+}
+
+TEST_P(Outages, OneHostThatHasNotBootedIsEnoughToShowIt) {
+  restart_all({}, 3s);
+  relay_.run_until(4s);
+  restart_all(4s, {}, {1, 2});
+  expect_made(5s, 6500ms, true);
+  expect_made(500ms, 900ms, false);
+}
+
+TEST_P(Outages, ClocksThatAgreedAreBelievedOnceAllHostsHaveBooted) {
+  relay_.run_until(4s);
+  restart_all(4s, {}, {0, 1, 2});
+  expect_made(1s, 15s, false);
+}
+
+TEST_P(Outages, ButNotIfTheTimeThenGoesOnFromTheLogs) {
+  relay_.run_until(4s);
+  restart_all(4s, -6s, {0, 1, 2});
+  expect_made(1s, 3500ms, true);
+  expect_made(6s, 10s, false);
+}
+
+TEST(UnseenLead, WhatNoPeerHeardIsStaleAfterABoot) {
+  Relay relay{R"(
+federate.pilot = { type = "Pilot", pin = 0 }
+federate.drive = { type = "Drive", pin = 2, deadline = "2s" }
+connect = [{ from = "pilot", to = "drive" }]
+)",
+              catalog_of<Pilot, Drive>(), 1};
+  journey = {.now = [&relay] { return relay.now(); }};
+  relay.run_until(2s);
+  for (NodeId node = 0; node < 3; ++node) relay.kill(node);
+  relay.host(0).clock_offset = 4s;
+  relay.start(0);
+  relay.run_until(5s);
+  relay.kill(0);
+  relay.host(0).clock_offset = {};
+  relay.host(0).boot();
+  relay.start(2);
+  relay.run_until(9100ms);
+  journey.arrivals.clear();
+  relay.start(0);
+  relay.run_for(2s);
+  expect_stale_through("drive", 8900ms);
+  EXPECT_FALSE(journey.arrivals["drive"].back().stale);
 }
 
 TEST(LonePeer, ItsTimeIsNotFollowedWhenItsClockIsSetRight) {

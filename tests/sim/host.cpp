@@ -38,6 +38,7 @@ class Host::Thread final : public Clock, public shard::Network {
     return now() + host_.clock_offset;
   }
   Duration monotonic() override { return now() + booted_before; }
+  Duration since_boot() override { return now() - host_.booted_at_; }
   Duration busy() override { return worked_in_all_; }
   [[nodiscard]] Time now() const { return std::max(free_at, host_.timeline_.now()); }
 
@@ -162,9 +163,7 @@ Host::~Host() = default;
 
 void Host::start(const shard::ReplicaOptions& options) {
   invariant(!running(), "a simulated host was started twice");
-  const bool recalls = records_clock && node_clock_ && node_clock_->has_started();
-  const Duration last_setting = recalls ? node_clock_->setting() : Duration::min();
-  node_clock_.emplace().set_last_setting(last_setting);
+  node_clock_.emplace().set_host((boots_ << 32U) + id_, {});
   kept_code.emplace(module.id, module.catalog);
   process_ = std::make_unique<Process>(Code{module, kept_code, stands_in_for});
   options_ = options;
@@ -243,8 +242,14 @@ void Host::kill() {
   process_.reset();
 }
 
+void Host::boot() {
+  ++boots_;
+  booted_at_ = timeline_.now();
+}
+
 void Host::lose_power() {
   kill();
+  boot();
   for (auto& [shard, volume] : volumes_) volume.lose_power(timeline_.number());
 }
 

@@ -53,6 +53,8 @@ class Host {
   void resume();
 
   // These are for a host that is not running.
+  /// Its boot clock starts again.
+  void boot();
   void wipe();
   void wipe(ShardId shard);
   [[nodiscard]] Volumes back_up() const;
@@ -83,7 +85,6 @@ class Host {
   storage::SimShelf shelf;
   LogProbe* probe = nullptr;
   Duration clock_offset{};             // Of its wall clock.
-  bool records_clock = false;          // A process knows the last one's setting, as from the file `clock`.
   std::function<void()> on_time_read;  // After a turn has taken in its frames, and at its end.
   /// Makes work take time. A worker reads its clock before each step that has a maxwait.
   Duration work_per_reading{};
@@ -120,6 +121,8 @@ class Host {
   shard::ReplicaOptions options_;
   std::optional<skew::NodeClock> node_clock_;
   std::unique_ptr<Process> process_;
+  std::uint64_t boots_ = 1;
+  Time booted_at_ = -std::chrono::minutes{id_ + 1};
   std::uint64_t life_ = 0;
   bool paused_ = false;
   std::vector<std::function<void()>> held_;

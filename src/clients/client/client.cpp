@@ -21,7 +21,8 @@ Time Client::now() const { return hub_->clock().now(); }
 
 Age Client::age(Tag tag) const {
   const Duration as_of = boot_time();
-  return {hub_->clock().latest(tag.time) - tag.time, as_of};
+  const Time latest = hub_->clock().latest(tag.time);
+  return {latest == forever ? forever : latest - tag.time, as_of};
 }
 
 ClockCheck Client::clock() const { return hub_->clock().check(); }

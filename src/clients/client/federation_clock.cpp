@@ -52,18 +52,23 @@ void FederationClock::take(const ClockSample& sample) {
   }
   bounds_ = told;
   note_lead(sample);
-  for (const history::Lead& lead : sample.earlier_leads) note_earlier_lead(lead);
+  for (const protocol::EarlierLead& lead : sample.earlier_leads) note_earlier_lead(lead, sample.lead);
 }
 
-void FederationClock::note_earlier_lead(const history::Lead& lead) {
+void FederationClock::note_earlier_lead(const protocol::EarlierLead& lead, Duration leaders_lead) {
   // One that is further ahead is told again once the time has leapt.
-  const Time furthest = bounds_->as_of + bounds_->most + longest_wait_for_log;
-  if (lead.by == forever || lead.through > furthest) return;
-  earlier_times_.try_emplace(lead.through, bounds_->ahead_by(lead.by));
+  if (lead.through > bounds_->as_of + bounds_->most + longest_wait_for_log) return;
+  const bool known = lead.by != forever;
+  earlier_times_[{lead.through, lead.after}] = {bounds_->ahead_by(known ? leaders_lead + lead.by : 0ns),
+                                                known};
   if (earlier_times_.size() <= most_falls) return;
-  const Bounds oldest = earlier_times_.extract(earlier_times_.begin()).mapped();
-  Bounds& next = earlier_times_.begin()->second;
-  next.most = std::max(next.most, oldest.at(next.as_of).most);
+  const auto oldest = earlier_times_.extract(earlier_times_.begin());
+  auto next = earlier_times_.extract(earlier_times_.begin());
+  Bounds& bounds = next.mapped().bounds;
+  bounds.most = std::max(bounds.most, oldest.mapped().bounds.at(bounds.as_of).most);
+  next.mapped().known &= oldest.mapped().known;
+  next.key().second = std::min(next.key().second, oldest.key().second);
+  earlier_times_.insert(std::move(next));
 }
 
 void FederationClock::note_lead(const ClockSample& sample) {
@@ -121,8 +126,12 @@ Time FederationClock::latest(Time tagged) const {
   for (const Fall& fall : falls_) {
     if (tagged <= last_tag_before(fall)) most = std::max(most, fall.before.at(boot).most);
   }
-  for (auto earlier = earlier_times_.lower_bound(tagged); earlier != earlier_times_.end(); ++earlier)
-    most = std::max(most, earlier->second.at(boot).most);
+  for (auto earlier = earlier_times_.lower_bound({tagged, Time::min()}); earlier != earlier_times_.end();
+       ++earlier) {
+    if (tagged <= earlier->first.second) continue;
+    if (!earlier->second.known) return forever;
+    most = std::max(most, earlier->second.bounds.at(boot).most);
+  }
   return boot + most;
 }
 

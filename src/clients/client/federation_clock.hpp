@@ -11,8 +11,8 @@
 #include <optional>
 #include <vector>
 
-#include "history/clocks.hpp"
 #include "os/system_clock.hpp"
+#include "protocol/client_messages.hpp"
 #include "tagwarden/client.hpp"
 
 namespace tw::client {
@@ -23,7 +23,7 @@ struct ClockSample {
   Time told{};
   Duration doubt{};  // The node's own, either way.
   Duration lead{};   // Of the node's own time, in which it makes tags, over `told`.
-  std::vector<history::Lead> earlier_leads;
+  std::vector<protocol::EarlierLead> earlier_leads;
 };
 
 /// What a client knows of the federation's time. Any thread may call it, once it has had a sample.
@@ -39,7 +39,8 @@ class FederationClock {
   void take(const ClockSample& sample);
 
   /// The latest that it can be, here or at any leader that it has lately heard.
-  /// With `tagged`, it goes by the time in which that tag was made, which may have fallen since.
+  /// With `tagged`, it goes by the time in which that tag was made, which may have fallen since. It is
+  /// `forever` if nobody knows by how much.
   [[nodiscard]] Time latest(Time tagged = forever) const;
   /// The earliest that it can be, so no client's `latest` is before it.
   [[nodiscard]] Time earliest() const;
@@ -74,19 +75,25 @@ class FederationClock {
     Duration noticed{};  // A boot time.
   };
 
+  /// The time in which a leader made some tags, if that was ahead of its present one.
+  struct EarlierTime {
+    Bounds bounds;
+    bool known = true;
+  };
+
   [[nodiscard]] Reading read() const;
   void note_setting(const Bounds& known, const Bounds& told);
   void note_lead(const ClockSample& sample);
-  void note_earlier_lead(const history::Lead& lead);
+  void note_earlier_lead(const protocol::EarlierLead& lead, Duration leaders_lead);
   void note_fall(const Fall& fall);
 
   Host host_;
   mutable std::mutex mutex_;
   std::optional<Bounds> bounds_;
   std::deque<Fall> falls_;
-  std::map<Time, Bounds> earlier_times_;  // Of leaders that were ahead, by their last tags.
-  Duration lead_{};                       // The greatest of late,
-  Duration led_at_{};                     // and when it was seen.
+  std::map<std::pair<Time, Time>, EarlierTime> earlier_times_;  // By `through` and `after`.
+  Duration lead_{};                                             // The greatest of late,
+  Duration led_at_{};                                           // and when it was seen.
   std::optional<Bounds> led_;  // The latest time of the leaders that are ahead, as of the last sample of any.
   Time given_ = Time::min();
 };

@@ -74,13 +74,31 @@ TEST_F(Clocks, TheTagsOfALeaderThatWasAheadKeepTheirAge) {
 
 TEST_F(Clocks, SoDoThoseOfOneThatItHasNeverHeard) {
   const Time last = truth() + 2s;
-  clock_.take(
-      {.asked = boot_, .heard = boot_, .told = truth(), .earlier_leads = {{last, 3s}, {last + 1h, 1h}}});
+  clock_.take({.asked = boot_,
+               .heard = boot_,
+               .told = truth(),
+               .earlier_leads = {{last - 10s, last, 3s}, {last, last + 1h, 1h}}});
   boot_ += 3s;
   ping(100us, 100us);
   EXPECT_GE(clock_.latest(last) - last, 4s);
   EXPECT_LT(clock_.latest(last) - last, 4010ms);
   EXPECT_LT(clock_.latest(truth()) - truth(), 2ms);
+  EXPECT_LT(clock_.latest(last - 10s) - truth(), 2ms);
+}
+
+TEST_F(Clocks, ALeadOverALeaderThatIsBehindIsNone) {
+  const Time last = truth();
+  clock_.take({.asked = boot_, .heard = boot_, .told = last, .lead = -3s, .earlier_leads = {{0s, last, 3s}}});
+  EXPECT_LT(clock_.latest(last) - last, 2ms);
+}
+
+TEST_F(Clocks, TagsWhoseLeadIsNotKnownHaveNoBoundUntilItIs) {
+  const Time last = truth() - 1s;
+  clock_.take({.asked = boot_, .heard = boot_, .told = truth(), .earlier_leads = {{0s, last, forever}}});
+  EXPECT_EQ(clock_.latest(last), forever);
+  EXPECT_LT(clock_.latest(truth()) - truth(), 2ms);
+  clock_.take({.asked = boot_, .heard = boot_, .told = truth(), .earlier_leads = {{0s, last, 2s}}});
+  EXPECT_EQ(clock_.latest(last) - last, 3s);
 }
 
 TEST_F(Clocks, ALeaderThatWasFarAheadAgesNewTagsOnlyForAFewSeconds) {

@@ -12,6 +12,8 @@ class Clock {
   virtual Time local() = 0;
   /// Never steps. For retries, heartbeats and elections.
   virtual Duration monotonic() = 0;
+  /// The same, but it also counts the time for which the host was suspended.
+  virtual Duration since_boot() = 0;
   /// Time this thread has spent running. It tells a frozen host from a busy one.
   virtual Duration busy() = 0;
 };

@@ -30,6 +30,7 @@ class SystemClock final : public Clock {
 
   Time local() override { return unskewed() + skew_.step + drifted(); }
   Duration monotonic() override { return read_clock(CLOCK_MONOTONIC) + drifted(); }
+  Duration since_boot() override { return read_clock(CLOCK_BOOTTIME); }
   Duration busy() override { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
 
   [[nodiscard]] Time unskewed() const { return wall_time() - origin_; }

@@ -2,6 +2,8 @@
 
 // What a shard's history says about clocks, and about why a message was late.
 
+#include <vector>
+
 #include "base/ids.hpp"
 #include "tagwarden/time.hpp"
 
@@ -39,8 +41,48 @@ struct Passage {
   Stall stall;           // The receiver's latest that matters.
 };
 
-/// Messages that were made up to `through` may be this much older than their tags say, since the time in
-/// which they were tagged was ahead, or has left an outage out.
+/// Names one boot of one node's host.
+using BootId = std::uint64_t;
+
+/// The time in which tags were made was at least this far ahead of that boot's clock.
+struct HostSetting {
+  BootId boot = 0;
+  Duration least{};
+};
+
+/// The setting under which the messages that follow were made: the shard's own, or those of one link.
+struct Anchor {
+  std::vector<HostSetting> hosts;  // Their maker's first.
+  bool agreed = false;             // With peers' clocks, so tags may decide when all those hosts have booted.
+  /// Tags up to here came due under an earlier leader, whose time was that much ahead of this one.
+  Time inherited_through = Time::min();
+  Duration inherited_lead{};  // `forever` if it is not known.
+  Duration ahead_of_peers{};  // As far as that was certain.
+
+  // The rest is the logging shard's, and does not travel in parcels.
+  std::uint32_t link = none;  // In ShardSpec::inbound.
+  std::uint64_t number = 0;   // Only in a checkpoint.
+  // Of the shard's own: the entry that has it, and the times between which it was in force.
+  Index entry = 0;
+  Time after = Time::min();
+  Time through = forever;
+  bool goes_on_from_log = false;  // An outage may have been left out, so no earlier anchor stays `agreed`.
+
+  /// What another shard needs of it.
+  [[nodiscard]] Anchor portable() const {
+    return {hosts, agreed, inherited_through, inherited_lead, ahead_of_peers};
+  }
+};
+
+/// The anchor of a channel's messages, from that tag on.
+struct AnchorMark {
+  std::uint32_t channel = 0;
+  Time from = Time::min();
+  std::uint64_t anchor = 0;
+  Duration early{};  // About how long before their tags they came.
+};
+
+/// Only format 3 logged these. Messages that were made up to `through` may be older than their tags say.
 struct Lead {
   Time through{};
   Duration by = forever;  // Not known.

@@ -404,10 +404,12 @@ struct Checkpoint {
   std::vector<std::uint32_t> ended_imports;
   bool sessions_listed = false;  // No leader of format 1 or 2 has run since the beginning or the last change.
   SinkPlaces sink_places;
-  std::vector<Lead> leads;
+  std::vector<Lead> leads;         // Only in format 3.
   std::vector<TypeFacts> claims;   // Those of each Claim so far, in order.
   std::vector<Facts> state_facts;  // For each type, as in its last NewCode that had any. Or empty.
   std::vector<SavedId> known_ids;
+  std::vector<Anchor> anchors;           // By link, and then by number.
+  std::vector<AnchorMark> anchor_marks;  // For the channels that feed sinks.
 
   static constexpr std::size_t format_1_fields = 13;
   static constexpr std::size_t format_2_fields = 16;
@@ -464,10 +466,6 @@ struct Saved {
   std::optional<OpenTag> open_tag;
   std::vector<ScheduledAction> actions;  // Unless it is whole, none that a Stamp has.
 };
-
-// What the clocks were set to.
-
-struct Anchor {};
 
 // Enumerators.
 

@@ -22,7 +22,6 @@ class Exports {
   Outbound* find(ShardId to);
 
   void set_committed(Index index) { tenure_.committed = index; }
-  void set_leads(std::vector<history::Lead> leads) { tenure_.leads = std::move(leads); }
   /// Entries come in order, each once it may leave.
   void release(Index index, ByteView batch, Time now);
   /// Frontiers that rest on the entries released so far.

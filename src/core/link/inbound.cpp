@@ -16,6 +16,19 @@ constexpr Duration first_retry = 10ms;
 constexpr Duration wait_for_company = 20ms;
 constexpr std::uint64_t ack_bytes = 512 * std::uint64_t{1024};
 
+void check_anchor(const history::Anchor& anchor) {
+  constexpr std::size_t most_hosts = 8;
+  // Sums of a few such cannot overflow.
+  const auto is_sane = [](Duration time) {
+    constexpr Duration longest = std::chrono::years{60};
+    return -longest < time && time < longest;
+  };
+  if (anchor.hosts.size() > most_hosts ||
+      !std::ranges::all_of(anchor.hosts, is_sane, &history::HostSetting::least) ||
+      anchor.inherited_lead < Duration{})
+    throw DecodeError("a parcel's anchor is out of range");
+}
+
 }  // namespace
 
 Inbound::Inbound(const ShardSpec& shard, std::uint32_t link, Epoch epoch, history::LinkPosition& position,
@@ -98,13 +111,15 @@ void Inbound::check(const Parcel& parcel, ByteView messages) const {
     if (std::size_t{run.first} + run.count > channels)
       throw DecodeError("a frontier is for no channel of the link");
   }
-  history::scan_records(messages, [&](const history::Arrive& message) {
+  const auto check_message = [&](const history::Arrive& message) {
     if (message.channel >= channels) throw DecodeError("a message is for no channel of the link");
     if (message.tag < Tag{} || message.tag >= Tag::never()) throw DecodeError("a message has no valid tag");
     if (parcel.repays &&
         message.tag.time >= order::closed_before(engine_.state(), spec_.first_channel + message.channel))
       throw DecodeError("a message was overtaken, though its tag was still open");
-  });
+  };
+  history::scan_records(
+      messages, Overloaded{check_message, [](const history::Anchor& anchor) { check_anchor(anchor); }});
 }
 
 void Inbound::accept(const Parcel& parcel, ByteView messages, history::Passage passage) {
@@ -124,8 +139,9 @@ void Inbound::accept(const Parcel& parcel, ByteView messages, history::Passage p
       passage.sent = std::clamp(ready.now, std::min(Time{}, sent), sent);
       engine_.set_passage(passage);
     };
+    const auto anchor = [&](const history::Anchor& told) { wire_.hear_anchor(link_, told); };
     engine_.set_passage(passage);
-    history::scan_records(messages, Overloaded{arrive, backdate});
+    history::scan_records(messages, Overloaded{arrive, backdate, anchor});
     engine_.set_passage(std::nullopt);
   }
   for (const FrontierRun& run : parcel.frontiers) {

@@ -13,8 +13,7 @@ namespace {
 constexpr std::uint64_t has_ranges = 1;
 constexpr std::uint64_t repays = 2;
 constexpr std::uint64_t rewound = 4;
-constexpr std::uint64_t has_leads = 8;
-constexpr std::uint64_t one_report = 16;
+constexpr std::uint64_t one_report = 8;
 constexpr std::size_t least_report_bytes = 4;
 // And these with a report's count of messages received.
 constexpr std::uint64_t closed_for_good = 1;
@@ -84,10 +83,8 @@ void pack(Bytes& out, const Parcel& parcel) {
     end = run.first + run.count;
   }
   append_varint(out, parcel.loop_reports.size() * one_report + (parcel.overtaken ? has_ranges : 0) +
-                         (parcel.repays ? repays : 0) + (parcel.rewound ? rewound : 0) +
-                         (parcel.leads.empty() ? 0 : has_leads));
+                         (parcel.repays ? repays : 0) + (parcel.rewound ? rewound : 0));
   if (parcel.overtaken) encode(out, *parcel.overtaken);
-  if (!parcel.leads.empty()) encode(out, parcel.leads);
   for (const order::LoopReport& report : parcel.loop_reports) append_report(out, report);
 }
 
@@ -105,10 +102,6 @@ Parcel unpack_parcel(ByteView& in) {
   }
   const std::uint64_t rest = take_varint(in);
   if ((rest & has_ranges) != 0) decode(in, parcel.overtaken.emplace());
-  if ((rest & has_leads) != 0) decode(in, parcel.leads);
-  for (const history::Lead& lead : parcel.leads) {
-    if (lead.by <= Duration{}) throw DecodeError("a parcel's lead is not positive");
-  }
   parcel.repays = (rest & repays) != 0;
   parcel.rewound = (rest & rewound) != 0;
   parcel.loop_reports.reserve(std::min<std::uint64_t>(rest / one_report, in.size() / least_report_bytes));

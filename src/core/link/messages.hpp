@@ -14,6 +14,7 @@
 #include <variant>
 #include <vector>
 
+#include "history/batch.hpp"
 #include "model/link_timing.hpp"
 #include "order/loop.hpp"
 
@@ -76,7 +77,8 @@ struct FrontierRun {
 };
 
 /// Its messages follow it in the frame, as arrival records with the link's own channel positions. In a
-/// backlog, clock records say when they were ready to leave.
+/// backlog, clock records say when they were ready to leave. An Anchor stands before a session's first
+/// message, and wherever it changes.
 struct Parcel {
   SessionId session;
   Epoch sender = 0;
@@ -86,10 +88,9 @@ struct Parcel {
   bool repays = false;                       // Its messages are some that were overtaken.
   std::vector<FrontierRun> frontiers;
   std::vector<order::LoopReport> loop_reports;
-  Index uncommitted = 0;             // Of the entries up to `through`.
-  Term term = 0;                     // The sender's.
-  bool rewound = false;              // The sender has lost entries that the receiver got.
-  std::vector<history::Lead> leads;  // The sender's earlier ones, if any of the messages may have one.
+  Index uncommitted = 0;  // Of the entries up to `through`.
+  Term term = 0;          // The sender's.
+  bool rewound = false;   // The sender has lost entries that the receiver got.
 };
 
 /// A message that is less than this behind what its readers have closed keeps its turn.
@@ -112,6 +113,11 @@ class Wire {
   virtual void send(WorkerAddress to, ShardId shard, const Parcel& parcel, ByteView messages) = 0;
   /// A peer has seen more of this shard than this leader has. Either it is deposed or its disk is old.
   virtual void found_behind(std::string evidence) = 0;
+  /// Adds the anchor of that entry's messages, unless its number is the one last `told`.
+  virtual void tell_anchor(Index /*entry*/, std::optional<std::uint64_t>& /*told*/,
+                           history::Writer& /*messages*/) {}
+  /// The next messages of that inbound link were made under it.
+  virtual void hear_anchor(std::uint32_t /*link*/, const history::Anchor& /*anchor*/) {}
 };
 
 }  // namespace tw::link

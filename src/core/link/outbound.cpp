@@ -80,6 +80,8 @@ void Outbound::receive(WorkerAddress from, Subscribe subscribe, const storage::L
   rewound_ = rewinds;
   if (rewinds) subscribe.closed_before = Time::min();
   arrears_ = Arrears{subscribe, spec_.channels.size()};
+  anchored_entry_ = 0;
+  told_anchor_.reset();
   messages_.clear();
   frontiers_.clear();
   loop_reports_.clear();
@@ -160,21 +162,10 @@ bool Outbound::has_news() const {
          arrears_.changed();
 }
 
-std::vector<history::Lead> Outbound::leads_for(ByteView messages) const {
-  if (tenure_.leads.empty()) return {};
-  Time earliest = forever;
-  history::scan_records(
-      messages, [&](const history::Arrive& message) { earliest = std::min(earliest, message.tag.time); });
-  std::vector<history::Lead> leads = tenure_.leads;
-  std::erase_if(leads, [earliest](const history::Lead& lead) { return lead.through < earliest; });
-  return leads;
-}
-
 void Outbound::send(Parcel& parcel, history::Writer& messages, Duration now) {
   parcel.uncommitted = through_ - std::min(through_, tenure_.committed);
   parcel.term = tenure_.term;
   parcel.rewound = std::exchange(rewound_, false);
-  parcel.leads = leads_for(messages.view());
   wire_.send(*receiver_, spec_.to, parcel, messages.view());
   furthest_sent_ = std::max(furthest_sent_, through_);
   bytes_sent_ += messages.size();

@@ -12,7 +12,6 @@ namespace tw::link {
 struct Tenure {
   Term term = 0;
   Index committed = 0;
-  std::vector<history::Lead> leads;  // That a receiver cannot measure any longer.
 };
 
 /// The sending end of one link, in a shard's leader. It holds no backlog: a receiver that falls behind is
@@ -54,6 +53,7 @@ class Outbound {
       if (arrears_.defers(index)) return;
       arrears_.end_range();
     }
+    if (std::exchange(anchored_entry_, index) != index) wire_.tell_anchor(index, told_anchor_, messages_);
     messages_.arrive(position, tag, payload);
   }
   /// The messages that follow come from the log, and would have left at that time had the link been up. The
@@ -95,7 +95,6 @@ class Outbound {
   [[nodiscard]] bool still_has(const history::LinkPosition& position, const storage::Log& log) const;
   [[nodiscard]] bool has_news() const;
   [[nodiscard]] bool may_catch_up() const;
-  [[nodiscard]] std::vector<history::Lead> leads_for(ByteView messages) const;
   void send_parcel(Duration now);
   void send(Parcel& parcel, history::Writer& messages, Duration now);
   [[nodiscard]] std::uint64_t in_flight() const {
@@ -115,8 +114,10 @@ class Outbound {
   bool rewound_ = false;  // The receiver has yet to be told.
   std::uint64_t serial_ = 0;
   Index through_ = 0;
-  Index furthest_sent_;  // By this leader or any before it.
-  Index last_message_;   // No later released entry has a message for this link.
+  Index anchored_entry_ = 0;
+  std::optional<std::uint64_t> told_anchor_;  // In this session.
+  Index furthest_sent_;                       // By this leader or any before it.
+  Index last_message_;                        // No later released entry has a message for this link.
   std::uint64_t bytes_sent_ = 0;
   std::uint64_t bytes_acknowledged_ = 0;
   std::uint64_t bytes_at_repayment_ = 0;  // Sent, up to the end of the last portion.

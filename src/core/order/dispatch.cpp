@@ -48,6 +48,7 @@ void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
   ChannelState& state = state_.channels[channel];
   frontiers_.count_message(state, tag);
   subscribed_messages_ += state.subscribed ? 1 : 0;
+  if (state.feeds_sink) state_.anchors.mark(channel, tag.time, recorder_.logged_time());
   const Unheard unheard = recorder_.unheard(tag.time);
   Shipment fresh{state_.pool, recorder_.logged_time(), payload};
   Shipment kept_waiting{state_.pool, recorder_.logged_time() - unheard.length(), payload};

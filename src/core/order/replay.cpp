@@ -145,6 +145,7 @@ void Replay::differs(const std::string& how) {
 void Replay::route(Channel channel, Tag tag, ByteView payload) {
   ChannelState& state = channel_at(channel);
   ++state.messages;
+  if (state.feeds_sink) state_.anchors.mark(channel, tag.time, now_);
   Shipment shipment{state_.pool, now_, payload};
   for (const Reader& reader : state.readers) {
     Member& member = state_.members[reader.federate];

@@ -137,6 +137,7 @@ void restore(State& state, const history::Snapshot& snapshot) {
 }
 
 void save_tables(const State& state, history::Checkpoint& checkpoint) {
+  state.anchors.save(checkpoint);
   checkpoint.ceiling = state.ceiling;
   checkpoint.stop = state.stop;
   checkpoint.stop_made = state.stop_made;
@@ -152,6 +153,7 @@ void save_tables(const State& state, history::Checkpoint& checkpoint) {
 }
 
 void restore_tables(State& state, const history::Checkpoint& checkpoint) {
+  state.anchors.restore(checkpoint);
   for (const history::Gap& gap : checkpoint.gaps) state.add_gap(gap);
   state.ceiling = checkpoint.ceiling;
   state.ended_imports = checkpoint.ended_imports;

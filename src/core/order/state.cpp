@@ -141,6 +141,7 @@ void State::wire_channels() {
     for (std::size_t i = 0; i < members[federate].inputs.size(); ++i) {
       Input& input = members[federate].inputs[i];
       input.loop = channels[input.channel].loop;
+      channels[input.channel].feeds_sink = anchors.feeds_sink(input.channel);
       readers_.push_back(
           {&input, federate, spec.federates[federate].inputs[i].delay, members[federate].fan_in.get()});
     }

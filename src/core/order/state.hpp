@@ -8,6 +8,7 @@
 #include "order/member.hpp"
 #include "order/shared_shelf.hpp"
 #include "order/user_code.hpp"
+#include "skew/anchor_book.hpp"
 
 namespace tw::order {
 
@@ -26,6 +27,7 @@ struct ChannelState {
   std::uint64_t messages = 0;  // Kept across restarts only in a loop.
   Tag frontier;
   bool exported = false;
+  bool feeds_sink = false;
   bool subscribed = false;  // A client has read it under this leader.
   bool moved = false;       // It is exported, and its frontier has not been collected since it last moved.
 };
@@ -116,6 +118,7 @@ class State {
   bool is_throwaway = false;      // None of its steps is logged, so they go on when memory is suspect.
   std::vector<Member> members;
   std::vector<ChannelState> channels;
+  skew::AnchorBook anchors{spec};
   Time ceiling{};
   std::optional<Tag> stop;
   Time stop_made = forever;  // These two are as in history::StopAt.

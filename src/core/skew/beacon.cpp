@@ -31,9 +31,10 @@ void pack(Bytes& out, const Beacon& beacon) {
   history::append_varint(out, timeline.keeper.node);
   history::append_varint(out, std::uint64_t{timeline.keeper.worker} * 2 + (beacon.least_lead ? 1 : 0));
   for (const Duration time : {beacon.steady, beacon.setting, timeline.base - beacon.setting, timeline.bound,
-                              timeline.age, beacon.correction}) {
+                              timeline.age, beacon.correction, beacon.suspended}) {
     pack(out, time);
   }
+  encode(out, beacon.boot);
   if (beacon.least_lead) pack(out, *beacon.least_lead);
 }
 
@@ -44,11 +45,12 @@ Beacon unpack_beacon(ByteView& in) {
   const std::uint64_t worker = history::take_varint(in);
   timeline.keeper.worker = static_cast<std::uint32_t>(worker / 2);
   for (Duration* time : {&beacon.steady, &beacon.setting, &timeline.base, &timeline.bound, &timeline.age,
-                         &beacon.correction}) {
+                         &beacon.correction, &beacon.suspended}) {
     *time = unpack_time(in);
   }
   if (timeline.bound < Duration{} || timeline.age < Duration{}) throw DecodeError("a beacon is malformed");
   timeline.base += beacon.setting;
+  decode(in, beacon.boot);
   if (worker % 2 == 1) beacon.least_lead = unpack_time(in);
   return beacon;
 }

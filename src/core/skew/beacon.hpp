@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "base/ids.hpp"
+#include "history/clocks.hpp"
 #include "tagwarden/bytes.hpp"
 #include "tagwarden/time.hpp"
 
@@ -24,9 +24,11 @@ struct Beacon {
   std::optional<Duration> least_lead;
   Timeline timeline;
   Duration correction{};  // Its time less its wall clock.
+  history::BootId boot = 0;
+  Duration suspended{};  // Its boot clock less its monotonic one.
 };
 
-/// To the microsecond, in about 25 bytes.
+/// To the microsecond, in about 35 bytes.
 void pack(Bytes& out, const Beacon& beacon);
 void pack(Bytes& out, Duration time);
 /// These throw DecodeError, also for a time so large that sums of them could overflow.

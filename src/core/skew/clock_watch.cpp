@@ -52,7 +52,13 @@ void ClockWatch::set_time(Duration steady) {
   }
 }
 
-void ClockWatch::hear(WorkerAddress from, const Beacon& beacon) { peers_[from].clock.hear(beacon, now_); }
+const PeerClock& ClockWatch::hear(WorkerAddress from, const Beacon& beacon) {
+  Peer& peer = peers_[from];
+  // One that has just started cannot tell the age of our messages until it has heard of our clock.
+  if (!beacon.least_lead) peer.tell_at = Duration::min();
+  peer.clock.hear(beacon, now_);
+  return peer.clock;
+}
 
 std::optional<Beacon> ClockWatch::beacon_for(WorkerAddress to) {
   if (to == self_) return std::nullopt;

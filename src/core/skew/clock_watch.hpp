@@ -37,7 +37,8 @@ class ClockWatch {
   [[nodiscard]] Duration correction() const { return correction_; }
   [[nodiscard]] Time local() const { return now_ + setting_; }
 
-  void hear(WorkerAddress from, const Beacon& beacon);
+  /// Returns all that is now known of that peer's clock.
+  const PeerClock& hear(WorkerAddress from, const Beacon& beacon);
   /// What the whole node knows of peers that it has no link to.
   void hear(Dissent dissent) { dissent_ = std::move(dissent); }
   /// What to put on a frame to that peer, if anything is due.

@@ -43,9 +43,14 @@ void NodeClock::hear(std::span<const Sighting> sightings) {
     if (sighting.heard_at >= known.heard_at) note_setting_back(std::exchange(known, sighting), sighting);
     a_peer_leads_ = a_peer_leads_ || sighting.correction > Duration{};
   }
-  const Duration now = std::ranges::max(sightings, {}, &Sighting::heard_at).heard_at;
-  find_setting_ahead(now);
-  peers_level_ = level_of_peers(now);
+  find_setting_ahead(std::ranges::max(sightings, {}, &Sighting::heard_at).heard_at);
+}
+
+void NodeClock::share(BootClocks& boots) {
+  const std::unique_lock lock{mutex_, std::try_to_lock};
+  if (!lock) return;
+  boots_.hear(boots);
+  boots.hear(boots_);
 }
 
 // Its lead has become a correction, like that of a log. But it gives that up at half speed, unless we follow.

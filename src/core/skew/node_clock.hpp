@@ -18,7 +18,7 @@
 #include <span>
 #include <vector>
 
-#include "history/clocks.hpp"
+#include "skew/boot_clocks.hpp"
 
 namespace tw::skew {
 
@@ -26,8 +26,6 @@ namespace tw::skew {
 inline constexpr Duration far_off = std::chrono::seconds{5};
 /// What a peer or the keeper said this long ago no longer counts.
 inline constexpr Duration stale = std::chrono::seconds{3};
-/// A node's setting is stored again once it has moved by this much.
-inline constexpr Duration record_grain = std::chrono::milliseconds{50};
 
 /// What a time that is ahead of its wall clock gives up meanwhile. It is too little for a fail-safe to
 /// notice.
@@ -60,8 +58,13 @@ class NodeClock {
   /// Before any worker starts. While no peer is heard, a wall clock whose setting leaps far ahead is believed
   /// only if `bears_out` says so.
   void set_witness(std::function<bool(Duration wall)> bears_out) { bears_out_ = std::move(bears_out); }
-  /// Before any worker starts, if the node has led since the host's boot.
-  void set_last_setting(Duration setting) { last_setting_ = setting; }
+  /// Before any worker starts. `ahead` is what the process adds to its host's wall clock, to pass its logs.
+  void set_host(history::BootId boot, Duration ahead) {
+    boot_ = boot;
+    ahead_ = ahead;
+  }
+  /// Pools what a thread has heard of other hosts with what the others have, unless one is using the clock.
+  void share(BootClocks& boots);
   void hear(std::span<const Sighting> sightings);
   /// A peer could not be talked to, because its wall clock is far from ours.
   void hear_of_far_clock(const Sighting& refused);
@@ -82,15 +85,13 @@ class NodeClock {
   [[nodiscard]] bool has_peers() const { return has_peers_; }
   [[nodiscard]] bool has_led_since(Duration time) const { return led_at_.load() >= time; }
   [[nodiscard]] bool has_started() const { return started_.load() != Duration::min(); }
-  /// That with which an earlier process last led, or the least.
-  [[nodiscard]] Duration last_setting() const { return last_setting_; }
+  [[nodiscard]] history::BootId boot() const { return boot_; }
+  [[nodiscard]] Duration ahead() const { return ahead_; }
   /// As of the last steering.
   [[nodiscard]] Duration correction() const { return correction_; }
   [[nodiscard]] Duration setting() const { return setting_; }
   /// The setting of most peers' times, if that is certainly past the declared skew ahead of ours.
   [[nodiscard]] Duration setting_ahead() const { return setting_ahead_; }
-  /// A setting above this is certainly ahead of most peers' times, as they were last heard.
-  [[nodiscard]] Duration peers_level() const { return peers_level_; }
   /// When the process started, or last leapt to a log. A time that has been set back since was ahead then.
   [[nodiscard]] Time started() const {
     return started_.load() + std::min(setting_.load(), first_setting_.load());
@@ -107,7 +108,8 @@ class NodeClock {
   [[nodiscard]] Duration next_setting(Duration now, Duration wall);
 
   std::function<bool(Duration wall)> bears_out_ = [](Duration) { return true; };
-  Duration last_setting_ = Duration::min();
+  history::BootId boot_ = 0;
+  Duration ahead_{};
   std::atomic<Duration> setting_{};
   std::atomic<Duration> correction_{};
   std::atomic<Duration> started_{Duration::min()};
@@ -117,13 +119,13 @@ class NodeClock {
   std::atomic<Duration> led_at_{Duration::min()};
   std::atomic<int> leaders_ = 0;
   std::atomic<Duration> setting_ahead_{Duration::min()};
-  std::atomic<Duration> peers_level_{forever};
 
   std::mutex mutex_;  // For all that follows, and for changing the first four.
   Duration tolerance_ = std::chrono::milliseconds{1};
   Duration steered_at_{};
   std::map<NodeId, Sighting> peers_;
   std::map<NodeId, Sighting> refused_;
+  BootClocks boots_;
   bool a_peer_leads_ = false;                     // Its time may be ahead of its wall clock.
   Duration awaits_peer_until_ = Duration::min();  // One whose clock was set back is coming down to our time.
   std::vector<Duration> votes_;

@@ -24,6 +24,7 @@ void PeerClock::narrow(const Beacon& beacon, Duration now) {
 }
 
 void PeerClock::hear(const Beacon& beacon, Duration now) {
+  if (beacon.boot != latest_.boot) *this = {};
   narrow(beacon, now);
   if (is_contradictory(now)) {
     // One of the hosts was booted or suspended, or is slewing hard. What the peer says may date from before.

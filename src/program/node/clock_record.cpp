@@ -1,6 +1,7 @@
 #include "node/clock_record.hpp"
 
 #include <sys/timex.h>
+#include <xxhash.h>
 
 #include <fstream>
 
@@ -15,6 +16,15 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration between_looks = 1s;
+/// The setting is stored again once it has moved by this much.
+constexpr Duration record_grain = 1s;
+
+std::string kernels_boot_id() {
+  const char* const file = "/proc/sys/kernel/random/boot_id";
+  std::string id;
+  if (!(std::ifstream{file} >> id)) throw Error("cannot read {}, which a node needs to tell ages", file);
+  return id;
+}
 
 bool is_synchronised() {
   timex query{};
@@ -24,9 +34,15 @@ bool is_synchronised() {
 
 }  // namespace
 
+history::BootId boot_id(std::string_view node) {
+  std::string offsets;
+  std::getline(std::ifstream{"/proc/self/timens_offsets"}, offsets, '\0');
+  const std::string name = fmt::format("{} {} {}", kernels_boot_id(), node, offsets);
+  return XXH3_64bits(name.data(), name.size());
+}
+
 ClockRecord::ClockRecord(const std::filesystem::path& folder, skew::NodeClock& clock, Duration origin)
-    : file_(folder / "clock"), clock_(clock), origin_(origin) {
-  std::ifstream{"/proc/sys/kernel/random/boot_id"} >> boot_;
+    : file_(folder / "clock"), clock_(clock), origin_(origin), boot_(kernels_boot_id()) {
   if (exists(file_)) {
     try {
       last_ = folder::load<LastClock>(file_, 0);
@@ -34,11 +50,6 @@ ClockRecord::ClockRecord(const std::filesystem::path& folder, skew::NodeClock& c
       spdlog::warn("{}", error.what());
       last_ = LastClock{"unknown"};
     }
-  }
-  if (last_ && last_->boot == boot_) {
-    // In this order, a delay between the readings makes no lead of a sound clock.
-    const Duration since_boot = os::read_clock(CLOCK_BOOTTIME);
-    clock.set_last_setting(last_->booted_at + since_boot - origin_ - os::read_clock(CLOCK_MONOTONIC));
   }
   clock.set_witness(std::bind_front(&ClockRecord::bears_out, this));
   keeper_ = std::jthread{[this](const std::stop_token& stop) {
@@ -69,16 +80,10 @@ bool ClockRecord::bears_out(Duration setting) {
 void ClockRecord::note_setting() {
   const Duration steady = os::read_clock(CLOCK_MONOTONIC);
   if (!clock_.has_led_since(steady - 2 * between_looks)) return;
-  first_led_ = std::min(first_led_, steady);
-  // The old record stands until the shards have logged what it shows.
-  if (clock_.last_setting() > clock_.setting() + skew::record_grain &&
-      steady < first_led_ + skew::stale + between_looks)
-    return;
   const LastClock now{boot_, booted_at(clock_.setting())};
   {
     const std::scoped_lock lock{mutex_};
-    if (last_ && last_->boot == boot_ &&
-        std::chrono::abs(now.booted_at - last_->booted_at) < skew::record_grain)
+    if (last_ && last_->boot == boot_ && std::chrono::abs(now.booted_at - last_->booted_at) < record_grain)
       return;
     last_ = now;
   }

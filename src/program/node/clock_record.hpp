@@ -2,8 +2,7 @@
 
 // By the wall clock alone, a host that is set ahead looks just like a long outage. While no peer can be
 // asked, two things on the host can tell them apart: the kernel knows whether the clock is synchronised, and
-// until the next boot it has counted the time since the node last led. That count also shows a time that
-// was ahead then, and has been set right since.
+// until the next boot it has counted the time since the node last led.
 
 #include <filesystem>
 #include <mutex>
@@ -18,6 +17,10 @@ struct LastClock {
   std::string boot;      // The kernel's id for it.
   Duration booted_at{};  // Since the Unix epoch, by the node's time.
 };
+
+/// Names the boot clock that this process reads. Clones of a virtual machine share the kernel's id, and so do
+/// time namespaces, so the node's name and the namespace's offsets are part of it.
+history::BootId boot_id(std::string_view node);
 
 class ClockRecord {
  public:
@@ -36,7 +39,6 @@ class ClockRecord {
   std::mutex mutex_;
   std::optional<LastClock> last_;
   bool warned_ = false;
-  Duration first_led_ = forever;
   std::jthread keeper_;
 };
 

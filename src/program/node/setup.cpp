@@ -184,6 +184,7 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
   };
   station.warn = [](const std::string& text) { spdlog::warn("{}", text); };
   settle_arithmetic(station, folder, shards);
+  clock.set_host(boot_id(options.name), options.ahead);
   clock_record.emplace(folder.path(), clock, station.origin - options.ahead);
 }
 

@@ -271,6 +271,13 @@ struct DecidedStop {
   friend bool operator==(const DecidedStop&, const DecidedStop&) = default;
 };
 
+/// The shard's tags between these times were made in a time that was ahead of its leader's present one.
+struct EarlierLead {
+  Time after{};
+  Time through{};
+  Duration by{};  // `forever` if it is not known.
+};
+
 struct ShardStatus {
   std::string role;  // recovering, follower, candidate, leader or halted
   std::string detail;
@@ -320,7 +327,7 @@ struct ShardStatus {
   std::uint64_t timeouts = 0;
   std::uint64_t tardy = 0;
   std::uint64_t overruns = 0;
-  std::vector<history::Lead> earlier_leads;  // Those that have ended, of messages that it may yet send.
+  std::vector<EarlierLead> earlier_leads;  // Of the messages that its log still has.
 };
 
 struct Explanation {

@@ -143,7 +143,7 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
       old_atlas, new_atlas, still, heirs, review, lineage, expand(old_atlas, drops.slots, false)};
   carry_federates(crossing, code, shelf);
   carry_inputs(crossing);
-  carry_leads(crossing);
+  carry_anchors(crossing);
   carry_clients(crossing);
   carry_names(crossing);
   guard_complete_federates(crossing);

@@ -45,8 +45,8 @@ struct Crossing {
 void carry_federates(const Crossing& crossing, const abi::Catalog& code, Shelf& shelf);
 /// Queued messages, timeouts that are still ahead, and what sinks have not had.
 void carry_inputs(const Crossing& crossing);
-/// How much older than their tags say those messages are, and those of subscribers.
-void carry_leads(const Crossing& crossing);
+/// The anchors by which sinks and subscribers tell the ages of those messages.
+void carry_anchors(const Crossing& crossing);
 /// Sessions and durable subscribers.
 void carry_clients(const Crossing& crossing);
 /// Finds new ways that could bring a `complete` federate a tag that it has passed, or half of a later one.

@@ -5,7 +5,7 @@
 namespace tw::shard {
 
 void BeaconNetwork::send(WorkerAddress to, ByteView head, const SharedBytes& body) {
-  const std::optional<skew::Beacon> beacon = clock_.wound_watch().beacon_for(to);
+  const std::optional<skew::Beacon> beacon = clock_.beacon_for(to);
   if (!beacon) {
     if (!head.empty()) network_.send(to, head, body);
     return;

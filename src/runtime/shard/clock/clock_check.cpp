@@ -44,7 +44,7 @@ void ClockCheck::keep_up_with(const order::State& state) {
     if (member.type->kind != abi::Kind::ingress && member.floor.microstep > 0)
       logged = std::max(logged, member.floor.time);
   }
-  clock_.keep_up_with(spec_, logged);
+  clock_.keep_up_with(logged);
 }
 
 }  // namespace tw::shard

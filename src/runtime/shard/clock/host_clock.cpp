@@ -8,6 +8,7 @@ namespace {
 using std::chrono::abs;
 
 constexpr Duration simultaneous = std::chrono::microseconds{10};
+constexpr Duration between_sharings = std::chrono::milliseconds{100};
 
 }  // namespace
 
@@ -18,14 +19,23 @@ HostClock::HostClock(Clock& clock, skew::NodeClock& node, WorkerAddress self)
       setting_(read_ - clock.monotonic()),
       mark_(read_),
       busy_at_mark_(clock.busy()),
-      watch_(self, read_ - setting_, read_) {}
+      watch_(self, read_ - setting_, read_),
+      boots_(node.boot()) {
+  read_boot_clock();
+}
+
+// If the thread is interrupted between the readings, they only bound the difference.
+void HostClock::read_boot_clock() {
+  const Duration before = clock_.monotonic();
+  const Duration boot = clock_.since_boot();
+  suspended_ = std::min(std::max(suspended_, boot - clock_.monotonic()), boot - before);
+}
 
 void HostClock::steer(Duration now, bool leads) {
   const Duration before = std::exchange(correction_, node_.steer(now, setting_, leads));
   // So that the next reading takes stock, though the wall clock shows nothing.
   if (abs(correction_ - before) > noticeable) read_ = Time::min() / 2;
   watch_.set_setting(setting_, correction_);
-  regained_ = std::max({regained_, setting_ + correction_, node_.setting_ahead()});
 }
 
 skew::ClockWatch& HostClock::wound_watch() {
@@ -39,6 +49,7 @@ skew::ClockWatch& HostClock::wound_watch() {
     if (stepped && !exact && tries_left > 0) continue;
     watch_.set_time(after);
     if (stepped || exact) setting_ = wall - after;
+    if (stepped) read_boot_clock();
     stepped ? steer(after) : watch_.set_setting(setting_, correction_);
     return watch_;
   }
@@ -49,50 +60,47 @@ std::vector<skew::Alarm> HostClock::review(bool leads) {
   if (auto dissent = node_.dissent(monotonic(), setting_)) watch.hear(std::move(*dissent));
   std::vector<skew::Alarm> alarms = watch.review();
   if (const std::vector<skew::Sighting> seen = watch_.take_sightings(); !seen.empty()) node_.hear(seen);
+  const Duration now = monotonic();
+  if (now >= share_at_) {
+    share_at_ = now + between_sharings;
+    read_boot_clock();
+    node_.share(boots_);
+  }
   const bool led = std::exchange(leads_, leads);
-  steer(monotonic(), leads || led);
+  steer(now, leads || led);
   if (leads != led) node_.count_leader(leads);
   return alarms;
 }
 
-void HostClock::keep_up_with(const ShardSpec& shard, Time logged) {
+void HostClock::keep_up_with(Time logged) {
   const Duration now = monotonic();
-  logs_ahead_.erase(shard.id);
-  if (logged > now + setting_ + correction_ + shard.max_skew) logs_ahead_[shard.id] = logged;
   node_.keep_up_with(logged, now);
   steer(now);
-  if (is_corrected(shard) || logged > now + setting_ + correction_ + shard.max_skew)
-    ages_.doubt_log(shard.id, logged);
-  if (inherited_.empty()) regained_ = setting_ + correction_;
-  inherited_.try_emplace(shard.id, logged);
 }
 
-std::optional<history::Lead> HostClock::lost_since_last_process(const ShardSpec& shard) const {
-  const auto found = inherited_.find(shard.id);
-  // With other copies, a peer has heard each leader.
-  if (found == inherited_.end() || shard.copies.size() > 1 ||
-      node_.last_setting() <= regained_ + shard.max_skew + skew::record_grain)
-    return std::nullopt;
-  return history::Lead{found->second, node_.last_setting() - regained_};
+std::optional<skew::Beacon> HostClock::beacon_for(WorkerAddress to) {
+  std::optional<skew::Beacon> beacon = wound_watch().beacon_for(to);
+  if (beacon) {
+    beacon->boot = boots_.own();
+    beacon->suspended = suspended_;
+  }
+  return beacon;
 }
 
-std::optional<Time> HostClock::log_ahead(ShardId shard) const {
-  const auto found = logs_ahead_.find(shard);
-  return found == logs_ahead_.end() ? std::nullopt : std::optional{found->second};
-}
-
-void HostClock::hear(const ShardSpec& shard, ShardId from, const history::Passage& passage,
-                     ByteView messages) {
-  ages_.hear(shard, from, passage, messages, setting_ + correction_, lead(), is_corrected(shard));
-}
-
-HostClock::Lag HostClock::lag_of(const ShardSpec& shard, const InputSpec& input, Time tagged, Time now,
-                                 Duration lead) const {
-  const MessageAges::Origin origin = ages_.origin_of(shard, input, tagged);
-  const Duration own = setting_ + correction_;
-  const Duration behind = std::max(own, node_.setting_ahead()) - own;
-  const Duration by_sender = now + (std::max(own, origin.setting) - own) - tagged;
-  return {std::max(by_sender, later_by(now + behind - tagged, lead)), origin.age_unknown};
+void HostClock::hear(WorkerAddress from, const skew::Beacon& beacon) {
+  const skew::PeerClock& peer = watch_.hear(from, beacon);
+  // A beacon that was overtaken has nothing new.
+  if (beacon.boot == boots_.own() || beacon.steady != peer.latest().steady) return;
+  const Duration now = peer.heard_at();
+  const Duration least = peer.least_lead(now).value() + beacon.suspended - suspended_;
+  const Duration bound = peer.lead(now).bound;
+  boots_.hear({.boot = beacon.boot,
+               .node = from.node,
+               .least = least,
+               .most = bound == forever ? forever : least + 2 * bound,
+               .wall = beacon.setting - beacon.correction - beacon.suspended,
+               .time = beacon.setting - beacon.suspended,
+               .heard_at = now + suspended_});
 }
 
 Time HostClock::take_stock(Time wall) {

@@ -4,7 +4,6 @@
 #include <cstdint>
 
 #include "base/clock.hpp"
-#include "shard/clock/message_ages.hpp"
 #include "skew/clock_watch.hpp"
 
 namespace tw::shard {
@@ -23,6 +22,7 @@ class HostClock final : public Clock {
     return wall + correction_;
   }
   Duration monotonic() override { return clock_.monotonic(); }
+  Duration since_boot() override { return clock_.since_boot(); }
   Duration busy() override { return clock_.busy(); }
 
   /// The thread is about to sleep for up to that long. Returns the time.
@@ -43,37 +43,29 @@ class HostClock final : public Clock {
   /// Call at each poll. `leads` says whether this worker leads any shard.
   std::vector<skew::Alarm> review(bool leads);
   /// A shard that has got as far as `logged` is about to be led here.
-  void keep_up_with(const ShardSpec& shard, Time logged);
-  /// How far the shard's log had got at its last takeover here, if that was ahead of the node's time.
-  [[nodiscard]] std::optional<Time> log_ahead(ShardId shard) const;
-  /// The lead of a sole copy's log, if the node's last process had a time that was ahead of this one's. It
-  /// shrinks as that time is regained.
-  [[nodiscard]] std::optional<history::Lead> lost_since_last_process(const ShardSpec& shard) const;
-  /// The node's time is ahead of its clock, so it may have left an outage out.
-  [[nodiscard]] bool is_corrected(const ShardSpec& shard) const { return correction_ > shard.max_skew; }
-  /// How far the node's time is certainly ahead of most peers'.
-  [[nodiscard]] Duration lead() const {
-    const Duration own = setting_ + correction_;
-    return own - std::min(own, node_.peers_level());
-  }
-  [[nodiscard]] const MessageAges& ages() const { return ages_; }
-  /// A parcel for the shard has just been read.
-  void hear(const ShardSpec& shard, ShardId from, const history::Passage& passage, ByteView messages);
+  void keep_up_with(Time logged);
 
-  struct Lag {
-    Duration known{};
-    bool may_be_more = false;
-  };
-  /// How long after its tag the input's message is, at the local time `now`. `lead` is what the log
-  /// says of it.
-  [[nodiscard]] Lag lag_of(const ShardSpec& shard, const InputSpec& input, Time tagged, Time now,
-                           Duration lead) const;
+  /// What to put on a frame to that peer, if anything is due.
+  std::optional<skew::Beacon> beacon_for(WorkerAddress to);
+  /// Call once the watch is wound.
+  void hear(WorkerAddress from, const skew::Beacon& beacon);
+  [[nodiscard]] const skew::BootClocks& boots() const { return boots_; }
+  /// The node's time less the boot clock.
+  [[nodiscard]] Duration boot_setting() const { return setting_ + correction_ - suspended_; }
+  /// If the node's time is ahead of its host's clock, it may have left an outage out.
+  [[nodiscard]] Duration ahead_of_wall() const { return correction_ + node_.ahead(); }
+  /// How far the node's time is certainly behind most peers', if that is past the declared skew.
+  [[nodiscard]] Duration behind_peers() const {
+    const Duration own = setting_ + correction_;
+    return std::max(own, node_.setting_ahead()) - own;
+  }
 
  private:
   static constexpr Duration noticeable = std::chrono::milliseconds{1};
 
   Time take_stock(Time wall);
   void steer(Duration now, bool leads = false);
+  void read_boot_clock();
 
   Clock& clock_;
   skew::NodeClock& node_;
@@ -87,10 +79,9 @@ class HostClock final : public Clock {
   Duration slept_{};
   bool leads_ = false;
   skew::ClockWatch watch_;
-  MessageAges ages_;
-  std::map<ShardId, Time> logs_ahead_;
-  std::map<ShardId, Time> inherited_;    // How far each log had got at its first takeover.
-  Duration regained_ = Duration::min();  // The highest setting since the first, ours or most peers'.
+  Duration suspended_{};  // The boot clock less the steady one.
+  skew::BootClocks boots_;
+  Duration share_at_ = Duration::min();
 };
 
 }  // namespace tw::shard

@@ -48,7 +48,7 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
              seat.log,  seat.network,       seat.observer,       seat.long_work},
       lease_bound_(parts_),
       code_keeper_(parts_, seat.roll, seat.clock.source()),
-      clock_log_(parts_, seat.clock),
+      clock_log_(parts_, seat.clock, replayed_->last_sealed()),
       hold_watch_(parts_),
       links_(parts_, seat.consensus.term(), epoch_, clock_log_, seat.counters,
              [this](std::string reason) { failure_ = std::move(reason); }),
@@ -189,7 +189,6 @@ void Leader::seal() {
       has_work_ = true;
     });
   }
-  clock_log_.note_own_lead();
   std::size_t bytes = 0;
   seat_.long_work.handle_entry(gate_.batch().size(),
                                [&] { bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now()); });
@@ -365,7 +364,7 @@ std::vector<protocol::Backlog> Leader::backlogs() const {
 
 void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.now = seat_.clock.local();
-  status.earlier_leads = clock_log_.earlier_leads();
+  status.earlier_leads = clock_log_.ages().earlier_leads();
   status.furthest = engine_.furthest();
   stops_.describe(status);
   status.uncommitted_bytes = gate_.uncommitted_bytes();

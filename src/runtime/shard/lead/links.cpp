@@ -22,7 +22,6 @@ Links::Links(const LeaderParts& parts, Term term, link::Epoch epoch, ClockLog& c
       counters_(counters),
       halt_(std::move(halt)),
       exports_(parts.spec, term, epoch, furthest_floor(parts.state), parts.tables.outbound, *this) {
-  exports_.set_leads(clocks.leads_to_tell());
   link::Wire& wire = *this;
   for (std::uint32_t link = 0; link < parts.spec.inbound.size(); ++link) {
     const InboundLinkSpec& spec = parts.spec.inbound[link];
@@ -52,8 +51,7 @@ void Links::receive(WorkerAddress from, const Envelope& envelope, ByteView messa
     if (parts_.gate.batch().size() >= history::batch_bytes_for_parcels) return;
     const link::Parcel parcel = link::unpack_parcel(message);
     const history::Passage passage = clocks_.passage(from, envelope.sent);
-    inbound_from(envelope.from).receive(from, parcel, message, passage, now);
-    return clocks_.hear(envelope.from, passage, parcel.leads, message);
+    return inbound_from(envelope.from).receive(from, parcel, message, passage, now);
   }
   std::visit(Overloaded{[&](const link::Hello& hello) { inbound_from(envelope.from).receive(hello, now); },
                         [&](const link::Ahead& ahead) { inbound_from(envelope.from).receive(ahead); },
@@ -73,7 +71,6 @@ void Links::sealed(Index index) {
 }
 
 Duration Links::poll(Duration now) {
-  if (clocks_.review_own_leads()) exports_.set_leads(clocks_.leads_to_tell());
   Duration wake = exports_.poll(parts_.log, parts_.engine.frontiers(), now);
   const bool stopping = parts_.state.stop && parts_.engine.now() > parts_.state.stop->time;
   for (auto& [shard, link] : inbound_) {
@@ -111,6 +108,14 @@ void Links::send(WorkerAddress to, ShardId shard, const link::Parcel& parcel, By
   if (const auto back = inbound_.find(shard); back != inbound_.end()) back->second.offer_company();
   parts_.network.send(to, frame_,
                       messages.empty() ? nullptr : std::make_shared<const Bytes>(copy_of(messages)));
+}
+
+void Links::tell_anchor(Index entry, std::optional<std::uint64_t>& told, history::Writer& messages) {
+  clocks_.ages().tell(entry, told, messages);
+}
+
+void Links::hear_anchor(std::uint32_t link, const history::Anchor& anchor) {
+  clocks_.ages().hear(link, anchor);
 }
 
 void Links::found_behind(std::string evidence) {

@@ -36,6 +36,8 @@ class Links final : private link::Wire {
   void send(WorkerAddress to, ShardId shard, const link::Control& control) override;
   void send(WorkerAddress to, ShardId shard, const link::Parcel& parcel, ByteView messages) override;
   void found_behind(std::string evidence) override;
+  void tell_anchor(Index entry, std::optional<std::uint64_t>& told, history::Writer& messages) override;
+  void hear_anchor(std::uint32_t link, const history::Anchor& anchor) override;
   link::Inbound& inbound_from(ShardId shard);
   link::Outbound& outbound_to(ShardId shard);
 

@@ -92,7 +92,6 @@ void Replayer::feed(const storage::Entry& entry) {
       [&](const history::Lease& lease) { tables_.lease = lease; },
       [&](const history::Remake& remake) { tables_.remake = remake; },
       [&](const history::Stops& stops) { tables_.stops = stops; },
-      [&](const history::Lead& lead) { tables_.leads.add(lead); },
       [&](const history::NewCode& move) {
         const bool ran = state_.members.at(move.federate).instance || state_.lacking.contains(move.federate);
         if (ran && state_.made_by[move.federate] != unknown_code)

@@ -35,7 +35,6 @@ void Tables::save(history::Checkpoint& checkpoint) const {
   checkpoint.claims = claims;
   checkpoint.remake = remake;
   checkpoint.stops = stops;
-  checkpoint.leads = leads.all();
 }
 
 void Tables::restore(const history::Checkpoint& checkpoint) {
@@ -64,8 +63,6 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   claims = checkpoint.claims;
   remake = checkpoint.remake;
   stops = checkpoint.stops;
-  leads = {};
-  for (const history::Lead& lead : checkpoint.leads) leads.add(lead);
 }
 
 void Tables::apply(const history::SubscriberPosition& position) {

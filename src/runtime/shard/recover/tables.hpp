@@ -7,7 +7,6 @@
 #include "history/known_ids.hpp"
 #include "history/notes.hpp"
 #include "model/shard_spec.hpp"
-#include "shard/clock/lead_book.hpp"
 #include "shard/serve/session_shares.hpp"
 
 namespace tw::shard {
@@ -40,7 +39,6 @@ struct Tables {
   history::Lease lease;
   history::Remake remake;
   history::Stops stops;
-  LeadBook leads;
   std::vector<TypeFacts> claims;
   std::vector<Index> last_snapshots;  // For each federate; 0 if it has none.
   /// The entries in which federates left earlier code, until a committed round has saved them since.

@@ -62,8 +62,8 @@ bool SinkFeed::deliver(const history::Effect& effect, bool again) {
     if (!sink)
       sink =
           order::instantiate(parts_.spec, effect.federate, *parts_.state.members[effect.federate].type->code);
-    const HostClock::Lag lag =
-        clock_log_.lag_of(input, effect.tag.time, std::max(clock_.local(), parts_.engine.now()));
+    const Lag lag =
+        clock_log_.ages().lag_of(input, effect.tag.time, std::max(clock_.local(), parts_.engine.now()));
     const bool stale = (lag.may_be_more ? forever : lag.known) > spec.deadline;
     sink->deliver(
         {input.port, input.slot, effect.tag, lag.known, stale, effect.tardy, effect.payload, spec.deadline});

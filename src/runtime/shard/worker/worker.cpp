@@ -29,8 +29,8 @@ void Worker::add(const ShardSpec& spec, storage::Log& log, const ReplicaOptions&
 
 void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {
   const Envelope envelope = Envelope::unpack(frame);
-  skew::ClockWatch& watch = clock_.wound_watch();
-  if (envelope.beacon) watch.hear(from, *envelope.beacon);
+  clock_.wound_watch();
+  if (envelope.beacon) clock_.hear(from, *envelope.beacon);
   // Its sender does no work until it has heard of our clock, and we may have nothing else to tell it.
   if (envelope.kind == Envelope::Kind::beacon) network_.send(from, {}, nullptr);
   if (far_off_ || envelope.kind == Envelope::Kind::beacon) return;
