@@ -8,6 +8,8 @@ SOURCE = r"""
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <stdlib.h>
+#include <stdio.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <time.h>
 #include <unistd.h>
@@ -24,6 +26,12 @@ extern "C" __attribute__((visibility("default"))) int clock_gettime(clockid_t cl
   const long now = time->tv_sec * 1000000000 + time->tv_nsec + *ahead;
   *time = {now / 1000000000, now % 1000000000};
   return result;
+}
+extern "C" __attribute__((visibility("default"))) FILE* fopen64(const char* path, const char* mode) {
+  static const auto real = reinterpret_cast<FILE* (*)(const char*, const char*)>(dlsym(RTLD_NEXT, "fopen64"));
+  char fake[99];
+  snprintf(fake, 99, "%s.boot", getenv("CLOCK_FILE"));
+  return real(strstr(path, "boot_id") && access(fake, R_OK) == 0 ? fake : path, mode);
 }
 """
 

@@ -28,6 +28,7 @@ def scenario():
     cluster.set_clock("a", 0)
     if not rig.CONTROL:
         os.remove(*glob.glob("**/a/clock", recursive=True))
+        rig.write("a.clock.boot", "another-boot")
     cluster.start("bc", wait=False)
     time.sleep(4.1)
     cluster.start("a")
