@@ -150,9 +150,7 @@ TEST_P(CommandAges, WhatItLeftWaitingStaysStaleThoughTheSinkRestarts) {
   }
   relay_.run_for(1s);
   restart(0, {});
-  // Node 0 has gone on from its log, 3 s ahead. Its commands are truly late until it has given that up, in 6
-  // s.
-  relay_.run_for(2s);
+  relay_.run_for(1s);
   watch_for(1s);
   for (const char* drive : {"drive0", "drive1", "drive2"}) expect_all(drive, false);
 }
@@ -169,8 +167,7 @@ TEST_P(CommandAges, WhatItSendsOnlyOnceItIsSetRightIsStale) {
     relay_.start(2);
     relay_.run_for(outage);
     restart(0, {});
-    // It may go on from its log, 3 s ahead, and gives that up at half speed.
-    watch_for(6s);
+    watch_for(4s);
     expect_stale_through("drive0", last);
     watch_for(1s);
     expect_all("drive0", false);

@@ -27,6 +27,10 @@ history::Offset time_of(const Sighting& peer, Duration now) {
 
 bool is_behind(const PeerOffset& peer) { return peer.offset.value < Duration{}; }
 
+bool is_in_company(const std::map<NodeId, Sighting>& peers, Duration now) {
+  return std::ranges::any_of(peers, [now](const auto& peer) { return peer.second.heard_at >= now - stale; });
+}
+
 }  // namespace
 
 void NodeClock::declare(Duration max_skew, bool has_peers) {
@@ -214,9 +218,7 @@ void NodeClock::keep_up_with(Time logged, Duration now) {
   if (logged <= now + setting_.load() + tolerance_) return;
   const Duration leap = logged - (now + setting_.load());
   // After a leader whose clock was a little ahead, that one shard waits rather than all that are here leap.
-  const bool in_company =
-      std::ranges::any_of(peers_, [now](const auto& peer) { return peer.second.heard_at >= now - stale; });
-  if ((in_company && leap <= far_off) || (has_peers_ && leap > longest_leap)) return;
+  if ((is_in_company(peers_, now) && leap <= far_off) || (has_peers_ && leap > longest_leap)) return;
   start(now, setting_.load() + leap + 1ns);
   correction_ = correction() + leap + 1ns;
   steered_at_ = now;
@@ -226,6 +228,8 @@ void NodeClock::keep_up_with(Time logged, Duration now) {
 // waits.
 bool NodeClock::is_trusted(Duration leap, Duration waited, Duration now) {
   const std::scoped_lock lock{mutex_};
+  // To go on from a log that is a little ahead of its peers would make commands late for twice as long.
+  if (-far_off <= leap && leap < -tolerance_) return is_in_company(peers_, now) || waited >= least_wait;
   if (leap <= far_off) return true;
   const Duration wall = setting_.load() - correction();
   auto behind = std::ranges::count_if(still_refused(now, wall), is_behind);

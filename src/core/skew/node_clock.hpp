@@ -78,8 +78,7 @@ class NodeClock {
   void count_leader(bool leads) { leaders_ += leads ? 1 : -1; }
   /// A shard that is to be led here has got as far as `logged`.
   void keep_up_with(Time logged, Duration now);
-  /// Whether a shard that has no other copy may go on, `leap` after its log ends, having waited so long to
-  /// hear.
+  /// Whether a shard may go on, `leap` after its log ends, having waited so long to hear.
   [[nodiscard]] bool is_trusted(Duration leap, Duration waited, Duration now);
 
   [[nodiscard]] bool has_peers() const { return has_peers_; }

@@ -96,6 +96,14 @@ TEST_F(WithPeers, ItIsOutvotedByMostOfThemIfTheyRefuseItsClockAlike) {
   EXPECT_EQ(clock.dissent(3s, 0s).value().peers.size(), 1U);
 }
 
+TEST_F(WithPeers, TheyGetASecondToSpeakUpBeforeItGoesOnFromALog) {
+  EXPECT_FALSE(clock.is_trusted(-3s, 900ms, 1min));
+  EXPECT_TRUE(clock.is_trusted(-3s, 1s, 1min));
+  EXPECT_TRUE(clock.is_trusted(-1h, 0s, 1min));
+  see(1, 0s, 0s, 1min);
+  EXPECT_TRUE(clock.is_trusted(-3s, 0s, 1min));
+}
+
 TEST_F(WithPeers, NeitherALogNorAPeerTakesItDaysAhead) {
   clock.declare(5ms, true);
   clock.keep_up_with(1000h, 1s);

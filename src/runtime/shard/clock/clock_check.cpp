@@ -21,14 +21,18 @@ std::optional<Time> ClockCheck::last_sealed() {
 }
 
 bool ClockCheck::passes() {
-  if (passed_ || spec_.copies.size() > 1) return true;
+  if (passed_) return true;
   // It may have no witness of its own, but every node would follow its log.
   if (!clock_.node().has_peers()) return passed_ = true;
   const std::optional<Time> sealed = last_sealed();
   if (!sealed) return false;
   const Duration now = clock_.monotonic();
   since_ = since_.value_or(now);
-  passed_ = clock_.node().is_trusted(clock_.watch().local() - std::max(*sealed, Time{}), now - *since_, now);
+  const Time local = clock_.watch().local();
+  Duration leap = local - std::max(*sealed, std::min(local, Time{}));
+  // A clock that is far ahead wins no election. But a vote can come before the voter's clock is measured.
+  if (spec_.copies.size() > 1) leap = std::min(leap, Duration{});
+  passed_ = clock_.node().is_trusted(leap, now - *since_, now);
   if (passed_) return true;
   for (const WorkerAddress witness : clock_witnesses(spec_, self_))
     network_.send(witness, {}, nullptr);  // A bare beacon, if due.

@@ -17,7 +17,7 @@ class ClockCheck {
   ClockCheck(const ShardSpec& spec, NodeId self, storage::Log& log, HostClock& clock, Network& network)
       : spec_(spec), self_(self), log_(log), clock_(clock), network_(network) {}
 
-  /// Whether the copy may take over. Others have heard from a peer to be elected, but a sole copy must ask.
+  /// Whether the copy may take over. If its log and its clock are apart, it first asks for its peers' clocks.
   bool passes();
   [[nodiscard]] bool is_waiting() const { return since_ && !passed_; }
   /// Call with the state that the whole log has led to.
