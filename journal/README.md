@@ -32,6 +32,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Arithmetic](arithmetic.md) | How do hosts with other processors compute the same bytes? |
 | [Stops](stops.md) | What ends a stop that nobody finishes, and where does a requested one fall? |
 | [A node's time](node-time.md) | How does work go on when a clock steps, or was ahead? |
+| [Anchors](anchors.md) | How old is a command, if clocks were wrong or have been set since it was made? |
 | [New code](new-code.md) | Which code makes a step again, and when does a federate move to new code? |
 | [One table of names](table-of-names.md) | How do all versions, nodes and clients give a number the same name? |
 | [Logged Python state](logged-python-state.md) | How does a recovery do without the Python code that made the steps? |

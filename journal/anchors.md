@@ -47,7 +47,16 @@ Had it heard a peer, it would have waited 3 s for its log's last tag. It now giv
 `TrueLateness` sets clocks at random, restarts nodes and boots a host. Each command holds the true time of its sending, and its `lag` must be its true lateness, within 25 ms and the slew.
 `Outages`, `UnseenLead` and the last two tests of `RestartedHost` are the four cases.
 
-RESULTS
+With real nodes, each of which had a wall clock of its own:
+
+| Case | 0.2.0 | With anchors |
+|---|---|---|
+| A shared lead: late commands that were fresh | 100 of 100 in one run, and 0 in another | 0 of 100 |
+| An unheard lead and a boot: the same | 64 of 75 | 0 of 75 |
+| A leap second: timely commands that were stale | 175 of 175 | 0 of 175 |
+| Two restarts: the same | 75 of 75 | 0 of 75 |
+
+An older script skipped a wait of ten minutes by setting all clocks ahead. Its commands are now fresh, and rightly so, since they come before their time by the boot clocks. When it really waited, 0 of 150 were fresh. Its test, `MinutesLater`, now waits too.
 
 ## Cost
 

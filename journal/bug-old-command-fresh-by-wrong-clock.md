@@ -6,6 +6,8 @@ Closes `record-slow-clock-sink-obeys-old-commands`. Found by a model that checke
 
 **Cause.** A shard holds a message until its own time reaches the tag, and the lag was taken from that same time. So it was about zero, and the watchdog's guard against commands from the future could never act.
 
+The books of leads that this entry describes have been replaced by [anchors](anchors.md), which also end the cases that it leaves open.
+
 ## Fix
 
 The lag goes by the latest of three times: the node's own, the sender's, and that of most peers.
@@ -117,7 +119,7 @@ To withhold the lead until it is logged would let the first resent commands pass
 
 **Tests.** Two of the three `RestartedHost` tests failed before, as did `OnlyNode.ItsLeadCountsAfterAnOutageAsLong`. The third guards the logging.
 
-## Open
+## What the books left open
 
 `restart-after-leap-second-stales-commands` remains if the node regains its time only after 3 s. By reading, a client or another node that is told the lead before then keeps it too. Both err towards `stale`.
 
