@@ -45,7 +45,7 @@ Had it heard a peer, it would have waited 3 s for its log's last tag. It now giv
 ## Tests
 
 `TrueLateness` sets clocks at random, restarts nodes and boots a host. Each command holds the true time of its sending, and its `lag` must be its true lateness, within 25 ms and the slew.
-`Outages`, `UnseenLead` and the last two tests of `RestartedHost` are the four cases.
+`Outages`, `UnseenLead` and the last two tests of `RestartedHost` are the four cases. The books of leads failed a test of each, and 17 of the 24 seeds of `TrueLateness`.
 
 With real nodes, each of which had a wall clock of its own:
 
