@@ -405,7 +405,6 @@ void Faults::stop_and_restart() {
   for (NodeId node = 0; node < world_.nodes(); ++node) {
     if (!some_survive || dice.one_in(2)) dice.one_in(2) ? kill(node) : lose_power(node);
   }
-  if (!some_survive) exits_.push_back(world_.now());
   // Longer than any clock is wrong by.
   world_.cluster.run_until(std::max(world_.now(), made.tag.value_or(Tag{}).time) + 250ms);
   shard::ReplicaOptions& options = world_.cluster.options;
@@ -423,7 +422,6 @@ void Faults::exit_and_start() {
   world_.say("a node sees the stop through, and all are started again");
   world_.count("stops: whose exit was left to a node");
   for (NodeId node = 0; node < world_.nodes(); ++node) kill(node);
-  exits_.push_back(world_.now());
   mend_all();
 }
 

@@ -44,8 +44,6 @@ class Faults {
   [[nodiscard]] const std::vector<Alibis>& alibis() const { return alibis_; }
   [[nodiscard]] bool was_full(NodeId node, ShardId shard) const { return filled_.contains({node, shard}); }
   [[nodiscard]] const DiskFaults& disks() const { return disks_; }
-  /// When the last node ended after a stop.
-  [[nodiscard]] const std::vector<Time>& exits() const { return exits_; }
   [[nodiscard]] Time first_fault() const { return first_fault_; }
 
  private:
@@ -88,7 +86,6 @@ class Faults {
   std::size_t warnings_checked_ = 0;
   std::set<std::pair<NodeId, ShardId>> once_refused_;
   Time first_fault_ = forever;
-  std::vector<Time> exits_;
 };
 
 }  // namespace tw::simulation

@@ -153,7 +153,7 @@ class Run {
     const std::vector<History> histories = chronicle_.histories();
     if (detail_.history) print_histories(world_, histories);
     check_histories(world_, histories, stopped);
-    check_stops(world_, faults_, histories, stopped);
+    check_stops(world_, histories, stopped);
     wiretap_.check(histories);
     for (const auto& client : clients_) client->check(histories[client->shard()]);
     if (stopped) check_room(world_, faults_);

@@ -1,13 +1,12 @@
 #pragma once
 
 #include "simulation/chronicle.hpp"
-#include "simulation/faults.hpp"
+#include "simulation/world.hpp"
 
 namespace tw::simulation {
 
-/// One log decides each stop. A gap follows only a stop that took place, and every shard has the same gaps. A
-/// timer that feeds a `complete` federate ticks in one only if its shard was running out of reach. The
-/// verifier sees to it that every other tick runs.
-void check_stops(World& world, const Faults& faults, const std::vector<History>& histories, bool stopped);
+/// Two timers with one schedule and no `skip` make the same ticks: a gap follows only a stop that took place,
+/// every shard has the same gaps, and no such timer ticks in one. The verifier sees that every other tick runs.
+void check_stops(World& world, const std::vector<History>& histories, bool stopped);
 
 }  // namespace tw::simulation
