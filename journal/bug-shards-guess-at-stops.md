@@ -63,7 +63,9 @@ On the old code, with the old faults, the comparison of gaps failed in 12 of the
 A shard that keeps *running* while it is cut off from both the coordinator and the decider ticks through the pause, and warns when it learns of it. Nothing can tell it from a dead one, short of the lease above.
 A shard that answers a suspended stop without ever halting is given only the coordinator's lead in which to exit.
 
-## Why two kinds of stray ticks stay
+## Why two kinds of stray ticks stayed
+
+The last option below was later chosen: see [agreed-stops.md](agreed-stops.md).
 
 They are `cut-off-shard-ticks-through-pause` and `early-node-ticks-through-pause`: a shard hears nobody, and its timers go on.
 

@@ -1,6 +1,8 @@
 # Timers that were out of reach of a stop tick through its pause
 
-**Partly open.** This is what [bug-shards-guess-at-stops.md](bug-shards-guess-at-stops.md) left. A model reproduced both cases on real nodes. In both, `stop` had exited with 2.
+What this left open, and the waits that it added, ended with [agreed-stops.md](agreed-stops.md).
+
+This is what [bug-shards-guess-at-stops.md](bug-shards-guess-at-stops.md) left. A model reproduced both cases on real nodes. In both, `stop` had exited with 2.
 
 | Case | Ticks of a meter that heard of the stop, and of one that did not |
 |---|---|

@@ -40,11 +40,13 @@ std::string status(const Addresses& addresses, const Path& identity, Duration ti
 }
 
 /// Ctrl-C ends only the wait. Giving up would suspend a federation that was about to stop cleanly.
-auto stop(const Addresses& addresses, const Path& identity, Duration timeout, std::optional<Tag> at) {
+auto stop(const Addresses& addresses, const Path& identity, Duration timeout, std::optional<Tag> at,
+          bool as_outage) {
   const client::StopResult result = interruptibly([=] {
-    return client::stop_federation(addresses, {.at = at, .timeout = timeout, .identity = identity});
+    return client::stop_federation(
+        addresses, {.at = at, .timeout = timeout, .as_outage = as_outage, .identity = identity});
   });
-  return std::tuple{result.complete, result.tag, result.obstacles};
+  return std::tuple{result.complete(), result.tag, result.obstacles, result.word()};
 }
 
 Addresses release(const Addresses& addresses, const Path& identity, Duration timeout,

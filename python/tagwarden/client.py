@@ -21,9 +21,10 @@ WINDOW_BYTES = 4 << 20
 
 @dataclass(frozen=True)
 class StopResult:
-    complete: bool  # Otherwise the federation is suspended: nothing saved is lost, but work is left.
+    complete: bool  # All work through the tag is done. Nothing saved is lost either way.
     tag: Tag
     obstacles: list[str]
+    result: str  # "stopped", "suspended", "outage" or "called_off", as from `tagwarden stop --json`.
 
 
 @dataclass(frozen=True)
@@ -111,9 +112,10 @@ class Client(Scoped):
         status: dict[str, Any] = json.loads(_core.status(*self._where, wait_of(timeout)))
         return status
 
-    def stop(self, at: Tag | None = None, timeout: float = 10) -> StopResult:
-        """Brings every shard to one tag, and has the nodes exit."""
-        return StopResult(*_core.stop(*self._where, wait_of(timeout), at))
+    def stop(self, at: Tag | None = None, timeout: float = 10, as_outage: bool = False) -> StopResult:
+        """Brings every shard to one tag, and has the nodes exit. If a shard that must agree cannot, the stop
+        is called off. With `as_outage` the nodes then exit anyway, and timers catch up at the next start."""
+        return StopResult(*_core.stop(*self._where, wait_of(timeout), at, as_outage))
 
     def release(self, federates: str, timeout: float = 10) -> list[str]:
         """Lets those of the federates that are in quarantine go on, and returns their names.

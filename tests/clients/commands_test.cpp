@@ -195,9 +195,9 @@ TEST_F(Commands, TwoStopsAtOnceAgree) {
   };
   auto passed = std::async(std::launch::async, stop, Tag{1ms});
   const client::StopResult soon = stop(std::nullopt);
-  EXPECT_TRUE(soon.complete);
+  EXPECT_TRUE(soon.complete());
   const client::StopResult later = passed.get();
-  EXPECT_TRUE(later.complete);
+  EXPECT_TRUE(later.complete());
   EXPECT_GT(later.tag, Tag{1ms});
   EXPECT_EQ(stop(std::nullopt).tag, std::max(soon.tag, later.tag));
 }
@@ -233,7 +233,7 @@ TEST_F(Commands, ASilentClientIsNamedUntilItEndsItsStream) {
   launch(1, metered_clerk);
   EXPECT_THAT(output_of({"status", "--json", "--copies"}).at(0).dump(), HasSubstr("meter"));
   Program& stop = command({"stop", "--timeout=2s"});
-  EXPECT_EQ(stop.exit_code(), 2);
+  EXPECT_EQ(stop.exit_code(), 0);
   EXPECT_THAT(stop.out(), HasSubstr("clerk holds 0s, waiting for meter"));
   EXPECT_EQ(nodes_[0]->exit_code(), 0);
 

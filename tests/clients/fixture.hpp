@@ -79,7 +79,7 @@ class BooksTest : public ProcessTest {
   void create(std::uint32_t nodes, std::string_view federation = two_ledgers) {
     write_cluster(nodes);
     write("books.toml", fmt::format("module = \"{}\"\n{}", module_, federation));
-    Program& init = start({"init", "books.toml", "--cluster=cluster.toml", "--start-in=0s"});
+    Program& init = start({"init", "books.toml", "--cluster=cluster.toml", "--start-in=" + start_in_});
     if (init.exit_code() != 0) throw std::runtime_error(init.err());
     nodes_.resize(nodes);
   }
@@ -152,6 +152,7 @@ class BooksTest : public ProcessTest {
   }
 
   std::string module_ = BOOKS_MODULE;
+  std::string start_in_ = "0s";
   std::uint32_t copies_ = 3;
   boost::asio::io_context io_;
   std::vector<launch::ReservedPort> ports_;

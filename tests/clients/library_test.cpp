@@ -149,7 +149,7 @@ TEST_F(Library, ASubscriberIsToldIfTheNodesExitBeforeItHasEverything) {
                connect = [{ from = "meter", to = "clerk" }])");
   Client client = connect();
   const auto ticks = client.subscribe_raw({.ports = {"clerk.ticks"}, .until_stop = true});
-  ASSERT_EQ(command({"stop", "--timeout=2s"}).exit_code(), 2);
+  ASSERT_EQ(command({"stop", "--timeout=2s"}).exit_code(), 0);
   expect_throw<ClientError>([&] { ticks->next(long_enough); }, "before this subscriber had everything");
 }
 

@@ -43,7 +43,8 @@ TEST_F(Stops, TailDoesNotTakeAnEarlierStopForTheOneAtWhichTheNodesExit) {
   Program& tail = command({"tail", "ledger"});
   tail.await_text("reading from");
   await("the shard to drain", [&] { return halt().drained; });
-  ask_first_node(protocol::DirectoryPurpose{}, protocol::Question{protocol::Exit{{Tag{1h}, true}}});
+  ask_first_node(protocol::DirectoryPurpose{},
+                 protocol::Question{protocol::Exit{{Tag{1h}, protocol::Ending::complete}}});
   EXPECT_EQ(tail.exit_code(), 1);
   EXPECT_THAT(tail.err(), HasSubstr("before this subscriber had everything"));
 }
@@ -61,12 +62,38 @@ federate.c = { type = "Counter", pin = 2 }
   }
   await("every copy", [&] { return command({"status", "--copies"}).exit_code() == 0; });
   const client::StopResult result =
-      client::stop_federation(addresses_, {.timeout = long_enough, .limit = 1ms});
-  ASSERT_FALSE(result.complete);
+      client::stop_federation(addresses_, {.timeout = long_enough, .limit = 1ms, .as_outage = true});
+  ASSERT_FALSE(result.complete());
   for (Program* node : nodes_) node->exit_code();
   run_all();
   EXPECT_EQ(command({"stop"}).exit_code(), 0);
   for (const Program* node : nodes_) EXPECT_THAT(node->err(), testing::Not(HasSubstr("went on ticking")));
+}
+
+TEST_F(Stops, OneThatAShardWithATimerCannotAgreeToIsCalledOffUnlessItMayBeAnOutage) {
+  module_ = COUNTING_MODULE;
+  launch(3, R"(
+federate.near = { type = "Counter" }
+federate.far = { type = "Counter", pin = 2, copies = 1 }
+)");
+  kill_node(2);
+  Program& refused = command({"stop", "--timeout=2s"});
+  EXPECT_EQ(refused.exit_code(), 2);
+  EXPECT_THAT(refused.out(), testing::ContainsRegex("called off.*\n  shard .*node2: Connection refused"));
+  EXPECT_THAT(refused.err(), HasSubstr("--as-outage"));
+  EXPECT_THAT(output_of({"tail", "near", "--count=3"}), testing::SizeIs(3));
+
+  EXPECT_EQ(output_of({"stop", "--json", "--timeout=2s", "--as-outage"}, 2).at(0)["result"], "outage");
+  for (const NodeId node : {0, 1}) EXPECT_EQ(nodes_[node]->exit_code(), 0);
+}
+
+TEST_F(Stops, OneThatComesLongBeforeTagZeroEndsAtItsTimeoutAndSaysWhy) {
+  start_in_ = "1h";
+  create(1, one_shard);
+  run_node(0);
+  nodes_[0]->await_text("leads shard");
+  EXPECT_THAT(output_of({"stop", "--json", "--timeout=2s"}, 2).at(0).dump(), HasSubstr("waits for tag 0"));
+  EXPECT_EQ(nodes_[0]->exit_code(), 0);
 }
 
 TEST_F(Stops, ANodeThatMayStillBeRunningMeansExitCodeTwo) {

@@ -67,17 +67,41 @@ class Running : public ProcessTest {
     return last;
   }
 
-  /// Returns its tag, once every shard has it or has passed it.
+  /// A federate in it waits for a silent client, so no stop can end until `end_stream`, however slow the test
+  /// is.
+  void create_with_a_silent_client() {
+    std::ofstream{folder_ / "counting.toml", std::ios::app} << R"(
+[ingress.door]
+tags = "client"
+[federate.porter]
+type = "Porter"
+[[connect]]
+from = "door"
+to = "porter"
+)";
+    create(3, 3);
+  }
+
+  void end_stream() {
+    std::ofstream{folder_ / "end.json"} << R"({"port": "door", "end": true})" << '\n';
+    EXPECT_EQ(start({"publish", "--cluster=cluster.toml", "--input=end.json", "--timeout=90s"}).exit_code(),
+              0);
+  }
+
+  /// Returns its tag, once every shard has it.
   Time begin_stop_and_die() {
-    const Time tag = last_tag() + 2s;
-    Program& stop = start({"stop", "--cluster=cluster.toml", fmt::format("--at={}ns", tag.count())});
-    await("the stop", [&] {
-      return last_tag() >= tag || std::ranges::none_of(shards(), [](const auto& shard) {
-               return shard.value("stop", nlohmann::json{}).is_null();
-             });
+    Program& stop = start({"stop", "--cluster=cluster.toml", "--timeout=1h",
+                           fmt::format("--at={}ns", (last_tag() + 2s).count())});
+    nlohmann::json tag;
+    await("every shard to have the stop", [&] {
+      const nlohmann::json all = shards();
+      tag = all.at(0).value("stop", nlohmann::json{});
+      return !tag.is_null() && std::ranges::all_of(all, [&](const auto& shard) {
+        return shard.value("stop", nlohmann::json{}) == tag;
+      });
     });
     kill(stop);
-    return tag;
+    return Time{tag.at("time_ns").get<std::int64_t>()};
   }
 
   void stop() { EXPECT_EQ(start({"stop", "--cluster=cluster.toml"}).exit_code(), 0); }
@@ -88,20 +112,22 @@ class Running : public ProcessTest {
 };
 
 TEST_F(Running, AStopThatWasKilledWithAllTheNodesIsOverAtTheNextStart) {
-  create(3, 3);
+  create_with_a_silent_client();
   run_all();
   const Time tag = begin_stop_and_die();
   kill_all();
   run_all();
   await("sums past the stop", [&] { return last_tag() > tag + 100ms; });
+  end_stream();
   stop();
 }
 
 TEST_F(Running, AStopThatWasKilledAloneEndsByItself) {
-  create(3, 3);
+  create_with_a_silent_client();
   run_all();
   const Time tag = begin_stop_and_die();
   await("sums past the stop", [&] { return last_tag() > tag + 100ms; });
+  end_stream();
   stop();
 }
 

@@ -111,11 +111,11 @@ TEST_F(Up, ANodeThatFailsMakesTheRunFail) {
   EXPECT_EQ(run.exit_code(), 1);
 }
 
-TEST_F(Up, AnUnreachableShardSuspendsTheStopAndIsNamed) {
+TEST_F(Up, AShardThatCannotAgreeMakesTheEndAnOutageAndIsNamed) {
   Program& run =
       up({"--nodes=3", "--copies=1", "--for=1s", "--stop-timeout=2s", "--fault=at=500ms,node=1,kill=1h"});
   EXPECT_EQ(run.exit_code(), 2);
-  EXPECT_THAT(run.err(), testing::ContainsRegex("Suspended.*\n  shard [0-9]"));
+  EXPECT_THAT(run.err(), testing::ContainsRegex("Ended as an outage.*\n  shard [0-9]"));
 }
 
 TEST_F(Up, ReplacesNoFileOfTheUsers) {

@@ -52,13 +52,24 @@ struct Skipper : Federate {
   }
 };
 
+struct Clerk : Federate {
+  Timer tick{this, "tick", {.period = 100ms}};
+  Input<std::uint64_t> in{this, "in"};
+  struct State {};
+
+  void declare(Reactions<State>& react) const {
+    react.on(in).run([](State& /*state*/) {});
+    react.on(tick).run([](State& /*state*/) {});
+  }
+};
+
 constexpr std::uint32_t all_meters = 7;
 
 /// A meter on each node, with its only copy there, and a complete book with copies on all.
 class Site : public Relay {
  public:
   explicit Site(const std::string& of_c = "", bool complete = true)
-      : Relay(file(of_c, complete), catalog_of<Meter, Book, Skipper>(), 3) {
+      : Relay(file(of_c, complete), catalog_of<Meter, Book, Skipper, Clerk>(), 3) {
     bills.clear();
     skipper_ticks.clear();
   }
@@ -67,11 +78,11 @@ class Site : public Relay {
     for (NodeId node = 0; node < 3; ++node) kill(node);
   }
 
-  /// Runs the shipped coordinator's logic for a second at most, and then suspends.
+  /// Runs the shipped coordinator's logic for a second at most, and then has it hurry.
   std::optional<protocol::StopOutcome> coordinate(client::StopTally tally, ShardId out_of_reach = none) {
     std::vector<bool> connected(plan().shards.size());
-    for (const Time limit = now() + 1s; !tally.outcome() && now() < limit + 100ms; run_for(5ms)) {
-      if (now() > limit) tally.suspend();
+    for (const Time limit = now() + 1s; !tally.outcome() && now() < limit + 500ms; run_for(5ms)) {
+      if (now() > limit) tally.hurry();
       for (ShardId shard = 0; shard < connected.size(); ++shard) {
         const std::optional<NodeId> leader = shard == out_of_reach ? std::nullopt : leader_of(shard);
         const protocol::Request request = connected[shard] ? tally.ask(shard) : protocol::GetStatus{};
@@ -79,14 +90,16 @@ class Site : public Relay {
         const auto* status = reply ? std::get_if<protocol::ShardStatus>(&*reply) : nullptr;
         if (status != nullptr)
           connected[shard] ? tally.answered(shard, *status) : tally.connected(shard, *status);
+        if (status == nullptr) tally.lost(shard);
         connected[shard] = status != nullptr;
       }
     }
     return tally.outcome();
   }
 
-  protocol::StopOutcome stop(Time at) {
-    return coordinate({plan().shards.size(), decider(), Tag{at}, 50ms}).value();
+  protocol::StopOutcome stop(Time at, ShardId out_of_reach = none) {
+    return coordinate({ticking(), decider(), Tag{at}, 50ms}, out_of_reach)
+        .value_or(protocol::StopOutcome{.ending = protocol::Ending::called_off});
   }
 
   /// Every tick up to `end` has a bill with all meters, except that there is none in the gap.
@@ -116,7 +129,7 @@ class Site : public Relay {
 TEST(DecidedStop, NodesThatStartOneByOneResumeAtOneTag) {
   for (NodeId first = 0; first < 3; ++first) {
     Site site;
-    ASSERT_TRUE(site.stop(500ms).complete);
+    ASSERT_TRUE(site.stop(500ms).complete());
     site.kill_all();
     for (NodeId turn = 0; turn < 3; ++turn) {
       site.run_until(5s + turn * 4s);
@@ -152,31 +165,50 @@ TEST(DecidedStop, OneThatIsAbandonedAfterItsTagCostsNoTick) {
   site.expect_bills(7s);
 }
 
-TEST(DecidedStop, AShardThatWasDeadThroughoutTakesTheSameGap) {
-  for (const bool complete : {true, false}) {
-    Site site{"", complete};
-    site.run_until(300ms);
-    site.kill(2);
-    site.run_until(2s);
-    ASSERT_FALSE(site.stop(2500ms).complete);
-    site.kill_all();
-    site.run_until(9s);
-    site.options.resume_at = 11s;
-    site.start_all();
-    site.run_until(12s);
-    site.expect_bills(13s, {2500ms, 11s});
-  }
+TEST(DecidedStop, IsNotBegunWhileAShardThatTicksIsDead) {
+  Site site;
+  site.run_until(300ms);
+  site.kill(2);
+  site.run_until(2s);
+  ASSERT_EQ(site.stop(2500ms).ending, protocol::Ending::called_off);
+  EXPECT_THAT(site.records<history::StopAt>(site.find("a").shard), testing::IsEmpty());
+  site.start(2);
+  site.run_until(5s);
+  site.expect_bills(6s);
 }
 
-class DecidedStopFor : public testing::TestWithParam<bool> {};
-INSTANTIATE_TEST_SUITE_P(Complete, DecidedStopFor, testing::Bool());
-
-TEST_P(DecidedStopFor, AFeederWaitsForTheDeciderHoweverLongAndSaysSo) {
-  Site site{"", GetParam()};
+TEST(DecidedStop, AfterAnOutageANodeThatStartsAloneTicksAndNoMeterLacksATick) {
+  Site site;
   site.run_until(300ms);
   site.kill(2);
   site.run_until(2s);
   site.stop(2500ms);
+  site.kill_all();
+  site.run_until(9s);
+  site.start(2);
+  site.run_until(14450ms);
+  EXPECT_EQ(site.status_of("c").furthest, Tag{14400ms});
+  site.run_until(15s);
+  site.start_all();
+  site.run_until(17s);
+  site.expect_bills(18s);
+}
+
+TEST(DecidedStop, IsCalledOffIfAShardThatTicksRunsOnOutOfReach) {
+  for (const bool has_begun : {false, true}) {
+    Site site;
+    site.run_until(2s);
+    if (has_begun) site.ask(site.decider(), protocol::StopAt{{2050ms}});
+    ASSERT_EQ(site.stop(2050ms, site.find("c").shard).ending, protocol::Ending::called_off);
+    site.run_until(9s);
+    EXPECT_EQ(bills.size(), 90U + bills.count(9s));
+    site.expect_bills(10s);
+  }
+}
+
+TEST(DecidedStop, AShardThatHasAgreedWaitsForTheDeciderHoweverLongAndSaysSo) {
+  Site site{"[budget.metering]\nfederates = 'c'\nwithin = '2s'\n", false};
+  ASSERT_TRUE(site.stop(500ms).complete());
   site.kill_all();
   site.run_until(9s);
   site.start(2);
@@ -185,66 +217,88 @@ TEST_P(DecidedStopFor, AFeederWaitsForTheDeciderHoweverLongAndSaysSo) {
   site.options.resume_at = 42s;
   site.start_all();
   site.run_until(43s);
-  site.expect_bills(44s, {2500ms, 42s});
+  site.expect_bills(44s, {500ms, 42s});
 }
 
-TEST(DecidedStop, ATimerWithADeadlineGoesOnWithoutItAndItsShardReportsTheStrayTicks) {
-  Site site{"[budget.metering]\nfederates = 'c'\nwithin = '2s'\n", false};
-  site.run_until(300ms);
-  site.kill(2);
+TEST(DecidedStop, ANodeThatWasFrozenThroughItsEndRunsNoTickOfThePause) {
+  Site site;
+  const NodeId frozen = (site.home_of("book") + 2) % 3;
+  ASSERT_TRUE(site.stop(500ms).complete());
+  site.host(frozen).pause();
+  for (const NodeId node : {frozen + 1, frozen + 2}) site.kill(node % 3);
+  site.run_until(4s);
+  site.host(frozen).resume();
+  site.run_until(10s);
+  site.options.resume_at = 12s;
+  site.start_all();
+  site.run_until(12500ms);
+  site.expect_bills(13s, {500ms, 12s});
+}
+
+TEST(DecidedStop, TakesPlaceWithoutAShardWhoseTimersAllSkip) {
+  Site site{"timers.tick.skip = true\n", false};
   site.run_until(2s);
-  site.stop(2500ms);
+  ASSERT_EQ(site.stop(2500ms, site.find("c").shard).ending, protocol::Ending::suspended);
+  site.options.resume_at = 11s;
+  // The second start replays the ticks that it made in the gap.
+  for (const Time start : {9000ms, 9900ms}) {
+    site.run_until(start);
+    site.kill_all();
+    site.start_all();
+  }
+  site.run_until(12s);
+  ASSERT_TRUE(site.stop_at({13s}));
+  EXPECT_EQ(bills.at(5s), 4U);
+  EXPECT_EQ(bills.at(13s), all_meters);
+  for (const audit::Violation& violation : site.verify(true).violations.first)
+    ADD_FAILURE() << violation.text;
+}
+
+TEST(DecidedStop, ALogOfFormatThreeAsksOnceWhetherItHasMissedOne) {
+  Site site;
+  site.run_until(350ms);
+  site.kill(2);
+  storage::SimRunner runner;
+  auto log = storage::open_log(site.host(2).volumes().at(site.find("c").shard).disk, runner, {});
+  history::Writer batch;
+  batch.clock(350ms);
+  batch.note(history::Stops{.number = 1});
+  log->append({log->last() + 1, log->term_at(log->last()), 1, false,
+               std::make_shared<const Bytes>(batch.seal({350ms}))});
+  for (; log->synced() < log->last(); log->poll()) runner.run_all();
+  log.reset();
+
+  site.run_until(2s);
+  site.propose_stop({2500ms});
+  ASSERT_TRUE(site.conclude_stop());
   site.kill_all();
   site.run_until(9s);
   site.start(2);
-  site.run_until(20s);
-  EXPECT_GT(site.status_of("c").furthest.time, 19s);
+  site.run_until(15s);
+  site.options.resume_at = 17s;
   site.start_all();
-  site.run_until(23s);
-  site.propose_stop({24s});
-  site.run_until(24s);
-  EXPECT_THAT(site.happenings.warnings,
-              testing::Contains(
-                  testing::Field(&sim::Happenings::Entry::text, testing::HasSubstr("went on ticking"))));
+  site.run_until(18s);
+  site.expect_bills(19s, {2500ms, 17s});
 }
 
-TEST(DecidedStop, ANodeThatWasFrozenThroughTheStopOrItsEndRunsNoTickOfThePause) {
-  for (const bool hears_the_tag : {true, false}) {
-    Site site;
-    site.run_until(300ms);
-    const NodeId frozen = (site.home_of("book") + 2) % 3;
-    if (hears_the_tag) site.propose_stop({500ms});
-    site.host(frozen).pause();
-    ASSERT_EQ(site.stop(500ms).tag, Tag{500ms});
-    for (const NodeId node : {frozen + 1, frozen + 2}) site.kill(node % 3);
-    site.run_until(4s);
-    site.host(frozen).resume();
-    site.run_until(10s);
-    site.options.resume_at = 12s;
-    site.start_all();
-    site.run_until(12500ms);
-    site.expect_bills(13s, {500ms, 12s});
-  }
-}
-
-TEST(DecidedStop, AShardThatOnlyTheCoordinatorCannotReachHaltsAndMovesTheTag) {
-  Site site;
-  site.run_until(2s);
-  const protocol::StopOutcome outcome =
-      site.coordinate({site.plan().shards.size(), site.decider(), Tag{2050ms}, 50ms}, site.find("c").shard)
-          .value();
-  site.run_for(1s);
-  site.kill_all();
-  site.run_until(9s);
-  site.options.resume_at = 11s;
-  site.start_all();
-  site.run_until(12s);
-  site.expect_bills(13s, {outcome.tag.time, 11s});
+TEST(DecidedStop, SucceedsWithWorkLeftOnlyIfAllOfItWaitsWithoutLimitForAClient) {
+  const auto ending = [](std::string_view maxwait, Duration lag_of_a) {
+    Site site{
+        fmt::format("[ingress.door]\ntags = 'client'\npin = 0\n[federate.clerk]\ntype = 'Clerk'\npin = 1\n"
+                    "maxwait = '{}'\n[[connect]]\nfrom = 'door'\nto = 'clerk'\n",
+                    maxwait)};
+    site.set_lag("a", lag_of_a);
+    site.run_until(1s);
+    return site.stop(1100ms).ending;
+  };
+  EXPECT_EQ(ending("forever", 0s), protocol::Ending::awaits_clients);
+  EXPECT_EQ(ending("10s", 0s), protocol::Ending::suspended);
+  EXPECT_EQ(ending("forever", 10s), protocol::Ending::suspended);
 }
 
 TEST(DecidedStop, ANodeThatStartsWhileTheOthersAreBeingToldToExitDoesNotEndIt) {
   Site site;
-  ASSERT_TRUE(site.stop(500ms).complete);
+  ASSERT_TRUE(site.stop(500ms).complete());
   const NodeId node = (site.home_of("book") + 1) % 3;
   site.kill(node);
   site.start(node);
@@ -254,28 +308,11 @@ TEST(DecidedStop, ANodeThatStartsWhileTheOthersAreBeingToldToExitDoesNotEndIt) {
 
 TEST(DecidedStop, OneThatTookPlaceIsHandedToANodeIfNobodyHasTheNodesExit) {
   Site site;
-  ASSERT_TRUE(site.stop(500ms).complete);
+  ASSERT_TRUE(site.stop(500ms).complete());
   site.run_until(6s);
   ASSERT_FALSE(site.happenings.unattended_stops.empty());
   EXPECT_EQ(site.happenings.unattended_stops[0].shard, site.decider());
   site.expect_bills(500ms);
-}
-
-TEST(DecidedStop, AnOperatorsWordForAStopCountsOnce) {
-  Site site;
-  site.run_until(450ms);
-  site.kill_all();
-  site.options.stopped_at = 500ms;
-  for (const Time start : {3s, 9s}) {
-    site.run_until(start);
-    site.options.resume_at = start + 2s;
-    site.start_all();
-    site.run_for(4s);
-    site.kill_all();
-  }
-  site.start_all();
-  site.run_until(15s);
-  site.expect_bills(16s, {500ms, 5s});
 }
 
 TEST(DecidedStop, ARequestOutlivesACrashUntilAStopHasBeenMadeForIt) {
@@ -288,8 +325,8 @@ TEST(DecidedStop, ARequestOutlivesACrashUntilAStopHasBeenMadeForIt) {
   site.run_until(4s);
   EXPECT_EQ(site.status_of("c").stop, Tag{400ms});
   ASSERT_FALSE(site.happenings.unattended_stops.empty());
-  const auto made = site.coordinate({site.plan().shards.size(), site.decider(), client::StopTally::AtOnce{}});
-  ASSERT_TRUE(made && made->complete);
+  const auto made = site.coordinate({site.ticking(), site.decider(), client::StopTally::AtOnce{}});
+  ASSERT_TRUE(made && made->complete());
 
   site.kill_all();
   site.happenings.unattended_stops.clear();
@@ -304,10 +341,13 @@ TEST(DecidedStop, ARequestOutlivesACrashUntilAStopHasBeenMadeForIt) {
 TEST(DecidedStop, TimersSkipTheTicksForWhichTheyWaitedForTheDecider) {
   Site site{"[federate.skipper]\ntype = 'Skipper'\ntimers.tick.skip = true\npin = 2\ncopies = 1\n"};
   site.run_until(250ms);
+  site.propose_stop({290ms});
   site.kill_all();
   site.run_until(3050ms);
   site.start(2);
-  site.run_until(6s);
+  site.run_until(4500ms);
+  site.start_all();
+  site.run_until(8s);
   EXPECT_GT(skipper_ticks.size(), 10U);
   EXPECT_GT(*skipper_ticks.upper_bound(250ms), 4500ms);
 }

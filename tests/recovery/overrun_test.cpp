@@ -231,67 +231,6 @@ TEST(Overrun, AnOutageThatRunsIntoAnotherIsBlamedOnlyForItsOwnTags) {
   EXPECT_EQ(causes, (std::vector{recovering, recovering, capped, capped}));
 }
 
-TEST(Overrun, AFreezeThatRenewsAHoldOnTimersIsNotTheEndOfThatHold) {
-  const abi::Catalog catalog = catalog_of<Counter>();
-  const sim::Cluster cluster{R"(federate.a = { type = "Counter", maxwait = "0ms" }
-                                federate.b = { type = "Counter", maxwait = "0ms" })",
-                             catalog, 1, 1};
-  storage::SimShelf shelf;
-  order::State state{cluster.plan().shards[0], catalog, shelf};
-  ASSERT_EQ(state.members.size(), 2U);
-  history::Writer batch;
-  order::Engine engine{state, batch, 0ms};
-  const auto run = [&] {
-    while (engine.run(engine.now())) {
-    }
-  };
-  run();
-  engine.hold_timers({true, false});
-  engine.set_time(38ms);
-  engine.excuse(history::OverrunCause::frozen, 38ms);
-  engine.hold_timers({true, false});
-  run();
-  engine.set_time(39ms);
-  engine.hold_timers({});
-  run();
-  std::array<std::vector<history::OverrunCause>, 2> causes;
-  history::scan_records(batch.view(), [&](const history::Overrun& overrun) {
-    causes.at(overrun.federate).push_back(overrun.cause);
-  });
-  using enum history::OverrunCause;
-  EXPECT_EQ(causes[0], (std::vector{recovering, recovering, recovering}));
-  EXPECT_EQ(causes[1], (std::vector{frozen, frozen, frozen}));
-}
-
-TEST(Overrun, AHoldOnTimersEndsAsARecoveryThoughAGapDropsItsTicks) {
-  const abi::Catalog catalog = catalog_of<Counter, Adder>();
-  const sim::Cluster cluster{R"(federate.counter = { type = "Counter", pin = 0 }
-                                federate.ticker = { type = "Counter", pin = 1, maxwait = "0ms" }
-                                federate.adder = { type = "Adder", pin = 1, maxwait = "0ms" }
-                                connect = [{ from = "counter.count", to = "adder" }])",
-                             catalog, 2, 1};
-  const ShardSpec& shard = cluster.plan().shards[cluster.find("adder").shard];
-  storage::SimShelf shelf;
-  order::State state{shard, catalog, shelf};
-  ASSERT_EQ(state.members.size(), 2U);
-  history::Writer batch;
-  order::Engine engine{state, batch, 0ms};
-  while (engine.run(0ms)) {
-  }
-  engine.hold_timers({true, true});
-  engine.set_time(20ms);
-  engine.arrive(shard.inbound[0].first_channel, Tag{20ms}, to_bytes(std::uint64_t{1}));
-  engine.set_time(38ms);
-  engine.resume({5ms, 100ms});
-  engine.hold_timers({});
-  while (engine.run(38ms)) {
-  }
-  std::vector<history::OverrunCause> causes;
-  history::scan_records(batch.view(),
-                        [&](const history::Overrun& overrun) { causes.push_back(overrun.cause); });
-  EXPECT_EQ(causes, std::vector{history::OverrunCause::recovering});
-}
-
 /// Runs a counter whose 10 ms ticks take `work` each, and whose host stands still once, at tick `lost_at`.
 /// Returns the causes of its overruns, each run of one cause as "CAUSE:COUNT".
 std::string causes_of_overruns(Duration work, Time started, int lost_at, Duration lost) {

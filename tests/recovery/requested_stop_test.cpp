@@ -58,7 +58,7 @@ TEST_F(RequestedStop, TheAskerRunsNoLaterTag) {
 
 /// What a node does when a leader asks it to.
 std::optional<Tag> see_through(Relay& relay) {
-  client::StopTally tally{relay.plan().shards.size(), relay.decider(), client::StopTally::AtOnce{}};
+  client::StopTally tally{relay.ticking(), relay.decider(), client::StopTally::AtOnce{}};
   for (const Time limit = relay.now() + 5s; !tally.complete(); relay.run_for(1ms)) {
     if (relay.now() > limit) return std::nullopt;
     for (const ShardSpec& shard : relay.plan().shards)

@@ -107,18 +107,17 @@ TEST(Stop, TimersHaveNoTicksUntilTheNextStartAndStateGoesOn) {
   EXPECT_EQ(outside.sums.upper_bound({500ms})->first, Tag{10500ms});
 }
 
-TEST(Stop, AShardThatMissedASuspendedStopTakesTheSameGap) {
+TEST(Stop, OneThatAShardWithATimerMissedLeavesOutNoTick) {
   Relay relay{1};
   relay.run_until(300ms);
   relay.kill(relay.home_of("counter"));
   EXPECT_FALSE(relay.stop_at({500ms}, 200ms));
   for (NodeId node = 0; node < 3; ++node) relay.kill(node);
   relay.run_until(10s);
-  relay.options.stopped_at = 500ms;
   relay.options.resume_at = 10500ms;
   relay.start_all();
   relay.run_for(400ms);
-  relay.expect_exact(11s, 102);
+  relay.expect_exact(11s, 1101);
 }
 
 TEST(Stop, ATagThatWasPassedIsNotAccepted) {

@@ -61,7 +61,7 @@ TEST(Stop, ALeaderThatHasBeenDeposedUnawaresConfirmsNothing) {
   relay.set_lag("adder", 3s);
   relay.run_until(100ms);
   const std::vector<ShardSpec>& shards = relay.plan().shards;
-  client::StopTally tally{shards.size(), relay.decider(), Tag{}, 100ms};
+  client::StopTally tally{relay.ticking(), relay.decider(), Tag{}, 100ms};
   std::vector<bool> connected(shards.size());
   const auto look = [&](ShardId shard, NodeId node) {
     const auto reply =

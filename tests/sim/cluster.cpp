@@ -283,11 +283,17 @@ std::vector<protocol::ShardStatus> Cluster::propose_stop(Tag tag) {  // NOLINT(m
   return is_guess && !is_first_stop_ ? propose_stop(tag) : answers;
 }
 
+std::vector<bool> Cluster::ticking() const {
+  std::vector<bool> marks(plan_.shards.size());
+  for (const ShardSpec& shard : plan_.shards) marks[shard.id] = makes_every_tick(shard);
+  return marks;
+}
+
 bool Cluster::conclude_stop() {
   const auto before = status_after(decider(), protocol::GetStatus{});
   if (!before || !before->stop) return false;
-  const auto after =
-      status_after(decider(), protocol::ConcludeStop{*before->stop, false, before->stop_number});
+  const auto after = status_after(
+      decider(), protocol::ConcludeStop{*before->stop, protocol::Ending::suspended, before->stop_number});
   return after && after->decided_stop.has_taken_place;
 }
 

@@ -100,12 +100,14 @@ class Cluster : private Surroundings {
   /// Stops every shard at `tag`, and runs until all have drained. Returns false if they do not within
   /// `patience`. Either way it goes on attending the stop, which a later call can move.
   bool stop_at(Tag tag, Duration patience = std::chrono::seconds{5});
-  /// Has the decider log that the stop took place, as a coordinator does before the nodes exit. Without this,
+  /// Has the decider log that the stop took place, as a coordinator does once all have agreed. Without this,
   /// the next start calls the stop off.
   bool conclude_stop();
   /// Asks each shard, and returns the answers.
   std::vector<protocol::ShardStatus> propose_stop(Tag tag);
   [[nodiscard]] ShardId decider() const { return decider_among(plan_.shards); }
+  /// For each shard, whether it makes every tick.
+  [[nodiscard]] std::vector<bool> ticking() const;
   /// From now on, a coordinator keeps every shard from giving up its stop.
   void attend_stops();
 

@@ -408,7 +408,6 @@ void Faults::stop_and_restart() {
   // Longer than any clock is wrong by.
   world_.cluster.run_until(std::max(world_.now(), made.tag.value_or(Tag{}).time) + 250ms);
   shard::ReplicaOptions& options = world_.cluster.options;
-  options.stopped_at = !some_survive && dice.one_in(2) ? std::optional{world_.now()} : std::nullopt;
   world_.cluster.run_for(dice.pick({0ms, 0ms, 200ms, 1500ms}));
   options.resume_at = dice.one_in(2) ? std::optional{world_.now() + 50ms} : std::nullopt;
   for (std::uint32_t early = dice.pick({0U, 0U, 1U, 3U}); early > 0; --early) {

@@ -61,10 +61,6 @@ class HoldCheck {
     if (stop_ < clock_) recovered_ = clock_;
     stop_ = stop.tag.time;
   }
-  /// So does the end of a wait for the shard that decides stops.
-  void operator()(const history::Stops& stops) {
-    if (std::exchange(in_doubt_, stops.in_doubt)) recovered_ = clock_;
-  }
   void operator()(const history::Gap& /*gap*/) {
     if (std::exchange(stop_, forever) < clock_) recovered_ = clock_;
   }
@@ -258,7 +254,6 @@ class HoldCheck {
   Time silence_ended_ = Time::min();
   Duration shift_{};
   Time stop_ = forever;
-  bool in_doubt_ = false;
 };
 
 }  // namespace

@@ -41,7 +41,7 @@ void bring_code(World& world, const ShardSpec& shard) {
 class Coordinator {
  public:
   explicit Coordinator(World& world)
-      : tally(world.shards().size(), world.cluster.decider(), std::nullopt, 30ms),
+      : tally(world.cluster.ticking(), world.cluster.decider(), std::nullopt, 30ms),
         world_(world),
         connected_(world.shards().size()) {}
 
@@ -51,6 +51,7 @@ class Coordinator {
           ask_leader(world_, shard, connected_[shard] ? tally.ask(shard) : protocol::GetStatus{});
       if (status && connected_[shard]) tally.answered(shard, *status);
       if (status && !connected_[shard]) tally.connected(shard, *status);
+      if (!status) tally.lost(shard);
       connected_[shard] = status.has_value();
     }
   }
@@ -91,8 +92,8 @@ Stop stop(World& world, const std::function<bool()>& meanwhile, Coordination how
     if (how.has_rival && coordinators.size() == 1 && world.dice.one_in(2)) coordinators.emplace_back(world);
     for (Coordinator& coordinator : coordinators) coordinator.poll();
   } while (!tally.outcome() && meanwhile());
-  for (int tries = how.suspends ? 3 : 0; tries > 0 && !tally.outcome(); --tries) {
-    coordinators.front().tally.suspend();
+  for (int tries = how.suspends ? 6 : 0; tries > 0 && !tally.outcome(); --tries) {
+    coordinators.front().tally.hurry();
     coordinators.front().poll();
   }
   world.say("the stop at {} is {}", to_text(tally.tag().value_or(Tag::never())),

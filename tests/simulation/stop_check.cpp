@@ -41,21 +41,20 @@ bool is_tick_of(const TimerSpec& timer, Tag tag) {
 /// Until its log has the gap, a step at one of a timer's tags is a tick. From there on the verifier judges.
 void check_no_tick_in(const history::Gap& gap, World& world, const ShardSpec& shard, const History& history) {
   bool done = false;
-  const Overloaded visit{
-      [&](const history::Gap& logged) {
-        done |= logged.stopped == gap.stopped && logged.resumed == gap.resumed;
-      },
-      [&](const history::Step& step) {
-        if (done || step.tag.time <= gap.stopped || step.tag.time >= gap.resumed) return;
-        const FederateSpec& federate = shard.federates[step.federate];
-        done = std::ranges::any_of(federate.timers, [&](const TimerSpec& timer) {
-          return !timer.skips && is_tick_of(timer, step.tag);
-        });
-        if (done) {
-          world.outcome.fail("ticks", "{} ticked at {}, which other timers leave out", federate.name,
-                             to_text(step.tag));
-        }
-      }};
+  const Overloaded visit{[&](const history::Gap& logged) {
+                           done |= logged.stopped == gap.stopped && logged.resumed == gap.resumed;
+                         },
+                         [&](const history::Step& step) {
+                           if (done || step.tag.time <= gap.stopped || step.tag.time >= gap.resumed) return;
+                           const FederateSpec& federate = shard.federates[step.federate];
+                           done = std::ranges::any_of(federate.timers, [&](const TimerSpec& timer) {
+                             return !timer.skips && is_tick_of(timer, step.tag);
+                           });
+                           if (done) {
+                             world.outcome.fail("ticks", "{} ticked at {}, which other timers leave out",
+                                                federate.name, to_text(step.tag));
+                           }
+                         }};
   for (const Written& written : history.entries) history::scan_batch(*written.entry.payload, visit);
 }
 

@@ -6,7 +6,8 @@
 namespace tw::simulation {
 
 /// Two timers with one schedule and no `skip` make the same ticks: a gap follows only a stop that took place,
-/// every shard has the same gaps, and no such timer ticks in one. The verifier sees that every other tick runs.
+/// every shard has the same gaps, and no such timer ticks in one. The verifier sees that every other tick
+/// runs.
 void check_stops(World& world, const std::vector<History>& histories, bool stopped);
 
 }  // namespace tw::simulation

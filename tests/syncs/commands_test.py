@@ -131,13 +131,6 @@ class Syncs(unittest.TestCase):
         pack = self.folder / "data/change.pack"
         self.assertEqual(deeds[deeds.index(["remove", f"{pack}/change"]) + 1], ["sync", str(pack)])
 
-    def test_a_suspension_and_its_end(self):
-        self.run_command("up", "sums.toml", "--data=data", "--no-realtime", "--for=1s", "--stop-timeout=1s",
-                         "--fault=at=500ms,node=0,kill=1h", code=2)
-        self.expect_synced("data/susp*")
-        self.stop(self.up())
-        self.expect_synced("data/susp*")
-
     def test_a_durable_tail_acknowledges_only_what_is_synced_to_its_file(self):
         cluster = self.up()
         (self.folder / "input").write_text("5\n7\n")

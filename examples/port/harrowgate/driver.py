@@ -69,9 +69,6 @@ def check_ledger(home: Home, layout: Layout, clients: Clients, report: dict[str,
                                functools.partial(clients.gate_events_by, report["started_ns"]), suspended,
                                works_while_stopped="gateways" in report,
                                logged=clients.statements_left_behind())
-    if verdict.problems and home.was_suspended.exists():
-        print("port: an earlier run was suspended. A shard that missed its stop has since caught up through "
-              "a gap that the others left out, so the seed no longer fixes the totals.", file=sys.stderr)
     report["ledger"] = dataclasses.asdict(verdict)
     report["verify"]["violations"] += len(verdict.problems)
     if not verdict.problems:
@@ -121,8 +118,6 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
             failures.append("some drives never got a command, so their figures are the nodes'")
     if report and clients and options.verify:
         failures += check_ledger(home, layout, clients, report, code == EXIT_SUSPENDED)
-    if code == EXIT_SUSPENDED:
-        home.was_suspended.touch()
     if code < 0 or (code != 0 and failures):  # The exit code below would not show it.
         failures.insert(0, f"tagwarden up ended with {code}")
     for failure in failures[:10]:

@@ -40,7 +40,6 @@ class Home:
         self.data = data
         self.folder = data / "port"
         self.statements = self.folder / "statements.jsonl"
-        self.was_suspended = self.folder / "was-suspended"  # It exists if any run has been.
         self.gate_marks = self.folder / "gate-marks"  # A byte for each gate event that was ever sent.
         self._settings = self.folder / "settings.json"
         self._reports = self.folder / "reports"
@@ -69,15 +68,18 @@ class Home:
         return self._reports / f"{len(list(self._reports.iterdir())):06}.json"
 
     def spans(self) -> list[Span]:
-        """When the timers ticked, over all runs. A run that died left no report, and no gap after it."""
+        """When the timers ticked, over all runs. No gap follows a run that ended as an outage, or one that
+        died and so left no report."""
         spans: list[Span] = []
         started_ns: int | None = None
         for number, path in enumerate(sorted(self._reports.iterdir())):
             if text := path.read_text():
                 report = json.loads(text)
+                if spans and spans[-1].started_ns == started_ns:
+                    spans.pop()
                 spans.append(Span(report["started_ns"] if started_ns is None else started_ns,
                                   report["stopped_ns"]))
-                started_ns = None
+                started_ns = spans[-1].started_ns if report.get("ended_as_outage") else None
             elif number == 0:
                 started_ns = 0
             elif started_ns is None:

@@ -17,6 +17,7 @@ namespace tw::client {
 namespace {
 
 using namespace std::chrono_literals;
+using protocol::Ending;
 
 constexpr Duration exit_wait = 2s;
 constexpr Duration exit_wait_per_node = 10ms;
@@ -24,17 +25,21 @@ constexpr Duration exit_wait_per_node = 10ms;
 constexpr Duration longest_exit = 20s;
 constexpr int most_exit_calls = 4;
 constexpr Duration between_exit_calls = 250ms;
-/// For a status that was slow to come, and for nodes' clocks that differ.
-constexpr Duration clock_margin = 100ms;
 constexpr Duration holding_interval = 500ms;
-/// For the shards in reach to halt before a stop is suspended. That takes a few commits.
-constexpr Duration halting_wait = 5s;
-/// For the decider to log a suspended stop. It may be between leaders.
-constexpr Duration recording_wait = 1s;
+// Once it waits no longer for the shards to drain:
+constexpr Duration agreement_wait = 6s;  // That takes a few commits.
+constexpr Duration leader_wait = 1s;     // For one that must agree, and may be between leaders.
 constexpr std::size_t most_requests = 64;
 
 /// Polling slows with the number of shards, so that it stays under 5,000 requests a second.
 Duration poll_interval(std::size_t shards) { return 10ms + 200us * shards; }
+
+std::vector<bool> which_make_every_tick(const std::vector<protocol::ShardEntry>& shards) {
+  std::vector<bool> marks(shards.size());
+  std::transform(shards.begin(), shards.end(), marks.begin(),
+                 std::mem_fn(&protocol::ShardEntry::makes_every_tick));
+  return marks;
+}
 
 /// Carries a StopTally's requests to the shards' leaders. It lives on the hub's thread.
 class Coordinator {
@@ -58,12 +63,6 @@ class Coordinator {
   Coordinator(const Coordinator&) = delete;
   Coordinator& operator=(const Coordinator&) = delete;
 
-  /// No shard that has answered is past this time now.
-  [[nodiscard]] std::optional<Time> latest_time() const {
-    if (!time_at_creation_) return std::nullopt;
-    return *time_at_creation_ + (steady_now() - created_at_) + clock_margin;
-  }
-
  private:
   struct Shard {
     std::unique_ptr<LeaderLink> link;
@@ -74,10 +73,9 @@ class Coordinator {
     Instant greeted_at;
   };
 
-  struct Suspension {
-    std::vector<std::string> obstacles;
-    Instant halted_by;
-    std::optional<Instant> recorded_by;
+  struct Hurry {
+    Instant since;
+    std::vector<std::string> obstacles;  // As they were then.
   };
 
   void call(ShardId shard) {
@@ -95,14 +93,13 @@ class Coordinator {
   }
 
   void begin() {
+    const std::vector<bool> ticking = which_make_every_tick(hub_.topology().shards);
     if (options_.at_once) {
-      tally_.emplace(shards_.size(), decider_,
-                     StopTally::AtOnce{options_.at.value_or(Tag{}), options_.number});
+      tally_.emplace(ticking, decider_, StopTally::AtOnce{options_.at.value_or(Tag{}), options_.number});
     } else {
       // The calls show how fast this process is, and a request is much less work than a call. The
       // decider must commit the tag before the others hear of it.
-      tally_.emplace(shards_.size(), decider_, options_.at,
-                     100ms + 4 * interval_ + (greeted_at_ - created_at_) / 4);
+      tally_.emplace(ticking, decider_, options_.at, 100ms + 4 * interval_ + (greeted_at_ - created_at_) / 4);
     }
     begun_at_ = moved_at_ = steady_now();
     for (ShardId shard = 0; shard < shards_.size(); ++shard) {
@@ -114,7 +111,6 @@ class Coordinator {
   }
 
   void on_connected(ShardId shard, const protocol::ShardStatus& status) {
-    time_at_creation_ = std::max(time_at_creation_, std::optional{status.now - (steady_now() - created_at_)});
     if (!tally_) {
       shards_[shard].greeting = status;
       shards_[shard].greeted_at = greeted_at_ = steady_now();
@@ -137,7 +133,9 @@ class Coordinator {
     shards_[shard].refusal.clear();
     tally_->answered(shard, *status);
     if (finish_if_decided()) return;
-    // Waiting for a tag that was chosen to be ahead is no delay. One that keeps being put off is.
+    // Waiting for a tag that was chosen to be ahead is no delay. One that keeps being put off is, and so is
+    // the wait for tag 0.
+    if (status->now < Time{} && !options_.at) return;
     const Duration ahead = tally_->tag()->time - std::max(status->now, Time{});
     if (ahead > 0s && (!tally_->raised() || ahead > 3s)) {
       begun_at_ = std::max(begun_at_, instant_in(ahead));
@@ -177,11 +175,17 @@ class Coordinator {
       if (finish_if_decided()) return;
       if (std::exchange(headway_, tally_->headway()) != tally_->headway())
         moved_at_ = std::max(moved_at_, now);
-      if (suspension_ || now - moved_at_ >= options_.timeout || now - begun_at_ >= options_.limit ||
-          options_.give_up.stop_requested())
-        suspend();
-      if (suspension_ && suspension_->recorded_by && now >= *suspension_->recorded_by)
-        return finish({tally_->tag().value_or(Tag{})}, false);
+      for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+        if (shards_[shard].link->leader() == nullptr) tally_->lost(shard);
+      }
+      if (!hurry_ && (now - moved_at_ >= options_.timeout || now - begun_at_ >= options_.limit ||
+                      options_.give_up.stop_requested())) {
+        hurry_ = {now, obstacles()};
+        tally_->hurry();
+      }
+      if (hurry_ && now - hurry_->since >= (tally_->can_take_place() ? agreement_wait : leader_wait))
+        return finish(
+            {tally_->tag().value_or(Tag{}), options_.as_outage ? Ending::outage : Ending::called_off});
       for (ShardId shard = 0; shard < shards_.size(); ++shard) ask(shard);
     }
     if (options_.progress && now >= next_progress_) {
@@ -212,22 +216,17 @@ class Coordinator {
     return lines;
   }
 
-  void suspend() {
-    if (!suspension_) suspension_ = {obstacles(), instant_in(halting_wait)};
-    if (!suspension_->recorded_by) {
-      if (can_halt_more() && steady_now() < suspension_->halted_by) return tally_->hurry();
-      suspension_->recorded_by = instant_in(recording_wait);
+  /// Why the stop has not taken place. No shard is asked to agree while one that must is out of reach.
+  [[nodiscard]] std::vector<std::string> missing_agreements() const {
+    std::vector<std::string> unreachable;
+    std::vector<std::string> slow;
+    for (ShardId shard = 0; tally_ && shard < shards_.size(); ++shard) {
+      const bool is_missing = tally_->has_yet_to_agree(shard);
+      if (shards_[shard].link->searching() && (is_missing || shard == decider_))
+        unreachable.push_back(shards_[shard].link->trouble());
+      if (is_missing) slow.push_back(fmt::format("shard {} has not agreed to the stop tag", shard));
     }
-    tally_->suspend();
-  }
-
-  /// One that has not halted would tick into the gap until its node exits.
-  [[nodiscard]] bool can_halt_more() const {
-    if (shards_[decider_].link->leader() == nullptr) return false;
-    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
-      if (shards_[shard].link->leader() != nullptr && !tally_->has_halted(shard)) return true;
-    }
-    return false;
+    return unreachable.empty() ? slow : unreachable;
   }
 
   bool finish_if_decided() {
@@ -236,15 +235,17 @@ class Coordinator {
     return finished_;
   }
 
-  void finish(protocol::StopOutcome outcome, bool recorded = true) {
+  void finish(protocol::StopOutcome outcome) {
     if (std::exchange(finished_, true)) return;
     tally_ ? alarm_.set(holding_interval) : alarm_.cancel();
-    StopResult result{.complete = outcome.complete, .tag = outcome.tag, .recorded = recorded};
-    if (!outcome.complete) {
-      result.obstacles = suspension_ ? suspension_->obstacles : obstacles();
-      if (result.obstacles.empty())
-        result.obstacles.emplace_back("the shards had not all confirmed the stop");
+    StopResult result{outcome.ending, outcome.tag};
+    if (outcome.ending < Ending::suspended) {
+      result.obstacles = missing_agreements();
+    } else if (!result.complete()) {
+      result.obstacles = hurry_ && !result.succeeded() ? hurry_->obstacles : obstacles();
     }
+    if (!result.succeeded() && result.obstacles.empty())
+      result.obstacles.emplace_back("the shards had not all confirmed the stop");
     result_.set_value(std::move(result));
   }
 
@@ -259,10 +260,9 @@ class Coordinator {
   Turnstile calls_;
   Turnstile requests_;
   Instant created_at_ = steady_now();
-  std::optional<Time> time_at_creation_;  // By the clock that is furthest on.
-  Instant greeted_at_ = created_at_;      // By the last leader.
-  std::optional<StopTally> tally_;        // Once all have been called.
-  std::optional<Suspension> suspension_;
+  Instant greeted_at_ = created_at_;  // By the last leader.
+  std::optional<StopTally> tally_;    // Once all have been called.
+  std::optional<Hurry> hurry_;
   std::uint64_t headway_ = 0;
   Instant begun_at_;
   Instant moved_at_;
@@ -302,12 +302,11 @@ void tell_nodes_to_exit(Hub& hub, std::future<Search> roll, bool awaits, StopRes
   const std::vector<protocol::NodeEntry> nodes = hub.run([&] { return hub.topology().nodes; });
   const auto exit_call = [&](NodeId node) {
     Errand call = make_errand(node, protocol::DirectoryPurpose{},
-                              protocol::Question{protocol::Exit{{result.tag, result.complete}}});
+                              protocol::Question{protocol::Exit{{result.tag, result.ending}}});
     call.is_for_any = true;
     return call;
   };
-  // A suspension does not wait, since a shard that has not halted ticks on meanwhile.
-  if (result.complete) roll.wait();
+  roll.wait();
   std::vector<Errand> listed;
   listed.reserve(nodes.size());
   for (NodeId node = 0; node < nodes.size(); ++node) listed.push_back(exit_call(node));
@@ -342,14 +341,19 @@ StopResult coordinate(Hub& hub, const StopOptions& options) {
   std::future<Search> roll =
       std::async(std::launch::async, [&] { return call_the_roll(hub, exit_wait, options.cluster_file); });
   std::optional<StopResult> result = future.get();
-  if (!result || !options.exit_nodes) return result.value_or(StopResult{});
+  if (!result || result->ending == Ending::called_off || !options.exit_nodes)
+    return result.value_or(StopResult{});
   tell_nodes_to_exit(hub, std::move(roll), options.await_exit, *result);
-  if (!result->recorded && options.await_exit)
-    result->ended_by = hub.run([&] { return coordinator->latest_time(); });
   return *result;
 }
 
 }  // namespace
+
+std::string_view StopResult::word() const {
+  if (succeeded()) return "stopped";
+  if (ending == Ending::suspended) return "suspended";
+  return ending == Ending::outage ? "outage" : "called_off";
+}
 
 StopResult stop_federation(const std::vector<std::string>& addresses, const StopOptions& options) {
   if (options.at && (options.at->time < Time{} || options.at->time == forever)) {

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "tagwarden/time.hpp"
+#include "protocol/client_messages.hpp"
 
 namespace tw::client {
 
@@ -23,6 +23,8 @@ struct StopOptions {
   Duration timeout = std::chrono::seconds{10};
   /// Or when this much has passed in all. Neither counts the first calls, or the wait for the tag itself.
   Duration limit = forever;
+  /// Whether the nodes exit even if the stop cannot take place, instead of its being called off.
+  bool as_outage = false;
   bool exit_nodes = true;
   /// Whether to return only once their processes have ended, and so let go of their folders and ports.
   bool await_exit = false;
@@ -37,15 +39,19 @@ struct StopOptions {
 };
 
 struct StopResult {
-  bool complete = false;  // Otherwise the federation is suspended: nothing saved is lost, but work is left.
+  protocol::Ending ending = protocol::Ending::called_off;
   Tag tag;
-  /// Otherwise the shard that decides stops was out of reach, and timers will catch up at the next start.
-  bool recorded = true;
-  std::optional<Time> ended_by;  // Then, with `await_exit`: a time that no node reached before it ended.
-  std::vector<std::string> obstacles;  // If suspended: the unreachable shards, and who waits for whom.
+  /// The unreachable shards, and who waits for whom. None if it is complete, or was over already.
+  std::vector<std::string> obstacles;
   std::vector<std::string> remaining;  // With `await_exit`: nodes that may still be running.
   /// Those of them that are gone from their address, and whose move only a cluster file could tell of.
   std::vector<std::string> untraceable;
+
+  [[nodiscard]] bool complete() const { return ending == protocol::Ending::complete; }
+  /// All that could run has run.
+  [[nodiscard]] bool succeeded() const { return ending >= protocol::Ending::awaits_clients; }
+  /// "stopped", "suspended", "outage" or "called_off".
+  [[nodiscard]] std::string_view word() const;
 };
 
 /// Brings every shard to one tag, waits until all are drained, and tells the nodes to exit. It blocks.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 #include "base/text.hpp"
@@ -10,32 +11,38 @@
 namespace tw::client {
 namespace {
 
+using protocol::Ending;
+
 /// Until this long before its tag, a stop is known only to its coordinator. So it cannot stand in the way of
 /// an earlier one, or be left behind by a crash.
 constexpr Duration notice = std::chrono::seconds{2};
 
 }  // namespace
 
-StopTally::StopTally(std::size_t shards, ShardId decider, std::optional<Tag> at, Duration lead)
-    : shards_(shards),
+StopTally::StopTally(const std::vector<bool>& makes_every_tick, ShardId decider, std::optional<Tag> at,
+                     Duration lead)
+    : shards_(makes_every_tick.size()),
       decider_(decider),
       tag_(at),
       is_given_(at.has_value()),
       waiting_(is_given_),
       lead_(lead),
-      longest_lead_(std::max(4 * lead, notice)) {}
+      longest_lead_(std::max(4 * lead, notice)) {
+  for (ShardId shard = 0; shard < shards_.size(); ++shard)
+    shards_[shard].must_agree = makes_every_tick[shard];
+}
 
-StopTally::StopTally(std::size_t shards, ShardId decider, AtOnce at_once)
-    : shards_(shards),
-      decider_(decider),
-      only_(at_once.number),
-      tag_(at_once.earliest),
-      is_given_(true),
-      at_once_(true) {}
+StopTally::StopTally(const std::vector<bool>& makes_every_tick, ShardId decider, AtOnce at_once)
+    : StopTally(makes_every_tick, decider, at_once.earliest, {}) {
+  only_ = at_once.number;
+  waiting_ = false;
+  at_once_ = true;
+}
 
 void StopTally::connected(ShardId shard, const protocol::ShardStatus& status) {
   if (!tag_) tag_ = ahead_of(status);
   hear(status);
+  shards_[shard].in_reach = true;
   shards_[shard].confirming_in = 0;
   observe(shards_[shard], status);
 }
@@ -47,11 +54,11 @@ void StopTally::hear(const protocol::ShardStatus& status) {
   if (told.number == 0 || std::tuple{told.number, told.has_taken_place, told.tag} <
                               std::tuple{decided_.number, decided_.has_taken_place, decided_.tag})
     return;
-  if (decided_.number == 0 && !is_given_ && !suspended_) tag_ = ahead_of(status);
+  if (decided_.number == 0 && !is_given_) tag_ = ahead_of(status);
   if (std::exchange(decided_, told).number != told.number) forget_looks();
   if (!told.tag || told.tag == tag_ || waiting_) return;
   // A stop that is already under way is joined, so that it is not moved for nothing.
-  if (told.has_taken_place || (!has_proposed_ && !suspended_)) {
+  if (told.has_taken_place || !has_proposed_) {
     tag_ = told.tag;
     forget_looks();
   } else if (told.tag > tag_) {
@@ -68,17 +75,19 @@ protocol::Request StopTally::ask(ShardId shard) {
   asked.confirming_in = 0;
   asked.proposed.reset();
   if (waiting_ || decided_.number == 0 || is_moot()) return protocol::GetStatus{.brief = true};
-  const bool drained = confirmed_ == shards_.size();
-  if (shard == decider_ && (drained || suspended_ || decided_.has_taken_place))
-    return protocol::ConcludeStop{*tag_, drained, decided_.number};
+  if (shard == decider_) {
+    if (!decided_.tag && !at_once_ && !can_take_place()) return protocol::GetStatus{.brief = true};
+    const Ending reached = ending();
+    if (decided_.has_taken_place || ((hurried_ || reached == Ending::complete) && all_have_agreed()))
+      return protocol::ConcludeStop{*tag_, reached, decided_.number};
+  }
   if (decided_.has_taken_place) return protocol::GetStatus{.brief = true, .stopping = true};
-  const bool is_decided = decided_.tag == tag_;
-  if (shard == decider_ ? !is_decided || !agrees(asked.status) : is_decided && !agrees(asked.status)) {
+  if ((shard == decider_ || decided_.tag == tag_) && (!agrees(asked.status) || has_yet_to_agree(shard))) {
     asked.proposed = tag_;
     has_proposed_ = true;
-    return protocol::StopAt{*tag_, at_once_, decided_.number};
+    return protocol::StopAt{*tag_, at_once_ || hurried_, decided_.number};
   }
-  if (drained_ < shards_.size() || asked.confirmed_in == round_) return protocol::GetStatus{.stopping = true};
+  if (at_rest_ < shards_.size() || asked.confirmed_in == round_) return protocol::GetStatus{.stopping = true};
   asked.confirming_in = round_;
   return protocol::ConfirmStatus{};
 }
@@ -89,7 +98,7 @@ void StopTally::answered(ShardId shard, const protocol::ShardStatus& status) {
     const bool passed = status.furthest > *tag_ || status.now >= tag_->time;
     if (status.stop > tag_) {
       raise(*status.stop);
-    } else if (shards_[shard].proposed == tag_ && status.stop != tag_ && passed && !at_once_) {
+    } else if (shards_[shard].proposed == tag_ && status.stop != tag_ && passed && !at_once_ && !hurried_) {
       raise(std::max(ahead_of(status), tag_->next()));
       lead_ = std::min(lead_ * 2, longest_lead_);
     }
@@ -98,37 +107,54 @@ void StopTally::answered(ShardId shard, const protocol::ShardStatus& status) {
 }
 
 void StopTally::hurry() {
-  at_once_ = true;
+  hurried_ = true;
   if (std::exchange(waiting_, false)) tag_ = Tag{};
 }
 
-void StopTally::suspend() {
-  suspended_ = true;
-  if (decided_.has_taken_place) return;
-  if (std::exchange(waiting_, false)) tag_ = Tag{};
-  // A shard that has not halted runs on until its node exits, and none of that may fall into the gap.
+bool StopTally::has_yet_to_agree(ShardId shard) const {
+  if (shard == decider_) return !decided_.tag || decided_.tag != tag_;
+  return shards_[shard].must_agree && !shards_[shard].agreed;
+}
+
+bool StopTally::all_have_agreed() const {
+  return std::ranges::none_of(std::views::iota(std::size_t{}, shards_.size()),
+                              [this](ShardId shard) { return has_yet_to_agree(shard); });
+}
+
+bool StopTally::can_take_place() const {
+  return std::ranges::all_of(std::views::iota(std::size_t{}, shards_.size()), [this](ShardId shard) {
+    return shards_[shard].in_reach || (shard != decider_ && !has_yet_to_agree(shard));
+  });
+}
+
+Ending StopTally::ending() const {
+  if (confirmed_ < shards_.size()) return Ending::suspended;
+  if (std::ranges::all_of(shards_, &Shard::drained)) return Ending::complete;
+  bool awaits_client = false;
   for (const Shard& shard : shards_) {
-    if (!shard.status.serving) continue;
-    const Tag reach = shard.status.stop.value_or(ahead_of(shard.status));
-    if (reach > tag_) raise(reach);
+    if (!shard.status.quarantined.empty()) return Ending::suspended;
+    awaits_client |= shard.status.awaits_client;
   }
+  return awaits_client ? Ending::awaits_clients : Ending::suspended;
 }
 
 std::optional<protocol::StopOutcome> StopTally::outcome() const {
   if (!decided_.has_taken_place || !decided_.tag || is_moot()) return std::nullopt;
-  return protocol::StopOutcome{*decided_.tag, decided_.complete};
+  return protocol::StopOutcome{*decided_.tag, decided_.ending};
 }
 
 void StopTally::observe(Shard& shard, const protocol::ShardStatus& status) {
   note_headway(shard.record, status);
   const bool unchanged = agrees(status) && status.activity == shard.status.activity;
-  const bool drained = (status.drained && agrees(status)) || (shard.drained && unchanged);
-  if (drained != shard.drained || !unchanged) begin_round();
-  drained_ += static_cast<std::size_t>(drained) - static_cast<std::size_t>(shard.drained);
-  shard.drained = drained;
+  const bool at_rest = (status.at_rest && agrees(status)) || (shard.at_rest && unchanged);
+  if (at_rest != shard.at_rest || !unchanged) begin_round();
+  at_rest_ += static_cast<std::size_t>(at_rest) - static_cast<std::size_t>(shard.at_rest);
+  shard.at_rest = at_rest;
+  shard.agreed |= status.stop_agreed && agrees(status);
   shard.status = status;
-  if (status.drained && shard.confirming_in == round_ && shard.confirmed_in != round_) {
+  if (status.at_rest && shard.confirming_in == round_ && shard.confirmed_in != round_) {
     shard.confirmed_in = round_;
+    shard.drained = status.drained;
     if (++confirmed_ <= most_confirmed_) return;
     most_confirmed_ = confirmed_;
     ++headway_;
@@ -157,8 +183,8 @@ void StopTally::raise(Tag tag) {
 }
 
 void StopTally::forget_looks() {
-  for (Shard& shard : shards_) shard.drained = false;
-  drained_ = 0;
+  for (Shard& shard : shards_) shard.at_rest = shard.agreed = false;
+  at_rest_ = 0;
   begin_round();
 }
 
@@ -174,13 +200,16 @@ Tag StopTally::ahead_of(const protocol::ShardStatus& status) const {
 std::vector<std::string> StopTally::obstacles(ShardId shard) const {
   const Shard& known = shards_[shard];
   std::vector<std::string> lines;
-  if (known.drained && known.status.drained) return lines;
+  if (known.at_rest && known.status.drained) return lines;
   for (const history::Quarantine& quarantine : known.status.quarantined) {
     lines.push_back(fmt::format("shard {} has a federate in quarantine since {}: {}", shard,
                                 to_text(quarantine.tag), quarantine.reason));
   }
   for (const protocol::Wait& wait : known.status.waits) lines.push_back(describe(wait));
-  if (lines.empty()) {
+  if (lines.empty() && known.status.now < Time{}) {
+    lines.push_back(fmt::format("shard {} waits for tag 0, which is {} ahead", shard,
+                                to_text(std::chrono::ceil<std::chrono::seconds>(-known.status.now))));
+  } else if (lines.empty()) {
     lines.push_back(fmt::format("shard {} {}", shard,
                                 !agrees(known.status) ? "has not agreed to the stop tag"
                                 : known.status.now <= tag_->time

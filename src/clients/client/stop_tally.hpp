@@ -9,7 +9,9 @@
 // one. The second look waits for a commit, since a deposed leader would miss what its successor was sent.
 //
 // The shard that decides stops is asked first, and the others only for a tag that it has committed. At the
-// end it logs that the stop took place, and until then none has.
+// end it logs that the stop took place, and until then none has. It is asked to do so only once each shard
+// that makes every tick has agreed to that very tag. While one of those is out of reach, no stop is even
+// begun.
 
 #include <limits>
 #include <optional>
@@ -23,33 +25,37 @@ namespace tw::client {
 class StopTally {
  public:
   /// `lead` is how far ahead of a shard's clock a tag is proposed. It doubles each time that was too little.
-  StopTally(std::size_t shards, ShardId decider, std::optional<Tag> at, Duration lead);
-  /// Each shard halts where it is, or at `earliest`, and the furthest of them sets the tag.
+  StopTally(const std::vector<bool>& makes_every_tick, ShardId decider, std::optional<Tag> at, Duration lead);
+  /// Each shard halts where it is, or at `earliest`, whoever is out of reach. The furthest sets the tag.
   struct AtOnce {
     Tag earliest;
     std::uint64_t number = 0;  // Unless it is 0, only this stop is to be made.
   };
-  StopTally(std::size_t shards, ShardId decider, AtOnce at_once);
+  StopTally(const std::vector<bool>& makes_every_tick, ShardId decider, AtOnce at_once);
 
   /// A leader was found and has given its status. It voids any request under way.
   void connected(ShardId shard, const protocol::ShardStatus& status);
+  /// It has no leader in reach, until `connected`.
+  void lost(ShardId shard) { shards_[shard].in_reach = false; }
   /// What to ask next. A shard has one request under way at a time.
   protocol::Request ask(ShardId shard);
   void answered(ShardId shard, const protocol::ShardStatus& status);
 
-  /// Before `suspend`: has each shard halt where it is, if it is past the tag.
+  /// Waits no longer for the shards to drain, but only for them to agree. One that is past the tag halts
+  /// there.
   void hurry();
-  [[nodiscard]] bool has_halted(ShardId shard) const {
-    return shards_[shard].status.stop && shards_[shard].status.stop_number == decided_.number;
-  }
-  /// Waits no longer for the shards to drain, but only for the decider to log that. Call it at each poll.
-  void suspend();
+  /// The stop cannot take place until it has.
+  [[nodiscard]] bool has_yet_to_agree(ShardId shard) const;
+  /// The decider is in reach, and so is each shard that has yet to agree.
+  [[nodiscard]] bool can_take_place() const;
 
   /// Once it has been proposed it only ever rises, which is why several coordinators agree in the end.
   [[nodiscard]] std::optional<Tag> tag() const { return tag_; }
   /// As the decider has committed it, on the word of this coordinator or another.
   [[nodiscard]] std::optional<protocol::StopOutcome> outcome() const;
-  [[nodiscard]] bool complete() const { return decided_.has_taken_place && decided_.complete; }
+  [[nodiscard]] bool complete() const {
+    return decided_.has_taken_place && decided_.ending == protocol::Ending::complete;
+  }
   /// The one stop that it was to make is over.
   [[nodiscard]] bool is_moot() const {
     return only_ != 0 && decided_.number != 0 && decided_.number != only_;
@@ -76,13 +82,19 @@ class StopTally {
   struct Shard {
     protocol::ShardStatus status;
     Record record;
-    bool drained = false;             // At some look since it last ran anything.
+    bool must_agree = false;
+    bool in_reach = false;
+    bool agreed = false;              // To the present tag.
+    bool at_rest = false;             // At some look since it last ran anything.
+    bool drained = false;             // At its second look.
     std::optional<Tag> proposed;      // By the request under way.
     std::uint64_t confirming_in = 0;  // The round whose second look is under way.
     std::uint64_t confirmed_in = 0;
   };
 
   [[nodiscard]] bool agrees(const protocol::ShardStatus& status) const;
+  [[nodiscard]] bool all_have_agreed() const;
+  [[nodiscard]] protocol::Ending ending() const;
   void hear(const protocol::ShardStatus& status);
   void observe(Shard& shard, const protocol::ShardStatus& status);
   void note_headway(Record& record, const protocol::ShardStatus& status);
@@ -99,13 +111,13 @@ class StopTally {
   bool is_given_ = false;
   bool waiting_ = false;
   bool has_proposed_ = false;
-  bool suspended_ = false;
+  bool hurried_ = false;
   bool at_once_ = false;
   Duration lead_{};
   Duration longest_lead_{};
   bool raised_ = false;
   std::uint64_t round_ = 1;  // Changes whenever what is known of any shard's drain does.
-  std::size_t drained_ = 0;
+  std::size_t at_rest_ = 0;
   std::size_t confirmed_ = 0;
   std::size_t most_confirmed_ = 0;
   std::uint64_t headway_ = 0;

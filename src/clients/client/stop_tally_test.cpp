@@ -33,18 +33,26 @@ struct IdleShard {
     if (decided.number != 0) decided.tag = status.stop;
     const auto* end = std::get_if<protocol::ConcludeStop>(&request);
     if (end != nullptr && end->tag == status.stop && !decided.has_taken_place)
-      decided = {1, end->tag, true, end->complete};
-    status.drained = status.stop == status.furthest;
+      decided = {1, end->tag, true, end->ending};
+    status.stop_agreed = status.stop.has_value();
+    status.at_rest = status.drained = status.stop == status.furthest;
     return status;
   }
 };
+
+std::vector<bool> all_tick(std::size_t shards) {
+  std::vector<bool> marks(shards, true);
+  return marks;
+}
 
 ShardStatus drained_at(Tag tag, std::uint64_t activity) {
   return {.serving = true,
           .now = tag.time + 1s,
           .stop = tag,
+          .stop_agreed = true,
           .decided_stop = {1, tag},
           .drained = true,
+          .at_rest = true,
           .activity = activity};
 }
 
@@ -52,7 +60,7 @@ ShardStatus drained_at(Tag tag, std::uint64_t activity) {
 bool has_found_all_drained(StopTally tally) {
   const protocol::Request request = tally.ask(0);
   const auto* end = std::get_if<protocol::ConcludeStop>(&request);
-  return end != nullptr && end->complete;
+  return end != nullptr && end->ending == protocol::Ending::complete;
 }
 
 void poll(StopTally& tally, ShardId shard, const ShardStatus& answer) {
@@ -62,7 +70,7 @@ void poll(StopTally& tally, ShardId shard, const ShardStatus& answer) {
 
 TEST(StopTally, WorkBetweenTwoLooksVoidsThemBoth) {
   const Tag tag{5s};
-  StopTally tally(2, 0, tag, 100ms);
+  StopTally tally(all_tick(2), 0, tag, 100ms);
   tally.connected(0, drained_at(tag, 1));
   tally.connected(1, drained_at(tag, 1));
   poll(tally, 0, drained_at(tag, 1));
@@ -75,7 +83,7 @@ TEST(StopTally, WorkBetweenTwoLooksVoidsThemBoth) {
 
 TEST(StopTally, ASecondLookMustBeginAfterEveryFirst) {
   const Tag tag{5s};
-  StopTally tally(2, 0, tag, 100ms);
+  StopTally tally(all_tick(2), 0, tag, 100ms);
   tally.connected(0, drained_at(tag, 1));
   tally.ask(0);
   tally.connected(1, drained_at(tag, 1));
@@ -86,9 +94,9 @@ TEST(StopTally, ASecondLookMustBeginAfterEveryFirst) {
 
 TEST(StopTally, ANewLeaderIsWaitedForButVoidsNoOtherLook) {
   const Tag tag{5s};
-  StopTally tally(2, 0, tag, 100ms);
+  StopTally tally(all_tick(2), 0, tag, 100ms);
   ShardStatus taking_over = drained_at(tag, 1);
-  taking_over.drained = false;
+  taking_over.at_rest = taking_over.drained = false;
   tally.connected(0, drained_at(tag, 1));
   tally.connected(0, taking_over);
   tally.connected(1, drained_at(tag, 1));
@@ -105,12 +113,12 @@ TEST(StopTally, CompletesThoughSomeShardIsAlwaysBetweenLeaders) {
   const Tag tag{5s};
   constexpr ShardId shards = 2000;
   std::mt19937 random(1);
-  StopTally tally(shards, 0, tag, 100ms);
+  StopTally tally(all_tick(shards), 0, tag, 100ms);
   for (ShardId shard = 0; shard < shards; ++shard) tally.connected(shard, {.now = 4s, .decided_stop = {1}});
   for (int sweep = 0; sweep < 10 && !has_found_all_drained(tally); ++sweep) {
     for (ShardId shard = 0; shard < shards; ++shard) {
       ShardStatus status = drained_at(tag, shard);
-      status.drained = random() % 100 != 0;
+      status.at_rest = status.drained = random() % 100 != 0;
       if (!status.drained) tally.connected(shard, status);
       poll(tally, shard, status);
     }
@@ -120,7 +128,7 @@ TEST(StopTally, CompletesThoughSomeShardIsAlwaysBetweenLeaders) {
 
 TEST(StopTally, ASlowCoordinatorGetsAheadOfTheClock) {
   std::vector<IdleShard> shards = IdleShard::led_by_the_first(1000);
-  StopTally tally(shards.size(), 0, std::nullopt, 2s);
+  StopTally tally(all_tick(shards.size()), 0, std::nullopt, 2s);
   Time now = 0s;
   for (ShardId shard = 0; shard < shards.size(); ++shard)
     tally.connected(shard, shards[shard].serve(protocol::GetStatus{}, now));
@@ -132,7 +140,7 @@ TEST(StopTally, ASlowCoordinatorGetsAheadOfTheClock) {
 
 TEST(StopTally, OnlyComingNearerToTheStopIsHeadway) {
   const Tag tag{5s};
-  StopTally tally(1, 0, tag, 100ms);
+  StopTally tally(all_tick(1), 0, tag, 100ms);
   tally.connected(0, {.now = 1s, .decided_stop = {1}});
   const auto moves = [&](const ShardStatus& status) {
     const std::uint64_t before = tally.headway();
@@ -148,7 +156,7 @@ TEST(StopTally, OnlyComingNearerToTheStopIsHeadway) {
 }
 
 TEST(StopTally, ProposesALaterTagIfOneIsPassed) {
-  StopTally tally(1, 0, Tag{1s}, 100ms);
+  StopTally tally(all_tick(1), 0, Tag{1s}, 100ms);
   IdleShard shard = IdleShard::led_by_the_first(1)[0];
   tally.connected(0, shard.serve(protocol::GetStatus{}, 2s));
   tally.answered(0, shard.serve(tally.ask(0), 2s));
@@ -156,20 +164,20 @@ TEST(StopTally, ProposesALaterTagIfOneIsPassed) {
 }
 
 TEST(StopTally, RepeatsAProposalThatDidNotStick) {
-  StopTally tally(1, 0, Tag{5s}, 100ms);
+  StopTally tally(all_tick(1), 0, Tag{5s}, 100ms);
   tally.connected(0, {.now = 3500ms, .decided_stop = {1}});
   poll(tally, 0, {.now = 3500ms, .stop = Tag{4s}, .decided_stop = {1, Tag{4s}}});
   EXPECT_EQ(std::get<protocol::StopAt>(tally.ask(0)).tag, Tag{5s});
 }
 
 TEST(StopTally, JoinsAStopThatIsUnderWay) {
-  StopTally joins(1, 0, std::nullopt, 100ms);
+  StopTally joins(all_tick(1), 0, std::nullopt, 100ms);
   joins.connected(0, drained_at(Tag{5s}, 1));
   EXPECT_EQ(joins.tag(), Tag{5s});
 }
 
 TEST(StopTally, TellsNoShardOfADistantTagAndKeepsNoOtherStopAlive) {
-  StopTally tally(1, 0, Tag{60s}, 100ms);
+  StopTally tally(all_tick(1), 0, Tag{60s}, 100ms);
   tally.connected(0, drained_at(Tag{5s}, 1));
   EXPECT_FALSE(std::get<protocol::GetStatus>(tally.ask(0)).stopping);
   tally.answered(0, {.now = 59s, .stop_number = 2, .decided_stop = {2}});
@@ -179,7 +187,7 @@ TEST(StopTally, TellsNoShardOfADistantTagAndKeepsNoOtherStopAlive) {
 }
 
 TEST(StopTally, ProposesToOtherShardsOnlyWhatTheDeciderHasCommitted) {
-  StopTally tally(2, 0, Tag{2s}, 100ms);
+  StopTally tally(all_tick(2), 0, Tag{2s}, 100ms);
   tally.connected(1, {.now = 1s});
   EXPECT_TRUE(std::holds_alternative<protocol::GetStatus>(tally.ask(1)));
   tally.connected(0, {.now = 1s, .stop = Tag{2s}, .decided_stop = {1}});
@@ -188,25 +196,35 @@ TEST(StopTally, ProposesToOtherShardsOnlyWhatTheDeciderHasCommitted) {
   EXPECT_EQ(std::get<protocol::StopAt>(tally.ask(1)).tag, Tag{2s});
 }
 
-TEST(StopTally, ASuspendedStopLiesAheadOfAShardThatStillRuns) {
-  StopTally tally(2, 0, Tag{2s}, 100ms);
+TEST(StopTally, ConcludesOnlyOnceEachShardThatTicksHasAgreedToThatVeryTag) {
+  StopTally tally({false, true, true, false}, 0, Tag{2s}, 100ms);
+  const auto concludes = [&] { return std::holds_alternative<protocol::ConcludeStop>(tally.ask(0)); };
   tally.connected(0, drained_at(Tag{2s}, 1));
-  tally.connected(1, {.serving = true, .now = 3s});
-  tally.suspend();
+  tally.connected(1, drained_at(Tag{2s}, 1));
+  tally.connected(2, {.serving = true, .now = 3s});
+  tally.hurry();
+  EXPECT_FALSE(concludes());
+  poll(tally, 2, {.now = 3s, .stop = Tag{3s}});
+  poll(tally, 0, drained_at(Tag{3s}, 1));
+  poll(tally, 2, {.now = 3s, .stop = Tag{3s}, .stop_agreed = true});
+  EXPECT_FALSE(concludes()) << "shard 1 has agreed to an earlier tag";
+  poll(tally, 1, {.now = 3s, .stop = Tag{3s}});
+  EXPECT_FALSE(concludes()) << "it has not committed this one";
+  poll(tally, 1, {.now = 3s, .stop = Tag{3s}, .stop_agreed = true});
   const auto end = std::get<protocol::ConcludeStop>(tally.ask(0));
-  EXPECT_EQ(end.tag, Tag{3100ms});
-  EXPECT_FALSE(end.complete);
+  EXPECT_EQ(end.tag, Tag{3s});
+  EXPECT_EQ(end.ending, protocol::Ending::suspended);
 }
 
 TEST(StopTally, MakesNoNewStopInPlaceOfTheOneThatItWasToSeeThrough) {
-  StopTally tally(1, 0, StopTally::AtOnce{Tag{2s}, 1});
+  StopTally tally(all_tick(1), 0, StopTally::AtOnce{Tag{2s}, 1});
   tally.connected(0, {.now = 9s, .stop_number = 2, .decided_stop = {2}});
   EXPECT_TRUE(tally.is_moot());
   EXPECT_TRUE(std::holds_alternative<protocol::GetStatus>(tally.ask(0)));
 }
 
 TEST(StopTally, NamesWhoWaitsForWhom) {
-  StopTally tally(1, 0, Tag{5s}, 100ms);
+  StopTally tally(all_tick(1), 0, Tag{5s}, 100ms);
   tally.connected(0, {.stop = Tag{5s}, .waits = {{"ledger", Tag{2s}, "gate", false}}});
   EXPECT_THAT(tally.obstacles(0),
               testing::ElementsAre("ledger holds 2s, waiting for gate (never heard from)"));
@@ -216,8 +234,8 @@ TEST(StopTally, TwoCoordinatorsAgreeOnThousandsOfShards) {
   for (unsigned seed = 0; seed < 10; ++seed) {
     std::mt19937 random(seed);
     std::vector<IdleShard> shards = IdleShard::led_by_the_first(3000);
-    std::array tallies{StopTally(shards.size(), 0, std::nullopt, 10ms),
-                       StopTally(shards.size(), 0, Tag{30ms}, 35ms)};
+    std::array tallies{StopTally(all_tick(shards.size()), 0, std::nullopt, 10ms),
+                       StopTally(all_tick(shards.size()), 0, Tag{30ms}, 35ms)};
     std::array<std::vector<bool>, 2> connected;
     connected.fill(std::vector<bool>(shards.size()));
     for (Time now = 0s; !tallies[0].complete() || !tallies[1].complete(); now += 5us) {

@@ -91,15 +91,16 @@ class Crowd {
     shard.activity = static_cast<std::uint64_t>(shard.furthest.time.count());
     if (random_() % upheaval_ == 0) {
       ++shard.term;
-      shard.drained = false;
+      shard.at_rest = shard.drained = false;
       return random_() % 2 == 0 ? protocol::Reply{protocol::NotLeader{}} : shard;
     }
     const auto* stop = std::get_if<protocol::StopAt>(&request);
     if (stop != nullptr && stop->tag >= shard.furthest) shard.stop = stop->tag;
     if (shard.decided_stop.number != 0) shard.decided_stop.tag = shard.stop;
     if (const auto* end = std::get_if<protocol::ConcludeStop>(&request))
-      shard.decided_stop = {1, shard.stop, true, end->complete};
-    shard.drained = shard.stop == shard.furthest;
+      shard.decided_stop = {1, shard.stop, true, end->ending};
+    shard.stop_agreed = shard.stop.has_value();
+    shard.at_rest = shard.drained = shard.stop == shard.furthest;
     return shard;
   }
 
@@ -111,7 +112,7 @@ class Crowd {
     protocol::Overview overview;
     for (NodeId node = 0; node < shards_.size(); ++node) {
       overview.nodes.push_back({"node" + std::to_string(node), "127.0.0.1", port_});
-      overview.shards.push_back({.copies = {node}});
+      overview.shards.push_back({.copies = {node}, .makes_every_tick = true});
     }
     return overview;
   }
@@ -131,7 +132,7 @@ TEST(Stop, CompletesOnAThousandNodesWhoseLeadersKeepChanging) {
   Crowd crowd{1000, 50};
   const StopResult result = stop_federation({crowd.address()}, {.timeout = 60s});
   crowd.halt();
-  ASSERT_TRUE(result.complete);
+  ASSERT_TRUE(result.complete());
   for (const protocol::ShardStatus& shard : crowd.shards()) ASSERT_EQ(shard.furthest, result.tag);
   EXPECT_EQ(crowd.exits(), 1000U);
 }

@@ -13,9 +13,7 @@ namespace tw {
 struct StopPlan {
   ShardId decider = 0;
   std::vector<WorkerAddress> copies;  // The decider's.
-  /// In order: the federates whose timers wait for the decider however long it takes. They feed a `complete`
-  /// federate, or they would make up a pause's ticks and feed no deadline.
-  std::vector<FederateId> feeders;
+  std::vector<FederateId> feeders;    // Only format 3 fills it in.
 };
 
 /// The first of the shards that are likeliest to have a leader, and soon. Logs depend on this choice.
@@ -26,6 +24,9 @@ ShardId decider_among(const std::vector<Shard>& shards) {
   };
   return static_cast<ShardId>(std::ranges::max_element(shards, {}, merit) - shards.begin());
 }
+
+/// It has a timer without `skip`, so no stop takes place unless it has agreed.
+bool makes_every_tick(const ShardSpec& shard);
 
 StopPlan plan_stops(const Plan& plan);
 

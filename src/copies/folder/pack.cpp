@@ -65,9 +65,6 @@ Packer::Packer(const Plan& plan, std::uint64_t stored_fingerprint)
 Kit Packer::kit_for(NodeId node) const {
   if (node >= shards_of_.size()) throw Error("the plan has no node {}", node);
   Kit kit{{plan_.name, fingerprint_, node, plan_.cluster, {}, legend_, plan_.plain_math, stops_}, whole_};
-  std::erase_if(kit.part.stops.feeders, [&](FederateId id) {
-    return !std::ranges::binary_search(shards_of_[node], plan_.placements[id].shard);
-  });
   for (const ShardId shard : shards_of_[node]) kit.part.shards.push_back(plan_.shards[shard]);
   return kit;
 }

@@ -20,7 +20,7 @@ struct NodePlan {
   std::vector<ShardSpec> shards;  // Those with a copy on this node, by id.
   Legend legend;
   bool plain_math = false;
-  StopPlan stops;  // With only those shards' feeders.
+  StopPlan stops;
 
   static constexpr std::size_t format_1_fields = 6;
   static constexpr std::size_t format_2_fields = 7;

@@ -167,14 +167,19 @@ struct Gap {
 
 /// How far the federation's stops have got, as this shard knows. It replaces the record before it.
 struct Stops {
+  static constexpr std::size_t format_3_fields = 6;
+
   /// Of the stop that stands, or comes next. 0 in a change's seed, and before format 3.
   std::uint64_t number = 0;
-  bool in_doubt = false;  // It may have missed one, and has yet to hear from the shard that decides them.
-  // Only in that shard:
+  bool in_doubt = false;  // Only format 3 sets it.
+  // These five only in the shard that decides stops:
   std::uint32_t old_gaps = 0;   // So many are from before number 1.
   std::uint64_t last_made = 0;  // The last stop that took place, and was not just proposed.
   Tag last_tag;
-  bool complete = false;  // Otherwise that one was suspended.
+  bool complete = false;
+  bool awaits_clients = false;  // If neither, that one was suspended.
+  /// Before format 4 a stop could pass a shard by. This log is younger, or has had the decider's word since.
+  bool missed_none = false;
 
   /// The stop that stands.
   [[nodiscard]] bool has_taken_place() const { return number > 0 && last_made == number; }

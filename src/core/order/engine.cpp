@@ -144,7 +144,7 @@ bool Engine::visit(std::uint32_t federate) {
 
 bool Engine::is_due(std::uint32_t federate, Tag event) {
   const Member& member = state_.members[federate];
-  bool held = member.quarantined || is_past_stop(event) || awaits_held_timer(federate, event);
+  bool held = member.quarantined || is_past_stop(event);
   if (event.time > paused_after_ && !held) [[unlikely]] {
     held = true;
     paused_since_ = std::min(paused_since_, std::max(now(), event.time));
@@ -154,13 +154,6 @@ bool Engine::is_due(std::uint32_t federate, Tag event) {
   wakes_.set(federate, due ? forever : start);
   if (!due) waits_.cancel(federate);
   return due;
-}
-
-bool Engine::awaits_held_timer(std::uint32_t federate, Tag event) const {
-  if (held_timers_.empty()) [[likely]]
-    return false;
-  const auto is_first = [event](const Timer& timer) { return Tag{timer.next} <= event; };
-  return held_timers_[federate] && std::ranges::any_of(state_.members[federate].timers, is_first);
 }
 
 void Engine::step(std::uint32_t federate, Tag tag) {
@@ -343,8 +336,6 @@ std::vector<history::Hold> Engine::holds_over(Duration length) {
 
 void Engine::resume(const history::Gap& gap) {
   const bool stood_still = state_.stop && state_.stop->time < now();
-  // The gap may drop the very ticks by which the end of the hold would know that it had held any.
-  if (holds_a_tick()) waits_.end_stop();
   note(gap);
   state_.add_gap(gap);
   skip_missed_ticks(forever);
@@ -352,27 +343,6 @@ void Engine::resume(const history::Gap& gap) {
   if (!stood_still) return;
   take_up_backlog(furthest_.time);
   waits_.end_stop();
-}
-
-void Engine::hold_timers(std::vector<bool> held) {
-  // A hold that is renewed or widened has not ended.
-  const bool lets_go = held.empty() || !std::ranges::equal(held_timers_, held, std::less_equal{});
-  const bool stood_still = lets_go && holds_a_tick();
-  const bool held_all = std::ranges::count(held_timers_, true) == std::ssize(state_.members);
-  if (held_timers_.empty()) horizon_at_hold_ = horizon_;
-  held_timers_ = std::move(held);
-  agenda_.set();
-  if (!stood_still) return;
-  skip_missed_ticks(forever);
-  take_up_backlog(held_all ? horizon_at_hold_ : furthest_.time);
-  waits_.end_stop();
-}
-
-bool Engine::holds_a_tick() const {
-  for (std::uint32_t federate = 0; federate < held_timers_.size(); ++federate) {
-    if (awaits_held_timer(federate, Tag{now()})) return true;
-  }
-  return false;
 }
 
 void Engine::take_up_backlog(Time earliest) {

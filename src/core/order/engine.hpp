@@ -76,10 +76,6 @@ class Engine {
   void request_stop(Tag tag);
   /// Ends any stop, and leaves out the ticks in the gap.
   void resume(const history::Gap& gap);
-  /// The federates that are marked go no further than their next tick. Empty: none is.
-  void hold_timers(std::vector<bool> held);
-  /// Whether such a tick is due.
-  [[nodiscard]] bool holds_a_tick() const;
   [[nodiscard]] Tag furthest() const { return furthest_; }
   /// The earliest tag that any federate has yet to run.
   [[nodiscard]] Tag oldest_event() const;
@@ -148,7 +144,6 @@ class Engine {
   void judge_hold(std::uint32_t federate, Tag tag);
   void count_round(std::uint32_t federate, Tag tag);
   void record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended);
-  [[nodiscard]] bool awaits_held_timer(std::uint32_t federate, Tag event) const;
   /// What was kept from running until now is let through in order from `earliest`, as after a takeover.
   void take_up_backlog(Time earliest);
   void set_stop(Tag tag, bool requested);
@@ -173,8 +168,6 @@ class Engine {
   Time horizon_ = Time::min();  // After an outage, ticks are let through in order rather than all at once.
   Time paused_after_ = forever;
   Time paused_since_ = forever;
-  std::vector<bool> held_timers_;
-  Time horizon_at_hold_{};
   int draining_sweeps_ = 0;
   Tag furthest_{Time::min()};
   std::uint64_t activity_ = 0;

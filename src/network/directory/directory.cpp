@@ -14,6 +14,7 @@
 #include "model/complete_readers.hpp"
 #include "model/member_name.hpp"
 #include "model/session_homes.hpp"
+#include "model/stop_plan.hpp"
 #include "plan/lookup.hpp"
 
 namespace tw::directory {
@@ -183,6 +184,7 @@ protocol::Overview Directory::overview() const {
     entry.realtime = shard.realtime;
     entry.federates = shard.federates.size();
     entry.has_ingress = has_ingress(shard);
+    entry.makes_every_tick = makes_every_tick(shard);
     for (const InboundLinkSpec& link : shard.inbound) entry.senders.push_back(link.from);
   }
   return overview;

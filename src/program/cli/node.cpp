@@ -31,8 +31,6 @@ void add_node(CLI::App& app) {
   add_duration_option(command, "--stop-at", options->stop_at, "Stop at this tag; give every node the same");
   add_duration_option(command, "--resume-at", options->resume_at,
                       "After a stop, timers tick again from this tag; give every node the same");
-  add_duration_option(command, "--stopped-at", options->stopped_at,
-                      "After a suspended stop: the tag that stop printed; give every node the same");
   add_duration_option(command, "--ahead", options->ahead,
                       "Go by a time that is this far ahead of the clock; give every node the same");
   add_no_realtime_flag(command, options->realtime);

@@ -36,7 +36,7 @@ void add_up(CLI::App& app) {
   command.footer(R"(Example: tagwarden up examples/hello/federation.toml --nodes 3 --for 10s
 
 Exit codes: 0 stopped cleanly; 1 it could not start, a node failed, or --verify found a violation;
-2 suspended, and the next run goes on.)");
+2 suspended or ended as an outage, and the next run goes on.)");
   command.callback([options] {
     discard_closed_output();
     compute_as_in(options->data);

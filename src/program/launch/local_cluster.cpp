@@ -93,7 +93,6 @@ LocalCluster::LocalCluster(const Options& options) : options_(options) {
     plan_ = config::prepare(options.federation, shaped(config::local_cluster(1))).plan;
   } else {
     load_existing(folder::find_folders({options.data}));
-    std::ifstream{suspension_file()} >> suspended_at_;
   }
   reserve_ports();
   const Duration loading = os::wall_time() - began;
@@ -107,8 +106,6 @@ LocalCluster::LocalCluster(const Options& options) : options_(options) {
 
   write_file(cluster_file(), config::cluster_file_text(plan_.cluster));
   fs::remove_all(releases());
-  // It is no longer true once any shard runs again.
-  if (fs::remove(suspension_file())) storage::open_disk(options_.data)->sync_names();
   if (!is_new_) return;
   const folder::Packer packer{plan_};
   for (NodeId node = 0; node < plan_.cluster.nodes.size(); ++node) {
@@ -205,7 +202,6 @@ std::vector<std::string> LocalCluster::arguments(NodeId node) const {
   if (options_.verify) arguments.push_back("--bookmarks=" + bookmarks().string());
   if (!is_new_) arguments.push_back("--resume-at=" + to_text(start_));
   if (ahead_ > Duration{}) arguments.push_back("--ahead=" + to_text(ahead_));
-  if (!suspended_at_.empty()) arguments.push_back("--stopped-at=" + suspended_at_);
   if (stop()) arguments.push_back("--stop-at=" + to_text(*stop()));
   for (const CodeId code : options_.stands_in_for) arguments.push_back("--stand-in-for=" + code_name(code));
   if (!options_.realtime) arguments.emplace_back("--no-realtime");
@@ -216,8 +212,6 @@ std::vector<std::string> LocalCluster::arguments(NodeId node) const {
   }
   return arguments;
 }
-
-void LocalCluster::remember_suspension(Time ended) const { write_file(suspension_file(), to_text(ended)); }
 
 void LocalCluster::wipe(NodeId node) const {
   fs::remove_all(folder_of(node));

@@ -31,14 +31,10 @@ class LocalCluster {
 
   /// The arguments of the `tagwarden node` that runs this node.
   [[nodiscard]] std::vector<std::string> arguments(NodeId node) const;
-  /// Keeps the time by which a suspended run's nodes had all ended. If the shard that decides stops missed
-  /// that one, the next run's gap begins there.
-  void remember_suspension(Time ended) const;
   /// Gives a dead node an empty disk. Any thread may call it.
   void wipe(NodeId node) const;
 
  private:
-  [[nodiscard]] std::filesystem::path suspension_file() const { return options_.data / "suspended-at"; }
   void lock();
   void spare_others_files() const;
   [[nodiscard]] Cluster shaped(Cluster cluster) const;
@@ -56,7 +52,6 @@ class LocalCluster {
   bool is_new_ = true;
   Duration ahead_{};  // Of the wall clock, since the logs are.
   Time start_{};
-  std::string suspended_at_;
   std::vector<node::Fault> faults_;
 };
 

@@ -120,7 +120,7 @@ Outcome Supervisor::run() {
 void Supervisor::on_bulletin(NodeId node, const node::Bulletin& bulletin) {
   if (members_[node].pauses == 0) members_[node].silent_since_pause = false;
   if (const auto* stopped = std::get_if<protocol::StopOutcome>(&bulletin)) {
-    if (!outcome_.stop) on_stopped({.complete = stopped->complete, .tag = stopped->tag});
+    if (!outcome_.stop) on_stopped({stopped->ending, stopped->tag});
   }
   if (!std::holds_alternative<node::Ready>(bulletin)) return;
   members_[node].ready = true;
@@ -281,22 +281,23 @@ void Supervisor::stop(std::optional<Tag> tag) {
     const client::StopOptions options{.at = tag,
                                       .timeout = options_.stop_timeout,
                                       .limit = options_.stop_timeout,
+                                      .as_outage = true,
                                       .progress = [this](const std::string& text) { say(text); },
                                       .give_up = give_up,
                                       .identity = cluster_.operator_identity()};
-    client::StopResult result;
+    client::StopResult result{protocol::Ending::outage};
     try {
       result = client::stop_federation(cluster_.addresses(), options);
     } catch (const std::exception& error) {
       result.obstacles = {error.what()};
     }
-    if (!result.complete && result.tag == Tag{}) result.tag = tag.value_or(Tag{now()});
+    if (result.ending == protocol::Ending::outage) result.tag = tag.value_or(Tag{now()});
     asio::post(io_, [this, result = std::move(result)] { on_stopped(result); });
   }};
 }
 
 void Supervisor::on_stopped(client::StopResult result) {
-  if (!outcome_.stop || !outcome_.stop->complete) outcome_.stop = std::move(result);
+  if (!outcome_.stop || outcome_.stop->ending <= result.ending) outcome_.stop = std::move(result);
   dismiss(500ms);
 }
 
@@ -325,7 +326,8 @@ void Supervisor::complete_record() {
   const CpuReading last = last_cpu_.value_or(read_cpu());
   record.started = cluster_.start();
   record.stopped = std::max(record.started, outcome_.stop ? outcome_.stop->tag.time : last.at);
-  record.stop_completed = outcome_.stop && outcome_.stop->complete;
+  record.stop_completed = outcome_.stop && outcome_.stop->complete();
+  record.ended_as_outage = !outcome_.stop || outcome_.stop->ending < protocol::Ending::suspended;
   record.releases = cluster_.releases();
   if (first_cpu_ && last.at > first_cpu_->at) {
     record.cores = std::chrono::duration<double>(last.used - first_cpu_->used) / (last.at - first_cpu_->at);

@@ -33,11 +33,19 @@ void tell_of_page(const LocalCluster& cluster) {
 }
 
 void tell_how_it_ended(const std::optional<client::StopResult>& stop) {
-  if (!stop) return fmt::print(stderr, "Suspended: every node exited without a stop.\n");
-  if (stop->complete) return fmt::print(stderr, "Stopped at tag {}.\n", to_text(stop->tag));
-  fmt::print(stderr,
-             "Suspended short of tag {}. Nothing saved is lost, and the next run goes on from here.\n",
-             to_text(stop->tag));
+  if (!stop) return fmt::print(stderr, "Ended as an outage: every node exited without a stop.\n");
+  if (stop->succeeded()) {
+    fmt::print(stderr, "Stopped at tag {}.{}\n", to_text(stop->tag),
+               stop->complete() ? "" : " Some work waits for a client.");
+  } else if (stop->ending == protocol::Ending::suspended) {
+    fmt::print(stderr,
+               "Suspended short of tag {}. Nothing saved is lost, and the next run goes on from here.\n",
+               to_text(stop->tag));
+  } else {
+    fmt::print(stderr,
+               "Ended as an outage, since a shard did not agree to the stop. Nothing saved is lost, and in "
+               "the next run timers catch up.\n");
+  }
   for (const std::string& obstacle : stop->obstacles) fmt::print(stderr, "  {}\n", obstacle);
 }
 
@@ -90,8 +98,6 @@ int up(const Options& options) {
   if (!outcome.got_ready && !outcome.failures.empty())
     throw Error("the cluster did not start: {}", outcome.failures.front());
   tell_how_it_ended(outcome.stop);
-  if (outcome.stop && !outcome.stop->complete)
-    cluster.remember_suspension(os::wall_time() - cluster.origin());
 
   const nlohmann::ordered_json report = watcher.finish(outcome.record);
   std::filesystem::remove_all(cluster.releases());
@@ -104,7 +110,7 @@ int up(const Options& options) {
   if (!outcome.failures.empty()) throw Error("{}", outcome.failures.front());
   if (options.verify && report.at("verify").at("violations") != 0)
     throw Error("the check of this run failed");
-  return outcome.record.stop_completed ? 0 : exit_suspended;
+  return outcome.stop && outcome.stop->succeeded() ? 0 : exit_suspended;
 }
 
 }  // namespace tw::launch

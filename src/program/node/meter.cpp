@@ -71,7 +71,7 @@ Time Meter::now() const { return os::wall_time() - origin_; }
 
 void Meter::stopped(const protocol::StopOutcome& outcome) {
   reading_.stopped = outcome.tag.time;
-  reading_.stop_completed = outcome.complete;
+  reading_.stop_completed = outcome.complete();
   read();
 }
 

@@ -126,9 +126,14 @@ Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging
                 room_for_callers(setup_.station.cluster, setup_.station.node, setup_.shards, setup_.stops)),
       directory_(setup_, controls_, monitor_, [this](const protocol::StopOutcome& outcome) {
         loop_.post([this, outcome] {
-          spdlog::info("the federation {} at {}", outcome.complete ? "has stopped" : "is suspended",
-                       to_text(outcome.tag));
-          if (outcome.complete) forget_arithmetic(setup_.folder);
+          if (outcome.ending == protocol::Ending::outage) {
+            spdlog::info("the federation ends as an outage, so timers catch up at the next start");
+          } else {
+            spdlog::info("the federation {} at {}",
+                         outcome.ending == protocol::Ending::suspended ? "is suspended" : "has stopped",
+                         to_text(outcome.tag));
+          }
+          if (outcome.complete()) forget_arithmetic(setup_.folder);
           tell(outcome);
           if (meter_) meter_->stopped(outcome);
           stopped_ = true;
@@ -313,17 +318,20 @@ void Node::coordinate_stop(Tag at, std::uint64_t number) {
   if (leaving_ || (coordinator_.valid() && coordinator_.wait_for(0s) == std::future_status::timeout)) return;
   coordinator_ = std::async(std::launch::async, [this, at, number] {
     try {
-      const client::StopResult result = client::stop_federation(
-          {client::Address{self_.host, self_.port}.text()}, {.at = at,
-                                                             .at_once = true,
-                                                             .number = number,
-                                                             .give_up = give_up_stop_.get_token(),
-                                                             .identity = identity_of(options_)});
-      for (const std::string& obstacle : result.obstacles) spdlog::warn("suspended: {}", obstacle);
-      if (!result.recorded)
+      const client::StopOptions stop{.at = at,
+                                     .at_once = true,
+                                     .number = number,
+                                     .give_up = give_up_stop_.get_token(),
+                                     .identity = identity_of(options_)};
+      // Trying again at once keeps the decider from calling it off.
+      while (!give_up_stop_.stop_requested()) {
+        const client::StopResult result =
+            client::stop_federation({client::Address{self_.host, self_.port}.text()}, stop);
+        for (const std::string& obstacle : result.obstacles) spdlog::warn("at the stop: {}", obstacle);
+        if (result.ending != protocol::Ending::called_off || result.obstacles.empty()) return;
         spdlog::warn(
-            "the shard that decides stops was out of reach, so at the next start timers will catch up, and a "
-            "stop that a federate asked for will be made then");
+            "the stop waits for that shard to agree. `tagwarden stop --as-outage` ends the nodes without it");
+      }
     } catch (const std::exception& error) {
       spdlog::warn("cannot stop the federation: {}", error.what());
     }

@@ -26,7 +26,6 @@ struct Options {
   bool measure = false;  // Note in the folder what the process uses.
   std::optional<Time> stop_at;
   std::optional<Time> resume_at;
-  std::optional<Time> stopped_at;
   Duration ahead{};                 // Added to the wall clock.
   std::vector<std::string> faults;  // Their times count from `resume_at`, or else from the origin.
   std::filesystem::path releases;   // Where to record release times, if anywhere.

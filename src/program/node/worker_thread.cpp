@@ -118,8 +118,7 @@ void WorkerThread::add(const StoredCopy& copy) {
                                 .seed = random_number(),
                                 .process_started = process_started,
                                 .stop_plan = around_.stops,
-                                .resume_at = options.resume_at,
-                                .stopped_at = options.stopped_at};
+                                .resume_at = options.resume_at};
   replica.incidents = copy.incidents.get();
   replica.codes = &around_.codes;
   replica.claimant = &around_.claimant;

@@ -119,11 +119,21 @@ struct StopAt {
   std::uint64_t number = 1;  // As in history::Stops. A shard that is at another ignores the request.
 };
 
-/// Has the decider log that the stop took place, before any node is told to exit. The answer is as for
-/// StopAt. While it is being repeated, a node that starts does not end the stop.
+/// How a stop ended, from the worst to the best. Nothing saved is lost in any.
+enum class Ending : std::uint8_t {
+  called_off,      // A shard that had to agree did not, so the federation goes on.
+  outage,          // The nodes exited all the same, and timers catch up at the next start.
+  suspended,       // It took place, with work left.
+  awaits_clients,  // All work that is left waits for the progress of clients that tag.
+  complete,
+};
+
+/// Has the decider log that the stop took place, before any node is told to exit. Send it only once each
+/// shard that makes every tick has shown `stop_agreed` for this tag. The answer is as for StopAt. While it is
+/// being repeated, a node that starts does not end the stop.
 struct ConcludeStop {
   Tag tag;
-  bool complete = false;
+  Ending ending = Ending::suspended;
   std::uint64_t number = 1;
 };
 
@@ -267,7 +277,7 @@ struct DecidedStop {
   std::uint64_t number = 0;  // 0 from any other shard.
   std::optional<Tag> tag;
   bool has_taken_place = false;
-  bool complete = false;  // If it has.
+  Ending ending = Ending::suspended;  // If it has.
   friend bool operator==(const DecidedStop&, const DecidedStop&) = default;
 };
 
@@ -301,12 +311,16 @@ struct ShardStatus {
   Tag furthest;  // The last tag that any federate has started.
   std::optional<Tag> stop;
   std::uint64_t stop_number = 1;
+  /// It has committed a StopAt request for `stop`, and only the decider's word can end that.
+  bool stop_agreed = false;
   DecidedStop decided_stop;
-  std::optional<ShardId> awaited_decider;  // Its timers stand still until that shard answers.
+  std::optional<ShardId> awaited_decider;  // It stands at its stop until that shard answers.
   /// Its clock is past the stop tag, it has no event up to it, and all that it sent is committed,
   /// acknowledged and given to its sinks. A stop is complete when every shard says so twice with the same
   /// `activity`.
   bool drained = false;
+  bool at_rest = false;        // The same, but it may have events that wait without limit for an input.
+  bool awaits_client = false;  // The progress of a port that a client tags is short of the stop.
   std::uint64_t activity = 0;  // During a stop it changes with every step, but not with the leader.
   std::vector<Wait> waits;     // The oldest few.
   std::vector<history::Quarantine> quarantined;

@@ -35,10 +35,11 @@ struct FindFederates {
   std::string pattern;
 };
 
-/// How a stop ended.
 struct StopOutcome {
   Tag tag;
-  bool complete = false;  // Otherwise the federation is suspended.
+  Ending ending = Ending::suspended;
+
+  [[nodiscard]] bool complete() const { return ending == Ending::complete; }
 };
 
 /// Asks the node to exit after a stop. It first sends Exiting on every directory connection, asked or not,
@@ -106,6 +107,7 @@ struct ShardEntry {
   std::uint32_t federates = 0;
   bool has_ingress = false;
   std::vector<ShardId> senders;  // The other shards that it reads.
+  bool makes_every_tick = false;
 };
 
 /// The federation's id and origin are in the handshake's Welcome.

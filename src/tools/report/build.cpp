@@ -94,6 +94,7 @@ Json build(const Plan& plan, const audit::Graph& graph, const std::vector<Tally>
       {"seconds", in_seconds(length)},
       {"started_ns", run.started.count()},
       {"stopped_ns", run.stopped.count()},
+      {"ended_as_outage", run.ended_as_outage},
       {"messages_per_second", messages_per_second(tallies, measured)},
       {"cores", run.cores},
       {"peak_rss_mib", static_cast<double>(run.peak_rss_bytes) / (1U << 20U)},

@@ -28,9 +28,10 @@ struct LateFederate {
 };
 
 struct RunRecord {
-  Time started{};               // Timers tick from here: zero in a new federation.
-  Time stopped{};               // The stop tag's time, or when the run was cut short.
-  bool stop_completed = false;  // Every shard finished the stop, so nothing through its tag may still wait.
+  Time started{};                // Timers tick from here: zero in a new federation.
+  Time stopped{};                // The stop tag's time, or when the run was cut short.
+  bool stop_completed = false;   // Every shard finished the stop, so nothing through its tag may still wait.
+  bool ended_as_outage = false;  // No stop took place, so timers catch up in the next run.
   Duration ready_after{};
   double cores = 0;                  // All node processes' CPU time over wall time.
   std::uint64_t peak_rss_bytes = 0;  // The sum of the nodes' peaks.

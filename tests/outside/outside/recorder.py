@@ -76,7 +76,7 @@ def find_shards(target: Target, federates: list[str], patience_s: float) -> dict
 def stop(target: Target, folder: Path, patience_s: float) -> bool:
     answer = target.ask("stop", "--timeout", f"{patience_s:.0f}s")
     note(folder, "stop", **answer)
-    return answer.get("result") == "stopped"
+    return answer.get("result") == "stopped" and not answer["obstacles"]
 
 
 class Recorder:

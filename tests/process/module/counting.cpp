@@ -50,4 +50,17 @@ struct Printer : tw::Sink {
   }
 };
 
-TAGWARDEN_MODULE(Counter, Adder, Printer)
+/// Each of its ticks waits for its input.
+struct Porter : tw::Federate {
+  struct State {};
+
+  tw::Timer tick{this, "tick", {.period = 1s}};
+  tw::Input<std::uint64_t> knock{this, "knock"};
+
+  void declare(tw::Reactions<State>& react) const {
+    react.on(knock).run([](State& /*state*/) {});
+    react.on(tick).run([](State& /*state*/) {});
+  }
+};
+
+TAGWARDEN_MODULE(Counter, Adder, Printer, Porter)

@@ -59,7 +59,7 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       ticks_(parts_),
       sinks_(parts_, seat.clock, clock_log_, replayed_->ends_with_places()),
       snapshotter_(parts_, seat.options.snapshot_interval, monotonic()),
-      stops_(parts_, seat.options, seat.stop_line, seat.started, replayed_->last_sealed()),
+      stops_(parts_, seat.options, seat.stop_line, replayed_->last_sealed() == Time::min()),
       lost_(seat.clock.lost()),
       slept_(seat.clock.slept()),
       last_active_(epoch_) {
@@ -75,7 +75,6 @@ Time Leader::read_clock() {
   engine_.set_time(now);
   if (seat_.clock.lost() != lost_) [[unlikely]] {
     engine_.excuse(history::OverrunCause::frozen, seat_.clock.lost() - lost_, seat_.clock.slept() - slept_);
-    stops_.thaw(seat_.clock.lost() - lost_);
     lost_ = seat_.clock.lost();
     slept_ = seat_.clock.slept();
   }
@@ -386,10 +385,13 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   // The origin may be still to come.
   if (status.serving && reached > std::max(status.now, Time{})) status.log_ahead = reached - status.now;
   if (brief) return;
-  status.drained = sealed_through_stop() && snapshotter_.covers_everything() &&
-                   parts_.tables.sinks_done >= last_active_ && links_.exports().delivered(last_active_) &&
-                   subscriptions_.sent(last_active_);
-  take_census(parts_, status);
+  const bool only_waits = take_census(parts_, status);
+  const bool all_sent = snapshotter_.covers_everything() && parts_.tables.sinks_done >= last_active_ &&
+                        links_.exports().delivered(last_active_) && subscriptions_.sent(last_active_);
+  status.drained = all_sent && sealed_through_stop();
+  status.at_rest =
+      status.drained || (all_sent && only_waits && stops_.is_overdue() && status.unheard.empty() &&
+                         sealed_activity_ == engine_.activity() && sealed_stop_ == parts_.state.stop);
   review_owed_work(parts_, sinks_, status);
 }
 

@@ -154,7 +154,7 @@ std::optional<protocol::FederateStatus> explain(const LeaderParts& parts, const 
   return status;
 }
 
-void take_census(const LeaderParts& parts, protocol::ShardStatus& status) {
+bool take_census(const LeaderParts& parts, protocol::ShardStatus& status) {
   struct Held {
     Tag event;
     std::uint32_t federate = 0;
@@ -162,21 +162,29 @@ void take_census(const LeaderParts& parts, protocol::ShardStatus& status) {
   };
   const order::State& state = parts.state;
   std::vector<Held> held;
+  bool only_waits = true;
   for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
     const order::Member& member = state.members[federate];
     if (state.stop) {
       const Tag floor = std::min(member.floor, state.stop->next());
       boost::hash_combine(status.activity, std::tuple{floor.time.count(), floor.microstep, member.open});
+      status.awaits_client |=
+          parts.spec.federates[federate].ingress.client_tags && !member.ended && floor <= *state.stop;
     }
     const Tag event = member.next_event();
     if (event.time > status.now || (state.stop && event > *state.stop)) continue;
     status.lag = std::max(status.lag, status.now - event.time);
     const order::Input* furthest_behind = nullptr;
+    bool waits_without_limit = false;
     for (const order::Input& input : member.inputs) {
       status.queued_bytes += input.queue.size_in_bytes();
       if (input.settled_before(member.needed(input, event))) continue;
       if (furthest_behind == nullptr || input.known < furthest_behind->known) furthest_behind = &input;
+      waits_without_limit |= std::min(member.patience(), input.absent_after) == forever;
+      if (state.stop)
+        boost::hash_combine(status.activity, std::pair{input.known.time.count(), input.known.microstep});
     }
+    only_waits &= waits_without_limit;
     if (furthest_behind != nullptr && !member.quarantined)
       held.push_back({event, federate, furthest_behind->channel});
   }
@@ -187,6 +195,7 @@ void take_census(const LeaderParts& parts, protocol::ShardStatus& status) {
                             ever_heard(state.channels[channel])});
   }
   for (const auto& [federate, note] : state.quarantined) status.quarantined.push_back(note);
+  return only_waits;
 }
 
 }  // namespace tw::shard

@@ -11,7 +11,8 @@ namespace tw::shard {
 std::optional<protocol::FederateStatus> explain(const LeaderParts& parts, const Links& links,
                                                 const protocol::Explain& asked);
 
-/// Fills in the lag, the waits, the queues and the quarantines, in one pass over the federates.
-void take_census(const LeaderParts& parts, protocol::ShardStatus& status);
+/// Fills in the lag, the waits, the queues and the quarantines, in one pass over the federates. Returns
+/// whether each event that is due waits without limit for an input.
+bool take_census(const LeaderParts& parts, protocol::ShardStatus& status);
 
 }  // namespace tw::shard

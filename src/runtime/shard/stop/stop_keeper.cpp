@@ -9,6 +9,7 @@ namespace tw::shard {
 namespace {
 
 using namespace std::chrono_literals;
+using protocol::Ending;
 
 // In reviews.
 constexpr int patience = 12;               // Three seconds: enough for a coordinator to find a new leader.
@@ -16,12 +17,8 @@ constexpr int patience_before_asking = 5;  // A coordinator of 5,000 shards come
 constexpr int time_to_exit = 6;            // A coordinator repeats itself twice a second.
 
 constexpr Duration overdue_after = 500ms;
-/// A failover takes less, and must not wait for another shard.
-constexpr Duration long_outage = 1s;
-// Timers that are not the plan's feeders wait for one answer, or for the nodes that start with this one.
-constexpr Duration wait_for_answer = 500ms;
-constexpr Duration wait_after_start = 1500ms;
 
+/// A replay must make those ticks again. Only timers with `skip` have any, and logs from before format 4.
 std::vector<history::StrayTimer> timers_that_ticked_after(Time time, const order::State& state) {
   std::vector<history::StrayTimer> found;
   std::uint32_t number = 0;
@@ -40,55 +37,47 @@ std::vector<history::StrayTimer> timers_that_ticked_after(Time time, const order
 
 }  // namespace
 
-StopKeeper::StopKeeper(const LeaderParts& parts, const ReplicaOptions& options, StopLine& line, Time started,
-                       Time last_sealed)
+StopKeeper::StopKeeper(const LeaderParts& parts, const ReplicaOptions& options, StopLine& line,
+                       bool log_is_empty)
     : parts_(parts),
       stops_(parts.tables.stops),
       plan_(options.stop_plan),
       line_(line),
-      started_(started),
       planned_(options.stop_at.value_or(Tag::never())),
-      has_timers_(std::ranges::any_of(parts.spec.federates,
-                                      [](const FederateSpec& each) { return !each.timers.empty(); })),
       least_serial_(line.next_serial()) {
-  if (stops_.number == 0) number_first_stop();
-  const Duration outage = parts.engine.now() - std::max(last_sealed, Time{});
+  if (stops_.number == 0) number_first_stop(log_is_empty);
   if (decides()) {
     if (line.is_new()) start(options);
-  } else if (stops_.in_doubt || last_sealed < started || outage > long_outage) {
-    doubt(outage);
+    return;
   }
+  const bool must_agree = makes_every_tick(parts.spec);
+  if (must_agree && !stops_.missed_none) halt_from({});
+  may_be_over_ = parts.state.stop.has_value();
+  if (may_be_over_ || !must_agree) ask();
 }
 
 // A stop that a change or an earlier format left is taken to have been made. If its tag is still ahead, its
 // gap will be empty.
-void StopKeeper::number_first_stop() {
-  stops_ = {.number = 1, .old_gaps = static_cast<std::uint32_t>(parts_.state.gaps.size())};
-  decides() && parts_.state.stop ? mark_as_made(true) : log();
+void StopKeeper::number_first_stop(bool log_is_empty) {
+  stops_ = {.number = 1,
+            .old_gaps = static_cast<std::uint32_t>(parts_.state.gaps.size()),
+            .missed_none = log_is_empty};
+  decides() && parts_.state.stop ? mark_as_made(Ending::complete) : log();
 }
 
 void StopKeeper::start(const ReplicaOptions& options) {
-  const order::State& state = parts_.state;
-  order::Engine& engine = parts_.engine;
-  const Time resumed = options.resume_at.value_or(engine.now());
-  const Time told = options.stopped_at.value_or(Time{});
-  // Once the shard has gone past the operator's stop in any way, the option is one that was left behind.
-  if (!stops_.has_taken_place() && Time{} < told && told < resumed && engine.furthest().time <= told &&
-      (state.gaps.empty() || state.gaps.back().resumed <= told)) {
-    halt_from({told});
-    mark_as_made(false);
-  }
   if (stops_.has_taken_place()) {
-    end(resumed);
-  } else if (state.stop && !must_be_seen_through()) {
-    end(state.stop->time);  // If its coordinator is still there, it will make another.
+    end(options.resume_at.value_or(parts_.engine.now()));
+  } else if (parts_.state.stop && !must_be_seen_through()) {
+    end(parts_.state.stop->time);  // If its coordinator is still there, it will make another.
   }
 }
 
-void StopKeeper::mark_as_made(bool complete) {
+void StopKeeper::mark_as_made(Ending ending) {
   stops_.last_made = stops_.number;
   stops_.last_tag = parts_.state.stop.value();
-  stops_.complete = complete;
+  stops_.complete = ending == Ending::complete;
+  stops_.awaits_clients = ending == Ending::awaits_clients;
   log();
 }
 
@@ -110,16 +99,23 @@ void StopKeeper::propose(const protocol::StopAt& stop) {
   if (stops_.has_taken_place()) return;
   if (stop.or_later || stop.tag >= parts_.engine.furthest()) halt_from(stop.tag);
   least_serial_ = line_.next_serial();
-  if (stops_.in_doubt) ask();
+  if (may_be_over_) ask();
+  // Fresh, since a stop that stood already may have been dropped by a successor that this leader knows
+  // nothing of.
+  if (parts_.state.stop == stop.tag && !has_agreed())
+    parts_.after_fresh_commit([this, stop] { agreed_ = {stop.number, stop.tag}; });
   await_commit();
+}
+
+bool StopKeeper::has_agreed() const {
+  return parts_.state.stop && agreed_ == std::pair{stops_.number, *parts_.state.stop};
 }
 
 void StopKeeper::conclude(const protocol::ConcludeStop& stop) {
   if (!decides() || stop.number != stops_.number) return;
   if (!stops_.has_taken_place()) {
-    if (stop.complete && parts_.state.stop != stop.tag) return;
-    halt_from(stop.tag);
-    mark_as_made(stop.complete);
+    if (parts_.state.stop != stop.tag) return;
+    mark_as_made(stop.ending);
   }
   attend();
   exiting_ = time_to_exit;
@@ -127,9 +123,7 @@ void StopKeeper::conclude(const protocol::ConcludeStop& stop) {
 }
 
 void StopKeeper::on_question(WorkerAddress from, const StopQuestion& question) {
-  if (!decides() || (question.only_in_a_stop && !parts_.state.stop)) return;
-  if (parts_.state.stop && !stops_.has_taken_place() && question.late.number == stops_.number)
-    halt_from(question.late.tag);
+  if (!decides()) return;
   if (question.started && stops_.has_taken_place() && exiting_ == 0)
     end(question.resume_at.value_or(parts_.engine.now()));
   StopAnswer answer{question.serial, stops_, parts_.state.stop};
@@ -139,28 +133,6 @@ void StopKeeper::on_question(WorkerAddress from, const StopQuestion& question) {
 
 void StopKeeper::ask() {
   if (!decides()) line_.ask();
-}
-
-void StopKeeper::thaw(Duration outage) {
-  if (!decides() && outage > long_outage) doubt(outage);
-}
-
-void StopKeeper::doubt(Duration outage) {
-  if (!std::exchange(stops_.in_doubt, true)) log();
-  if (outage > long_outage)
-    all_timers_wait_until_ = std::max(parts_.engine.now() + wait_for_answer, started_ + wait_after_start);
-  least_serial_ = line_.next_serial();
-  hold_timers();
-  ask();
-}
-
-void StopKeeper::hold_timers() {
-  std::vector<bool> held;
-  if (stops_.in_doubt) {
-    for (const FederateSpec& federate : parts_.spec.federates)
-      held.push_back(all_timers_wait_until_ || std::ranges::binary_search(plan_.feeders, federate.id));
-  }
-  parts_.engine.hold_timers(std::move(held));
 }
 
 void StopKeeper::on_answer(const StopAnswer& answer) {
@@ -179,15 +151,12 @@ void StopKeeper::on_answer(const StopAnswer& answer) {
     parts_.engine.resume({state.stop->time, state.stop->time});
   if (still_requested && !state.stop) parts_.engine.request_stop(own.value());
   if (answer.stop) halt_from(*answer.stop);
-  if (answer.stop && state.stop > answer.stop && !decided.has_taken_place())
-    line_.ask({decided.number, state.stop.value()});
 
-  if (!stops_.in_doubt && decided.number == stops_.number) return;
+  may_be_over_ = false;
+  if (stops_.missed_none && decided.number == stops_.number) return;
   stops_.number = decided.number;
-  stops_.in_doubt = false;
+  stops_.missed_none = true;
   log();
-  all_timers_wait_until_.reset();
-  hold_timers();
 }
 
 void StopKeeper::copy_gaps(const StopAnswer& answer) {
@@ -200,7 +169,7 @@ void StopKeeper::copy_gaps(const StopAnswer& answer) {
     if (!applies || (!state.gaps.empty() && gap.resumed <= state.gaps.back().resumed)) continue;
     gap.strays = timers_that_ticked_after(gap.stopped, state);
     parts_.engine.resume(gap);
-    if (gap.strays.empty()) continue;
+    if (gap.strays.empty() || !makes_every_tick(parts_.spec)) continue;
     parts_.observer.warn(parts_.spec,
                          fmt::format("it was out of reach of the stop at {}, and {} of its timers went on "
                                      "ticking. The other shards have no ticks from then until {}",
@@ -210,10 +179,13 @@ void StopKeeper::copy_gaps(const StopAnswer& answer) {
 
 void StopKeeper::await_commit() {
   const order::State& state = parts_.state;
-  if (state.stop_requested && !stops_.in_doubt && std::exchange(handed_over_, stops_.number) != stops_.number)
+  if (state.stop_requested && !may_be_over_ && std::exchange(handed_over_, stops_.number) != stops_.number)
     parts_.gate.after_commit([this] { hand_to_node(); });
   if (!decides()) return;
-  const protocol::DecidedStop latest{stops_.number, state.stop, stops_.has_taken_place(), stops_.complete};
+  const Ending ending = stops_.complete         ? Ending::complete
+                        : stops_.awaits_clients ? Ending::awaits_clients
+                                                : Ending::suspended;
+  const protocol::DecidedStop latest{stops_.number, state.stop, stops_.has_taken_place(), ending};
   if (std::exchange(sealed_, latest) != latest)
     parts_.gate.after_commit([this, latest] { committed_ = latest; });
 }
@@ -224,22 +196,16 @@ void StopKeeper::hand_to_node() {
 }
 
 bool StopKeeper::must_be_seen_through() const {
-  return stops_.has_taken_place() || is_planned() || (parts_.state.stop_requested && !stops_.in_doubt);
+  return stops_.has_taken_place() || is_planned() || (parts_.state.stop_requested && !may_be_over_);
 }
 
 bool StopKeeper::waits_for_decider() const {
-  return unanswered_ > patience_before_asking && (parts_.state.stop || parts_.engine.holds_a_tick());
+  return unanswered_ > patience_before_asking && parts_.state.stop;
 }
 
 bool StopKeeper::review() {
   exiting_ = std::max(exiting_ - 1, 0);
-  const bool lets_timers_go = all_timers_wait_until_ && *all_timers_wait_until_ <= parts_.engine.now();
-  if (lets_timers_go) {
-    all_timers_wait_until_.reset();
-    log();  // The overruns that follow have their cause on record.
-    hold_timers();
-  }
-  unanswered_ = stops_.in_doubt || (unattended_ > patience_before_asking && !decides()) ? unanswered_ + 1 : 0;
+  unanswered_ = may_be_over_ || (unattended_ > patience_before_asking && !decides()) ? unanswered_ + 1 : 0;
   if (unanswered_ == patience && waits_for_decider()) {
     parts_.observer.warn(
         parts_.spec,
@@ -248,7 +214,6 @@ bool StopKeeper::review() {
 
   unattended_ = parts_.state.stop ? unattended_ + 1 : 0;
   if (unattended_ > patience_before_asking) ask();
-  if (has_timers_ && !decides() && !parts_.state.stop) line_.listen();
   if (must_be_seen_through()) {
     // Every shard has the planned stop, and one coordinator is enough. So they take turns, in growing groups.
     const int turn = is_planned() ? static_cast<int>(std::bit_width(parts_.spec.id)) : 0;
@@ -258,7 +223,7 @@ bool StopKeeper::review() {
     end(parts_.state.stop->time);
     return true;
   }
-  return lets_timers_go;
+  return false;
 }
 
 bool StopKeeper::is_overdue() const {
@@ -268,6 +233,7 @@ bool StopKeeper::is_overdue() const {
 void StopKeeper::describe(protocol::ShardStatus& status) const {
   status.stop = parts_.state.stop;
   status.stop_number = stops_.number;
+  status.stop_agreed = has_agreed();
   status.decided_stop = committed_;
   if (waits_for_decider()) status.awaited_decider = plan_.decider;
 }

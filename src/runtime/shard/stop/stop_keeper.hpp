@@ -5,6 +5,9 @@
 // away first. Any other shard halts when the coordinator or the decider tells it to, and then copies what the
 // decider has committed.
 //
+// A stop takes place only once each shard that makes every tick has committed its tag. So such a shard knows
+// from its own log whether there may be a gap, and never waits for the decider otherwise.
+//
 // A stop that a federate asked for, or that the node was started with, is never given up. It is handed to the
 // node, and so is one that has taken place if nobody has had the nodes exit.
 
@@ -17,9 +20,7 @@ struct ReplicaOptions;
 
 class StopKeeper {
  public:
-  /// `started` is when the process did, and `last_sealed` when an earlier leader last logged anything.
-  StopKeeper(const LeaderParts& parts, const ReplicaOptions& options, StopLine& line, Time started,
-             Time last_sealed);
+  StopKeeper(const LeaderParts& parts, const ReplicaOptions& options, StopLine& line, bool log_is_empty);
 
   /// When the planned stop is to be made, or `forever`.
   [[nodiscard]] Time planned_for() const { return parts_.state.stop ? forever : planned_.time; }
@@ -33,8 +34,6 @@ class StopKeeper {
 
   void on_question(WorkerAddress from, const StopQuestion& question);
   void on_answer(const StopAnswer& answer);
-  /// The host stood still for that long, until now.
-  void thaw(Duration outage);
 
   /// Call before each batch is sealed.
   void await_commit();
@@ -49,21 +48,19 @@ class StopKeeper {
   [[nodiscard]] bool decides() const { return plan_.decider == parts_.spec.id; }
   [[nodiscard]] bool is_planned() const { return planned_.time <= parts_.engine.now(); }
   [[nodiscard]] bool must_be_seen_through() const;
+  [[nodiscard]] bool has_agreed() const;
   void log() { parts_.engine.note(stops_); }
   void halt_from(Tag tag);
   void hand_to_node();
 
   // The decider's.
-  void number_first_stop();
+  void number_first_stop(bool log_is_empty);
   void start(const ReplicaOptions& options);
-  void mark_as_made(bool complete);
+  void mark_as_made(protocol::Ending ending);
   void end(Time resumed);
 
   // The others'.
   void ask();
-  /// It may have missed a whole stop, so its timers wait for the decider's word.
-  void doubt(Duration outage);
-  void hold_timers();
   [[nodiscard]] bool waits_for_decider() const;
   void copy_gaps(const StopAnswer& answer);
 
@@ -71,14 +68,13 @@ class StopKeeper {
   history::Stops& stops_;
   const StopPlan& plan_;
   StopLine& line_;
-  Time started_;
   Tag planned_;
-  bool has_timers_;
+  bool may_be_over_ = false;  // The stop that an earlier leader left, until the decider has answered.
+  std::optional<std::pair<std::uint64_t, Tag>> agreed_;  // The number and tag of a committed proposal.
   protocol::DecidedStop sealed_;
   protocol::DecidedStop committed_;
   std::uint64_t least_serial_;     // An earlier answer may be older than what this shard knows.
   std::uint64_t handed_over_ = 0;  // The number of the last request that the node was told of.
-  std::optional<Time> all_timers_wait_until_;
   // Reviews are counted and not time, so a host that was frozen blames nobody.
   int unattended_ = 0;
   int unanswered_ = 0;

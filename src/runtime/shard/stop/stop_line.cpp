@@ -9,7 +9,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration shortest_retry = 20ms;
 constexpr Duration longest_retry = 250ms;
-constexpr Duration between_listens = 450ms;
 
 }  // namespace
 
@@ -28,31 +27,17 @@ void StopLine::ask() {
   ask_at_ = Duration::min();
 }
 
-void StopLine::ask(LateHalt late) {
-  if (std::tie(late.number, late.tag) > std::tie(late_.number, late_.tag)) late_ = late;
-  ask();
-}
-
 void StopLine::on_connected(WorkerAddress peer) {
   if (!awaited_ || std::ranges::count(copies_, peer) == 0) return;
   asking_since_.reset();
   ask_at_ = Duration::min();
 }
 
-Bytes StopLine::next_question(bool only_in_a_stop) {
-  const StopQuestion question{next_serial_++, is_new_, resume_at_, only_in_a_stop, late_};
-  return to_other_copy(Envelope::Kind::stop_question, decider_, question);
-}
-
 Duration StopLine::poll(Duration now) {
-  if (std::exchange(listens_, false) && !awaited_ && now >= listen_at_) {
-    listen_at_ = now + between_listens;
-    const Bytes frame = next_question(true);
-    for (const WorkerAddress copy : copies_) network_.send(copy, frame, nullptr);
-  }
   if (!awaited_) return forever;
   if (now < ask_at_) return ask_at_ - now;
-  const Bytes frame = next_question(false);
+  const StopQuestion question{next_serial_++, is_new_, resume_at_};
+  const Bytes frame = to_other_copy(Envelope::Kind::stop_question, decider_, question);
   for (const WorkerAddress copy : copies_) {
     if (asking_since_ || copy == likeliest_) network_.send(copy, frame, nullptr);
   }

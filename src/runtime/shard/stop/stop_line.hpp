@@ -10,18 +10,10 @@
 
 namespace tw::shard {
 
-/// A shard that heard of that stop only once it was past the tag, and has halted here instead.
-struct LateHalt {
-  std::uint64_t number = 0;
-  Tag tag;
-};
-
 struct StopQuestion {
   std::uint64_t serial = 0;
   bool started = false;  // The decider has yet to take note of this process.
   std::optional<Time> resume_at;
-  bool only_in_a_stop = false;  // It needs no answer otherwise.
-  LateHalt late;
 };
 
 /// The decider sends it after a commit that began later than the question, so it is never out of date.
@@ -45,10 +37,6 @@ class StopLine {
   [[nodiscard]] std::uint64_t next_serial() const { return next_serial_; }
   /// Asks until such an answer comes.
   void ask();
-  /// The same, and has the decider move its stop there.
-  void ask(LateHalt late);
-  /// Call again and again. It is answered while there is a stop, whose coordinator may not reach this worker.
-  void listen() { listens_ = true; }
   void on_connected(WorkerAddress peer);
   /// Returns how long it can wait.
   Duration poll(Duration now);
@@ -59,8 +47,6 @@ class StopLine {
   void answer(WorkerAddress to, const StopAnswer& answer);
 
  private:
-  Bytes next_question(bool only_in_a_stop);
-
   Network& network_;
   ShardId decider_ = 0;
   std::vector<WorkerAddress> copies_;
@@ -72,9 +58,6 @@ class StopLine {
   std::optional<std::uint64_t> awaited_;  // The least serial that will do.
   std::optional<Duration> asking_since_;
   Duration ask_at_ = Duration::min();
-  LateHalt late_;
-  bool listens_ = false;
-  Duration listen_at_ = Duration::min();
 };
 
 }  // namespace tw::shard

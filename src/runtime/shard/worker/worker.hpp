@@ -35,8 +35,6 @@ struct ReplicaOptions {
   std::optional<Tag> stop_at;
   /// After a stop, timers tick again from here. By default, from when the decider learns of the start.
   std::optional<Time> resume_at;
-  /// The operator's word for a stop that the decider missed. No shard ran past it.
-  std::optional<Time> stopped_at;
   /// How often a busy shard snapshots its federates, which bounds what a recovery replays.
   Duration snapshot_interval = std::chrono::seconds{1};
   /// How far past its oldest tag a shard runs when it is out of room.
