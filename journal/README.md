@@ -31,6 +31,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [The fail-safe process](fail-safe-process.md) | Who stops the devices of a node that was killed? |
 | [Arithmetic](arithmetic.md) | How do hosts with other processors compute the same bytes? |
 | [Stops](stops.md) | What ends a stop that nobody finishes, and where does a requested one fall? |
+| [Logged totals](logged-totals.md) | How do the metrics count each release once, across failovers? |
 | [Agreed stops](agreed-stops.md) | Who must agree before a pause is left out, and what if one cannot? |
 | [A node's time](node-time.md) | How does work go on when a clock steps, or was ahead? |
 | [Anchors](anchors.md) | How old is a command, if clocks were wrong or have been set since it was made? |

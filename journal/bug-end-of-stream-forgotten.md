@@ -13,4 +13,6 @@ Logging every frontier would cost a commit for each, in a shard that is otherwis
 
 **Cost.** Format 3. One record for each channel that ends, and a byte or two in each checkpoint.
 
-**Left.** A frontier that is far ahead, but finite, is still forgotten until the sender is heard again. `far-progress-forgotten` shows it, and no fix was tried.
+**Far promises.** A frontier that was far ahead, but finite, was forgotten in the same way (`far-progress-forgotten`). The record, now `FarFrontier`, has since gained a tag. It is logged for any frontier that is over 1 s past both the clock and the last logged one, and a checkpoint keeps every frontier.
+So a restart forgets at most a second of a promise's future. To log every frontier would give an idle shard an entry for each tick of each sender, while this costs nothing for senders with periods under a second, and one record a period for slower ones.
+It follows the messages that it covers in the log, since those arrive first. `Remembered.APromiseOfALongSilenceOutlivesItsSenderAndAFailover` is its test.

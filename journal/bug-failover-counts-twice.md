@@ -1,6 +1,6 @@
 # A failover counted up to a second of work twice
 
-**Found by** a model testing the guards from outside (`failover-counts-releases-twice`). 100 releases were counted as 153. It is narrowed, and still open: they are now counted as 100 or 101.
+**Found by** a model testing the guards from outside (`failover-counts-releases-twice`). 100 releases were counted as 153. The fixes below narrowed that to 100 or 101. [logged-totals.md](logged-totals.md) replaced them, and ended it.
 
 **Cause.** A new leader feeds its sinks from the last logged place, which in a shard with no sink is the last snapshot. The same pass reports releases, timeouts, tardy messages and overruns.
 So they were counted again, and the releases as late.
@@ -8,7 +8,7 @@ So they were counted again, and the releases as late.
 **Fix.** It leaves out of the counters the entries that it had heard to be committed. After a restart it has heard nothing, so it also leaves out those from before its process began.
 Reports still get every release, since they take the first, and a killed node loses its last samples.
 
-## What is left
+## What that left
 
 Followers hear of a commit with the next entry or heartbeat, within 10 or 50 ms. A leader that dies just before a commit and one that dies just after it leave the same followers, and only the second has counted it.
 So no successor can be right for both, and to tell followers sooner would only move the moment.

@@ -29,7 +29,7 @@ Each test fails with its fix taken out. Retired files, which no quota counts, ar
 
 ## The replay window
 
-`quota-cuts-window` publishes 20 MB under a quota of 8 MiB with a window of `forever`, and wants all of it accepted and readable. One of the three has to go, so no fix can pass it.
+`quota-cuts-window` publishes 20 MB under a quota of 8 MiB with a window of `forever`, and wants all of it accepted and readable. One of the three has to go, so no fix can pass it, and the manual states it as a limit.
 Refusing ingress instead would stop a shard with `forever` for good, and cap any other at one quota for each window, for the sake of readers that may not exist.
 
 But the cut was far larger than it had to be. At three quarters of the limit everything before the last round went, so a plain subscriber that was two seconds behind lost its place, even if the window was a thousandth of the log.

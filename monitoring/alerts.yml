@@ -94,12 +94,30 @@ groups:
   # Trends, in a federation that may still be healthy.
   - name: tagwarden-warnings
     rules:
+      # These totals move with the lead of their shard, so take rates only of each shard's maximum.
+      - record: shard:tagwarden_on_time_total:max
+        expr: max without (node, instance) (tagwarden_on_time_total)
+      - record: shard:tagwarden_owed_total:max
+        expr: max without (node, instance) (tagwarden_owed_total)
+      - record: shard:tagwarden_lag_seconds_count:max
+        expr: max without (node, instance) (tagwarden_lag_seconds_count)
+      - record: shard:tagwarden_lag_seconds_sum:max
+        expr: max without (node, instance) (tagwarden_lag_seconds_sum)
+      - record: shard:tagwarden_lag_seconds_bucket:max
+        expr: max without (node, instance) (tagwarden_lag_seconds_bucket)
+      - record: shard:tagwarden_timeouts_total:max
+        expr: max without (node, instance) (tagwarden_timeouts_total)
+      - record: shard:tagwarden_tardy_total:max
+        expr: max without (node, instance) (tagwarden_tardy_total)
+      - record: shard:tagwarden_overruns_total:max
+        expr: max without (node, instance) (tagwarden_overruns_total)
+
       # A shard with no leader counts nothing itself, so what its timers call for is added.
       - record: tagwarden:on_time:ratio1m
         expr: >-
-          sum by (federation, budget) (rate(tagwarden_on_time_total[1m]))
+          sum by (federation, budget) (rate(shard:tagwarden_on_time_total:max[1m]))
           / sum by (federation, budget) (
-            rate(tagwarden_owed_total[1m])
+            sum by (federation, budget) (rate(shard:tagwarden_owed_total:max[1m]))
             or max by (federation, budget, shard) (tagwarden_shard_scheduled_per_second)
               unless on (federation, shard) tagwarden_shard_leader == 1)
 
@@ -111,33 +129,33 @@ groups:
 
       - alert: TagwardenBudgetSilent
         expr: >-
-          sum by (federation, budget) (rate(tagwarden_lag_seconds_count[30s])) == 0
-          and sum by (federation, budget) (rate(tagwarden_lag_seconds_count[10m])) > 1
+          sum by (federation, budget) (rate(shard:tagwarden_lag_seconds_count:max[30s])) == 0
+          and sum by (federation, budget) (rate(shard:tagwarden_lag_seconds_count:max[10m])) > 1
         for: 10s
         labels: {severity: warning}
         annotations:
           summary: "Nothing of budget {{ $labels.budget }} is being released any more."
 
       - alert: TagwardenInputsTimingOut
-        expr: sum by (federation, class) (rate(tagwarden_timeouts_total[30s])) > 0
+        expr: sum by (federation, class) (rate(shard:tagwarden_timeouts_total:max[30s])) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.class }} keeps acting without some of its inputs."
 
       - alert: TagwardenTardyMessages
-        expr: sum by (federation, class, verdict) (rate(tagwarden_tardy_total[30s])) > 0
+        expr: sum by (federation, class, verdict) (rate(shard:tagwarden_tardy_total:max[30s])) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "Messages keep reaching {{ $labels.class }} too late: {{ $labels.verdict }}."
 
       - alert: TagwardenHoldOverruns
-        expr: sum by (federation, node, cause) (rate(tagwarden_overruns_total[30s])) > 0
+        expr: sum by (federation, shard, cause) (rate(shard:tagwarden_overruns_total:max[30s])) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} keeps holding tags past their maxwait: {{ $labels.cause }}."
+          summary: "Shard {{ $labels.shard }} keeps holding tags past their maxwait: {{ $labels.cause }}."
 
       - alert: TagwardenElectionsRecur
         expr: max by (federation, shard) (changes(tagwarden_shard_term[10m])) > 5

@@ -106,3 +106,12 @@ tests:
       - expr: round(100 * tagwarden:on_time:ratio1m)
         eval_time: 2m
         exp_samples: [{labels: '{federation="f", budget="b"}', value: 75}]
+  - name: a lead that goes away and comes home counts nothing twice
+    interval: 5s
+    input_series:
+      - {series: 'tagwarden_owed_total{instance="a", node="n", shard="0"}', values: 0+50x15 stale _x3 1000+50x4}
+      - {series: 'tagwarden_owed_total{instance="b", node="m", shard="0"}', values: _x16 800+50x3 stale}
+    promql_expr_test:
+      - expr: round(rate(shard:tagwarden_owed_total:max[1m]))
+        eval_time: 2m
+        exp_samples: [{labels: '{shard="0"}', value: 10}]

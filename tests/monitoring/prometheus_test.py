@@ -16,7 +16,6 @@ federate.guard = {{ type = "Guard", optional = ["seen"] }}
 federate.drive = {{ type = "Drive", time_limit = "1h" }}
 connect = [{{ from = "guard", to = "drive" }}]
 """
-PER_FAULT = 21  # Timeouts, and as many tardy messages.
 
 
 class PrometheusTest(Rig):
@@ -59,21 +58,11 @@ class PrometheusTest(Rig):
         self.start_prometheus()
         eventually("every node", lambda: self.value("up") == 3)
 
-        first_logged_with = {}
-
         def agrees_with_the_logs():
             incidents = json.loads(self.tagwarden("incidents", self.data, "--json"))["incidents"]
             kinds = ("timeouts", "tardy")
             logged = [sum(incident[kind] for incident in incidents) for kind in kinds]
-            counted = [self.value(f"tagwarden_{kind}_total") for kind in kinds]
-            if min(logged) > 0 and logged == counted:
-                return True
-            # A failover may count a few twice. Then the two must grow alike over a whole later fault.
-            surplus = tuple(count - log for count, log in zip(counted, logged))
-            earlier = first_logged_with.setdefault(surplus, logged)
-            failovers = self.value("max(tagwarden_shard_term)") - 1
-            return (all(0 <= extra <= failovers * PER_FAULT for extra in surplus) and failovers > 0
-                    and all(now - then >= PER_FAULT for now, then in zip(logged, earlier)))
+            return min(logged) > 0 and logged == [self.value(f"tagwarden_{kind}_total") for kind in kinds]
         eventually("the counts in the logs", agrees_with_the_logs)
         for kind in ("timeouts", "tardy"):
             self.assertGreater(self.value(f'tagwarden_{kind}_total{{class="merger"}}'), 0)

@@ -12,15 +12,13 @@ class CountedOnce : public Relay {
   CountedOnce(std::uint32_t copies, const std::string& settings)
       : Relay(file(settings), catalog_of<Counter, Adder, Recorder>(), copies) {}
 
-  /// How often each tag of the adder's has been counted.
-  std::map<Time, int> counts() {
-    const auto [shard, place] = find("adder");
-    std::map<Time, int> all;
-    for (const sim::Happenings::Release& release : happenings.releases) {
-      if (release.federate == plan().shards[shard].federates[place].id)
-        all[release.tag.time] += release.again ? 0 : 1;
+  /// Each of the adder's tags up to `end` is in the totals once, and so is each of the recorder's.
+  void expect_counted_once(Time end) {
+    ASSERT_TRUE(stop_at({end}));
+    for (const char* name : {"adder", "recorder"}) {
+      const auto [shard, place] = find(name);
+      EXPECT_EQ(happenings.counted[plan().shards[shard].federates[place].id], end / 10ms + 1) << name;
     }
-    return all;
   }
 
  private:
@@ -30,19 +28,13 @@ class CountedOnce : public Relay {
   }
 };
 
-using testing::Each;
-using testing::Pair;
-
-TEST(Counting, AFailoverRepeatsOnlyWhatItsFollowersDidNotKnowToBeCommitted) {
+TEST(Counting, AFailoverCountsEverythingOnce) {
   for (Time death = 505ms; death < 605ms; death += 7ms) {
     CountedOnce relay{3, ""};
     relay.run_until(death);
     relay.kill(relay.home_of("adder"));
     relay.run_for(2s);
-    const std::map<Time, int> counts = relay.counts();
-    ASSERT_GT(counts.rbegin()->first, 2s);
-    EXPECT_THAT(counts, Each(Pair(testing::_, testing::Ge(1))));
-    EXPECT_LE(std::ranges::count_if(counts, [](const auto& tag) { return tag.second > 1; }), 1);
+    relay.expect_counted_once(3s);
   }
 }
 
@@ -57,9 +49,7 @@ TEST(Counting, AHandoverCountsEverythingOnce) {
       relay.run_for(700ms);
       ASSERT_EQ(relay.leader_of(relay.find("adder").shard) != relay.home_of("adder"), drained);
     }
-    const std::map<Time, int> counts = relay.counts();
-    ASSERT_GT(counts.rbegin()->first, 1800ms);
-    ASSERT_THAT(counts, Each(Pair(testing::_, 1))) << at.count();
+    relay.expect_counted_once(2s);
   }
 }
 
@@ -71,9 +61,7 @@ TEST(Counting, ARestartRepeatsNothing) {
     relay.run_for(100ms);
     relay.start(1);
     relay.run_for(2s);
-    const std::map<Time, int> counts = relay.counts();
-    ASSERT_GT(counts.rbegin()->first, 2s);
-    EXPECT_THAT(counts, Each(Pair(testing::_, 1)));
+    relay.expect_counted_once(3s);
   }
 }
 

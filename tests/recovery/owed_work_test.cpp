@@ -139,7 +139,9 @@ TEST(OwedWork, ASinkTwoHopsFromItsTimerOwesEachTickBeforeItHasLearnedThePace) {
   const Placement recorder = relay.find("recorder");
   health::Tally tally{legend, relay.plan().shards[recorder.shard]};
   std::uint64_t missed = 0;
-  const auto count = [&](std::uint32_t /*budget*/, std::uint64_t more) { missed += more; };
+  const auto count = [&](std::uint32_t /*federate*/, std::uint64_t more, Time /*through*/) {
+    missed += more;
+  };
   tally.review(0s, {}, count);
   tally.review(5100ms, std::array{Owing{recorder.federate, Obstacle::input, 0s}}, count);
   EXPECT_EQ(missed, 501U);

@@ -17,6 +17,16 @@ struct Retiring : Federate {
   }
 };
 
+struct Hourly : Federate {
+  struct State {};
+  Timer tick{this, "tick", {.offset = 500ms, .period = 1h}};
+  Output<std::uint64_t> count{this, "count"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(tick).writes(count).run([](Writer<std::uint64_t> out) { out.set(1); });
+  }
+};
+
 struct Reader : Federate {
   struct State {};
   Timer tick{this, "tick", {.period = 10ms}};
@@ -28,14 +38,13 @@ struct Reader : Federate {
   }
 };
 
-TEST(Remembered, AnEndOfStreamOutlivesItsSenderAndAFailover) {
+void expect_the_reader_to_outlive(const std::string& sender) {
   for (const Duration between_rounds : {Duration{100ms}, Duration{1h}}) {
-    sim::Cluster cluster{R"(
-federate.retiring = { type = "Retiring", pin = 3, copies = 1 }
+    sim::Cluster cluster{"federate.retiring = { type = '" + sender + R"(', pin = 3, copies = 1 }
 federate.reader = { type = "Reader", pin = 0, complete = true }
 connect = [{ from = "retiring", to = "reader" }]
 )",
-                         catalog_of<Retiring, Reader>(), 6, 3};
+                         catalog_of<Retiring, Hourly, Reader>(), 6, 3};
     const ShardId shard = cluster.find("reader").shard;
     ASSERT_EQ(std::ranges::count(cluster.plan().shards[shard].copies, 3U, &WorkerAddress::node), 0);
     cluster.options.snapshot_interval = between_rounds;
@@ -50,6 +59,12 @@ connect = [{ from = "retiring", to = "reader" }]
     const auto status = std::get<protocol::ShardStatus>(cluster.ask(shard, protocol::GetStatus{}).value());
     EXPECT_GT(status.furthest.time, 5s);
   }
+}
+
+TEST(Remembered, AnEndOfStreamOutlivesItsSenderAndAFailover) { expect_the_reader_to_outlive("Retiring"); }
+
+TEST(Remembered, APromiseOfALongSilenceOutlivesItsSenderAndAFailover) {
+  expect_the_reader_to_outlive("Hourly");
 }
 
 TEST(Remembered, AReleaseLiftsTheBarOfACopyThatTakesOverMuchLater) {

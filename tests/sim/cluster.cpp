@@ -26,17 +26,30 @@ class Cluster::Witness final : public shard::Observer {
  public:
   Witness(Cluster& cluster, NodeId node) : cluster_(cluster), node_(node) {}
 
-  void overran(const ShardSpec& shard, const history::Overrun& overrun) override {
+  void overran(const ShardSpec& shard, const history::Overrun& overrun, shard::Totals& /*totals*/) override {
     ++cluster_.happenings.overruns[shard.federates[overrun.federate].id];
   }
   Time release_time() override { return cluster_.now(); }
-  void released(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at) override {
+  void released(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at,
+                shard::Totals& totals) override {
     cluster_.happenings.releases.push_back({at, shard.federates[federate].id, tag});
+    ++totals.change(federate);
   }
-  void released_again(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at) override {
-    cluster_.happenings.releases.push_back({at, shard.federates[federate].id, tag, true});
+  void timed_out(const ShardSpec& /*shard*/, const history::Timeout& timeout,
+                 shard::Totals& totals) override {
+    ++totals.change(timeout.federate);
   }
-  void reviewed(const ShardSpec& shard, Time /*now*/, std::span<const protocol::Owing> behind) override {
+  void tardy(const ShardSpec& /*shard*/, const history::Tardy& tardy, shard::Totals& totals) override {
+    ++totals.change(tardy.federate);
+  }
+  void counted(const ShardSpec& shard, std::span<const history::Total> totals) override {
+    for (const auto& [federate, value] : totals) {
+      std::uint64_t& highest = cluster_.happenings.counted[shard.federates[federate].id];
+      highest = std::max(highest, value);
+    }
+  }
+  void reviewed(const ShardSpec& shard, Time /*now*/, std::span<const protocol::Owing> behind,
+                shard::Totals& /*totals*/) override {
     cluster_.happenings.behind[shard.id].assign(behind.begin(), behind.end());
   }
   void serving(const ShardSpec& shard, bool serving) override {

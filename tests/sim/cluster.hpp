@@ -30,7 +30,6 @@ struct Happenings {
     Time time{};
     FederateId federate = 0;
     Tag tag;
-    bool again = false;  // The metrics leave it out.
   };
 
   struct Alarm {
@@ -47,6 +46,8 @@ struct Happenings {
   std::vector<Release> releases;
   std::map<ShardId, std::vector<protocol::Owing>> behind;  // At each shard's last full status.
   std::map<FederateId, std::size_t> overruns;
+  /// The highest committed total of releases, timeouts and tardy messages that any leader has told of.
+  std::map<FederateId, std::uint64_t> counted;
 };
 
 /// From the text of a federation file.

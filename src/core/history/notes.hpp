@@ -99,9 +99,12 @@ struct EndOfStream {
   std::uint32_t federate = 0;
 };
 
-/// A channel from another shard is silent for good. Its sender may never be there to say so again.
-struct EndOfImport {
+/// A channel from another shard has nothing more before `tag`. Its sender may never be there to say so again.
+struct FarFrontier {
+  static constexpr std::size_t format_3_fields = 1;
+
   std::uint32_t channel = 0;
+  Tag tag = Tag::never();
 };
 
 /// A client promised that its ingress port has nothing more before `tag`.
@@ -386,6 +389,12 @@ struct SinkPlaces {
   std::vector<SinkPlace> behind;  // By sink.
 };
 
+/// One of the counts behind the shard's metrics. See metrics/numbering.hpp.
+struct Total {
+  std::uint32_t number = 0;
+  std::uint64_t value = 0;
+};
+
 /// The shard's own tables. It opens a round of snapshots.
 struct Checkpoint {
   std::vector<LinkPosition> inbound;
@@ -406,7 +415,7 @@ struct Checkpoint {
   bool stop_requested = false;
   Stops stops;
   std::vector<Cursor> acknowledged;  // None has a message between this and its place. Empty: at their places.
-  std::vector<std::uint32_t> ended_imports;
+  std::vector<std::uint32_t> ended_imports;  // Only format 3 has any.
   bool sessions_listed = false;  // No leader of format 1 or 2 has run since the beginning or the last change.
   SinkPlaces sink_places;
   std::vector<Lead> leads;         // Only in format 3.
@@ -415,6 +424,8 @@ struct Checkpoint {
   std::vector<SavedId> known_ids;
   std::vector<Anchor> anchors;           // By link, and then by number.
   std::vector<AnchorMark> anchor_marks;  // For the channels that feed sinks.
+  std::vector<Tag> frontiers;            // For each channel from another shard. Or empty.
+  std::vector<Total> totals;             // Of what the sinks have been through.
 
   static constexpr std::size_t format_1_fields = 13;
   static constexpr std::size_t format_2_fields = 16;
@@ -435,9 +446,11 @@ struct RoundDone {
 
 struct SinksDone {
   Index index = 0;
-  SinkPlaces places;  // If they say more than `index`.
+  SinkPlaces places;          // If they say more than `index`.
+  std::vector<Total> totals;  // Those that have changed up to there.
 
   static constexpr std::size_t format_2_fields = 1;
+  static constexpr std::size_t format_3_fields = 2;
 };
 
 /// This code makes the federate's steps from here on. It loads the state that the code before it saves.
@@ -484,6 +497,6 @@ using Note =
     std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress, Ceiling, Skip,
                  StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session, SubscriberPosition,
                  Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage, Stall, Overtaken, Lease,
-                 Holding, NewCode, Remake, Stops, EndOfImport, Lead, Saved, Anchor, Claim>;
+                 Holding, NewCode, Remake, Stops, FarFrontier, Lead, Saved, Anchor, Claim>;
 
 }  // namespace tw::history

@@ -16,6 +16,8 @@ constexpr int most_draining_sweeps = 8;
 /// How far ahead the ceiling is logged: fewer commits when idle, against a later first stamp after a
 /// failover.
 constexpr Duration ceiling_lead = 50ms;
+/// A frontier that is further ahead than this is logged, since its sender may not be there to repeat it.
+constexpr Duration forgettable_promise = 1s;
 /// While the clock is behind a port's floor, its messages must not use up their readers' microsteps.
 constexpr std::uint32_t most_stamps_at_one_time = 100;
 
@@ -52,7 +54,8 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
     }
     if (member.type->kind != abi::Kind::ingress) is_due(federate, member.next_event());
   }
-  for (const Channel channel : state.ended_imports) frontiers_.advance(channel, Tag::never());
+  for (Channel channel = state.first_import(); const Tag frontier : state.logged_frontiers)
+    frontiers_.advance(channel++, frontier);
   // With no alarm set, the first sweep would let every tick of the outage through at once. But it never
   // goes behind the last leader's, or one federate's backlog would hold up all the others.
   horizon_ = std::min(now, std::max(wakes_.next(), furthest_.time));
@@ -239,9 +242,10 @@ void Engine::arrive(Channel channel, Tag tag, ByteView payload) {
 }
 
 void Engine::hear_frontier(Channel channel, Tag frontier) {
-  if (frontier == Tag::never() && state_.channels[channel].frontier != frontier) [[unlikely]] {
-    note(history::EndOfImport{channel});
-    state_.ended_imports.push_back(channel);
+  if (frontier.time > now() + forgettable_promise) [[unlikely]] {
+    Tag& logged = state_.logged_frontier(channel);
+    if (frontier.time > later_by(logged.time, forgettable_promise))
+      note(history::FarFrontier{channel, logged = frontier});
   }
   frontiers_.advance(channel, frontier);
 }

@@ -46,9 +46,8 @@ class Replay {
   void operator()(const history::Ceiling& ceiling) { state_.ceiling = ceiling.time; }
   void operator()(const history::StopAt& stop) { state_.set_stop(stop); }
   void operator()(const history::Gap& gap) { state_.add_gap(gap); }
-  void operator()(const history::EndOfImport& end) {
-    channel_at(end.channel);
-    state_.ended_imports.push_back(end.channel);
+  void operator()(const history::FarFrontier& far) {
+    if (channel_at(far.channel).writer == none) state_.logged_frontier(far.channel) = far.tag;
   }
   void operator()(const history::Quarantine& note) { state_.quarantine(note); }
   void operator()(const history::Release& release) {

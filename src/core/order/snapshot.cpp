@@ -143,8 +143,9 @@ void save_tables(const State& state, history::Checkpoint& checkpoint) {
   checkpoint.stop_made = state.stop_made;
   checkpoint.stop_requested = state.stop_requested;
   checkpoint.gaps = state.gaps;
-  checkpoint.ended_imports = state.ended_imports;
   if (state.spec.runs_python()) checkpoint.state_facts = state.state_facts;
+  for (const ChannelState& channel : std::span{state.channels}.subspan(state.first_import()))
+    checkpoint.frontiers.push_back(channel.frontier);
   for (const auto& [federate, note] : state.quarantined) checkpoint.quarantined.push_back(note);
   if (state.spec.loops.empty()) return;
   for (const ChannelState& channel : state.channels) {
@@ -156,9 +157,11 @@ void restore_tables(State& state, const history::Checkpoint& checkpoint) {
   state.anchors.restore(checkpoint);
   for (const history::Gap& gap : checkpoint.gaps) state.add_gap(gap);
   state.ceiling = checkpoint.ceiling;
-  state.ended_imports = checkpoint.ended_imports;
   state.state_facts = checkpoint.state_facts;
   state.state_facts.resize(state.spec.types.size());
+  if (checkpoint.frontiers.size() == state.logged_frontiers.size())
+    state.logged_frontiers = checkpoint.frontiers;
+  for (const Channel channel : checkpoint.ended_imports) state.logged_frontier(channel) = Tag::never();
   state.stop = checkpoint.stop;
   state.stop_made = checkpoint.stop_made;
   state.stop_requested = checkpoint.stop_requested;

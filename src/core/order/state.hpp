@@ -101,6 +101,8 @@ class State {
 
   /// Moves a timer to its first tick at or after `until` that is in no gap.
   void advance_timer(Timer& timer, Time until) const;
+  [[nodiscard]] Channel first_import() const { return channels.size() - logged_frontiers.size(); }
+  Tag& logged_frontier(Channel channel) { return logged_frontiers.at(channel - first_import()); }
   void set_stop(const history::StopAt& note);
   void add_gap(const history::Gap& gap);
   void end_stream(Member& member);
@@ -124,7 +126,8 @@ class State {
   Time stop_made = forever;  // These two are as in history::StopAt.
   bool stop_requested = false;
   std::vector<history::Gap> gaps;
-  std::vector<Channel> ended_imports;
+  /// For each channel from another shard, the last frontier that the log holds.
+  std::vector<Tag> logged_frontiers = std::vector<Tag>(spec.all_channels() - spec.own_channels());
   std::map<std::uint32_t, history::Quarantine> quarantined;
   std::map<std::uint32_t, history::Quarantine> broken;
   CodeStore* const codes;

@@ -15,13 +15,9 @@ Time Witness::release_time() {
   return clock_.unskewed() + (clock_.is_skewed() ? Duration{} : around_.clock.correction());
 }
 
-void Witness::released(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at) {
-  recorder_.released(shard, federate, tag.time, at - tag.time);
-  record_release({shard.id, federate, tag.time, at});
-}
-
-/// A counter would count it twice, but a report takes the first sample that is left.
-void Witness::released_again(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at) {
+void Witness::released(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at,
+                       shard::Totals& totals) {
+  recorder_.released(shard, federate, tag.time, at - tag.time, totals);
   record_release({shard.id, federate, tag.time, at});
 }
 
@@ -35,21 +31,9 @@ void Witness::record_release(const history::ReleaseSample& sample) {
   }
 }
 
-void Witness::timed_out(const ShardSpec& shard, const history::Timeout& timeout) {
-  ++recorder_.of_class(shard, timeout.federate).timeouts;
-}
-
-void Witness::tardy(const ShardSpec& shard, const history::Tardy& tardy) {
-  ++recorder_.of_class(shard, tardy.federate).tardy.at(static_cast<std::size_t>(tardy.verdict));
-}
-
-void Witness::overran(const ShardSpec& shard, const history::Overrun& overrun) {
-  ++recorder_.of_class(shard, overrun.federate).overruns.at(static_cast<std::size_t>(overrun.cause));
-}
-
 void Witness::serving(const ShardSpec& shard, bool serving) {
   spdlog::info("{} shard {}", serving ? "leads" : "no longer leads", shard.id);
-  if (serving) recorder_.began_to_serve(shard);
+  recorder_.set_serving(shard, serving);
   around_.overseer.shard_serving(shard.id, serving);
 }
 

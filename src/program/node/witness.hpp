@@ -22,13 +22,23 @@ class Witness final : public shard::Observer {
   [[nodiscard]] const metrics::Recorder& recorder() const { return recorder_; }
 
   [[nodiscard]] Time release_time() override;
-  void released(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at) override;
-  void released_again(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at) override;
-  void timed_out(const ShardSpec& shard, const history::Timeout& timeout) override;
-  void tardy(const ShardSpec& shard, const history::Tardy& tardy) override;
-  void overran(const ShardSpec& shard, const history::Overrun& overrun) override;
-  void reviewed(const ShardSpec& shard, Time now, std::span<const protocol::Owing> behind) override {
-    recorder_.reviewed(shard, now, behind);
+  void released(const ShardSpec& shard, std::uint32_t federate, Tag tag, Time at,
+                shard::Totals& totals) override;
+  void timed_out(const ShardSpec& shard, const history::Timeout& timeout, shard::Totals& totals) override {
+    recorder_.count(shard, timeout, totals);
+  }
+  void tardy(const ShardSpec& shard, const history::Tardy& tardy, shard::Totals& totals) override {
+    recorder_.count(shard, tardy, totals);
+  }
+  void overran(const ShardSpec& shard, const history::Overrun& overrun, shard::Totals& totals) override {
+    recorder_.count(shard, overrun, totals);
+  }
+  void reviewed(const ShardSpec& shard, Time now, std::span<const protocol::Owing> behind,
+                shard::Totals& totals) override {
+    recorder_.reviewed(shard, now, behind, totals);
+  }
+  void counted(const ShardSpec& shard, std::span<const history::Total> totals) override {
+    recorder_.commit(shard, totals);
   }
   void serving(const ShardSpec& shard, bool serving) override;
   void stop_requested(const ShardSpec& shard, std::uint32_t federate) override;

@@ -1,6 +1,6 @@
 #pragma once
 
-// What a node has counted since its process started, in the shards that it has led.
+// What a shard's leaders have counted, from its beginning or the last change.
 
 #include <array>
 #include <vector>
@@ -35,10 +35,15 @@ struct ClassCounts {
   std::array<std::uint64_t, overrun_cause_count> overruns{};
 };
 
-/// Only for what has a copy on the node. Both are in order of id.
+/// Both are in order of id.
 struct Counts {
   std::vector<BudgetCounts> budgets;
   std::vector<ClassCounts> classes;
+};
+
+struct ShardCounts {
+  ShardId shard = 0;
+  Counts counts;
 };
 
 }  // namespace tw::protocol

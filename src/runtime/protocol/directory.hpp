@@ -174,7 +174,7 @@ struct IncidentNews {
 
 struct Reading {
   NodeStatus status;
-  Counts counts;
+  std::vector<ShardCounts> counts;  // Of the shards that it leads.
   std::uint64_t sent_bytes = 0;
   std::vector<IncidentNews> incidents;
 };

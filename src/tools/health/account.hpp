@@ -33,6 +33,8 @@ class Account {
   [[nodiscard]] Time first_owed(const protocol::Owing& owing, Time now) const;
   /// Gives up on the work from `first` on that is past the budget. Returns how much of that is news.
   std::uint64_t write_off(Time first, Time now);
+  void recall_write_off(Time through) { written_off_ = std::max(written_off_, through); }
+  [[nodiscard]] Time written_off() const { return written_off_; }
 
   [[nodiscard]] Duration within() const { return within_; }
   /// Nothing of its work has been on time since then. `forever` if its last was.

@@ -78,7 +78,7 @@ std::optional<Duration> Tally::charge(const Owing& owing, Time now, const OnMiss
   const std::uint64_t missed = debtor.account.write_off(uncounted, now);
   ++book.overdue;
   count(debtor, {missed, 0});
-  on_missed(book.budget, missed);
+  if (missed > 0) on_missed(owing.federate, missed, debtor.account.written_off());
   return deadline + grace < now ? std::optional{now - first} : std::nullopt;
 }
 

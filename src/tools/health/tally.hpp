@@ -15,7 +15,7 @@ namespace tw::health {
 /// `Duration now` is monotonic.
 class Tally {
  public:
-  using OnMissed = std::function<void(std::uint32_t budget, std::uint64_t count)>;
+  using OnMissed = std::function<void(std::uint32_t federate, std::uint64_t count, Time through)>;
 
   /// Both outlive this.
   Tally(const Legend& legend, const ShardSpec& shard);
@@ -23,12 +23,18 @@ class Tally {
   /// The copy begins to serve as leader. What it knew as an earlier leader no longer holds.
   void begin();
 
-  /// The federate has a budget. Returns false if that work was already counted as missed.
-  bool released(std::uint32_t federate, Time tag, Duration lag) {
+  /// The federate has a budget. Returns what that adds, which is nothing if it was already counted as missed.
+  Work released(std::uint32_t federate, Time tag, Duration lag) {
     Debtor& debtor = debtors_[debtor_of_[federate]];
-    const bool fresh = debtor.account.release(tag, lag);
-    if (fresh) count(debtor, {1, lag <= debtor.account.within() ? 1U : 0U});
-    return fresh;
+    if (!debtor.account.release(tag, lag)) return {};
+    const Work work{1, lag <= debtor.account.within() ? 1U : 0U};
+    count(debtor, work);
+    return work;
+  }
+
+  /// The federate's work through that time has been counted as missed.
+  void recall_write_off(std::uint32_t federate, Time through) {
+    if (debtor_of_[federate] != none) debtors_[debtor_of_[federate]].account.recall_write_off(through);
   }
 
   /// Takes a leader's list of who is behind, about once a second.

@@ -22,7 +22,9 @@ class TallyTest : public testing::Test {
   TallyTest() { review(0s); }
 
   void review(Time now, const std::vector<Owing>& behind = {}) {
-    tally_.review(now, behind, [this](std::uint32_t /*budget*/, std::uint64_t count) { owed_ += count; });
+    tally_.review(now, behind, [this](std::uint32_t /*federate*/, std::uint64_t count, Time /*through*/) {
+      owed_ += count;
+    });
     status_ = {.role = "leader", .serving = true};
     tally_.describe(status_, 0, now);
   }
@@ -30,7 +32,7 @@ class TallyTest : public testing::Test {
   /// Releases each tick of 10 ms in that span, with a review after each whole second.
   void release(std::uint32_t federate, Time from, Time until, const std::function<Duration(Time)>& lag) {
     for (Time tag = from; tag < until; tag += 10ms) {
-      owed_ += tally_.released(federate, tag, lag(tag)) ? 1 : 0;
+      owed_ += tally_.released(federate, tag, lag(tag)).owed;
       if (tag % 1s == 990ms) review(tag + 10ms);
     }
   }
@@ -68,7 +70,7 @@ TEST_F(TallyTest, WorkThatIsNotReleasedIsMissedOnce) {
   EXPECT_EQ(status_.standing.budgets.at(0).on_time, 100U);
   EXPECT_THAT(troubles(), ElementsAre("OVERDUE: timed is 3s behind, although it waits for no input"));
 
-  for (Time tag = 1s; tag < 4s; tag += 10ms) owed_ += tally_.released(timed, tag, 4s - tag) ? 1 : 0;
+  for (Time tag = 1s; tag < 4s; tag += 10ms) owed_ += tally_.released(timed, tag, 4s - tag).owed;
   release(timed, 4s, 5s, prompt);
   EXPECT_EQ(owed_, 500U);
   EXPECT_EQ(status_.standing.budgets.at(0).on_time, 203U);

@@ -27,6 +27,8 @@ void combine(Counts& left, const Counts& right, Operation operation) {
 
 void add(Counts& sum, const Counts& more) { combine(sum, more, std::plus{}); }
 
+void keep_greater(Counts& kept, const Counts& other) { combine(kept, other, std::ranges::max); }
+
 void subtract(Counts& later, const Counts& earlier) { combine(later, earlier, std::minus{}); }
 
 std::optional<Duration> quantile(const BudgetCounts& counts, double share) {

@@ -27,7 +27,9 @@ Row& row(std::vector<Row>& rows, std::uint32_t id) {
 }
 
 void add(Counts& sum, const Counts& more);
-/// `earlier` is of the same process.
+/// Of two readings of one shard.
+void keep_greater(Counts& kept, const Counts& other);
+/// `earlier` is of the same shard.
 void subtract(Counts& later, const Counts& earlier);
 
 /// The lag that this share of the releases kept within, interpolated in its bucket. None without releases.

@@ -46,9 +46,9 @@ class Exposition {
   std::map<std::string_view, prometheus::MetricFamily> families_;
 };
 
-void expose(Exposition& out, const Legend::NamedBudget& budget, const BudgetCounts& counts) {
-  const Labels labels{{"budget", budget.name}};
-  out.gauge("budget_seconds", "The budget's limit.", labels, in_seconds(budget.within));
+void expose(Exposition& out, const std::string& shard, const std::string& budget,
+            const BudgetCounts& counts) {
+  const Labels labels{{"shard", shard}, {"budget", budget}};
   out.counter("owed_total", "Work that was released, or is past its budget and is not.", labels, counts.owed);
   out.counter("on_time_total", "Releases within their budget.", labels, counts.on_time);
   auto& histogram =
@@ -63,18 +63,18 @@ void expose(Exposition& out, const Legend::NamedBudget& budget, const BudgetCoun
   }
 }
 
-void expose(Exposition& out, const std::string& name, const ClassCounts& counts) {
-  out.counter("timeouts_total", "Inputs that the class stopped waiting for.", {{"class", name}},
-              counts.timeouts);
+void expose(Exposition& out, const std::string& shard, const std::string& name, const ClassCounts& counts) {
+  out.counter("timeouts_total", "Inputs that the class stopped waiting for.",
+              {{"shard", shard}, {"class", name}}, counts.timeouts);
   for (std::size_t verdict = 0; verdict < counts.tardy.size(); ++verdict) {
     const std::string text{skew::to_text(static_cast<history::Verdict>(verdict))};
     out.counter("tardy_total", "Messages that reached the class too late.",
-                {{"class", name}, {"verdict", text}}, counts.tardy.at(verdict));
+                {{"shard", shard}, {"class", name}, {"verdict", text}}, counts.tardy.at(verdict));
   }
   for (std::size_t cause = 0; cause < counts.overruns.size(); ++cause) {
     const std::string text{audit::to_text(static_cast<history::OverrunCause>(cause))};
     out.counter("overruns_total", "Tags held over 5 ms past their maxwait.",
-                {{"class", name}, {"cause", text}}, counts.overruns.at(cause));
+                {{"shard", shard}, {"class", name}, {"cause", text}}, counts.overruns.at(cause));
   }
 }
 
@@ -125,8 +125,8 @@ void expose(Exposition& out, const NodeFacts& node, const Legend& legend, const 
 void expose_quarantines(Exposition& out, const Legend& legend, const std::vector<ShardSpec>& shards,
                         const Figures& figures) {
   std::map<std::uint32_t, std::size_t> by_class;
-  for (const ClassCounts& counts : figures.counts.classes) by_class[counts.id] = 0;
   for (const ShardSpec& spec : shards) {
+    for (const FederateSpec& federate : spec.federates) by_class.try_emplace(legend.class_of(spec, federate));
     if (!figures.copies.contains(spec.id)) continue;
     for (const history::Quarantine& quarantine : figures.copies.at(spec.id).quarantined)
       ++by_class[legend.class_of(spec, spec.federates.at(quarantine.federate))];
@@ -174,8 +174,18 @@ void expose(Exposition& out, const shard::Counters& traffic) {
 std::string exposition(const NodeFacts& node, const Legend& legend, const std::vector<ShardSpec>& shards,
                        const Figures& figures) {
   Exposition out{node};
-  for (const BudgetCounts& counts : figures.counts.budgets) expose(out, legend.budgets.at(counts.id), counts);
-  for (const ClassCounts& counts : figures.counts.classes) expose(out, legend.classes.at(counts.id), counts);
+  std::map<std::string, Duration> limits;
+  for (const auto& [shard, counts] : figures.counts) {
+    for (const BudgetCounts& each : counts.budgets) {
+      const Legend::NamedBudget& budget = legend.budgets.at(each.id);
+      limits[budget.name] = budget.within;
+      expose(out, std::to_string(shard), budget.name, each);
+    }
+    for (const ClassCounts& each : counts.classes)
+      expose(out, std::to_string(shard), legend.classes.at(each.id), each);
+  }
+  for (const auto& [budget, within] : limits)
+    out.gauge("budget_seconds", "The budget's limit.", {{"budget", budget}}, in_seconds(within));
   for (const ShardSpec& spec : shards) expose(out, node, legend, spec, figures);
   expose(out, health::judge_own(node.id, shards, figures.copies));
   expose_quarantines(out, legend, shards, figures);

@@ -3,22 +3,38 @@
 namespace tw::metrics {
 
 void Recorder::add(const ShardSpec& shard) {
-  std::vector<Row>& rows = shards_.emplace(shard.id, Shard{{legend_, shard}}).first->second.rows;
-  for (const FederateSpec& federate : shard.federates) {
-    rows.push_back({federate.budget, legend_.class_of(shard, federate)});
-    // A series that exists from the start shows its first rise.
-    row(counts_.classes, rows.back().federate_class);
-    if (federate.budget != none) row(counts_.budgets, federate.budget);
-  }
-  budget_rows_.resize(legend_.budgets.size());
-  for (std::uint32_t place = 0; place < counts_.budgets.size(); ++place)
-    budget_rows_[counts_.budgets[place].id] = place;
+  shards_.emplace(shard.id, Shard{{legend_, shard}, {legend_, shard}});
 }
 
-void Recorder::reviewed(const ShardSpec& shard, Time now, std::span<const protocol::Owing> behind) {
-  shards_.at(shard.id).tally.review(now, behind, [this](std::uint32_t budget, std::uint64_t missed) {
-    counts_.budgets[budget_rows_[budget]].owed += missed;
+void Recorder::Shard::recall_write_off(std::uint32_t federate) {
+  tally.recall_write_off(federate, Time{committed[numbering.written_off(federate)]} - Duration{1});
+}
+
+void Recorder::set_serving(const ShardSpec& shard, bool serving) {
+  Shard& kept = shards_.at(shard.id);
+  kept.serving = serving;
+  if (!serving) return;
+  kept.tally.begin();
+  for (std::uint32_t federate = 0; federate < shard.federates.size(); ++federate)
+    kept.recall_write_off(federate);
+}
+
+void Recorder::reviewed(const ShardSpec& shard, Time now, std::span<const protocol::Owing> behind,
+                        shard::Totals& totals) {
+  Shard& kept = shards_.at(shard.id);
+  kept.tally.review(now, behind, [&](std::uint32_t federate, std::uint64_t missed, Time through) {
+    totals.change(kept.numbering.budget_of(federate) + Numbering::owed) += missed;
+    totals.change(kept.numbering.written_off(federate)) = through.count() + 1;
   });
+}
+
+void Recorder::commit(const ShardSpec& shard, std::span<const history::Total> totals) {
+  Shard& kept = shards_.at(shard.id);
+  for (const auto& [number, value] : totals) {
+    kept.committed.at(number) = value;
+    if (number >= kept.numbering.written_off(0))
+      kept.recall_write_off(number - kept.numbering.written_off(0));
+  }
 }
 
 protocol::ShardStatus Recorder::complete(ShardId shard, protocol::ShardStatus status, Duration now) {
@@ -34,18 +50,21 @@ void Recorder::publish(Duration now, const shard::Counters& traffic,
     next_census_ = now + std::chrono::seconds{1};
     for (const auto& [shard, kept] : shards_) published_.copies[shard] = status_of(shard);
   }
-  published_.counts = counts_;
+  published_.counts.clear();
+  for (const auto& [shard, kept] : shards_) {
+    if (kept.serving) published_.counts.push_back({shard, kept.numbering.read(kept.committed)});
+  }
   published_.traffic = traffic;
   published_at_ = now;
 }
 
 void Recorder::add_to(Figures& figures, Duration now) const {
   const std::lock_guard lock{mutex_};
-  metrics::add(figures.counts, published_.counts);
   figures.traffic += published_.traffic;
   figures.silence = std::max(figures.silence, now - published_at_);
-  if (now - published_at_ < patience)
-    figures.copies.insert(published_.copies.begin(), published_.copies.end());
+  if (now - published_at_ >= patience) return;
+  figures.counts.insert(figures.counts.end(), published_.counts.begin(), published_.counts.end());
+  figures.copies.insert(published_.copies.begin(), published_.copies.end());
 }
 
 }  // namespace tw::metrics

@@ -1,12 +1,13 @@
 #pragma once
 
+#include <bit>
 #include <functional>
 #include <map>
 #include <mutex>
 
 #include "base/units.hpp"
 #include "health/tally.hpp"
-#include "metrics/counts.hpp"
+#include "metrics/numbering.hpp"
 #include "model/legend.hpp"
 #include "protocol/client_messages.hpp"
 #include "shard/worker/environment.hpp"
@@ -15,7 +16,7 @@ namespace tw::metrics {
 
 /// A node's figures, as its workers last published them.
 struct Figures {
-  Counts counts;
+  std::vector<protocol::ShardCounts> counts;  // Of the shards that it leads.
   shard::Counters traffic;
   std::map<ShardId, protocol::ShardStatus> copies;  // It leaves out those of a worker that has gone silent.
   Duration silence{};                               // The longest since any worker published.
@@ -35,24 +36,37 @@ class Recorder {
   /// Before anything is counted. `shard` outlives this.
   void add(const ShardSpec& shard);
 
-  void began_to_serve(const ShardSpec& shard) { shards_.at(shard.id).tally.begin(); }
-  void released(const ShardSpec& shard, std::uint32_t federate, Time tag, Duration lag) {
+  void set_serving(const ShardSpec& shard, bool serving);
+  void released(const ShardSpec& shard, std::uint32_t federate, Time tag, Duration lag,
+                shard::Totals& totals) {
     Shard& kept = shards_.find(shard.id)->second;
-    const std::uint32_t budget = kept.rows[federate].budget;
-    BudgetCounts& counts = counts_.budgets[budget_rows_[budget]];
-    ++counts.lags.at(std::ranges::lower_bound(protocol::lag_bounds, lag) - protocol::lag_bounds.begin());
-    counts.lag_seconds += in_seconds(std::max(lag, Duration{}));
-    if (!kept.tally.released(federate, tag, lag)) return;
-    ++counts.owed;
-    counts.on_time += lag <= legend_.budgets[budget].within ? 1 : 0;
+    const std::uint32_t row = kept.numbering.budget_of(federate);
+    ++totals.change(row + Numbering::lags +
+                    (std::ranges::lower_bound(protocol::lag_bounds, lag) - protocol::lag_bounds.begin()));
+    std::uint64_t& sum = totals.change(row + Numbering::lag_seconds);
+    sum = std::bit_cast<std::uint64_t>(std::bit_cast<double>(sum) + in_seconds(std::max(lag, Duration{})));
+    const health::Work work = kept.tally.released(federate, tag, lag);
+    totals.change(row + Numbering::owed) += work.owed;
+    totals.change(row + Numbering::on_time) += work.on_time;
   }
   /// Counts the work that is past its budget, and not released, as missed.
-  void reviewed(const ShardSpec& shard, Time now, std::span<const protocol::Owing> behind);
+  void reviewed(const ShardSpec& shard, Time now, std::span<const protocol::Owing> behind,
+                shard::Totals& totals);
+  void count(const ShardSpec& shard, const history::Timeout& timeout, shard::Totals& totals) const {
+    ++totals.change(class_of(shard, timeout.federate) + Numbering::timeouts);
+  }
+  void count(const ShardSpec& shard, const history::Tardy& tardy, shard::Totals& totals) const {
+    ++totals.change(class_of(shard, tardy.federate) + Numbering::tardy +
+                    static_cast<std::uint32_t>(tardy.verdict));
+  }
+  void count(const ShardSpec& shard, const history::Overrun& overrun, shard::Totals& totals) const {
+    ++totals.change(class_of(shard, overrun.federate) + Numbering::overruns +
+                    static_cast<std::uint32_t>(overrun.cause));
+  }
+  /// Only these are published.
+  void commit(const ShardSpec& shard, std::span<const history::Total> totals);
   /// Adds the copy's standing.
   protocol::ShardStatus complete(ShardId shard, protocol::ShardStatus status, Duration now);
-  ClassCounts& of_class(const ShardSpec& shard, std::uint32_t federate) {
-    return row(counts_.classes, shards_.find(shard.id)->second.rows[federate].federate_class);
-  }
 
   /// It asks for statuses only once a second, since each costs a pass over the shard's federates.
   void publish(Duration now, const shard::Counters& traffic,
@@ -62,21 +76,23 @@ class Recorder {
   void add_to(Figures& figures, Duration now) const;
 
  private:
-  struct Row {
-    std::uint32_t budget = none;
-    std::uint32_t federate_class = 0;
-  };
-
   struct Shard {
     health::Tally tally;
-    std::vector<Row> rows;  // By federate.
+    Numbering numbering;
+    std::vector<std::uint64_t> committed = std::vector<std::uint64_t>(numbering.size());
+    bool serving = false;
+
+    /// So that the tally counts nothing that an earlier leader has.
+    void recall_write_off(std::uint32_t federate);
   };
+
+  [[nodiscard]] std::uint32_t class_of(const ShardSpec& shard, std::uint32_t federate) const {
+    return shards_.find(shard.id)->second.numbering.class_of(federate);
+  }
 
   const Legend& legend_;
   NodeId node_;
   std::map<ShardId, Shard> shards_;
-  std::vector<std::uint32_t> budget_rows_;  // Each budget's position in `counts_`.
-  Counts counts_;
   Duration next_census_ = Duration::min();
 
   mutable std::mutex mutex_;

@@ -64,6 +64,7 @@ Json budgets_json(const Trend& trend, const health::Verdict& verdict) {
   const Trend::Round recent = trend.recent(recent_span);
   std::vector<metrics::BudgetCounts> shown = recent.counts.budgets;
   for (const metrics::BudgetCounts& counts : trend.totals().budgets) metrics::row(shown, counts.id);
+  for (const protocol::BudgetStanding& standing : verdict.budgets) metrics::row(shown, standing.id);
   std::ranges::stable_sort(shown, std::greater{}, misses);
   shown.resize(std::min(shown.size(), budgets_shown));
   std::ranges::sort(shown, {}, &metrics::BudgetCounts::id);

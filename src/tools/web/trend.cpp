@@ -9,13 +9,17 @@ namespace tw::web {
 
 void Trend::add(NodeId node, const protocol::Reading& reading, Time now) {
   Last& last = nodes_[node];
-  if (last.process == 0) last = {reading.status.process, reading.counts, reading.sent_bytes, now};
+  if (last.process == 0) last = {reading.status.process, reading.sent_bytes, now};
   if (last.process != reading.status.process)
     last = {.process = reading.status.process, .sent_at = last.sent_at};
 
-  metrics::Counts since = reading.counts;
-  metrics::subtract(since, std::exchange(last.counts, reading.counts));
-  metrics::add(open_.counts, since);
+  for (const auto& [shard, counts] : reading.counts) {
+    metrics::Counts& known = shards_.try_emplace(shard, counts).first->second;
+    metrics::Counts since = known;
+    metrics::keep_greater(since, counts);
+    metrics::subtract(since, std::exchange(known, since));
+    metrics::add(open_.counts, since);
+  }
   if (now - last.sent_at < std::chrono::milliseconds{500}) return;
   const std::uint64_t sent = reading.sent_bytes - std::min(last.sent_bytes, reading.sent_bytes);
   last.sent_per_second = static_cast<double>(sent) / in_seconds(now - last.sent_at);
@@ -48,7 +52,7 @@ Trend::Round Trend::recent(Duration span) const {
 
 metrics::Counts Trend::totals() const {
   metrics::Counts sum;
-  for (const Last& node : nodes_) metrics::add(sum, node.counts);
+  for (const auto& [shard, counts] : shards_) metrics::add(sum, counts);
   return sum;
 }
 

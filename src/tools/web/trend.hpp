@@ -1,13 +1,14 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "metrics/counts.hpp"
 #include "protocol/directory.hpp"
 
 namespace tw::web {
 
-/// Turns the nodes' running totals into the whole federation's counts for each of the last rounds.
+/// Turns the shards' running totals into the whole federation's counts for each of the last rounds.
 class Trend {
  public:
   static constexpr std::size_t rounds_kept = 120;
@@ -28,20 +29,19 @@ class Trend {
   [[nodiscard]] const std::deque<Round>& rounds() const { return rounds_; }
   /// The rounds that ended in the last `span`, as one.
   [[nodiscard]] Round recent(Duration span) const;
-  /// Since each node's process started.
   [[nodiscard]] metrics::Counts totals() const;
   [[nodiscard]] double sent_bytes_per_second(NodeId node) const { return nodes_[node].sent_per_second; }
 
  private:
   struct Last {
     std::uint64_t process = 0;  // Zero: it has not been heard.
-    metrics::Counts counts;
     std::uint64_t sent_bytes = 0;
     Time sent_at{};
     double sent_per_second = 0;
   };
 
   std::vector<Last> nodes_;
+  std::map<ShardId, metrics::Counts> shards_;
   Round open_;
   bool first_round_ = true;
   std::deque<Round> rounds_;

@@ -7,11 +7,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-protocol::Reading reading(std::uint64_t process, std::uint64_t timeouts) {
-  return {.status = {.process = process}, .counts = {.classes = {{.id = 3, .timeouts = timeouts}}}};
+protocol::Reading reading(ShardId shard, std::uint64_t timeouts) {
+  return {.status = {.process = 1}, .counts = {{shard, {.classes = {{.id = 3, .timeouts = timeouts}}}}}};
 }
 
-TEST(Trend, ARoundHasWhatWasAddedInItEvenAcrossARestart) {
+TEST(Trend, ARoundHasWhatWasAddedInItWhicheverNodesLead) {
   Trend trend{2, 0s};
   Time now{};
   const auto round = [&](const protocol::Reading& first, const protocol::Reading& second) {
@@ -19,10 +19,10 @@ TEST(Trend, ARoundHasWhatWasAddedInItEvenAcrossARestart) {
     trend.add(1, second, now);
     trend.end_round(now += 1s);
   };
-  round(reading(7, 1000), reading(8, 50));
+  round(reading(0, 1000), reading(1, 50));
   EXPECT_TRUE(trend.rounds().empty());
-  round(reading(7, 1001), reading(8, 52));
-  round(reading(9, 10), reading(8, 52));
+  round(reading(0, 1001), reading(1, 52));
+  round(reading(1, 62), reading(1, 55));  // The second has been deposed.
 
   EXPECT_EQ(trend.rounds().front().counts.classes.at(0).timeouts, 3);
   EXPECT_EQ(trend.recent(1s).counts.classes.at(0).timeouts, 10);

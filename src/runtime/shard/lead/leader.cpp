@@ -57,7 +57,7 @@ Leader::Leader(const Seat& seat, std::unique_ptr<Replayer> replayed, const Round
       subscriptions_(parts_, seat.node, seat.trimmer),
       pacer_(parts_, subscriptions_),
       ticks_(parts_),
-      sinks_(parts_, seat.clock, clock_log_, replayed_->ends_with_places()),
+      sinks_(parts_, seat.clock, clock_log_),
       snapshotter_(parts_, seat.options.snapshot_interval, monotonic()),
       stops_(parts_, seat.options, seat.stop_line, replayed_->last_sealed() == Time::min()),
       lost_(seat.clock.lost()),
@@ -157,7 +157,7 @@ void Leader::work(Time heard) {
 
 void Leader::part() {
   parted_ = true;
-  sinks_.part();
+  sinks_.record_places();
   seal();
 }
 
@@ -188,6 +188,7 @@ void Leader::seal() {
       has_work_ = true;
     });
   }
+  sinks_.ride_along();
   std::size_t bytes = 0;
   seat_.long_work.handle_entry(gate_.batch().size(),
                                [&] { bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now()); });

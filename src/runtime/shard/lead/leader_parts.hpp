@@ -27,7 +27,7 @@ struct LeaderParts {
 
   /// Runs `action` once an entry that is written after this call is committed, even if the shard is idle.
   void after_fresh_commit(std::function<void()> action) const {
-    engine.note(history::SinksDone{tables.sinks_done});  // Any record would do.
+    engine.note(tables.stops);  // Any record that changes nothing would do.
     gate.after_commit(std::move(action));
   }
 

@@ -60,7 +60,6 @@ bool Replayer::can_use(const storage::Entry& entry) const {
 void Replayer::feed(const storage::Entry& entry) {
   released_.clear();
   last_term_ = entry.term;
-  ends_with_places_ = false;
   ByteView batch = *entry.payload;
   last_sealed_ = history::take_header(batch).sealed;
   replay_.begin_batch(batch);
@@ -100,8 +99,8 @@ void Replayer::feed(const storage::Entry& entry) {
       },
       [&](const history::SinksDone& done) {
         tables_.sinks_done = done.index;
-        ends_with_places_ = done.places.through > 0;
-        if (ends_with_places_) tables_.sink_places = done.places;
+        tables_.totals.apply(done.totals);
+        if (done.places.through > 0) tables_.sink_places = done.places;
       },
       [&]<OfFederates Record>(const Record& record) {
         if constexpr (Checked<Record>) {

@@ -28,8 +28,6 @@ class Replayer {
   /// Of the last entry that it was fed.
   [[nodiscard]] std::optional<Term> last_term() const { return last_term_; }
   [[nodiscard]] Time last_sealed() const { return last_sealed_; }
-  /// That entry says exactly where its leader had got to with sinks and reports, as one does that parts.
-  [[nodiscard]] bool ends_with_places() const { return ends_with_places_; }
   /// False for an entry that was thinned after this replay began, and so may lack records that it needs.
   [[nodiscard]] bool can_use(const storage::Entry& entry) const;
   /// `entry.index` is `next()`. Throws Error or DecodeError if it does not fit the shard.
@@ -55,7 +53,6 @@ class Replayer {
   Index next_;
   std::optional<Term> last_term_;
   Time last_sealed_ = Time::min();
-  bool ends_with_places_ = false;
   std::vector<std::uint32_t> released_;
   std::vector<Index> wake_from_;  // A dormant federate wakes at its first snapshot from this entry on.
 };

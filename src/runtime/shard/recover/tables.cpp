@@ -31,6 +31,7 @@ void Tables::save(history::Checkpoint& checkpoint) const {
   checkpoint.acknowledged = acknowledged;
   checkpoint.sinks_done = sinks_done;
   checkpoint.sink_places = sink_places;
+  checkpoint.totals = totals.all();
   checkpoint.lease = lease;
   checkpoint.claims = claims;
   checkpoint.remake = remake;
@@ -59,6 +60,7 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   acknowledged = checkpoint.acknowledged.empty() ? subscribers : checkpoint.acknowledged;
   sinks_done = checkpoint.sinks_done;
   sink_places = checkpoint.sink_places;
+  totals.apply(checkpoint.totals);
   lease = checkpoint.lease;
   claims = checkpoint.claims;
   remake = checkpoint.remake;

@@ -8,6 +8,7 @@
 #include "history/notes.hpp"
 #include "model/shard_spec.hpp"
 #include "shard/serve/session_shares.hpp"
+#include "shard/serve/totals.hpp"
 
 namespace tw::shard {
 
@@ -36,6 +37,7 @@ struct Tables {
   std::vector<history::Cursor> acknowledged;  // None has a message between this and its place.
   Index sinks_done = 0;
   history::SinkPlaces sink_places;  // They may be older than that.
+  Totals totals;
   history::Lease lease;
   history::Remake remake;
   history::Stops stops;

@@ -139,7 +139,7 @@ void review_owed_work(const LeaderParts& parts, const SinkFeed& sinks, protocol:
       behind.push_back(*owing);
     }
   }
-  parts.observer.reviewed(parts.spec, status.now, behind);
+  parts.observer.reviewed(parts.spec, status.now, behind, parts.tables.totals);
 }
 
 }  // namespace tw::shard

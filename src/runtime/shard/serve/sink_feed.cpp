@@ -12,15 +12,15 @@ namespace {
 
 constexpr std::size_t bytes_per_poll = std::size_t{1} << 20U;
 constexpr Duration retry_delay = std::chrono::milliseconds{100};
+/// For a batch that is logged anyway, before places and totals get one of their own.
+constexpr Duration wait_for_batch = std::chrono::milliseconds{250};
 
 }  // namespace
 
-SinkFeed::SinkFeed(const LeaderParts& parts, HostClock& clock, const ClockLog& clock_log, bool handed_over)
+SinkFeed::SinkFeed(const LeaderParts& parts, HostClock& clock, const ClockLog& clock_log)
     : parts_(parts),
       clock_(clock),
       clock_log_(clock_log),
-      maybe_reported_(handed_over ? 0 : parts.gate.sealed()),
-      known_committed_(parts.gate.committed()),
       sinks_(parts.spec.federates.size()),
       next_(std::max(parts.tables.sinks_done, parts.tables.sink_places.through) + 1) {
   for (const history::SinkPlace& place : parts.tables.sink_places.behind) {
@@ -32,6 +32,7 @@ SinkFeed::SinkFeed(const LeaderParts& parts, HostClock& clock, const ClockLog& c
     reports_steps_.push_back(federate.budget != none &&
                              parts.spec.types[federate.type].kind != abi::Kind::sink);
   }
+  uncommitted_totals_.emplace_back(parts.gate.open_index(), parts.tables.totals.all());
 }
 
 SinkFeed::~SinkFeed() {
@@ -50,7 +51,7 @@ void SinkFeed::prefetch_after(std::size_t sink) const {
   prefetch<3>(sinks_[sink + lead].get());
 }
 
-bool SinkFeed::deliver(const history::Effect& effect, bool again) {
+bool SinkFeed::deliver(const history::Effect& effect) {
   if (parts_.state.members[effect.federate].quarantined) return false;
   prefetch_after(effect.federate);
   const FederateSpec& spec = parts_.spec.federates[effect.federate];
@@ -68,7 +69,8 @@ bool SinkFeed::deliver(const history::Effect& effect, bool again) {
     sink->deliver(
         {input.port, input.slot, effect.tag, lag.known, stale, effect.tardy, effect.payload, spec.deadline});
   });
-  if (timed && !failure) report_release(effect.federate, effect.tag, began, again);
+  if (timed && !failure)
+    parts_.observer.released(parts_.spec, effect.federate, effect.tag, began, parts_.tables.totals);
   unrecorded_ |= !failure;
   if (failure && (failure->abandoned || failure->interrupted)) {
     parts_.engine.quarantine(effect.federate, effect.tag, *failure);
@@ -80,23 +82,11 @@ bool SinkFeed::deliver(const history::Effect& effect, bool again) {
   return !failure;
 }
 
-/// A leader reports an entry as it commits it. A process that has restarted has forgotten what was committed.
-bool SinkFeed::was_reported(const storage::Entry& entry) const {
-  if (entry.index > maybe_reported_) return false;
-  ByteView batch = *entry.payload;
-  return entry.index <= known_committed_ || history::take_header(batch).sealed < clock_.started();
-}
-
-void SinkFeed::report_release(std::uint32_t federate, Tag tag, Time at, bool again) const {
-  if (again) return parts_.observer.released_again(parts_.spec, federate, tag, at);
-  parts_.observer.released(parts_.spec, federate, tag, at);
-}
-
 /// An overrun that lasts is reported with its first record, and not again.
 void SinkFeed::report(const history::Overrun& overrun, bool goes_on) {
   const auto reported = overrunning_.find(overrun.federate);
   if (reported == overrunning_.end() || reported->second != overrun.tag)
-    parts_.observer.overran(parts_.spec, overrun);
+    parts_.observer.overran(parts_.spec, overrun, parts_.tables.totals);
   if (goes_on) {
     overrunning_[overrun.federate] = overrun.tag;
   } else if (reported != overrunning_.end()) {
@@ -106,13 +96,13 @@ void SinkFeed::report(const history::Overrun& overrun, bool goes_on) {
 
 void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
   history::Cursor cursor{entry.index};
-  const bool again = was_reported(entry);
   const auto give = [&](const history::Effect& effect) {
-    if (!retries_.contains(effect.federate) && !deliver(effect, again))
+    if (!retries_.contains(effect.federate) && !deliver(effect))
       retries_[effect.federate] = {cursor, now + retry_delay, effect.tag.time};
     ++cursor.taken;
   };
   Observer& observer = parts_.observer;
+  Totals& totals = parts_.tables.totals;
   history::scan_batch(
       *entry.payload,
       Overloaded{
@@ -121,19 +111,12 @@ void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
             if (!reports_steps_[step.federate]) return;
             const bool has_second_phase = parts_.state.members[step.federate].type->reply_inputs != 0;
             if (step.second_phase == has_second_phase)
-              report_release(step.federate, step.tag, observer.release_time(), again);
+              observer.released(parts_.spec, step.federate, step.tag, observer.release_time(), totals);
           },
-          [&](const history::Timeout& timeout) {
-            if (!again) observer.timed_out(parts_.spec, timeout);
-          },
-          [&](const history::Tardy& tardy) {
-            if (!again) observer.tardy(parts_.spec, tardy);
-          },
-          [&](const history::Overrun& overrun) {
-            if (!again) report(overrun, false);
-          },
+          [&](const history::Timeout& timeout) { observer.timed_out(parts_.spec, timeout, totals); },
+          [&](const history::Tardy& tardy) { observer.tardy(parts_.spec, tardy, totals); },
+          [&](const history::Overrun& overrun) { report(overrun, false); },
           [&](const history::Holding& holding) {
-            if (again) return;
             for (const history::Hold& hold : holding.holds) report(hold.overrun, true);
           },
           [&](const history::StopRequest& request) {
@@ -150,7 +133,7 @@ std::size_t SinkFeed::feed_again(const storage::Entry& entry, Duration now) {
     const history::Cursor cursor{entry.index, seen++};
     const auto found = retries_.find(effect.federate);
     if (found == retries_.end() || !found->second.in_pass || cursor < found->second.cursor) return;
-    if (deliver(effect, false)) return found->second.failed_tag.reset();
+    if (deliver(effect)) return found->second.failed_tag.reset();
     found->second = {cursor, now + retry_delay, effect.tag.time};
     ++failed;
   });
@@ -199,9 +182,10 @@ Duration SinkFeed::feed_retries(Duration now) {
 }
 
 Duration SinkFeed::poll(Duration now) {
-  // A handover has failed, so the log must no longer end with its record.
-  if (std::exchange(parted_in_, std::nullopt))
-    parts_.engine.note(history::SinksDone{parts_.tables.sinks_done});
+  while (!uncommitted_totals_.empty() && uncommitted_totals_.front().first <= parts_.gate.let_out()) {
+    parts_.observer.counted(parts_.spec, uncommitted_totals_.front().second);
+    uncommitted_totals_.pop_front();
+  }
   Duration wake = forever;
   for (std::size_t bytes = 0; next_ <= parts_.gate.let_out(); ++next_) {
     if (bytes >= bytes_per_poll) {
@@ -214,8 +198,12 @@ Duration SinkFeed::poll(Duration now) {
     feed_all(*entry, now);
   }
   if (!retries_.empty()) wake = std::min(wake, feed_retries(now));
-  record_progress();
-  return wake;
+  update_places();
+  // Nodes exit at a stop without a last word. Totals alone can wait for the entries that are on their way.
+  const bool past_stop = parts_.state.stop && parts_.state.stop->time < parts_.engine.now();
+  if ((past_stop && (unrecorded_ || next_ > parts_.gate.sealed())) || record_by_ <= now) record_places();
+  if (has_news()) record_by_ = std::min(record_by_, now + wait_for_batch);
+  return std::min(wake, record_by_);
 }
 
 std::optional<Time> SinkFeed::stuck_at(std::uint32_t sink) const {
@@ -223,7 +211,7 @@ std::optional<Time> SinkFeed::stuck_at(std::uint32_t sink) const {
   return found == retries_.end() ? std::nullopt : found->second.failed_tag;
 }
 
-void SinkFeed::record_progress() {
+void SinkFeed::update_places() {
   Index& done = parts_.tables.sinks_done;
   done = next_ - 1;
   history::SinkPlaces& places = parts_.tables.sink_places;
@@ -233,31 +221,22 @@ void SinkFeed::record_progress() {
     done = std::min(done, retry.cursor.index - 1);
     places.behind.push_back({sink, retry.cursor, retry.failed_tag});
   }
-  // Nodes exit at a stop without a last word.
-  if (parts_.state.stop) return record_places();
-  // It only shortens what is given again after a crash, so it waits for a batch that is logged anyway.
-  if (!unrecorded_ || parts_.gate.batch().empty()) return;
-  parts_.engine.note(history::SinksDone{done});
-  unrecorded_ = !retries_.empty();
+}
+
+void SinkFeed::ride_along() {
+  // The places of many failing sinks would weigh on every batch.
+  if (retries_.empty() && !parts_.gate.batch().empty()) record_places();
 }
 
 void SinkFeed::record_places() {
-  if (std::exchange(unrecorded_, false))
-    parts_.engine.note(history::SinksDone{parts_.tables.sinks_done, parts_.tables.sink_places});
-}
-
-void SinkFeed::part() {
-  const bool log_stands = parts_.gate.batch().empty();
-  const Index sealed = parts_.gate.sealed();
-  // With nothing left over it adds no entry for this, since it may have no majority to commit one.
-  const bool leaves_nothing = log_stands && next_ > sealed;
-  if (leaves_nothing || next_ <= maybe_reported_) return record_places();
-  if (log_stands && parted_in_ == sealed) return;
-  history::SinkPlaces places{next_ - 1};
-  for (const auto& [sink, retry] : retries_) places.behind.push_back({sink, retry.cursor, retry.failed_tag});
-  parts_.engine.note(history::SinksDone{parts_.tables.sinks_done, std::move(places)});
+  if (!has_news()) return;
   unrecorded_ = false;
-  parted_in_ = parts_.gate.open_index();
+  record_by_ = forever;
+  Tables& tables = parts_.tables;
+  history::SinksDone done{tables.sinks_done, tables.sink_places, tables.totals.take_changes()};
+  parts_.engine.note(done);
+  if (!done.totals.empty())
+    uncommitted_totals_.emplace_back(parts_.gate.open_index(), std::move(done.totals));
 }
 
 }  // namespace tw::shard

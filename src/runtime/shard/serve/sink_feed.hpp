@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -17,16 +18,18 @@ namespace tw::shard {
 /// the log until it is released.
 class SinkFeed {
  public:
-  /// `handed_over`: the log ends with what the last leader wrote in `part`.
-  SinkFeed(const LeaderParts& parts, HostClock& clock, const ClockLog& clock_log, bool handed_over);
+  SinkFeed(const LeaderParts& parts, HostClock& clock, const ClockLog& clock_log);
   ~SinkFeed();
   SinkFeed(const SinkFeed&) = delete;
   SinkFeed& operator=(const SinkFeed&) = delete;
 
   /// Returns when to call it again.
   Duration poll(Duration now);
-  /// Logs exactly where it has got to, so that the next leader delivers and reports all the rest.
-  void part();
+  /// Logs how far each sink has got, and the totals up to there, unless the log says so. The next leader goes
+  /// on from the last such record.
+  void record_places();
+  /// Call before each batch is sealed.
+  void ride_along();
   /// The tag time of the message that the sink has failed on, until it succeeds.
   [[nodiscard]] std::optional<Time> stuck_at(std::uint32_t sink) const;
 
@@ -39,8 +42,6 @@ class SinkFeed {
     bool inherited = false;  // This leader has not said yet why it fails.
   };
 
-  [[nodiscard]] bool was_reported(const storage::Entry& entry) const;
-  void report_release(std::uint32_t federate, Tag tag, Time at, bool again) const;
   void report(const history::Overrun& overrun, bool goes_on);
   void feed_all(const storage::Entry& entry, Duration now);
   /// Returns when to try again.
@@ -50,23 +51,22 @@ class SinkFeed {
   /// Returns how many sinks have failed, and so left the pass.
   std::size_t feed_again(const storage::Entry& entry, Duration now);
   void prefetch_after(std::size_t sink) const;
-  bool deliver(const history::Effect& effect, bool again);
-  void record_progress();
-  /// Logs how far each sink has got, unless the log says so.
-  void record_places();
+  bool deliver(const history::Effect& effect);
+  void update_places();
+  [[nodiscard]] bool has_news() const { return unrecorded_ || parts_.tables.totals.has_changes(); }
 
   LeaderParts parts_;
   HostClock& clock_;
   const ClockLog& clock_log_;
-  Index maybe_reported_;   // The last entry that an earlier leader may have reported.
-  Index known_committed_;  // When this one began.
-  std::optional<Index> parted_in_;
   std::vector<std::unique_ptr<abi::Instance>> sinks_;
   std::vector<bool> reports_steps_;
   std::map<std::uint32_t, Tag> overrunning_;  // By federate.
   std::set<std::uint32_t> askers_;            // Of a stop. One may ask at each step until it comes.
   Index next_;
   bool unrecorded_ = false;
+  Duration record_by_ = forever;
+  /// By entry. An action at the gate would hurry its batch.
+  std::deque<std::pair<Index, std::vector<history::Total>>> uncommitted_totals_;
   std::map<std::uint32_t, Retry> retries_;
   LesserShare nearest_share_;  // Or one sink that is far behind would hold up all that fail after it.
 };

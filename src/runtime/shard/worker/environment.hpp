@@ -12,6 +12,7 @@
 #include "history/notes.hpp"
 #include "model/shard_spec.hpp"
 #include "protocol/standing.hpp"
+#include "shard/serve/totals.hpp"
 #include "skew/clock_watch.hpp"
 
 namespace tw::shard {
@@ -75,18 +76,19 @@ class Observer {
   [[nodiscard]] virtual Time release_time() { return {}; }
   /// A federate with a budget has had its work for `tag` committed, and released `at` that time. For a sink
   /// that is when the callback that succeeded began. What an earlier leader let out in its last moment may be
-  /// reported again.
-  virtual void released(const ShardSpec& /*shard*/, std::uint32_t /*federate*/, Tag /*tag*/, Time /*at*/) {}
-  /// The same for work that an earlier leader has reported, though that report may have died with it.
-  virtual void released_again(const ShardSpec& /*shard*/, std::uint32_t /*federate*/, Tag /*tag*/,
-                              Time /*at*/) {}
+  /// reported again, and the totals are then as they were before it.
+  virtual void released(const ShardSpec& /*shard*/, std::uint32_t /*federate*/, Tag /*tag*/, Time /*at*/,
+                        Totals& /*totals*/) {}
   /// These three records have been let out. They are reported as often as `released`.
-  virtual void timed_out(const ShardSpec& /*shard*/, const history::Timeout& /*timeout*/) {}
-  virtual void tardy(const ShardSpec& /*shard*/, const history::Tardy& /*tardy*/) {}
-  virtual void overran(const ShardSpec& /*shard*/, const history::Overrun& /*overrun*/) {}
+  virtual void timed_out(const ShardSpec& /*shard*/, const history::Timeout& /*timeout*/,
+                         Totals& /*totals*/) {}
+  virtual void tardy(const ShardSpec& /*shard*/, const history::Tardy& /*tardy*/, Totals& /*totals*/) {}
+  virtual void overran(const ShardSpec& /*shard*/, const history::Overrun& /*overrun*/, Totals& /*totals*/) {}
   /// A leader was asked for its full status. These are all its federates that are behind.
-  virtual void reviewed(const ShardSpec& /*shard*/, Time /*now*/,
-                        std::span<const protocol::Owing> /*behind*/) {}
+  virtual void reviewed(const ShardSpec& /*shard*/, Time /*now*/, std::span<const protocol::Owing> /*behind*/,
+                        Totals& /*totals*/) {}
+  /// These totals are committed, so no later leader has less. A new leader first tells of all.
+  virtual void counted(const ShardSpec& /*shard*/, std::span<const history::Total> /*totals*/) {}
   /// This copy began to serve as leader, or ceased to.
   virtual void serving(const ShardSpec& /*shard*/, bool /*serving*/) {}
   /// A federate's request to stop the federation was committed.
