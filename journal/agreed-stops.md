@@ -40,7 +40,7 @@ It is declared only at the timeout. Two rounds can be 20 ms apart, so to declare
 
 ## Before tag 0
 
-`stop` put its timeout off for as long as its tag was ahead. Before tag 0 that was measured from 0, and so never shrank. That wait now counts, and the stop is suspended and says why.
+`stop` put its timeout off for as long as its tag was ahead. Before tag 0 that was measured from 0, and so never shrank. That wait now counts, and the stop is suspended and says why. The first fix was half of one: the clock's way towards 0 still counted as headway, which puts the timeout off too.
 A stop at a negative tag would be complete at once, but `change` uses -1 ns for no stop, and starts new timers just after the stop's tag.
 
 ## Two tests that raced

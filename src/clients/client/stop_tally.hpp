@@ -74,7 +74,7 @@ class StopTally {
   /// The best that a shard has shown.
   struct Record {
     bool drained = false;
-    Time done_before = Time::min();
+    Time done_before{};  // So the wait for tag 0 is no headway.
     Index backlog = std::numeric_limits<Index>::max();
     friend bool operator==(const Record&, const Record&) = default;
   };

@@ -147,6 +147,7 @@ TEST(StopTally, OnlyComingNearerToTheStopIsHeadway) {
     poll(tally, 0, status);
     return tally.headway() > before;
   };
+  EXPECT_FALSE(moves({.now = -9s, .stop = tag}));
   EXPECT_TRUE(moves({.now = 6s, .stop = tag, .lag = 4s}));
   EXPECT_FALSE(moves({.now = 7s, .stop = tag, .activity = 1, .lag = 5s}));
   EXPECT_TRUE(moves({.now = 8s, .stop = tag, .lag = 5s}));
