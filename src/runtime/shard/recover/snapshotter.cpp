@@ -72,6 +72,16 @@ Index Snapshotter::first_untaken() const {
   return first;
 }
 
+// The last round may have been large only for backlogs that have drained since.
+bool Snapshotter::next_round_is_small() const {
+  std::size_t drained = 0;
+  for (std::uint32_t federate = 0; federate < saved_.size(); ++federate) {
+    if (const std::size_t had = saved_[federate].backlog)
+      drained += had - std::min(had, order::backlog_bytes(parts_.state.members[federate]));
+  }
+  return round_bytes_ <= bytes_per_poll + drained;
+}
+
 // While nothing moves the rounds thin out, since a backlog pins the header of each.
 Duration Snapshotter::next_round_for_room_at() const {
   if (!covers_everything() || (lagging_at_ && first_untaken() > *lagging_at_)) return started_at_ + interval_;
@@ -84,7 +94,7 @@ Duration Snapshotter::next_round_at() const {
   // Only a new round can let go of what has been run or acknowledged since the last.
   if (short_of_room() && logged_since >= std::max(quick_replay_bytes, logged_per_saved_byte * round_bytes_))
     return started_at_;
-  if (short_of_room() && round_bytes_ <= bytes_per_poll) return next_round_for_room_at();
+  if (short_of_room() && next_round_is_small()) return next_round_for_room_at();
   if (logged_since < logged_per_saved_byte * round_bytes_ || covers_everything())
     return started_at_ + longest_interval;
   const ShardSpec& spec = parts_.spec;
@@ -162,12 +172,13 @@ void Snapshotter::write(std::uint32_t federate) {
       snapshot_ = order::take_snapshot(parts_.state, federate, std::move(snapshot_));
       parts_.engine.note(snapshot_);
       last_snapshot = parts_.gate.open_index();
-      saved_[federate] = {member.floor, logged_};
+      saved_[federate] = {member.floor, logged_, order::backlog_bytes(member)};
       return;
     } catch (const order::SaveFailed& failure) {
       parts_.engine.quarantine(federate, member.floor, failure.failure());
     }
   }
+  saved_[federate].backlog = 0;
   round_.done.stragglers.push_back({federate, last_snapshot});
 }
 

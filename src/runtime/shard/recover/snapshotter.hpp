@@ -23,6 +23,7 @@ class Snapshotter {
   struct Saved {
     Tag floor;
     std::uint64_t logged = 0;
+    std::size_t backlog = 0;  // If that snapshot was in the last round.
   };
 
   /// In the open batch.
@@ -30,6 +31,7 @@ class Snapshotter {
   [[nodiscard]] bool short_of_room() const;
   /// The first entry that a receiver, sink or durable subscriber has yet to take.
   [[nodiscard]] Index first_untaken() const;
+  [[nodiscard]] bool next_round_is_small() const;
   [[nodiscard]] Duration next_round_for_room_at() const;
   [[nodiscard]] bool is_worth_saving(std::uint32_t federate) const;
   [[nodiscard]] Duration next_round_at() const;
