@@ -48,7 +48,13 @@ A stop at a negative tag would be complete at once, but `change` uses -1 ns for 
 `Running.AStopThatWasKilled...` killed `stop --at` within the 2 s before its tag. On a slow host the stop took place first, and the nodes rightly exited. Their federation now has a federate that waits for a silent client,
 and the timeout is an hour. So the stop cannot end, and the test waits until every shard has it, which it did not always do before.
 
+## A standstill that the wait had hidden
+
+Once a restarted sender no longer waited for the decider, a test of the fence failed: its full shard stood for 9.5 s, and then for 9 s more. Its last round of snapshots had been large, because it copied a backlog.
+A full shard takes a round each second only if rounds are small, and it judged that by the last one, although the backlog had drained and only a new round could free the log. It now takes off what has drained since.
+
 ## Cost
 
 - A dead node with a pinned, ticking shard now blocks a stop, and so a `change`, until it or its replacement runs.
+- If the deciding shard is pinned and its node freezes during a stop, that stop is called off. The federation then runs on, and rightly ticks through what would have been the pause.
 - Format 4 has two more fields in `Stops`.
