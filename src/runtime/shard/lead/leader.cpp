@@ -169,7 +169,7 @@ bool Leader::save_states() {
   pacer_.saved_states(clock.busy() - began, clock.monotonic());
   if (!dropped_) return true;
   for (const history::Quarantine& quarantine : gate_.drop_open_batch()) engine_.note(quarantine);
-  sinks_.part();
+  sinks_.record_again();
   gate_.seal({}, engine_.now());
   return false;
 }

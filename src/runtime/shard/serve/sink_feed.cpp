@@ -228,6 +228,13 @@ void SinkFeed::ride_along() {
   if (retries_.empty() && !parts_.gate.batch().empty()) record_places();
 }
 
+void SinkFeed::record_again() {
+  Totals& totals = parts_.tables.totals;
+  for (const history::Total& total : totals.all()) totals.change(total.number);
+  unrecorded_ = true;
+  record_places();
+}
+
 void SinkFeed::record_places() {
   if (!has_news()) return;
   unrecorded_ = false;

@@ -28,6 +28,8 @@ class SinkFeed {
   /// Logs how far each sink has got, and the totals up to there, unless the log says so. The next leader goes
   /// on from the last such record.
   void record_places();
+  /// The same in full, since the open batch was dropped, and may have had such a record.
+  void record_again();
   /// Call before each batch is sealed.
   void ride_along();
   /// The tag time of the message that the sink has failed on, until it succeeds.
