@@ -83,7 +83,7 @@ class NamingRelay : public Claimants, public sim::Cluster {
           EXPECT_EQ(committed.try_emplace(fact.port + fact.subject, fact.sense).first->second, fact.sense);
       }
     }
-    EXPECT_GT(used.size(), 2U);
+    EXPECT_GE(used.size(), 2U);
     EXPECT_TRUE(std::ranges::includes(committed, used));
     return committed.size();
   }
@@ -141,6 +141,7 @@ TEST(Claims, OutliveEveryDiskThatFirstHadThem) {
 TEST(Claims, GiveNoNumberTwoNamesThroughRandomVersionsCutsAndLostDisks) {
   std::size_t refusals = 0;
   std::size_t names = 0;
+  std::size_t led_with = 0;
   for (std::uint64_t seed = 1; seed <= 20 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     NamingRelay relay{seed};
@@ -174,9 +175,11 @@ TEST(Claims, GiveNoNumberTwoNamesThroughRandomVersionsCutsAndLostDisks) {
     relay.watch(3s);
     relay.expect_leaders();
     names += relay.check_committed_names() - 2;  // Less the fresh name of each connection.
+    led_with += relay.used.size() - 2;
   }
   EXPECT_GT(refusals, 20U);
   EXPECT_GT(names, 80U);
+  EXPECT_GT(led_with, 50U);
 }
 
 }  // namespace
