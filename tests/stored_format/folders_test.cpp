@@ -26,14 +26,14 @@ void expect_all_that_was_said(const json& now, const json& then) {
 
 class Unpacked : public DepotFixture {
  protected:
-  void unpack(std::uint32_t format, const std::string& name) {
-    tar(folder_, {"xf", fmt::format("{}/format-{}/folders.tar.xz", FORMATS, format), name});
+  void unpack(std::uint32_t format, const std::string& name, std::string_view archive = "folders") {
+    tar(folder_, {"xf", fmt::format("{}/format-{}/{}.tar.xz", FORMATS, format, archive), name});
     for (const auto& entry : fs::directory_iterator{folder_ / name})
       fs::rename(entry, folder_ / entry.path().filename());
     fs::create_symlink(DEPOT_MODULE, folder_ / "depot.so");
     write_cluster(depot_nodes);
     // The module is the same source, which a log of format 1 cannot show.
-    if (format == 1 && name == "killed") always_.emplace_back("--stand-in-for=0000000000000000");
+    if (format == 1 && name.ends_with("killed")) always_.emplace_back("--stand-in-for=0000000000000000");
   }
 
   void expect_sound(Arguments arguments) {
@@ -99,10 +99,12 @@ class StoppedFolders : public Unpacked, public testing::WithParamInterface<std::
 
 const auto released = testing::Values(1U, 2U, 3U);
 
+const auto name_of_format_and_end = [](const auto& test) {
+  return fmt::format("{}_{}", std::get<0>(test.param), std::get<1>(test.param));
+};
+
 INSTANTIATE_TEST_SUITE_P(Released, Folders, testing::Combine(released, testing::Values("stopped", "killed")),
-                         [](const auto& test) {
-                           return fmt::format("{}_{}", std::get<0>(test.param), std::get<1>(test.param));
-                         });
+                         name_of_format_and_end);
 INSTANTIATE_TEST_SUITE_P(Released, StoppedFolders, released, testing::PrintToStringParamName());
 
 TEST_P(Folders, HoldTheRecordsThatTheirWriterSaw) {
@@ -418,9 +420,16 @@ const auto name_of_end = [](const testing::TestParamInfo<std::string>& test) { r
 
 #ifdef WITH_PYTHON
 
-class PythonFolders : public Unpacked, public testing::WithParamInterface<std::string> {
+class PythonFolders : public Unpacked,
+                      public testing::WithParamInterface<std::tuple<std::uint32_t, std::string>> {
  protected:
-  PythonFolders() { unpack(3, "python-" + GetParam()); }
+  PythonFolders() { unpack(format_, "python-" + end_, format_ < 3 ? "python" : "folders"); }
+
+  void expect_replay() {
+    // Format 1 kept no code.
+    require(start(format_ == 1 ? Arguments{"replay", "data", "--module=cashier.py"}
+                               : Arguments{"replay", "data"}));
+  }
 
   /// The totals show the state, and the reminders the actions that were pending.
   void expect_to_bill_on() {
@@ -433,16 +442,19 @@ class PythonFolders : public Unpacked, public testing::WithParamInterface<std::s
     }
     stop_nodes();
     expect_sound({"data", "--stopped"});
-    require(start({"replay", "data"}));
+    expect_replay();
   }
+
+  const std::uint32_t format_ = std::get<0>(GetParam());
+  const std::string end_ = std::get<1>(GetParam());
 };
 
-INSTANTIATE_TEST_SUITE_P(Released, PythonFolders, ends, name_of_end);
+INSTANTIATE_TEST_SUITE_P(Released, PythonFolders, testing::Combine(released, ends), name_of_format_and_end);
 
 TEST_P(PythonFolders, HoldTheRecordsThatTheirWriterSaw) {
   EXPECT_THAT(kinds_as_written(), IsSupersetOf({"step", "message"}));
   expect_sound({"data"});
-  require(start({"replay", "data"}));
+  expect_replay();
 }
 
 TEST_P(PythonFolders, HaveStepsAfterTheLastSnapshotOnlyIfKilled) {
@@ -457,7 +469,7 @@ TEST_P(PythonFolders, HaveStepsAfterTheLastSnapshotOnlyIfKilled) {
                                                      [&](const history::Snapshot&) { steps = 0; }});
     }
   }
-  EXPECT_EQ(steps, GetParam() == "killed" ? stored::billed - stored::billed_at_stop : 0);
+  EXPECT_EQ(steps, end_ == "killed" ? stored::billed - stored::billed_at_stop : 0);
 }
 
 TEST_P(PythonFolders, GoOn) { expect_to_bill_on(); }
@@ -467,8 +479,9 @@ TEST_P(PythonFolders, KeepTheFeesOfTheOldTariffUnderANewOne) {
   const std::string new_tariff =
       fmt::format("def fee(number):\n    return number if number > {} else 0\n", stored::billed);
   write("tariff.py", new_tariff);
-  if (GetParam() == "killed") {
+  if (end_ == "killed") {
     // Its last steps have no states in the log, so they need their own files once.
+    const Arguments stand_in = std::exchange(always_, {});
     launch_nodes({});
     await("the refusal", [&] {
       Program& status = command({"status"});
@@ -477,7 +490,7 @@ TEST_P(PythonFolders, KeepTheFeesOfTheOldTariffUnderANewOne) {
     for (Program* node : nodes_) node->signal(SIGKILL);
     for (Program* node : nodes_) node->exit_code();
     write("tariff.py", old_tariff);
-    start_nodes();
+    start_nodes(stand_in);
     stop_nodes();
     write("tariff.py", new_tariff);
   }
