@@ -39,12 +39,12 @@ TEST(Acknowledgement, ANewSenderIsNotToldHowFarTheOldOneHadGot) {
   };
 
   inbound.poll(0, false, {});
-  receive({.sender = 1, .through = 12, .uncommitted = 2, .term = 1});
-  // The sender loses its entries 11 and 12, and leads again before the receiver has sealed its batch.
+  receive({.sender = 1, .through = 10, .term = 1});
+  // The sender has a new leader before the receiver has sealed its batch.
   inbound.receive(link::Hello{11}, {});
   inbound.sealed(1);
   inbound.poll(1, false, {});
-  receive({.sender = 11, .through = 12, .term = 2, .rewound = true});
+  receive({.sender = 11, .through = 12, .term = 2});
   inbound.sealed(2);
   inbound.poll(1, false, {});
   EXPECT_TRUE(sender.acks.empty());

@@ -70,7 +70,7 @@ Outbound* Exports::find(ShardId to) {
 void Exports::add_message(Index index, ByteView batch, std::optional<Time>& newest, Route route,
                           const history::Emit& emit) {
   Outbound& link = links_[route.link];
-  if (link.is_stale(route.position, emit.tag) && index <= tenure_.committed) [[unlikely]] {
+  if (link.is_stale(route.position, emit.tag)) [[unlikely]] {
     if (!newest) newest = newest_in(batch);
     if (link.is_stale(route.position, {*newest})) link.defer(index, index);
   }
@@ -131,7 +131,7 @@ void Exports::leap(Outbound& link, Index index) {
   if (!arrears.defers(index) || !arrears.covers_all()) return;
   const auto fresh = std::ranges::lower_bound(marks_, arrears.closed_before(), {}, &Mark::newest);
   if (fresh == marks_.begin()) return;
-  const Index through = std::min(std::prev(fresh)->index, tenure_.committed);
+  const Index through = std::prev(fresh)->index;
   if (through <= index) return;
   link.defer(index, through);
   link.finish_entry(through);

@@ -21,7 +21,6 @@ class Exports {
   /// Null if there is no link to that shard.
   Outbound* find(ShardId to);
 
-  void set_committed(Index index) { tenure_.committed = index; }
   /// Entries come in order, each once it may leave.
   void release(Index index, ByteView batch, Time now);
   /// Frontiers that rest on the entries released so far.

@@ -104,8 +104,7 @@ void Inbound::check(const Parcel& parcel, ByteView messages) const {
   if (parcel.repays ? overtaken_.empty() || !parcel.overtaken
                     : !messages.empty() && !parcel.rewound && parcel.through <= position_.index)
     throw DecodeError("a parcel repeats old messages");
-  if (parcel.overtaken)
-    check_ranges(*parcel.overtaken, std::max(position_.committed(), parcel.through - parcel.uncommitted));
+  if (parcel.overtaken) check_ranges(*parcel.overtaken, parcel.through);
   if (parcel.through < position_.committed()) throw DecodeError("a parcel goes back behind a commit");
   for (const FrontierRun& run : parcel.frontiers) {
     if (std::size_t{run.first} + run.count > channels)
@@ -154,15 +153,13 @@ void Inbound::accept(const Parcel& parcel, ByteView messages, history::Passage p
     record_position(parcel);
   for (const order::LoopReport& report : parcel.loop_reports) engine_.frontiers().hear(spec_.from, report);
   through_ = parcel.through;
-  seen_ = std::max(seen_, parcel.through - parcel.uncommitted);
+  seen_ = std::max(seen_, parcel.through);
   bytes_ += messages.size();
   unsealed_ = true;
 }
 
 void Inbound::record_position(const Parcel& parcel) {
-  const Index committed = std::max(position_.committed(), parcel.through - parcel.uncommitted);
-  position_ = {link_, parcel.through, parcel.through - committed, parcel.term,
-               parcel.rewound || repeats_.expected()};
+  position_ = {link_, parcel.through, 0, parcel.term, parcel.rewound || repeats_.expected()};
   engine_.note(position_);
 }
 

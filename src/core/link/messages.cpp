@@ -70,9 +70,8 @@ void check_ranges(const history::Ranges& ranges, Index through) {
 }
 
 void pack(Bytes& out, const Parcel& parcel) {
-  for (const std::uint64_t number :
-       {parcel.session.receiver, parcel.session.attempt, parcel.sender, parcel.serial, parcel.through,
-        parcel.uncommitted, parcel.term, parcel.frontiers.size()}) {
+  for (const std::uint64_t number : {parcel.session.receiver, parcel.session.attempt, parcel.sender,
+                                     parcel.serial, parcel.through, parcel.term, parcel.frontiers.size()}) {
     append_varint(out, number);
   }
   std::uint32_t end = 0;
@@ -91,9 +90,7 @@ void pack(Bytes& out, const Parcel& parcel) {
 Parcel unpack_parcel(ByteView& in) {
   const auto small = [&in] { return static_cast<std::uint32_t>(take_varint(in)); };
   Parcel parcel{{take_varint(in), take_varint(in)}, take_varint(in), take_varint(in), take_varint(in)};
-  parcel.uncommitted = take_varint(in);
   parcel.term = take_varint(in);
-  if (parcel.uncommitted > parcel.through) throw DecodeError("a parcel counts more entries than there are");
   std::uint32_t end = 0;
   for (std::uint64_t runs = take_varint(in); runs > 0; --runs) {
     const FrontierRun run{end + small(), small(), take_tag(in)};

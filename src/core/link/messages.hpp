@@ -1,8 +1,9 @@
 #pragma once
 
 // A link carries one shard's messages and frontiers to another. Its sequence numbers are the sender's log
-// indexes, and what it resends comes from that log. Only a power loss under a lease can change an index: the
-// sender then goes back to the last commit that the receiver knows of, and the receiver drops the repeats.
+// indexes, and what it resends comes from that log. Only an earlier release's lease can have lost an entry
+// that was sent: the sender then goes back to the last commit that the receiver knows of, and the receiver
+// drops the repeats.
 //
 // The receiver drives it: it subscribes from its position, and subscribes again whenever anything is lost or
 // either side has a new leader. So the network may lose, double and reorder frames.
@@ -88,9 +89,8 @@ struct Parcel {
   bool repays = false;                       // Its messages are some that were overtaken.
   std::vector<FrontierRun> frontiers;
   std::vector<order::LoopReport> loop_reports;
-  Index uncommitted = 0;  // Of the entries up to `through`.
-  Term term = 0;          // The sender's.
-  bool rewound = false;   // The sender has lost entries that the receiver got.
+  Term term = 0;         // The sender's.
+  bool rewound = false;  // The sender has lost entries that the receiver got.
 };
 
 /// A message that is less than this behind what its readers have closed keeps its turn.

@@ -163,7 +163,6 @@ bool Outbound::has_news() const {
 }
 
 void Outbound::send(Parcel& parcel, history::Writer& messages, Duration now) {
-  parcel.uncommitted = through_ - std::min(through_, tenure_.committed);
   parcel.term = tenure_.term;
   parcel.rewound = std::exchange(rewound_, false);
   wire_.send(*receiver_, spec_.to, parcel, messages.view());

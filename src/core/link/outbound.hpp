@@ -11,7 +11,6 @@ namespace tw::link {
 /// What all of a leader's links share.
 struct Tenure {
   Term term = 0;
-  Index committed = 0;
 };
 
 /// The sending end of one link, in a shard's leader. It holds no backlog: a receiver that falls behind is

@@ -22,9 +22,9 @@ void add_lead(std::vector<protocol::EarlierLead>& leads, const protocol::Earlier
 
 }  // namespace
 
-Ages::Ages(const LeaderParts& parts, HostClock& clock, Time logged)
+Ages::Ages(const LeaderParts& parts, skew::AnchorBook& anchors, HostClock& clock, Time logged)
     : parts_(parts),
-      book_(parts.state.anchors),
+      book_(anchors),
       clock_(clock),
       grain_(std::max<Duration>(parts.spec.max_skew, 1ms)),
       updated_at_(logged),
@@ -71,7 +71,7 @@ void Ages::succeed(Anchor anchor, Time through, Time sample) {
 }
 
 void Ages::log(const Anchor& anchor) {
-  parts_.engine.note(anchor);
+  parts_.note(anchor);
   book_.add(anchor);
 }
 

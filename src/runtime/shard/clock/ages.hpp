@@ -18,7 +18,7 @@ struct Lag {
 class Ages {
  public:
   /// `logged` is when the leader before sealed its last entry.
-  Ages(const LeaderParts& parts, HostClock& clock, Time logged);
+  Ages(const LeaderParts& parts, skew::AnchorBook& anchors, HostClock& clock, Time logged);
 
   /// Call before the engine is run or given messages.
   void update();

@@ -2,20 +2,22 @@
 
 namespace tw::shard {
 
-ClockLog::ClockLog(const LeaderParts& parts, HostClock& clock, Time logged)
+ClockLog::ClockLog(const LeaderParts& parts, order::Engine& engine, skew::AnchorBook& anchors,
+                   HostClock& clock, Time logged)
     : parts_(parts),
+      engine_(engine),
       clock_(clock),
       watch_(clock.watch()),
       shifts_(std::ranges::any_of(parts.spec.federates,
                                   [](const FederateSpec& one) { return one.maxwait.leeway > Duration{}; })),
-      ages_(parts, clock, logged),
+      ages_(parts, anchors, clock, logged),
       stalls_(watch_.stalls()) {
   // If that stall cost it the shard, this is its first chance to say so.
   log(watch_.worst_stall());
 }
 
 void ClockLog::log(history::Stall stall) {
-  if (stall.length() > history::hold_tolerance) parts_.engine.note(stall);
+  if (stall.length() > history::hold_tolerance) parts_.note(stall);
 }
 
 void ClockLog::update() {
@@ -28,8 +30,8 @@ void ClockLog::update() {
     if (std::exchange(stalls_, watch_.stalls()) != stalls_) log(watch_.last_stall());
   }
   bearing.shift = shift_;
-  parts_.engine.set_bearing(bearing);
-  parts_.engine.set_stall(stall());
+  engine_.set_bearing(bearing);
+  engine_.set_stall(stall());
 }
 
 history::Stall ClockLog::stall() const {

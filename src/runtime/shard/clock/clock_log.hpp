@@ -8,7 +8,8 @@ namespace tw::shard {
 class ClockLog {
  public:
   /// `logged` is when the leader before sealed its last entry.
-  ClockLog(const LeaderParts& parts, HostClock& clock, Time logged);
+  ClockLog(const LeaderParts& parts, order::Engine& engine, skew::AnchorBook& anchors, HostClock& clock,
+           Time logged);
 
   /// Call before the engine is run or given messages.
   void update();
@@ -25,6 +26,7 @@ class ClockLog {
   [[nodiscard]] history::Stall stall() const;
 
   LeaderParts parts_;
+  order::Engine& engine_;
   HostClock& clock_;
   const skew::ClockWatch& watch_;
   bool shifts_;  // Some federate's maxwait has leeway.

@@ -22,13 +22,14 @@ class Admission {
   /// Says why the shard cannot commit more just now, if that is so.
   using NoRoom = std::function<std::optional<std::string>()>;
 
-  Admission(const LeaderParts& parts, Links& links, const Fence& fence, Clock& clock, NoRoom no_room)
+  Admission(const LeaderParts& parts, order::Engine& engine, Tables& tables, Links& links, const Fence& fence,
+            NoRoom no_room)
       : parts_(parts),
         links_(links),
         fence_(fence),
-        clock_(clock),
+        clock_(parts.copy.clock.source()),
         no_room_(std::move(no_room)),
-        ingress_(parts) {}
+        ingress_(parts, engine, tables) {}
 
   /// Throws DecodeError.
   void on_link_frame(WorkerAddress from, const Envelope& envelope, ByteView message);

@@ -17,10 +17,6 @@ bool runs_code(const order::Member& member) {
   return member.type->kind == abi::Kind::federate && member.health == order::Health::sound;
 }
 
-Time remake_until(const Tables& tables, bool at_end) {
-  return std::max({tables.remake.until, tables.lease.bound, at_end ? tables.lease.until : Time::min()});
-}
-
 }  // namespace
 
 std::optional<CodeId> lacking_code(const order::State& state, const Tables& tables, bool at_end) {
@@ -73,9 +69,15 @@ void settle_code(order::State& state, Tables& tables, history::Writer& batch) {
   }
 }
 
-CodeKeeper::CodeKeeper(const LeaderParts& parts, const CodeRoll& roll, Clock& clock)
-    : parts_(parts), roll_(roll), clock_(clock), agreed_(roll.is_agreed(clock.monotonic())) {
-  const order::State& state = parts.state;
+CodeKeeper::CodeKeeper(const LeaderParts& parts, order::State& state, order::Engine& engine,
+                       std::map<std::uint32_t, Index>& moved_at, LeaseBound& lease, const CodeRoll& roll)
+    : parts_(parts),
+      state_(state),
+      engine_(engine),
+      moved_at_(moved_at),
+      lease_(lease),
+      roll_(roll),
+      agreed_(roll.is_agreed(parts.copy.monotonic())) {
   if (state.codes == nullptr) return;
   for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
     const order::Member& member = state.members[federate];
@@ -85,82 +87,62 @@ CodeKeeper::CodeKeeper(const LeaderParts& parts, const CodeRoll& roll, Clock& cl
   }
   if (!agreed_ || behind_.empty()) return;
   // The earlier code may be what failed, so it makes no more steps than it must.
-  parts.engine.before_each_step([this](std::uint32_t federate, Tag tag) {
+  engine.before_each_step([this](std::uint32_t federate, Tag tag) {
     if (agreed_ && tag.time >= parts_.tables.remake.until && behind_.erase(federate) > 0) move_on(federate);
   });
 }
 
 Duration CodeKeeper::poll(Duration now) {
-  const bool remaking = parts_.tables.remake.until != Time::min();
-  if (behind_.empty() && !remaking) return forever;
+  if (behind_.empty() && !lease_.is_remaking()) return forever;
   if (now < next_look_) return next_look_;
-  if (remaking) end_remake();
+  if (lease_.is_remaking()) lease_.review_remake();
   agreed_ = roll_.is_agreed(now);
   int left = agreed_ ? portion_federates : 0;
   for (auto next = behind_.begin(); left > 0 && next != behind_.end() && parts_.engine.has_room();) {
     const std::uint32_t federate = *next++;
-    if (!has_remade(federate)) continue;
+    if (!lease_.has_remade(federate)) continue;
     behind_.erase(federate);
     parts_.long_work.save([&] { move_on(federate); });
-    left = clock_.monotonic() - now < portion_time ? left - 1 : 0;
+    left = parts_.copy.monotonic() - now < portion_time ? left - 1 : 0;
   }
-  if (behind_.empty()) parts_.engine.before_each_step(nullptr);
+  if (behind_.empty()) engine_.before_each_step(nullptr);
   return next_look_ = now + between_portions;
 }
 
-bool CodeKeeper::has_remade(std::uint32_t federate) const {
-  const order::Member& member = parts_.state.members[federate];
-  const Tag end{parts_.tables.remake.until};
-  if (member.type->kind != abi::Kind::federate) return true;
-  if (member.open) return member.open_tag.tag >= end;
-  if (member.floor >= end) return true;
-  // What a broken federate has scheduled is not known.
-  return member.health == order::Health::sound && member.next_event() >= end &&
-         std::ranges::all_of(member.inputs,
-                             [end](const order::Input& input) { return input.settled_before(end); });
-}
-
-// Frontiers are not logged, so a later leader could not tell that a quiet federate had got past it.
-void CodeKeeper::end_remake() {
-  const std::size_t all = parts_.state.members.size();
-  while (remade_ < all && has_remade(remade_)) ++remade_;
-  if (remade_ == all) parts_.engine.note(parts_.tables.remake = {});
-}
-
 void CodeKeeper::move_on(std::uint32_t federate) {
-  const order::Member& member = parts_.state.members[federate];
+  const order::Member& member = state_.members[federate];
   if (!runs_code(member)) return;
   try {
-    const order::Handover handover = order::hand_to_own_code(parts_.state, federate);
+    const order::Handover handover = order::hand_to_own_code(state_, federate);
     if (!handover.refusal) {
-      parts_.tables.moved_at[federate] = parts_.gate.open_index();
-      parts_.gate.after_commit([this, federate] { parts_.tables.moved_at.erase(federate); });
-      if (handover.state) parts_.engine.note(order::saved_whole(parts_.state, federate, *handover.state));
-      return parts_.engine.note(handover.note);
+      moved_at_[federate] = parts_.gate.open_index();
+      parts_.after_commit([this, federate] { moved_at_.erase(federate); });
+      if (handover.state) parts_.note(order::saved_whole(state_, federate, *handover.state));
+      return parts_.note(handover.note);
     }
     if (!refusal_.empty()) return;
     refusal_ = fmt::format("{} keeps the code {}, since with the code {} {}",
-                           parts_.spec.federates[federate].name, code_name(parts_.state.made_by[federate]),
+                           parts_.spec.federates[federate].name, code_name(state_.made_by[federate]),
                            code_name(handover.note.code), handover.refusal->describe());
     parts_.observer.warn(parts_.spec, refusal_);
   } catch (const order::SaveFailed& failure) {
-    parts_.engine.quarantine(federate, member.floor, failure.failure());
+    parts_.quarantine(federate, member.floor, failure.failure());
   }
 }
 
 std::optional<std::uint32_t> CodeKeeper::moving() const {
-  const auto is_sound = [this](std::uint32_t federate) { return runs_code(parts_.state.members[federate]); };
+  const auto is_sound = [this](std::uint32_t federate) { return runs_code(state_.members[federate]); };
   // Without agreement nothing moves, and each other copy says itself if it lacks the code that runs.
   if (const auto next = std::ranges::find_if(behind_, is_sound); agreed_ && next != behind_.end())
     return *next;
-  for (const auto& [federate, index] : parts_.tables.moved_at) {
+  for (const auto& [federate, index] : moved_at_) {
     if (is_sound(federate)) return federate;
   }
   return std::nullopt;
 }
 
 std::vector<CodeId> CodeKeeper::running(bool only_needed) const {
-  const order::State& state = parts_.state;
+  const order::State& state = state_;
   std::vector<CodeId> codes;
   for (std::uint32_t federate = 0; federate < state.made_by.size(); ++federate) {
     if (only_needed && state.members[federate].type->logs_state) continue;

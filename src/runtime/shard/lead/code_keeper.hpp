@@ -2,8 +2,7 @@
 
 #include <set>
 
-#include "base/clock.hpp"
-#include "shard/lead/leader_parts.hpp"
+#include "shard/lead/lease_bound.hpp"
 #include "shard/recover/code_roll.hpp"
 
 namespace tw::shard {
@@ -20,7 +19,8 @@ void settle_code(order::State& state, Tables& tables, history::Writer& batch);
 /// the other copies have it too, and until the federate is past any step that may have been let out and lost.
 class CodeKeeper {
  public:
-  CodeKeeper(const LeaderParts& parts, const CodeRoll& roll, Clock& clock);
+  CodeKeeper(const LeaderParts& parts, order::State& state, order::Engine& engine,
+             std::map<std::uint32_t, Index>& moved_at, LeaseBound& lease, const CodeRoll& roll);
 
   /// Returns when to call it again.
   Duration poll(Duration now);
@@ -33,16 +33,16 @@ class CodeKeeper {
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
 
  private:
-  [[nodiscard]] bool has_remade(std::uint32_t federate) const;
-  void end_remake();
   void move_on(std::uint32_t federate);
 
   LeaderParts parts_;
+  order::State& state_;
+  order::Engine& engine_;
+  std::map<std::uint32_t, Index>& moved_at_;
+  LeaseBound& lease_;
   const CodeRoll& roll_;
-  Clock& clock_;
   std::set<std::uint32_t> behind_;  // Federates with other code than the own.
   bool agreed_;
-  std::uint32_t remade_ = 0;  // The federates before this one are past the remake.
   Duration next_look_ = Duration::min();
   std::string refusal_;
 };

@@ -27,16 +27,17 @@ class CommitGate {
   }
 
   history::Writer& batch() { return batch_; }
+  [[nodiscard]] const history::Writer& batch() const { return batch_; }
   /// The index that the open batch will get.
   [[nodiscard]] Index open_index() const { return sealed_ + 1; }
   [[nodiscard]] Index sealed() const { return sealed_; }
   /// At first, as far as this copy has heard from earlier leaders.
   [[nodiscard]] Index committed() const { return consensus_.committed(); }
-  /// The last entry whose messages may go to other shards and to sinks. At first, earlier leaders' last.
-  [[nodiscard]] Index let_out() const { return let_out_; }
-  /// The last of those whose actions have run. Clients are told of no other.
+  /// The last entry that may go to other shards, sinks and clients. At first, earlier leaders' last.
   [[nodiscard]] Index released() const { return released_; }
   [[nodiscard]] std::size_t uncommitted_bytes() const { return uncommitted_bytes_ + batch_.size(); }
+  /// Its leader must log nothing more until some of that is committed.
+  [[nodiscard]] bool is_full() const { return uncommitted_bytes() >= most_uncommitted_bytes; }
   [[nodiscard]] bool has_unsealed() const { return !batch_.empty() || !actions_.empty(); }
   [[nodiscard]] bool has_actions() const { return !actions_.empty(); }
   /// When the oldest batch that may not leave yet was sealed; `forever` if there is none.
@@ -61,6 +62,8 @@ class CommitGate {
   bool run_committed();
 
  private:
+  static constexpr std::size_t most_uncommitted_bytes = std::size_t{64} << 20U;
+
   struct Uncommitted {
     Index index = 0;
     std::size_t bytes = 0;

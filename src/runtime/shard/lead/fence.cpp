@@ -90,10 +90,9 @@ Duration Fence::due_at(Duration now) const {
 }
 
 bool Fence::review(Duration now) {
-  order::Engine& engine = parts_.engine;
   reviewed_at_ = now;
-  reviewed_activity_ = engine.activity();
-  const Time reached = std::min(position_, engine.horizon());
+  reviewed_activity_ = engine_.activity();
+  const Time reached = std::min(position_, engine_.horizon());
   paced_from_ = std::min(paced_from_, reached);
   if (now >= pace_ends_at_) {
     paced_from_ = reached;
@@ -116,7 +115,7 @@ bool Fence::review(Duration now) {
   }
   for (const InboundLinkSpec& link : parts_.spec.inbound)
     links_.set_full(link.from, is_full() ? tell(link, pauses) : std::nullopt);
-  return engine.pause_after(position_ = position);
+  return engine_.pause_after(position_ = position);
 }
 
 // A shard that goes on for its deadlines goes by the reader that is furthest, so that a stuck one blinds no

@@ -18,8 +18,8 @@ namespace tw::shard {
 class Fence {
  public:
   /// It stays `lead` ahead of the oldest tag.
-  Fence(const LeaderParts& parts, Links& links, const Room& room, Duration lead)
-      : parts_(parts), links_(links), room_(room), lead_(lead) {}
+  Fence(const LeaderParts& parts, order::Engine& engine, Links& links, const Room& room, Duration lead)
+      : parts_(parts), engine_(engine), links_(links), room_(room), lead_(lead) {}
 
   void count_logged(std::size_t bytes) { logged_ += bytes; }
   void count_released(ByteView batch) {
@@ -48,6 +48,7 @@ class Fence {
   [[nodiscard]] std::optional<link::Full> tell(const InboundLinkSpec& link, bool pauses) const;
 
   LeaderParts parts_;
+  order::Engine& engine_;
   Links& links_;
   const Room& room_;
   Duration lead_;

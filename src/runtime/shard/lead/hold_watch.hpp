@@ -1,6 +1,6 @@
 #pragma once
 
-#include "shard/lead/leader_parts.hpp"
+#include "order/engine.hpp"
 
 namespace tw::shard {
 
@@ -8,14 +8,14 @@ namespace tw::shard {
 class HoldWatch {
  public:
   /// The first batch says that there are none yet, which ends what the last leader had on record.
-  explicit HoldWatch(const LeaderParts& parts) : parts_(parts) { parts.engine.note(recorded_); }
+  explicit HoldWatch(order::Engine& engine) : engine_(engine) { engine.note(recorded_); }
 
   /// Call before a batch is sealed, and at each housekeeping even if there is none. `may_repeat`: the log has
   /// room for a record that only says how long they have lasted by now.
   void look(bool may_repeat);
 
  private:
-  LeaderParts parts_;
+  order::Engine& engine_;
   history::Holding recorded_;
   Time next_look_ = Time::min();
   Time repeat_at_ = Time::min();

@@ -15,20 +15,20 @@ Time furthest_floor(const order::State& state) {
 
 }  // namespace
 
-Links::Links(const LeaderParts& parts, Term term, link::Epoch epoch, ClockLog& clocks, Counters& counters,
-             std::function<void(std::string)> halt)
+Links::Links(const LeaderParts& parts, order::Engine& engine, Tables& tables, Term term, link::Epoch epoch,
+             ClockLog& clocks, std::function<void(std::string)> halt)
     : parts_(parts),
+      frontiers_(engine.frontiers()),
       clocks_(clocks),
-      counters_(counters),
       halt_(std::move(halt)),
-      exports_(parts.spec, term, epoch, furthest_floor(parts.state), parts.tables.outbound, *this) {
+      exports_(parts.spec, term, epoch, furthest_floor(parts.state), tables.outbound, *this) {
   link::Wire& wire = *this;
   for (std::uint32_t link = 0; link < parts.spec.inbound.size(); ++link) {
     const InboundLinkSpec& spec = parts.spec.inbound[link];
-    const auto next_tags = std::span{parts.tables.next_arrivals}.subspan(
+    const auto next_tags = std::span{tables.next_arrivals}.subspan(
         spec.first_channel - parts.spec.own_channels(), spec.imports.size());
-    inbound_.try_emplace(spec.from, parts.spec, link, epoch, parts.tables.inbound[link], next_tags,
-                         parts.tables.overtaken[link], parts.engine, wire);
+    inbound_.try_emplace(spec.from, parts.spec, link, epoch, tables.inbound[link], next_tags,
+                         tables.overtaken[link], engine, wire);
   }
 }
 
@@ -71,7 +71,7 @@ void Links::sealed(Index index) {
 }
 
 Duration Links::poll(Duration now) {
-  Duration wake = exports_.poll(parts_.log, parts_.engine.frontiers(), now);
+  Duration wake = exports_.poll(parts_.log, frontiers_, now);
   const bool stopping = parts_.state.stop && parts_.engine.now() > parts_.state.stop->time;
   for (auto& [shard, link] : inbound_) {
     wake = std::min(wake, link.poll(parts_.gate.released(), stopping, now));
@@ -95,7 +95,7 @@ void Links::send(WorkerAddress to, ShardId shard, const link::Control& control) 
   frame_.clear();
   Envelope{Envelope::Kind::link_control, shard, parts_.spec.id}.pack(frame_);
   encode(frame_, control);
-  counters_.progress_bytes += frame_.size();
+  parts_.copy.counters.progress_bytes += frame_.size();
   parts_.network.send(to, frame_, nullptr);
 }
 
@@ -103,8 +103,8 @@ void Links::send(WorkerAddress to, ShardId shard, const link::Parcel& parcel, By
   frame_.clear();
   Envelope{Envelope::Kind::parcel, shard, parts_.spec.id, clocks_.now()}.pack(frame_);
   link::pack(frame_, parcel);
-  counters_.progress_bytes += frame_.size();
-  counters_.data_bytes += messages.size();
+  parts_.copy.counters.progress_bytes += frame_.size();
+  parts_.copy.counters.data_bytes += messages.size();
   if (const auto back = inbound_.find(shard); back != inbound_.end()) back->second.offer_company();
   parts_.network.send(to, frame_,
                       messages.empty() ? nullptr : std::make_shared<const Bytes>(copy_of(messages)));

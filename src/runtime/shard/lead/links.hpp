@@ -15,8 +15,8 @@ namespace tw::shard {
 class Links final : private link::Wire {
  public:
   /// `halt` is called if this leader proves to have an old disk.
-  Links(const LeaderParts& parts, Term term, link::Epoch epoch, ClockLog& clocks, Counters& counters,
-        std::function<void(std::string)> halt);
+  Links(const LeaderParts& parts, order::Engine& engine, Tables& tables, Term term, link::Epoch epoch,
+        ClockLog& clocks, std::function<void(std::string)> halt);
 
   /// Throws DecodeError.
   void receive(WorkerAddress from, const Envelope& envelope, ByteView message, Duration now);
@@ -42,8 +42,8 @@ class Links final : private link::Wire {
   link::Outbound& outbound_to(ShardId shard);
 
   LeaderParts parts_;
+  order::Frontiers& frontiers_;
   ClockLog& clocks_;
-  Counters& counters_;
   std::function<void(std::string)> halt_;
   link::Exports exports_;
   std::map<ShardId, link::Inbound> inbound_;

@@ -22,17 +22,17 @@ constexpr std::size_t full_batch_bytes_with_states = 4 * full_batch_bytes;
 }  // namespace
 
 bool SealPacer::has_news_for_subscribers() const {
-  return subscriptions_.any() && parts_.engine.subscribed_messages() != sealed_subscribed_;
+  return subscriptions_.any() && engine_.subscribed_messages() != sealed_subscribed_;
 }
 
 bool SealPacer::is_awaited() const {
-  return parts_.engine.frontiers().has_news() || parts_.engine.results() != sealed_results_ ||
+  return engine_.frontiers().has_news() || engine_.results() != sealed_results_ ||
          parts_.gate.has_actions() || has_news_for_subscribers() || parts_.state.stop;
 }
 
 Duration SealPacer::next_seal_at(bool has_work) const {
-  if (!parts_.engine.states().has_unsaved()) return spaced_seal_at(has_work);
-  if (!parts_.engine.has_room() || parts_.gate.batch().size() >= full_batch_bytes_with_states)
+  if (!engine_.states().has_unsaved()) return spaced_seal_at(has_work);
+  if (!engine_.has_room() || parts_.gate.batch().size() >= full_batch_bytes_with_states)
     return Duration::min();
   return std::max(spaced_seal_at(has_work), next_save_at_);
 }
@@ -41,29 +41,29 @@ void SealPacer::saved_states(Duration took, Duration now) { next_save_at_ = now 
 
 Duration SealPacer::spaced_seal_at(bool has_work) const {
   const ShardSpec& spec = parts_.spec;
-  CommitGate& gate = parts_.gate;
+  const CommitGate& gate = parts_.gate;
   const std::size_t waiting = gate.batch().size();
   if (waiting == 0 || waiting >= full_batch_bytes) return Duration::min();
   if (!is_awaited()) return sealed_at_ + std::max(spec.commit_spacing, unawaited_spacing);
   // The next federate's maxwait is running out.
-  if (parts_.engine.close_calls() != sealed_close_calls_ && parts_.engine.frontiers().has_news())
+  if (engine_.close_calls() != sealed_close_calls_ && engine_.frontiers().has_news())
     return sealed_at_ + std::max(spec.commit_spacing, spacing_per_uncommitted);
   // Where tags are not aligned, each would otherwise have a batch and its packets to itself.
   if (const Duration crowded = std::min(spec.hop / 4, longest_crowded_spacing);
-      !has_work && !gate.has_actions() && parts_.engine.next_event() < sealed_time_ + crowded)
+      !has_work && !gate.has_actions() && engine_.next_event() < sealed_time_ + crowded)
     return sealed_at_ + std::max(spec.commit_spacing, crowded);
-  const auto ahead = static_cast<int>(std::min(gate.sealed() - gate.let_out(), most_spacings));
+  const auto ahead = static_cast<int>(std::min(gate.sealed() - gate.released(), most_spacings));
   return sealed_at_ +
          std::max({spec.commit_spacing, has_work ? busy_spacing : 0us, ahead * spacing_per_uncommitted});
 }
 
 void SealPacer::sealed(std::size_t bytes, Duration now) {
-  sealed_subscribed_ = parts_.engine.subscribed_messages();
-  sealed_results_ = parts_.engine.results();
-  sealed_close_calls_ = parts_.engine.close_calls();
+  sealed_subscribed_ = engine_.subscribed_messages();
+  sealed_results_ = engine_.results();
+  sealed_close_calls_ = engine_.close_calls();
   if (bytes == 0) return;
   sealed_at_ = now;
-  sealed_time_ = parts_.engine.now();
+  sealed_time_ = engine_.now();
 }
 
 }  // namespace tw::shard

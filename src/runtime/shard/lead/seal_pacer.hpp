@@ -11,8 +11,8 @@ inline constexpr std::size_t full_batch_bytes = std::size_t{1} << 20U;
 /// Says how long the open batch stays open. A commit costs much the same whatever its size.
 class SealPacer {
  public:
-  SealPacer(const LeaderParts& parts, const Subscriptions& subscriptions)
-      : parts_(parts), subscriptions_(subscriptions) {}
+  SealPacer(const LeaderParts& parts, order::Engine& engine, const Subscriptions& subscriptions)
+      : parts_(parts), engine_(engine), subscriptions_(subscriptions) {}
 
   /// On the monotonic clock. `has_work`: some federate could run now.
   [[nodiscard]] Duration next_seal_at(bool has_work) const;
@@ -28,6 +28,7 @@ class SealPacer {
   [[nodiscard]] bool is_awaited() const;
 
   LeaderParts parts_;
+  order::Engine& engine_;
   const Subscriptions& subscriptions_;
   Duration sealed_at_ = Duration::min();
   Time sealed_time_ = Time::min();  // The same moment, in local time.

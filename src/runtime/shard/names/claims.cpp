@@ -30,13 +30,13 @@ void log_claim(const history::Claim& claim, Tables& tables, CommitGate& gate, Cl
   if (claimant != nullptr) gate.after_commit([claimant, all = tables.claims] { claimant->learn(all); });
 }
 
-void answer_claim(const LeaderParts& parts, Claimant* claimant, WorkerAddress from, ShardId its_shard,
-                  const ClaimRequest& request) {
-  if (request.judged_against == parts.tables.claims.size() && !request.claim.types.empty())
-    log_claim(request.claim, parts.tables, parts.gate, claimant);
-  Bytes frame = claim_frame({Envelope::Kind::claims, its_shard, parts.spec.id}, parts.tables.claims);
-  parts.gate.after_commit(
-      [&network = parts.network, from, frame = std::move(frame)] { network.send(from, frame, nullptr); });
+void answer_claim(const CopyContext& copy, Tables& tables, CommitGate& gate, WorkerAddress from,
+                  ShardId its_shard, const ClaimRequest& request) {
+  if (request.judged_against == tables.claims.size() && !request.claim.types.empty())
+    log_claim(request.claim, tables, gate, copy.options.claimant);
+  Bytes frame = claim_frame({Envelope::Kind::claims, its_shard, copy.spec.id}, tables.claims);
+  gate.after_commit(
+      [&network = copy.network, from, frame = std::move(frame)] { network.send(from, frame, nullptr); });
 }
 
 }  // namespace tw::shard

@@ -16,7 +16,7 @@ Duration send_claim(Claimant& claimant, ShardId from, const StopPlan& keeper, Ne
 void log_claim(const history::Claim& claim, Tables& tables, CommitGate& gate, Claimant* claimant);
 
 /// Logs the claim if it was judged against the whole list, and answers after the commit.
-void answer_claim(const LeaderParts& parts, Claimant* claimant, WorkerAddress from, ShardId its_shard,
-                  const ClaimRequest& request);
+void answer_claim(const CopyContext& copy, Tables& tables, CommitGate& gate, WorkerAddress from,
+                  ShardId its_shard, const ClaimRequest& request);
 
 }  // namespace tw::shard

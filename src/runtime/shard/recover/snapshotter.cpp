@@ -44,21 +44,28 @@ bool lacks_warning(const history::Checkpoint& last, const order::State& state) {
 
 }  // namespace
 
-Snapshotter::Snapshotter(const LeaderParts& parts, Duration interval, Duration now)
-    : parts_(parts), interval_(interval), started_at_(now) {
+Snapshotter::Snapshotter(const LeaderParts& parts, order::State& state, Tables& tables,
+                         order::StateLog& states, CommitGate& gate)
+    : parts_(parts),
+      state_(state),
+      tables_(tables),
+      states_(states),
+      gate_(gate),
+      interval_(parts.copy.options.snapshot_interval),
+      started_at_(parts.copy.monotonic()) {
   for (const order::Member& member : parts.state.members) saved_.push_back({member.floor});
 }
 
-bool Snapshotter::has_room() const { return parts_.gate.batch().size() < history::batch_bytes_for_work; }
+bool Snapshotter::has_room() const { return gate_.batch().size() < history::batch_bytes_for_work; }
 
 bool Snapshotter::short_of_room() const { return full_ || parts_.log.disk_full(); }
 
 // A federate can work on and never empty its queues. Its log, and the replay at a failover, would then grow
 // for ever.
 bool Snapshotter::is_worth_saving(std::uint32_t federate) const {
-  const order::Member& member = parts_.state.members[federate];
+  const order::Member& member = state_.members[federate];
   const std::size_t backlog = order::backlog_bytes(member);
-  const std::uint64_t share = parts_.spec.retention.quota_bytes / 8 / parts_.state.members.size();
+  const std::uint64_t share = parts_.spec.retention.quota_bytes / 8 / state_.members.size();
   if (backlog <= std::clamp(share, least_usual_backlog, usual_backlog)) return true;
   const Saved& last = saved_[federate];
   return member.floor > last.floor && logged_ - last.logged >= logged_per_saved_byte * backlog &&
@@ -66,9 +73,9 @@ bool Snapshotter::is_worth_saving(std::uint32_t federate) const {
 }
 
 Index Snapshotter::first_untaken() const {
-  Index first = parts_.tables.sinks_done + 1;
-  for (const history::Receipt& receipt : parts_.tables.outbound) first = std::min(first, receipt.clear + 1);
-  for (const history::Cursor& cursor : parts_.tables.subscribers) first = std::min(first, cursor.index);
+  Index first = tables_.sinks_done + 1;
+  for (const history::Receipt& receipt : tables_.outbound) first = std::min(first, receipt.clear + 1);
+  for (const history::Cursor& cursor : tables_.subscribers) first = std::min(first, cursor.index);
   return first;
 }
 
@@ -77,7 +84,7 @@ bool Snapshotter::next_round_is_small() const {
   std::size_t drained = 0;
   for (std::uint32_t federate = 0; federate < saved_.size(); ++federate) {
     if (const std::size_t had = saved_[federate].backlog)
-      drained += had - std::min(had, order::backlog_bytes(parts_.state.members[federate]));
+      drained += had - std::min(had, order::backlog_bytes(state_.members[federate]));
   }
   return round_bytes_ <= bytes_per_poll + drained;
 }
@@ -89,7 +96,7 @@ Duration Snapshotter::next_round_for_room_at() const {
 }
 
 Duration Snapshotter::next_round_at() const {
-  if (lacks_warning(round_.checkpoint, parts_.state)) return started_at_;
+  if (lacks_warning(round_.checkpoint, state_)) return started_at_;
   const std::uint64_t logged_since = logged_ - logged_before_round_;
   // Only a new round can let go of what has been run or acknowledged since the last.
   if (short_of_room() && logged_since >= std::max(quick_replay_bytes, logged_per_saved_byte * round_bytes_))
@@ -123,12 +130,12 @@ Duration Snapshotter::poll(bool hurry, bool full, Duration now) {
     if (hurry && !hurried_since_) hurried_since_ = now;
     begin(now);
   }
-  const auto all = static_cast<std::uint32_t>(parts_.state.members.size());
+  const auto all = static_cast<std::uint32_t>(state_.members.size());
 
   const auto due_at = [&](std::uint32_t federate) {
     return hurry ? started_at_ : started_at_ + spread_ * federate / all;
   };
-  history::Writer& batch = parts_.gate.batch();
+  history::Writer& batch = gate_.batch();
   if (batch.empty() && !hurry && now < due_at(written_) + patience) return due_at(written_) + patience;
 
   const std::size_t start = batch.size();
@@ -154,28 +161,28 @@ void Snapshotter::begin(Duration now) {
   activity_at_start_ = parts_.engine.activity();
   written_ = 0;
   logged_before_round_ = logged_;
-  round_ = {.done = {.checkpoint = parts_.gate.open_index()}};
-  order::save_tables(parts_.state, round_.checkpoint);
-  parts_.tables.save(round_.checkpoint);
+  round_ = {.done = {.checkpoint = gate_.open_index()}};
+  order::save_tables(state_, round_.checkpoint);
+  tables_.save(round_.checkpoint);
   // A large one would otherwise pass for new work, and call for the next round at once.
-  const std::size_t start = parts_.gate.batch().size();
-  parts_.engine.note(round_.checkpoint);
-  round_bytes_ = parts_.gate.batch().size() - start;
+  const std::size_t start = gate_.batch().size();
+  parts_.note(round_.checkpoint);
+  round_bytes_ = gate_.batch().size() - start;
 }
 
 void Snapshotter::write(std::uint32_t federate) {
-  const order::Member& member = parts_.state.members[federate];
-  Index& last_snapshot = parts_.tables.last_snapshots[federate];
-  parts_.engine.states().save(federate);
+  const order::Member& member = state_.members[federate];
+  Index& last_snapshot = tables_.last_snapshots[federate];
+  states_.save(federate);
   if (member.health == order::Health::sound && is_worth_saving(federate)) {
     try {
-      snapshot_ = order::take_snapshot(parts_.state, federate, std::move(snapshot_));
-      parts_.engine.note(snapshot_);
-      last_snapshot = parts_.gate.open_index();
+      snapshot_ = order::take_snapshot(state_, federate, std::move(snapshot_));
+      parts_.note(snapshot_);
+      last_snapshot = gate_.open_index();
       saved_[federate] = {member.floor, logged_, order::backlog_bytes(member)};
       return;
     } catch (const order::SaveFailed& failure) {
-      parts_.engine.quarantine(federate, member.floor, failure.failure());
+      parts_.quarantine(federate, member.floor, failure.failure());
     }
   }
   saved_[federate].backlog = 0;
@@ -185,16 +192,15 @@ void Snapshotter::write(std::uint32_t federate) {
 void Snapshotter::finish() {
   stage_ = Stage::committing;
   snapshot_ = {};
-  round_.index = parts_.gate.open_index();
-  parts_.engine.note(round_.done);
-  parts_.gate.after_commit([this] {
-    parts_.gate.set_round(round_);
+  round_.index = gate_.open_index();
+  parts_.note(round_.done);
+  parts_.after_commit([this] {
+    gate_.set_round(round_);
     // Copies learn of the round from the header of a later batch, so make sure that there is one.
     parts_.after_fresh_commit([this] {
       covered_activity_ = activity_at_start_;
-      std::erase_if(parts_.tables.moved_at, [this](const auto& moved) {
-        return moved.second < parts_.tables.last_snapshots[moved.first];
-      });
+      std::erase_if(tables_.moved_at,
+                    [this](const auto& moved) { return moved.second < tables_.last_snapshots[moved.first]; });
       stage_ = Stage::idle;
     });
   });

@@ -7,7 +7,8 @@ namespace tw::shard {
 /// Writes rounds of snapshots into the log, a few federates at a time, so that no tag waits for one.
 class Snapshotter {
  public:
-  Snapshotter(const LeaderParts& parts, Duration interval, Duration now);
+  Snapshotter(const LeaderParts& parts, order::State& state, Tables& tables, order::StateLog& states,
+              CommitGate& gate);
 
   void count_logged(std::size_t bytes) { logged_ += bytes; }
   /// With `hurry` it finishes as soon as it can a round that covers every step so far. Returns when to call
@@ -41,6 +42,10 @@ class Snapshotter {
   void finish();
 
   LeaderParts parts_;
+  order::State& state_;
+  Tables& tables_;
+  order::StateLog& states_;
+  CommitGate& gate_;
   Duration interval_;
   bool full_ = false;  // The shard is out of room.
   Stage stage_ = Stage::idle;

@@ -28,7 +28,7 @@ bool DurablePlaces::advance() {
 Index DurablePlaces::first_unread() const {
   Index first = parts_.gate.released() + 1;
   for (std::size_t subscriber = 0; subscriber < at_message_.size(); ++subscriber) {
-    const history::Cursor place = parts_.tables.subscribers[subscriber];
+    const history::Cursor place = places_[subscriber];
     if (place != at_message_[subscriber]) first = std::min(first, place.index);
   }
   return first;
@@ -39,7 +39,7 @@ void DurablePlaces::pass(const storage::Entry& entry) {
   for (const SubscriberSpec& subscriber : parts_.spec.subscribers) messages_[subscriber.channel] = 0;
   history::scan_batch(*entry.payload, [this](const history::Emit& emit) { ++messages_[emit.channel]; });
   for (std::size_t subscriber = 0; subscriber < at_message_.size(); ++subscriber) {
-    history::Cursor& place = parts_.tables.subscribers[subscriber];
+    history::Cursor& place = places_[subscriber];
     if (place.index != entry.index) continue;
     if (messages_[parts_.spec.subscribers[subscriber].channel] > place.taken) {
       at_message_[subscriber] = place;

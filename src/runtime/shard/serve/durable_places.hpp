@@ -10,8 +10,8 @@ namespace tw::shard {
 /// so one whose output is quiet would otherwise keep every later entry in the log, and look far behind.
 class DurablePlaces {
  public:
-  explicit DurablePlaces(const LeaderParts& parts)
-      : parts_(parts), at_message_(parts.spec.subscribers.size(), history::Cursor{0}) {}
+  DurablePlaces(const LeaderParts& parts, std::vector<history::Cursor>& places)
+      : parts_(parts), places_(places), at_message_(parts.spec.subscribers.size(), history::Cursor{0}) {}
 
   /// Reads a little of the log. Returns whether to call it again at once.
   bool advance();
@@ -22,6 +22,7 @@ class DurablePlaces {
   void pass(const storage::Entry& entry);
 
   LeaderParts parts_;
+  std::vector<history::Cursor>& places_;
   std::vector<history::Cursor> at_message_;  // For each subscriber, where a message was last found waiting.
   std::vector<std::uint32_t> messages_;      // By channel, in the entry that is being passed.
 };

@@ -34,7 +34,8 @@ bool is_superseded(const protocol::OpenSession& request, const history::Session&
 
 }  // namespace
 
-IngressDesk::IngressDesk(const LeaderParts& parts) : parts_(parts) {
+IngressDesk::IngressDesk(const LeaderParts& parts, order::Engine& engine, Tables& tables)
+    : parts_(parts), engine_(engine), tables_(tables) {
   std::vector<Port> of_type;
   for (const abi::TypeInfo& type : parts.spec.types) {
     Port& port = of_type.emplace_back();
@@ -52,23 +53,23 @@ IngressDesk::IngressDesk(const LeaderParts& parts) : parts_(parts) {
 
 Time IngressDesk::latest_on(std::uint32_t federate) const {
   // The origin may itself be ahead, and clients get ready for it.
-  return std::min(later_by(std::max(parts_.engine.now(), Time{}), ports_[federate].max_ahead), latest_time);
+  return std::min(later_by(std::max(engine_.now(), Time{}), ports_[federate].max_ahead), latest_time);
 }
 
 std::string IngressDesk::too_far_ahead(std::uint32_t federate, Tag tag) const {
   return fmt::format("{} is too far ahead of the node's clock, which reads {}: the max_ahead of {} is {}",
-                     to_text(tag), to_text(parts_.engine.now()), parts_.spec.federates[federate].name,
+                     to_text(tag), to_text(engine_.now()), parts_.spec.federates[federate].name,
                      to_text(ports_[federate].max_ahead));
 }
 
 void IngressDesk::record(const history::Session& session) {
-  parts_.engine.note(session);
-  parts_.tables.apply(session);
+  parts_.note(session);
+  tables_.apply(session);
 }
 
 /// A publisher that crashes leaves its nameless session behind, and nobody else could close it.
 bool IngressDesk::forget_an_abandoned_session(const std::string& owner) {
-  const std::set<std::string>& names = parts_.tables.shares.fleeting_of(owner);
+  const std::set<std::string>& names = tables_.shares.fleeting_of(owner);
   const auto abandoned =
       std::ranges::find_if(names, [&](const std::string& name) { return !holders_.contains(name); });
   if (abandoned == names.end()) return false;
@@ -77,13 +78,13 @@ bool IngressDesk::forget_an_abandoned_session(const std::string& owner) {
 }
 
 std::size_t IngressDesk::room_for(const history::Session& session) const {
-  const SessionShares::Share room = parts_.tables.shares.room_for(session.owner);
+  const SessionShares::Share room = tables_.shares.room_for(session.owner);
   return room.lasting > 0 || SessionShares::is_lasting(session) ? room.places : 0;
 }
 
 // It names no item, since skipping one would not help.
 protocol::Refused IngressDesk::out_of_room(const std::string& owner) const {
-  const SessionShares::Share held = parts_.tables.shares.held_by(owner);
+  const SessionShares::Share held = tables_.shares.held_by(owner);
   return {
       .reason = fmt::format(
           "shard {} already keeps {} named sessions of {}, which use {} ports and shards in all, and that "
@@ -93,10 +94,9 @@ protocol::Refused IngressDesk::out_of_room(const std::string& owner) const {
 }
 
 void IngressDesk::tell_epoch(ClientId client, const protocol::GetEpoch& request) {
-  const auto known = parts_.tables.sessions.find(request.name);
-  reply(
-      parts_.network, client,
-      protocol::Epoch{known == parts_.tables.sessions.end() ? 0 : known->second.epoch, parts_.engine.now()});
+  const auto known = tables_.sessions.find(request.name);
+  reply(parts_.network, client,
+        protocol::Epoch{known == tables_.sessions.end() ? 0 : known->second.epoch, engine_.now()});
 }
 
 void IngressDesk::open(ClientId client, const protocol::OpenSession& request,
@@ -107,7 +107,7 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request,
   if (request.name.empty() || request.name.size() > max_name_bytes) {
     return refuse(fmt::format("a session's name has 1 to {} bytes", max_name_bytes));
   }
-  const auto& sessions = parts_.tables.sessions;
+  const auto& sessions = tables_.sessions;
   auto known = sessions.find(request.name);
   if (known != sessions.end() && is_superseded(request, known->second))
     return refuse(taken_over(request.name));
@@ -123,7 +123,7 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request,
   const std::uint64_t saved = known == sessions.end() ? 0 : known->second.saved;
   std::uint64_t birth = known == sessions.end() ? 0 : known->second.birth;
   if (birth == 0) birth = request.birth != 0 ? request.birth : request.epoch;
-  if (known == sessions.end() && parts_.tables.shares.room_for(permit.holder).fleeting == 0 &&
+  if (known == sessions.end() && tables_.shares.room_for(permit.holder).fleeting == 0 &&
       !forget_an_abandoned_session(permit.holder)) {
     return refuse(
         fmt::format("shard {} has no room for another publisher of {}", parts_.spec.id, permit.holder));
@@ -143,13 +143,13 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request,
           .owner = permit.holder});
   const history::Session& session = sessions.at(request.name);
   parts_.reply_after_commit(client, protocol::SessionOpened{saved, session.ports, birth, session.shards,
-                                                            parts_.tables.sessions_listed, session.queues});
+                                                            tables_.sessions_listed, session.queues});
 }
 
 void IngressDesk::list_shards(ClientId client, const protocol::ListShards& request) {
   const Connection* connection = connection_of(client);
   if (connection == nullptr) return;
-  const history::Session& known = parts_.tables.sessions.at(connection->session);
+  const history::Session& known = tables_.sessions.at(connection->session);
   if (protocol::is_nameless(known.name))
     return parts_.reply_after_commit(client, protocol::Refused{.reason = "a nameless session has no home"});
   std::set<ShardId> all{known.shards.begin(), known.shards.end()};
@@ -181,8 +181,8 @@ IngressDesk::Connection* IngressDesk::connection_of(ClientId client) {
   }
   connection.refused = true;
   // A connection that this same publisher has given up may deliver its opening late.
-  const auto known = parts_.tables.sessions.find(connection.session);
-  const bool own = known != parts_.tables.sessions.end() && known->second.holder == connection.holder;
+  const auto known = tables_.sessions.find(connection.session);
+  const bool own = known != tables_.sessions.end() && known->second.holder == connection.holder;
   parts_.reply_after_commit(client,
                             protocol::Refused{.temporary = own,
                                               .reason = own ? "an earlier connection has opened the session"
@@ -222,7 +222,7 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
     return fmt::format("{} takes a {}, and this is not one", port.name, schema->name);
   if (module::repeats_a_key(*schema, dicts, *item.payload))
     return fmt::format("{} takes a {}, and this has one key twice", port.name, schema->name);
-  const Tag earliest = parts_.engine.next_ingress_tag(item.federate);
+  const Tag earliest = engine_.next_ingress_tag(item.federate);
   if (earliest == Tag::never()) return fmt::format("the stream of {} has ended", port.name);
   if (!client_tags) return std::nullopt;
   if (!item.tag) return fmt::format("a message for {} needs a tag", port.name);
@@ -238,10 +238,10 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
 
 void IngressDesk::take_in(const protocol::ItemView& item, protocol::Saved& saved,
                           std::vector<history::SavedId>& ids) {
-  const Tag tag = item.tag ? *item.tag : parts_.engine.next_ingress_tag(item.federate);
+  const Tag tag = item.tag ? *item.tag : engine_.next_ingress_tag(item.federate);
   if (item.relayed) {
     const auto& [last_stamp, id, pinned_ids] = *item.relayed;
-    if (id && parts_.tables.known_ids.is_repeat({item.federate, pinned_ids, *id})) {
+    if (id && tables_.known_ids.is_repeat({item.federate, pinned_ids, *id})) {
       ++saved.repeated;
       return;
     }
@@ -249,17 +249,17 @@ void IngressDesk::take_in(const protocol::ItemView& item, protocol::Saved& saved
       ++saved.expired;
       return;
     }
-    if (id) parts_.tables.known_ids.add(ids.emplace_back(history::SavedId{item.federate, pinned_ids, *id}));
+    if (id) tables_.known_ids.add(ids.emplace_back(history::SavedId{item.federate, pinned_ids, *id}));
   }
   saved.last_tag = tag;
-  parts_.engine.publish(item.federate, tag, item.payload.value());
+  engine_.publish(item.federate, tag, item.payload.value());
 }
 
 void IngressDesk::publish(ClientId client, const protocol::Publish& request, const protocol::Permit& permit,
                           const std::optional<std::string>& no_room) {
   Connection* connection = connection_of(client);
   if (connection == nullptr) return;
-  const history::Session& before = parts_.tables.sessions.at(connection->session);
+  const history::Session& before = tables_.sessions.at(connection->session);
   const bool counts_ports = !protocol::is_nameless(before.name);
   std::vector<history::PortCount> ports;
   std::vector<history::SavedId> ids;
@@ -289,7 +289,7 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
       refusal = {number, true, *no_room};
     } else {
       if (item.payload) take_in(item, saved, ids);
-      if (item.progress) parts_.engine.promise(item.federate, *item.progress);
+      if (item.progress) engine_.promise(item.federate, *item.progress);
       saved.through = number;
       if (!counts_ports || item.federate >= ports_.size() || ports_[item.federate].schema == nullptr)
         continue;
@@ -301,9 +301,9 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
     history::Session more = same_as(before);
     more.saved = saved.through;
     more.ports = std::move(ports);
-    parts_.tables.apply(more);
+    tables_.apply(more);
     more.ids = std::move(ids);  // The tables have these already.
-    parts_.engine.note(more);
+    parts_.note(more);
   }
   if (!refusal || saved.through >= request.first_number) parts_.reply_after_commit(client, saved);
   if (!refusal) return;
@@ -322,12 +322,12 @@ void IngressDesk::tell_progress(ClientId client, const protocol::GetProgress& re
   for (const std::uint32_t federate : request.federates) {
     if (auto fault = fault_in_port(federate, permit))
       return parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(*fault)});
-    answer.tags.push_back(parts_.engine.next_ingress_tag(federate));
+    answer.tags.push_back(engine_.next_ingress_tag(federate));
     answer.latest.push_back(latest_on(federate));
     answer.dicts.push_back(ports_[federate].dicts);
-    answer.known_ids.push_back(parts_.tables.known_ids.count_on(federate));
+    answer.known_ids.push_back(tables_.known_ids.count_on(federate));
   }
-  const history::Session& known = parts_.tables.sessions.at(connection->session);
+  const history::Session& known = tables_.sessions.at(connection->session);
   if (SessionShares::places_for(request.queues) > room_for(known) + SessionShares::places_for(known.queues))
     return parts_.reply_after_commit(client, out_of_room(known.owner));
   history::Session more = same_as(known);
@@ -341,8 +341,8 @@ void IngressDesk::turn_away(ClientId client, std::string reason) {
   std::uint64_t next = 0;
   if (const auto found = connections_.find(client); found != connections_.end()) {
     if (std::exchange(found->second.refused, true)) return;
-    const auto session = parts_.tables.sessions.find(found->second.session);
-    if (session != parts_.tables.sessions.end()) next = session->second.saved + 1;
+    const auto session = tables_.sessions.find(found->second.session);
+    if (session != tables_.sessions.end()) next = session->second.saved + 1;
   }
   parts_.reply_after_commit(client, protocol::Refused{next, true, std::move(reason)});
 }

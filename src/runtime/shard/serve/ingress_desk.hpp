@@ -15,7 +15,7 @@ class IngressDesk {
   static constexpr std::size_t max_name_bytes = 200;
   static constexpr std::size_t max_shards_listed = 4096;
 
-  explicit IngressDesk(const LeaderParts& parts);
+  IngressDesk(const LeaderParts& parts, order::Engine& engine, Tables& tables);
 
   void tell_epoch(ClientId client, const protocol::GetEpoch& request);
   void open(ClientId client, const protocol::OpenSession& request, const protocol::Permit& permit);
@@ -68,6 +68,8 @@ class IngressDesk {
   void record(const history::Session& session);
 
   LeaderParts parts_;
+  order::Engine& engine_;
+  Tables& tables_;
   std::vector<Port> ports_;  // By federate.
   std::map<ClientId, Connection> connections_;
   std::map<std::string, ClientId> holders_;

@@ -124,7 +124,8 @@ Time command_due(const order::State& state, std::uint32_t federate) {
   return later_by(std::max(sink.floor.time, last_start(state)), period);
 }
 
-void review_owed_work(const LeaderParts& parts, const SinkFeed& sinks, protocol::ShardStatus& status) {
+void review_owed_work(const LeaderParts& parts, const SinkFeed& sinks, Totals& totals,
+                      protocol::ShardStatus& status) {
   if (!status.serving) return;
   look_ahead(parts, status);
   const Review review{parts, status};
@@ -139,7 +140,7 @@ void review_owed_work(const LeaderParts& parts, const SinkFeed& sinks, protocol:
       behind.push_back(*owing);
     }
   }
-  parts.observer.reviewed(parts.spec, status.now, behind, parts.tables.totals);
+  parts.observer.reviewed(parts.spec, status.now, behind, totals);
 }
 
 }  // namespace tw::shard

@@ -9,7 +9,8 @@ namespace tw::shard {
 
 /// Tells the observer who is behind, and fills in what is ahead of the clock. It takes one pass
 /// over the federates.
-void review_owed_work(const LeaderParts& parts, const SinkFeed& sinks, protocol::ShardStatus& status);
+void review_owed_work(const LeaderParts& parts, const SinkFeed& sinks, Totals& totals,
+                      protocol::ShardStatus& status);
 
 /// When a sink with a `command_period` is owed its next command. `forever` for any other federate, and once
 /// all its senders have ended. It follows from the log, so every leader gives the same answer.

@@ -17,14 +17,16 @@ constexpr Duration wait_for_batch = std::chrono::milliseconds{250};
 
 }  // namespace
 
-SinkFeed::SinkFeed(const LeaderParts& parts, HostClock& clock, const ClockLog& clock_log)
+SinkFeed::SinkFeed(const LeaderParts& parts, order::State& state, Tables& tables, const ClockLog& clock_log)
     : parts_(parts),
-      clock_(clock),
+      state_(state),
+      tables_(tables),
+      clock_(parts.copy.clock),
       clock_log_(clock_log),
       sinks_(parts.spec.federates.size()),
-      next_(std::max(parts.tables.sinks_done, parts.tables.sink_places.through) + 1) {
-  for (const history::SinkPlace& place : parts.tables.sink_places.behind) {
-    const history::Cursor cursor = std::max(place.cursor, {parts.tables.sinks_done + 1});
+      next_(std::max(tables.sinks_done, tables.sink_places.through) + 1) {
+  for (const history::SinkPlace& place : tables.sink_places.behind) {
+    const history::Cursor cursor = std::max(place.cursor, {tables.sinks_done + 1});
     if (cursor.index < next_)
       retries_[place.sink] = {.cursor = cursor, .failed_tag = place.failed_tag, .inherited = true};
   }
@@ -32,7 +34,7 @@ SinkFeed::SinkFeed(const LeaderParts& parts, HostClock& clock, const ClockLog& c
     reports_steps_.push_back(federate.budget != none &&
                              parts.spec.types[federate.type].kind != abi::Kind::sink);
   }
-  uncommitted_totals_.emplace_back(parts.gate.open_index(), parts.tables.totals.all());
+  uncommitted_totals_.emplace_back(parts.gate.open_index(), tables.totals.all());
 }
 
 SinkFeed::~SinkFeed() {
@@ -46,23 +48,22 @@ void SinkFeed::prefetch_after(std::size_t sink) const {
   if (sink + 2 * lead >= sinks_.size()) return;
   const std::vector<FederateSpec>& specs = parts_.spec.federates;
   prefetch<sizeof(FederateSpec) / cache_line_bytes + 1>(&specs[sink + 2 * lead]);
-  prefetch(&parts_.state.members[sink + lead].quarantined);
+  prefetch(&state_.members[sink + lead].quarantined);
   prefetch(specs[sink + lead].inputs.data());
   prefetch<3>(sinks_[sink + lead].get());
 }
 
 bool SinkFeed::deliver(const history::Effect& effect) {
-  if (parts_.state.members[effect.federate].quarantined) return false;
+  if (state_.members[effect.federate].quarantined) return false;
   prefetch_after(effect.federate);
   const FederateSpec& spec = parts_.spec.federates[effect.federate];
   const InputSpec& input = spec.inputs[effect.input];
   std::unique_ptr<abi::Instance>& sink = sinks_[effect.federate];
   const bool timed = spec.budget != none && !effect.tardy;
   const Time began = timed ? parts_.observer.release_time() : Time{};
-  const auto failure = parts_.state.attempt(effect.federate, sink, [&] {
+  const auto failure = state_.attempt(effect.federate, sink, [&] {
     if (!sink)
-      sink =
-          order::instantiate(parts_.spec, effect.federate, *parts_.state.members[effect.federate].type->code);
+      sink = order::instantiate(parts_.spec, effect.federate, *state_.members[effect.federate].type->code);
     const Lag lag =
         clock_log_.ages().lag_of(input, effect.tag.time, std::max(clock_.local(), parts_.engine.now()));
     const bool stale = (lag.may_be_more ? forever : lag.known) > spec.deadline;
@@ -70,10 +71,10 @@ bool SinkFeed::deliver(const history::Effect& effect) {
         {input.port, input.slot, effect.tag, lag.known, stale, effect.tardy, effect.payload, spec.deadline});
   });
   if (timed && !failure)
-    parts_.observer.released(parts_.spec, effect.federate, effect.tag, began, parts_.tables.totals);
+    parts_.observer.released(parts_.spec, effect.federate, effect.tag, began, tables_.totals);
   unrecorded_ |= !failure;
   if (failure && (failure->abandoned || failure->interrupted)) {
-    parts_.engine.quarantine(effect.federate, effect.tag, *failure);
+    parts_.quarantine(effect.federate, effect.tag, *failure);
   } else if (failure && (!retries_.contains(effect.federate) || retries_[effect.federate].inherited)) {
     parts_.observer.warn(parts_.spec,
                          fmt::format("sink {} failed, and gets the message again until it succeeds: {}",
@@ -86,7 +87,7 @@ bool SinkFeed::deliver(const history::Effect& effect) {
 void SinkFeed::report(const history::Overrun& overrun, bool goes_on) {
   const auto reported = overrunning_.find(overrun.federate);
   if (reported == overrunning_.end() || reported->second != overrun.tag)
-    parts_.observer.overran(parts_.spec, overrun, parts_.tables.totals);
+    parts_.observer.overran(parts_.spec, overrun, tables_.totals);
   if (goes_on) {
     overrunning_[overrun.federate] = overrun.tag;
   } else if (reported != overrunning_.end()) {
@@ -102,14 +103,14 @@ void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
     ++cursor.taken;
   };
   Observer& observer = parts_.observer;
-  Totals& totals = parts_.tables.totals;
+  Totals& totals = tables_.totals;
   history::scan_batch(
       *entry.payload,
       Overloaded{
           give,
           [&](const history::Step& step) {
             if (!reports_steps_[step.federate]) return;
-            const bool has_second_phase = parts_.state.members[step.federate].type->reply_inputs != 0;
+            const bool has_second_phase = state_.members[step.federate].type->reply_inputs != 0;
             if (step.second_phase == has_second_phase)
               observer.released(parts_.spec, step.federate, step.tag, observer.release_time(), totals);
           },
@@ -120,7 +121,7 @@ void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
             for (const history::Hold& hold : holding.holds) report(hold.overrun, true);
           },
           [&](const history::StopRequest& request) {
-            if (parts_.state.stop_requested && askers_.insert(request.federate).second)
+            if (state_.stop_requested && askers_.insert(request.federate).second)
               observer.stop_requested(parts_.spec, request.federate);
           },
           [&](const history::Quarantine& quarantine) { observer.quarantined(parts_.spec, quarantine); }});
@@ -165,7 +166,7 @@ bool SinkFeed::pass_over_log(std::span<Retry* const> due, Duration now) {
 Duration SinkFeed::feed_retries(Duration now) {
   std::vector<Retry*> due;
   for (auto& [sink, retry] : retries_) {
-    if (!parts_.state.members[sink].quarantined && retry.at <= now) due.push_back(&retry);
+    if (!state_.members[sink].quarantined && retry.at <= now) due.push_back(&retry);
   }
   const auto index_of = [](const Retry* retry) { return retry->cursor.index; };
   std::ranges::sort(due, {}, index_of);
@@ -176,18 +177,18 @@ Duration SinkFeed::feed_retries(Duration now) {
   Duration wake = pass_over_log({first, due.end()}, now) && first == due.begin() ? forever : now;
   std::erase_if(retries_, [&](const auto& retry) { return retry.second.cursor.index == next_; });
   for (const auto& [sink, retry] : retries_) {
-    if (!parts_.state.members[sink].quarantined && retry.at > now) wake = std::min(wake, retry.at);
+    if (!state_.members[sink].quarantined && retry.at > now) wake = std::min(wake, retry.at);
   }
   return wake;
 }
 
 Duration SinkFeed::poll(Duration now) {
-  while (!uncommitted_totals_.empty() && uncommitted_totals_.front().first <= parts_.gate.let_out()) {
+  while (!uncommitted_totals_.empty() && uncommitted_totals_.front().first <= parts_.gate.released()) {
     parts_.observer.counted(parts_.spec, uncommitted_totals_.front().second);
     uncommitted_totals_.pop_front();
   }
   Duration wake = forever;
-  for (std::size_t bytes = 0; next_ <= parts_.gate.let_out(); ++next_) {
+  for (std::size_t bytes = 0; next_ <= parts_.gate.released(); ++next_) {
     if (bytes >= bytes_per_poll) {
       wake = now;
       break;
@@ -200,7 +201,7 @@ Duration SinkFeed::poll(Duration now) {
   if (!retries_.empty()) wake = std::min(wake, feed_retries(now));
   update_places();
   // Nodes exit at a stop without a last word. Totals alone can wait for the entries that are on their way.
-  const bool past_stop = parts_.state.stop && parts_.state.stop->time < parts_.engine.now();
+  const bool past_stop = state_.stop && state_.stop->time < parts_.engine.now();
   if ((past_stop && (unrecorded_ || next_ > parts_.gate.sealed())) || record_by_ <= now) record_places();
   if (has_news()) record_by_ = std::min(record_by_, now + wait_for_batch);
   return std::min(wake, record_by_);
@@ -212,9 +213,9 @@ std::optional<Time> SinkFeed::stuck_at(std::uint32_t sink) const {
 }
 
 void SinkFeed::update_places() {
-  Index& done = parts_.tables.sinks_done;
+  Index& done = tables_.sinks_done;
   done = next_ - 1;
-  history::SinkPlaces& places = parts_.tables.sink_places;
+  history::SinkPlaces& places = tables_.sink_places;
   places.through = retries_.empty() ? 0 : done;
   places.behind.clear();
   for (const auto& [sink, retry] : retries_) {
@@ -229,7 +230,7 @@ void SinkFeed::ride_along() {
 }
 
 void SinkFeed::record_again() {
-  Totals& totals = parts_.tables.totals;
+  Totals& totals = tables_.totals;
   for (const history::Total& total : totals.all()) totals.change(total.number);
   unrecorded_ = true;
   record_places();
@@ -239,9 +240,9 @@ void SinkFeed::record_places() {
   if (!has_news()) return;
   unrecorded_ = false;
   record_by_ = forever;
-  Tables& tables = parts_.tables;
+  Tables& tables = tables_;
   history::SinksDone done{tables.sinks_done, tables.sink_places, tables.totals.take_changes()};
-  parts_.engine.note(done);
+  parts_.note(done);
   if (!done.totals.empty())
     uncommitted_totals_.emplace_back(parts_.gate.open_index(), std::move(done.totals));
 }

@@ -18,7 +18,7 @@ namespace tw::shard {
 /// the log until it is released.
 class SinkFeed {
  public:
-  SinkFeed(const LeaderParts& parts, HostClock& clock, const ClockLog& clock_log);
+  SinkFeed(const LeaderParts& parts, order::State& state, Tables& tables, const ClockLog& clock_log);
   ~SinkFeed();
   SinkFeed(const SinkFeed&) = delete;
   SinkFeed& operator=(const SinkFeed&) = delete;
@@ -58,6 +58,8 @@ class SinkFeed {
   [[nodiscard]] bool has_news() const { return unrecorded_ || parts_.tables.totals.has_changes(); }
 
   LeaderParts parts_;
+  order::State& state_;
+  Tables& tables_;
   HostClock& clock_;
   const ClockLog& clock_log_;
   std::vector<std::unique_ptr<abi::Instance>> sinks_;

@@ -35,7 +35,7 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
       return refuse(fmt::format("there is no durable subscriber \"{}\" here", request.durable));
     durable = static_cast<std::uint32_t>(found - known.begin());
     channels = {found->channel};
-    place.cursor = parts_.tables.acknowledged[durable];
+    place.cursor = tables_.acknowledged[durable];
   } else if (!are_outputs(channels, parts_.spec)) {
     return refuse("there is no such output in this shard");
   } else if (request.start == protocol::Start::earliest) {
@@ -50,7 +50,7 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   feed.answered = !asks_its_place;
   forget(client);
   Feed& kept = feeds_.emplace(client, std::move(feed)).first->second;
-  for (const Channel channel : kept.reading.channels()) parts_.state.channels[channel].subscribed = true;
+  for (const Channel channel : kept.reading.channels()) state_.channels[channel].subscribed = true;
   readers_.resize(parts_.spec.own_channels());
   for (const Channel channel : kept.reading.channels()) {
     if (readers_[channel].empty() || readers_[channel].back() != &kept) readers_[channel].push_back(&kept);
@@ -58,8 +58,8 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   if (!asks_its_place) return reply(parts_.network, client, answer);
   // A deposed leader could give a place that has since been acknowledged and trimmed. Committing rules that
   // out.
-  parts_.engine.note(history::SubscriberPosition{durable, place.cursor});
-  parts_.gate.after_commit([this, client, answer] {
+  parts_.note(history::SubscriberPosition{durable, place.cursor});
+  parts_.after_commit([this, client, answer] {
     const auto found = feeds_.find(client);
     if (found == feeds_.end()) return;
     found->second.answered = true;
@@ -80,23 +80,23 @@ void Subscriptions::acknowledge(ClientId client, history::Cursor cursor) {
   const protocol::Refused refusal{.reason =
                                       "only a durable subscriber acknowledges, and only what it was sent"};
   if (found == feeds_.end() || found->second.durable == none) return reply(parts_.network, client, refusal);
-  const history::Cursor& position = parts_.tables.acknowledged[found->second.durable];
+  const history::Cursor& position = tables_.acknowledged[found->second.durable];
   if (cursor > history::Cursor{parts_.gate.released() + 1}) {
     // A later leader may have sent it. Only a commit shows that there is none.
-    parts_.engine.note(history::SubscriberPosition{found->second.durable, position});
+    parts_.note(history::SubscriberPosition{found->second.durable, position});
     return parts_.reply_after_commit(client, refusal);
   }
   if (cursor > position) {
     const history::SubscriberPosition note{found->second.durable, cursor};
-    parts_.tables.apply(note);
-    parts_.engine.note(note);
+    tables_.apply(note);
+    parts_.note(note);
   }
   parts_.reply_after_commit(client, protocol::Acknowledged{position});
 }
 
 void Subscriptions::skip_quiet_stretch(Feed& feed) const {
-  if (feed.durable != none && feed.place.cursor >= parts_.tables.acknowledged[feed.durable])
-    feed.place.cursor = std::max(feed.place.cursor, parts_.tables.subscribers[feed.durable]);
+  if (feed.durable != none && feed.place.cursor >= tables_.acknowledged[feed.durable])
+    feed.place.cursor = std::max(feed.place.cursor, tables_.subscribers[feed.durable]);
 }
 
 bool Subscriptions::borrows(const Feed& feed) const {
@@ -148,7 +148,7 @@ Reading::Progress Subscriptions::catch_up(Feed& feed, Index least_entries, std::
     return feed.place.cursor.index < head_ ? Reading::Progress::more : Reading::Progress::waiting;
 
   std::optional<Index> kept_from;
-  if (feed.durable != none) kept_from = parts_.tables.subscribers[feed.durable].index;
+  if (feed.durable != none) kept_from = tables_.subscribers[feed.durable].index;
   std::vector<protocol::Message> messages;
   const std::uint64_t before = feed.reading.scanned_bytes();
   const Reading::Progress progress =
@@ -199,7 +199,7 @@ std::optional<std::size_t> Subscriptions::share(Index index) {
 
 void Subscriptions::speak(ClientId client, Feed& feed, Duration now, std::optional<Index> stopped_after) {
   const std::optional<Tag> at_stop =
-      stopped_after && feed.place.cursor.index > *stopped_after ? parts_.state.stop : std::nullopt;
+      stopped_after && feed.place.cursor.index > *stopped_after ? state_.stop : std::nullopt;
   const bool news = std::exchange(feed.told_of_stop, at_stop) != at_stop;
   if (!news && feed.unsent.empty() && now < feed.speak_at) return;
   parts_.network.send(client, feed.unsent.finish(resume_at(feed), at_stop));
@@ -264,7 +264,7 @@ void Subscriptions::refuse_lost(ClientId client, const Feed& feed) {
   if (feed.durable == none) return reply(parts_.network, client, refusal);
   // It may rest on an acknowledgement that a later leader does not have. Only a commit shows that there is
   // none.
-  parts_.engine.note(history::SubscriberPosition{feed.durable, parts_.tables.acknowledged[feed.durable]});
+  parts_.note(history::SubscriberPosition{feed.durable, tables_.acknowledged[feed.durable]});
   parts_.reply_after_commit(client, refusal);
 }
 

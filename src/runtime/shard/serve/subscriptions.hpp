@@ -14,8 +14,8 @@ namespace tw::shard {
 /// the log at their own pace, so a slow one costs no memory.
 class Subscriptions {
  public:
-  Subscriptions(const LeaderParts& parts, NodeId node, const Trimmer& trimmer)
-      : parts_(parts), node_(node), trimmer_(trimmer) {}
+  Subscriptions(const LeaderParts& parts, order::State& state, Tables& tables, const Trimmer& trimmer)
+      : parts_(parts), state_(state), tables_(tables), node_(parts.copy.self.node), trimmer_(trimmer) {}
 
   void subscribe(ClientId client, const protocol::Subscribe& request);
   void acknowledge(ClientId client, history::Cursor cursor);
@@ -68,9 +68,11 @@ class Subscriptions {
   [[nodiscard]] bool is_congested(ClientId client) const;
 
   LeaderParts parts_;
+  order::State& state_;
+  Tables& tables_;
   NodeId node_;
   const Trimmer& trimmer_;
-  DurablePlaces durable_places_{parts_};
+  DurablePlaces durable_places_{parts_, tables_.subscribers};
   std::map<ClientId, Feed> feeds_;
   std::vector<std::vector<Feed*>> readers_;  // By channel.
   Index head_ = 1;                           // The next entry of the shared pass.

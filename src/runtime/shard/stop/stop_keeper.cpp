@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "base/text.hpp"
-#include "shard/worker/worker.hpp"
 
 namespace tw::shard {
 namespace {
@@ -37,17 +36,18 @@ std::vector<history::StrayTimer> timers_that_ticked_after(Time time, const order
 
 }  // namespace
 
-StopKeeper::StopKeeper(const LeaderParts& parts, const ReplicaOptions& options, StopLine& line,
+StopKeeper::StopKeeper(const LeaderParts& parts, order::Engine& engine, history::Stops& stops,
                        bool log_is_empty)
     : parts_(parts),
-      stops_(parts.tables.stops),
-      plan_(options.stop_plan),
-      line_(line),
-      planned_(options.stop_at.value_or(Tag::never())),
-      least_serial_(line.next_serial()) {
+      engine_(engine),
+      stops_(stops),
+      plan_(parts.copy.options.stop_plan),
+      line_(parts.copy.stop_line),
+      planned_(parts.copy.options.stop_at.value_or(Tag::never())),
+      least_serial_(line_.next_serial()) {
   if (stops_.number == 0) number_first_stop(log_is_empty);
   if (decides()) {
-    if (line.is_new()) start(options);
+    if (line_.is_new()) start(parts.copy.options);
     return;
   }
   const bool must_agree = makes_every_tick(parts.spec);
@@ -67,7 +67,7 @@ void StopKeeper::number_first_stop(bool log_is_empty) {
 
 void StopKeeper::start(const ReplicaOptions& options) {
   if (stops_.has_taken_place()) {
-    end(options.resume_at.value_or(parts_.engine.now()));
+    end(options.resume_at.value_or(engine_.now()));
   } else if (parts_.state.stop && !must_be_seen_through()) {
     end(parts_.state.stop->time);  // If its coordinator is still there, it will make another.
   }
@@ -83,13 +83,13 @@ void StopKeeper::mark_as_made(Ending ending) {
 
 void StopKeeper::end(Time resumed) {
   const Time stopped = parts_.state.stop.value().time;
-  parts_.engine.resume({stopped, std::max(stopped, resumed)});
+  engine_.resume({stopped, std::max(stopped, resumed)});
   ++stops_.number;
   log();
 }
 
 void StopKeeper::halt_from(Tag tag) {
-  parts_.engine.stop_at(std::max({tag, parts_.engine.furthest(), parts_.state.stop.value_or(tag)}));
+  engine_.stop_at(std::max({tag, engine_.furthest(), parts_.state.stop.value_or(tag)}));
 }
 
 void StopKeeper::propose(const protocol::StopAt& stop) {
@@ -97,7 +97,7 @@ void StopKeeper::propose(const protocol::StopAt& stop) {
   if (stop.number != stops_.number) return ask();
   attend();
   if (stops_.has_taken_place()) return;
-  if (stop.or_later || stop.tag >= parts_.engine.furthest()) halt_from(stop.tag);
+  if (stop.or_later || stop.tag >= engine_.furthest()) halt_from(stop.tag);
   least_serial_ = line_.next_serial();
   if (may_be_over_) ask();
   // Fresh, since a stop that stood already may have been dropped by a successor that this leader knows
@@ -125,7 +125,7 @@ void StopKeeper::conclude(const protocol::ConcludeStop& stop) {
 void StopKeeper::on_question(WorkerAddress from, const StopQuestion& question) {
   if (!decides()) return;
   if (question.started && stops_.has_taken_place() && exiting_ == 0)
-    end(question.resume_at.value_or(parts_.engine.now()));
+    end(question.resume_at.value_or(engine_.now()));
   StopAnswer answer{question.serial, stops_, parts_.state.stop};
   for (const history::Gap& gap : parts_.state.gaps) answer.gaps.push_back({gap.stopped, gap.resumed});
   parts_.after_fresh_commit([this, from, answer = std::move(answer)] { line_.answer(from, answer); });
@@ -148,8 +148,8 @@ void StopKeeper::on_answer(const StopAnswer& answer) {
 
   copy_gaps(answer);
   if (state.stop && (decided.number != stops_.number || !(answer.stop || still_requested || is_planned())))
-    parts_.engine.resume({state.stop->time, state.stop->time});
-  if (still_requested && !state.stop) parts_.engine.request_stop(own.value());
+    engine_.resume({state.stop->time, state.stop->time});
+  if (still_requested && !state.stop) engine_.request_stop(own.value());
   if (answer.stop) halt_from(*answer.stop);
 
   may_be_over_ = false;
@@ -168,7 +168,7 @@ void StopKeeper::copy_gaps(const StopAnswer& answer) {
                          (state.stop && gap.stopped <= state.stop->time && state.stop->time < gap.resumed);
     if (!applies || (!state.gaps.empty() && gap.resumed <= state.gaps.back().resumed)) continue;
     gap.strays = timers_that_ticked_after(gap.stopped, state);
-    parts_.engine.resume(gap);
+    engine_.resume(gap);
     if (gap.strays.empty() || !makes_every_tick(parts_.spec)) continue;
     parts_.observer.warn(parts_.spec,
                          fmt::format("it was out of reach of the stop at {}, and {} of its timers went on "
@@ -180,14 +180,13 @@ void StopKeeper::copy_gaps(const StopAnswer& answer) {
 void StopKeeper::await_commit() {
   const order::State& state = parts_.state;
   if (state.stop_requested && !may_be_over_ && std::exchange(handed_over_, stops_.number) != stops_.number)
-    parts_.gate.after_commit([this] { hand_to_node(); });
+    parts_.after_commit([this] { hand_to_node(); });
   if (!decides()) return;
   const Ending ending = stops_.complete         ? Ending::complete
                         : stops_.awaits_clients ? Ending::awaits_clients
                                                 : Ending::suspended;
   const protocol::DecidedStop latest{stops_.number, state.stop, stops_.has_taken_place(), ending};
-  if (std::exchange(sealed_, latest) != latest)
-    parts_.gate.after_commit([this, latest] { committed_ = latest; });
+  if (std::exchange(sealed_, latest) != latest) parts_.after_commit([this, latest] { committed_ = latest; });
 }
 
 void StopKeeper::hand_to_node() {
@@ -227,7 +226,7 @@ bool StopKeeper::review() {
 }
 
 bool StopKeeper::is_overdue() const {
-  return parts_.state.stop && parts_.engine.now() > later_by(parts_.state.stop->time, overdue_after);
+  return parts_.state.stop && engine_.now() > later_by(parts_.state.stop->time, overdue_after);
 }
 
 void StopKeeper::describe(protocol::ShardStatus& status) const {

@@ -16,11 +16,9 @@
 
 namespace tw::shard {
 
-struct ReplicaOptions;
-
 class StopKeeper {
  public:
-  StopKeeper(const LeaderParts& parts, const ReplicaOptions& options, StopLine& line, bool log_is_empty);
+  StopKeeper(const LeaderParts& parts, order::Engine& engine, history::Stops& stops, bool log_is_empty);
 
   /// When the planned stop is to be made, or `forever`.
   [[nodiscard]] Time planned_for() const { return parts_.state.stop ? forever : planned_.time; }
@@ -49,7 +47,7 @@ class StopKeeper {
   [[nodiscard]] bool is_planned() const { return planned_.time <= parts_.engine.now(); }
   [[nodiscard]] bool must_be_seen_through() const;
   [[nodiscard]] bool has_agreed() const;
-  void log() { parts_.engine.note(stops_); }
+  void log() { parts_.note(stops_); }
   void halt_from(Tag tag);
   void hand_to_node();
 
@@ -65,6 +63,7 @@ class StopKeeper {
   void copy_gaps(const StopAnswer& answer);
 
   const LeaderParts& parts_;
+  order::Engine& engine_;
   history::Stops& stops_;
   const StopPlan& plan_;
   StopLine& line_;

@@ -2,19 +2,15 @@
 
 #include <map>
 #include <memory>
-#include <set>
 
-#include "shard/clock/clock_check.hpp"
-#include "shard/incidents/incident_keeper.hpp"
-#include "shard/lead/leader.hpp"
-#include "shard/recover/standby.hpp"
-#include "shard/retain/housekeeper.hpp"
-#include "shard/retain/mender.hpp"
+#include "shard/recover/takeover.hpp"
+#include "shard/serve/client_router.hpp"
+#include "shard/worker/peers.hpp"
 
 namespace tw::shard {
 
-/// One copy of one shard. It passes frames to its parts, and makes or drops a Leader as the consensus
-/// decides.
+/// One copy of one shard. It gives its parts their frames and turns, and holds a Leader for as long as the
+/// consensus says so.
 class Replica {
  public:
   Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options,
@@ -28,104 +24,71 @@ class Replica {
   }
   void on_peer_connected(WorkerAddress peer);
   void on_peer_lost(WorkerAddress peer);
-  void on_client_frame(ClientId client, ByteView frame, const protocol::Permit& permit);
-  void on_client_closed(ClientId client);
+  void on_client_frame(ClientId client, ByteView frame, const protocol::Permit& permit) {
+    clients_.on_frame(client, frame, permit, leader_.get());
+  }
+  void on_client_closed(ClientId client) { clients_.on_closed(client, leader_.get()); }
 
   /// The work that deadlines depend on. Returns how long it can wait.
   Duration poll(Time heard);
   /// A little of the work that can wait for that. Returns whether there may be more.
   bool catch_up(Time heard);
   /// For spare time too. Returns whether there is more.
-  bool keep_incidents() {
-    return takes_part() && incidents_.poll(std::max(consensus_->committed(), last_round_));
-  }
+  bool keep_incidents() { return takes_part() && upkeep_.keep_incidents(); }
   /// Sends some old entries to copies that no commit waits for. Returns whether it did.
   bool feed_lagging_copies();
   [[nodiscard]] bool leads() const { return leader_ != nullptr; }
   /// It leads in place of the planned leader.
-  [[nodiscard]] bool is_guest() const { return leader_ && self_ != spec_.copies.front(); }
+  [[nodiscard]] bool is_guest() const { return leader_ && copy_.self != copy_.spec.copies.front(); }
   [[nodiscard]] bool is_far_behind() const { return leader_ && leader_->is_far_behind(); }
   /// Whether any shard that this thread leads is far behind.
   void set_hurried(bool hurried);
 
   /// Adds its signs of life, to be repeated for at most that long.
-  void add_signs(std::vector<Sign>& signs, Duration repeat_for);
+  void add_signs(std::vector<Sign>& signs, Duration repeat_for) {
+    if (takes_part()) peers_.add_signs(signs, repeat_for);
+  }
 
   void set_lag(std::uint32_t federate, Duration lag);
   void bar(std::uint32_t federate, order::Failure failure);
   [[nodiscard]] bool has_joined() const;
   /// Drops its leader and what that had not proposed. If it still leads, the next poll makes another.
   void step_down();
-  void set_drained(bool drained);
+  void set_drained(bool drained) { takeover_.set_drained(drained); }
   [[nodiscard]] protocol::ShardStatus status(bool brief = false) const;
   void retire();
   [[nodiscard]] bool retired() const;
   [[nodiscard]] const Counters& counters() const { return counters_; }
 
  private:
-  [[nodiscard]] bool takes_part() const { return !halted_ && !mender_.is_in_doubt(); }
-  Duration monotonic() { return clock_.source().monotonic(); }
-  [[nodiscard]] replication::CopyId copy_at(WorkerAddress address) const;
-  void pack_for_copy(ByteView head);
-  void send_to_copy(replication::CopyId to, ByteView head, const SharedBytes& body);
-  std::unique_ptr<replication::Consensus> make_consensus();
-  /// Replays a little as a follower. Returns whether there is more.
-  bool stand_by();
+  [[nodiscard]] bool takes_part() const { return !halted_ && !upkeep_.is_in_doubt(); }
+  void on_copy_frame(WorkerAddress from, Envelope::Kind kind, ByteView message);
   Duration poll_consensus();
-  void step_down_if_deposed();
-  void allow_for_slow_call(Duration lasted);
   /// Returns whether it should be called again at once.
   bool take_over();
-  [[nodiscard]] bool can_hand_over() const;
-  [[nodiscard]] std::optional<CodeId> lacking_code() const;
-  [[nodiscard]] bool keeps_claims() const { return spec_.id == options_.stop_plan.decider; }
-  /// Returns how long it can wait.
-  Duration pursue_claim();
-  /// A copy that lacks fit code, or entries that others wait for, leaves the lead to one that has them.
-  void review_reluctance() {
-    consensus_->set_reluctant(drained_ || lacks_names_ || lacking_code() || rebuilder_.refusal() ||
-                              mender_.is_stuck());
-  }
-  void keep_code(Duration now);
-  bool has_kept_incidents();
+  /// Ends the leader's turn. Returns how long it can wait.
+  Duration release();
+  /// With nobody to hand over to, a copy that retires can only finish what it has begun.
+  void wind_down_if_last();
+  void step_down_if_deposed();
   void halt(const std::string& reason);
-  void keep_house(Duration now);
+  void halt_if_replay_failed();
+  /// Whatever is looked at a few times a second.
+  void inspect(Duration now);
 
-  const ShardSpec& spec_;
-  WorkerAddress self_;
-  ReplicaOptions options_;
-  storage::Log& log_;
-  HostClock& clock_;
-  Pressure& pressure_;
-  Network& network_;
-  StopLine& stop_line_;
-  Observer& observer_;
   Counters counters_;
-  Bytes frame_;
   LongWork long_work_;
-  std::unique_ptr<replication::Consensus> consensus_;
-  CodeRoll roll_;
-  CountedShelf shelf_;
-  Room room_;
-  Rebuilder rebuilder_;
-  Standby standby_;
-  Housekeeper housekeeper_;
-  Mender mender_;
-  IncidentKeeper incidents_;
-  ClockCheck clock_check_{spec_, self_.node, log_, clock_, network_};
+  CopyContext copy_;
+  Peers peers_;
+  replication::Consensus& consensus_ = peers_.consensus();
+  Upkeep upkeep_;
+  Takeover takeover_;
+  ClientRouter clients_;
   std::unique_ptr<Leader> leader_;
-  Index last_round_ = 0;  // Known from the log alone to be committed.
-  Term leader_term_ = 0;
-  bool serving_ = false;
-  bool retiring_ = false;
-  bool drained_ = false;
-  bool is_claiming_ = options_.claimant != nullptr;
-  bool lacks_names_ = false;  // The table lacks some of its code's, so it must not lead.
-  std::optional<order::StateLog::Obstacle> dropped_;  // Why its last leader gave up a batch, if it did.
-  std::optional<CodeId> lack_told_;
-  std::set<ClientId> clients_;  // Those that the leader has served.
+  Term leader_term_ = 0;  // The last in which it began to take over.
   std::map<std::uint32_t, Duration> lags_;
-  bool stalled_ = false;
+  bool retiring_ = false;
+  bool stalled_ = false;  // Its consensus has halted, which may yet end.
   std::optional<std::string> halted_;
 };
 

@@ -1,0 +1,90 @@
+// What a leader says about itself.
+
+#include "shard/lead/leader.hpp"
+#include "shard/serve/explain.hpp"
+#include "shard/serve/owed_work.hpp"
+
+namespace tw::shard {
+namespace {
+
+constexpr std::size_t backlogs_in_status = 8;
+
+std::vector<protocol::Backlog> longest_backlogs(const LeaderParts& parts, const Links& links) {
+  std::vector<protocol::Backlog> all;
+  const Duration now = parts.copy.monotonic();
+  for (const link::Outbound& link : links.exports().links()) {
+    if (link.backlog() > 0)
+      all.push_back(
+          {.receiver = link.spec().to, .entries = link.backlog(), .absent = link.is_abandoned(now)});
+  }
+  const Index released = parts.gate.released();
+  for (std::size_t subscriber = 0; subscriber < parts.spec.subscribers.size(); ++subscriber) {
+    const Index next = parts.tables.subscribers[subscriber].index;
+    if (next <= released)
+      all.push_back({.subscriber = parts.spec.subscribers[subscriber].name, .entries = released + 1 - next});
+  }
+  std::ranges::stable_sort(all, std::greater{}, &protocol::Backlog::entries);
+  all.resize(std::min(all.size(), backlogs_in_status));
+  return all;
+}
+
+}  // namespace
+
+protocol::Hold Leader::hold() const {
+  using protocol::Hold;
+  if (engine_.is_paused()) return Hold::quota;
+  if (gate_.is_full()) return Hold::uncommitted;
+  if (!may_log()) return Hold::handover;
+  return is_far_behind() ? Hold::catching_up : Hold::free;
+}
+
+void Leader::describe(protocol::ShardStatus& status, bool brief) const {
+  status.serving = serving();
+  status.now = copy_.clock.local();
+  status.earlier_leads = clock_log_.ages().earlier_leads();
+  status.furthest = engine_.furthest();
+  stops_.describe(status);
+  status.uncommitted_bytes = gate_.uncommitted_bytes();
+  status.hold = hold();
+  status.bound = tables_.lease.bound;
+  status.code.running = code_keeper_.running(false);
+  if (!code_keeper_.refusal().empty()) status.code.refusal = code_keeper_.refusal();
+  status.code.moving = code_keeper_.moving();
+  status.backlogs = longest_backlogs(parts_, links_);
+  status.window_cut = context_.trimmer.window_cut();
+  for (const InboundLinkSpec& link : copy_.spec.inbound) {
+    if (!links_.hears(link.from)) status.unheard.push_back(link.from);
+  }
+  status.timeouts = engine_.mishaps().timeouts;
+  status.tardy = engine_.mishaps().tardy;
+  status.overruns = engine_.mishaps().overruns;
+  if (status.serving) status.unreleased_for = status.now - std::min(status.now, gate_.waiting_since());
+  const Time reached = std::max(status.furthest.time, state_.ceiling);
+  // The origin may be still to come.
+  if (status.serving && reached > std::max(status.now, Time{})) status.log_ahead = reached - status.now;
+  if (brief) return;
+  describe_rest(status);
+  review_owed_work(parts_, sinks_, tables_.totals, status);
+}
+
+void Leader::describe_rest(protocol::ShardStatus& status) const {
+  const bool only_waits = take_census(parts_, status);
+  const Index last = sealer_.last_active();
+  const bool all_sent = snapshotter_.covers_everything() && tables_.sinks_done >= last &&
+                        links_.exports().delivered(last) && subscriptions_.sent(last);
+  status.drained = all_sent && sealer_.has_sealed_through_stop();
+  status.at_rest = status.drained || (all_sent && only_waits && stops_.is_overdue() &&
+                                      status.unheard.empty() && sealer_.has_sealed_all_work());
+}
+
+std::optional<protocol::FederateStatus> Leader::explain(const protocol::Explain& asked) {
+  runner_.read_clock();
+  std::optional<protocol::FederateStatus> status = shard::explain(parts_, links_, asked);
+  if (status && !asked.debt) {
+    status->failing_since = sinks_.stuck_at(asked.federate).value_or(forever);
+    status->command_due = command_due(state_, asked.federate);
+  }
+  return status;
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "shard/clock/clock_log.hpp"
+#include "shard/lead/admission.hpp"
+#include "shard/lead/tick_pacer.hpp"
+#include "shard/stop/stop_keeper.hpp"
+
+namespace tw::shard {
+
+/// Runs a leader's federates, a slice at a time. It tells the engine the time, and how much of that it could
+/// not run for.
+class Runner {
+ public:
+  enum class State : std::uint8_t {
+    idle,      // Nothing can run until an alarm, a timeout or an arrival.
+    runnable,  // Some federate may be able to run now.
+    overdue,   // So may ticks that are long overdue. They run in spare time only, until none is left.
+    blocked,   // The leader could not log at its last turn. The first turn in which it can accounts for that.
+  };
+
+  Runner(const LeaderParts& parts, order::Engine& engine, ClockLog& clock_log, Admission& admission,
+         StopKeeper& stops);
+
+  /// Call before the engine is given anything.
+  Time read_clock();
+  /// Something has happened that may let federates run.
+  void wake() { has_work_ = true; }
+
+  /// A turn that began at `start` calls one of these two, as the leader may log or not.
+  void run_live(Time heard, Time start);
+  void block(Time start) { blocked_since_ = blocked_since_.value_or(start); }
+  /// For spare time, if the leader may log. Returns whether it ran.
+  bool run_overdue(Time heard);
+
+  [[nodiscard]] State state() const;
+  /// These two say what there is to do even while it is blocked. One that is far behind always has work.
+  [[nodiscard]] bool has_work() const { return has_work_; }
+  [[nodiscard]] bool is_far_behind() const { return ticks_.is_far_behind(); }
+  /// How long its next live turn can wait, if nothing arrives and the leader may log.
+  [[nodiscard]] Duration time_to_next_turn();
+
+ private:
+  /// It ends at this time, or when the open batch has this size.
+  struct Slice {
+    Time end{};
+    Time pressed_end{};  // Instead, while the worker is under pressure.
+    std::size_t full = 0;
+  };
+
+  [[nodiscard]] Slice slice_from(Time start) const;
+  bool is_over(Slice slice, Time now);
+  /// Lets in, for a moment, what had to wait and is now needed. Returns the time.
+  Time admit(Time start);
+  void run_slice(Time heard, Time start);
+
+  const LeaderParts& parts_;
+  order::Engine& engine_;
+  HostClock& clock_;
+  ClockLog& clock_log_;
+  Admission& admission_;
+  StopKeeper& stops_;
+  TickPacer ticks_;
+  Duration lost_;  // These two are the clock's totals, as far as the engine has been told.
+  Duration slept_;
+  std::uint64_t close_calls_ = 0;
+  std::optional<Time> blocked_since_;
+  bool has_work_ = true;
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "shard/lead/seal_pacer.hpp"
+
+namespace tw::shard {
+
+/// Turns a leader's open batch into a log entry, and knows how much of its work has been proposed.
+class Sealer {
+ public:
+  Sealer(const LeaderParts& parts, order::Engine& engine, CommitGate& gate,
+         const Subscriptions& subscriptions)
+      : parts_(parts),
+        engine_(engine),
+        gate_(gate),
+        pacer_(parts, engine, subscriptions),
+        last_active_(gate.open_index()) {}
+
+  /// Something is waiting to be sealed.
+  [[nodiscard]] bool has_unsealed() const { return gate_.has_unsealed() || engine_.frontiers().has_news(); }
+  /// On the monotonic clock. `has_work`: some federate could run now.
+  [[nodiscard]] Duration due_at(bool has_work) const { return pacer_.next_seal_at(has_work); }
+  /// Adds the states of the open batch's steps. If it cannot, it drops all but the batch's quarantines and
+  /// returns false.
+  bool save_states();
+  /// Why it did that. Only a fresh replay can then go on.
+  [[nodiscard]] std::optional<order::StateLog::Obstacle> dropped() const { return dropped_; }
+  /// Proposes the open batch, and returns its size.
+  std::size_t seal(Duration now);
+
+  /// Nothing that a stop must wait for has happened since the last seal.
+  [[nodiscard]] bool has_sealed_all_work() const {
+    return sealed_activity_ == engine_.activity() && sealed_stop_ == parts_.state.stop;
+  }
+  [[nodiscard]] bool has_sealed_through_stop() const {
+    return has_sealed_all_work() && engine_.reached_stop();
+  }
+  /// The last entry with such work.
+  [[nodiscard]] Index last_active() const { return last_active_; }
+
+ private:
+  const LeaderParts& parts_;
+  order::Engine& engine_;
+  CommitGate& gate_;
+  SealPacer pacer_;
+  std::uint64_t sealed_activity_ = 0;
+  std::optional<Tag> sealed_stop_;
+  Index last_active_;
+  std::optional<order::StateLog::Obstacle> dropped_;
+};
+
+}  // namespace tw::shard

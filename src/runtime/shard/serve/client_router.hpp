@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "shard/lead/leader.hpp"
+
+namespace tw::shard {
+
+/// Checks clients' requests against their permits. It answers those that any copy can, and passes the rest to
+/// this copy's leader.
+class ClientRouter {
+ public:
+  using GetStatus = std::function<protocol::ShardStatus(bool brief)>;
+
+  ClientRouter(const CopyContext& copy, GetStatus status) : copy_(copy), status_(std::move(status)) {}
+
+  /// `leader` is null unless this copy has one.
+  void on_frame(ClientId client, ByteView frame, const protocol::Permit& permit, Leader* leader);
+  void on_closed(ClientId client, Leader* leader);
+
+  [[nodiscard]] bool is_serving() const { return serving_; }
+  void start_serving() { copy_.observer.serving(copy_.spec, serving_ = true); }
+  /// Sends the leader's clients elsewhere.
+  void stop_serving();
+
+ private:
+  const CopyContext& copy_;
+  GetStatus status_;
+  bool serving_ = false;
+  std::set<ClientId> served_;  // By the leader.
+};
+
+}  // namespace tw::shard

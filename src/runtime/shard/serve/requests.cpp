@@ -1,0 +1,51 @@
+#include "shard/serve/requests.hpp"
+
+#include "base/overloaded.hpp"
+
+namespace tw::shard {
+
+void Requests::serve(ClientId client, const protocol::Request& request, const protocol::Permit& permit,
+                     std::function<void()> answer) {
+  // The client is told to ask again when the next leader takes over.
+  if (has_released_) {
+    // One replay serves all the releases that come before it. The answer to the first lists those left.
+    if (const auto* asked = std::get_if<protocol::Release>(&request)) release(asked->federate);
+    return;
+  }
+  std::visit(
+      Overloaded{[&](const SessionRequest auto&) { admission_.on_request(client, request, permit); },
+                 [&](const protocol::Subscribe& subscribe) { subscriptions_.subscribe(client, subscribe); },
+                 [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
+                 [&](const protocol::GetStatus&) { answer(); }, [&](const protocol::Explain&) { answer(); },
+                 [&](const protocol::StopAt& stop) {
+                   stops_.propose(stop);
+                   parts_.after_commit(std::move(answer));
+                 },
+                 [&](const protocol::ConcludeStop& stop) {
+                   stops_.conclude(stop);
+                   parts_.after_commit(std::move(answer));
+                 },
+                 [&](const protocol::ConfirmStatus&) {
+                   stops_.attend();
+                   parts_.after_fresh_commit(std::move(answer));
+                 },
+                 [&](const protocol::Release& asked) {
+                   if (release(asked.federate)) return parts_.after_commit(std::move(answer));
+                   parts_.reply_after_commit(client,
+                                             protocol::Refused{.reason = "that federate is not quarantined"});
+                 }},
+      request);
+}
+
+bool Requests::release(std::uint32_t federate) {
+  if (state_.quarantined.erase(federate) == 0) return false;
+  parts_.note(history::Release{federate});
+  return has_released_ = true;
+}
+
+void Requests::forget(ClientId client) {
+  admission_.forget(client);
+  subscriptions_.forget(client);
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "shard/clock/host_clock.hpp"
+#include "shard/stop/stop_line.hpp"
+#include "shard/worker/environment.hpp"
+#include "shard/worker/long_work.hpp"
+#include "shard/worker/pressure.hpp"
+#include "shard/worker/replica_options.hpp"
+#include "storage/log.hpp"
+
+namespace tw::shard {
+
+/// What every part of one copy of a shard is given, whether or not the copy leads.
+struct CopyContext {
+  const ShardSpec& spec;
+  WorkerAddress self;
+  ReplicaOptions options;
+  storage::Log& log;
+  LongWork& long_work;
+  Counters& counters;
+  // The worker's, which all its copies share.
+  HostClock& clock;
+  Pressure& pressure;
+  Network& network;
+  StopLine& stop_line;
+  Observer& observer;
+
+  [[nodiscard]] Duration monotonic() const { return clock.source().monotonic(); }
+  [[nodiscard]] bool decides_stops() const { return spec.id == options.stop_plan.decider; }
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+
+#include "base/code_store.hpp"
+#include "history/bookmarks.hpp"
+#include "model/stop_plan.hpp"
+#include "replication/consensus.hpp"
+
+namespace tw::shard {
+
+class Claimant;
+class IncidentStore;
+
+struct ReplicaOptions {
+  replication::Origin origin = replication::Origin::created;
+  std::uint64_t seed = 0;  // Different at every start.
+  Time process_started{};  // By the wall clock.
+  StopPlan stop_plan;
+  /// Run no further than this tag, as if a stop had been agreed beforehand.
+  std::optional<Tag> stop_at;
+  /// After a stop, timers tick again from here. By default, from when the decider learns of the start.
+  std::optional<Time> resume_at;
+  /// How often a busy shard snapshots its federates, which bounds what a recovery replays.
+  Duration snapshot_interval = std::chrono::seconds{1};
+  /// How far past its oldest tag a shard runs when it is out of room.
+  Duration fence_lead = std::chrono::seconds{1};
+  /// Of the nodes that hold the shard's copies, in the spec's order. A status names them.
+  std::vector<std::string> node_names;
+  /// It outlives the worker. With none, incidents are kept only for the replay window.
+  IncidentStore* incidents = nullptr;
+  /// It outlives the worker. What a checker has yet to read is kept as if it were in the replay window.
+  const history::Bookmarks* bookmarks = nullptr;
+  /// It outlives the worker. With none, the log does not say which code ran, and the catalog stands in for
+  /// any.
+  CodeStore* codes = nullptr;
+  /// It outlives the worker. With none, the code has no names but the plan's.
+  Claimant* claimant = nullptr;
+};
+
+}  // namespace tw::shard
