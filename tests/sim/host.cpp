@@ -361,7 +361,7 @@ void Host::take_turn(Thread& thread) {
 
 void Host::drive_disk(Jobs& jobs) {
   for (std::size_t position = 0; position < storage::lane_count; ++position) {
-    const auto lane = static_cast<storage::Lane>(position);
+    const auto lane = static_cast<storage::JobLane>(position);
     if (!jobs.runner.has_job(lane) || std::exchange(jobs.busy.at(position), true)) continue;
     const bool lies = probe != nullptr && probe->syncs_lie;
     const Duration takes = timeline_.between(fastest_sync, lies ? longest_lie : slowest_sync);

@@ -48,8 +48,8 @@ void check(const RawPort& port, const Outgoing& message) {
 }
 
 /// The session on one shard.
-struct Lane {
-  Lane(bool replays, bool skips) : outbox(replays, skips) {}
+struct SessionLane {
+  SessionLane(bool replays, bool skips) : outbox(replays, skips) {}
 
   /// The lowest number that the user has not yet been told is saved, but for those in doubt.
   [[nodiscard]] std::uint64_t unsaved() const {
@@ -103,7 +103,7 @@ class SessionPublisher final : public Relay {
       std::unique_lock lock(mutex_);
       begin_closing();
       changed_.wait_for(lock, farewell, [&] {
-        return find_lane([](const Lane& lane) { return !lane.closed && !lane.broken; }) == nullptr;
+        return find_lane([](const SessionLane& lane) { return !lane.closed && !lane.broken; }) == nullptr;
       });
     }
     hub_->run([&] {
@@ -173,7 +173,7 @@ class SessionPublisher final : public Relay {
     std::unique_lock lock = enter();
     // A question that timed out is still under way, and its answer must not be taken for this one's.
     await_answers(lock);
-    std::map<Lane*, std::set<std::uint32_t>> wanted;
+    std::map<SessionLane*, std::set<std::uint32_t>> wanted;
     for (const RawPort& port : ports) wanted[route_of(port).lane].insert(route_of(port).federate);
     for (const auto& [lane, federates] : wanted) {
       lane->question = protocol::GetProgress{.federates = {federates.begin(), federates.end()}};
@@ -236,7 +236,7 @@ class SessionPublisher final : public Relay {
   void wait_saved(std::uint64_t number) override {
     std::unique_lock lock = enter();
     number = std::min(number, numbered_);
-    const auto is_owed = [&](const Lane& lane) {
+    const auto is_owed = [&](const SessionLane& lane) {
       // What is held back for the rest of a replay waits for the user, and not for a shard.
       const bool held = holds_news() && find_lane(is_unheard) == nullptr && lane.outbox.ever_opened() &&
                         !lane.failure && lane.reporting == no_number && !lane.outbox.owes_receipts();
@@ -313,14 +313,14 @@ class SessionPublisher final : public Relay {
     std::unique_lock lock = enter();
     // What an earlier format saved has no birth until it is opened, and would outlive a closing that broke
     // off.
-    if (!closing_) wait_for_lanes(lock, [](const Lane& lane) { return !lane.outbox.ever_opened(); });
+    if (!closing_) wait_for_lanes(lock, [](const SessionLane& lane) { return !lane.outbox.ever_opened(); });
     begin_closing();
-    wait_for_lanes(lock, [](const Lane& lane) { return !lane.closed; });
+    wait_for_lanes(lock, [](const SessionLane& lane) { return !lane.closed; });
   }
 
  private:
   struct Route {
-    Lane* lane = nullptr;
+    SessionLane* lane = nullptr;
     std::uint32_t federate = 0;
     std::string name;
   };
@@ -336,12 +336,12 @@ class SessionPublisher final : public Relay {
       });
       lock.lock();
     }
-    wait_for_lanes(lock, [&](const Lane& lane) { return is_unheard(lane) && !failure_; });
+    wait_for_lanes(lock, [&](const SessionLane& lane) { return is_unheard(lane) && !failure_; });
   }
 
   history::PortCount count_earlier(const RawPort& port) {
     std::unique_lock lock = enter();
-    Lane* const lane = route_of(port).lane;
+    SessionLane* const lane = route_of(port).lane;
     wait(lock, [&] { return lane->outbox.ever_opened() ? nullptr : lane; });
     return lane->outbox.saved_earlier(route_of(port).federate);
   }
@@ -354,7 +354,7 @@ class SessionPublisher final : public Relay {
   }
 
   void await_answers(std::unique_lock<std::mutex>& lock) {
-    wait_for_lanes(lock, [](const Lane& lane) { return lane.question.has_value(); });
+    wait_for_lanes(lock, [](const SessionLane& lane) { return lane.question.has_value(); });
   }
 
   [[nodiscard]] std::unique_lock<std::mutex> enter() const {
@@ -371,11 +371,11 @@ class SessionPublisher final : public Relay {
     return routes_[port.handle];
   }
 
-  static bool needs_home(const Lane& lane) {
+  static bool needs_home(const SessionLane& lane) {
     return !lane.listed || (lane.outbox.ever_opened() && !lane.vouched);
   }
 
-  static bool is_unheard(const Lane& lane) { return lane.inherited && !lane.outbox.ever_opened(); }
+  static bool is_unheard(const SessionLane& lane) { return lane.inherited && !lane.outbox.ever_opened(); }
 
   [[nodiscard]] std::uint64_t first_unsaved() const {
     std::uint64_t first = no_number;
@@ -396,11 +396,11 @@ class SessionPublisher final : public Relay {
     return std::ranges::any_of(lanes_, [](const auto& each) { return each.second.outbox.awaits_replay(); });
   }
 
-  [[nodiscard]] bool full(const Lane& lane) const {
+  [[nodiscard]] bool full(const SessionLane& lane) const {
     return lane.outbox.bytes() > options_.window_bytes && !awaits_replay();
   }
 
-  void wait_for_room(std::unique_lock<std::mutex>& lock, Lane& lane) {
+  void wait_for_room(std::unique_lock<std::mutex>& lock, SessionLane& lane) {
     wait(lock, [&] { return full(lane) && !failure_ ? &lane : nullptr; });
   }
 
@@ -420,14 +420,15 @@ class SessionPublisher final : public Relay {
     return numbered_;
   }
 
-  [[nodiscard]] std::string name_of(const Lane& lane, std::uint32_t federate) const {
+  [[nodiscard]] std::string name_of(const SessionLane& lane, std::uint32_t federate) const {
     const auto is_it = [&](const Route& each) { return each.lane == &lane && each.federate == federate; };
     const auto route = std::ranges::find_if(routes_, is_it);
     return route == routes_.end() ? "another port" : route->name;
   }
 
   std::string shortfall() {
-    const Lane* const lane = find_lane([](const Lane& each) { return each.outbox.awaits_replay(); });
+    const SessionLane* const lane =
+        find_lane([](const SessionLane& each) { return each.outbox.awaits_replay(); });
     const Outbox::Doubt port = lane->outbox.short_port();
     return fmt::format(
         "has saved {} messages and declarations of progress for {}, and only {} have come again",
@@ -439,7 +440,7 @@ class SessionPublisher final : public Relay {
     break_session(lanes_.begin()->second, cause + ". New input needs a session of another name");
   }
 
-  void check_replay(Lane& lane) {
+  void check_replay(SessionLane& lane) {
     const std::optional<std::uint32_t> federate = lane.outbox.differing_port();
     if (!federate || lane.broken) return;
     const bool compared = lane.outbox.can_compare(*federate);
@@ -458,8 +459,10 @@ class SessionPublisher final : public Relay {
       if (lane.outbox.all_saved_earlier().items > 0) all.add(lane.outbox.all_saved_earlier());
     }
     const bool gapless = all.digest && all.digest->numbers == protocol::numbers_through(all.items);
-    const bool has_news = find_lane([](const Lane& lane) { return lane.outbox.has_news(); }) != nullptr;
-    if (Lane* const moved = find_lane([](const Lane& lane) { return lane.outbox.holds_moved(); })) {
+    const bool has_news =
+        find_lane([](const SessionLane& lane) { return lane.outbox.has_news(); }) != nullptr;
+    if (SessionLane* const moved =
+            find_lane([](const SessionLane& lane) { return lane.outbox.holds_moved(); })) {
       if (gapless) {
         moved->outbox.refuse_moved();
         return break_replay(
@@ -467,10 +470,11 @@ class SessionPublisher final : public Relay {
                         "those for other ports, so they do not count as saved",
                         name_of(*moved, moved->outbox.differing_port().value())));
       }
-      if (has_news && find_lane([](const Lane& lane) { return !lane.outbox.ever_opened(); }) == nullptr)
+      if (has_news &&
+          find_lane([](const SessionLane& lane) { return !lane.outbox.ever_opened(); }) == nullptr)
         accept_moved();
     }
-    const auto holds_too_much = [&](const Lane& lane) {
+    const auto holds_too_much = [&](const SessionLane& lane) {
       return lane.outbox.bytes() > std::max(most_held_bytes, 2 * options_.window_bytes);
     };
     if (has_news && awaits_replay() && (gapless || find_lane(holds_too_much) != nullptr))
@@ -489,12 +493,12 @@ class SessionPublisher final : public Relay {
     return true;
   }
 
-  void post_pump(Lane& lane) {
+  void post_pump(SessionLane& lane) {
     if (!std::exchange(lane.pump_posted, true)) post([this, &lane] { pump(lane); });
   }
 
   void send_gathered() {
-    for (Lane* const lane : gathered_) {
+    for (SessionLane* const lane : gathered_) {
       lane->gathered = false;
       post_pump(*lane);
     }
@@ -518,7 +522,7 @@ class SessionPublisher final : public Relay {
   }
 
   template <class Predicate>
-  Lane* find_lane(Predicate wanted) {
+  SessionLane* find_lane(Predicate wanted) {
     for (auto& [shard, lane] : lanes_) {
       if (wanted(lane)) return &lane;
     }
@@ -529,7 +533,7 @@ class SessionPublisher final : public Relay {
   template <class Predicate>
   void wait_for_lanes(std::unique_lock<std::mutex>& lock, Predicate unfinished) {
     wait(lock, [&] {
-      Lane* first = nullptr;
+      SessionLane* first = nullptr;
       for (auto& [shard, lane] : lanes_) {
         if (!unfinished(lane)) continue;
         if (!lane.dead()) return &lane;
@@ -543,22 +547,23 @@ class SessionPublisher final : public Relay {
   /// long.
   template <class Blocker>
   void wait(std::unique_lock<std::mutex>& lock, Blocker blocker) {
-    while (Lane* const lane = blocker()) {
+    while (SessionLane* const lane = blocker()) {
       send_gathered();
       if (lane->dead()) std::rethrow_exception(lane->failure);
       const std::uint64_t before = lane->progress;
       if (hub_->within_timeout(changed_, lock, [&] { return lane->progress != before || blocker() != lane; }))
         continue;
-      const Lane* const cause = obstacle_to(*lane);
+      const SessionLane* const cause = obstacle_to(*lane);
       const std::string refusal = cause->temporary_refusal;
       lock.unlock();
       throw Unavailable(refusal.empty() ? hub_->run([&] { return cause->link->trouble(); }) : refusal);
     }
   }
 
-  const Lane* obstacle_to(const Lane& lane) {
+  const SessionLane* obstacle_to(const SessionLane& lane) {
     if (needs_home(lane)) return home_;
-    const Lane* const unheard = replays_ && lane.outbox.ever_opened() ? find_lane(is_unheard) : nullptr;
+    const SessionLane* const unheard =
+        replays_ && lane.outbox.ever_opened() ? find_lane(is_unheard) : nullptr;
     return unheard != nullptr ? unheard : &lane;
   }
 
@@ -576,14 +581,14 @@ class SessionPublisher final : public Relay {
     const std::vector<protocol::ShardEntry>& shards = hub_->topology().shards;
     for (ShardId shard = 0; shard < shards.size(); ++shard) {
       if (!shards[shard].has_ingress || lanes_.contains(shard)) continue;
-      Lane& lane = lane_of(shard);
+      SessionLane& lane = lane_of(shard);
       lane.listed = lane.vouched = true;
     }
   }
 
-  Lane& lane_of(ShardId shard) {
+  SessionLane& lane_of(ShardId shard) {
     const auto [position, added] = lanes_.try_emplace(shard, replays_, options_.on_refused != nullptr);
-    Lane& lane = position->second;
+    SessionLane& lane = position->second;
     if (!added) return lane;
     lane.listed = lane.vouched = !home_shard_;
     lane.link =
@@ -597,7 +602,7 @@ class SessionPublisher final : public Relay {
     return lane;
   }
 
-  void greet(Lane& lane) {
+  void greet(SessionLane& lane) {
     if (lane.broken || lane.closed || !lane.listed) return;
     if (&lane == home_ && epoch_.value() == 0) {
       epoch_.asked(boot_time());
@@ -610,7 +615,7 @@ class SessionPublisher final : public Relay {
   /// Has the home list the lanes that it lacks, and vouch for those that have been opened.
   void list_lanes() {
     protocol::ListShards wanted;
-    std::vector<Lane*> opened;
+    std::vector<SessionLane*> opened;
     for (auto& [shard, lane] : lanes_) {
       if (!needs_home(lane) || lane.broken) continue;
       if (home_->broken || home_->closed) {
@@ -628,7 +633,7 @@ class SessionPublisher final : public Relay {
 
   void on_home_answered(const protocol::ShardsListed& listed) {
     if (awaiting_home_.empty()) throw DecodeError("shards were listed that were not asked for");
-    for (Lane* const lane : awaiting_home_.front()) {
+    for (SessionLane* const lane : awaiting_home_.front()) {
       lane->vouched = true;
       post_pump(*lane);
     }
@@ -640,7 +645,7 @@ class SessionPublisher final : public Relay {
     for (const ShardId shard : shards) {
       if (shard >= hub_->topology().shards.size())
         throw DecodeError("a session lists a shard that there is not");
-      Lane& lane = lane_of(shard);
+      SessionLane& lane = lane_of(shard);
       lane.inherited = lane.inherited || inherited;
       if (std::exchange(lane.listed, true)) continue;
       ++lane.progress;
@@ -649,13 +654,13 @@ class SessionPublisher final : public Relay {
   }
 
   /// The home goes first. From then on the name is closed, whatever becomes of this publisher.
-  void ask_to_close(Lane& lane) {
+  void ask_to_close(SessionLane& lane) {
     const bool its_turn = home_ == nullptr || &lane == home_ || home_->closed;
     if (its_turn && lane.open && !std::exchange(lane.close_asked, true))
       lane.link->send(protocol::CloseSession{});
   }
 
-  void on_reply(Lane& lane, const protocol::Reply& reply) {
+  void on_reply(SessionLane& lane, const protocol::Reply& reply) {
     if (const auto* refused = std::get_if<protocol::Refused>(&reply)) {
       on_refused(lane, *refused);
     } else {
@@ -678,7 +683,7 @@ class SessionPublisher final : public Relay {
     pump(lane);
   }
 
-  static void on_progress(Lane& lane, const protocol::PortProgress& told) {
+  static void on_progress(SessionLane& lane, const protocol::PortProgress& told) {
     if (!std::exchange(lane.asked, false) || told.tags.size() != lane.question->federates.size() ||
         told.latest.size() != told.tags.size() || told.dicts.size() != told.tags.size() ||
         told.known_ids.size() != told.tags.size())
@@ -689,14 +694,14 @@ class SessionPublisher final : public Relay {
     lane.question.reset();
   }
 
-  void on_closed(Lane& lane) {
+  void on_closed(SessionLane& lane) {
     lane.closed = true;
     if (!closing_)
       return break_session(lane, "the shard no longer has it: it was closed, or a disk was rolled back");
     for (auto& [shard, other] : lanes_) ask_to_close(other);
   }
 
-  void on_opened(Lane& lane, const protocol::SessionOpened& opened) {
+  void on_opened(SessionLane& lane, const protocol::SessionOpened& opened) {
     lane.open = true;
     if (closing_) return ask_to_close(lane);
     const bool first = !lane.outbox.ever_opened();
@@ -722,7 +727,7 @@ class SessionPublisher final : public Relay {
   }
 
   // Hanging up also discards the refusals of the frames that were under way behind this one.
-  void on_refused(Lane& lane, const protocol::Refused& refused) {
+  void on_refused(SessionLane& lane, const protocol::Refused& refused) {
     lane.link->reconnect(refused.temporary ? after_temporary_refusal : Duration{});
     std::unique_lock lock(mutex_);
     if (refused.temporary) {
@@ -744,7 +749,7 @@ class SessionPublisher final : public Relay {
     fail(lane, std::make_exception_ptr(error));
   }
 
-  void break_session(Lane& lane, const std::string& cause) {
+  void break_session(SessionLane& lane, const std::string& cause) {
     lane.broken = true;
     fail(lane, std::make_exception_ptr(ClientError(fmt::format("session \"{}\": {}", session_, cause))));
     // The others may be waiting to be listed, or to hear what this one has saved.
@@ -756,17 +761,17 @@ class SessionPublisher final : public Relay {
     changed_.notify_all();
   }
 
-  void fail(Lane& lane, const std::exception_ptr& failure) {
+  void fail(SessionLane& lane, const std::exception_ptr& failure) {
     lane.failure = failure;
     ++lane.progress;
-    const auto is_earlier = [&](const Lane& other) {
+    const auto is_earlier = [&](const SessionLane& other) {
       return other.failure == failure_ && other.refused > lane.refused;
     };
     if (!failure_ || (lane.refused != no_number && find_lane(is_earlier) != nullptr)) failure_ = failure;
   }
 
   /// Sends what can be sent, and tells the user what is saved.
-  void pump(Lane& lane) {
+  void pump(SessionLane& lane) {
     std::unique_lock lock(mutex_);
     lane.pump_posted = false;
     receipts_.clear();
@@ -809,19 +814,19 @@ class SessionPublisher final : public Relay {
   std::mutex asking_;
   mutable std::mutex mutex_;
   std::condition_variable changed_;
-  std::map<ShardId, Lane> lanes_;
-  Lane* home_ = nullptr;  // From the first use on.
+  std::map<ShardId, SessionLane> lanes_;
+  SessionLane* home_ = nullptr;  // From the first use on.
   EpochChoice epoch_{boot_time()};
   std::uint64_t birth_ = 0;
   bool all_listed_ = true;
-  std::deque<std::vector<Lane*>> awaiting_home_;  // What each ListShards under way will vouch for.
-  std::vector<Route> routes_;                     // By handle.
+  std::deque<std::vector<SessionLane*>> awaiting_home_;  // What each ListShards under way will vouch for.
+  std::vector<Route> routes_;                            // By handle.
   std::map<std::string, std::uint32_t> handles_;
   LeftOut left_out_;
   std::vector<history::BrokerQueue> earlier_queues_;
   std::uint64_t numbered_ = 0;
   int gathering_ = 0;  // Calls of `together` that are under way.
-  std::vector<Lane*> gathered_;
+  std::vector<SessionLane*> gathered_;
   std::exception_ptr failure_;
   bool closing_ = false;
   bool replaying_ = false;  // `holds_news` may be true.

@@ -138,7 +138,7 @@ void run_bridge(Client& client, const Settings& settings, Counts& counts, std::s
   for (const OutRoute& route : settings.out) check_outbound(client, route, routing);
 
   const auto outs = by_connection(settings.out);
-  Fence fence(settings.broker);
+  BridgeFence fence(settings.broker);
   const bool shares_fence = std::ranges::count(settings.out, "", &OutRoute::durable) > 1;
   Legs legs(outs.size() + routing.ports_by_shard().size(), shared, std::move(stop));
   Inbound inbound(client, routing, shared, [&](const std::string& former) {

@@ -6,11 +6,11 @@ namespace tw::mqtt {
 
 using namespace std::chrono_literals;
 
-Fence::Hold::Hold(const BrokerSettings& broker, const std::stop_token& stop)
+BridgeFence::Hold::Hold(const BrokerSettings& broker, const std::stop_token& stop)
     : link_(broker, fence_name(broker), {}, stop),
       thread_([this](const std::stop_token& released) { serve(released); }) {}
 
-void Fence::Hold::serve(const std::stop_token& stop) {
+void BridgeFence::Hold::serve(const std::stop_token& stop) {
   const std::stop_callback wake{stop, [this] { link_.wake(); }};
   std::deque<std::uint64_t> under_way;  // As the link numbers them.
   try {
@@ -30,27 +30,27 @@ void Fence::Hold::serve(const std::stop_token& stop) {
   }
 }
 
-std::uint64_t Fence::Hold::ping() {
+std::uint64_t BridgeFence::Hold::ping() {
   const std::scoped_lock lock(mutex_);
   link_.wake();
   return ++pings_;
 }
 
-bool Fence::Hold::answered(std::uint64_t ping, Duration wait) {
+bool BridgeFence::Hold::answered(std::uint64_t ping, Duration wait) {
   std::unique_lock lock(mutex_);
   changed_.wait_for(lock, wait, [&] { return failure_ || answers_ >= ping; });
   if (failure_) std::rethrow_exception(failure_);
   return answers_ >= ping;
 }
 
-void Fence::Hold::throw_if_lost() { answered(0, {}); }
+void BridgeFence::Hold::throw_if_lost() { answered(0, {}); }
 
-bool Fence::Hold::is_lost() {
+bool BridgeFence::Hold::is_lost() {
   const std::scoped_lock lock(mutex_);
   return failure_ != nullptr;
 }
 
-std::shared_ptr<Fence::Hold> Fence::take(const std::stop_token& stop) {
+std::shared_ptr<BridgeFence::Hold> BridgeFence::take(const std::stop_token& stop) {
   const std::scoped_lock lock(mutex_);
   std::shared_ptr<Hold> hold = hold_.lock();
   if (hold == nullptr || hold->is_lost()) hold_ = hold = std::make_shared<Hold>(broker_, stop);

@@ -16,7 +16,7 @@ namespace tw::mqtt {
 inline std::string fence_name(const BrokerSettings& broker) { return broker.client_id + "-out"; }
 
 /// For several routes. It carries no command, so that none holds up another. Any thread may call it.
-class Fence {
+class BridgeFence {
  public:
   /// One connection. Its calls throw what the link has thrown.
   class Hold {
@@ -42,7 +42,7 @@ class Fence {
     std::jthread thread_;
   };
 
-  explicit Fence(const BrokerSettings& broker) : broker_(broker) {}
+  explicit BridgeFence(const BrokerSettings& broker) : broker_(broker) {}
 
   /// Connects, unless another route holds it. Throws as BrokerLink does.
   std::shared_ptr<Hold> take(const std::stop_token& stop);

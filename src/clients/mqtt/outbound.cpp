@@ -18,7 +18,7 @@ constexpr std::size_t most_burst_bytes = std::size_t{1} << 20U;
 
 class Outbound final : public Leg {
  public:
-  Outbound(Client& client, const std::vector<OutRoute>& routes, std::string client_id, Fence* fence,
+  Outbound(Client& client, const std::vector<OutRoute>& routes, std::string client_id, BridgeFence* fence,
            const Shared& shared)
       : client_(client),
         route_(routes.front()),
@@ -66,7 +66,7 @@ class Outbound final : public Leg {
   };
 
   void run_once(const std::stop_token& stop, const std::function<void()>& ready) {
-    const std::shared_ptr<Fence::Hold> hold = fence_ != nullptr ? fence_->take(stop) : nullptr;
+    const std::shared_ptr<BridgeFence::Hold> hold = fence_ != nullptr ? fence_->take(stop) : nullptr;
     BrokerLink link(shared_.broker, client_id_);
     shared_.has_served = true;
     if (commands()) skip_earlier_commands(stop);
@@ -96,7 +96,7 @@ class Outbound final : public Leg {
 
   /// A broker that is paused or cut off would pass commands on whenever it came back. Returns false if it was
   /// stopped first.
-  bool clear_the_way(BrokerLink& link, Fence::Hold* hold, const std::stop_token& stop) {
+  bool clear_the_way(BrokerLink& link, BridgeFence::Hold* hold, const std::stop_token& stop) {
     // The fence's answer vouches for no command that comes after its ping.
     if (hold != nullptr) gather(0ms);
     const std::uint64_t ping = hold != nullptr ? hold->ping() : 0;
@@ -259,7 +259,7 @@ class Outbound final : public Leg {
   Client& client_;
   const OutRoute route_;  // The first. The others differ only in their targets.
   const std::string client_id_;
-  Fence* const fence_;
+  BridgeFence* const fence_;
   const Shared& shared_;
   std::unique_ptr<Subscription> subscription_;
   std::string first_place_;  // Of a durable subscription.
@@ -296,7 +296,7 @@ void check_outbound(Client& client, const OutRoute& route, const Routing& incomi
 }
 
 std::unique_ptr<Leg> make_outbound(Client& client, const std::vector<OutRoute>& routes, std::string client_id,
-                                   Fence* fence, const Shared& shared) {
+                                   BridgeFence* fence, const Shared& shared) {
   return std::make_unique<Outbound>(client, routes, std::move(client_id), fence, shared);
 }
 

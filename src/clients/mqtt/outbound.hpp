@@ -12,7 +12,7 @@ namespace tw::mqtt {
 /// The routes are one for commands, or all of one durable subscriber, which has only one place to go on from.
 /// Commands need a `fence`, unless their own connection has its name.
 std::unique_ptr<Leg> make_outbound(Client& client, const std::vector<OutRoute>& routes, std::string client_id,
-                                   Fence* fence, const Shared& shared);
+                                   BridgeFence* fence, const Shared& shared);
 
 /// Throws if a route does not fit its outputs, or would feed the `incoming` ones. It waits for no shard.
 void check_outbound(Client& client, const OutRoute& route, const Routing& incoming);

@@ -195,7 +195,7 @@ DataFolder& DataFolder::operator=(DataFolder&&) noexcept = default;
 DataFolder::~DataFolder() = default;
 
 OpenedLog DataFolder::open_log(ShardId shard, storage::LogOptions options,
-                               const std::function<void(storage::Lane)>& on_thread_start) {
+                               const std::function<void(storage::JobLane)>& on_thread_start) {
   const fs::path directory = log_path(shard);
   drop_markers_of_a_lost_log(directory);
   options.owner = log_owner(shard);

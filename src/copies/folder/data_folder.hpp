@@ -104,7 +104,7 @@ class DataFolder : public FolderView {
   /// else may fail, such as listening. A replacement or a log that was set aside is `empty` until its ballot
   /// has a term. Threads may open different shards at once. Throws storage::Damaged.
   OpenedLog open_log(ShardId shard, storage::LogOptions options = {},
-                     const std::function<void(storage::Lane)>& on_thread_start = {});
+                     const std::function<void(storage::JobLane)>& on_thread_start = {});
 
   /// Moves a damaged log, which is not open, out of the way, and returns where to. The next `open_log` gives
   /// an empty one, for the other copies to refill.

@@ -19,7 +19,7 @@ inline std::uint64_t count_of(StartNumber start) { return start >> 32U; }
 inline constexpr Duration long_ago = -forever / 4;
 
 /// The bytes of catch-up that the owner has spare time for.
-struct Allowance {
+struct CatchUpAllowance {
   std::int64_t bytes = 0;
   bool wanted = false;
 };
@@ -54,7 +54,7 @@ class Local {
   /// Ends a poll, and returns when the next is due on the owner's clock.
   Duration end_poll();
 
-  Allowance& allowance() { return allowance_; }
+  CatchUpAllowance& allowance() { return allowance_; }
 
   [[nodiscard]] const storage::Log& log() const { return log_; }
   std::optional<storage::Entry> read(Index index) { return log_.read(index); }
@@ -129,7 +129,7 @@ class Local {
   std::array<Expected, max_copies> expected_;
   Patience patience_{settings_.election_timeout};
 
-  Allowance allowance_;
+  CatchUpAllowance allowance_;
   Backlog unsynced_;
   std::uint64_t appended_bytes_ = 0;
   std::uint64_t cuts_ = 0;

@@ -316,7 +316,7 @@ void PeerCopy::poll_as_leader() {
 
 bool PeerCopy::catch_up(Duration now) {
   constexpr std::int64_t portion = 256 * std::int64_t{1024};
-  Allowance& allowance = local_.allowance();
+  CatchUpAllowance& allowance = local_.allowance();
   if (!allowance.wanted) return false;
   allowance = {.bytes = portion};
   poll(now);

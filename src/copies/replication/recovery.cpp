@@ -208,7 +208,7 @@ bool Recovery::too_many_empty() const {
 bool Recovery::can_be_spared() const {
   return std::ranges::all_of(local_.peers(), [&](CopyId peer) {
     return peers_[peer].latest->start != 0 ||
-           ((*verdicts_)[peer] == Verdict::set_aside && peer > local_.settings().self);
+           ((*verdicts_)[peer] == LogVerdict::set_aside && peer > local_.settings().self);
   });
 }
 
@@ -221,10 +221,10 @@ Status Recovery::status() const {
         "two of the shard's disks are empty, so saved messages may be lost: bring one back, or vouch for a "
         "disk that remains"};
   }
-  const Verdict own = verdicts_ ? (*verdicts_)[local_.settings().self] : Verdict::counts;
+  const LogVerdict own = verdicts_ ? (*verdicts_)[local_.settings().self] : LogVerdict::counts;
   if (refusal_ && rounds_with_a_refusal_ > 1)
-    return {own == Verdict::refused ? Role::halted : Role::recovering, 0, *refusal_};
-  if (own == Verdict::set_aside) {
+    return {own == LogVerdict::refused ? Role::halted : Role::recovering, 0, *refusal_};
+  if (own == LogVerdict::set_aside) {
     if (!can_be_spared())
       return waiting("waiting for the other copies to recover, so that they can refill it");
     return {.detail = "no other disk knows the run that wrote its log", .wants_refill = true};

@@ -38,7 +38,9 @@ class Recovery {
   [[nodiscard]] bool is_done() const { return stage_ == Stage::joining && local_.log().settled(); }
   /// Until it has, its own disk may be of another history.
   [[nodiscard]] bool has_claimed() const { return stage_ >= Stage::claiming; }
-  [[nodiscard]] bool counts(CopyId copy) const { return verdicts_ && (*verdicts_)[copy] == Verdict::counts; }
+  [[nodiscard]] bool counts(CopyId copy) const {
+    return verdicts_ && (*verdicts_)[copy] == LogVerdict::counts;
+  }
   [[nodiscard]] bool is_writer() const { return stage_ >= Stage::catching_up; }
   /// Whether the log is known to fall short of another.
   [[nodiscard]] bool needs_entries() const;
@@ -96,7 +98,7 @@ class Recovery {
   std::array<Nonce, max_copies> tokens_{};
   std::uint32_t rounds_with_too_many_empty_ = 0;
   std::array<HeldStarts, max_copies> held_;
-  std::optional<std::array<Verdict, max_copies>> verdicts_;  // Once all have been heard.
+  std::optional<std::array<LogVerdict, max_copies>> verdicts_;  // Once all have been heard.
   std::optional<std::string> refusal_;
   std::uint32_t rounds_with_a_refusal_ = 0;
 };

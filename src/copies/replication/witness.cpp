@@ -47,20 +47,20 @@ EntryStamp stamp_of(const storage::Entry& entry) {
   return {{entry.term, entry.index}, from_bytes<std::uint64_t>(take(payload, sizeof(std::uint64_t)))};
 }
 
-Verdict judge_log(const Disks& disks, CopyId copy) {
-  if (log_counts(disks, copy)) return Verdict::counts;
+LogVerdict judge_log(const Disks& disks, CopyId copy) {
+  if (log_counts(disks, copy)) return LogVerdict::counts;
   for (CopyId other = 0; other < max_copies; ++other) {
     if (disks[other] && disks[other]->end >= disks[copy]->end && log_counts(disks, other))
-      return Verdict::set_aside;
+      return LogVerdict::set_aside;
   }
-  return Verdict::refused;
+  return LogVerdict::refused;
 }
 
 std::optional<std::string> find_refusal(const Disks& disks,
                                         const std::function<std::string(CopyId)>& name_of) {
   std::vector<std::string> names;
   for (CopyId copy = 0; copy < max_copies; ++copy) {
-    if (disks[copy] && judge_log(disks, copy) == Verdict::refused) names.push_back(name_of(copy));
+    if (disks[copy] && judge_log(disks, copy) == LogVerdict::refused) names.push_back(name_of(copy));
   }
   if (names.empty()) return std::nullopt;
   return fmt::format(

@@ -37,14 +37,14 @@ struct Evidence {
 /// By copy. Nothing for one whose disk is not at hand.
 using Disks = std::array<std::optional<Evidence>, max_copies>;
 
-enum class Verdict : std::uint8_t {
+enum class LogVerdict : std::uint8_t {
   counts,
   set_aside,  // It is unwitnessed, but a log that counts has all that it could add.
   refused,    // It is unwitnessed and ahead. Either it has run elsewhere, or its witnesses have lost entries.
 };
 
 /// For a copy whose disk is at hand.
-Verdict judge_log(const Disks& disks, CopyId copy);
+LogVerdict judge_log(const Disks& disks, CopyId copy);
 
 /// Nothing unless a log is refused. Then what is wrong and the way out, for a person to read.
 std::optional<std::string> find_refusal(const Disks& disks,

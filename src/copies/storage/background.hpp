@@ -59,11 +59,11 @@ class Background {
 
   /// A job that throws fails the log. None runs after that, or after this object is gone.
   template <class Work>
-  void post(Lane lane, Work work) {
+  void post(JobLane lane, Work work) {
     runner_.post(lane, guarded(std::move(work)));
   }
   template <class Work>
-  void post_later(Lane lane, Work work) {
+  void post_later(JobLane lane, Work work) {
     runner_.post_later(lane, guarded(std::move(work)));
   }
 

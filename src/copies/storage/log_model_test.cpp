@@ -32,7 +32,7 @@ class Trial {
   void act() {
     const std::uint64_t roll = below(100);
     if (roll < 30) return append();
-    if (roll < 70) return void(rig_.runner.step(static_cast<Lane>(roll < 55 ? 0 : 1 + below(2))));
+    if (roll < 70) return void(rig_.runner.step(static_cast<JobLane>(roll < 55 ? 0 : 1 + below(2))));
     if (rig_.disk.stopped()) return;
     if (roll < 82) return poll();
     if (roll < 88) return read_somewhere();

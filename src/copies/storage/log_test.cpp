@@ -31,7 +31,7 @@ TEST_F(SimulatedLog, EverythingQueuedTakesOneSync) {
     log->append(sample_entry(index));
     log->trim_before(index);
   }
-  runner.step(Lane::sync);
+  runner.step(JobLane::sync);
   EXPECT_EQ(disk.syncs(), before + 1);
   EXPECT_EQ(log->synced(), 0) << "answers change only in poll";
   log->poll();
@@ -53,7 +53,7 @@ TEST_F(SimulatedLog, SyncsGoOnWhileTheOtherLanesAreStuck) {
     log->read(index / 2);
     log->thin_before(index / 2, sample_thinner);
     log->trim_before(index / 4);
-    while (runner.step(Lane::sync)) {
+    while (runner.step(JobLane::sync)) {
     }
     log->poll();
     ASSERT_EQ(log->synced(), index);
@@ -372,9 +372,9 @@ TEST_F(SimulatedLog, ThinningSurvivesAKillAtAnyStepFollowedByAPowerLoss) {
     rig.runner.run_all();
     rig.disk.stop_after(std::nullopt);
     rig.reopen();
-    rig.runner.step(Lane::sync);
-    rig.runner.step(Lane::tidy);
-    rig.runner.step(Lane::tidy);
+    rig.runner.step(JobLane::sync);
+    rig.runner.step(JobLane::tidy);
+    rig.runner.step(JobLane::tidy);
     rig.lose_power(trial);
     ASSERT_EQ(rig.fetch(1).value().needed_from, sample_entry(1).needed_from);
   }

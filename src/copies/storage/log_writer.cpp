@@ -99,7 +99,7 @@ void LogWriter::submit(Order order) {
 void LogWriter::schedule(std::unique_lock<std::mutex> inbox_lock) {
   if (std::exchange(step_scheduled_, true)) return;
   inbox_lock.unlock();
-  background_.post(Lane::sync, [this] {
+  background_.post(JobLane::sync, [this] {
     take_inbox();
     step();
   });
@@ -286,8 +286,8 @@ void LogWriter::on_disk_full() {
   if (std::exchange(waiting_for_room_, true)) return;
   group_limit_ = options_.min_segment_bytes;
   if (spare_) segment_capacity_ = 0;  // Its space is already ours.
-  background_.post(Lane::tidy, [this] { janitor_.keep_at_most(0); });
-  background_.post_later(Lane::sync, [this] {
+  background_.post(JobLane::tidy, [this] { janitor_.keep_at_most(0); });
+  background_.post_later(JobLane::sync, [this] {
     waiting_for_room_ = false;
     step();
   });
@@ -305,11 +305,11 @@ bool LogWriter::prewriting_pays() const {
 void LogWriter::ask_for_spare() {
   if (spare_ || spare_asked_ || progress_.disk_full) return;
   spare_asked_ = true;
-  background_.post(Lane::tidy, [this, number = next_number_++, bytes = wanted_segment_bytes(),
-                                prewrite = prewriting_pays()] {
+  background_.post(JobLane::tidy, [this, number = next_number_++, bytes = wanted_segment_bytes(),
+                                   prewrite = prewriting_pays()] {
     try {
       const auto spare = std::make_shared<Spare>(janitor_.prepare(number, bytes, prewrite));
-      background_.post(Lane::sync, [this, spare] {
+      background_.post(JobLane::sync, [this, spare] {
         spare_asked_ = false;
         if (spare->number > last_begun_) {
           spare_ = std::move(*spare);
@@ -319,7 +319,7 @@ void LogWriter::ask_for_spare() {
         }
       });
     } catch (const DiskFull&) {
-      background_.post_later(Lane::sync, [this] { spare_asked_ = false; });
+      background_.post_later(JobLane::sync, [this] { spare_asked_ = false; });
     }
   });
 }
@@ -363,16 +363,16 @@ void LogWriter::thin_next() {
     if (again) stale_.insert(number);
     finish(std::nullopt);
   };
-  background_.post(Lane::tidy, [this, finish, retry, again, segment = *next, thinner = thin_.thinner,
-                                log_id = state_.log_id] {
+  background_.post(JobLane::tidy, [this, finish, retry, again, segment = *next, thinner = thin_.thinner,
+                                   log_id = state_.log_id] {
     try {
-      background_.post(Lane::sync, std::bind_front(finish, janitor_.thin(segment, thinner, again)));
+      background_.post(JobLane::sync, std::bind_front(finish, janitor_.thin(segment, thinner, again)));
     } catch (const DiskFull&) {
       janitor_.keep_at_most(0);
-      background_.post_later(Lane::sync, retry);
+      background_.post_later(JobLane::sync, retry);
     } catch (const Damaged&) {
       report_flaws(segment, log_id);
-      background_.post_later(Lane::sync, retry);
+      background_.post_later(JobLane::sync, retry);
     }
   });
 }
@@ -388,7 +388,7 @@ void LogWriter::report_flaws(const Segment& segment, std::uint64_t log_id) {
 void LogWriter::retire(SegmentFile file) {
   const std::size_t like_the_log = catalog_.stored_bytes() / wanted_segment_bytes() + 1;
   const std::size_t keep = may_keep_retired() ? std::min(like_the_log, max_retired_files) : 0;
-  background_.post(Lane::tidy, [this, file, keep] { janitor_.retire(file, keep); });
+  background_.post(JobLane::tidy, [this, file, keep] { janitor_.retire(file, keep); });
 }
 
 // No quota counts them, so they must not be what makes a disk look full.
@@ -401,7 +401,8 @@ void LogWriter::measure_room() {
   if (progress_.free_bytes >= plenty_of_room && ++steps_ % steps_between_measures != 0) return;
   const bool kept_retired = may_keep_retired();
   const std::uint64_t before = std::exchange(progress_.free_bytes, disk_.free_bytes());
-  if (kept_retired && !may_keep_retired()) background_.post(Lane::tidy, [this] { janitor_.keep_at_most(0); });
+  if (kept_retired && !may_keep_retired())
+    background_.post(JobLane::tidy, [this] { janitor_.keep_at_most(0); });
   // An owner that waits for room may write nothing more, and so get no other report.
   if (before < plenty_of_room && progress_.free_bytes > before) report();
 }

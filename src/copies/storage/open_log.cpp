@@ -217,7 +217,7 @@ std::unique_ptr<Log> open_log(Disk& disk, Runner& runner, const LogOptions& opti
 }
 
 std::unique_ptr<Log> open_log(const std::filesystem::path& directory, const LogOptions& options,
-                              const std::function<void(Lane)>& on_thread_start) {
+                              const std::function<void(JobLane)>& on_thread_start) {
   make_directory(directory);
   auto disk = open_disk(directory);
   if (!has_log(*disk)) create_log(*disk);

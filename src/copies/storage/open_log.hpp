@@ -48,6 +48,6 @@ std::unique_ptr<Log> open_log(Disk& disk, Runner& runner, const LogOptions& opti
 /// Opens the log in a real directory, with threads of its own (see `make_thread_runner`). An empty log is
 /// made if there is none. Destroying it waits for the entries appended so far, unless the disk is full.
 std::unique_ptr<Log> open_log(const std::filesystem::path& directory, const LogOptions& options = {},
-                              const std::function<void(Lane)>& on_thread_start = {});
+                              const std::function<void(JobLane)>& on_thread_start = {});
 
 }  // namespace tw::storage

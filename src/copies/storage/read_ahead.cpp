@@ -31,7 +31,7 @@ void ReadAhead::fetch(Index index, Index through, std::uint64_t bytes) {
       std::ranges::count(fetching_, index, &Fetch::first) > 0)
     return;
   fetching_.push_back({index, bytes, appended_});
-  background_.post(Lane::read, [this, index, through, bytes, cuts = cuts_] {
+  background_.post(JobLane::read, [this, index, through, bytes, cuts = cuts_] {
     background_.report(Fetched{index, cuts, load(index, through, bytes)});
   });
 }

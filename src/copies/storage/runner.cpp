@@ -18,11 +18,11 @@ constexpr std::array<const char*, lane_count> thread_names{"tw-log-sync", "tw-lo
 
 class LaneThread {
  public:
-  void start(Lane lane, const std::function<void(Lane)>& on_start) {
+  void start(JobLane lane, const std::function<void(JobLane)>& on_start) {
     thread_ = std::thread{[this, lane, on_start] {
       pthread_setname_np(pthread_self(), thread_names[static_cast<std::size_t>(lane)]);
       if (on_start) on_start(lane);
-      while (const Job job = next(lane == Lane::sync)) job();
+      while (const Job job = next(lane == JobLane::sync)) job();
     }};
   }
 
@@ -85,25 +85,26 @@ class LaneThread {
 
 class ThreadRunner final : public Runner {
  public:
-  explicit ThreadRunner(const std::function<void(Lane)>& on_start) {
-    for (const Lane lane : {Lane::sync, Lane::read, Lane::tidy}) thread(lane).start(lane, on_start);
+  explicit ThreadRunner(const std::function<void(JobLane)>& on_start) {
+    for (const JobLane lane : {JobLane::sync, JobLane::read, JobLane::tidy})
+      thread(lane).start(lane, on_start);
   }
   ~ThreadRunner() override {
     for (LaneThread& each : threads_) each.stop();
   }
 
-  void post(Lane lane, Job job) override { thread(lane).post(std::move(job)); }
-  void post_later(Lane lane, Job job) override { thread(lane).post_later(std::move(job)); }
+  void post(JobLane lane, Job job) override { thread(lane).post(std::move(job)); }
+  void post_later(JobLane lane, Job job) override { thread(lane).post_later(std::move(job)); }
 
  private:
-  LaneThread& thread(Lane lane) { return threads_[static_cast<std::size_t>(lane)]; }
+  LaneThread& thread(JobLane lane) { return threads_[static_cast<std::size_t>(lane)]; }
 
   std::array<LaneThread, lane_count> threads_;
 };
 
 }  // namespace
 
-std::unique_ptr<Runner> make_thread_runner(const std::function<void(Lane)>& on_start) {
+std::unique_ptr<Runner> make_thread_runner(const std::function<void(JobLane)>& on_start) {
   return std::make_unique<ThreadRunner>(on_start);
 }
 

@@ -7,7 +7,7 @@
 namespace tw::storage {
 
 /// A log's background work runs in three lanes, so that nothing slow stands in front of a sync.
-enum class Lane : std::uint8_t {
+enum class JobLane : std::uint8_t {
   sync,  // Writes and syncs entries and ballots.
   read,  // Fetches old entries.
   tidy,  // Prepares, recycles, thins and deletes segments.
@@ -20,13 +20,13 @@ using Job = std::function<void()>;
 class Runner {
  public:
   virtual ~Runner() = default;
-  virtual void post(Lane lane, Job job) = 0;
+  virtual void post(JobLane lane, Job job) = 0;
   /// Posts the job after a short pause, to try again what found the disk full.
-  virtual void post_later(Lane lane, Job job) = 0;
+  virtual void post_later(JobLane lane, Job job) = 0;
 };
 
 /// One thread for each lane; each first calls `on_start`, if given. Destroying the runner finishes the sync
 /// lane's jobs and drops the others.
-std::unique_ptr<Runner> make_thread_runner(const std::function<void(Lane)>& on_start = {});
+std::unique_ptr<Runner> make_thread_runner(const std::function<void(JobLane)>& on_start = {});
 
 }  // namespace tw::storage

@@ -20,7 +20,7 @@ void Scrubber::scrub() {
     checked_from_ = log_.synced() + 1;
   }
   checking_ = true;
-  background_.post(Lane::read, [this, end = std::min(checked_from_, log_.synced() + 1)] {
+  background_.post(JobLane::read, [this, end = std::min(checked_from_, log_.synced() + 1)] {
     background_.report(Scrubbed{check_before(end, options_.read_ahead_bytes)});
   });
 }
@@ -104,7 +104,7 @@ void Scrubber::mend(std::vector<Entry> entries) {
   if (bytes != flaw.damage.bytes && (bytes > flaw.damage.bytes || std::ranges::any_of(entries, &Entry::thin)))
     return;
   if (std::exchange(flaw.damage.mending, true)) return;
-  background_.post(Lane::sync, [this, flaw, entries = std::move(entries)] {
+  background_.post(JobLane::sync, [this, flaw, entries = std::move(entries)] {
     Mended mended{flaw.damage.first, rewrite(flaw, entries)};
     if (mended.whole && flaw.damage.anchor) {
       for (const Entry& entry : entries)

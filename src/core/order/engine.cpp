@@ -225,7 +225,7 @@ void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwai
     recorder_.timed().emit(channel, tag, effects.payload(write));
     dispatch_.route(channel, tag, effects.payload(write));
   }
-  if (member.maxwait < old_maxwait) member.haste.lower(tag, old_maxwait, recorder_.logged_time());
+  if (member.maxwait < old_maxwait) member.lowered.lower(tag, old_maxwait, recorder_.logged_time());
   if (member.maxwait != old_maxwait) note(history::MaxwaitChange{federate, member.maxwait});
   if (member.ended != had_ended) note(history::EndOfStream{federate});
   if (!effects.request_stop) return;

@@ -10,7 +10,7 @@
 #include <span>
 
 #include "base/tags.hpp"
-#include "history/haste.hpp"
+#include "history/lowered_maxwait.hpp"
 #include "history/notes.hpp"
 #include "history/room.hpp"
 #include "model/shard_spec.hpp"
@@ -134,8 +134,8 @@ struct alignas(cache_line_bytes) Member {
   /// dropped.
   std::vector<TimedOut> timeouts;
   history::OpenTag open_tag;
-  history::Haste haste;  // Under this leader.
-  Time opened{};         // When the first event of the open tag arrived.
+  history::LoweredMaxwait lowered;  // Under this leader.
+  Time opened{};                    // When the first event of the open tag arrived.
   ActionLoad own_actions;
   ActionLoad stamped_actions;  // The runtime chooses their pace, so they count against no limit of its own.
   /// The tags in `actions`, for each of its type's actions.

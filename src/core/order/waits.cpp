@@ -161,14 +161,14 @@ void Waits::shift(Duration shift) {
     const Duration before =
         std::exchange(member.shift, state_.spec.federates[federate].maxwait.share_of(shift));
     if (member.shift < before && recorder_.now() > recovered_)
-      member.haste.lower(member.floor, shifted(member.maxwait, before), recorder_.logged_time());
+      member.lowered.lower(member.floor, shifted(member.maxwait, before), recorder_.logged_time());
     if (member.shift != before) agenda_[federate] = true;
   }
 }
 
 Duration Waits::held_for(const Member& member, Tag tag) const {
   return recorder_.now() - std::max({later_by(tag.time, member.patience()), member.first_arrival(tag),
-                                     member.haste.excuses_until(tag)});
+                                     member.lowered.excuses_until(tag)});
 }
 
 history::OverrunCause Waits::cause_of(std::uint32_t federate, Tag tag, Duration held) {

@@ -20,9 +20,9 @@ class Arrivals {
       highest_unread_ = unread;
     }
     peer_floor_ = std::max(peer_floor_, head.floor);
-    if (head.haste == Haste::never) return;
-    due_ = std::min(due_, now + ack_delay(head.haste));
-    prompted_ = prompted_ || head.haste != Haste::lazily;
+    if (head.urgency == AckUrgency::never) return;
+    due_ = std::min(due_, now + ack_delay(head.urgency));
+    prompted_ = prompted_ || head.urgency != AckUrgency::lazily;
     repeats_ = 2;
   }
 

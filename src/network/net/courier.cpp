@@ -32,11 +32,11 @@ void Courier::receive(ByteView packet, Route route, Duration now, const Deliver&
   arrivals_.add(head, now, unread);
   first_heard_at_ = std::min(first_heard_at_, now);
   if (head.ack) on_ack(*head.ack, now, unread);
-  if (head.haste == Haste::now) resend_lost_answer(now);
+  if (head.urgency == AckUrgency::now) resend_lost_answer(now);
   if (head.echo) on_echo(*head.echo, now);
   if (head.trial) trial_to_echo_ = std::max(trial_to_echo_, size);
   // The peer may have turned to TCP because it is our datagrams that do not arrive.
-  if (route == Route::stream && head.haste != Haste::never && route_.route() == Route::datagram)
+  if (route == Route::stream && head.urgency != AckUrgency::never && route_.route() == Route::datagram)
     answer_by_stream_ = true;
   while (const std::optional<Chunk> chunk = unpack_chunk(packet)) {
     InboundLane& lane = inbound_.try_emplace(chunk->lane, max_frame_bytes_).first->second;
@@ -127,7 +127,7 @@ Duration Courier::probe_at() const {
   if (flights_.empty()) return forever;
   if (probes_ > 0) return probed_at_ + gauge_.answer_time() * (1U << std::min(probes_ - 1, most_tries));
   const auto overdue_at = [this](const Flight& flight) {
-    return std::max(flight.sent_at, probed_at_) + gauge_.answer_time() + ack_delay(flight.haste);
+    return std::max(flight.sent_at, probed_at_) + gauge_.answer_time() + ack_delay(flight.urgency);
   };
   const Duration oldest = overdue_at(flights_.front());
   if (flights_.front().sent_at >= hurry_until_) return oldest;
@@ -211,20 +211,20 @@ Route Courier::write_loads(Bytes& out, Duration now) {
   flight.loads = outbox_.fill(out, start + size, gauge_.lane_window(), twice);
   if (out.size() + max_chunk_head_bytes >= start + size) pad(out, start + size);
   flight.bytes = out.size() - start;
-  flight.haste = haste_for(flight.bytes, is_answer, now);
-  set_haste(std::span{out}.subspan(start), flight.haste);
+  flight.urgency = urgency_for(flight.bytes, is_answer, now);
+  set_urgency(std::span{out}.subspan(start), flight.urgency);
   in_flight_ += flight.bytes;
   return route_.route();
 }
 
-Haste Courier::haste_for(std::size_t bytes, bool is_answer, Duration now) {
+AckUrgency Courier::urgency_for(std::size_t bytes, bool is_answer, Duration now) {
   unprompted_bytes_ = std::min(unprompted_bytes_, in_flight_) + bytes;
   if (std::exchange(probe_due_, false) ||
       unprompted_bytes_ >= std::min(most_unprompted_bytes, gauge_.window() / 4)) {
     unprompted_bytes_ = 0;
-    return Haste::now;
+    return AckUrgency::now;
   }
-  return now < hurry_until_ && !is_answer ? Haste::soon : Haste::lazily;
+  return now < hurry_until_ && !is_answer ? AckUrgency::soon : AckUrgency::lazily;
 }
 
 }  // namespace tw::net

@@ -58,11 +58,11 @@ class Courier {
     Duration sent_at{};
     Duration lost_at = forever;  // Set once a later packet is acknowledged.
     std::size_t bytes = 0;       // Zero once it is acknowledged or given up.
-    Haste haste = Haste::lazily;
+    AckUrgency urgency = AckUrgency::lazily;
     bool wary = false;  // There had lately been loss, or silence.
     Loads loads;
 
-    [[nodiscard]] bool is_hurried() const { return bytes > 0 && wary && haste != Haste::lazily; }
+    [[nodiscard]] bool is_hurried() const { return bytes > 0 && wary && urgency != AckUrgency::lazily; }
   };
 
   void on_ack(const Acknowledgement& ack, Duration now, Duration unread);
@@ -77,7 +77,7 @@ class Courier {
 
   PacketHead next_head();
   Route write_loads(Bytes& out, Duration now);
-  Haste haste_for(std::size_t bytes, bool is_answer, Duration now);
+  AckUrgency urgency_for(std::size_t bytes, bool is_answer, Duration now);
   void be_wary(Duration now);
 
   std::size_t max_frame_bytes_;

@@ -9,7 +9,7 @@ using history::append_varint;
 using history::take_varint;
 using std::chrono::microseconds;
 
-constexpr unsigned haste_bits = 3;
+constexpr unsigned urgency_bits = 3;
 constexpr unsigned is_trial = 4;
 constexpr unsigned has_ack = 8;
 constexpr unsigned has_echo = 16;
@@ -53,15 +53,15 @@ void unpack(ByteView& in, Acknowledgement& ack) {
 
 void pack(Bytes& out, const PacketHead& head) {
   encode(out, head.number);
-  encode(out, static_cast<std::uint8_t>(static_cast<unsigned>(head.haste) | (head.trial ? is_trial : 0) |
+  encode(out, static_cast<std::uint8_t>(static_cast<unsigned>(head.urgency) | (head.trial ? is_trial : 0) |
                                         (head.ack ? has_ack : 0) | (head.echo ? has_echo : 0)));
   append_varint(out, head.number - head.floor);
   if (head.ack) pack(out, *head.ack);
   if (head.echo) encode(out, *head.echo);
 }
 
-void set_haste(std::span<std::uint8_t> packet, Haste haste) {
-  packet[sizeof(PacketNumber)] |= static_cast<std::uint8_t>(haste);
+void set_urgency(std::span<std::uint8_t> packet, AckUrgency urgency) {
+  packet[sizeof(PacketNumber)] |= static_cast<std::uint8_t>(urgency);
 }
 
 void pack_chunk_head(Bytes& out, Lane lane, std::uint64_t offset, std::uint16_t size) {
@@ -79,7 +79,7 @@ PacketHead unpack_head(ByteView& packet) {
   decode(packet, flags);
   if (head.number >= greatest_number) throw DecodeError("a packet has an impossible number");
   if (flags >= 2 * has_echo) throw DecodeError("a packet has an unknown flag");
-  head.haste = static_cast<Haste>(flags & haste_bits);
+  head.urgency = static_cast<AckUrgency>(flags & urgency_bits);
   head.trial = (flags & is_trial) != 0;
   head.floor = head.number - take_at_most(packet, head.number, "floor");
   if ((flags & has_ack) != 0) unpack(packet, head.ack.emplace());

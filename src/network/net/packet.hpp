@@ -25,12 +25,12 @@ inline constexpr std::size_t max_chunk_head_bytes = 13;
 enum class Route : std::uint8_t { datagram, stream };
 
 /// How soon the sender wants its acknowledgement.
-enum class Haste : std::uint8_t { never, lazily, soon, now };
+enum class AckUrgency : std::uint8_t { never, lazily, soon, now };
 
 /// How long the receiver may wait for a packet that goes back anyway.
-constexpr Duration ack_delay(Haste haste) {
+constexpr Duration ack_delay(AckUrgency urgency) {
   using namespace std::chrono_literals;
-  return haste == Haste::now ? 0ms : haste == Haste::soon ? 1ms : 55ms;
+  return urgency == AckUrgency::now ? 0ms : urgency == AckUrgency::soon ? 1ms : 55ms;
 }
 
 struct Acknowledgement {
@@ -48,7 +48,7 @@ struct Echo {
 struct PacketHead {
   PacketNumber number = 0;
   PacketNumber floor = 0;  // The sender awaits no acknowledgement below this.
-  Haste haste = Haste::never;
+  AckUrgency urgency = AckUrgency::never;
   bool trial = false;  // It asks whether a datagram of its size gets through.
   std::optional<Acknowledgement> ack;
   std::optional<Echo> echo;
@@ -63,7 +63,7 @@ struct Chunk {
 
 void pack(Bytes& out, const PacketHead& head);
 /// For a packet whose head was packed without any.
-void set_haste(std::span<std::uint8_t> packet, Haste haste);
+void set_urgency(std::span<std::uint8_t> packet, AckUrgency urgency);
 /// The chunk's bytes are to follow.
 void pack_chunk_head(Bytes& out, Lane lane, std::uint64_t offset, std::uint16_t size);
 /// Ends a packet with filling, so that `out` has `size` bytes.

@@ -20,12 +20,12 @@ bool has_deadline(const Topology& topology, FederateId id) {
 
 }  // namespace
 
-std::vector<Lane> assign_lanes(const Topology& topology) {
-  std::vector<Lane> lanes(topology.size(), Lane::bulk);
+std::vector<ShardLane> assign_lanes(const Topology& topology) {
+  std::vector<ShardLane> lanes(topology.size(), ShardLane::bulk);
   std::vector<FederateId> pending;
   const auto hurry = [&](FederateId id) {
-    if (lanes[id] != Lane::bulk) return;
-    lanes[id] = topology.federate(id).cost > long_reaction ? Lane::slow : Lane::realtime;
+    if (lanes[id] != ShardLane::bulk) return;
+    lanes[id] = topology.federate(id).cost > long_reaction ? ShardLane::slow : ShardLane::realtime;
     pending.push_back(id);
   };
 
@@ -44,7 +44,7 @@ std::vector<Lane> assign_lanes(const Topology& topology) {
     }
   }
   for (FederateId id = 0; id < topology.size(); ++id) {
-    if (topology.federation.types[topology.federate(id).type].python) lanes[id] = Lane::python;
+    if (topology.federation.types[topology.federate(id).type].python) lanes[id] = ShardLane::python;
   }
   return lanes;
 }

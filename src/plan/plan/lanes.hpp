@@ -5,7 +5,7 @@
 namespace tw::plan {
 
 /// Federates in different lanes never share a shard.
-enum class Lane : std::uint8_t {
+enum class ShardLane : std::uint8_t {
   realtime,  // Has a deadline, or feeds one.
   slow,      // The same, but its reactions are long enough to make its neighbours late.
   bulk,
@@ -13,6 +13,6 @@ enum class Lane : std::uint8_t {
 };
 
 /// By FederateId.
-std::vector<Lane> assign_lanes(const Topology& topology);
+std::vector<ShardLane> assign_lanes(const Topology& topology);
 
 }  // namespace tw::plan

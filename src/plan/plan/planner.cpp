@@ -54,7 +54,7 @@ std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluste
 
   const Loops loops = find_loops(topology);
   const Traffic traffic = estimate_traffic(topology);
-  const std::vector<Lane> lanes = assign_lanes(topology);
+  const std::vector<ShardLane> lanes = assign_lanes(topology);
   const auto nodes = static_cast<std::uint32_t>(cluster.nodes.size());
   const Units units = form_units(topology, loops, traffic, lanes, nodes, findings);
 

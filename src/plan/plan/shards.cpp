@@ -16,7 +16,7 @@ constexpr Duration longest_link_spacing = std::chrono::milliseconds{200};
 /// Federates share a shard exactly if they agree on all of this.
 struct ShardKey {
   NodeId node = 0;
-  Lane lane = Lane::bulk;
+  ShardLane lane = ShardLane::bulk;
   std::uint32_t worker = 0;
   bool pinned = false;
   std::uint32_t copies = 1;
@@ -33,7 +33,7 @@ std::vector<WorkerAddress> copies_of(const ShardKey& key, const Cluster& cluster
   for (const NodeId node : {key.node, forward ? after : before, forward ? before : after}) {
     const std::uint32_t threads = std::max(1U, cluster.nodes[node].threads);
     const std::uint32_t worker = key.worker == 0 ? 0 : 1 + (key.worker - 1) % threads;
-    copies.push_back({node, key.lane == Lane::python ? cluster.nodes[node].python_worker() : worker});
+    copies.push_back({node, key.lane == ShardLane::python ? cluster.nodes[node].python_worker() : worker});
   }
   copies.resize(key.copies);
   return copies;
@@ -57,7 +57,7 @@ void space_bulk_commits(Plan& plan, const Traffic& traffic) {
 
 }  // namespace
 
-void form_shards(const Topology& topology, const Traffic& traffic, std::span<const Lane> lanes,
+void form_shards(const Topology& topology, const Traffic& traffic, std::span<const ShardLane> lanes,
                  std::span<const WorkerAddress> homes, std::span<const std::uint32_t> ranks, Plan& plan) {
   const Cluster& cluster = plan.cluster;
   const std::uint32_t room = std::min(most_copies, static_cast<std::uint32_t>(cluster.nodes.size()));
@@ -67,7 +67,7 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
     const WorkerAddress address = homes[id];
     members[{.node = address.node,
              .lane = lanes[id],
-             .worker = lanes[id] == Lane::realtime ? address.worker : 0,
+             .worker = lanes[id] == ShardLane::realtime ? address.worker : 0,
              .pinned = federate.pin != none,
              .copies = std::clamp(federate.copies == 0 ? cluster.copies : federate.copies, 1U, room)}]
         .push_back(id);
@@ -86,7 +86,7 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
     const bool forward = forward_excess[key.node] <= 0;
     if (!key.pinned) forward_excess[key.node] += forward ? load : -load;
     plan.shards.push_back({.id = shard,
-                           .realtime = key.lane == Lane::realtime,
+                           .realtime = key.lane == ShardLane::realtime,
                            .pinned = key.pinned,
                            .copies = copies_of(key, cluster, forward),
                            .federates = std::vector<FederateSpec>(federates.size()),
@@ -95,13 +95,14 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
   space_bulk_commits(plan, traffic);
 }
 
-void spare_hubs(std::span<const Lane> lanes, Plan& plan) {
+void spare_hubs(std::span<const ShardLane> lanes, Plan& plan) {
   std::vector<Duration> spacings(plan.shards.size());
   for (ShardSpec& shard : plan.shards) {
     // Each round of a loop would pay the spacing.
     const bool shares_loop =
         std::ranges::any_of(shard.loops, [](const LoopSpec& loop) { return !loop.other_shards.empty(); });
-    if (lanes[shard.federates.front().id] != Lane::bulk || shares_loop || shard.inbound.size() <= few_links)
+    if (lanes[shard.federates.front().id] != ShardLane::bulk || shares_loop ||
+        shard.inbound.size() <= few_links)
       continue;
     spacings[shard.id] =
         std::min<Duration>(std::ssize(shard.inbound) * spacing_per_link, longest_link_spacing);

@@ -8,11 +8,11 @@ namespace tw::plan {
 
 /// Groups placed federates into shards and chooses where each shard's copies go. Fills in `plan.placements`,
 /// and of each shard all but its types, federates, links, loops and subscribers.
-void form_shards(const Topology& topology, const Traffic& traffic, std::span<const Lane> lanes,
+void form_shards(const Topology& topology, const Traffic& traffic, std::span<const ShardLane> lanes,
                  std::span<const WorkerAddress> homes, std::span<const std::uint32_t> ranks, Plan& plan);
 
 /// Spaces out the parcels to, and the commits of, each wired shard that has no deadline and many links, so
 /// that its node's packets do not grow with their number.
-void spare_hubs(std::span<const Lane> lanes, Plan& plan);
+void spare_hubs(std::span<const ShardLane> lanes, Plan& plan);
 
 }  // namespace tw::plan

@@ -18,12 +18,12 @@ constexpr double most_bulk_parcels = 25;
 /// Merges federates into units.
 class Merger {
  public:
-  Merger(const Topology& topology, const Traffic& traffic, std::span<const Lane> lanes)
+  Merger(const Topology& topology, const Traffic& traffic, std::span<const ShardLane> lanes)
       : sets_(topology.size()), units_(topology.size()), apart_(topology.size()) {
     for (FederateId id = 0; id < topology.size(); ++id) {
       units_[id] = {.load = traffic.load[id],
                     .pin = topology.federate(id).pin,
-                    .realtime = lanes[id] == Lane::realtime};
+                    .realtime = lanes[id] == ShardLane::realtime};
     }
     const std::vector<Grouping>& apart = topology.federation.apart;
     for (std::uint32_t group = 0; group < apart.size(); ++group) {
@@ -108,13 +108,14 @@ bool kept_apart(const Unit& a, const Unit& b) {
       few, [&many = many](std::uint32_t group) { return std::ranges::binary_search(many, group); });
 }
 
-void tie_units(const Topology& topology, const Traffic& traffic, std::span<const Lane> lanes, Units& units) {
+void tie_units(const Topology& topology, const Traffic& traffic, std::span<const ShardLane> lanes,
+               Units& units) {
   for (const Connection& wire : topology.federation.connections) {
     const UnitId from = units.of[wire.from];
     const UnitId to = units.of[wire.to];
     if (from == to) continue;
     const Traffic::Flow& flow = traffic.flows[topology.port(wire)];
-    const bool bulk = lanes[wire.to] == Lane::bulk;
+    const bool bulk = lanes[wire.to] == ShardLane::bulk;
     units.arcs.push_back({from, to, link_packets(bulk ? std::min(flow.tags, most_bulk_parcels) : flow.tags)});
     // A pinned unit cannot step aside later, so it must not attract one that it is kept apart from.
     const bool pinned = units.all[from].pin != none || units.all[to].pin != none;
@@ -133,7 +134,7 @@ std::vector<double> Units::loads() const {
 }
 
 Units form_units(const Topology& topology, const Loops& loops, const Traffic& traffic,
-                 std::span<const Lane> lanes, std::uint32_t nodes, Findings& findings) {
+                 std::span<const ShardLane> lanes, std::uint32_t nodes, Findings& findings) {
   Merger merger{topology, traffic, lanes};
   for (const Grouping& group : topology.federation.together) {
     Merger::Merge merge = merger.consider(group.federates);

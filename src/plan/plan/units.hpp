@@ -40,6 +40,6 @@ struct Units {
 
 /// Reports groups that contradict each other or their pins.
 Units form_units(const Topology& topology, const Loops& loops, const Traffic& traffic,
-                 std::span<const Lane> lanes, std::uint32_t nodes, Findings& findings);
+                 std::span<const ShardLane> lanes, std::uint32_t nodes, Findings& findings);
 
 }  // namespace tw::plan

@@ -11,7 +11,7 @@ namespace tw::cli {
 namespace {
 
 /// The counts are known only if the files are accepted.
-struct Verdict {
+struct CheckResult {
   bool ok = false;
   std::vector<Problem> problems;
   std::size_t federates = 0;
@@ -20,7 +20,7 @@ struct Verdict {
   std::size_t nodes = 0;
 };
 
-Verdict judge(const PlanningOptions& options) {
+CheckResult judge(const PlanningOptions& options) {
   config::LoadedCluster given{config::local_cluster(options.nodes)};
   if (!options.cluster_file.empty()) given = config::load_cluster(options.cluster_file);
   if (!given.cluster) return {.problems = given.problems};
@@ -35,33 +35,33 @@ Verdict judge(const PlanningOptions& options) {
           .nodes = given.cluster->nodes.size()};
 }
 
-void print_json(const Verdict& verdict) {
+void print_json(const CheckResult& result) {
   using Json = nlohmann::ordered_json;
-  Json out{{"ok", verdict.ok}, {"problems", Json::array()}};
-  for (const Problem& problem : verdict.problems) {
+  Json out{{"ok", result.ok}, {"problems", Json::array()}};
+  for (const Problem& problem : result.problems) {
     out["problems"].push_back({{"file", problem.file},
                                {"line", problem.line},
                                {"warning", problem.warning},
                                {"text", problem.text}});
   }
-  if (verdict.ok) {
-    out.update({{"federates", verdict.federates},
-                {"connections", verdict.connections},
-                {"shards", verdict.shards},
-                {"nodes", verdict.nodes}});
+  if (result.ok) {
+    out.update({{"federates", result.federates},
+                {"connections", result.connections},
+                {"shards", result.shards},
+                {"nodes", result.nodes}});
   }
   fmt::print("{}\n", json_indented(out));
 }
 
-void print_text(const std::string& file, const Verdict& verdict) {
-  fmt::print(stderr, "{}", config::describe(verdict.problems));
-  if (!verdict.ok) return;
+void print_text(const std::string& file, const CheckResult& result) {
+  fmt::print(stderr, "{}", config::describe(result.problems));
+  if (!result.ok) return;
   const auto counted = [](std::size_t count, std::string_view noun) {
     return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
   };
-  fmt::print("{} is fine: {} and {}, in {} on {}\n", file, counted(verdict.federates, "federate"),
-             counted(verdict.connections, "connection"), counted(verdict.shards, "shard"),
-             counted(verdict.nodes, "node"));
+  fmt::print("{} is fine: {} and {}, in {} on {}\n", file, counted(result.federates, "federate"),
+             counted(result.connections, "connection"), counted(result.shards, "shard"),
+             counted(result.nodes, "node"));
 }
 
 }  // namespace
@@ -75,9 +75,9 @@ void add_check(CLI::App& app) {
 
 Exit codes: 0 the files are fine, perhaps with warnings; 1 they have problems, which are listed.)");
   command->callback([options] {
-    const Verdict verdict = judge(*options);
-    options->json ? print_json(verdict) : print_text(options->file, verdict);
-    if (!verdict.ok) throw CLI::RuntimeError(1);
+    const CheckResult result = judge(*options);
+    options->json ? print_json(result) : print_text(options->file, result);
+    if (!result.ok) throw CLI::RuntimeError(1);
   });
 }
 

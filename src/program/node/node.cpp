@@ -14,6 +14,7 @@
 #include "client/stop.hpp"
 #include "containment/dismissal.hpp"
 #include "net/listener.hpp"
+#include "node/address_announcer.hpp"
 #include "node/arithmetic.hpp"
 #include "node/bulletin.hpp"
 #include "node/create.hpp"
@@ -21,7 +22,6 @@
 #include "node/directory_server.hpp"
 #include "node/drivers.hpp"
 #include "node/fail_safes.hpp"
-#include "node/herald.hpp"
 #include "node/identity.hpp"
 #include "node/logging.hpp"
 #include "node/meter.hpp"
@@ -97,7 +97,7 @@ class Node final : Overseer {
   DirectoryServer directory_;
   std::optional<Drivers> drivers_;
   std::optional<Meter> meter_;
-  std::optional<Herald> herald_;
+  std::optional<AddressAnnouncer> announcer_;
   ServiceManager service_;
 
   std::size_t ready_workers_ = 0;
@@ -157,7 +157,7 @@ std::optional<int> Node::run() {
       setup_.shards, setup_.catalog, setup_.station.node, client::Address{self_.host, self_.port}.text(),
       identity_of(options_), [this] { return setup_.now(); }, containment_.legacy(),
       static_cast<Overseer&>(*this));
-  if (setup_.shards.empty()) herald_.emplace(loop_.io(), setup_.station, setup_.stops.copies);
+  if (setup_.shards.empty()) announcer_.emplace(loop_.io(), setup_.station, setup_.stops.copies);
   await_signal();
   tick();
 
@@ -270,7 +270,7 @@ void Node::tick() {
   service_.reach(recovered && !failed_ ? ServiceManager::Stage::ready : ServiceManager::Stage::recovering);
   tell_counters();
   tell_of_correction();
-  if (herald_) herald_->poll();
+  if (announcer_) announcer_->poll();
   review_names();
   // One node sees an agreed stop through, unless the process that started the nodes does.
   if (options_.stop_at && !options_.status_fd && leads_first_shard_ && setup_.now() > *options_.stop_at) {

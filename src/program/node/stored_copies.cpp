@@ -37,8 +37,8 @@ void StoredCopies::open(const ShardSpec& spec) {
 
 folder::OpenedLog StoredCopies::open_log(const ShardSpec& spec) {
   const auto on_thread_start = [realtime = spec.realtime && around_.options.realtime,
-                                id = spec.id](storage::Lane lane) {
-    const bool syncs = lane == storage::Lane::sync;
+                                id = spec.id](storage::JobLane lane) {
+    const bool syncs = lane == storage::JobLane::sync;
     ::pthread_setname_np(::pthread_self(), fmt::format("{} {}", syncs ? "sync" : "disk", id).c_str());
     if (realtime && syncs) os::set_priority(os::Priority::sync);
   };

@@ -35,8 +35,9 @@ void HoldCheck::on(const history::Step& step, bool ticked, Time first_message) {
 
   // An event that itself came late is held from its arrival, and one that a lower maxwait made late from
   // then.
-  const Time due = std::max(limit, later_by(std::max(waits.first_event, waits.haste.excuses_until(step.tag)),
-                                            history::clock_grain));
+  const Time due = std::max(
+      limit,
+      later_by(std::max(waits.first_event, waits.lowered.excuses_until(step.tag)), history::clock_grain));
   if (scene_.clock <= later_by(due, history::hold_tolerance)) return;
   scene_.flag(Promise::hold, "{} held {} for {} past its maxwait, and recorded no overrun",
               scene_.name(step.federate), to_text(step.tag), to_text(scene_.clock - due));
@@ -48,7 +49,7 @@ bool HoldCheck::is_on_record(std::uint32_t federate) const {
 
 void HoldCheck::expect_on_record(std::uint32_t federate, Time tag, Time since) {
   const Time due = std::max({later_by(tag, maxwait_of(federate, shift_.value_or(forever))), since,
-                             federates_[federate].haste.excuses_until(Tag{tag}), watched_since_});
+                             federates_[federate].lowered.excuses_until(Tag{tag}), watched_since_});
   if (sealed_ <= later_by(due, on_record_within) || is_on_record(federate)) return;
   scene_.flag(Promise::hold, "{} had held {} for {} past its maxwait, with no overrun on record meanwhile",
               scene_.name(federate), to_text(tag), to_text(sealed_ - due));
@@ -104,7 +105,7 @@ void HoldCheck::on(const history::Bearing& bearing) {
   for (std::uint32_t federate = 0; federate < federates_.size(); ++federate) {
     const Maxwait& maxwait = scene_.wiring.federate(federate).maxwait;
     if (maxwait.share_of(bearing.shift) < maxwait.share_of(before))
-      federates_[federate].haste.lower(earliest_tag, maxwait_of(federate, before), scene_.clock);
+      federates_[federate].lowered.lower(earliest_tag, maxwait_of(federate, before), scene_.clock);
   }
 }
 
@@ -115,7 +116,7 @@ void HoldCheck::on(const history::MaxwaitChange& change) {
                 to_text(change.maxwait), to_text(range.least), to_text(range.most));
   }
   Waits& waits = federates_[change.federate];
-  if (change.maxwait < waits.maxwait) waits.haste.lower(waits.last_tag, waits.maxwait, scene_.clock);
+  if (change.maxwait < waits.maxwait) waits.lowered.lower(waits.last_tag, waits.maxwait, scene_.clock);
   waits.maxwait = std::max(change.maxwait, Duration{});
 }
 

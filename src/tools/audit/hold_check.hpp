@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "audit/scene.hpp"
-#include "history/haste.hpp"
+#include "history/lowered_maxwait.hpp"
 
 namespace tw::audit {
 
@@ -40,7 +40,7 @@ class HoldCheck {
     Duration maxwait{};
     Time last_active = Time::min();  // Whatever action is due was scheduled by then.
     Time first_event = Time::min();  // When its last tag first had an event.
-    history::Haste haste{};
+    history::LoweredMaxwait lowered{};
     Tag last_tag{};
   };
 

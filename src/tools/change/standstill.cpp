@@ -26,7 +26,7 @@ void keep_logs_that_count(const Plan& plan, std::vector<SavedShard>& copies, Sta
   }
   std::erase_if(copies, [&](const SavedShard& copy) {
     return copy.copy != none &&
-           replication::judge_log(disks[copy.id], copy.copy) == replication::Verdict::set_aside;
+           replication::judge_log(disks[copy.id], copy.copy) == replication::LogVerdict::set_aside;
   });
 }
 

@@ -13,17 +13,17 @@ namespace tw::storage {
 /// Runs a job only when told to, on the caller's thread.
 class SimRunner final : public Runner {
  public:
-  void post(Lane lane, Job job) override { queue(lane).push_back(std::move(job)); }
-  void post_later(Lane lane, Job job) override { paused_.emplace_back(lane, std::move(job)); }
+  void post(JobLane lane, Job job) override { queue(lane).push_back(std::move(job)); }
+  void post_later(JobLane lane, Job job) override { paused_.emplace_back(lane, std::move(job)); }
 
-  [[nodiscard]] bool has_job(Lane lane) const { return !queues_[static_cast<std::size_t>(lane)].empty(); }
+  [[nodiscard]] bool has_job(JobLane lane) const { return !queues_[static_cast<std::size_t>(lane)].empty(); }
   [[nodiscard]] bool has_job() const {
-    return has_job(Lane::sync) || has_job(Lane::read) || has_job(Lane::tidy);
+    return has_job(JobLane::sync) || has_job(JobLane::read) || has_job(JobLane::tidy);
   }
   [[nodiscard]] bool has_paused_job() const { return !paused_.empty(); }
 
   /// Runs the lane's next job, if it has one.
-  bool step(Lane lane) {
+  bool step(JobLane lane) {
     if (!has_job(lane)) return false;
     const Job job = std::move(queue(lane).front());
     queue(lane).pop_front();
@@ -39,15 +39,15 @@ class SimRunner final : public Runner {
   /// Ends the pauses once, then runs jobs until there is none.
   void run_all() {
     end_pauses();
-    while (step(Lane::sync) || step(Lane::read) || step(Lane::tidy)) {
+    while (step(JobLane::sync) || step(JobLane::read) || step(JobLane::tidy)) {
     }
   }
 
  private:
-  std::deque<Job>& queue(Lane lane) { return queues_[static_cast<std::size_t>(lane)]; }
+  std::deque<Job>& queue(JobLane lane) { return queues_[static_cast<std::size_t>(lane)]; }
 
   std::array<std::deque<Job>, lane_count> queues_;
-  std::vector<std::pair<Lane, Job>> paused_;
+  std::vector<std::pair<JobLane, Job>> paused_;
 };
 
 /// Sizes at which a short run changes segments, recycles them and reads from the disk.

@@ -2,9 +2,9 @@
 
 #include "base/clock.hpp"
 #include "protocol/permit.hpp"
-#include "shard/lead/anteroom.hpp"
 #include "shard/lead/fence.hpp"
 #include "shard/lead/links.hpp"
+#include "shard/lead/waiting_frames.hpp"
 #include "shard/serve/ingress_desk.hpp"
 
 namespace tw::shard {
@@ -61,8 +61,8 @@ class Admission {
   Clock& clock_;
   NoRoom no_room_;
   IngressDesk ingress_;
-  Anteroom parcels_;
-  Anteroom requests_;
+  WaitingFrames parcels_;
+  WaitingFrames requests_;
   std::optional<Tag> counted_stop_;
   std::size_t taken_past_stop_ = 0;  // Bytes, past that stop.
   mutable Tag checked_stop_;

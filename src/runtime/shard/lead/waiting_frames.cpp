@@ -1,4 +1,4 @@
-#include "shard/lead/anteroom.hpp"
+#include "shard/lead/waiting_frames.hpp"
 
 namespace tw::shard {
 namespace {
@@ -8,14 +8,14 @@ constexpr std::size_t overhead = 512;
 
 }  // namespace
 
-void Anteroom::add(Sender sender, Time tag, std::size_t bytes, std::function<void()> open) {
+void WaitingFrames::add(Sender sender, Time tag, std::size_t bytes, std::function<void()> open) {
   std::deque<Frame>& line = lines_[sender];
   if (line.empty()) heads_.emplace(tag, sender);
   line.push_back({tag, bytes + overhead, std::move(open)});
   bytes_ += line.back().bytes;
 }
 
-void Anteroom::open_next() {
+void WaitingFrames::open_next() {
   const Sender sender = heads_.extract(heads_.begin()).value().second;
   std::deque<Frame>& line = lines_.at(sender);
   const Frame frame = std::move(line.front());
@@ -29,7 +29,7 @@ void Anteroom::open_next() {
   frame.open();
 }
 
-void Anteroom::forget(Sender sender) {
+void WaitingFrames::forget(Sender sender) {
   const auto line = lines_.extract(sender);
   if (!line) return;
   heads_.erase({line.mapped().front().tag, sender});

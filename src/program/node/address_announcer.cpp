@@ -1,4 +1,4 @@
-#include "node/herald.hpp"
+#include "node/address_announcer.hpp"
 
 namespace tw::node {
 namespace {
@@ -19,19 +19,19 @@ client::Topology topology_of(const net::Station& station) {
   return topology;
 }
 
-Herald::Herald(boost::asio::io_context& io, const net::Station& station,
-               const std::vector<WorkerAddress>& peers)
+AddressAnnouncer::AddressAnnouncer(boost::asio::io_context& io, const net::Station& station,
+                                   const std::vector<WorkerAddress>& peers)
     : io_(io), station_(station), expected_(topology_of(station)) {
   for (const WorkerAddress peer : peers) peers_.push_back({peer.node});
 }
 
-void Herald::poll() {
+void AddressAnnouncer::poll() {
   for (Peer& peer : peers_) {
     if (client::steady_now() >= peer.due) call(peer);
   }
 }
 
-void Herald::call(Peer& peer) {
+void AddressAnnouncer::call(Peer& peer) {
   peer.due = client::steady_now() + between_calls;
   const auto answered = [&peer](ByteView /*answer*/) { peer.call.reset(); };
   const auto closed = [&peer](const std::string& /*cause*/) {

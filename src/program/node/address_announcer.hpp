@@ -10,9 +10,10 @@ client::Topology topology_of(const net::Station& station);
 
 /// Tells some peers the address of a node that has no links, so that commands find it after it has moved. It
 /// does so again and again, since a peer that restarts forgets. Use it on its io_context's thread.
-class Herald {
+class AddressAnnouncer {
  public:
-  Herald(boost::asio::io_context& io, const net::Station& station, const std::vector<WorkerAddress>& peers);
+  AddressAnnouncer(boost::asio::io_context& io, const net::Station& station,
+                   const std::vector<WorkerAddress>& peers);
 
   /// Call it a few times a second.
   void poll();

@@ -11,7 +11,7 @@ namespace tw::shard {
 
 /// Where frames wait, unopened, while their shard is swamped. They are not acknowledged meanwhile, so each
 /// sender stops at the end of its window. One sender's frames keep their order.
-class Anteroom {
+class WaitingFrames {
  public:
   using Sender = std::uint64_t;
 

@@ -8,7 +8,7 @@ namespace tw::history {
 
 /// A lower maxwait can make tags overdue at a stroke, and their hold counts from then. It excuses no tag that
 /// was overdue already.
-struct Haste {
+struct LoweredMaxwait {
   Time lowered_at = Time::min();
   Duration earlier_maxwait{};  // The longest that the tags before `lowered_at` have had.
 
