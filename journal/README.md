@@ -20,6 +20,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Scrubbing](scrubbing.md) | How is decay found where nobody reads, and mended without emptying a copy? |
 | [Commit and release](commit-and-release.md) | What may leave a shard, and when? How does it recover and stop? |
 | [Leases](leases.md) | What may leave before it is on disk? |
+| [One job each](one-job-each.md) | How are a leader and a copy cut into parts, and what is left of the leases? |
 | [Replication](replication.md) | How do copies agree when a disk may be old or empty? |
 | [Witnessed logs](witnessed-logs.md) | How is a backup that has run elsewhere told from the original? |
 | [Failover](failover.md) | How does a follower get ready within 100 ms? |

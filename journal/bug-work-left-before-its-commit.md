@@ -27,7 +27,7 @@
 The commit gate waits for the commit, always. With leases went the weights of records, receipts for entries in memory, gathered writes, feeding one follower first, and the proof that a restarted copy is whole.
 
 What stays is for old logs. A lease that is still in force at the end of a log binds the next leader once (`shard/lease_bound.cpp`), and keeps the earlier code for those steps. It always binds, since every copy restarts for an upgrade.
-The planner still writes `lease` and `edges`: they are in the plan's fingerprint, and the bound needs the edges. Links still go back when a receiver has an entry that the sender lost.
+The planner went on writing `lease` and `edges` until a [later cut](one-job-each.md#what-is-left-of-the-leases). Links still go back when a receiver has an entry that the sender lost.
 
 ## Cost
 
