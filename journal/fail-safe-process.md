@@ -54,3 +54,9 @@ The waiting child has 1.3 MB of its own memory. Containment lost 337 lines and g
 | `open` or `fail_safe` cannot succeed in a fresh process | Only they know how to stop the device. The log names it. |
 | A client's process dies with its `Watchdog` | Its callback is a closure of that program, which no other process can make again. |
 | Process 1 gets SIGTERM while its program loads | The kernel drops a signal for which process 1 has no handler, and none of the program's code has run yet. No device is open at that point. |
+
+## A call that ended was taken for a device that had stopped
+
+A tester who had not written it found two ways to leave a device running, with one cause: the end of any `fail_safe` cleared the device's lapse. A call that threw in a live node was never made again. And a node that froze inside a command that had outlasted the call was never killed, since nothing seemed to be owed.
+
+The end of a call now says when the next must begin: in a second after a throw, at once after a fresh command that overlapped it, and otherwise never. Keeping the lapse whenever the device counted as running was the obvious fix, and is wrong: a stale delivery also makes it count, no further call follows that, and the node would have been killed after 10 s.

@@ -54,3 +54,7 @@ The header is the row that names most of the columns that the federation file as
 
 A fleet table was rewritten in 62 ways, with and without a key, and a federation and a cluster file in 27 and 26. None was misread, and each refusal named its cause.
 One message echoed a key's control characters to the terminal, and no longer does.
+
+## A key that moves to another column
+
+With `key = "bay"` changed to `key = "serial"`, and numbers that overlap, `change` gave each member another's state and listed only new params. A plan now has a hash of the key's column, and another column is refused unless the bank is named with `--same-rows`, as after a renaming. Plans from before format 4 lack the hash. There an unchanged row under another key shows the same; if every row was edited in that very change, nothing stored can tell.

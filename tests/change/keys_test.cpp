@@ -190,6 +190,31 @@ TEST_F(Fleet, RowsAreDeletedSortedAndInserted) {
   EXPECT_THAT(state<Office>("office").totals, ElementsAre(2, 10, 300, 1000, 7));
 }
 
+TEST_F(Fleet, AKeyMovesToAnotherColumnOnlyIfThatIsNamed) {
+  const auto keyed_by = [](std::string_view column) {
+    return fmt::format(R"(
+      ingress.gate = {{ rows = [{0}], key = "{1}" }}
+      federate.carrier = {{ type = "Carrier", rows = [{0}], key = "{1}", optional = ["receipt"] }}
+      connect = [{{ from = "gate", to = "carrier.load" }}])",
+                       "{ bay = 1, serial = 2, berth = 1 }, { bay = 2, serial = 1, berth = 2 }", column);
+  };
+  start(keyed_by("bay"));
+  expect_clean_stop(*cluster_, 1s);
+  EXPECT_THAT(review(keyed_by("serial")),
+              testing::AllOf(HasSubstr("the key of carrier is now another column"), HasSubstr("Refused")));
+  EXPECT_THAT(review(keyed_by("berth"), {.same_rows = {"gate", "carrier"}}),
+              testing::Not(HasSubstr("Refused")));
+
+  Plan of_format_3 = cluster_->plan();
+  for (ShardSpec& shard : of_format_3.shards) {
+    for (FederateSpec& federate : shard.federates) federate.row.key_column = 0;
+  }
+  cluster_ = std::make_unique<sim::Cluster>(of_format_3, code_);
+  cluster_->start_all();
+  expect_clean_stop(*cluster_, 1s);
+  EXPECT_THAT(review(keyed_by("serial")), HasSubstr("the key of carrier is now another column"));
+}
+
 TEST_F(Fleet, WithoutAKeyMovedRowsAreRefusedAndAdoptingOneLosesNothing) {
   start(fleet("abc", false));
   run_three({"0", "1", "2"});

@@ -13,14 +13,15 @@ namespace {
 class Valves : public BooksTest {
  protected:
   /// With the default deadline a valve never lapses.
-  void prepare(const std::string& deadline = "1h", const std::string& serial_line = "") {
+  void prepare(const std::string& deadline = "1h", const std::string& serial_line = "",
+               const std::string& more = "") {
     fs::copy_file(VALVES_MODULE, folder_ / (module_ = "valves.so"));
     std::string federation = "federate.lever = { type = 'Lever', pin = 0 }\n";
     for (const char* valve : {"a", "b", "c"}) {
       federation += fmt::format(
           "federate.{} = {{ type = 'Valve', pin = 0, command_period = '10ms', deadline = '{}', "
-          "params.serial_line = '{}' }}\n",
-          valve, deadline, serial_line);
+          "params.serial_line = '{}'{} }}\n",
+          valve, deadline, serial_line, more);
     }
     create(1, federation + R"(
 connect = [{ from = "lever", to = "a" }, { from = "lever", to = "b" }, { from = "lever", to = "c" }])");
@@ -221,6 +222,31 @@ TEST_F(Valves, AFrozenNodeIsKilledOnceADeviceHasLapsed) {
   EXPECT_EQ(node().exit_code(), SIGKILL);
   EXPECT_EQ(left_running(), "");
   EXPECT_THAT(node().err(), HasSubstr("the node was killed, since it was frozen"));
+}
+
+TEST_F(Valves, ANodeThatFreezesInACommandThatOutlastedTheFailSafeIsKilled) {
+  prepare("2s", "", ", time_limit = '1h'");
+  run();
+  write("b.way_to_the_lock.hangs", "");
+  node().await_text("b.way_to_the_lock hangs");
+  for (const char* valve : {"a safe", "b safe", "c safe"}) {
+    await(valve, [&] { return node().out().find(valve, node().out().find("hangs")) != std::string::npos; });
+  }
+  std::this_thread::sleep_for(100ms);  // For those calls to return.
+  node().signal(SIGSTOP);
+  EXPECT_EQ(node().exit_code(), SIGKILL);
+  EXPECT_EQ(left_running(), "");
+}
+
+TEST_F(Valves, AFailSafeThatThrowsIsCalledAgain) {
+  prepare("2s", "", ", time_limit = '1h'");
+  run();
+  write("b.fail_safe.throws_once", "");
+  write("c.way_to_the_lock.hangs", "");
+  node().await_text("the fail-safe of b failed");
+  const std::size_t hung = node().out().find("hangs");
+  await("its next call", [&] { return node().out().find("b safe", hung) != std::string::npos; });
+  node().signal(SIGKILL);
 }
 
 TEST_F(Valves, AFrozenNodeThatOwesNoFailSafeIsSpared) {

@@ -32,6 +32,9 @@ struct Problem {
 struct RowMarks {
   std::uint64_t key = 0;    // Of its key's cell. Before format 4 it was of any cell that read like a name.
   std::uint64_t whole = 0;  // One more than the sum of those of all its cells.
+  std::uint64_t key_column = 0;  // Of that column's name.
+
+  static constexpr std::size_t format_3_fields = 2;
 };
 
 struct FederateDecl {

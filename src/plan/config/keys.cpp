@@ -68,7 +68,11 @@ void mark_rows(Draft& draft) {
     const Table& table = *bank.rows.table;
     for (std::uint32_t row = 0; row < table.size(); ++row) {
       RowMarks& marks = draft.federation.federates[bank.first + row].row;
-      if (bank.roster) marks.key = mark_of(table, row, bank.key_column);
+      if (bank.roster) {
+        const std::string column = boost::to_lower_copy(table.columns()[bank.key_column]);
+        marks.key_column = XXH3_64bits(column.data(), column.size());
+        marks.key = mark_of(table, row, bank.key_column);
+      }
       marks.whole = 1;
       for (std::size_t column = 0; column < table.columns().size(); ++column)
         marks.whole += mark_of(table, row, column);

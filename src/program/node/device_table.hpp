@@ -18,24 +18,28 @@ class DeviceState {
   void begin_call() { count_call(); }
   void end_call() { count_call(); }
   /// The device lapses at that boot time, unless it gets a fresh command.
-  void expect_command_by(Duration time) { lapses_at_.store(time, std::memory_order_relaxed); }
+  void expect_command_by(Duration time) {
+    lapses_at_.store(time, std::memory_order_relaxed);
+    stopping_.store(false, std::memory_order_relaxed);
+  }
 
   /// Around `fail_safe`. The first returns what to give to the second.
   std::uint64_t begin_stop() {
     stopping_ = true;
     return calls_;
   }
-  void end_stop(std::uint64_t calls_before, bool worked) {
+  /// `again_by` is when the next must begin, or `forever` if this one has settled it.
+  void end_stop(std::uint64_t calls_before, bool worked, Duration again_by) {
     // A delivery that overlapped it may have had the last word.
     if (worked && calls_before % 2 == 0) stopped_at_ = calls_before;
-    lapses_at_ = forever;
-    stopping_ = false;
+    lapses_at_ = again_by;
+    stopping_ = again_by != forever;
   }
-  void set_stopped() { end_stop(calls_ = 0, true); }
+  void set_stopped() { end_stop(calls_ = 0, true, forever); }
 
   /// It has been opened, and its last call is not known to be a `fail_safe` that returned.
   [[nodiscard]] bool is_running() const { return calls_ != stopped_at_; }
-  /// It has lapsed, and no `fail_safe` has ended since.
+  /// It has lapsed, and no `fail_safe` has settled that since.
   [[nodiscard]] bool is_overdue(Duration now) const { return now > lapses_at_.load(); }
   [[nodiscard]] bool is_stopping() const { return stopping_; }
 

@@ -14,7 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration between_openings = 1s;
+constexpr Duration between_retries = 1s;
 /// For a restart that cannot be an orderly one.
 constexpr Duration hurried_stop = 1s;
 /// Each costs a restart of the node. After the first, the device may still need its fail-safe.
@@ -44,7 +44,11 @@ class FailSafes::LentSink final : public abi::Instance {
         [&](bool fresh) {
           require_sound();  // It may have waited for a fail-safe that crashed.
           judged.stale = !fresh;
-          if (fresh) device_.expect_command_after(as_of);
+          if (fresh) {
+            device_.obeying_fresh = true;
+            device_.stop_failed = false;
+            device_.expect_command_after(as_of);
+          }
           obey(judged);
         },
         device_.position);
@@ -70,6 +74,7 @@ class FailSafes::LentSink final : public abi::Instance {
       }
     });
     device_.state->end_call();
+    device_.obeying_fresh = false;
     if (failure) device_.delivery_abandoned = true;
     // The trouble is over, but this says nothing for the fail-safe, so its failure stays on record.
     if (!failure && !thrown && !delivery.stale && device_.at_fault.exchange(false))
@@ -138,7 +143,10 @@ FailSafes::FailSafes(const Setup& setup, bool realtime, containment::Containment
       spdlog::warn("it opens no device until those that its last process left running have been stopped");
       if (await_devices(forever, stop)) open_all(stop);
     }
-    while (os::rest(between_openings, stop)) open_all(stop);
+    while (os::rest(between_retries, stop)) {
+      retry_failed_stops();
+      open_all(stop);
+    }
   }};
   all_tried.wait();
 }
@@ -267,13 +275,25 @@ void FailSafes::open(Watched& device) {
 void FailSafes::fire(Watched& device) {
   device.has_lapsed = true;
   if (!device.open || device.abandoned) return;
+  const bool overlaps = device.obeying_fresh;
   const std::uint64_t calls = device.state->begin_stop();
   const auto failure = order::attempt(device.spec().id, [&] { device.sink->fail_safe(); });
-  device.state->end_stop(calls, !failure);
+  // A command that it overlapped is followed by another call. A node that freezes before that must be killed.
+  const bool settled = !failure && !overlaps && !device.obeying_fresh;
+  device.state->end_stop(calls, !failure,
+                         settled ? forever : boot_time() + (failure ? between_retries : Duration{}));
+  const bool failed_before = device.stop_failed.exchange(failure.has_value());
   if (!failure) return absolve(device);
   const std::optional<std::string> place = heed(device, *failure);
+  if (failed_before && !place) return;
   complain(device, fmt::format("the fail-safe of {} failed{}: {}", device.spec().name,
                                place ? " at " + *place : "", failure->reason));
+}
+
+void FailSafes::retry_failed_stops() {
+  for (Watched& device : watched_) {
+    if (device.stop_failed && !device.abandoned) device.bank.watchdog->fire(device.position);
+  }
 }
 
 void FailSafes::complain(Watched& device, const std::string& text) {

@@ -65,7 +65,9 @@ class FailSafes : containment::LastDuty {
     std::atomic<bool> opening = false;
     std::atomic<bool> open = false;
     std::atomic<bool> has_lapsed = false;
-    std::atomic<bool> at_fault = false;  // That is on record.
+    std::atomic<bool> obeying_fresh = false;
+    std::atomic<bool> stop_failed = false;  // And it has had no fresh command since.
+    std::atomic<bool> at_fault = false;     // That is on record.
     std::atomic<bool> delivery_abandoned = false;
     std::atomic<bool> abandoned = false;  // Its `open` or its fail-safe was, so this process calls neither.
 
@@ -91,6 +93,7 @@ class FailSafes : containment::LastDuty {
   /// Returns where a call was stopped that crashed or ran too long, and has the node restart.
   std::optional<std::string> heed(Watched& device, const order::Failure& failure);
   void fire(Watched& device);
+  void retry_failed_stops();
   /// Logs it, and makes it a trouble until the device is under control again.
   void complain(Watched& device, const std::string& text);
   void absolve(Watched& device);

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <map>
+
 #include "model/member_name.hpp"
 #include "tagwarden/codec.hpp"
 
@@ -27,6 +29,27 @@ bool has_other_settings(const Lineage& lineage, FederateId was, FederateId is) {
          std::ranges::any_of(before.sources(was), loses_sender);
 }
 
+/// Keys from another column may be the old ones on other rows. A plan from before format 4 does not name the
+/// column, but there a row that is unchanged and has another key shows the same.
+std::set<FederateId> with_other_key_column(const Lineage& lineage) {
+  std::map<std::pair<std::string_view, std::uint64_t>, FederateId> old_rows;
+  for (FederateId was = 0; was < lineage.before.size(); ++was) {
+    if (const FederateSpec& member = lineage.before.federate(was); member.keyed() && member.row.whole != 0)
+      old_rows[{bank_of(member.name), member.row.whole}] = was;
+  }
+  std::set<FederateId> found;
+  for (FederateId is = 0; is < lineage.after.size(); ++is) {
+    const FederateSpec& member = lineage.after.federate(is);
+    const FederateId was = lineage.predecessor(is);
+    if (was == none || !member.keyed() || !lineage.before.federate(was).keyed()) continue;
+    const std::uint64_t column = lineage.before.federate(was).row.key_column;
+    const auto same_row = old_rows.find({bank_of(member.name), member.row.whole});
+    if (column != 0 ? column != member.row.key_column : same_row != old_rows.end() && same_row->second != was)
+      found.insert(is);
+  }
+  return found;
+}
+
 }  // namespace
 
 bool has_edited_row(const Lineage& lineage, FederateId is) {
@@ -46,6 +69,14 @@ std::vector<std::string> find_edited_rows(const Lineage& lineage, const std::set
   }
   std::vector<std::string> sentences;
   std::set<std::string_view> named;
+  for (const FederateId is : with_other_key_column(lineage)) {
+    const std::string& name = lineage.after.federate(is).name;
+    if (same_rows.contains(name) || !named.insert(bank_of(name)).second) continue;
+    sentences.push_back(fmt::format(
+        "the key of {0} is now another column, so {1} might get what another member has saved. Put the key "
+        "back. Or, if the column was only renamed, run `change` with --same-rows '{0}'",
+        bank_of(name), name));
+  }
   for (FederateId is = 0; is < lineage.after.size(); ++is) {
     const FederateSpec& member = lineage.after.federate(is);
     const std::string_view bank = bank_of(member.name);
@@ -57,13 +88,11 @@ std::vector<std::string> find_edited_rows(const Lineage& lineage, const std::set
     if (!has_edited_row(lineage, is)) continue;
     const std::string& old_name = lineage.before.federate(lineage.predecessor(is)).name;
     if (same_rows.contains(old_name) || !named.insert(bank).second) continue;
-    sentences.push_back(
-        fmt::format("the table of {0} was edited before it had a key: the row of {1} differs, so one member "
-                    "might get what "
-                    "another has saved. Put the table back, give the bank a `key` in a change of its own, "
-                    "and then edit it. "
-                    "Or, if no row has moved, run `change` with --same-rows '{0}'",
-                    bank, old_name));
+    sentences.push_back(fmt::format(
+        "the table of {0} was edited before it had a key: the row of {1} differs, so one member "
+        "might get what another has saved. Put the table back, give the bank a `key` in a change "
+        "of its own, and then edit it. Or, if no row has moved, run `change` with --same-rows '{0}'",
+        bank, old_name));
   }
   return sentences;
 }

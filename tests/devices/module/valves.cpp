@@ -65,6 +65,7 @@ struct Valve : tw::Sink {
 
   void declare(tw::Deliveries& deliver) {
     deliver.on(go, [this](const tw::Delivery<bool>& command) {
+      if (!command.stale) fail_as_told(name + ".way_to_the_lock");
       const std::scoped_lock lock{mutex};
       say(name + (command.stale ? " stale" : " go"));
       fail_as_told(name + ".delivery");
