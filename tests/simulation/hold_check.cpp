@@ -17,6 +17,14 @@ constexpr Duration on_record_within = std::chrono::milliseconds{500};
 /// Between a freeze and the messages that waited for it, and between those.
 constexpr Duration longest_silence = std::chrono::milliseconds{500};
 
+bool ticks_at(const FederateSpec& federate, Tag tag) {
+  return tag.microstep == 0 && std::ranges::any_of(federate.timers, [&](const TimerSpec& timer) {
+           const Duration since = tag.time - timer.offset;
+           return since == Duration{} ||
+                  (since > Duration{} && timer.period > Duration{} && since % timer.period == Duration{});
+         });
+}
+
 class HoldCheck {
  public:
   HoldCheck(World& world, const Faults& faults, const Shortages& shortages, const ShardSpec& shard)
@@ -69,7 +77,8 @@ class HoldCheck {
     world_.outcome.fail("release", "shard {} took a lease", shard_.id);
   }
 
-  /// A federate with no timer cannot start a tag of a freeze before the first message for that tag has come.
+  /// Unless it ticks then, a federate cannot start a tag of a freeze before the first message for it has
+  /// come.
   void operator()(const history::Arrive& message) {
     const Time thawed = last_thaw();
     if (message.tag.time > thawed || clock_ > std::max(thawed, last_of_backlog_) + longest_silence) return;
@@ -82,10 +91,10 @@ class HoldCheck {
       return;
     last_of_backlog_ = clock_;
     for (std::uint32_t federate = 0; federate < shard_.federates.size(); ++federate) {
-      if (!shard_.federates[federate].timers.empty()) continue;
       for (const InputSpec& input : shard_.federates[federate].inputs) {
-        if (input.channel == message.channel)
-          backlog_came_at_.try_emplace({federate, input.delay.apply(message.tag)}, clock_);
+        if (input.channel != message.channel) continue;
+        const Tag tag = input.delay.apply(message.tag);
+        if (!ticks_at(shard_.federates[federate], tag)) backlog_came_at_.try_emplace({federate, tag}, clock_);
       }
     }
   }
@@ -125,9 +134,7 @@ class HoldCheck {
                              : overrun.cause == OverrunCause::frozen                  ? thawed
                              : overrun.cause == OverrunCause::capped && may_hand_over ? clock_
                                                                                       : Time::min();
-    // Its inputs get up to one more maxwait after an outage, and a handover may follow at once.
-    Time limit = wait_ends(overrun.federate, std::max({recovered_, thawed, overrun.tag.time}));
-    limit = std::max(limit, clock_ - overrun.held);
+    Time limit = std::max(grace_ends(overrun), clock_ - overrun.held);
     if (const auto came = backlog_came_at_.find({overrun.federate, overrun.tag});
         came != backlog_came_at_.end() && overrun.cause == OverrunCause::frozen)
       limit = std::max(limit, came->second);
@@ -167,12 +174,26 @@ class HoldCheck {
     return length;
   }
 
-  /// Room was short once the tag was due, and the tag ran within a maxwait of the end of that.
+  /// Its inputs get one more maxwait after a takeover. After a freeze they get half its length, if that is
+  /// less.
+  [[nodiscard]] Time grace_ends(const history::Overrun& overrun) const {
+    Time end = wait_ends(overrun.federate, std::max(recovered_, overrun.tag.time));
+    Duration lost{};
+    for (const Alibis::Freeze& freeze : faults_.alibis()[written_->author].freezes) {
+      if (freeze.time > written_->time || freeze.local_time + history::hold_tolerance < overrun.tag.time)
+        continue;
+      lost += freeze.length;
+      end = std::max(end,
+                     std::min(wait_ends(overrun.federate, freeze.local_time), freeze.local_time + lost / 2));
+    }
+    return end;
+  }
+
+  /// Room was short once the tag was due, and the tag ran as soon as that was over. A fence gives no grace.
   [[nodiscard]] bool stood_at_fence(const history::Overrun& overrun) const {
     const Time ended = shortages_.last_end(shard_.id, written_->author, written_->time);
     return ended >= overrun.tag.time &&
-           clock_ <= later_by(wait_ends(overrun.federate, std::max({ended, recovered_, last_thaw()})),
-                              history::hold_tolerance);
+           clock_ <= later_by(std::max(ended, grace_ends(overrun)), history::hold_tolerance);
   }
 
   /// Its code was seen to run while this batch was open, no later than the log says.
