@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "audit/listing.hpp"
+#include "simulation/stop_check.hpp"
 
 namespace tw::simulation {
 namespace {
@@ -18,11 +19,8 @@ constexpr Duration on_record_within = std::chrono::milliseconds{500};
 constexpr Duration longest_silence = std::chrono::milliseconds{500};
 
 bool ticks_at(const FederateSpec& federate, Tag tag) {
-  return tag.microstep == 0 && std::ranges::any_of(federate.timers, [&](const TimerSpec& timer) {
-           const Duration since = tag.time - timer.offset;
-           return since == Duration{} ||
-                  (since > Duration{} && timer.period > Duration{} && since % timer.period == Duration{});
-         });
+  return std::ranges::any_of(federate.timers,
+                             [tag](const TimerSpec& timer) { return is_tick_of(timer, tag); });
 }
 
 class HoldCheck {

@@ -76,8 +76,9 @@ void Publisher::note_refusal() {
   // The runtime's own count of bytes is under test, so the disk is read instead.
   storage::SimDisk& disk = world_.cluster.host(*leader).volumes().at(shard()).disk;
   const std::optional<Held> held = held_on(disk);
-  hopeless_ = world_.swamped || (held && held->first > *refused_at_ &&
-                                 held->bytes >= world_.scenario.federation.retention.quota_bytes);
+  hopeless_ =
+      world_.swamped.contains(shard()) ||
+      (held && held->first > *refused_at_ && held->bytes >= world_.scenario.federation.retention.quota_bytes);
 }
 
 void Publisher::drop_unsaved() {

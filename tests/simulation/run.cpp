@@ -130,7 +130,8 @@ class Run {
       return false;
     StopPatience rings{world_};
     const auto served = [&] {
-      world_.swamped = world_.scenario.cramped && rings.lasts() && rings.has_earned(patience / 2);
+      world_.swamped =
+          world_.scenario.cramped && rings.lasts() ? rings.held_up_for(patience / 2) : std::set<ShardId>{};
       return tend(world_), clients_satisfied();
     };
     if (!await("not every client was served", served)) return false;

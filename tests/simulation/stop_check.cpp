@@ -32,12 +32,6 @@ std::string describe(std::span<const LoggedGap> gaps) {
   return text.empty() ? " none" : text;
 }
 
-bool is_tick_of(const TimerSpec& timer, Tag tag) {
-  if (tag.microstep != 0 || tag.time < timer.offset) return false;
-  return timer.period == Duration{} ? tag.time == timer.offset
-                                    : (tag.time - timer.offset) % timer.period == Duration{};
-}
-
 /// Until its log has the gap, a step at one of a timer's tags is a tick. From there on the verifier judges.
 void check_no_tick_in(const history::Gap& gap, World& world, const ShardSpec& shard, const History& history) {
   bool done = false;
@@ -59,6 +53,12 @@ void check_no_tick_in(const history::Gap& gap, World& world, const ShardSpec& sh
 }
 
 }  // namespace
+
+bool is_tick_of(const TimerSpec& timer, Tag tag) {
+  if (tag.microstep != 0 || tag.time < timer.offset) return false;
+  return timer.period == Duration{} ? tag.time == timer.offset
+                                    : (tag.time - timer.offset) % timer.period == Duration{};
+}
 
 void check_stops(World& world, const std::vector<History>& histories, bool stopped) {
   const std::vector<LoggedGap> decided = gaps_in(histories[world.cluster.decider()]);

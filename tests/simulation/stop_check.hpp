@@ -5,6 +5,8 @@
 
 namespace tw::simulation {
 
+bool is_tick_of(const TimerSpec& timer, Tag tag);
+
 /// Two timers with one schedule and no `skip` make the same ticks: a gap follows only a stop that took place,
 /// every shard has the same gaps, and no such timer ticks in one. The verifier sees that every other tick
 /// runs.

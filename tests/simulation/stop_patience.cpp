@@ -17,6 +17,22 @@ std::vector<std::set<FederateId>> downstream_of_each(const Federation& federatio
   return downstream;
 }
 
+/// A ring that is out of room fences its shards, and holds their senders back, and so all that those feed.
+void add_fenced(std::set<FederateId>& held, const Federation& federation,
+                const std::vector<Placement>& places) {
+  std::set<ShardId> shards;
+  for (const FederateId id : held) shards.insert(places[id].shard);
+  for (std::size_t pass = 0; pass < places.size(); ++pass) {
+    for (const Connection& wire : federation.connections) {
+      const std::array ends{places[wire.from].shard, places[wire.to].shard};
+      if (shards.contains(ends[0]) || shards.contains(ends[1])) shards.insert(ends.begin(), ends.end());
+    }
+  }
+  for (FederateId id = 0; id < places.size(); ++id) {
+    if (shards.contains(places[id].shard)) held.insert(id);
+  }
+}
+
 }  // namespace
 
 StopPatience::StopPatience(World& world)
@@ -28,11 +44,18 @@ StopPatience::StopPatience(World& world)
       return downstream[other].contains(id) && places[other].shard != places[id].shard;
     });
     held_up_by_.push_back(on_ring ? downstream[id] : std::set<FederateId>{});
-    // A ring that is out of room holds its senders back too, and so all that they feed.
-    for (FederateId other = 0; on_ring && world.scenario.cramped && other < downstream.size(); ++other)
-      held_up_by_.back().insert(other);
+    if (on_ring && world.scenario.cramped) add_fenced(held_up_by_.back(), world.scenario.federation, places);
   }
   deadlines_.assign(downstream.size(), start_ + patience);
+}
+
+std::set<ShardId> StopPatience::held_up_for(Duration length) const {
+  std::set<ShardId> shards;
+  for (FederateId id = 0; id < deadlines_.size(); ++id) {
+    if (deadlines_[id] > start_ + patience + length)
+      shards.insert(world_.cluster.plan().placements[id].shard);
+  }
+  return shards;
 }
 
 bool StopPatience::lasts() {

@@ -16,10 +16,8 @@ class StopPatience {
 
   /// Call often. Fails the run if a federate is still working after its own time is up.
   [[nodiscard]] bool lasts();
-  /// A ring has been working off overdue tags for that long.
-  [[nodiscard]] bool has_earned(Duration more) const {
-    return std::ranges::max(deadlines_) > start_ + patience + more;
-  }
+  /// The shards that a ring has been holding up for that long.
+  [[nodiscard]] std::set<ShardId> held_up_for(Duration length) const;
 
  private:
   World& world_;

@@ -45,8 +45,8 @@ struct World {
   sim::Cluster cluster;
   Outcome outcome;
   bool code_changed = false;
-  bool swamped = false;  // A ring is slower than the clock, so a cramped shard may never have room.
-  bool troubled = true;  // Until the faults end, clients misbehave too.
+  std::set<ShardId> swamped;  // By a ring that is slower than the clock. They may never have room.
+  bool troubled = true;       // Until the faults end, clients misbehave too.
 };
 
 }  // namespace tw::simulation
