@@ -79,6 +79,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Verification](verification.md), [long runs](long-runs.md) | How is every message of a run checked? |
 | [The sequential reference](sequential-reference.md) | Is the ordering core right? |
 | [The simulator](simulator.md) | Do the parts keep the promises together, under faults? |
+| [The simulator's allowances](simulator-allowances.md) | Does it excuse only what the manual does? |
 | [The outside check](outside-check.md) | Do clients see the same, with real power losses? |
 | [The manuals](manuals.md) | Does the code use the kernel and its libraries as they are documented? |
 | [Rare failures](rare-failures.md) | What fails once in twenty runs of the tests? |

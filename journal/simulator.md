@@ -268,7 +268,7 @@ A second model, which wrote none of it, read the result against the manual.
 |---|---|
 | `frozen`, for a message that waited | As the manual has it: another shard's backlog, with no gap over 0.5 s, for as long again as the stall. |
 | `capped`, when a shard is at its fence | The limit is the manual's. It errs toward excusing: spare files and the whole host's shelf count as stored, and a spell runs on for one review of the fence, and at a sender for its silence limit too. The manual's table of causes lacked the fence, and now has it. |
-| How late a tag may run after either | Looser than the manual. The check allows a whole maxwait after a thaw, where the manual gives half the pause at most, and a whole maxwait after a fence, where it gives none. For `frozen` the product calls any longer wait `busy`, which always fails, but that rests on its own account. The first of these is older than the two allowances. |
+| How late a tag may run after either | Looser than the manual. The check allows a whole maxwait after a thaw, where the manual gives half the pause at most, and a whole maxwait after a fence, where it gives none. For `frozen` the product calls any longer wait `busy`, which always fails, but that rests on its own account. The first of these is older than the two allowances. Both have [since been narrowed](simulator-allowances.md). |
 
 ## An open seed
 
