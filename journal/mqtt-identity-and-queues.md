@@ -61,7 +61,22 @@ With 3,000 members the bridge was ready after 4.2 and 6.1 s, and with eight filt
 - **A broker that confirms before it saves.** Once it has crashed between the two, it is byte for byte a broker that never got the message, and the bridge has read nothing. Only the device can send it again, which ids make safe. [The measurements](bug-mqtt-broker-dies-with-frozen-bridge.md#what-cannot-be-mended).
 - **A command that is held up after it was sent.** Whichever packet releases it, the bridge has sent that in time, and the line may then hold it for any time. [Only the device sees the delay](bug-mqtt-held-command.md).
 
-Two things rest on time, since MQTT cannot ask for them: a drained queue counts as empty after ten answers, 100 ms apart, with no message, and resends count as over once a connection is 5 s old and idle.
-A bridge of format 3 saved no ids, so what it had saved and not acknowledged when it was killed is saved again. To know those would keep the guess.
+## Silence proves nothing
 
-**Tests.** `BridgeQueues.*`, `KnownIdsTest.*`, `LineupTest.*`, `Bridge.RefusesRoutesThatCouldGiveAWrongAnswer`, `Bridge.CommandsGoOnWhileTheBrokerRefusesEvents`, and `tests/mqtt/odd_brokers_test.py`. No broker but Mosquitto and the scripted one was run.
+The first version had two clocks, since MQTT cannot ask whether a queue is empty or its resends are over. It also ignored format 3's bookmarks. All three gave wrong answers.
+
+| Rule | Shown wrong by | Now |
+|---|---|---|
+| A former queue is empty after 1 s of answered pings. | A broker that began to deliver after 3 s: 100 of 100 were erased. | The bridge sends an end mark through the queue, and removes it once that is back. |
+| Resends are over once a connection is 5 s old and idle. | A pause of 6 s among the resends: 990 of 1,000 were saved twice. So were resends that came 8 s behind newer messages. | Ids stay pinned for 65,536 messages. |
+| The upgrade asks for a clean stop of the old bridge. | A killed one doubled its last round, and could not be run again on the new nodes. | `bookmarks.cpp` passes over a port's resends up to its bookmarked message. |
+
+To keep a former queue listed and read for good would need no right to publish. But its heirs must begin at some time, and a late message would then be out of order, which on a tagged port means lost. Each edit would also cost a connection for good.
+MQTT promises order only within a topic, so the mark relies on one queue for each session. A mark on each of the queue's own topics would reach every other subscriber.
+
+Pins that last so long would take a rebooted device's messages for repeats. So a message with no resend flag is compared with them only until 5 s after the first new one.
+That clock begins with a delivery, which a slow broker cannot bring about, and matters only for unmarked copies that a broker lets newer messages pass.
+
+Bookmarks serve only routes with an `id`, where equal bytes are the same message. So they need none of format 3's rounds, and no record that they are spent: one lapses once its port has 256 ids.
+
+**Tests.** `BridgeQueues.*`, `KnownIdsTest.*`, `LineupTest.*`, `Bridge.RefusesRoutesThatCouldGiveAWrongAnswer`, `Bridge.CommandsGoOnWhileTheBrokerRefusesEvents`, `BridgedFolders.*`, `tests/mqtt/slow_broker_test.py` and `tests/mqtt/odd_brokers_test.py`. No broker but Mosquitto and the scripted one was run.

@@ -139,6 +139,29 @@ class OddBrokersTest(ScriptedBrokerTest):
         self.accept(*newer, message(1000, 0, resent=True), message(1001, 1000))
         self.expect(list(range(1001)))
 
+    def test_resends_are_known_however_long_the_broker_pauses_among_them(self):
+        """They are not marked as resends, nor are the copies of what a former queue has brought."""
+        self.hold(self.start("node"), *(message(value, value) for value in range(1, 1001)))
+        resends = [message(value, value) for value in range(1, 1001)]
+        connection = self.accept(*resends[:10])
+        self.expect(list(range(1, 1001)))
+        time.sleep(6)
+        connection.link.sendall(b"".join(resends[10:]) + message(1001, 1001))
+        self.expect([1001])
+
+    def test_a_resend_is_known_long_after_newer_messages_though_a_device_may_count_anew(self):
+        connection = self.start("node")
+        connection.link.sendall(message(1, 0) + message(2, 1))
+        wait_for("the acknowledgements", lambda: len(connection.acknowledged) == 2)
+        self.replace_bridge()
+        connection = self.accept(*(message(value + 1, value) for value in range(2, 1000)))
+        self.expect(list(range(1000)))
+        time.sleep(6)
+        pings = connection.pings  # It has been idle since, however late it was.
+        wait_for("pings", lambda: connection.pings > pings + 1)
+        connection.link.sendall(message(1, 0, resent=True) + message(1001, 1) + message(1002, 1000))
+        self.expect([1, 1000])
+
     def test_without_an_id_an_equal_message_under_the_same_identifier_is_a_new_one(self):
         """So it comes when the 65,534 between them have expired."""
         connection = self.start("node", lines="at_least_once = true")

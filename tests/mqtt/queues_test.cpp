@@ -141,6 +141,31 @@ TEST_F(BridgeQueues, AFormerQueueThatTheBrokerHasForgottenIsAGap) {
   EXPECT_EQ(counts_at_exit(start_bridge(gates_in))["gaps"], 1);
 }
 
+TEST_F(BridgeQueues, AFormerQueueStaysWhileTheBrokerRefusesItsEndMark) {
+  launch(3, two_pinned_ledgers);
+  write("acl", "topic readwrite gates/#\ntopic read tagwarden/#\n");
+  start_broker("allow_anonymous true\nacl_file acl");
+  counts_at_exit(start_bridge("[[in]]\ntopic = 'gates/0'\nport = 'gate[0]'\nid = 'amount'\n"));
+  send(0, 1, 5);
+  Program& bridge = try_bridge(gates_in);
+  bridge.await_text("it refused a message on tagwarden/quay/end");
+  send(0, 6, 10);
+  write("acl", "topic readwrite #\n");
+  ::kill(broker_.id(), SIGHUP);
+  expect_booked(0, 10);
+  EXPECT_EQ(counts_at_exit(bridge)["gaps"], 0);
+}
+
+TEST_F(BridgeQueues, AnEndMarkIsNoMessageForARouteThatTakesEveryTopic) {
+  launch(3, two_pinned_ledgers);
+  start_broker();
+  counts_at_exit(start_bridge(gates_in));
+  Program& bridge = start_bridge("[[in]]\ntopic = '#'\nport = 'gate[0]'\nid = 'amount'\n");
+  send(0, 1, 5);
+  expect_booked(0, 5);
+  EXPECT_EQ(counts_at_exit(bridge)["rejected"], 0) << bridge.err();
+}
+
 TEST_F(BridgeQueues, ABridgeEndsOnceALaterOneHasTakenItsQueues) {
   launch(3, two_pinned_ledgers);
   start_broker();

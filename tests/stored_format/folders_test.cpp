@@ -517,23 +517,14 @@ TEST_P(BridgedFolders, HoldTheRecordsThatTheirWriterSaw) {
               testing::SizeIs(GetParam() == "killed" ? stored::saved_at_kill : stored::bridged));
 }
 
-TEST_P(BridgedFolders, GetEachMessageThatTheBrokerHeld) {
+TEST_P(BridgedFolders, GetEachMessageThatTheBrokerHeldOnce) {
   start_nodes();
   start_broker(advised_settings());
   Program& bridge = start_bridge(stored::routes);
   publish_crates(stored::sent_to_broker + 1, stored::sent_to_broker + 10);
   Client client = connect();
-  expect_tallies(*client.subscribe<Tally>({.durable = "planned"}), 1, stored::sent_to_broker + 10);
-  std::vector<std::int64_t> stamped(stored::sent_to_broker + 10);
-  std::iota(stamped.begin(), stamped.end(), 1);
-  // That version saved no ids, so the upgrade asks for a clean stop of its bridge.
-  if (GetParam() == "killed") stamped.insert(stamped.begin() + stored::saved_at_kill, stored::saved_at_kill);
-  const auto tallies = client.subscribe<Tally>({.durable = "tallies"});
-  std::int64_t total = 0;
-  for (const std::int64_t number : stamped) {
-    total += number;
-    ASSERT_EQ(tallies->next(long_enough).value().payload, to_bytes(Tally{crate(number), total})) << number;
-  }
+  for (const char* name : {"tallies", "planned"})
+    expect_tallies(*client.subscribe<Tally>({.durable = name}), 1, stored::sent_to_broker + 10);
   EXPECT_EQ(counts_at_exit(bridge).at("gaps"), 0);
 }
 

@@ -204,6 +204,10 @@ class SessionPublisher final : public Relay {
     return earlier_queues_;
   }
 
+  std::optional<history::Bookmark> bookmark_on(const RawPort& port) override {
+    return count_earlier(port).bookmark;
+  }
+
   void save_queues(std::vector<history::BrokerQueue> queues) override {
     const std::scoped_lock one_at_a_time(asking_);
     std::unique_lock lock = enter();

@@ -1,13 +1,16 @@
+#include "base/random.hpp"
 #include "mqtt/queue_reader.hpp"
 #include "os/rest.hpp"
 
 namespace tw::mqtt {
 namespace {
 
-/// MQTT cannot ask whether a queue is empty. A broker that answers so often and sends nothing has no more.
-/// They are 100 ms apart.
-constexpr int answers_when_empty = 10;
+/// Between end marks, of which a full queue may drop any. Each round takes 100 ms. The first mark waits too,
+/// since RabbitMQ would let it pass the resends.
+constexpr int idle_rounds_before_mark = 10;
 
+/// MQTT cannot ask whether a queue is empty, and silence proves nothing. So the bridge sends an *end mark*
+/// through it, behind all that its ended subscriptions have brought.
 class FormerQueue final : public QueueReader {
  public:
   FormerQueue(Inbound& inbound, const std::string& name)
@@ -32,29 +35,37 @@ class FormerQueue final : public QueueReader {
   bool subscribe(BrokerLink& link, const std::stop_token& stop) override {
     if (was_found_ && !link.resumed_session()) note_gap(shared(), name());
     ended_ = queues_.filters_of_former(name());
-    answers_ = link.resumed_session() ? 0 : answers_when_empty;
-    if (!link.resumed_session()) return false;
+    idle_rounds_ = 0;
+    mark_ = std::to_string(random_number());
+    has_ended_ = !link.resumed_session();
+    if (has_ended_) return false;
     if (!std::exchange(was_found_, true))
       shared().say(fmt::format("draining {}, which an earlier bridge has left", name()));
     queues_.subscribe_heirs(name(), stop);
     for (const std::string& filter : ended_)
       expect_accepted(link.unsubscribe(filter), "to end the subscription to " + filter);
+    if (const auto refusal = refusal_of(end_topic(), link.subscribe(end_topic())))
+      throw BrokerRefusal("{}", *refusal);
     return true;
   }
 
   bool after_round(Inbox& inbox, const Turn& turn) override {
     if (queues_.filters_of_former(name()) != ended_)
       throw Redial("another shard knows of more subscriptions of {}", name());
-    if (turn.routed > 0) answers_ = 0;
-    if (!turn.is_idle) return true;
-    is_empty_ = answers_++ >= answers_when_empty;
-    inbox.ask_for_answer();
+    has_ended_ = has_ended_ || std::ranges::any_of(turn.round, [&](const Message& message) {
+                   return message.topic == end_topic() && std::ranges::equal(message.payload, mark_);
+                 });
+    is_empty_ = has_ended_ && turn.is_idle;
+    if (turn.is_idle && !is_empty_ && ++idle_rounds_ % idle_rounds_before_mark == 0)
+      inbox.publish({.topic = end_topic(), .payload = mark_, .confirmed = true});
     return !is_empty_;
   }
 
   Queues& queues_;
   std::vector<std::string> ended_;
-  int answers_ = 0;  // Since the last message that had a route.
+  std::string mark_;  // Of this connection, since an earlier one may have ended fewer subscriptions.
+  std::uint64_t idle_rounds_ = 0;
+  bool has_ended_ = false;
   bool was_found_ = false;
   bool is_empty_ = false;
 };

@@ -47,6 +47,8 @@ void Inbox::collect() {
 
 void Inbox::advance() {
   for (const auto& [packet, held] : std::exchange(to_acknowledge_, {})) link_.acknowledge(packet, held);
+  if (const std::optional<Publication> publication = std::exchange(to_publish_, {}))
+    link_.publish(*publication);
   if (!link_.answered()) return;
   // Over TLS, Mosquitto would answer two packets that come together before it saves.
   if (phase_ == Phase::changing) {
@@ -121,9 +123,9 @@ void Inbox::acknowledge(const std::vector<Message>& round) {
   link_.wake();
 }
 
-void Inbox::ask_for_answer() {
+void Inbox::publish(Publication publication) {
   const std::scoped_lock lock(mutex_);
-  ++present_.rounds;
+  to_publish_ = std::move(publication);
   link_.wake();
 }
 

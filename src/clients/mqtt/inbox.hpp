@@ -31,8 +31,7 @@ class Inbox {
   void visit(const std::function<void(Message&)>& visitor);
   void throw_if_failed();
   void acknowledge(const std::vector<Message>& round);
-  /// It is not settled until the broker has answered once more.
-  void ask_for_answer();
+  void publish(Publication publication);
   /// One at a time: `take_answer` gives the broker's, once that has come.
   void subscribe(std::string filter);
   std::optional<Reason> take_answer();
@@ -71,6 +70,7 @@ class Inbox {
   std::condition_variable changed_;
   std::deque<Message> messages_;
   std::vector<std::pair<std::uint16_t, std::size_t>> to_acknowledge_;
+  std::optional<Publication> to_publish_;
   std::optional<std::string> to_subscribe_;
   std::optional<Reason> answer_;
   std::uint64_t taken_ = 0;

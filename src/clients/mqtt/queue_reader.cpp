@@ -1,5 +1,7 @@
 #include "mqtt/queue_reader.hpp"
 
+#include "mqtt/bookmarks.hpp"
+
 namespace tw::mqtt {
 namespace {
 
@@ -93,6 +95,7 @@ std::unique_ptr<BrokerLink> QueueReader::take_over(Inbox& old, const std::stop_t
 
 void QueueReader::keep(Inbox::Rest rest) {
   lineup_.add(std::move(rest.messages), rest.stored);
+  has_new_resends_ = true;
   lineup_.end_connection();
 }
 
@@ -121,25 +124,41 @@ void QueueReader::read(const std::stop_token& stop) {
   }
 }
 
+bool QueueReader::line_up(Inbox& inbox, Duration wait) {
+  std::deque<Message> stored = inbox.take(wait);
+  const std::size_t count = stored.size();
+  const bool ends_in_resend = count > 0 && stored.back().resent;
+  has_new_resends_ = has_new_resends_ || std::ranges::any_of(stored, &Message::resent);
+  lineup_.add(std::move(stored), count);
+  return ends_in_resend;
+}
+
+std::vector<Message> QueueReader::take_round() {
+  if (std::exchange(has_new_resends_, false)) pass_over_bookmarked(lineup_, inbound_);
+  return lineup_.take_round();
+}
+
 void QueueReader::carry(Inbox& inbox, const std::stop_token& stop) {
+  bool has_gathered = false;
   for (bool is_first = true; !stop.stop_requested() || lineup_.holds_strays();) {
     // A round begins only when the broker has read the acknowledgements of the last.
     if (!inbox.settled(100ms)) continue;
-    std::deque<Message> stored = inbox.take(is_first || !lineup_.empty() ? 0ms : 100ms);
-    const std::size_t count = stored.size();
-    lineup_.add(std::move(stored), count);
-    if (is_first) lineup_.sort_by_tag();
+    // A bookmark tells only of the resends that are lined up with it.
+    if (line_up(inbox, is_first || !lineup_.empty() ? 0ms : 100ms) && !std::exchange(has_gathered, true)) {
+      inbox.gather(time_to_resend, stop);
+      line_up(inbox, 0ms);
+    }
+    if (std::exchange(is_first, false)) lineup_.sort_by_tag();
     flush(&inbox);  // The last connection may have ended during a save.
-    const std::vector<Message> round = lineup_.take_round();
+    const std::vector<Message> round = take_round();
     if (round.empty() && inbox.is_spent())
       throw Redial("the broker sent more than the bridge holds at once, so it must ask again for the rest");
-    const std::size_t routed = send(round);
+    send(round);
     flush(&inbox);
     inbox.acknowledge(round);
     for (const Message& message : round) inbound_.spare.note_saved(message);
     const bool is_idle = round.empty() && !inbox.holds_unacknowledged();
-    const std::size_t brought = std::ranges::count(round, false, &Message::is_stray);
-    if (!after_round(inbox, {std::exchange(is_first, false), brought, routed, is_idle})) return;
+    if (!after_round(inbox, {round, is_idle})) return;
   }
   inbox.settled(time_to_leave);  // This spares the next bridge the resends.
 }
@@ -150,7 +169,7 @@ void QueueReader::finish() {
   if (!lineup_.holds_strays()) return;
   leave_to_broker();
   lineup_.sort_by_tag();
-  while (!lineup_.empty()) send(lineup_.take_round());
+  while (!lineup_.empty()) send(take_round());
   flush(nullptr);
 }
 
@@ -164,10 +183,12 @@ ShardFeed& QueueReader::feed_of(ShardId shard) {
   return feed;
 }
 
-std::size_t QueueReader::send(std::span<const Message> messages) {
+void QueueReader::send(std::span<const Message> messages) {
   std::map<ShardId, std::vector<Delivery>> by_shard;
   std::vector<Dropped> unrouted;
+  const std::string ends = end_topic();
   for (const Message& message : messages) {
+    if (message.topic == ends) continue;
     const Routing::Target* target = inbound_.routing.target_of(message.topic);
     if (target == nullptr) {
       unrouted.push_back({&message, "no route takes that topic"});
@@ -183,7 +204,6 @@ std::size_t QueueReader::send(std::span<const Message> messages) {
     feed.send(deliveries);
     unflushed_.insert(&feed);
   }
-  return messages.size() - unrouted.size();
 }
 
 /// Waits until all that was sent is saved. A full shard may refuse that until it has a tagged message which

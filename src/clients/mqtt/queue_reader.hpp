@@ -15,11 +15,8 @@ class QueueReader : public Leg {
   void finish() override;
 
  protected:
-  /// One round.
   struct Turn {
-    bool is_first = false;     // On this connection.
-    std::size_t messages = 0;  // That this connection has brought.
-    std::size_t routed = 0;
+    std::span<const Message> round;
     bool is_idle = false;  // The broker has read every acknowledgement, and nothing more has come.
   };
 
@@ -40,6 +37,8 @@ class QueueReader : public Leg {
   [[nodiscard]] const Shared& shared() const { return inbound_.shared; }
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] std::string own_topic(std::string_view last_level) const;
+  /// Any queue with a wildcard may get the end marks of a former one.
+  [[nodiscard]] std::string end_topic() const { return own_topic("end"); }
   [[nodiscard]] bool has_successor() const { return link_ != nullptr; }
 
  private:
@@ -50,10 +49,12 @@ class QueueReader : public Leg {
   void keep(Inbox::Rest rest);
   void leave_to_broker();
   void carry(Inbox& inbox, const std::stop_token& stop);
+  /// Returns whether the last that it took is a resend.
+  bool line_up(Inbox& inbox, Duration wait);
+  std::vector<Message> take_round();
   [[nodiscard]] bool is_for_another_queue(const Routing::Target& target) const;
   ShardFeed& feed_of(ShardId shard);
-  /// Returns how many have a route.
-  std::size_t send(std::span<const Message> messages);
+  void send(std::span<const Message> messages);
   void flush(Inbox* inbox);
   void send_ahead(Inbox& inbox);
 
@@ -64,6 +65,7 @@ class QueueReader : public Leg {
   std::unique_ptr<BrokerLink> link_;  // For the next `read`.
   bool is_same_session_ = false;
   Lineup lineup_;
+  bool has_new_resends_ = false;  // In the lineup.
   std::set<ShardFeed*> unflushed_;
   std::future<void> flushed_;  // It may outlast a connection.
 };

@@ -1,7 +1,6 @@
 #include "mqtt/shard_feed.hpp"
 
 #include "base/text.hpp"
-#include "history/known_ids.hpp"
 #include "module/conform.hpp"
 #include "mqtt/lineup.hpp"
 #include "mqtt/node_time.hpp"
@@ -138,10 +137,12 @@ void ShardFeed::add_id(const Item& item, protocol::Relayed& terms) {
   using history::KnownIds;
   Port& port = ports_[item.target->port.handle];
   if (item.outlasts_round) port.pinned_ids = port.known_ids + 1;
+  if (!item.outlasts_round && item.message->packet != 0) ++may_be_news_;
   port.known_ids =
       std::min({port.known_ids + 1, port.pinned_ids + KnownIds::latest_kept, KnownIds::most_kept});
   terms.id = id_of(*item.message);
   terms.pinned_ids = port.pinned_ids;
+  terms.may_be_pinned = item.message->resent || expects_copies_;
 }
 
 void ShardFeed::send(std::span<const Delivery> deliveries) {
@@ -180,6 +181,7 @@ void ShardFeed::flush() {
   const std::uint64_t sent = uncounted_.exchange(0);
   relay_->wait_saved(last_sent_);
   const auto [expired, repeated] = relay_->take_left_out();
+  if (may_be_news_.exchange(0) > expired + repeated) has_had_news_ = true;
   shared_.counts.stale += expired;
   shared_.counts.repeated += repeated;
   shared_.counts.saved += sent - expired - repeated;
@@ -195,11 +197,23 @@ bool ShardFeed::is_saved(const RawPort& port) {
 void ShardFeed::expect_resends() {
   const std::scoped_lock lock(mutex_);
   for (Port& port : ports_) port.pinned_ids = port.known_ids;
+  may_be_news_ = 0;
+  has_had_news_ = false;
+  expects_copies_ = true;
 }
 
 void ShardFeed::resends_are_over() {
   const std::scoped_lock lock(mutex_);
-  for (Port& port : ports_) port.pinned_ids = 0;
+  for (Port& port : ports_) {
+    port.pinned_ids = 0;
+    port.keeps_bookmark = false;
+  }
+}
+
+std::optional<history::Bookmark> ShardFeed::bookmark_on(const RawPort& port) {
+  open();
+  const std::scoped_lock lock(mutex_);
+  return ports_[port.handle].keeps_bookmark ? relay_->bookmark_on(port) : std::nullopt;
 }
 
 }  // namespace tw::mqtt

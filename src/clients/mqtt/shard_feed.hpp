@@ -1,5 +1,6 @@
 #pragma once
 
+#include "history/known_ids.hpp"
 #include "mqtt/complaints.hpp"
 #include "mqtt/payload.hpp"
 #include "mqtt/recent_tags.hpp"
@@ -36,13 +37,20 @@ class ShardFeed {
 
   /// The ports keep the ids that they have now, however many more come, until `resends_are_over`.
   void expect_resends();
+  /// Whether it has since saved a message with a new id, which the queue brought at QoS 1.
+  [[nodiscard]] bool has_had_news() const { return has_had_news_; }
+  /// From now on, a message counts as one of those only if the broker says that it is a resend.
+  void copies_are_over() { expects_copies_ = false; }
   void resends_are_over();
+  /// What a bridge of format 3 left there. It is forgotten when an id of its message would be.
+  std::optional<history::Bookmark> bookmark_on(const RawPort& port);
 
  private:
   struct Port : client::PortRange {
     Duration asked_at{};  // A boot time, before the node gave `latest`.
     std::uint32_t pinned_ids = 0;
     std::uint64_t last_sent = 0;
+    bool keeps_bookmark = known_ids < history::KnownIds::latest_kept;
   };
 
   /// A message that fits its port.
@@ -68,6 +76,9 @@ class ShardFeed {
   RecentTags recent_tags_;
   std::atomic<std::uint64_t> last_sent_ = 0;
   std::atomic<std::uint64_t> uncounted_ = 0;
+  std::atomic<std::uint64_t> may_be_news_ = 0;  // Among those.
+  std::atomic<bool> has_had_news_ = false;
+  std::atomic<bool> expects_copies_ = true;
 };
 
 }  // namespace tw::mqtt

@@ -7,10 +7,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A broker has resent all that it is going to once it is idle this long after the connection's first round,
-/// or has sent as many messages as there are packet identifiers.
-constexpr Duration resends_last = 5s;
+/// No resend comes behind more new messages than there are packet identifiers.
 constexpr std::size_t most_before_a_resend = 65'535;
+/// A copy of what a former queue has brought is not marked as a resend, but comes before its topic's new
+/// messages. This is for brokers that keep no order between topics.
+constexpr Duration copies_after_news = 5s;
 constexpr Duration between_subscriptions = 2s;
 
 class ShardQueue final : public QueueReader {
@@ -58,6 +59,8 @@ class ShardQueue final : public QueueReader {
     if (!std::exchange(has_begun_, true)) save_list();
     if (refused_.empty()) ready();
     feed_.expect_resends();
+    copies_until_.reset();
+    messages_ = 0;
     read(stop);
     save_list_once_drained();
   }
@@ -126,16 +129,11 @@ class ShardQueue final : public QueueReader {
   }
 
   bool after_round(Inbox& inbox, const Turn& turn) override {
-    if (turn.is_first) {
-      resends_until_ = boot_time() + resends_last;
-      messages_ = 0;
-    }
-    messages_ += turn.messages;
-    if (resends_until_ && boot_time() > resends_until_ &&
-        (turn.is_idle || messages_ > most_before_a_resend)) {
-      feed_.resends_are_over();
-      resends_until_.reset();
-    }
+    if (!copies_until_ && feed_.has_had_news()) copies_until_ = boot_time() + copies_after_news;
+    if (copies_until_ && boot_time() > copies_until_ && turn.is_idle) feed_.copies_are_over();
+    const bool expected_resends = messages_ <= most_before_a_resend;
+    if (copies_until_) messages_ += std::ranges::count(turn.round, false, &Message::is_stray);
+    if (expected_resends && messages_ > most_before_a_resend) feed_.resends_are_over();
     save_list_once_drained();
     if (!refused_.empty()) ask_again(inbox);
     return true;
@@ -173,8 +171,8 @@ class ShardQueue final : public QueueReader {
   std::deque<std::string> refused_;
   bool is_asking_ = false;  // For the first of those.
   Duration ask_at_{};
-  std::optional<Duration> resends_until_;
-  std::size_t messages_ = 0;
+  std::optional<Duration> copies_until_;
+  std::size_t messages_ = 0;  // Since the first news.
 };
 
 }  // namespace

@@ -16,6 +16,8 @@ void KnownIds::add(const SavedId& message) {
   Port& port = ports_[message.federate];
   const std::size_t staying = std::size_t{message.pinned} + latest_kept - 1;
   if (port.order.size() > staying) forget(port, message.pinned, port.order.size() - staying);
+  if (port.ids.contains(message.id))
+    forget(port, std::ranges::find(port.order, message.id) - port.order.begin(), 1);
   port.order.push_back(message.id);
   port.ids.insert(message.id);
   if (++size_ > most_ports * latest_kept * 3 / 2 || port.order.size() > most_kept) forget(port, 0, 1);

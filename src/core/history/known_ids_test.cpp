@@ -43,6 +43,13 @@ TEST_F(KnownIdsTest, PinnedOnesOutlastLaterOnesUntilTheyAreLetGo) {
   EXPECT_EQ(offer(1, 10), 0);
 }
 
+TEST_F(KnownIdsTest, APinnedOneThatIsSavedAnewBecomesTheLatest) {
+  offer(1, 1000, 10);
+  known_.add({0, 10, {1, 0}});
+  offer(1001, 1255);
+  EXPECT_EQ(offer(1, 1), 0);
+}
+
 TEST_F(KnownIdsTest, ACheckpointHasThemAllUpToThePortsLimit) {
   offer(1, 70'000, 70'000);
   for (const SavedId& message : std::exchange(known_, {}).all()) known_.add(message);

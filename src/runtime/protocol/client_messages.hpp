@@ -60,6 +60,7 @@ struct Relayed {
   std::optional<Time> last_stamp;
   std::optional<history::MessageId> id;
   std::uint32_t pinned_ids = 0;  // As in history::SavedId.
+  bool may_be_pinned = true;     // Otherwise only the port's latest ids can make it a repeat.
 };
 
 struct Unmarked {};

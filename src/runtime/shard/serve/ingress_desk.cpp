@@ -240,8 +240,8 @@ void IngressDesk::take_in(const protocol::ItemView& item, protocol::Saved& saved
                           std::vector<history::SavedId>& ids) {
   const Tag tag = item.tag ? *item.tag : engine_.next_ingress_tag(item.federate);
   if (item.relayed) {
-    const auto& [last_stamp, id, pinned_ids] = *item.relayed;
-    if (id && tables_.known_ids.is_repeat({item.federate, pinned_ids, *id})) {
+    const auto& [last_stamp, id, pinned_ids, may_be_pinned] = *item.relayed;
+    if (id && tables_.known_ids.is_repeat({item.federate, may_be_pinned ? pinned_ids : 0, *id})) {
       ++saved.repeated;
       return;
     }
