@@ -60,3 +60,9 @@ The waiting child has 1.3 MB of its own memory. Containment lost 337 lines and g
 A tester who had not written it found two ways to leave a device running, with one cause: the end of any `fail_safe` cleared the device's lapse. A call that threw in a live node was never made again. And a node that froze inside a command that had outlasted the call was never killed, since nothing seemed to be owed.
 
 The end of a call now says when the next must begin: in a second after a throw, at once after a fresh command that overlapped it, and otherwise never. Keeping the lapse whenever the device counted as running was the obvious fix, and is wrong: a stale delivery also makes it count, no further call follows that, and the node would have been killed after 10 s.
+
+## Two more from the same tester
+
+**A container whose first process is a shell or an init.** The design called this a limit, but the last release had stopped its devices after a SIGABRT there, and this one left them running. A node whose parent is process 1 now gets the waiting parent too, unless `up` or systemd supervises it. Giving it to every node would end the remaining case, of an init above a script that does not `exec`. But SIGSTOP cannot be passed on, so the process that a user started could no longer be paused. Going by the session's leader would do the same to every node that is started from a container's shell.
+
+**A Python `fail_safe` that imports an upgraded package.** The rule that refuses a file newer than the node protects states, and a fail-safe has none. It is exempt.

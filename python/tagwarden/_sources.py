@@ -5,7 +5,8 @@ import importlib.util
 import os
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from contextvars import ContextVar
 from importlib.machinery import ExtensionFileLoader, ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
 from types import CodeType, ModuleType
@@ -27,6 +28,16 @@ paths: dict[Path, list[str]] = {}
 """For each module's file, what `sys.path` would be if no other module had been loaded."""
 found: dict[str, Path] = {}
 """The file that an import of each name last led to."""
+is_stopping_device = ContextVar("is_stopping_device", default=False)
+
+
+def call_fail_safe(fail_safe: Callable[[], object]) -> object:
+    """It may import files that have changed, since any code is better than a device that runs on."""
+    token = is_stopping_device.set(True)
+    try:
+        return fail_safe()
+    finally:
+        is_stopping_device.reset(token)
 
 
 def read(file: Path) -> bytes:
@@ -133,7 +144,7 @@ class Finder:
         elif file in copies and file.read_bytes() != read(file):
             spec.origin = str(copies[file])
             spec.loader = ExtensionFileLoader(name, spec.origin)
-        if self.is_loading:
+        if self.is_loading or is_stopping_device.get():
             return spec
         refuse_namesakes(name, file)
         is_settled = (isinstance(spec.loader, Loader) and file in contents

@@ -76,6 +76,10 @@ class Brake(Judge):
     def fail_safe(self):
         print("engaged", flush=True)
 
+class Valve(Judge):
+    def fail_safe(self):
+        print(__import__("importlib").import_module("driver").WORD, flush=True)
+
 class Clutch(Crasher):
     def fail_safe(self):
         if not os.path.exists(HERE + "/tried"):
@@ -108,6 +112,11 @@ class SinkTest(unittest.TestCase):
         self.await_log("the fail-safe of drive failed")
         self.await_log("drive has no fail-safe until it is released")
         self.assertIn("bad address", self.cluster.quarantined(self.client, 1)["drive"])
+
+    def test_a_fail_safe_may_import_a_file_that_is_newer_than_its_node(self):
+        self.start('type = "Valve", command_period = "100ms"')
+        (self.cluster.folder / "driver.py").write_text("WORD = 'the valve is shut'")
+        self.await_log("the valve is shut")
 
     def test_a_fail_safe_has_a_time_limit(self):
         self.start('type = "Spinner", command_period = "1s", time_limit = "1s"')

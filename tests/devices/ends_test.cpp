@@ -326,6 +326,16 @@ TEST_F(Container, OutlastsItsNodeUntilTheDevicesAreStopped) {
   EXPECT_EQ(left_running(), "");
 }
 
+TEST_F(Container, WhoseFirstProcessIsAShellOutlastsItsNodeToo) {
+  run({"unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c",
+       "\"$@\"; exit $?", "sh"});
+  pid_t process = child_of(child_of(node().pid()));
+  if (const pid_t child = child_of(process); read_text(fmt::format("/proc/{}/comm", child)) == "tagwarden\n")
+    process = child;
+  ::kill(process, SIGABRT);
+  EXPECT_EQ(left_running(), "");
+}
+
 TEST_F(Container, PassesSignalsOnToItsNode) {
   for (const auto& [signal, code] : {std::pair{SIGTERM, 0}, {SIGABRT, 128 + SIGABRT}}) {
     ::kill(run_inside(), signal);

@@ -61,7 +61,8 @@ void add_node(CLI::App& app) {
 Exit codes: 0 after a stop, SIGTERM, SIGHUP or Ctrl-C; 1 it could not start, or a shard halted;
 3 as 1, but the federation has stopped, so it must not be restarted.)");
   command.callback([options] {
-    node::leave_process_1_as_init(options->data / options->name);
+    const bool supervised = options->status_fd || std::getenv("NOTIFY_SOCKET") != nullptr;
+    node::keep_container_until_devices_stop(options->data / options->name, supervised);
     discard_closed_output();
     compute_as_in(options->data / options->name);
     if (options->cluster.empty()) options->cluster = options->data / "cluster.toml";

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -29,10 +30,23 @@ int relay_signals(pid_t node, const sigset_t& signals) {
   }
 }
 
+/// It names the node's process, so that one which restarts itself does not get a second parent.
+constexpr const char* started_variable = "TAGWARDEN_NODE_PROCESS";
+
+void mark_started() { ::setenv(started_variable, std::to_string(::getpid()).c_str(), 1); }
+
+/// A shell or an init ends with its child, and a supervisor does not.
+bool container_ends_with_it(bool supervised) {
+  const char* started = std::getenv(started_variable);
+  if (started != nullptr && started == std::to_string(::getpid())) return false;
+  return ::getpid() == 1 || (::getppid() == 1 && !supervised);
+}
+
 }  // namespace
 
-void leave_process_1_as_init(const std::filesystem::path& folder) {
-  if (::getpid() != 1) return;
+void keep_container_until_devices_stop(const std::filesystem::path& folder, bool supervised) {
+  if (!container_ends_with_it(supervised)) return mark_started();
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);  // To see the fail-safe process once the node is gone.
   sigset_t all;
   ::sigfillset(&all);
   sigset_t before;
@@ -40,7 +54,11 @@ void leave_process_1_as_init(const std::filesystem::path& folder) {
   std::signal(SIGCHLD, SIG_DFL);  // While it is ignored, no child can be waited for.
   const pid_t node = ::fork();
   if (node < 0) throw Error("cannot start the node's process: {}", std::strerror(errno));
-  if (node == 0) return void(::pthread_sigmask(SIG_SETMASK, &before, nullptr));
+  if (node == 0) {
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+    return mark_started();
+  }
 
   const storage::Descriptor lock{::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
   const int status = relay_signals(node, all);

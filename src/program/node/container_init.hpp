@@ -4,9 +4,10 @@
 
 namespace tw::node {
 
-/// The end of a container's first process kills all the others, so a node must not be that process. If the
-/// caller is, this returns in a child. The parent passes signals on to it, and ends as it does, but not
-/// before the fail-safe process of the node with that `folder`. Throws Error.
-void leave_process_1_as_init(const std::filesystem::path& folder);
+/// The end of a container's first process kills all the others. If the caller is that process, or is its
+/// child and not `supervised`, this returns in a child. The parent passes signals on to it, and ends as it
+/// does, but not before the fail-safe process of the node with that `folder`. Call it before any thread
+/// starts. Throws Error.
+void keep_container_until_devices_stop(const std::filesystem::path& folder, bool supervised);
 
 }  // namespace tw::node
