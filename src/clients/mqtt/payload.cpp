@@ -30,7 +30,17 @@ bool has_field(const nlohmann::json& json, const std::string& path) {
   return inner != json.end() && has_field(*inner, path.substr(dot + 1));
 }
 
-Reading convert(const InRoute& route, const Schema& schema, ByteView payload, const UnknownField& unknown) {
+}  // namespace
+
+void check_format(Format format, const Schema& schema, const std::string& port) {
+  if (format == Format::raw && !is_plain_bytes(schema.nodes))
+    throw Error("the raw format is for a string or a list of bytes, but {} carries a {}", port, schema.name);
+}
+
+Reading read_payload(const InRoute& route, const Schema& schema, ByteView payload,
+                     const UnknownField& unknown) {
+  if (payload.size() > config::max_json_bytes)
+    throw Error("it has {} bytes, and the limit is {}", payload.size(), config::max_json_bytes);
   const Format format = route.format;
   if (format == Format::encoded) {
     if (!module::conforms(schema, payload)) throw Error("the bytes are not an encoded {}", schema.name);
@@ -57,20 +67,6 @@ Reading convert(const InRoute& route, const Schema& schema, ByteView payload, co
   Reading reading{.tag = envelope.tag, .progress = envelope.progress};
   if (envelope.value) reading.value = module::from_wider_json(schema, *envelope.value, unknown);
   return reading;
-}
-
-}  // namespace
-
-void check_format(Format format, const Schema& schema, const std::string& port) {
-  if (format == Format::raw && !is_plain_bytes(schema.nodes))
-    throw Error("the raw format is for a string or a list of bytes, but {} carries a {}", port, schema.name);
-}
-
-Reading read_payload(const InRoute& route, const Schema& schema, ByteView payload,
-                     const UnknownField& unknown) {
-  if (payload.size() > config::max_json_bytes)
-    throw Error("it has {} bytes, and the limit is {}", payload.size(), config::max_json_bytes);
-  return convert(route, schema, payload, unknown);
 }
 
 std::string write_payload(Format format, const Received& message,
