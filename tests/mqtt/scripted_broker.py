@@ -37,7 +37,9 @@ class Connection:
         self.acknowledged = []
         self.breaks_at_acknowledgement = False
         self.pings = 0
+        self.greeted = threading.Event()
         threading.Thread(target=self.serve, args=[resumed, marked, greeting], daemon=True).start()
+        self.greeted.wait(PATIENCE)  # Or what the test sends next could pass the greeting.
 
     def serve(self, resumed, marked, greeting):
         with suppress(OSError), self.link, self.link.makefile("rb") as stream:
@@ -45,6 +47,7 @@ class Connection:
                 kind, body = head[0] >> 4, stream.read(head[1])
                 if kind == CONNECT:
                     self.link.sendall(packet(0x20, bytes([resumed, 0, 0])) + greeting)
+                    self.greeted.set()
                 elif kind == PUBACK:
                     self.acknowledged += struct.unpack(">H", body[:2])
                     if self.breaks_at_acknowledgement:
