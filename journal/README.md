@@ -23,6 +23,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [One job each](one-job-each.md) | How are a leader and a copy cut into parts, and what is left of the leases? |
 | [Replication](replication.md) | How do copies agree when a disk may be old or empty? |
 | [Witnessed logs](witnessed-logs.md) | How is a backup that has run elsewhere told from the original? |
+| [Vacant places](vacancy.md) | How can a second node restart while one is dead, if any disk may be old? |
 | [Failover](failover.md) | How does a follower get ready within 100 ms? |
 | [Backlog](backlog.md), [the quota](quota.md) | Where do messages wait, and what bounds them? |
 | [Overtaking](overtaking.md), [catching up](catching-up.md), [overload](overload.md) | How does live work go on behind an outage, or under too much load? |

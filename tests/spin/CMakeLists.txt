@@ -24,3 +24,10 @@ foreach(weakening NO_SETTING_ASIDE NO_MARK INHERIT_ALL INHERIT_NONE NO_FORGETTIN
   string(TOLOWER ${weakening} name)
   add_test(NAME spin.witness_fails_with_${name} COMMAND ${check} witness fails -D${weakening})
 endforeach()
+
+add_test(NAME spin.vacancy_holds COMMAND ${check} vacancy holds)
+foreach(weakening ONE_FENCE NO_CATCH_UP NO_FENCE OWN_WORD TRUST_TRIED DEAF_TO_DOUBTED ONE_CLAIM FORMER_HOLDER EARLY_NAMING
+                  ONE_NAMING FINAL_NAMING UNTESTED_DISK LOSS_AFTER_VOUCH)
+  string(TOLOWER ${weakening} name)
+  add_test(NAME spin.vacancy_fails_with_${name} COMMAND ${check} vacancy fails -D${weakening})
+endforeach()

@@ -41,12 +41,21 @@ struct Settings {
   /// Called from `Consensus::poll`. It is a leader's last chance to propose, unless the handover fails.
   /// One that gives up for lack of followers gets it too.
   std::function<void()> before_handover = [] {};
+  /// Of silence, before a leader gives up a copy's place. That copy then needs both others to come back, so
+  /// this is longer than a pause or a cut usually lasts.
+  Duration vacate_after = std::chrono::seconds{3};
+  Holder holder{};  // Where this copy is.
 };
 
 /// Sends `head` followed by `body`, which may be null, as one message. It may be lost, doubled or reordered.
 using Send = std::function<void(CopyId to, ByteView head, const SharedBytes& body)>;
 
 enum class Role : std::uint8_t { recovering, follower, candidate, leader, halted };
+
+struct Vacancy {
+  CopyId copy = 0;
+  Duration silence{};  // Of its holder.
+};
 
 struct Status {
   Role role = Role::recovering;
@@ -58,6 +67,7 @@ struct Status {
   bool by_earlier = false;           // That process started before this one.
   bool has_current_follower = false;
   bool wants_refill = false;  // The owner is to set the log aside, and start the copy again on an empty one.
+  std::optional<Vacancy> vacancy{};  // As a leader sees it, once both other disks have it.
 };
 
 /// Agrees on one shard's log among its copies. It does no I/O and reads no clock; `now` is monotonic.
@@ -87,6 +97,13 @@ class Consensus {
   [[nodiscard]] virtual Status status() const = 0;
   /// The log is short of where the one that it is being sent ended when that began.
   [[nodiscard]] virtual bool is_catching_up() const { return false; }
+
+  /// Whom it takes for each copy. The owner sends to those holders, and passes on no frame of any other.
+  [[nodiscard]] virtual Places places() const { return {}; }
+  /// Any copy's disk will do, but not its hearsay. It only tells a recovering copy whom to ask.
+  virtual void hear_of(const Places& /*places*/) {}
+  /// Gives away the place of `Status::vacancy`. The owner of that holder is to start it on an empty log.
+  virtual void name_holder(Holder /*holder*/) {}
 
   /// False unless leading, during a handover, and while too much waits for this copy's own disk.
   [[nodiscard]] virtual bool accepts_proposals() const = 0;

@@ -55,6 +55,7 @@ void Leadership::on_restarted(CopyId copy) {
   peer.latest = {};
   peer.counted = 0;
   peer.caught_up_at = long_ago;
+  vacating_.on_restarted(copy);
 }
 
 void Leadership::suspect(CopyId copy) { follower(copy).feeder.suspect(); }
@@ -93,7 +94,15 @@ void Leadership::poll(bool retiring, bool hurried) {
     own_goal_set_at_ = local_.now();
   }
   for (Follower& peer : followers_) peer.feeder.poll(pacing_for(peer, hurried));
+  vacating_.poll(only_partner());
   if (!local_.settings().pinned) hand_over(retiring);
+}
+
+std::optional<Vacating::Partner> Leadership::only_partner() const {
+  const auto is_current = [this](const Follower& peer) { return current(peer); };
+  if (std::ranges::count_if(followers_, is_current) != 1) return std::nullopt;
+  const Follower& partner = *std::ranges::find_if(followers_, is_current);
+  return Vacating::Partner{partner.id, partner.counted};
 }
 
 bool Leadership::current(const Follower& follower) const {
@@ -191,6 +200,7 @@ Status Leadership::status() const {
       status.behind.push_back(peer.id);
     }
   }
+  status.vacancy = vacating_.vacancy();
   if (handover_) {
     status.detail = fmt::format("handing over to {}", local_.name_of(handover_->to));
   } else if (!local_.has_room() || !keeps_up) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "replication/feeder.hpp"
+#include "replication/vacancy.hpp"
 
 namespace tw::replication {
 
@@ -16,6 +17,7 @@ class Leadership {
   void on_support() { supported_at_ = local_.now(); }
   void on_restarted(CopyId copy);
   void suspect(CopyId copy);
+  Vacating& vacating() { return vacating_; }
   /// Not once it is cut off.
   void poll(bool retiring, bool hurried);
 
@@ -47,6 +49,7 @@ class Leadership {
   void advance_commit();
   [[nodiscard]] Feeder::Pacing pacing_for(const Follower& peer, bool hurried) const;
   [[nodiscard]] bool current(const Follower& follower) const;
+  [[nodiscard]] std::optional<Vacating::Partner> only_partner() const;
   [[nodiscard]] bool overloaded() const;
   [[nodiscard]] Duration cut_off_at() const;
   [[nodiscard]] bool is_fit_to_lead(const Follower& peer) const;
@@ -65,6 +68,7 @@ class Leadership {
   std::optional<Handover> handover_;
   Duration next_handover_at_ = long_ago;
   Duration warm_by_ = forever;
+  Vacating vacating_{local_};
 };
 
 }  // namespace tw::replication

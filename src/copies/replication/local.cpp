@@ -4,6 +4,8 @@
 #include <limits>
 #include <tuple>
 
+#include "base/error.hpp"
+
 namespace tw::replication {
 namespace {
 
@@ -58,6 +60,7 @@ void Local::begin_step(Duration now) {
 }
 
 void Local::heard(CopyId from, const Message& message) {
+  heard_at_.at(from) = awake_;
   const Expected expected = std::exchange(expected_.at(from), {});
   if (term() <= expected.through) patience_.note_silence(awake_ - expected.since, awake_);
   // A follower turns to the next leader, but a leader goes on until it hears of one.
@@ -132,6 +135,13 @@ void Local::save_in_roster(CopyId copy, StartNumber start) {
   save_with_starts(ballot);
 }
 
+void Local::save_place(CopyId peer, const Place& place) {
+  invariant(is_writer_ && place > places().at(peer), "only a writer changes a place, and never back");
+  storage::Ballot ballot = log_.ballot();
+  ballot.places[peer] = place;
+  save_with_starts(ballot);
+}
+
 void Local::witness(CopyId peer, StartNumber start) {
   add_starts(witnessed_.at(peer), {&start, 1});
   storage::Ballot ballot = log_.ballot();
@@ -154,16 +164,43 @@ void Local::keep_only_starts(Starts starts) {
   save_with_starts(ballot);
 }
 
-void Local::save_with_starts(const storage::Ballot& ballot) {
-  if (ballot.roster == roster() && ballot.starts == starts()) return;
+void Local::save_with_starts(storage::Ballot ballot) {
+  for (const CopyId peer : peers_) {
+    Place& place = ballot.places[peer];
+    ballot.roster[peer] = std::max(ballot.roster[peer], place.start);
+    if (is_writer_) place = std::max(place, Place{.start = ballot.roster[peer], .holder = place.holder});
+  }
+  if (ballot.roster == roster() && ballot.starts == starts() && ballot.places == places()) return;
   if (!before_save_) before_save_ = log_.ballot();
   log_.save_ballot(ballot);
 }
 
-void Local::choose_own_start(std::uint64_t count) { own_start_ = (count << 32U) | (new_nonce() >> 32U); }
+StartNumber Local::new_start(std::uint64_t count) {
+  return (count << 32U) | least_claim | (new_nonce() >> 32U);
+}
 
-void Local::save_as_writer() {
+void Local::choose_own_start(std::uint64_t count) { own_start_ = new_start(count); }
+
+void Local::join_above(StartNumber vacated) {
+  save_in_roster(settings_.self, new_start(count_of(vacated) + 1));
+  join();
+}
+
+void Local::write_on() {
+  is_writer_ = true;
+  save_with_starts(log_.ballot());
+}
+
+void Local::leave() {
+  start_ = own_start_ = 0;
+  is_writer_ = false;
+}
+
+void Local::save_as_writer(const Places& news) {
+  is_writer_ = true;
   storage::Ballot ballot = log_.ballot();
+  ballot.places = later_of(ballot.places, news);
+  ballot.places[settings_.self] = {.start = ballot.roster[settings_.self], .holder = settings_.holder};
   ballot.wrote_as = own_start_;
   add_starts(ballot.starts[settings_.self], {&own_start_, 1});
   save_with_starts(ballot);

@@ -12,8 +12,25 @@
 
 namespace tw::replication {
 
-/// The high half of a start number counts starts, and the low half is random.
+/// The high half of a start number counts starts. In a claim the low half is random, above `least_claim`.
 inline std::uint64_t count_of(StartNumber start) { return start >> 32U; }
+inline constexpr std::uint64_t least_claim = std::uint64_t{1} << 31U;
+/// The number that goes with a new holder. It is below any claim that follows `start`.
+inline StartNumber naming_above(StartNumber start, Term term) {
+  return ((count_of(start) + 1) << 32U) | std::min(term, least_claim - 1);
+}
+
+/// Of three copies.
+inline CopyId third_beside(CopyId one, CopyId other) { return max_copies - one - other; }
+
+/// Whether that copy's place is closing or vacant, and no later process has claimed it.
+inline bool is_closed(const Places& places, const Roster& roster, CopyId copy) {
+  return places[copy].stage != Place::Stage::open && places[copy].start >= roster[copy];
+}
+
+inline bool is_vacant(const Places& places, const Roster& roster, CopyId copy) {
+  return places[copy].stage == Place::Stage::vacant && is_closed(places, roster, copy);
+}
 
 /// Earlier than any timer cares about, yet safe to subtract from.
 inline constexpr Duration long_ago = -forever / 4;
@@ -27,12 +44,14 @@ struct CatchUpAllowance {
 /// What every part of one copy shares: its log and commit index, its clock, and its way to the others.
 class Local {
  public:
+  using Peers = boost::container::static_vector<CopyId, max_copies - 1>;
+
   Local(const Settings& settings, storage::Log& log, Send send, Duration now);
 
   /// Its election timeout is the one in force, which `Patience` may have lengthened.
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] Duration usual_election_timeout() const { return patience_.usual(); }
-  [[nodiscard]] const auto& peers() const { return peers_; }
+  [[nodiscard]] const Peers& peers() const { return peers_; }
   [[nodiscard]] std::string name_of(CopyId copy) const;
   /// Puts this copy's start number on the message, once it has joined.
   void send(CopyId to, Message message, const SharedBytes& body = {});
@@ -44,6 +63,7 @@ class Local {
   void begin_step(Duration now);
   /// Call for each message, after `begin_step`.
   void heard(CopyId from, const Message& message);
+  [[nodiscard]] Duration heard_at(CopyId copy) const { return heard_at_[copy]; }
   /// Time spent awake. A long gap between steps counts as a short one, so that a copy which was itself paused
   /// does not blame the silence on others.
   [[nodiscard]] Duration now() const { return awake_; }
@@ -75,6 +95,11 @@ class Local {
   void save_incarnation(std::uint64_t incarnation, CopyId voted_for);
   [[nodiscard]] const Roster& roster() const { return log_.ballot().roster; }
   void save_in_roster(CopyId copy, StartNumber start);
+  /// While this process is the writer, each peer's place has that peer's start in the roster.
+  [[nodiscard]] const Places& places() const { return log_.ballot().places; }
+  [[nodiscard]] bool is_closed(CopyId copy) const { return replication::is_closed(places(), roster(), copy); }
+  /// For a writer, and a later place than it has.
+  void save_place(CopyId peer, const Place& place);
   [[nodiscard]] const Starts& starts() const { return log_.ballot().starts; }
   /// Saves a start that its own process has told this one of.
   void witness(CopyId peer, StartNumber start);
@@ -83,7 +108,7 @@ class Local {
   /// Of the peers' starts, keeps only these and the ones that this process has witnessed.
   void keep_only_starts(Starts starts);
   [[nodiscard]] bool is_saving_starts() const { return before_save_.has_value(); }
-  /// Its roster and starts are those that a power loss would leave.
+  /// Its roster, starts and places are those that a power loss would leave.
   [[nodiscard]] const storage::Ballot& on_disk() const {
     return before_save_ ? *before_save_ : log_.ballot();
   }
@@ -93,9 +118,16 @@ class Local {
   /// It is unlike any other that counts as many starts as `count`.
   void choose_own_start(std::uint64_t count);
   /// Call once `own_start` is on other disks, and before the log is written.
-  void save_as_writer();
+  void save_as_writer(const Places& news);
+  /// The process before this one in the same node was the writer.
+  void write_on();
+  [[nodiscard]] bool is_writer() const { return is_writer_; }
+  /// From now on it is as if this process had only just started.
+  void leave();
   /// From now on it goes by its own number in the roster.
   void join() { start_ = std::max<StartNumber>(roster()[settings_.self], 1); }
+  /// Joins under a number that ends that vacancy, with no claim.
+  void join_above(StartNumber vacated);
   /// Zero until it has joined.
   [[nodiscard]] StartNumber start() const { return start_; }
 
@@ -110,23 +142,26 @@ class Local {
   };
 
   void note_cut(Index kept);
-  void save_with_starts(const storage::Ballot& ballot);
+  void save_with_starts(storage::Ballot ballot);
+  StartNumber new_start(std::uint64_t count);
 
   Settings settings_;
   storage::Log& log_;
   Send send_;
-  boost::container::static_vector<CopyId, max_copies - 1> peers_;
+  Peers peers_;
   Bytes head_;
   std::mt19937_64 random_;
 
   StartNumber start_ = 0;
   StartNumber own_start_ = 0;
+  bool is_writer_ = false;
   Starts witnessed_;
   std::optional<storage::Ballot> before_save_;  // While a save of the roster or of starts is under way.
   Duration owner_now_;
   Duration awake_{};
   Duration next_step_ = forever;
   std::array<Expected, max_copies> expected_;
+  std::array<Duration, max_copies> heard_at_{};
   Patience patience_{settings_.election_timeout};
 
   CatchUpAllowance allowance_;

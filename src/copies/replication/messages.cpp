@@ -36,20 +36,28 @@ bool possible(const Message& message) {
           [](const Hello& hello) { return hello.incarnation != 0 && hello.claim < largest_number; },
           [](const Report& report) {
             return possible(report.end, report.term) && report.disk <= DiskState::vouched &&
-                   std::ranges::max(report.roster) < largest_number && report.stamps.size() <= max_copies &&
+                   are_possible(report.places) && std::ranges::max(report.roster) < largest_number &&
+                   report.stamps.size() <= max_copies &&
                    (!report.starts || std::ranges::all_of(*report.starts, [](const auto& each) {
                      return each.size() <= storage::starts_kept;
                    }));
           },
           [](const Pull& pull) { return pull.nonce != from_leader; },
-          [](const Superseded&) { return true; },
+          [](const Superseded& superseded) { return superseded.by < largest_number; },
           [](const SignOfLife&) { return true; },
           [](const Vouched& vouched) { return vouched.mark < largest_number; },
+          [](const Census& census) { return census.term < largest_number && are_possible(census.places); },
       },
       message);
 }
 
 }  // namespace
+
+bool are_possible(const Places& places) {
+  return std::ranges::all_of(places, [](const Place& place) {
+    return place.start < largest_number && place.stage <= Place::Stage::vacant;
+  });
+}
 
 std::uint64_t digest_of(const Starts& starts) { return boost::hash_value(starts) | 1U; }
 

@@ -104,6 +104,8 @@ struct Report {
   StartNumber wrote_as = 0;
   StartNumber own_start = 0;  // The sender's claim or mark. It has none until its log is known to count.
   std::vector<EntryStamp> stamps{};
+  Places places{};  // Those on the sender's disk.
+  bool is_newcomer = false;
   StartNumber start = 0;
 
   /// Whether the sender knows that its log counts.
@@ -119,6 +121,7 @@ struct Pull {
 struct Superseded {
   StartNumber by = 0;
   std::optional<Time> started;  // When that process did.
+  bool is_vacated = false;      // No process has the place, so the receiver may claim it again.
 };
 
 /// Between a leader and its follower, when all else waits behind a large entry or long work. It only puts off
@@ -137,8 +140,19 @@ struct Vouched {
   StartNumber start = 0;
 };
 
-using Message =
-    std::variant<Append, Ack, VoteRequest, VoteReply, Hello, Report, Pull, Superseded, SignOfLife, Vouched>;
+/// The places on the sender's disk. A leader with one current follower sends them until that has them too.
+struct Census {
+  Term term = 0;
+  Places places{};
+  bool is_answer = false;
+  StartNumber start = 0;
+};
+
+using Message = std::variant<Append, Ack, VoteRequest, VoteReply, Hello, Report, Pull, Superseded, SignOfLife,
+                             Vouched, Census>;
+
+/// Whether any copy could have stored them.
+bool are_possible(const Places& places);
 
 /// Never zero.
 std::uint64_t digest_of(const Starts& starts);

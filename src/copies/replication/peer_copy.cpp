@@ -56,12 +56,26 @@ void PeerCopy::begin_on_vouch() {
 void PeerCopy::finish_vouch() {
   invariant(is<AwaitingWitness>() && marks_.is_witnessed(), "a copy writes only once its start is witnessed");
   role_.emplace<Voter>();
-  local_.save_as_writer();
+  local_.save_as_writer({});
 }
 
 void PeerCopy::resume() {
   join_as_before();
   role_.emplace<Voter>();
+  local_.write_on();
+}
+
+void PeerCopy::rejoin() {
+  invariant(is<Voter>() || leading(), "only a copy that had joined loses its place");
+  intake_.reset();
+  election_.reset();
+  pulls_.ask(false);
+  pulls_.stop_serving();
+  marks_.withdraw();
+  local_.leave();
+  heir_ = false;
+  disk_ = DiskState::used;
+  role_.emplace<Recovery>(local_, disk_);
 }
 
 void PeerCopy::take_lead() {
@@ -122,9 +136,10 @@ void PeerCopy::receive(CopyId from, ByteView message, Duration now) {
   begin_step(now);
   if (is<Halted>()) return;
   if (const StartNumber* start = start_of(head); start != nullptr && is_shut_out(from, *start)) {
-    if (trusts_rosters()) return local_.send(from, Superseded{local_.roster()[from], started_[from]});
+    if (trusts_rosters())
+      return local_.send(from, Superseded{local_.roster()[from], started_[from], local_.is_closed(from)});
     if (!std::holds_alternative<Report>(head)) return;
-  } else if (start != nullptr && trusts_rosters()) {
+  } else if (start != nullptr && trusts_rosters() && is_named(from)) {
     learn_of_start(from, *start, std::nullopt);
   }
   local_.heard(from, head);
@@ -136,7 +151,26 @@ void PeerCopy::receive(CopyId from, ByteView message, Duration now) {
 bool PeerCopy::trusts_rosters() const { return !is<Recovery>() || as<Recovery>().has_claimed(); }
 
 bool PeerCopy::is_shut_out(CopyId copy, StartNumber start) const {
-  return start != 0 && start < local_.roster()[copy];
+  const StartNumber latest = local_.roster()[copy];
+  return start != 0 && (start < latest || (start == latest && local_.is_closed(copy)));
+}
+
+bool PeerCopy::is_named(CopyId copy) const { return places()[copy].holder == local_.places()[copy].holder; }
+
+void PeerCopy::hear_of(const Places& places) {
+  if (is<Recovery>()) as<Recovery>().hear_of(places);
+}
+
+void PeerCopy::learn_of_places(const Places& places) {
+  for (const CopyId peer : local_.peers()) {
+    const Place before = local_.places()[peer];
+    if (places[peer] <= before) continue;
+    local_.save_place(peer, places[peer]);
+    void_word_of(peer);
+    if (places[peer].start == before.start) continue;
+    started_[peer].reset();
+    if (is<Recovery>()) as<Recovery>().start_over();
+  }
 }
 
 void PeerCopy::learn_of_start(CopyId copy, StartNumber start, std::optional<Time> started) {
@@ -153,7 +187,9 @@ void PeerCopy::void_word_of(CopyId copy) {
 }
 
 void PeerCopy::on(CopyId /*from*/, const Superseded& superseded) {
-  if (is<Recovery>() || superseded.by <= local_.start()) return;
+  if (is<Recovery>() || superseded.by < local_.start()) return;
+  if (superseded.is_vacated) return is<AwaitingWitness>() ? local_.join_above(superseded.by) : rejoin();
+  if (superseded.by == local_.start()) return;
   halt({.reason = "another process has taken this copy's place",
         .superseded = true,
         .by_earlier = superseded.started && *superseded.started < local_.settings().started});
@@ -237,12 +273,21 @@ void PeerCopy::on(CopyId from, const Hello& hello) {
     known = {hello.incarnation, local_.new_nonce()};
     void_word_of(from);
   }
-  if (hello.token == known.token && hello.claim != 0 && hello.claim >= local_.roster()[from]) {
+  if (takes_claim(from, hello)) {
     local_.witness(from, hello.claim);
     learn_of_start(from, hello.claim, hello.started);
     if (local_.is_saving_starts()) known.claiming = hello;
   }
   answer(from, hello);
+}
+
+bool PeerCopy::takes_claim(CopyId from, const Hello& hello) const {
+  if (hello.token != acquaintances_[from].token || hello.claim == 0 || is_shut_out(from, hello.claim))
+    return false;
+  if (local_.is_writer()) return is_named(from);
+  if (is<Recovery>() && as<Recovery>().is_known_to_be_old()) return true;
+  if (is_vacant(local_.places(), local_.roster(), from)) return false;
+  return is_named(from) || places()[from].stage == Place::Stage::open;
 }
 
 void PeerCopy::answer(CopyId to, const Hello& hello) {
@@ -252,31 +297,48 @@ void PeerCopy::answer(CopyId to, const Hello& hello) {
   if (hello.starts_held == digest_of(*starts)) starts.reset();
   local_.send(to, Report{hello, term(), end_of(local_.log()), disk_, acquaintances_[to].token,
                          local_.on_disk().roster, started_, std::move(starts), local_.log().ballot().wrote_as,
-                         local_.own_start(), std::move(*stamps)});
+                         local_.own_start(), std::move(*stamps), local_.on_disk().places,
+                         is<Recovery>() && as<Recovery>().is_newcomer()});
 }
 
-void PeerCopy::confirm_claims() {
+void PeerCopy::answer_once_saved() {
   if (local_.is_saving_starts()) return;
   for (const CopyId peer : local_.peers()) {
     std::optional<Hello>& claiming = acquaintances_[peer].claiming;
     if (claiming) answer(peer, *std::exchange(claiming, std::nullopt));
+    if (std::exchange(acquaintances_[peer].is_owed_census, false))
+      local_.send(peer, Census{.term = term(), .places = local_.places(), .is_answer = true});
   }
 }
 
 void PeerCopy::on(CopyId from, const Report& report) {
   if (!is<Recovery>()) return;
   adopt(report.term);
+  hear_of(report.places);
   if (!as<Recovery>().accepts(from, report)) return;
   if (report.is_accepted()) pulls_.saw(from, report.end);
   as<Recovery>().on_report(from, report);
   if (!trusts_rosters() || !as<Recovery>().counts(from)) return;
+  if (local_.is_writer()) learn_of_places(report.places);
   // The sender's own number may be one that it has not claimed yet.
   for (const CopyId peer : local_.peers()) {
-    if (peer != from) learn_of_start(peer, report.roster[peer], report.started[peer]);
+    if (peer != from && is_named(peer) && !is_closed(report.places, report.roster, peer))
+      learn_of_start(peer, report.roster[peer], report.started[peer]);
   }
 }
 
 void PeerCopy::on(CopyId from, const Vouched& vouched) { marks_.on_message(from, vouched); }
+
+void PeerCopy::on(CopyId from, const Census& census) {
+  if (census.start == 0 || !(is<Voter>() || leading())) return;
+  adopt(census.term);
+  learn_of_places(census.places);
+  if (!census.is_answer) {
+    acquaintances_[from].is_owed_census = true;
+  } else if (leading() && census.term == term()) {
+    as<Leadership>().vacating().on_answer(from, census);
+  }
+}
 
 void PeerCopy::on(CopyId from, const Pull& pull) {
   if (!leading() && trusts_rosters()) pulls_.on_pull(from, pull);
@@ -293,7 +355,7 @@ void PeerCopy::suspect(CopyId copy, Duration now) {
 Duration PeerCopy::poll(Duration now) {
   begin_step(now);
   if (is<Halted>()) return forever;
-  confirm_claims();
+  answer_once_saved();
   marks_.poll();
   if (is<AwaitingWitness>() && marks_.is_witnessed()) finish_vouch();
   if (is<Recovery>()) {

@@ -29,6 +29,12 @@ class PeerCopy final : public Consensus {
   [[nodiscard]] Status status() const override;
   [[nodiscard]] bool is_catching_up() const override { return end_of(local_.log()) < intake_goal_; }
 
+  [[nodiscard]] Places places() const override {
+    return is<Recovery>() ? as<Recovery>().heard() : local_.places();
+  }
+  void hear_of(const Places& places) override;
+  void name_holder(Holder holder) override { as<Leadership>().vacating().name_holder(holder); }
+
   [[nodiscard]] bool accepts_proposals() const override;
   [[nodiscard]] std::optional<std::uint64_t> followers_free_bytes() const override {
     return leading() ? as<Leadership>().followers_free_bytes() : std::nullopt;
@@ -48,6 +54,7 @@ class PeerCopy final : public Consensus {
     Nonce incarnation = 0;
     Nonce token = 0;
     std::optional<Hello> claiming;  // To be answered again once its claim is on disk.
+    bool is_owed_census = false;
   };
 
   template <class Kind>
@@ -69,6 +76,7 @@ class PeerCopy final : public Consensus {
   void begin_on_vouch();
   void finish_vouch();
   void resume();
+  void rejoin();
   void take_lead();
   void step_down();
   void halt(Halted why);
@@ -84,15 +92,20 @@ class PeerCopy final : public Consensus {
   void on(CopyId from, const Superseded& superseded);
   void on(CopyId from, const SignOfLife& sign);
   void on(CopyId from, const Vouched& vouched);
+  void on(CopyId from, const Census& census);
 
   /// Until then its own may be of another history: it learns of no start, ends no process, and hears every
   /// report.
   [[nodiscard]] bool trusts_rosters() const;
   [[nodiscard]] bool is_shut_out(CopyId copy, StartNumber start) const;
   void learn_of_start(CopyId copy, StartNumber start, std::optional<Time> started);
+  void learn_of_places(const Places& places);
+  /// Whether the holder that it hears is the one that its disk names.
+  [[nodiscard]] bool is_named(CopyId copy) const;
+  [[nodiscard]] bool takes_claim(CopyId from, const Hello& hello) const;
   void void_word_of(CopyId copy);
   void answer(CopyId to, const Hello& hello);
-  void confirm_claims();
+  void answer_once_saved();
 
   void join_as_before();
   void begin_step(Duration now);

@@ -16,24 +16,27 @@ std::uint64_t number_from_environment(const char* name, std::uint64_t otherwise)
 }
 
 // TAGWARDEN_FIRST_SEED and TAGWARDEN_SEEDS repeat a failure, or make a longer run.
-sim::Tally run_seeds(sim::Backups backups, std::uint64_t usual_count) {
+sim::Tally run_seeds(sim::Backups backups, std::uint64_t usual_count,
+                     sim::Repairs repairs = sim::Repairs::usual) {
   const std::uint64_t first = number_from_environment("TAGWARDEN_FIRST_SEED", 1);
   const std::uint64_t count = number_from_environment("TAGWARDEN_SEEDS", usual_count);
   sim::Tally all;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
     try {
-      const sim::Tally one = sim::run_random_faults(seed, backups);
+      const sim::Tally one = sim::run_random_faults(seed, backups, repairs);
       all.committed_under_faults += one.committed_under_faults;
       all.restores_from_benches += one.restores_from_benches;
       all.refills += one.refills;
       all.replacements += one.replacements;
       all.vouches += one.vouches;
+      all.vacancies += one.vacancies;
+      all.moves += one.moves;
     } catch (const Error& violation) {
       ADD_FAILURE() << "seed " << seed << ": " << violation.what();
     }
   }
-  fmt::print("{} restores from benches, {} refills, {} replacements, {} vouches\n", all.restores_from_benches,
-             all.refills, all.replacements, all.vouches);
+  fmt::print("{} restores from benches, {} refills, {} replacements, {} vouches, {} vacancies, {} moves\n",
+             all.restores_from_benches, all.refills, all.replacements, all.vouches, all.vacancies, all.moves);
   EXPECT_GT(all.committed_under_faults, 100 * (count - 1)) << "the faults leave too little to check";
   return all;
 }
@@ -46,6 +49,16 @@ TEST(RandomFaults, NorWhenADiskIsSwappedForOneFromABench) {
   const sim::Tally all = run_seeds(sim::Backups::tried_out, 500);
   EXPECT_GT(all.refills, 0);
   EXPECT_GT(all.replacements, 0);
+}
+
+TEST(RandomFaults, NorWhilePlacesAreVacatedAndFilled) {
+  const sim::Tally all = run_seeds(sim::Backups::untouched, 500, sim::Repairs::quick);
+  EXPECT_GT(all.vacancies, 0);
+  EXPECT_GT(all.moves, 0);
+}
+
+TEST(RandomFaults, NorWhenABenchHasVacatedPlacesToo) {
+  run_seeds(sim::Backups::tried_out, 500, sim::Repairs::quick);
 }
 
 }  // namespace

@@ -37,12 +37,82 @@ void Recovery::on_report(CopyId from, const Report& report) {
   if (is_clear && shut_out_ && round >= *shut_out_)
     peer.least_end = std::min(peer.least_end.value_or(report.end), report.end);
 
-  if (std::ranges::all_of(local_.peers(), [&](CopyId copy) { return answered(copy, hello_.round); })) {
+  if (std::ranges::all_of(needed_, [&](CopyId copy) { return answered(copy, hello_.round); })) {
     rounds_with_too_many_empty_ = too_many_empty() ? rounds_with_too_many_empty_ + 1 : 0;
     rounds_with_a_refusal_ = refusal_ ? rounds_with_a_refusal_ + 1 : 0;
     ++hello_.round;
   }
-  if (is_clear && !too_many_empty() && counts(local_.settings().self)) pursue_claim();
+  if (is_clear && !too_many_empty() && counts(local_.settings().self) && is_in_its_place()) pursue_claim();
+}
+
+void Recovery::hear_of(const Places& places) {
+  if (stage_ == Stage::joining) return;
+  const Places before = std::exchange(heard_, later_of(heard_, places));
+  if (std::ranges::any_of(local_.peers(),
+                          [&](CopyId peer) { return heard_[peer].holder != before[peer].holder; })) {
+    heard_at_ = local_.now();
+    start_over();
+  }
+}
+
+// It may have come from a backup that has been replaced since. What is true will be said again.
+void Recovery::forget_fruitless_hearsay() {
+  constexpr int patience = 10;
+  if (!local_.has_come(heard_at_ + patience * local_.usual_election_timeout())) return;
+  for (const CopyId peer : local_.peers()) {
+    if (peers_[peer].latest || heard_[peer].holder == local_.places()[peer].holder) continue;
+    heard_[peer] = local_.places()[peer];
+    return start_over();
+  }
+}
+
+bool Recovery::could_warn(CopyId partner) const {
+  const Report& report = *peers_[partner].latest;
+  return report.start != 0 || (report.wrote_as != 0 && local_.log().ballot().wrote_as != 0);
+}
+
+bool Recovery::is_known_to_be_old() const {
+  const CopyId self = local_.settings().self;
+  const auto has_vacated_it = [&](const Peer& peer) {
+    return peer.latest && peer.latest->places[self].stage == Place::Stage::vacant;
+  };
+  return empty(disk_) || (verdicts_ && !counts(self)) || std::ranges::any_of(peers_, has_vacated_it);
+}
+
+std::optional<CopyId> Recovery::seemingly_vacant() const {
+  Places places = local_.places();
+  Roster roster = local_.roster();
+  for (const Peer& peer : peers_) {
+    if (!peer.latest) continue;
+    places = later_of(places, peer.latest->places);
+    std::ranges::transform(roster, peer.latest->roster, roster.begin(), std::ranges::max);
+  }
+  for (const CopyId peer : local_.peers()) {
+    if (is_vacant(places, roster, peer)) return peer;
+  }
+  return std::nullopt;
+}
+
+Places Recovery::trusted_places() const {
+  Places places = counts(local_.settings().self) ? local_.places() : Places{};
+  for (const CopyId peer : local_.peers()) {
+    if (counts(peer)) places = later_of(places, peers_[peer].latest->places);
+  }
+  return places;
+}
+
+bool Recovery::is_in_its_place() const {
+  const Places trusted = trusted_places();
+  const auto names_it = [&](const Places& places) {
+    return places[local_.settings().self].holder == local_.settings().holder;
+  };
+  const bool is_established =
+      names_it(trusted) && trusted[local_.settings().self].stage == Place::Stage::open;
+  return std::ranges::all_of(needed_, [&](CopyId peer) {
+    const Report& report = *peers_[peer].latest;
+    return trusted[peer].holder == heard_[peer].holder &&
+           (is_established || names_it(report.places) || empty(report.disk) || !counts(peer));
+  });
 }
 
 StampPlaces Recovery::stamps_wanted() const {
@@ -64,21 +134,72 @@ void Recovery::judge() {
   std::optional<std::vector<EntryStamp>> stamps = local_.read_stamps(stamps_wanted());
   if (!stamps) return;
   Disks disks;
-  disks[local_.settings().self] = {end_of(local_.log()), local_.log().ballot().wrote_as, local_.starts(),
-                                   std::move(*stamps), has_claimed()};
+  disks[local_.settings().self] = {end_of(local_.log()), local_.log().ballot().wrote_as,
+                                   local_.starts(),      std::move(*stamps),
+                                   has_claimed(),        local_.places()};
   for (const CopyId peer : local_.peers()) {
     const std::optional<Report>& report = peers_[peer].latest;
-    if (!report) return;
-    disks[peer] = {report->end, report->wrote_as, held_[peer].starts, report->stamps, report->is_accepted()};
+    if (report)
+      disks[peer] = {report->end,    report->wrote_as,      held_[peer].starts,
+                     report->stamps, report->is_accepted(), report->places};
   }
+  // The disk of a vacant place may be a witness, but it has missed the later starts, and so is no objection.
+  const std::optional<CopyId> vacant = seemingly_vacant();
+  if (vacant && disks[*vacant]) {
+    Disks others = disks;
+    others[*vacant].reset();
+    const CopyId self = local_.settings().self;
+    const CopyId partner = third_beside(self, *vacant);
+    if (others[partner] && could_warn(partner) && judge_log(others, self) == LogVerdict::counts &&
+        judge_log(others, partner) == LogVerdict::counts)
+      disks = std::move(others);
+  }
+  if (std::ranges::all_of(local_.peers(), [&](CopyId peer) { return disks[peer] || peer == vacant; }))
+    give_verdicts(disks);
+  const bool stands =
+      verdicts_ && vacant && is_trusted(*vacant) && could_warn(third_beside(local_.settings().self, *vacant));
+  excuse(stands ? vacant : std::nullopt);
+  if (stands || !vacant || disks[*vacant]) return;
+  verdicts_.reset();
+  refusal_.reset();
+}
+
+void Recovery::give_verdicts(const Disks& disks) {
   verdicts_.emplace();
-  for (CopyId copy = 0; copy < local_.settings().copies; ++copy) (*verdicts_)[copy] = judge_log(disks, copy);
+  for (CopyId copy = 0; copy < local_.settings().copies; ++copy)
+    (*verdicts_)[copy] = disks[copy] ? judge_log(disks, copy) : LogVerdict::set_aside;
   refusal_ = find_refusal(disks, [&](CopyId copy) { return local_.name_of(copy); });
+}
+
+bool Recovery::is_trusted(CopyId copy) const {
+  const Place trusted = trusted_places()[copy];
+  const auto is_no_later = [&](const Peer& peer) {
+    return !peer.latest || peer.latest->places[copy] <= trusted;
+  };
+  return local_.places()[copy] <= trusted && std::ranges::all_of(peers_, is_no_later);
+}
+
+void Recovery::excuse(std::optional<CopyId> peer) {
+  Local::Peers needed;
+  std::ranges::remove_copy(local_.peers(), std::back_inserter(needed), peer.value_or(none));
+  if (needed.size() > needed_.size() || (needed.size() == needed_.size() && needed != needed_)) {
+    shut_out_.reset();
+    for (Peer& each : peers_) each.least_end.reset();
+  }
+  needed_ = needed;
 }
 
 Starts Recovery::writers_that_count(std::size_t most) const {
   Starts writers;
-  for (const CopyId peer : local_.peers()) {
+  if (needed_.size() < local_.peers().size()) {
+    // A disk on which the vacancy stands has heard of no start for that place since, here or elsewhere.
+    const CopyId self = local_.settings().self;
+    const CopyId partner = needed_.front();
+    const CopyId vacant = third_beside(self, partner);
+    const bool is_own = counts(self) && local_.places()[vacant] == trusted_places()[vacant];
+    writers[vacant] = is_own ? local_.starts()[vacant] : held_[partner].starts[vacant];
+  }
+  for (const CopyId peer : needed_) {
     if (!counts(peer)) continue;
     const std::vector<StartNumber>& past = held_[peer].starts[peer];
     std::ranges::copy(std::span{past}.last(std::min(most, past.size())), std::back_inserter(writers[peer]));
@@ -92,7 +213,14 @@ Starts Recovery::writers_that_count(std::size_t most) const {
 bool Recovery::has_stored_claim(CopyId peer) const {
   const CopyId self = local_.settings().self;
   return peers_[peer].latest && peers_[peer].latest->roster[self] == local_.own_start() &&
-         std::ranges::count(held_[peer].starts[self], local_.own_start()) > 0;
+         !is_outbid_at(peer) && std::ranges::count(held_[peer].starts[self], local_.own_start()) > 0;
+}
+
+bool Recovery::is_outbid_at(CopyId peer) const {
+  const CopyId self = local_.settings().self;
+  const Report& report = *peers_[peer].latest;
+  return report.roster[self] > local_.own_start() ||
+         (report.roster[self] == local_.own_start() && is_closed(report.places, report.roster, self));
 }
 
 void Recovery::pursue_claim() {
@@ -100,15 +228,19 @@ void Recovery::pursue_claim() {
   local_.inherit_starts(writers_that_count(1));
   const CopyId self = local_.settings().self;
   StartNumber highest = local_.roster()[self];
-  for (const CopyId peer : local_.peers()) highest = std::max(highest, peers_[peer].latest->roster[self]);
-  if (!has_claimed() || highest > local_.own_start()) return claim_above(highest);
-  if (!shut_out_ && std::ranges::all_of(local_.peers(), [&](CopyId peer) { return has_stored_claim(peer); }))
+  for (const CopyId peer : needed_) highest = std::max(highest, peers_[peer].latest->roster[self]);
+  if (!has_claimed() || std::ranges::any_of(needed_, [&](CopyId peer) { return is_outbid_at(peer); }))
+    return claim_above(highest);
+  if (!shut_out_ && std::ranges::all_of(needed_, [&](CopyId peer) { return has_stored_claim(peer); }))
     begin_catching_up();
 }
 
 void Recovery::claim_above(StartNumber highest) {
   invariant(counts(local_.settings().self), "only a copy whose log counts claims a start");
   stage_ = std::max(stage_, Stage::claiming);
+  is_newcomer_ |= std::ranges::all_of(needed_, [&](CopyId peer) {
+    return is_vacant(peers_[peer].latest->places, peers_[peer].latest->roster, local_.settings().self);
+  });
   local_.choose_own_start(count_of(highest) + 1);
   local_.save_in_roster(local_.settings().self, local_.own_start());
   shut_out_.reset();
@@ -118,7 +250,7 @@ void Recovery::claim_above(StartNumber highest) {
 void Recovery::begin_catching_up() {
   invariant(has_claimed(), "a copy claims a start before it writes its log");
   stage_ = Stage::catching_up;
-  local_.save_as_writer();
+  local_.save_as_writer(trusted_places());
   next_round();
   shut_out_ = hello_.round;
 }
@@ -150,6 +282,7 @@ void Recovery::next_round() {
 void Recovery::poll() {
   if (stage_ == Stage::catching_up && verdicts_ && caught_up()) begin_joining();
   if (stage_ == Stage::joining) return;
+  forget_fruitless_hearsay();
   if (hello_.claim != local_.own_start() && local_.log().settled()) {
     hello_.claim = local_.own_start();
     asked_at_ = long_ago;
@@ -171,7 +304,7 @@ void Recovery::ask() {
 
 std::optional<Position> Recovery::target() const {
   Position best;
-  for (const CopyId peer : local_.peers()) {
+  for (const CopyId peer : needed_) {
     if (!peers_[peer].least_end) return std::nullopt;
     best = std::max(best, *peers_[peer].least_end);
   }
@@ -194,11 +327,12 @@ bool Recovery::empty(DiskState disk) const {
 }
 
 bool Recovery::too_many_empty() const {
-  int count = empty(disk_) ? 1 : 0;
-  for (const Peer& peer : peers_) {
-    if (!peer.latest) continue;
-    if (peer.latest->disk == DiskState::vouched) return false;
-    if (empty(peer.latest->disk)) ++count;
+  int count = empty(disk_) && !is_newcomer_ ? 1 : 0;
+  for (const CopyId peer : needed_) {
+    const std::optional<Report>& report = peers_[peer].latest;
+    if (!report) continue;
+    if (report->disk == DiskState::vouched) return false;
+    if (empty(report->disk) && !report->is_newcomer) ++count;
   }
   return count > 1;
 }
@@ -206,7 +340,7 @@ bool Recovery::too_many_empty() const {
 // Setting a log aside loses a disk, and only one may be lost at a time. Of two such logs, the first goes
 // first.
 bool Recovery::can_be_spared() const {
-  return std::ranges::all_of(local_.peers(), [&](CopyId peer) {
+  return std::ranges::all_of(needed_, [&](CopyId peer) {
     return peers_[peer].latest->start != 0 ||
            ((*verdicts_)[peer] == LogVerdict::set_aside && peer > local_.settings().self);
   });
@@ -239,6 +373,8 @@ Status Recovery::status() const {
         has_claimed() && !shut_out_ ? !has_stored_claim(peer) : !answered(peer, hello_.round);
     if (awaited) silent.push_back(local_.name_of(peer));
   }
+  if (const std::optional<CopyId> vacant = seemingly_vacant(); vacant && silent.size() > 1)
+    std::erase(silent, local_.name_of(*vacant));
   if (hello_.claim != local_.own_start()) return waiting("waiting for its disk to sync");
   return waiting(fmt::format("waiting to hear from {}{}", fmt::join(silent, " and "),
                              disk_ == DiskState::used || (disk_ == DiskState::unused && !has_history())

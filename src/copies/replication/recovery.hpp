@@ -14,6 +14,8 @@
 //    and take nothing more from a lower number.
 // 3. Become the log's writer, ask where it must reach, and catch up.
 //
+// A peer whose place is vacant is left out of all three (vacancy.hpp).
+//
 // A new federation takes the same steps, so no two copies can found a shard that the third already has.
 
 #include <array>
@@ -32,7 +34,16 @@ class Recovery {
   void on_report(CopyId from, const Report& report);
   /// A peer has started again. What its earlier process said is void, and the new one must take the claim.
   void start_over();
+  /// If they name another holder for a peer, it starts over with that one.
+  void hear_of(const Places& places);
   void poll();
+
+  /// The latest of its own places and all that it has heard of.
+  [[nodiscard]] const Places& heard() const { return heard_; }
+  /// It found its place vacant, so nothing committed rests on its disk, however empty that is.
+  [[nodiscard]] bool is_newcomer() const { return is_newcomer_; }
+  /// Its disk is empty, does not count, or is from before its own place was given up.
+  [[nodiscard]] bool is_known_to_be_old() const;
 
   /// The copy may now vote and count toward commits.
   [[nodiscard]] bool is_done() const { return stage_ == Stage::joining && local_.log().settled(); }
@@ -71,6 +82,21 @@ class Recovery {
   void ask();
   void next_round();
   void judge();
+  void forget_fruitless_hearsay();
+  void give_verdicts(const Disks& disks);
+  void excuse(std::optional<CopyId> peer);
+  /// By every disk that has answered, whether or not it counts.
+  [[nodiscard]] std::optional<CopyId> seemingly_vacant() const;
+  /// The latest places on the disks that count.
+  [[nodiscard]] Places trusted_places() const;
+  /// Whether the latest account of that place is on a disk that counts.
+  [[nodiscard]] bool is_trusted(CopyId copy) const;
+  /// Whether that peer or this copy is sure to know if a vacancy has ended. A new holder's empty disk does
+  /// not, and the other may be old.
+  [[nodiscard]] bool could_warn(CopyId partner) const;
+  /// It has asked the right holders. Their disks name this one, unless it has had the place before.
+  [[nodiscard]] bool is_in_its_place() const;
+  [[nodiscard]] bool is_outbid_at(CopyId peer) const;
   void pursue_claim();
   void claim_above(StartNumber highest);
   void begin_catching_up();
@@ -91,6 +117,10 @@ class Recovery {
   DiskState disk_;
   Stage stage_ = Stage::asking;
   Hello hello_;  // It has the claim once that is on disk.
+  Places heard_ = local_.places();
+  Local::Peers needed_ = local_.peers();  // All but one that is excused.
+  Duration heard_at_{};                   // Of another holder.
+  bool is_newcomer_ = false;
   Duration asked_at_ = long_ago;
   std::uint64_t first_round_ = 1;          // Earlier answers are void.
   std::optional<std::uint64_t> shut_out_;  // The first round after both peers had stored the claim.

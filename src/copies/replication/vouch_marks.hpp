@@ -13,6 +13,8 @@ class VouchMarks {
 
   /// This process is vouched for.
   void make();
+  /// It is to claim a start after all.
+  void withdraw() { is_untold_ = {}; }
   void on_message(CopyId from, const Vouched& vouched);
   void poll();
   [[nodiscard]] bool is_witnessed() const { return is_witnessed_; }

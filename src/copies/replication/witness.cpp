@@ -49,11 +49,17 @@ EntryStamp stamp_of(const storage::Entry& entry) {
 
 LogVerdict judge_log(const Disks& disks, CopyId copy) {
   if (log_counts(disks, copy)) return LogVerdict::counts;
+  Places places{};
+  bool is_covered = false;
   for (CopyId other = 0; other < max_copies; ++other) {
-    if (disks[other] && disks[other]->end >= disks[copy]->end && log_counts(disks, other))
-      return LogVerdict::set_aside;
+    if (!disks[other] || !log_counts(disks, other)) continue;
+    places = later_of(places, disks[other]->places);
+    is_covered |= disks[other]->end >= disks[copy]->end;
   }
-  return LogVerdict::refused;
+  // A move that no other disk knows of puts it ahead too.
+  return is_covered && have_same_holders(later_of(places, disks[copy]->places), places)
+             ? LogVerdict::set_aside
+             : LogVerdict::refused;
 }
 
 std::optional<std::string> find_refusal(const Disks& disks,

@@ -32,6 +32,7 @@ struct Evidence {
   /// earlier release wrote, or that a change made.
   std::vector<EntryStamp> stamps{};
   bool is_accepted = false;  // Its process has found that it counts, or an operator has vouched for it.
+  Places places{};
 };
 
 /// By copy. Nothing for one whose disk is not at hand.

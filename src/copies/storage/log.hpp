@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "base/ids.hpp"
+#include "base/places.hpp"
 #include "tagwarden/bytes.hpp"
 
 namespace tw::storage {
@@ -61,6 +61,7 @@ struct Ballot {
   Position committed{};
   /// The start of the last process that could write the log. Zero if none of format 4 or later could.
   StartNumber wrote_as = 0;
+  Places places{};  // Only the process that `wrote_as` names changes them.
 
   static constexpr std::size_t format_2_fields = 3;
   static constexpr std::size_t format_3_fields = 8;

@@ -23,7 +23,9 @@ void Group::start(CopyId copy, Origin origin) {
                                      .election_timeout = election_timeout,
                                      .seed = random_(),
                                      .started = now_,
-                                     .fails_over_quickly = shape_.fails_over_quickly},
+                                     .fails_over_quickly = shape_.fails_over_quickly,
+                                     .vacate_after = shape_.vacate_after,
+                                     .holder = member.holder},
                                     member.log, send, now_);
   member.consensus->set_ready_to_lead(true);
   member.wake_at = now_;
@@ -72,7 +74,9 @@ bool Group::chance(double probability) {
 void Group::transmit(CopyId from, CopyId to, ByteView head, const SharedBytes& body) {
   if (ByteView view = head; filter && !filter(from, to, take_message(view))) return;
   if (cut_[from][to] || chance(weather.loss)) return;
-  Packet packet{from, copy_of(head)};
+  const Places places = members_[from].consensus->places();
+  Packet packet{from, copy_of(head), members_[from].holder, places[to].holder,
+                members_[from].log.ballot().places};
   if (body) append(packet.bytes, *body);
   Duration& sent = busy_until_[from][to];
   sent = std::max(sent, now_) + weather.per_byte * (body ? std::ssize(*body) : 0);
@@ -92,14 +96,25 @@ void Group::check(CopyId copy) {
     checker_.check(copy, *member.consensus, member.log);
 }
 
+// Owners that disagree on a holder tell each other what they know.
+bool Group::admits(CopyId to, const Packet& packet) {
+  Member& member = members_[to];
+  if (!member.consensus || member.holder != packet.receiver) return false;
+  if (member.consensus->places()[packet.from].holder == packet.sender) return true;
+  member.consensus->hear_of(packet.places);
+  const Member& sender = members_[packet.from];
+  if (sender.consensus && sender.holder == packet.sender && !cut_[to][packet.from])
+    sender.consensus->hear_of(member.log.ballot().places);
+  return false;
+}
+
 bool Group::deliver(CopyId to) {
   auto& inbox = inboxes_[to];
   bool any = false;
   while (!inbox.empty() && inbox.begin()->first < now_) {
     const Packet packet = std::move(inbox.extract(inbox.begin()).mapped());
-    Member& member = members_[to];
-    if (!member.consensus) continue;
-    member.consensus->receive(packet.from, packet.bytes, now_);
+    if (!admits(to, packet)) continue;
+    members_[to].consensus->receive(packet.from, packet.bytes, now_);
     check(to);
     any = true;
   }
@@ -154,9 +169,21 @@ void Group::step(CopyId copy) {
   restart(copy, Origin::empty, {});
 }
 
+// Owners repeat where a shard has moved to, since its followers may have nothing else to say to each other.
+void Group::spread_places() {
+  for (CopyId from = 0; from < shape_.copies; ++from) {
+    for (CopyId to = 0; to < shape_.copies; ++to) {
+      if (!members_[from].consensus || !members_[to].consensus || cut_[from][to]) continue;
+      if (members_[from].consensus->places()[to].holder == members_[to].holder)
+        members_[to].consensus->hear_of(members_[from].log.ballot().places);
+    }
+  }
+}
+
 void Group::step() {
   now_ += 1ms;
   for (CopyId copy = 0; copy < shape_.copies; ++copy) step(copy);
+  if (now_ % (2 * election_timeout) == 0ms) spread_places();
 }
 
 void Group::run(Duration time) {

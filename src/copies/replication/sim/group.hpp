@@ -20,6 +20,7 @@ struct Shape {
   std::uint64_t seed = 1;
   bool fails_over_quickly = false;
   bool is_bench = false;  // It may run on any mix of disks, so nothing is checked.
+  Duration vacate_after = Settings{}.vacate_after;
 };
 
 struct Weather {
@@ -33,6 +34,7 @@ struct Weather {
 
 /// One copy with its disk, and an owner that proposes, trims and thins as a shard would.
 struct Member {
+  Holder holder{};
   MemoryLog log;
   std::unique_ptr<Consensus> consensus;  // Null while the copy is down.
   bool paused = false;
@@ -85,7 +87,8 @@ class Group {
   [[nodiscard]] std::optional<CopyId> leader() const;
   [[nodiscard]] Index committed() const { return checker_.committed(); }
 
-  /// How many disks would keep all that is committed through a power loss.
+  /// Whether that disk would keep all that is committed through a power loss.
+  [[nodiscard]] bool covers(const MemoryLog::Image& disk) const { return checker_.covered_by(disk); }
   [[nodiscard]] int safe_disks() const;
 
   Weather weather;
@@ -103,11 +106,16 @@ class Group {
   struct Packet {
     CopyId from;
     Bytes bytes;
+    Holder sender;
+    Holder receiver;
+    Places places;  // Those on the sender's disk.
   };
 
   void transmit(CopyId from, CopyId to, ByteView head, const SharedBytes& body);
   bool chance(double probability);
   void check(CopyId copy);
+  bool admits(CopyId to, const Packet& packet);
+  void spread_places();
   bool deliver(CopyId to);
   bool propose(Member& member);
   void tidy(Member& member) const;

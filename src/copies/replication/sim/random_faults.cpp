@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "replication/local.hpp"
 #include "replication/sim/group.hpp"
 
 namespace tw::replication::sim {
@@ -13,13 +14,23 @@ constexpr int bursts = 14;
 
 class RandomFaults {
  public:
-  RandomFaults(std::uint64_t seed, Backups backups)
+  RandomFaults(std::uint64_t seed, Backups backups, Repairs repairs)
       : has_benches_(backups == Backups::tried_out),
+        repairs_quickly_(repairs == Repairs::quick),
         random_(~seed),
-        group_({.copies = one_in(8) ? 2U : 3U, .pinned = one_in(5), .seed = seed}) {
+        group_({.copies = one_in(8) ? 2U : 3U,
+                .pinned = one_in(5),
+                .seed = seed,
+                .vacate_after = repairs_quickly_ ? pick({60ms, 100ms}) : Shape{}.vacate_after}) {
     if (!one_in(3)) group_.needed_entries = pick<Index>({0, 5, 40, 300});
     group_.trims = !one_in(4);
-    group_.filter = [this](CopyId, CopyId, const Message& message) {
+    group_.filter = [this](CopyId, CopyId to, const Message& message) {
+      if (const auto* superseded = std::get_if<Superseded>(&message);
+          superseded != nullptr && superseded->is_vacated && group_.member(to).consensus &&
+          group_[to].status().vouched)
+        overruled_.emplace(to, superseded->by);
+      if (const auto* census = std::get_if<Census>(&message))
+        any_closure_ |= std::ranges::count(census->places, Place::Stage::closing, &Place::stage) > 0;
       if (const auto* vouched = std::get_if<Vouched>(&message)) marks_.insert(vouched->mark);
       return true;
     };
@@ -35,6 +46,7 @@ class RandomFaults {
     group_.start_all(Origin::created);
     change_weather();
     for (int burst = 0; burst < bursts; ++burst) {
+      if (repairs_quickly_ && one_in(2)) silence_a_copy();
       run_checked(pick({5ms, 30ms, 80ms, 150ms, 300ms}));
       // Faults come close together, so that they land in the middle of elections and recoveries.
       for (std::uint64_t left = 1 + below(5); left > 0; --left) {
@@ -47,6 +59,7 @@ class RandomFaults {
     tally_.committed_under_faults = group_.committed();
     end_faults();
     await_recovery();
+    tally_.vacancies = vacated_.size();
     return tally_;
   }
 
@@ -62,11 +75,107 @@ class RandomFaults {
   void run_checked(Duration time) {
     for (const Duration end = group_.now() + time; group_.now() < end;) {
       group_.step();
-      if (group_.safe_disks() >= 2) continue;
+      if (repairs_quickly_) repair();
+      if (safe_disks() >= 2) continue;
       note_recovery();
-      if (forgetful_.empty() || group_.safe_disks() == 0)
+      if (forgetful_.empty() || safe_disks() == 0)
         throw Error("entry {} is on too few disks", group_.committed());
     }
+  }
+
+  /// The next burst of faults comes at any stage of its repair.
+  void silence_a_copy() {
+    end_faults();
+    group_.weather = {.most_delay = 2ms};
+    run_checked(pick({20ms, 100ms}));
+    const CopyId copy = any_copy();
+    one_in(2) ? power_off(copy) : group_.isolate(copy);
+    for (int left = static_cast<int>(below(16)); left > 0; --left) {
+      run_checked(10ms);
+      const CopyId saved = any_copy();
+      backups_[saved].push_back(group_.member(saved).log.disk());
+    }
+  }
+
+  /// Gives some vacant places to the copy's other machine, which soon starts.
+  void repair() {
+    if (const CopyId copy = any_copy(); one_in(8) && is_misplaced(copy)) change_machines(copy);
+    const std::optional<CopyId> leader = group_.leader();
+    const std::optional<Vacancy> vacancy = leader ? group_[*leader].status().vacancy : std::nullopt;
+    if (!vacancy) return;
+    const Place place = group_[*leader].places()[vacancy->copy];
+    vacated_.insert(place.start);
+    for (const CopyId stayer : {*leader, third_beside(*leader, vacancy->copy)}) {
+      if (!group_.covers(group_.member(stayer).log.disk()) && losses_.empty() && overruled_.empty())
+        throw Error("a place is vacant, though copy {} lacks entry {}", stayer, group_.committed());
+    }
+    if (group_.member(*leader).paused || vacancy->silence < 20ms || !one_in(60)) return;
+    group_[*leader].name_holder(other_than(place.holder));
+    ++tally_.moves;
+  }
+
+  static Holder other_than(Holder holder) { return holder ? Holder{} : WorkerAddress{max_copies, 0}; }
+
+  /// By the disks that are sound.
+  Place true_place(CopyId copy) {
+    Place latest = newcomers_.contains(copy) || forgetful_.contains(copy)
+                       ? Place{}
+                       : group_.member(copy).log.disk().ballot.places[copy];
+    for (CopyId other = 0; other < group_.shape().copies; ++other) {
+      if (other != copy && !forgetful_.contains(other))
+        latest = std::max(latest, group_.member(other).log.disk().ballot.places[copy]);
+    }
+    return latest;
+  }
+
+  bool is_misplaced(CopyId copy) {
+    const Place place = true_place(copy);
+    return place.start != 0 && place.holder != group_.member(copy).holder;
+  }
+
+  /// The former holder is frozen as it is. The next has an empty disk, unless the naming was undone.
+  void change_machines(CopyId copy) {
+    note_recovery();
+    const Holder next = other_than(group_.member(copy).holder);
+    if (forgetful_.erase(copy) > 0 || retired_[copy]) group_.power_off(copy);
+    if (group_.member(copy).is_from_bench) group_.member(copy) = {.holder = group_.member(copy).holder};
+    group_.swap_process(copy, away_[copy]);
+    group_.member(copy).holder = next;
+    backups_[copy].clear();
+    tried_[copy].clear();
+    newcomers_.insert(copy);
+    losses_.insert(copy);
+    group_.power_off(copy);
+    if (true_place(copy).stage == Place::Stage::vacant) group_.member(copy).log = {};
+    start(copy);
+  }
+
+  /// A former holder thaws for a while, with the true one out of reach.
+  void visit_of_former_holder(CopyId copy) {
+    if (!away_[copy].member.consensus) return;
+    group_.swap_process(copy, away_[copy]);
+    const auto on_refill = std::exchange(group_.on_refill, [](CopyId) {});
+    group_.run(pick({5ms, 80ms}));
+    group_.on_refill = on_refill;
+    group_.swap_process(copy, away_[copy]);
+  }
+
+  /// Whether another disk has yet to hear that a vouch may have ended a vacancy, and so is an old one.
+  bool is_vouch_unknown_beside(CopyId copy) {
+    return std::ranges::any_of(overruled_, [&](const auto& vacancy) {
+      const auto [slot, start] = vacancy;
+      return slot != copy &&
+             group_.member(third_beside(slot, copy)).log.disk().ballot.places[slot].start <= start;
+    });
+  }
+
+  int safe_disks() {
+    int count = 0;
+    for (CopyId copy = 0; copy < max_copies; ++copy)
+      count += group_.covers(group_.member(copy).log.disk()) || group_.covers(away_[copy].member.log.disk())
+                   ? 1
+                   : 0;
+    return count;
   }
 
   void change_weather() {
@@ -82,6 +191,7 @@ class RandomFaults {
     Member& member = group_.member(copy);
     if (one_in(2)) backups_[copy].push_back(member.log.disk());
     if (has_benches_ && one_in(6)) return one_in(12) ? upgrade() : restore_from_bench(copy);
+    if (repairs_quickly_ && one_in(10)) return visit_of_former_holder(copy);
     switch (below(14)) {
       case 0:
         return power_off(copy);
@@ -129,7 +239,7 @@ class RandomFaults {
   }
 
   void start(CopyId copy) {
-    const bool honest = !forgetful_.contains(copy);
+    const bool honest = !forgetful_.contains(copy) && !newcomers_.contains(copy);
     if (!honest && never_written(group_.member(copy).log)) {
       group_.start(copy, Origin::empty);
     } else {
@@ -146,6 +256,7 @@ class RandomFaults {
 
   void note_recovery() {
     std::erase_if(forgetful_, [&](CopyId copy) { return has_joined(copy); });
+    std::erase_if(newcomers_, [&](CopyId copy) { return has_joined(copy); });
   }
 
   bool is_witnessed(CopyId copy) {
@@ -159,10 +270,12 @@ class RandomFaults {
   }
 
   /// Only one disk at a time is old or empty. One that has never been used is as good as empty, and so is one
-  /// that may yet be set aside.
+  /// that may yet be set aside. That of a place's new holder is not among them.
   bool begin_loss(CopyId copy) {
     note_recovery();
+    if (is_vouch_unknown_beside(copy)) return false;
     for (CopyId other = 0; other < group_.shape().copies; ++other) {
+      if (newcomers_.contains(other) && !forgetful_.contains(other)) continue;
       if (group_.member(other).log.disk().ballot.incarnation <= unused_incarnation) return false;
       if (other == copy) continue;
       if (forgetful_.contains(other)) return false;
@@ -186,13 +299,18 @@ class RandomFaults {
   /// Starts any of the backups in any way, and keeps what their disks hold at several moments.
   void run_a_bench() {
     const std::uint32_t copies = group_.shape().copies;
-    Group bench{{.copies = copies, .pinned = group_.shape().pinned, .seed = random_(), .is_bench = true}};
+    Group bench{{.copies = copies,
+                 .pinned = group_.shape().pinned,
+                 .seed = random_(),
+                 .is_bench = true,
+                 .vacate_after = group_.shape().vacate_after}};
     bench.needed_entries = group_.needed_entries;
     const bool is_fresh = one_in(2);
     for (CopyId copy = 0; copy < copies; ++copy) {
       const auto& backups = backups_[copy];
       bench.member(copy).log = MemoryLog{is_fresh || backups.empty() ? group_.member(copy).log.disk()
                                                                      : backups[below(backups.size())]};
+      bench.member(copy).holder = group_.member(copy).holder;
       tried_[copy].clear();
     }
     for (std::uint64_t runs = 1 + below(4); runs > 0; --runs) {
@@ -224,12 +342,13 @@ class RandomFaults {
   /// Every disk is left as by a release that named no writers.
   void upgrade() {
     for (CopyId copy = 0; copy < group_.shape().copies; ++copy) {
-      if (!has_joined(copy)) return;
+      if (!has_joined(copy) || tally_.moves > 0) return;
     }
     for (CopyId copy = 0; copy < group_.shape().copies; ++copy) {
       power_off(copy);
       MemoryLog::Image disk = group_.member(copy).log.disk();
       disk.ballot.wrote_as = 0;
+      disk.ballot.places = {};
       group_.member(copy).log = MemoryLog{std::move(disk)};
     }
     end_faults();
@@ -238,10 +357,19 @@ class RandomFaults {
   /// A sound log is doubted only if every disk that was its witness has been lost.
   void require_a_reason_for_doubt(CopyId copy) {
     const StartNumber writer = group_.member(copy).log.ballot().wrote_as;
-    const bool had_one_witness =
-        (marks_.contains(writer) && !losses_.empty()) || (group_.shape().copies == 2 && any_restore_);
+    const bool had_one_witness = ((marks_.contains(writer) || any_closure_) && !losses_.empty()) ||
+                                 (group_.shape().copies == 2 && any_restore_);
     if (!had_one_witness && !(forgetful_.contains(copy) && any_restore_) && !(has_benches_ && writer == 0))
       throw Error("copy {} is doubted for no reason: {}", copy, group_[copy].status().detail);
+  }
+
+  void vouch_for_the_third() {
+    for (CopyId copy = 0; copy < max_copies; ++copy) {
+      if (newcomers_.contains(copy) || forgetful_.contains(copy)) continue;
+      if (group_.member(copy).consensus && group_[copy].status().vouched) continue;
+      ++tally_.vouches;
+      group_.restart(copy, Origin::vouched);
+    }
   }
 
   /// Does what a refusal says.
@@ -252,9 +380,13 @@ class RandomFaults {
       const Status status = group_[copy].status();
       // A bench that stopped in the middle of a start looks like a replacement of the other copies.
       if (status.superseded && tally_.restores_from_benches > 0) group_.restart(copy);
+      if (status.detail.starts_with("two of the shard's disks are empty") && !newcomers_.empty())
+        vouch_for_the_third();
       if (status.role != Role::halted || !status.detail.starts_with("no other disk knows")) continue;
       require_a_reason_for_doubt(copy);
-      if (forgetful_.contains(copy)) {
+      if (newcomers_.contains(copy)) {
+        group_.restart(copy, Origin::empty, {});
+      } else if (forgetful_.contains(copy)) {
         // After an earlier loss, the others may have forgotten the starts that this backup knows.
         if (!has_benches_ && marks_.empty() && group_.shape().copies == 3 && losses_.count(copy) == 1)
           throw Error("a backup of copy {} is refused, though it has never run", copy);
@@ -287,12 +419,23 @@ class RandomFaults {
     const Index goal = group_.committed() + 20;
     const auto healthy = [&] {
       operate();
+      for (CopyId copy = 0; repairs_quickly_ && copy < group_.shape().copies; ++copy) {
+        if (!is_misplaced(copy)) continue;
+        change_machines(copy);
+        end_faults();
+      }
       for (CopyId copy = 0; copy < group_.shape().copies; ++copy) {
         if (group_[copy].committed() < goal) return false;
       }
       return group_[0].status().current_copies == group_.shape().copies;
     };
     if (group_.run_until(healthy, 2s)) return;
+    // A backup from before a move may have counted more starts of the former holder than the next has had.
+    if (tally_.moves > 0 && !forgetful_.empty() && group_.member(*forgetful_.begin()).is_from_bench) {
+      ++tally_.replacements;
+      group_.restart(*forgetful_.begin(), Origin::empty, {});
+      if (group_.run_until(healthy, 2s)) return;
+    }
     std::string states;
     for (CopyId copy = 0; copy < group_.shape().copies; ++copy) {
       const MemoryLog& log = group_.member(copy).log;
@@ -305,20 +448,28 @@ class RandomFaults {
   }
 
   bool has_benches_;
+  bool repairs_quickly_;
   std::mt19937_64 random_;
   Group group_;
   std::array<std::vector<MemoryLog::Image>, 3> backups_;
   std::array<bool, 3> retired_{};
   std::array<std::vector<MemoryLog::Image>, 3> tried_;
-  std::set<CopyId> forgetful_;   // The copies that have yet to recover from an old or empty disk.
-  std::set<StartNumber> marks_;  // Of vouched starts.
+  std::set<CopyId> forgetful_;  // The copies that have yet to recover from an old or empty disk.
+  std::array<Group::Process, 3> away_;
+  std::set<CopyId> newcomers_;  // They have yet to join on the machine that was named for them.
+  std::set<StartNumber> vacated_;
+  std::set<std::pair<CopyId, StartNumber>> overruled_;  // Vacancies that a vouched process was told of.
+  std::set<StartNumber> marks_;                         // Of vouched starts.
   std::multiset<CopyId> losses_;
   bool any_restore_ = false;
+  bool any_closure_ = false;
   Tally tally_;
 };
 
 }  // namespace
 
-Tally run_random_faults(std::uint64_t seed, Backups backups) { return RandomFaults(seed, backups).run(); }
+Tally run_random_faults(std::uint64_t seed, Backups backups, Repairs repairs) {
+  return RandomFaults(seed, backups, repairs).run();
+}
 
 }  // namespace tw::replication::sim

@@ -6,16 +6,21 @@ namespace tw::replication::sim {
 
 enum class Backups : std::uint8_t { untouched, tried_out };
 
+/// With `quick`, a place is given up within an ordinary fault, and often given to another machine.
+enum class Repairs : std::uint8_t { usual, quick };
+
 struct Tally {
   std::uint64_t committed_under_faults = 0;
   std::uint64_t restores_from_benches = 0;
   std::uint64_t refills = 0;
   std::uint64_t replacements = 0;  // This and the next are what refusals made the operator do.
   std::uint64_t vouches = 0;
+  std::uint64_t vacancies = 0;
+  std::uint64_t moves = 0;
 };
 
 /// Runs one shard through faults chosen by `seed`, then ends them and waits for it to recover. Throws Error
 /// at any violation.
-Tally run_random_faults(std::uint64_t seed, Backups backups);
+Tally run_random_faults(std::uint64_t seed, Backups backups, Repairs repairs);
 
 }  // namespace tw::replication::sim

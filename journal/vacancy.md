@@ -1,0 +1,49 @@
+# A dead copy's place is given up
+
+**The problem.** A copy that restarts must hear from both of the others, since its own disk may be old. So with one node dead, one more restart halted a shard until an operator came.
+No protocol ends that wait in general. If A and B commit an entry that C lacks, A dies, and B returns from a backup, then B and C look as if the entry had never existed.
+But while B and C both run, they can make sure that it never comes to that. The code is in `replication/vacancy` and `replication/recovery`.
+
+## Who agrees, and how
+
+| Option | Verdict |
+|---|---|
+| Raft's change of members | The restart rule would have to wait for copies that may never have been members. |
+| A record in the log, in force once it is committed (ea2f285, and our first plan) | Between the commit and the moment when both have stored it as committed, the follower may elect the silent copy and commit with it. The leader's disk would then excuse a copy that has entries of its own. |
+| **Both ballots close the place, and then call it vacant** | Taken. The fence comes first, on both disks and in one term. The consensus still adds no entries. |
+
+A place is a start number, a stage and a holder, and the greater of two accounts is the later. So there is no second consensus, and no version on each frame: a claim ends a vacancy because it is a higher number.
+
+To the consensus a new holder is a replaced disk. Safety never rests on there being one name for a place. It rests on the claim, which both other disks must store.
+
+## What the model found
+
+Each of these was in our design, and lost a committed entry in `tests/spin/vacancy.pml` or in the random test.
+
+| Gap | Now |
+|---|---|
+| A former holder that knew of its successor still answered for the place. | A report that names another holder is void. |
+| A naming reached one disk, which was lost. The former holder returned, and then a backup brought the naming back. | A claim outranks a naming that counts as many starts, and a new holder claims only once both disks name it. |
+| We first ranked places by how often they had moved. A claim that was stored on an old disk then outranked the truth. | Only a log's witnessed writer changes its places, and only such a disk lets a claim end a vacancy. That also keeps a bench's places off every disk that counts. |
+| A sound disk may be unwitnessed while another is old, and was then ignored. | Only a disk that counts can assert a vacancy, but any can deny it. |
+| A new holder's empty disk and a backup together excused the one sound copy. The model vacates only one place, so the random test found this, in 5 seeds of 30,000. | Beside a disk that has never been written, the other copy must have joined or been vouched for. |
+
+Two rules are there only to end deadlocks that the random test found. A disk that is known to be old takes any claim, and a copy that has had its place before need not be named by both.
+
+## The price
+
+- **A copy that was only paused or cut off needs both others to come back.** If one of them dies first, it waits for `--vouch`, where it used to stand in. No rule avoids that: the dead one may return, and find the other restored from a backup that has the vacancy.
+  That is why the wait is 3 s, longer than the faults that usually pass.
+- **Such a vouch makes the absent disk an old one**, for the same reason. The model fails if another disk is lost before that one has heard of it.
+- **While a place is vacant, a start has one witness**, as in any shard of two copies.
+- Two failures within 3 s still wait for an operator. So does a power cut after which one machine stays dead.
+
+## Evidence
+
+**Spin.** Four machines, start numbers, one vacancy, one naming and two faults hold in 11.5 million states, in 40 s. The faults are restarts, vouches, wipes, backups from any stage of the move, and tried backups. Each of 13 planted bugs fails it.
+
+**Random faults.** Two more variants of `RandomFaults` give up a place after 60 or 100 ms, and give it to another machine at random. Former holders thaw, and disks are lost in mid-move. A seed has about 8 vacancies and 5 namings.
+
+Of 6,000 fresh seeds, none lost an entry or broke an invariant.
+
+One seed in some thousands ends with no loss but no progress, in a corner that is older than this design. A bench's start number has reached the others' rosters, two disks are empty, and the vouched third is told that it has been replaced.

@@ -1,0 +1,172 @@
+#include "replication/sim/scenario.hpp"
+
+namespace tw::replication {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr WorkerAddress spare{3, 0};
+
+struct Vacancies : sim::Scenario {
+  bool is_vacated() {
+    return group.run_until([&] { return group.leader() && group[*group.leader()].status().vacancy; });
+  }
+  void lose_copy_2() {
+    found();
+    kill(2);
+    ASSERT_TRUE(is_vacated());
+  }
+  /// Copy 2's machine is frozen out of reach, and another gets its place.
+  void move_copy_2() {
+    found();
+    group.swap_process(2, frozen);
+    ASSERT_TRUE(is_vacated());
+    group[0].name_holder(spare);
+    group.member(2).holder = spare;
+    group.start(2, Origin::empty);
+  }
+
+  sim::Group::Process frozen;
+};
+
+TEST_F(Vacancies, ASecondRestartNeedsNoOperator) {
+  lose_copy_2();
+  for (const CopyId copy : {0, 1}) {
+    group.restart(copy);
+    EXPECT_TRUE(commits());
+  }
+  group.restart(0);
+  group.restart(1);
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(Vacancies, NorDoesAnOldOrEmptyDisk) {
+  found();
+  const MemoryLog::Image backup = log(1).disk();
+  kill(2);
+  ASSERT_TRUE(is_vacated());
+  group.restart(1, Origin::restarted, backup);
+  EXPECT_TRUE(commits());
+  group.restart(0, Origin::empty, {});
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(Vacancies, AShortSilenceGivesUpNothing) {
+  found();
+  pause(2, 2500ms);
+  kill(0);
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(Vacancies, TheSameNodeFillsThePlaceAndKeepsItsLog) {
+  group.on_refill = [](CopyId) { ADD_FAILURE() << "a log was set aside"; };
+  lose_copy_2();
+  group.restart(1, Origin::empty, {});
+  ASSERT_TRUE(commits());
+  group.restart(0);
+  ASSERT_TRUE(commits());
+  group.start(2, Origin::restarted);
+  ASSERT_TRUE(becomes_healthy());
+  EXPECT_FALSE(group[0].status().vacancy);
+  kill(0);
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(Vacancies, AProcessThatWasOnlyPausedJoinsAgain) {
+  found();
+  pause(2, 4s);
+  ASSERT_TRUE(group[0].status().vacancy);
+  ASSERT_TRUE(becomes_healthy());
+  kill(1);
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(Vacancies, ItCountsOnlyOnceBothHaveItsClaimOrAnOperatorVouches) {
+  found();
+  pause(2, 4s);
+  kill(0);
+  EXPECT_FALSE(commits());
+  EXPECT_EQ(detail(2), "waiting to hear from copy 0, or for an operator to vouch for this disk");
+  group.restart(2, Origin::vouched);
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(Vacancies, ABackupFromTheVacancyDoesNotExcuseTheCopyThatHasReturned) {
+  lose_copy_2();
+  const MemoryLog::Image backup = log(0).disk();
+  group.start(2, Origin::restarted);
+  ASSERT_TRUE(becomes_healthy());
+  group.isolate(1);
+  group.run(200ms);
+  kill(2);
+  group.restart(0, Origin::restarted, backup);
+  group.heal();
+  EXPECT_FALSE(commits());
+  group.start(2, Origin::restarted);
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(Vacancies, NoPlaceIsVacantUntilTheFollowerHasClosedIt) {
+  found();
+  group.filter = [](CopyId, CopyId, const Message& message) {
+    return !std::holds_alternative<Census>(message);
+  };
+  kill(2);
+  group.run(5s);
+  EXPECT_EQ(log(0).disk().ballot.places[2].stage, Place::Stage::closing);
+}
+
+TEST_F(Vacancies, ANewHolderCatchesUpAndCounts) {
+  move_copy_2();
+  ASSERT_TRUE(becomes_healthy());
+  kill(0);
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(Vacancies, AnotherDiskMayBeLostWhileItDoes) {
+  move_copy_2();
+  ASSERT_TRUE(group.run_until([&] { return log(2).last() > 0; }));
+  group.restart(1, Origin::empty, {});
+  EXPECT_TRUE(becomes_healthy());
+}
+
+TEST_F(Vacancies, ItsEmptyDiskDoesNotBearOutTheVacancyOnABackup) {
+  found();
+  kill(1);
+  ASSERT_TRUE(is_vacated());
+  const MemoryLog::Image backup = log(0).disk();
+  group.start(1, Origin::restarted);
+  ASSERT_TRUE(becomes_healthy());
+  kill(2);
+  ASSERT_TRUE(is_vacated());
+  group.run(100ms);
+  group.isolate(1);
+  group.restart(2, Origin::empty, {});
+  group.restart(0, Origin::restarted, backup);
+  EXPECT_FALSE(commits());
+  group.heal();
+  EXPECT_TRUE(becomes_healthy());
+}
+
+TEST_F(Vacancies, TheFormerHolderIsNotHeardThoughItStartsAgain) {
+  move_copy_2();
+  ASSERT_TRUE(becomes_healthy());
+  group.swap_process(2, frozen);
+  group.restart(2);
+  group.run(1s);
+  EXPECT_EQ(role(2), Role::recovering);
+  group.swap_process(2, frozen);
+  EXPECT_TRUE(becomes_healthy());
+}
+
+TEST_F(Vacancies, AnEmptyDiskFindsTheNewHolder) {
+  move_copy_2();
+  ASSERT_TRUE(becomes_healthy());
+  group.restart(1, Origin::empty, {});
+  group.run(10ms);
+  ASSERT_TRUE(becomes_healthy());
+  EXPECT_EQ(log(1).disk().ballot.places[2].holder, spare);
+}
+
+}  // namespace
+}  // namespace tw::replication
