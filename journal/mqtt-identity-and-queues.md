@@ -80,3 +80,15 @@ That clock begins with a delivery, which a slow broker cannot bring about, and m
 Bookmarks serve only routes with an `id`, where equal bytes are the same message. So they need none of format 3's rounds, and no record that they are spent: one lapses once its port has 256 ids.
 
 **Tests.** `BridgeQueues.*`, `KnownIdsTest.*`, `LineupTest.*`, `Bridge.RefusesRoutesThatCouldGiveAWrongAnswer`, `Bridge.CommandsGoOnWhileTheBrokerRefusesEvents`, `BridgedFolders.*`, `tests/mqtt/slow_broker_test.py` and `tests/mqtt/odd_brokers_test.py`. No broker but Mosquitto and the scripted one was run.
+
+## An edit that is undone during its drain
+
+A queue's name follows from its routes, so undoing an edit gave the old queue its name back. It then counted as current, and was read after its own heir. A tester's tagged port dropped 19,744 of 20,100 messages as behind its progress, with clean stops only.
+
+| Option | Verdict |
+|---|---|
+| Refuse, and ask for the edited routes until the drain has ended | A `change` that has moved the ports back leaves no way to comply. |
+| Drain the old queue, then its heir, and then use the name again | The list must be saved between the two drains, from another thread, on a shard that may be down. |
+| Start the legs again with other names for all queues | Taken. The saved list is oldest first, so a name in use that has a later, overlapping queue is a former one. The next start drains back to the usual names. |
+
+The test may also fire for a wildcard's queue that was only a neighbour, which costs one needless drain. A bridge goes by the first list that it can read. If the only shard that saved the edit's list is down at the undo, and the queue's own shard was down during the edit, the old order can still be broken; that was reasoned and not run.

@@ -49,7 +49,7 @@ class Items(ItemsView[Any, Any]):
         return iter(self._mapping._entries)
 
     def __contains__(self, item: object) -> bool:
-        return item in iter(self)
+        return any(item == entry for entry in self)
 
 
 class Values(ValuesView[Any]):

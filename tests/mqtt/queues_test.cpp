@@ -156,6 +156,32 @@ TEST_F(BridgeQueues, AFormerQueueStaysWhileTheBrokerRefusesItsEndMark) {
   EXPECT_EQ(counts_at_exit(bridge)["gaps"], 0);
 }
 
+TEST_F(BridgeQueues, AnEditThatIsUndoneDuringItsDrainKeepsTheOrder) {
+  launch(3, two_pinned_ledgers);
+  write("acl", "topic readwrite gates/#\ntopic read tagwarden/#\n");
+  start_broker("allow_anonymous true\nacl_file acl");
+  constexpr std::string_view one_gate = "[[in]]\ntopic = 'gates/0'\nport = 'gate[0]'\nid = 'amount'\n";
+  counts_at_exit(start_bridge(one_gate));
+  send(0, 1, 5);
+  Program& edited = try_bridge(gates_in);
+  edited.await_text("it refused a message on tagwarden/quay/end");
+  counts_at_exit(edited);
+  send(0, 6, 10);
+  Program& undone = try_bridge(one_gate);
+  undone.await_text("it refused a message on tagwarden/quay/end");
+  send(0, 11, 15);
+  write("acl", "topic readwrite #\n");
+  ::kill(broker_.id(), SIGHUP);
+  undone.await_text("the bridge is ready");
+  expect_booked(0, 15);
+  EXPECT_THAT(undone.err(), testing::HasSubstr("quay-in has yet to be drained"));
+  EXPECT_EQ(counts_at_exit(undone)["gaps"], 0);
+
+  send(0, 16, 20);
+  start_bridge(one_gate);
+  expect_booked(0, 20);
+}
+
 TEST_F(BridgeQueues, AnEndMarkIsNoMessageForARouteThatTakesEveryTopic) {
   launch(3, two_pinned_ledgers);
   start_broker();

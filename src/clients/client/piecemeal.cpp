@@ -8,6 +8,7 @@ namespace {
 std::vector<FoundPort> found_in(protocol::Ports answer) {
   const auto schemas = std::make_shared<const std::vector<Schema>>(std::move(answer.schemas));
   std::vector<FoundPort> ports;
+  ports.reserve(answer.ports.size());
   for (protocol::PortEntry& entry : answer.ports) {
     ports.push_back({.port = {.name = std::move(entry.name),
                               .client_tags = entry.ingress == protocol::Ingress::client_tags,

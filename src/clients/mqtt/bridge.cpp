@@ -25,8 +25,8 @@ class Legs {
   using Make = std::function<std::unique_ptr<Leg>()>;
 
   /// The bridge is ready once so many `lasting` ones are.
-  Legs(std::size_t lasting, const Shared& shared, std::stop_source stop)
-      : lasting_(lasting), shared_(shared), stop_(std::move(stop)) {}
+  Legs(std::size_t lasting, const Shared& shared, std::stop_source bridge_stop)
+      : lasting_(lasting), shared_(shared), bridge_stop_(std::move(bridge_stop)) {}
 
   void start(const std::string& name, const Make& make, bool lasts) {
     const std::scoped_lock lock(mutex_);
@@ -57,13 +57,17 @@ class Legs {
       await_made(lasting_);
       keep_running(*leg, name, lasts);
       leg->finish();
+    } catch (const QueueNameTaken&) {
+      const std::scoped_lock lock(mutex_);
+      if (!failure_) failure_ = std::current_exception();
+      stop_.request_stop();
     } catch (const std::exception& error) {
       const std::scoped_lock lock(mutex_);
       if (failure_) return;
       failure_ = std::current_exception();
       // Any leg may be stuck in an outage, so the cause cannot wait for it.
       if (lasting_ > 1 || leg) shared_.say(fmt::format("stopping: {}", error.what()));
-      stop_.request_stop();
+      bridge_stop_.request_stop();
     }
   }
 
@@ -99,7 +103,10 @@ class Legs {
 
   const std::size_t lasting_;
   const Shared& shared_;
+  std::stop_source bridge_stop_;
   std::stop_source stop_;
+  const std::stop_callback<std::function<void()>> with_bridge_{bridge_stop_.get_token(),
+                                                               [this] { stop_.request_stop(); }};
   const Duration checked_by_ = boot_time() + time_to_check;
   std::atomic<std::size_t> made_ = 0;
   std::atomic<std::size_t> ready_ = 0;
@@ -128,20 +135,13 @@ std::map<std::string, std::vector<OutRoute>> by_connection(const std::vector<Out
   return connections;
 }
 
-}  // namespace
-
-void run_bridge(Client& client, const Settings& settings, Counts& counts, std::stop_source stop,
-                const std::function<void(const std::string&)>& say) {
-  const Shared shared{settings.broker, counts, say};
-  // Any connection takes something from a bridge that still runs, which a wrong file must not do.
-  const Routing routing(settings.in, std::bind_front(client::Piecemeal::find_ports, std::ref(client)));
-  for (const OutRoute& route : settings.out) check_outbound(client, route, routing);
-
+void run_legs(Client& client, const Settings& settings, const Routing& routing, const Shared& shared,
+              std::uint32_t naming, const std::stop_source& stop) {
   const auto outs = by_connection(settings.out);
   BridgeFence fence(settings.broker);
   const bool shares_fence = std::ranges::count(settings.out, "", &OutRoute::durable) > 1;
-  Legs legs(outs.size() + routing.ports_by_shard().size(), shared, std::move(stop));
-  Inbound inbound(client, routing, shared, [&](const std::string& former) {
+  Legs legs(outs.size() + routing.ports_by_shard().size(), shared, stop);
+  Inbound inbound(client, routing, shared, naming, [&](const std::string& former) {
     legs.start(former, std::bind_front(make_former_queue, std::ref(inbound), former), false);
   });
   for (const auto& [suffix, routes] : outs) {
@@ -158,6 +158,24 @@ void run_bridge(Client& client, const Settings& settings, Counts& counts, std::s
     legs.start(inbound.queues.of(shard).name, std::bind_front(make_shard_queue, std::ref(inbound), shard),
                true);
   legs.join();
+}
+
+}  // namespace
+
+void run_bridge(Client& client, const Settings& settings, Counts& counts, const std::stop_source& stop,
+                const std::function<void(const std::string&)>& say) {
+  const Shared shared{settings.broker, counts, say};
+  // Any connection takes something from a bridge that still runs, which a wrong file must not do.
+  const Routing routing(settings.in, std::bind_front(client::Piecemeal::find_ports, std::ref(client)));
+  for (const OutRoute& route : settings.out) check_outbound(client, route, routing);
+
+  for (std::uint32_t naming = 0;; ++naming) {
+    try {
+      return run_legs(client, settings, routing, shared, naming, stop);
+    } catch (const QueueNameTaken& taken) {
+      say(taken.what());
+    }
+  }
 }
 
 }  // namespace tw::mqtt

@@ -8,13 +8,13 @@ namespace tw::mqtt {
 
 /// What the legs from topics to ingress ports share. To make it takes no session, and waits for no shard.
 struct Inbound {
-  Inbound(Client& client, const Routing& routing, const Shared& shared,
+  Inbound(Client& client, const Routing& routing, const Shared& shared, std::uint32_t naming,
           std::function<void(const std::string&)> drain)
       : routing(routing),
         shared(shared),
         complaints(shared),
         spare(shared, routing.filters()),
-        queues(routing, shared, std::move(drain)) {
+        queues(routing, shared, naming, std::move(drain)) {
     for (const auto& [shard, ports] : routing.ports_by_shard())
       feeds.try_emplace(shard, client, ports, shared, complaints);
   }

@@ -21,10 +21,11 @@ void note_gap(const Shared& shared, const std::string& queue) {
       queue));
 }
 
-Queues::Queues(const Routing& routing, const Shared& shared, std::function<void(const std::string&)> drain)
+Queues::Queues(const Routing& routing, const Shared& shared, std::uint32_t naming,
+               std::function<void(const std::string&)> drain)
     : routing_(routing), shared_(shared), stem_(shared.broker.client_id + "-in"), drain_(std::move(drain)) {
   for (const auto& [shard, ports] : routing.ports_by_shard())
-    current_[shard].queue = routing.queue_for(shard, stem_);
+    current_[shard].queue = routing.queue_for(shard, stem_, naming);
 }
 
 BrokerQueue Queues::shared_queue(bool exists) const {
@@ -38,6 +39,14 @@ Queues::Former& Queues::former(const std::string& name) {
 void Queues::learn(const std::vector<BrokerQueue>& saved) {
   std::set<std::string_view> in_use;
   for (const auto& [shard, each] : current_) in_use.insert(each.queue.name);
+  for (auto older = saved.begin(); older != saved.end(); ++older) {
+    const auto is_its_heir = [&](const BrokerQueue& newer) {
+      return !in_use.contains(newer.name) && overlap(older->filters, newer.filters);
+    };
+    if (in_use.contains(older->name) && std::any_of(older + 1, saved.end(), is_its_heir))
+      throw QueueNameTaken("{} has yet to be drained, so the bridge gives its queues other names",
+                           older->name);
+  }
   const std::scoped_lock lock(mutex_);
   for (const BrokerQueue& queue : saved) {
     if (in_use.contains(queue.name)) continue;

@@ -17,15 +17,23 @@ using history::BrokerQueue;
 /// Counts and logs that the broker has forgotten that queue.
 void note_gap(const Shared& shared, const std::string& queue);
 
+/// An edit of the routes was undone before its drain had ended. The queue that has its name back holds older
+/// messages than its heirs, so it must stay a former one.
+struct QueueNameTaken : Error {
+  using Error::Error;
+};
+
 /// Any thread may call it.
 class Queues {
  public:
   /// `drain` starts on a former queue, and does not wait.
-  Queues(const Routing& routing, const Shared& shared, std::function<void(const std::string&)> drain);
+  Queues(const Routing& routing, const Shared& shared, std::uint32_t naming,
+         std::function<void(const std::string&)> drain);
 
   [[nodiscard]] const BrokerQueue& of(ShardId shard) const { return current_.at(shard).queue; }
   /// Stands for the list on a shard that has none, as version 0.2 left it.
   [[nodiscard]] BrokerQueue shared_queue(bool exists) const;
+  /// Throws QueueNameTaken.
   void learn(const std::vector<BrokerQueue>& saved);
   /// The list for a shard to save, oldest first. Whether each exists is as that shard `knew` it.
   std::vector<BrokerQueue> list(const std::vector<BrokerQueue>& knew);

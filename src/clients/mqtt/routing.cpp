@@ -92,8 +92,8 @@ const Routing::Target* Routing::target_of(const std::string& topic) const {
   return nullptr;
 }
 
-history::BrokerQueue Routing::queue_for(ShardId shard, const std::string& stem) const {
-  if (ports_.size() == 1) return {stem, without_covered(filters_)};
+history::BrokerQueue Routing::queue_for(ShardId shard, const std::string& stem, std::uint32_t naming) const {
+  if (ports_.size() == 1 && naming == 0) return {stem, without_covered(filters_)};
   const std::vector<std::string> own = without_covered(topics_.at(shard));
   Bytes meaning = to_bytes(own);
   // What a wildcard is to save depends on the routes that win over it.
@@ -108,7 +108,8 @@ history::BrokerQueue Routing::queue_for(ShardId shard, const std::string& stem) 
       encode(meaning, target.shard == shard);
     }
   }
-  return {fmt::format("{}{:012x}", stem, XXH3_64bits(meaning.data(), meaning.size()) >> 16U), own};
+  return {fmt::format("{}{:012x}", stem, XXH3_64bits_withSeed(meaning.data(), meaning.size(), naming) >> 16U),
+          own};
 }
 
 }  // namespace tw::mqtt

@@ -32,8 +32,10 @@ class Routing {
   /// One for each route.
   [[nodiscard]] const std::set<std::string>& filters() const { return filters_; }
   /// The only queue is called `stem`. One of several has a name that changes with the messages that it is
-  /// to save, so it never holds any that an earlier bridge meant for it and this one does not.
-  [[nodiscard]] history::BrokerQueue queue_for(ShardId shard, const std::string& stem) const;
+  /// to save, so it never holds any that an earlier bridge meant for it and this one does not. Each
+  /// `naming` after 0 gives all of them other names.
+  [[nodiscard]] history::BrokerQueue queue_for(ShardId shard, const std::string& stem,
+                                               std::uint32_t naming) const;
 
  private:
   void add(Target target);
