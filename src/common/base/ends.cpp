@@ -90,9 +90,16 @@ struct Subject {
   std::string_view item;
 };
 
+/// Its `k` may mean a thousand.
+bool may_be_kilo(std::string_view name) {
+  constexpr std::array<std::string_view, 14> units{"V",  "W",  "Wh", "VA", "VAh", "VAr", "Ah",
+                                                   "Hz", "Pa", "N",  "Nm", "J",   "Ohm", "Bd"};
+  return std::ranges::count(units, name.substr(1)) > 0;
+}
+
 void add_names_without_k(std::vector<Enumerator>& names) {
   const auto has_k = [](std::string_view name) {
-    return name.size() > 1 && name[0] == 'k' && is_capital_or_digit(name[1]);
+    return name.size() > 1 && name[0] == 'k' && is_capital_or_digit(name[1]) && !may_be_kilo(name);
   };
   if (!std::ranges::all_of(names, has_k, &Enumerator::spelling)) return;
   for (const Enumerator& name : std::vector{names}) names.push_back({name.spelling.substr(1), name.number});

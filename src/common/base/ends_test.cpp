@@ -62,6 +62,7 @@ TEST(Ends, LeaveOutNoWordButTheEnumsOwnName) {
   EXPECT_EQ(dispute(enum_of("low high"), enum_of("TOO_LOW TOO_HIGH")), " value 0");
   EXPECT_EQ(dispute(enum_of("kLow kHigh"), enum_of("TOO_LOW TOO_HIGH")), " value 0");
   EXPECT_EQ(dispute(enum_of("kW kV"), enum_of("mW mV")), " value 0");
+  EXPECT_EQ(dispute(enum_of("kV kW"), enum_of("V W")), " value 0");
   EXPECT_EQ(dispute(enum_of("k1 k2"), enum_of("MINUS_1 MINUS_2")), " value 0");
   EXPECT_EQ(dispute(enum_of("OPEN_DOOR OPEN_GATE"), enum_of("SHUT_DOOR SHUT_GATE")), " value 0");
   EXPECT_EQ(dispute(enum_of("unknown ok"), enum_of("UNKNOWN NOT_OK")), " value 1");
