@@ -11,6 +11,7 @@
 #include "tagwarden/codec.hpp"
 #include "tagwarden/describe.hpp"
 #include "tagwarden/facts.hpp"
+#include "tagwarden/presence.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw {
@@ -111,6 +112,13 @@ class Publisher {
   }
   std::uint64_t end_stream(const RawPort& port) { return advance(port, Tag::never()); }
 
+  /// Promises that the port is silent until it signs on again, so that nobody waits for it. This takes its
+  /// turn behind the messages that were sent before it.
+  std::uint64_t sign_off(const RawPort& port, Sign why = Sign::parked) {
+    if (why == Sign::on) throw ClientError("a client signs off as parked, or as having left");
+    return send_sign(port, why);
+  }
+
   /// Every number up to this one is saved, or was skipped because there is an `on_refused`.
   [[nodiscard]] virtual std::uint64_t saved() const = 0;
   /// Throws ReplayIncomplete if that needs more of a replay than has been sent. Of several refusals, it
@@ -149,6 +157,12 @@ class Publisher {
   /// Their units and enumerators must also agree with `facts`.
   virtual std::vector<RawPort> raw_ports(const std::string& pattern, const Schema& expected,
                                          const Facts& facts) = 0;
+
+  /// Ends the silence of ports that are signed off. It waits until that is saved, and returns the first tag
+  /// that they all take. Client::now() has reached that by then, unless a port has promised a longer silence.
+  virtual Tag sign_on(std::span<const RawPort> ports) = 0;
+  /// Sends a sign-on or a sign-off, and returns its number at once.
+  virtual std::uint64_t send_sign(const RawPort& port, Sign sign) = 0;
 };
 
 }  // namespace tw

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "tagwarden/definition.hpp"
+#include "tagwarden/presence.hpp"
 
 namespace tw {
 

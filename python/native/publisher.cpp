@@ -8,6 +8,12 @@ struct PythonPort {
   SharedCodec codec;
 };
 
+std::vector<RawPort> raw_of(const std::vector<PythonPort>& ports) {
+  std::vector<RawPort> raw;
+  std::ranges::transform(ports, std::back_inserter(raw), &PythonPort::raw);
+  return raw;
+}
+
 class PythonPublisher {
   using Refusals = std::vector<std::pair<std::string, std::uint64_t>>;
 
@@ -85,6 +91,11 @@ class PythonPublisher {
            });
   }
 
+  std::uint64_t sign_off(const PythonPort& port, std::uint8_t why) {
+    return last_number_ = waiting(
+               [raw = port.raw, why](Publisher& publisher) { return publisher.sign_off(raw, Sign{why}); });
+  }
+
   void together(const std::function<void()>& sends) const {
     std::shared_ptr { publisher_.get() } -> together(sends);
   }
@@ -133,6 +144,11 @@ void bind_publisher(py::module_& core) {
            [](Self self, const PythonPort& port, Tag tag) {
              return self.waiting([raw = port.raw, tag](Publisher& it) { return it.advance(raw, tag); });
            })
+      .def("sign_off", &PythonPublisher::sign_off)
+      .def("sign_on",
+           [](Self self, const std::vector<PythonPort>& ports) {
+             return self.waiting([raw = raw_of(ports)](Publisher& it) { return it.sign_on(raw); });
+           })
       .def("wait_saved",
            [](Self self, std::uint64_t number) {
              self.waiting([number](Publisher& it) { it.wait_saved(number); });
@@ -144,9 +160,7 @@ void bind_publisher(py::module_& core) {
              return self.waiting([raw = port.raw](Publisher& it) { return it.saved_earlier(raw); });
            })
       .def("progress", [](Self self, const std::vector<PythonPort>& ports) {
-        std::vector<RawPort> raw;
-        std::ranges::transform(ports, std::back_inserter(raw), &PythonPort::raw);
-        return self.waiting([raw](Publisher& it) { return it.progress(raw); });
+        return self.waiting([raw = raw_of(ports)](Publisher& it) { return it.progress(raw); });
       });
 }
 

@@ -6,6 +6,7 @@ from .errors import (ClientError, DeclarationError, DecodeError, Error, MessageR
                      ReplayIncomplete, Unavailable)
 from .federate import Federate, Saved, Tardy
 from .ports import Action, Input, Output, ReplyInput, Timer, WideInput, WideOutput, WideReplyInput
+from .presence import Presence, Sign
 from .publisher import Port, Publisher
 from .reactions import after_replies, on, on_any, on_tardy
 from .sink import Delivery, Sink
@@ -17,7 +18,7 @@ from .watchdog import Device, Watchdog
 __all__ = [
     "__version__",
     "Client", "ClockCheck", "StopResult", "Port", "Publisher", "Message", "Subscription",
-    "Device", "Watchdog",
+    "Device", "Watchdog", "Presence", "Sign",
     "ClientError", "DeclarationError", "DecodeError", "Error", "MessageRefused", "ReactionError",
     "ReplayIncomplete", "Unavailable",
     "Federate", "Saved", "Tardy", "Sink", "Delivery", "after_replies", "on", "on_any", "on_tardy",

@@ -9,6 +9,7 @@ from ._plain import require_finished
 from ._scope import Scoped
 from ._shapes import codec_of
 from .errors import ClientError, MessageRefused
+from .presence import Sign
 from .time import Tag, never
 
 T = TypeVar("T")
@@ -41,6 +42,10 @@ class Port(Generic[T]):
 
     def end_stream(self) -> int:
         return self.advance(never)
+
+    def sign_off(self, why: Sign = Sign.PARKED) -> int:
+        """Promises silence until the next sign-on. It takes its turn behind what was sent before it."""
+        return self._publisher.sign_off(self._port, why)
 
     def saved_earlier(self) -> int:
         """How many messages earlier publishers of this session saved on the port. `advance` sends none."""
@@ -107,6 +112,10 @@ class Publisher(Scoped):
     def progress(self, ports: Iterable[Port[Any]]) -> list[Tag]:
         """For each port, the first tag that it can still take, or `never` if its stream has ended."""
         return self._core.progress([port._port for port in ports])
+
+    def sign_on(self, ports: Iterable[Port[Any]]) -> Tag:
+        """Ends their silence. It waits until that is saved, and returns the first tag that they all take."""
+        return self._core.sign_on([port._port for port in ports])
 
     def close_session(self) -> None:
         """Flushes, then has the federation forget the session, so that its name starts afresh."""

@@ -1,7 +1,7 @@
 #include "simulation/client.hpp"
 
-#include "simulation/publisher.hpp"
 #include "simulation/subscriber.hpp"
+#include "simulation/vehicle.hpp"
 
 namespace tw::simulation {
 
@@ -47,6 +47,12 @@ std::vector<std::unique_ptr<Client>> make_clients(World& world) {
   for (const ShardSpec& shard : world.shards()) {
     for (std::uint32_t port = 0; port < shard.federates.size(); ++port) {
       if (shard.types[shard.federates[port].type].kind != abi::Kind::ingress) continue;
+      if (world.scenario.fleet) {
+        auto vehicle = std::make_unique<Vehicle>(world, shard.id, port, fmt::format("s{}", clients.size()));
+        clients.push_back(std::make_unique<Dispatcher>(world, *vehicle));
+        clients.push_back(std::move(vehicle));
+        continue;
+      }
       const bool shared = !shard.federates[port].ingress.client_tags && world.dice.one_in(3);
       for (int left = shared ? 2 : 1; left > 0; --left)
         clients.push_back(

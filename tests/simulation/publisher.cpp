@@ -81,11 +81,12 @@ void Publisher::note_refusal() {
       (held && held->first > *refused_at_ && held->bytes >= world_.scenario.federation.retention.quota_bytes);
 }
 
-void Publisher::drop_unsaved() {
-  world_.count("clients: gave up at a quota too small for a healthy shard");
-  for (protocol::PublishItem& item : std::span{items_}.subspan(saved_at_.size())) {
+void Publisher::give_up_from(std::size_t place, bool keeps_promises) {
+  for (protocol::PublishItem& item : std::span{items_}.subspan(place)) {
     if (item.payload) dropped_.push_back(fingerprint(*item.payload));
-    item = {.federate = port_, .progress = item.progress};
+    item.payload.reset();
+    item.tag.reset();
+    if (!keeps_promises) item = {.federate = port_};
   }
 }
 
@@ -95,7 +96,10 @@ void Publisher::on_reply(const protocol::Reply& reply) {
     sent_ =
         std::min(misbehaves(2) ? saved_at_.size() : items_.size(), std::min(opened->saved, items_.size()));
     note_saved(opened->saved);
-    if (std::exchange(hopeless_, false)) drop_unsaved();
+    if (std::exchange(hopeless_, false)) {
+      world_.count("clients: gave up at a quota too small for a healthy shard");
+      give_up_from(saved_at_.size(), true);
+    }
     flush();
   } else if (const auto* saved = std::get_if<protocol::Saved>(&reply)) {
     if (saved->through > saved_at_.size() && items_.at(saved->through - 1).payload)

@@ -5,7 +5,7 @@
 namespace tw::simulation {
 
 /// Feeds one ingress port, and resends freely. No two of its messages are alike.
-class Publisher final : public Client {
+class Publisher : public Client {
  public:
   Publisher(World& world, ShardId shard, std::uint32_t port, std::string session);
 
@@ -14,15 +14,16 @@ class Publisher final : public Client {
   }
   void check(const History& history) override;
 
- private:
+ protected:
   void on_connected() override;
   void on_reply(const protocol::Reply& reply) override;
   bool on_tick() override;
 
-  void compose();
+  virtual void compose();
   void flush();
   void note_refusal();
-  void drop_unsaved();
+  /// Sends no message from that place on.
+  void give_up_from(std::size_t place, bool keeps_promises);
   void note_saved(std::uint64_t through);
 
   std::uint32_t port_;

@@ -7,6 +7,7 @@
 #include "random_federation/dice.hpp"
 #include "random_federation/generator.hpp"
 #include "shard/retain/room.hpp"
+#include "simulation/fleet.hpp"
 #include "storage/sim/sim_runner.hpp"
 
 namespace tw::simulation {
@@ -70,11 +71,13 @@ void pass_some_off_as_python(Scenario& scenario) {
 
 Scenario make_scenario(std::uint64_t seed) {
   Dice dice{seed * 0x9E3779B97F4A7C15};
-  const bool cramped = seed >= first_cramped_seed;
+  const bool fleet = seed >= first_fleet_seed;
+  const bool cramped = fleet ? seed % 8 == 0 : seed >= first_cramped_seed;
   const bool all_bulk = cramped && !dice.one_in(3);
   auto [federation, catalog] = random_federation::generate(
       seed, {.most_federates = dice.pick({3U, 5U, 8U}), .timeouts = !dice.one_in(4) && !all_bulk});
   const std::uint32_t nodes = dice.pick({1U, 2U, 3U, 3U, 3U, 3U, 3U, 4U, 4U, 5U});
+  if (fleet) add_fleet(federation, dice);
   add_settings(federation, nodes, dice);
   random_federation::part_at_random(federation, seed);
   const bool bulky = dice.one_in(8) && !cramped;
@@ -93,6 +96,7 @@ Scenario make_scenario(std::uint64_t seed) {
     planned = plan::make_plan(federation, cluster);
   }
   mark_complete_where_possible(federation, cluster, planned.plan.value());
+  if (fleet) vary_presence(*planned.plan, dice);
   Scenario scenario{
       .federation = std::move(federation),
       .catalog = std::move(catalog),
@@ -103,7 +107,8 @@ Scenario make_scenario(std::uint64_t seed) {
                          : storage::small_log_options(),
       .fair_weather = {.delay = dice.pick({100us, 100us, 1000us}), .jitter = dice.pick({50us, 500us})},
       .bulky = bulky,
-      .cramped = cramped};
+      .cramped = cramped,
+      .fleet = fleet};
   if (reserve != 0) scenario.disk_capacity = reserve + 4 * room_bytes;
   if (cramped) scenario.fence_lead = dice.pick({200ms, 1000ms});
   if (seed % 4 == 3) pass_some_off_as_python(scenario);

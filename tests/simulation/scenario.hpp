@@ -18,10 +18,12 @@ struct Scenario {
   /// It runs out of room, at its quota or on disks that nobody enlarges.
   bool cramped = false;
   std::uint64_t disk_capacity = std::numeric_limits<std::uint64_t>::max();  // For each log.
+  bool fleet = false;  // It has more ports, whose clients sign off and on, and are forced off.
   Duration fence_lead = std::chrono::seconds{1};
 };
 
 inline constexpr std::uint64_t first_cramped_seed = 1'000'000;
+inline constexpr std::uint64_t first_fleet_seed = 5'000'000;  // One in eight of those is cramped too.
 
 Scenario make_scenario(std::uint64_t seed);
 

@@ -47,7 +47,14 @@ class Operator {
   /// which it failed, or has failed again.
   std::vector<Released> release(const std::string& pattern);
 
+  /// Signs off the ingress ports that the patterns name, in their clients' stead. Returns how each stands,
+  /// unless its stream has ended.
+  std::vector<protocol::NamedTenure> force_off(const std::vector<std::string>& patterns);
+
  private:
+  /// Asks the shard's leader until it answers.
+  protocol::Tenures force_off(ShardId shard, const protocol::ForceOff& order);
+
   struct Parole;
   /// These two ask the leaders in `state`, and return how many federates they took a stage further.
   std::size_t request_releases(const Survey& state, std::vector<Parole>& paroles);

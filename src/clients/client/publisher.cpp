@@ -7,6 +7,7 @@
 #include <mutex>
 #include <new>
 #include <set>
+#include <thread>
 
 #include "base/overloaded.hpp"
 #include "base/random.hpp"
@@ -22,6 +23,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration after_temporary_refusal = 100ms;
 constexpr Duration farewell = 1s;
+/// A first tag that is further ahead than this follows from a promise, and is not waited for.
+constexpr Duration longest_sign_on = 1s;
 /// New messages wait outside the window for the rest of a replay, which may never come.
 constexpr std::size_t most_held_bytes = std::size_t{256} << 20U;
 constexpr std::uint64_t no_number = std::numeric_limits<std::uint64_t>::max();
@@ -155,6 +158,25 @@ class SessionPublisher final : public Relay {
     std::unique_lock lock = enter();
     wait_for_room(lock, *route_of(port).lane);
     return add(port, message);
+  }
+
+  std::uint64_t send_sign(const RawPort& port, Sign sign) override {
+    std::unique_lock lock = enter();
+    wait_for_room(lock, *route_of(port).lane);
+    return add(port, {}, std::nullopt, sign);
+  }
+
+  Tag sign_on(std::span<const RawPort> ports) override {
+    std::uint64_t last = 0;
+    together([&] {
+      for (const RawPort& port : ports) last = send_sign(port, Sign::on);
+    });
+    wait_saved(last);
+    Tag first;
+    for (const Tag tag : progress(ports)) first = std::max(first, tag);
+    if (const Duration ahead = first.time - hub_->clock().now(); ahead <= longest_sign_on)
+      std::this_thread::sleep_for(ahead);
+    return first;
   }
 
   void keep_to(ShardId shard) { only_shard_ = shard; }
@@ -409,11 +431,12 @@ class SessionPublisher final : public Relay {
   }
 
   std::uint64_t add(const RawPort& port, const Outgoing& message,
-                    const std::optional<protocol::Relayed>& relayed = std::nullopt) {
+                    const std::optional<protocol::Relayed>& relayed = std::nullopt,
+                    std::optional<Sign> sign = std::nullopt) {
     if (failure_) std::rethrow_exception(failure_);
     const Route& route = route_of(port);
-    route.lane->outbox.add(
-        ++numbered_, {route.federate, message.payload, message.tag, message.progress, std::nullopt, relayed});
+    route.lane->outbox.add(++numbered_, {route.federate, message.payload, message.tag, message.progress,
+                                         std::nullopt, relayed, sign});
     check_replay(*route.lane);
     if (replaying_) check_turns();
     if (gathering_ == 0) {

@@ -56,11 +56,18 @@ struct Rhythm {
 
 struct IngressSpec {
   static constexpr std::size_t format_1_fields = 2;
+  static constexpr std::size_t format_3_fields = 3;
 
   bool client_tags = false;                                // Otherwise the node stamps each message.
   Duration progress_every = std::chrono::milliseconds{1};  // How often a stamped port announces its silence.
   /// How far ahead of the node's clock a client's tags and progress may be. Time zones differ by more.
   Duration max_ahead = std::chrono::minutes{10};
+  /// Its `presence` output keeps to the client's progress, and not to the clock. So a `complete` descendant
+  /// hears of a forced sign-off at the very tag from which messages may be missing.
+  bool presence_waits = false;
 };
+
+/// An ingress port has this second output only if the file uses it.
+inline constexpr std::uint16_t presence_output = 1;
 
 }  // namespace tw

@@ -16,6 +16,7 @@
 #include "history/beat.hpp"
 #include "history/clocks.hpp"
 #include "history/relayed.hpp"
+#include "history/tenure.hpp"
 #include "tagwarden/bytes.hpp"
 #include "tagwarden/time.hpp"
 
@@ -360,9 +361,13 @@ struct Snapshot {
   std::uint32_t spun = 0;      // Of its allowance for microsteps at the time of `floor`.
   CodeId code = unknown_code;  // It makes the steps that follow.
   std::optional<Beat> beat;    // If it has a budget.
+  std::optional<Tenure> tenure;
+
+  [[nodiscard]] bool is_signed_off() const { return tenure && !tenure->is_on(); }
 
   static constexpr std::size_t format_1_fields = 10;
   static constexpr std::size_t format_2_fields = 12;
+  static constexpr std::size_t format_3_fields = 13;
 };
 
 /// How far an outbound link's receiver has got.
@@ -497,6 +502,6 @@ using Note =
     std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress, Ceiling, Skip,
                  StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session, SubscriberPosition,
                  Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage, Stall, Overtaken, Lease,
-                 Holding, NewCode, Remake, Stops, FarFrontier, Lead, Saved, Anchor, Claim>;
+                 Holding, NewCode, Remake, Stops, FarFrontier, Lead, Saved, Anchor, Claim, Tenure>;
 
 }  // namespace tw::history

@@ -13,13 +13,8 @@ constexpr Duration sweep_width = 1ms;
 /// A tick that is this late already waits for the work before it, for up to so many sweeps.
 constexpr Duration late_tick = 20ms;
 constexpr int most_draining_sweeps = 8;
-/// How far ahead the ceiling is logged: fewer commits when idle, against a later first stamp after a
-/// failover.
-constexpr Duration ceiling_lead = 50ms;
 /// A frontier that is further ahead than this is logged, since its sender may not be there to repeat it.
 constexpr Duration forgettable_promise = 1s;
-/// While the clock is behind a port's floor, its messages must not use up their readers' microsteps.
-constexpr std::uint32_t most_stamps_at_one_time = 100;
 
 }  // namespace
 
@@ -47,12 +42,10 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
     for (std::size_t timer = 0; timer < spec.timers.size(); ++timer) {
       if (spec.timers[timer].skips) skipping_timers_.emplace_back(federate, timer);
     }
-    if (member.type->kind == abi::Kind::ingress) {
-      if (!spec.ingress.client_tags) member.floor = std::max(member.floor, Tag{state.ceiling});
-    } else if (member.floor.microstep > 0) {
+    if (member.type->kind == abi::Kind::ingress) continue;
+    if (member.floor.microstep > 0)
       furthest_ = std::max(furthest_, Tag{member.floor.time, member.floor.microstep - 1});
-    }
-    if (member.type->kind != abi::Kind::ingress) is_due(federate, member.next_event());
+    is_due(federate, member.next_event());
   }
   for (Channel channel = state.first_import(); const Tag frontier : state.logged_frontiers)
     frontiers_.advance(channel++, frontier);
@@ -116,6 +109,7 @@ bool Engine::begin_sweep(Time heard) {
     horizon_ = std::max(horizon_, std::min(now(), later_by(first_alarm, sweep_width)));
   }
   wakes_.ring_until(horizon_, [&](std::uint32_t federate) { agenda_[federate] = true; });
+  ports_.renew();
   if (dispatch_.can_serve_line() && dispatch_.serve_line()) ++activity_;
   frontiers_.solve_loops();
   waits_.expire(std::min(heard, now()));
@@ -129,7 +123,7 @@ bool Engine::begin_sweep(Time heard) {
 bool Engine::visit(std::uint32_t federate) {
   Member& member = state_.members[federate];
   if (member.type->kind == abi::Kind::ingress) {
-    visit_ingress(federate);
+    ports_.visit(federate);
     return false;
   }
   const Tag event = member.next_event();
@@ -250,40 +244,14 @@ void Engine::hear_frontier(Channel channel, Tag frontier) {
   frontiers_.advance(channel, frontier);
 }
 
-void Engine::visit_ingress(std::uint32_t federate) {
-  Member& member = state_.members[federate];
-  const IngressSpec& ingress = state_.spec.federates[federate].ingress;
-  if (!ingress.client_tags && !member.ended) {
-    member.floor = std::max(member.floor, Tag{now() + 1ns});
-    if (member.floor > Tag{state_.ceiling}) {
-      state_.ceiling = member.floor.time + ceiling_lead;
-      note(history::Ceiling{state_.ceiling});
-    }
-    // On a grid, so that a timer on the same grid finds the port known as soon as it is due.
-    const Duration period = ingress.progress_every;
-    wakes_.set(federate, std::max(now(), Time{}) / period * period + (now() < Time{} ? 0ns : period));
-  }
-  frontiers_.promise(member.outputs[0], member.ended ? Tag::never() : member.floor);
-}
-
-Tag Engine::next_ingress_tag(std::uint32_t federate) const {
-  const Member& member = state_.members[federate];
-  if (member.ended) return Tag::never();
-  if (state_.spec.federates[federate].ingress.client_tags) return member.floor;
-  const bool crowded = member.floor.microstep >= most_stamps_at_one_time;
-  return std::max(crowded ? Tag{member.floor.time + 1ns} : member.floor, Tag{now()});
-}
-
 void Engine::publish(std::uint32_t federate, Tag tag, ByteView payload) {
-  Member& member = state_.members[federate];
-  const Channel channel = member.outputs[0].first_channel;
   count_activity(tag);
-  history::Writer& batch = recorder_.timed(tag.time);
-  batch.step(federate, tag, false, 0);
-  batch.emit(channel, tag, payload);
-  member.floor = tag.next();
-  agenda_[federate] = true;
-  dispatch_.route(channel, tag, payload);
+  ports_.emit(federate, 0, tag, payload);
+}
+
+void Engine::sign(std::uint32_t federate, Sign sign, const std::string& signer) {
+  count_activity(ports_.next_tag(federate));
+  sign == Sign::on ? ports_.sign_on(federate, signer) : ports_.sign_off(federate, sign, signer);
 }
 
 void Engine::promise(std::uint32_t federate, Tag tag) {

@@ -12,6 +12,7 @@
 
 #include "order/backlog_front.hpp"
 #include "order/dispatch.hpp"
+#include "order/ingress_ports.hpp"
 #include "order/scout.hpp"
 #include "order/spinners.hpp"
 #include "order/state_log.hpp"
@@ -46,7 +47,9 @@ class Engine {
   /// How far it has got, if it is swamped with queued messages; otherwise `forever`.
   [[nodiscard]] Time backlog_front() const { return backlog_front_.position(); }
   /// When `run` next has work, if nothing arrives.
-  [[nodiscard]] Time next_wake() { return std::min(wakes_.next(), waits_.next_deadline()); }
+  [[nodiscard]] Time next_wake() {
+    return std::min({wakes_.next(), waits_.next_deadline(), ports_.next_renewal()});
+  }
 
   /// A message from another shard. Each must come once, and in its channel's order unless it is sure to
   /// be tardy (see overtaking.hpp).
@@ -64,11 +67,13 @@ class Engine {
   [[nodiscard]] const State& state() const { return state_; }
 
   /// The first tag that an ingress port can still take; Tag::never() once its stream has ended.
-  [[nodiscard]] Tag next_ingress_tag(std::uint32_t federate) const;
+  [[nodiscard]] Tag next_ingress_tag(std::uint32_t federate) const { return ports_.next_tag(federate); }
   /// `tag` is at or after `next_ingress_tag`.
   void publish(std::uint32_t federate, Tag tag, ByteView payload);
   /// The port has nothing more before `tag`. Tag::never() ends its stream.
   void promise(std::uint32_t federate, Tag tag);
+  /// Signs the port on or off. `signer` is its client, or the operator who forces it.
+  void sign(std::uint32_t federate, Sign sign, const std::string& signer);
 
   /// Runs no further than `tag`. Returns false if a federate has passed it.
   bool stop_at(Tag tag);
@@ -136,7 +141,6 @@ class Engine {
   bool begin_sweep(Time heard);
   /// Returns whether it ran a step.
   bool visit(std::uint32_t federate);
-  void visit_ingress(std::uint32_t federate);
   /// Whether the clock and any stop let the federate start `event`. If not, it is woken when the clock does.
   bool is_due(std::uint32_t federate, Tag event);
   void step(std::uint32_t federate, Tag tag);
@@ -158,6 +162,7 @@ class Engine {
   Frontiers frontiers_;
   Waits waits_;
   Dispatch dispatch_;
+  IngressPorts ports_{state_, recorder_, agenda_, wakes_, frontiers_, dispatch_};
   Stepper stepper_;
   StateLog states_{state_, recorder_, dispatch_};
   Spinners spinners_;

@@ -125,6 +125,7 @@ struct alignas(cache_line_bytes) Member {
   Health health = Health::sound;
   bool quarantined = false;
   bool ended = false;
+  bool vacant = false;         // It is signed off.
   bool open = false;           // It is between the two phases of `open_tag`.
   bool gives_results = false;  // It is a sink, or has a budget.
   FederateId id = 0;

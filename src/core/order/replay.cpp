@@ -196,6 +196,10 @@ void Replay::operator()(const history::Progress& progress) {
   if (Member* member = awake(progress.federate)) member->floor = progress.tag;
 }
 
+void Replay::operator()(const history::Tenure& tenure) {
+  if (awake(tenure.federate) != nullptr) state_.set_tenure(tenure);
+}
+
 void Replay::operator()(const history::Skip& skip) {
   if (Member* member = awake(skip.federate))
     state_.advance_timer(item(member->timers, skip.timer), skip.until);

@@ -36,6 +36,7 @@ class Replay {
   void operator()(const history::MaxwaitChange& change);
   void operator()(const history::EndOfStream& end);
   void operator()(const history::Progress& progress);
+  void operator()(const history::Tenure& tenure);
   void operator()(const history::Skip& skip);
   /// Wakes a dormant federate, or checks the state of one that is awake.
   void operator()(const history::Snapshot& snapshot);

@@ -74,6 +74,8 @@ history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::S
                              .spun = member.spun,
                              .code = state.made_by[federate]};
   if (state.spec.federates[federate].budget != none) snapshot.beat = member.beat;
+  if (const auto found = state.tenures.find(federate); found != state.tenures.end())
+    snapshot.tenure = found->second;
   if (member.open) snapshot.open_tag = member.open_tag;
   for (const Timer& timer : member.timers) snapshot.next_ticks.push_back(timer.next);
   snapshot.actions = actions_of(member);
@@ -133,6 +135,7 @@ void restore(State& state, const history::Snapshot& snapshot) {
     }
     if (member.fan_in) member.fan_in->queued.fell(input, input.queue.next_tag());
   }
+  if (snapshot.tenure) state.set_tenure(*snapshot.tenure);
   take_up(state, snapshot.federate, snapshot.code, SavedState{snapshot.state, snapshot.state_version});
 }
 

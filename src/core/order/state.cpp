@@ -199,6 +199,13 @@ void State::end_stream(Member& member) {
   for (Timer& timer : member.timers) timer.next = forever;
 }
 
+void State::set_tenure(const history::Tenure& tenure) {
+  Member& member = members.at(tenure.federate);
+  member.vacant = !tenure.is_on();
+  member.floor = std::max(member.floor, tenure.floor());
+  tenures[tenure.federate] = tenure;
+}
+
 void State::mark_broken(std::uint32_t federate, Tag tag, const Failure& failure) {
   mark_broken({federate, tag, failure.describe(), failure.occasion});
 }

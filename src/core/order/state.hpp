@@ -106,6 +106,7 @@ class State {
   void set_stop(const history::StopAt& note);
   void add_gap(const history::Gap& gap);
   void end_stream(Member& member);
+  void set_tenure(const history::Tenure& tenure);
   /// Marks its state as lost, for the engine to quarantine.
   void mark_broken(std::uint32_t federate, Tag tag, const Failure& failure);
   void mark_broken(const history::Quarantine& note);
@@ -128,6 +129,7 @@ class State {
   std::vector<history::Gap> gaps;
   /// For each channel from another shard, the last frontier that the log holds.
   std::vector<Tag> logged_frontiers = std::vector<Tag>(spec.all_channels() - spec.own_channels());
+  std::map<std::uint32_t, history::Tenure> tenures;  // Of the federates that have ever had one logged.
   std::map<std::uint32_t, history::Quarantine> quarantined;
   std::map<std::uint32_t, history::Quarantine> broken;
   CodeStore* const codes;

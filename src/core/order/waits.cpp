@@ -112,9 +112,9 @@ bool Waits::is_runnable(std::uint32_t sender, Tag event) {
   if (sender == none || std::exchange(seen_in_[sender], searches_) == searches_) return false;
   const Member& upstream = state_.members[sender];
   if (upstream.type->kind == abi::Kind::ingress) {
-    // A stamped port announces its silence now and then, but can do so at any time.
-    const bool stamped = !state_.spec.federates[sender].ingress.client_tags;
-    if (stamped && upstream.outputs[0].frontier <= event) agenda_[sender] = true;
+    // Such a port announces its silence now and then, but can do so at any time.
+    const bool by_clock = upstream.vacant || !state_.spec.federates[sender].ingress.client_tags;
+    if (by_clock && upstream.outputs[0].frontier <= event) agenda_[sender] = true;
   }
   unexplored_.push_back(sender);
   return agenda_[sender] || wakes_.alarm(sender) <= recorder_.now();

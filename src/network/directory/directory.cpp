@@ -60,9 +60,10 @@ class PortList {
     count_match();
     const FederateSpec& spec = shard.federates[federate];
     const std::vector<abi::PortInfo>& outputs = shard.types[spec.type].outputs;
+    const bool is_ingress = shard.types[spec.type].kind == abi::Kind::ingress;
     bool found = false;
     for (std::size_t port = 0; port < outputs.size(); ++port) {
-      if (output && output->name != outputs[port].name) continue;
+      if (output ? output->name != outputs[port].name : is_ingress && port == presence_output) continue;
       found = true;
       std::vector<std::uint32_t> slots;
       if (output && output->ranges) {
@@ -103,7 +104,7 @@ class PortList {
     const abi::TypeInfo& type = shard.types[spec.type];
     protocol::PortEntry entry{.shard = shard.id, .federate = federate, .channel = channel};
     entry.schema = schema_number(type.name, type.outputs[port]);
-    if (type.kind == abi::Kind::ingress) {
+    if (type.kind == abi::Kind::ingress && port != presence_output) {
       entry.name = spec.name;
       entry.ingress = spec.ingress.client_tags ? protocol::Ingress::client_tags : protocol::Ingress::stamped;
     } else {

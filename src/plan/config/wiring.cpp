@@ -11,6 +11,8 @@
 #include "config/ports.hpp"
 #include "module/conform.hpp"
 #include "module/load.hpp"
+#include "tagwarden/describe.hpp"
+#include "tagwarden/presence.hpp"
 
 namespace tw::config {
 namespace {
@@ -90,8 +92,12 @@ class Wiring {
  private:
   PortEnd resolve(const Value& text, Side side) {
     const PortPattern pattern = PortPattern::parse(as_text(text));
-    const Bank& bank = draft_.bank(pattern.federates.name);
+    Bank& bank = draft_.bank(pattern.federates.name);
     const abi::TypeInfo& type = draft_.type_of(bank);
+    if (bank.ingress && side == Side::output) {
+      if (!pattern.port) return {End::resolve(bank, pattern.federates)};
+      if (pattern.port->name == "presence") add_presence(bank);
+    }
     PortEnd found{End::resolve(bank, pattern.federates),
                   find_port(type, side, pattern.port ? std::optional{pattern.port->name} : std::nullopt)};
     if (!pattern.port || !pattern.port->subscript) return found;
@@ -104,6 +110,27 @@ class Wiring {
   }
 
   static bool is_for_clients(const Bank& bank) { return bank.ingress && !bank.section.has("driver"); }
+
+  void add_presence(Bank& ingress) {
+    std::vector<abi::PortInfo>& outputs = draft_.type_of(ingress).outputs;
+    if (!is_for_clients(ingress)) throw Error("a port with a driver has no presence");
+    if (outputs.size() > presence_output) return;
+    outputs.push_back({"presence", schema_of<Presence>()});
+    ingress.widths.resize(outputs.size());
+    for (FederateDecl& port : std::span{federation_.federates}.subspan(ingress.first, ingress.rows.count))
+      port.output_widths.push_back(1);
+  }
+
+  static bool is_presence(const PortEnd& from) {
+    return from.end.bank->ingress && from.port == presence_output;
+  }
+
+  void match_presence(const PortEnd& from, const PortEnd& to) const {
+    const abi::PortInfo& input = draft_.type_of(*to.end.bank).inputs[to.port];
+    if (input.schema == schema_of<Presence>()) return;
+    throw Error("{}.presence sends Tagwarden's own Presence, but {}.{} takes {}", from.end.bank->name(),
+                to.end.bank->name(), input.name, input.schema.name);
+  }
 
   [[nodiscard]] bool typed(const Bank& ingress) const {
     return !draft_.type_of(ingress).outputs[0].schema.nodes.empty();
@@ -225,7 +252,7 @@ class Wiring {
 
   void expand(const Section& section, const PortEnd& from, const PortEnd& to) {
     if (too_many_) throw AlreadyReported{};
-    match_types(from, to);
+    is_presence(from) ? match_presence(from, to) : match_types(from, to);
     const Bank& sender = *from.end.bank;
     const NamedEnd reader = facts_at(to, Side::input);
     if (!is_for_clients(sender)) match_facts(reader, facts_at(from, Side::output));

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/text.hpp"
+#include "model/complete_readers.hpp"
 
 namespace tw::plan {
 namespace {
@@ -66,6 +67,17 @@ void check_completeness(const Topology& topology, Findings& findings) {
       return fmt::format("{} is complete, but its ancestor {} {}: {}", federate.name, steps.front(),
                          *gap_in(topology, cause), path_text(steps));
     });
+  }
+}
+
+void mark_awaited_presence(Plan& plan) {
+  const std::vector<const FederateSpec*> complete_readers = find_complete_readers(plan);
+  for (ShardSpec& shard : plan.shards) {
+    for (FederateSpec& port : shard.federates) {
+      port.ingress.presence_waits = shard.types[port.type].kind == abi::Kind::ingress &&
+                                    port.outputs.size() > presence_output &&
+                                    complete_readers[port.id] != nullptr;
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "model/plan.hpp"
 #include "plan/findings.hpp"
 #include "plan/topology.hpp"
 
@@ -7,5 +8,8 @@ namespace tw::plan {
 
 /// Refuses each `complete` federate that might miss something: it or an ancestor can time out or skip ticks.
 void check_completeness(const Topology& topology, Findings& findings);
+
+/// Sets `presence_waits` on the ports that have that output and a `complete` descendant.
+void mark_awaited_presence(Plan& plan);
 
 }  // namespace tw::plan

@@ -66,6 +66,7 @@ std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluste
   if (findings.failed()) return std::nullopt;
   wire_shards(topology, loops, ranks, maxwaits, plan);
   spare_hubs(lanes, plan);
+  mark_awaited_presence(plan);
   for (ShardSpec& shard : plan.shards) {
     shard.hop = cluster.hop;
     shard.max_skew = cluster.max_skew;

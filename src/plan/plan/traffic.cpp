@@ -105,8 +105,10 @@ Traffic estimate_traffic(const Topology& topology) {
       bool changed = false;
       const std::vector<OutputTriggers>& outputs = topology.triggers(id);
       for (std::size_t output = 0; output < outputs.size(); ++output) {
-        const double rate =
-            tag_rate(topology, id, input_rates, outputs[output].timers(), outputs[output].inputs());
+        const bool is_presence = topology.type(id).kind == abi::Kind::ingress && output == presence_output;
+        const double rate = is_presence ? least_rate
+                                        : tag_rate(topology, id, input_rates, outputs[output].timers(),
+                                                   outputs[output].inputs());
         const double slots = std::max(1U, federate.output_widths[output]);
         Traffic::Flow& flow = traffic.flows[topology.port(id, output)];
         changed |= flow.tags != rate;

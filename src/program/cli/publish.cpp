@@ -43,6 +43,12 @@ class Receipts {
       remark("this session has saved lines before. Their receipts wait until all of them have come again");
   }
 
+  void print_first_tag(std::uint64_t line, Tag first) {
+    const std::scoped_lock lock(mutex_);
+    fmt::print("{}\n", json_line(nlohmann::ordered_json{{"line", line}, {"first_tag", tag_json(first)}}));
+    std::fflush(stdout);
+  }
+
   std::uint64_t passed_over() {
     const std::scoped_lock lock(mutex_);
     return passed_over_;
@@ -117,6 +123,10 @@ class Publication {
     try {
       while (std::optional<nlohmann::json> line = lines.next()) {
         config::Envelope envelope{.port = options_.port};
+        if (options_.port.empty() && line->contains("sign")) {
+          sign(open_sign_line(*line), lines.line());
+          continue;
+        }
         if (options_.port.empty()) {
           envelope = open_line(std::move(*line));
         } else {
@@ -142,6 +152,19 @@ class Publication {
     }
     receipts_.expect(line);
     sent_ = publisher_->send(port, message);
+  }
+
+  void sign(const SignLine& wanted, std::uint64_t line) {
+    const RawPort& port = port_named(wanted.port);
+    receipts_.expect(line);
+    if (wanted.sign != Sign::on) {
+      sent_ = publisher_->sign_off(port, wanted.sign);
+      return;
+    }
+    try {
+      receipts_.print_first_tag(line, publisher_->sign_on({&port, 1}));
+    } catch (const ReplayIncomplete&) {  // NOLINT(bugprone-empty-catch): its tag was told the first time.
+    }
   }
 
   const RawPort& port_named(const std::string& name) {
@@ -186,6 +209,8 @@ void add_publish(CLI::App& app) {
   {"port": "meter[2]", "tag": "1.5s", "value": 12}    where the client tags
   {"port": "meter[2]", "progress": "2s"}              nothing more comes before this tag
   {"port": "meter[2]", "end": true}                   nothing more comes at all
+  {"port": "meter[2]", "sign": "parked"}              or "left": nothing comes until it signs on
+  {"port": "meter[2]", "sign": "on"}                  prints the first tag that it takes
 
 Example: echo '{"truck": 7}' | tagwarden publish gate --cluster cluster.toml
 

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/error.hpp"
+#include "history/tenure.hpp"
 
 namespace tw::cli {
 
@@ -64,6 +65,15 @@ config::Envelope open_line(json line) {
     throw Error(R"(expected {{"port": ..., "value": ...}}, since the command line names no port)");
   }
   return config::open_envelope(std::move(line));
+}
+
+SignLine open_sign_line(const json& line) {
+  if (line.size() != 2 || !line.contains("port") || !line["port"].is_string())
+    throw Error(R"(a line with a "sign" names its "port", and has nothing else)");
+  for (const Sign sign : {Sign::on, Sign::parked, Sign::left}) {
+    if (line["sign"] == std::string{history::name_of(sign)}) return {line["port"].get<std::string>(), sign};
+  }
+  throw Error(R"(field "sign": expected "on", "parked" or "left")");
 }
 
 }  // namespace tw::cli

@@ -12,6 +12,7 @@
 
 #include "config/json_input.hpp"
 #include "storage/descriptor.hpp"
+#include "tagwarden/presence.hpp"
 
 namespace tw::cli {
 
@@ -49,5 +50,13 @@ class JsonLines {
 
 /// For a line that must name its own port.
 config::Envelope open_line(nlohmann::json line);
+
+struct SignLine {
+  std::string port;
+  Sign sign = Sign::on;
+};
+
+/// For a line that has a "sign".
+SignLine open_sign_line(const nlohmann::json& line);
 
 }  // namespace tw::cli

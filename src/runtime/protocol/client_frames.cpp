@@ -7,6 +7,7 @@ namespace tw::protocol {
 std::uint64_t hash_of(const ItemView& item, std::optional<std::uint64_t> position) {
   Bytes tags = to_bytes(item.tag);
   encode(tags, item.progress);
+  if (item.sign) encode(tags, *item.sign);
   if (position) encode(tags, *position);
   std::uint64_t hash = XXH3_64bits(tags.data(), tags.size());
   if (item.payload) hash = XXH3_64bits_withSeed(item.payload->data(), item.payload->size(), hash);

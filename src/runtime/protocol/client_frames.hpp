@@ -28,6 +28,7 @@ struct ItemView {
   std::optional<Tag> progress;
   std::optional<Mark> mark;
   std::optional<Relayed> relayed;
+  std::optional<Sign> sign;
 };
 
 inline void put_item(Bytes& out, const ItemView& item) {
@@ -40,6 +41,7 @@ inline void put_item(Bytes& out, const ItemView& item) {
   if (item.relayed) mark = *item.relayed;
   if (item.mark) mark = *item.mark;
   encode(out, mark);
+  encode(out, item.sign);
 }
 
 /// Throws DecodeError.
@@ -55,6 +57,7 @@ inline ItemView take_item(ByteView& in) {
   decode(in, mark);
   if (const auto* replayed = std::get_if<Mark>(&mark)) item.mark = *replayed;
   if (const auto* relayed = std::get_if<Relayed>(&mark)) item.relayed = *relayed;
+  decode(in, item.sign);
   return item;
 }
 

@@ -66,7 +66,7 @@ struct Relayed {
 struct Unmarked {};
 using ItemMark = std::variant<Unmarked, Mark, Relayed>;
 
-/// One with no payload and no progress keeps the place of a refused item, and has a tag if that was a
+/// One with no payload, progress or sign keeps the place of a refused item, and has a tag if that was a
 /// message.
 struct PublishItem {
   std::uint32_t federate = 0;  // An ingress port.
@@ -74,6 +74,7 @@ struct PublishItem {
   std::optional<Tag> tag;       // The payload's, if the client tags.
   std::optional<Tag> progress;  // Nothing more comes before this tag. Tag::never() ends the stream.
   ItemMark mark;
+  std::optional<Sign> sign;  // Such an item has nothing else.
 };
 
 /// Items are numbered from 1 within the session. One that is already saved is passed over.
@@ -153,9 +154,14 @@ struct GetProgress {
   std::vector<history::BrokerQueue> queues;  // If there are any, that commit saves them with the session.
 };
 
+/// Signs ingress ports off in their clients' stead. The answer is Tenures, for each that has not ended.
+struct ForceOff {
+  std::vector<std::uint32_t> federates;
+};
+
 using Request =
     std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt, Release,
-                 GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards>;
+                 GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards, ForceOff>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {
@@ -227,6 +233,15 @@ struct Wait {
   Tag tag;
   std::string source;
   bool ever_heard = false;
+};
+
+struct NamedTenure {
+  std::string name;  // The federate's.
+  history::Tenure tenure;
+};
+
+struct Tenures {
+  std::vector<NamedTenure> tenures;
 };
 
 /// The clock of a copy's host.
@@ -343,6 +358,8 @@ struct ShardStatus {
   std::uint64_t tardy = 0;
   std::uint64_t overruns = 0;
   std::vector<EarlierLead> earlier_leads;  // Of the messages that its log still has.
+  std::uint32_t ports_signed_off = 0;
+  std::vector<NamedTenure> signed_off;  // Some of those: the forced ones first, and then the latest.
 };
 
 struct Explanation {
@@ -357,7 +374,8 @@ struct PortProgress {
   std::vector<std::uint32_t> known_ids;           // And how many ids it keeps.
 };
 
-using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,
-                           Acknowledged, ShardStatus, PortProgress, Explanation, Epoch, ShardsListed>;
+using Reply =
+    std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages, Acknowledged,
+                 ShardStatus, PortProgress, Explanation, Epoch, ShardsListed, Tenures>;
 
 }  // namespace tw::protocol

@@ -50,6 +50,7 @@ struct FederateStatus {
   Feed feed = Feed::federate;
   Duration progress_every{};  // Of a stamped port.
   bool ended = false;
+  std::optional<history::Tenure> signed_off;
   std::optional<history::Quarantine> quarantine;
   Duration maxwait{};
   Duration lag{};  // A rehearsed fault.

@@ -1,6 +1,7 @@
 #include "audit/listing.hpp"
 
 #include "base/json.hpp"
+#include "history/tenure_text.hpp"
 #include "module/json.hpp"
 #include "skew/text.hpp"
 
@@ -30,7 +31,7 @@ const std::set<std::string>& record_kinds() {
   static const std::set<std::string> kinds{"step",    "message", "effect", "timeout", "tardy",
                                            "overrun", "maxwait", "end",    "skip",    "quarantine",
                                            "release", "leader",  "stop",   "gap",     "shift",
-                                           "stall",   "lease",   "code",   "holding"};
+                                           "stall",   "lease",   "code",   "holding", "tenure"};
   return kinds;
 }
 
@@ -174,6 +175,8 @@ void Listing::on(const history::MaxwaitChange& change) {
 }
 
 void Listing::on(const history::EndOfStream& end) { list("end", end.federate, Json::object()); }
+
+void Listing::on(const history::Tenure& tenure) { list("tenure", tenure.federate, history::to_json(tenure)); }
 
 void Listing::on(const history::Skip& skip) {
   const std::vector<abi::TimerInfo>& timers = wiring_.type(skip.federate).timers;

@@ -49,6 +49,7 @@ class Listing {
   void on(const history::Holding& holding);
   void on(const history::MaxwaitChange& change);
   void on(const history::EndOfStream& end);
+  void on(const history::Tenure& tenure);
   void on(const history::Skip& skip);
   void on(const history::Quarantine& quarantine);
   void on(const history::Release& release);

@@ -132,6 +132,8 @@ void ShardCheck::on(const history::Emit& emit) {
   settle();
   content_.on(emit);
   undecided_ = {&scene_.wiring.route(emit.channel), emit.tag, fingerprint(emit.payload), scene_.clock};
+  if (const std::uint32_t writer = undecided_.route->writer; state_known_[writer] != 0)
+    tenure_.on(emit, writer);
   for (const LinkSlot& slot : undecided_.route->links) {
     auto& [link, shipment] = outbound_[slot.link];
     Bundle& bundle = link->is_overtakable(slot.position) ? shipment.overtakable : shipment.in_order;
@@ -186,6 +188,11 @@ void ShardCheck::on(const history::EndOfStream& end) {
   content_.on(end);
 }
 
+void ShardCheck::on(const history::Tenure& tenure) {
+  settle();
+  if (judged(tenure.federate)) tenure_.on(tenure);
+}
+
 void ShardCheck::on(const history::Skip& skip) {
   if (judged(skip.federate)) order_.on(skip);
 }
@@ -233,6 +240,7 @@ void ShardCheck::on(const history::Snapshot& snapshot) {
   delivery_.restore(snapshot);
   hold_.restore(snapshot);
   tardy_.restore(snapshot);
+  tenure_.restore(snapshot);
   state_known_[snapshot.federate] = 1;
 }
 
@@ -241,6 +249,7 @@ void ShardCheck::on(const history::Checkpoint& checkpoint) {
   if (checkpoint.inbound.size() != inbound_.size())
     throw DecodeError("a checkpoint has the wrong number of links");
   order_.restore(checkpoint);
+  tenure_.restore(checkpoint);
   for (Arrivals& in : inbound_) in.set_lacking({});
   for (const history::Overtaken& overtaken : checkpoint.overtaken) on(overtaken);
   for (std::uint32_t link = 0; link < inbound_.size(); ++link) {

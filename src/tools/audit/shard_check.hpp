@@ -10,6 +10,7 @@
 #include "audit/link_check.hpp"
 #include "audit/order_check.hpp"
 #include "audit/tardy_check.hpp"
+#include "audit/tenure_check.hpp"
 #include "storage/log.hpp"
 
 namespace tw::audit {
@@ -60,6 +61,8 @@ class ShardCheck {
   void on(const history::Resume& resume) { hold_.on(resume); }
   void on(const history::MaxwaitChange& change);
   void on(const history::EndOfStream& end);
+  void on(const history::Ceiling& ceiling) { tenure_.on(ceiling); }
+  void on(const history::Tenure& tenure);
   void on(const history::Skip& skip);
   void on(const history::StopAt& stop);
   void on(const history::Gap& gap);
@@ -82,6 +85,7 @@ class ShardCheck {
   HoldCheck hold_{scene_};
   TardyCheck tardy_{scene_};
   ContentCheck content_{scene_};
+  TenureCheck tenure_{scene_};
   std::vector<Arrivals> inbound_;
   std::vector<Outbound> outbound_;
   std::vector<bool> never_times_out_;

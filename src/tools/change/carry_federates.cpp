@@ -105,6 +105,8 @@ class Survivor {
  private:
   void carry_port() {
     heir_.ended = saved_.ended;
+    heir_.tenure = saved_.tenure;
+    if (heir_.tenure) heir_.tenure->federate = heir_.federate;
     // A client that is behind the stop may still catch up.
     heir_.floor =
         old_spec_.ingress.client_tags ? saved_.floor : std::max(heir_.floor, Tag{old_shard_.tables.ceiling});

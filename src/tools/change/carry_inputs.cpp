@@ -12,36 +12,41 @@ Tag sent_at(Tag due, Delay delay) {
   return {due.time - delay.after, due.microstep};
 }
 
-/// What clients have saved for tags past the stop, by ingress port. Only they can send that far ahead.
-using Ahead = std::map<FederateId, std::map<Tag, Bytes>>;
+/// What clients have saved for tags past the stop, by ingress port and output. Only they can send that far
+/// ahead.
+using Ahead = std::map<std::pair<FederateId, std::uint32_t>, std::map<Tag, Bytes>>;
 
 Ahead find_messages_ahead(const Crossing& crossing) {
   const Atlas& before = crossing.before;
   Ahead ahead;
-  const auto note = [&](FederateId sender, const Queue& queue, Delay delay) {
+  const auto note = [&](FederateId sender, std::uint32_t output, const Queue& queue, Delay delay) {
     if (before.type(sender).kind != abi::Kind::ingress) return;
     for (const history::QueuedMessage& message : queue) {
       if (const Tag sent = sent_at(message.tag, delay); sent > crossing.still.stop)
-        ahead[sender].try_emplace(sent, message.payload);
+        ahead[{sender, output}].try_emplace(sent, message.payload);
     }
   };
   for (FederateId id = 0; id < before.size(); ++id) {
-    for (const history::InputSnapshot& input : crossing.still.snapshot(before, id).inputs)
-      note(before.sources(id)[input.input].sender, input.queue, before.sources(id)[input.input].delay);
+    for (const history::InputSnapshot& input : crossing.still.snapshot(before, id).inputs) {
+      const audit::Source& source = before.sources(id)[input.input];
+      note(source.sender, source.output, input.queue, source.delay);
+    }
   }
   for (const ShardSpec& shard : before.plan().shards) {
-    for (std::size_t each = 0; each < shard.subscribers.size(); ++each)
-      note(before.outlet(shard.id, shard.subscribers[each].channel).federate,
-           crossing.still.shards[shard.id].unacknowledged[each], {});
+    for (std::size_t each = 0; each < shard.subscribers.size(); ++each) {
+      const auto outlet = before.outlet(shard.id, shard.subscribers[each].channel);
+      note(outlet.federate, outlet.output, crossing.still.shards[shard.id].unacknowledged[each], {});
+    }
   }
   return ahead;
 }
 
 void fill_new_input(const Crossing& crossing, const Ahead& ahead, FederateId is, std::uint32_t input) {
   const audit::Source& source = crossing.after.sources(is)[input];
-  const auto found = ahead.find(crossing.lineage.predecessor(source.sender));
+  const FederateId port = crossing.lineage.predecessor(source.sender);
+  const auto found = ahead.find({port, source.output});
   if (found == ahead.end() || crossing.after.type(source.sender).kind != abi::Kind::ingress ||
-      !crossing.reads_alike(found->first, crossing.before.type(found->first).outputs[0], is,
+      !crossing.reads_alike(port, crossing.before.type(port).outputs[source.output], is,
                             crossing.after.input_port(is, input)))
     return;
   Queue& queue = queue_of(crossing.heir(is), input);

@@ -147,7 +147,8 @@ void find_unfinished(const Atlas& atlas, Standstill& still) {
   std::vector<FederateId> silent;
   for (FederateId id = 0; id < atlas.size(); ++id) {
     const history::Snapshot& port = still.snapshot(atlas, id);
-    if (atlas.federate(id).ingress.client_tags && !port.ended && port.floor <= still.stop)
+    if (atlas.federate(id).ingress.client_tags && !port.ended && !port.is_signed_off() &&
+        port.floor <= still.stop)
       silent.push_back(id);
   }
   for (const SavedShard& shard : still.shards) {

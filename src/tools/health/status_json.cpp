@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/json.hpp"
+#include "history/tenure_text.hpp"
 
 namespace tw::health {
 namespace {
@@ -145,6 +146,10 @@ class StatusJson {
                                  {"source", wait.source},
                                  {"ever_heard", wait.ever_heard}});
     }
+    report["ports_signed_off"] = status.ports_signed_off;
+    report["signed_off"] = Json::array();
+    for (const auto& [name, tenure] : status.signed_off)
+      report["signed_off"].emplace_back(Json{{"port", name}}).update(history::to_json(tenure));
     for (const history::Quarantine& quarantine : status.quarantined) {
       report["quarantined"].push_back({{"federate", federate_name_(id, quarantine.federate)},
                                        {"tag", tag_json(quarantine.tag)},

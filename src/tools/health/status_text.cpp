@@ -6,6 +6,7 @@
 
 #include "base/text.hpp"
 #include "client/stop_tally.hpp"
+#include "history/tenure_text.hpp"
 #include "operate/text.hpp"
 
 namespace tw::health {
@@ -111,7 +112,7 @@ class Report {
                        count_of(survey_.nodes.size(), "node"), leaders_,
                        count_of(survey_.shards.size(), "shard"), count_of(federates_, "federate")) +
            troubles_text(verdict_, most) + budgets_text(verdict_, most) + nodes_.text(most) +
-           shards_.text(most) + waits_.text(most / 2);
+           shards_.text(most) + waits_.text(most / 2) + signed_off_text(most / 2);
   }
 
  private:
@@ -157,6 +158,16 @@ class Report {
                   std::to_string(status.tardy), rough_size(status.stored_bytes), backlog_text(status)});
     shards_.add(cells, status.lag + (troubled_.contains(id) ? 24h : 0h));
     add_holds(id, status);
+    ports_signed_off_ += status.ports_signed_off;
+    signed_off_.insert(signed_off_.end(), status.signed_off.begin(), status.signed_off.end());
+  }
+
+  [[nodiscard]] std::string signed_off_text(std::size_t most) const {
+    Table table{{fmt::format("SIGNED OFF: {}", count_of(ports_signed_off_, "port"))}};
+    for (const auto& [name, tenure] : signed_off_)
+      table.add({name + ' ' + history::describe(tenure)},
+                tenure.sign == Sign::forced ? forever : tenure.last.time);
+    return table.text(most);
   }
 
   void add_holds(ShardId id, const protocol::ShardStatus& status) {
@@ -174,6 +185,8 @@ class Report {
   std::vector<std::size_t> led_;  // By node.
   std::size_t leaders_ = 0;
   std::size_t federates_ = 0;
+  std::size_t ports_signed_off_ = 0;
+  std::vector<protocol::NamedTenure> signed_off_;
   Table nodes_{{"NODE", "ADDRESS", "STATE", "UP FOR", "LEADS", "CLOCK", "SAFE TO RESTART"}};
   Table shards_{
       {"SHARD", "KIND", "FEDERATES", "COPIES", "LEADER", "LAG", "TIMEOUTS", "TARDY", "LOG", "BACKLOG"}};

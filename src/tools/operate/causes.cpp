@@ -69,8 +69,10 @@ Cause silent_client(const Sighting& seen) {
                           : fmt::format("has declared progress only to {}, which is {} behind the clock",
                                         to_text(port.floor), rough(seen.shard.now - port.floor.time));
   return {"silent_client", fmt::format("the client of {} {}", port.name, state),
-          "Start or mend that client. It tags its own messages, so it must declare progress even when it has "
-          "nothing to send, or end the stream."};
+          fmt::format("Start or mend that client. It tags its own messages, so it must declare progress even "
+                      "when it has nothing to send, or sign off. If it cannot come back, run `tagwarden "
+                      "force-off '{}'`; what it has not saved is then left out.",
+                      port.name)};
 }
 
 }  // namespace
@@ -178,7 +180,7 @@ std::optional<Cause> why_held(const Sighting& seen, Time horizon) {
   const bool waits_before_stop = federate.holds_event && federate.event <= shard.stop;
   const bool starves_before_stop = !federate.awaited.empty() && federate.awaited.front().heard <= shard.stop;
   const bool silent_before_stop =
-      federate.feed == protocol::Feed::client_port && federate.floor <= shard.stop;
+      federate.feed == protocol::Feed::client_port && !federate.signed_off && federate.floor <= shard.stop;
   const bool stopped = shard.stop && shard.stop->time < shard.now && !waits_before_stop &&
                        !starves_before_stop && !silent_before_stop;
   const bool could_run = federate.holds_event && federate.awaited.empty();
@@ -194,6 +196,7 @@ std::optional<Cause> why_held(const Sighting& seen, Time horizon) {
         "A stop is under way. If nobody sees it through, the shard goes on by itself within seconds."};
   }
   if (is_stuck_at_commits(shard)) return cannot_commit(seen);
+  if (federate.signed_off) return std::nullopt;
   const bool port = federate.feed != protocol::Feed::federate;
   if (port ? federate.floor.time >= horizon : !federate.holds_event && federate.awaited.empty())
     return std::nullopt;

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/text.hpp"
+#include "history/tenure_text.hpp"
 #include "operate/text.hpp"
 
 namespace tw::operate {
@@ -95,6 +96,11 @@ class Inquiry {
   std::optional<Cause> examine(const Sighting& seen, std::string& state) {
     const protocol::FederateStatus& federate = seen.federate;
     if (auto cause = why_held(seen, seen.shard.now - options_.longer_than)) return end_at(seen, *cause);
+    if (federate.signed_off && !federate.ended) {
+      state = "signed_off";
+      add(seen, {}, history::describe(*federate.signed_off) + ", so nobody waits for it");
+      return std::nullopt;
+    }
     const bool times_out =
         !federate.timed_out.empty() && is_recent(seen, federate.timed_out.front().timed_out_at);
     if (times_out && !federate.holds_event) {

@@ -51,6 +51,23 @@ struct Clerk : tw::Federate {
   }
 };
 
+/// Closes the books at each tick.
+struct Office : tw::Federate {
+  tw::WideInput<Charge> charges{this, "charges"};
+  tw::WideInput<tw::Presence> presence{this, "presence"};
+  tw::Timer close{this, "close", {.period = 20ms}};
+  tw::Output<Statement> statement{this, "statement"};
+
+  void declare(tw::Reactions<Statement>& react) const {
+    react.on(charges).run([](Statement& state, const tw::Event<Charge>& got) { state.total += got->amount; });
+    react.on(presence).run([](Statement& state, const tw::Event<tw::Presence>& got) {
+      state.signs += "olpf"[static_cast<int>(got->sign)] + std::to_string(got.slot) + ' ';
+    });
+    react.on(close).writes(statement).run(
+        [](const Statement& state, tw::Writer<Statement> out) { out.set(state); });
+  }
+};
+
 /// Charges 1, 2, 3... and goes on from where earlier runs got to.
 struct Till : tw::Driver<Charge> {
   struct Params {
@@ -105,4 +122,4 @@ struct Valve : tw::Sink {
   void fail_safe() { say("fail-safe"); }
 };
 
-TAGWARDEN_MODULE(Ledger, Clerk, Till, SlippedMeter, Burster, Valve)
+TAGWARDEN_MODULE(Ledger, Clerk, Office, Till, SlippedMeter, Burster, Valve)

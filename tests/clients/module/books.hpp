@@ -13,3 +13,8 @@ struct Balance {
   std::int64_t amount = 0;
   std::int64_t total = 0;
 };
+
+struct Statement {
+  std::int64_t total = 0;
+  std::string signs;  // "p1 o1 ": slot 1 has parked, and signed on again.
+};

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
 
+#include "shard/serve/signing.hpp"
+
 namespace tw::shard {
 namespace {
 
@@ -90,6 +92,7 @@ class Explainer {
                                     .event = member_.next_event()};
     if (member_.type->kind == abi::Kind::ingress)
       status.feed = spec.ingress.client_tags ? protocol::Feed::client_port : protocol::Feed::stamped_port;
+    if (member_.vacant) status.signed_off = parts_.state.tenures.at(federate_);
     if (const auto found = parts_.state.quarantined.find(federate_); found != parts_.state.quarantined.end())
       status.quarantine = found->second;
     if (const auto* last = parts_.engine.mishaps().last_overrun(federate_)) {
@@ -168,8 +171,8 @@ bool take_census(const LeaderParts& parts, protocol::ShardStatus& status) {
     if (state.stop) {
       const Tag floor = std::min(member.floor, state.stop->next());
       boost::hash_combine(status.activity, std::tuple{floor.time.count(), floor.microstep, member.open});
-      status.awaits_client |=
-          parts.spec.federates[federate].ingress.client_tags && !member.ended && floor <= *state.stop;
+      status.awaits_client |= parts.spec.federates[federate].ingress.client_tags && !member.ended &&
+                              !member.vacant && floor <= *state.stop;
     }
     const Tag event = member.next_event();
     if (event.time > status.now || (state.stop && event > *state.stop)) continue;
@@ -195,6 +198,7 @@ bool take_census(const LeaderParts& parts, protocol::ShardStatus& status) {
                             ever_heard(state.channels[channel])});
   }
   for (const auto& [federate, note] : state.quarantined) status.quarantined.push_back(note);
+  list_signed_off(state, status);
   return only_waits;
 }
 

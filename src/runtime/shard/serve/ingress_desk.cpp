@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "module/conform.hpp"
+#include "shard/serve/signing.hpp"
 
 namespace tw::shard {
 namespace {
@@ -202,8 +203,10 @@ std::optional<std::string> IngressDesk::fault_in_port(std::uint32_t federate,
 std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
                                                  const protocol::Permit& permit) const {
   // It keeps the place of a refused item, which may have been refused for the permit.
-  if (!item.payload && !item.progress) return std::nullopt;
+  if (!item.payload && !item.progress && !item.sign) return std::nullopt;
   if (auto fault = fault_in_port(item.federate, permit)) return fault;
+  if (item.sign || parts_.state.members[item.federate].vacant) [[unlikely]]
+    return fault_in_signing(parts_.state, item);
   const FederateSpec& port = parts_.spec.federates[item.federate];
   const auto& [schema, plain_size, client_tags, max_ahead, dicts] = ports_[item.federate];
   const bool promises = item.progress && *item.progress != Tag::never() && *item.progress != Tag{};
@@ -290,6 +293,7 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
     } else {
       if (item.payload) take_in(item, saved, ids);
       if (item.progress) engine_.promise(item.federate, *item.progress);
+      if (item.sign) engine_.sign(item.federate, *item.sign, permit.holder);
       saved.through = number;
       if (!counts_ports || item.federate >= ports_.size() || ports_[item.federate].schema == nullptr)
         continue;
@@ -335,6 +339,23 @@ void IngressDesk::tell_progress(ClientId client, const protocol::GetProgress& re
   // Only a commit shows that this leader has not been deposed.
   record(more);
   parts_.reply_after_commit(client, std::move(answer));
+}
+
+void IngressDesk::force_off(ClientId client, const protocol::ForceOff& request,
+                            const protocol::Permit& permit) {
+  for (const std::uint32_t federate : request.federates) {
+    if (auto fault = fault_in_port(federate, protocol::Permit::unlimited()))
+      return parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(*fault)});
+  }
+  protocol::Tenures answer;
+  for (const std::uint32_t federate : std::set(request.federates.begin(), request.federates.end())) {
+    if (parts_.state.members[federate].ended) continue;
+    engine_.sign(federate, tw::Sign::forced, permit.holder);
+    answer.tenures.push_back({parts_.spec.federates[federate].name, parts_.state.tenures.at(federate)});
+  }
+  // A deposed leader could take a port for signed off that has signed on since.
+  parts_.after_fresh_commit(
+      [&network = parts_.network, client, answer = std::move(answer)] { reply(network, client, answer); });
 }
 
 void IngressDesk::turn_away(ClientId client, std::string reason) {

@@ -24,6 +24,7 @@ class IngressDesk {
   void publish(ClientId client, const protocol::Publish& request, const protocol::Permit& permit,
                const std::optional<std::string>& no_room);
   void tell_progress(ClientId client, const protocol::GetProgress& request, const protocol::Permit& permit);
+  void force_off(ClientId client, const protocol::ForceOff& request, const protocol::Permit& permit);
   /// Refuses, for the time being, all that the client has sent and is not saved.
   void turn_away(ClientId client, std::string reason);
   /// As the client said at its opening, of the ports that it may use.

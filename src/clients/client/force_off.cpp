@@ -1,0 +1,44 @@
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "client/canvass.hpp"
+#include "client/operator.hpp"
+
+namespace tw::client {
+
+protocol::Tenures Operator::force_off(ShardId shard, const protocol::ForceOff& order) {
+  constexpr Duration between_tries = std::chrono::milliseconds{100};
+  const Duration timeout = hub_->options().timeout;
+  for (const Instant since = steady_now(); steady_now() - since <= timeout;
+       std::this_thread::sleep_for(between_tries)) {
+    std::vector<Errand> errands;
+    const Survey state = outline();
+    for (const CopyState& copy : state.shards.at(shard).copies)
+      errands.push_back(make_errand(copy.node, protocol::ShardPurpose{shard}, protocol::Request{order}));
+    canvass(*hub_, errands, timeout);
+    for (const Errand& errand : errands) {
+      if (!errand.answer) continue;
+      auto reply = from_bytes<protocol::Reply>(*errand.answer);
+      if (auto* tenures = std::get_if<protocol::Tenures>(&reply)) return std::move(*tenures);
+      const auto* refused = std::get_if<protocol::Refused>(&reply);
+      if (refused != nullptr && !refused->temporary) throw ClientError(refused->reason);
+    }
+  }
+  throw Unavailable(fmt::format("shard {} did not confirm the sign-off. It is safe to ask again", shard));
+}
+
+std::vector<protocol::NamedTenure> Operator::force_off(const std::vector<std::string>& patterns) {
+  std::map<ShardId, protocol::ForceOff> orders;
+  for (const protocol::PortEntry& port : hub_->find_ports(protocol::FindPorts{patterns}, nullptr, {}).ports) {
+    if (port.ingress == protocol::Ingress::no) throw ClientError(port.name + " is not an ingress port");
+    orders[port.shard].federates.push_back(port.federate);
+  }
+  std::vector<protocol::NamedTenure> all;
+  for (const auto& [shard, order] : orders) {
+    for (protocol::NamedTenure& each : force_off(shard, order).tenures) all.push_back(std::move(each));
+  }
+  return all;
+}
+
+}  // namespace tw::client

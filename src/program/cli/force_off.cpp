@@ -1,0 +1,43 @@
+#include "base/error.hpp"
+#include "cli/connect.hpp"
+#include "client/operator.hpp"
+#include "history/tenure_text.hpp"
+
+namespace tw::cli {
+namespace {
+
+struct ForceOffOptions {
+  ConnectOptions connect;
+  std::vector<std::string> ports;
+  bool json = false;
+};
+
+void force_off(const ForceOffOptions& options) {
+  const std::vector<protocol::NamedTenure> all = options.connect.as_operator().force_off(options.ports);
+  if (all.empty()) throw Error("there is nothing to force off: those streams have ended");
+  for (const auto& [name, tenure] : all) {
+    nlohmann::ordered_json line{{"port", name}};
+    line.update(history::to_json(tenure));
+    fmt::print("{}\n", options.json ? json_line(line) : name + ' ' + history::describe(tenure));
+  }
+}
+
+}  // namespace
+
+void add_force_off(CLI::App& app) {
+  const auto options = std::make_shared<ForceOffOptions>();
+  CLI::App& command =
+      *app.add_subcommand("force-off", "Sign off the ports of a client that cannot do so itself");
+  command.add_option("ports", options->ports, "Ingress ports, such as 'moves[AGV-101]'")->required();
+  command.add_flag("--json", options->json, "Print a line of JSON for each port");
+  options->connect.add_to(command, "5s", "How long to wait for each shard");
+  command.footer(
+      "Federates that wait for those ports go on, without what the client has not saved. The record names "
+      "you.\n\n"
+      "Example: tagwarden force-off 'moves[AGV-101]' --cluster cluster.toml\n\n"
+      "Exit codes: 0 they are signed off; 1 they are not ingress ports, or have ended; 2 a shard is "
+      "unavailable.");
+  set_client_callback(command, [options] { force_off(*options); });
+}
+
+}  // namespace tw::cli
