@@ -82,7 +82,7 @@ TEST_F(Signing, BillingGoesOnWhileCarriersAreParkedAndAcrossTheLossOfEachNode) {
   EXPECT_EQ(signed_off().size(), 2U);
   Program& stop = command({"stop", "--json"});
   ASSERT_EQ(stop.exit_code(), 0);
-  EXPECT_EQ(json::parse(stop.out()).at("complete"), true);
+  EXPECT_EQ(json::parse(stop.out()).at("obstacles"), json::array());
   for (Program* node : nodes_) node->exit_code();
   EXPECT_EQ(start({"verify", "data"}).exit_code(), 0);
   EXPECT_EQ(start({"replay", "data"}).exit_code(), 0);

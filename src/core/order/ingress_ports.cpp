@@ -67,7 +67,8 @@ void IngressPorts::visit(std::uint32_t port) {
   if (!ingress.client_tags && !member.ended && !member.vacant) {
     member.floor = std::max(member.floor, Tag{now + 1ns});
     if (member.floor > Tag{state_.ceiling}) {
-      state_.ceiling = member.floor.time + ceiling_lead;
+      // A sign-on or a takeover puts the floor at the ceiling, and must not add a lead each time.
+      state_.ceiling = std::max(now + 1ns + ceiling_lead, member.floor.time + 1us);
       recorder_.timed().note(history::Ceiling{state_.ceiling});
     }
     // On a grid, so that a timer on the same grid finds the port known as soon as it is due.
