@@ -84,9 +84,9 @@ TEST_F(Signing, BillingGoesOnWhileCarriersAreParkedAndAcrossTheLossOfEachNode) {
   ASSERT_EQ(stop.exit_code(), 0);
   EXPECT_EQ(json::parse(stop.out()).at("obstacles"), json::array());
   for (Program* node : nodes_) node->exit_code();
-  EXPECT_EQ(start({"verify", "data"}).exit_code(), 0);
-  EXPECT_EQ(start({"replay", "data"}).exit_code(), 0);
-  Program& history = start({"history", "data", "--kind=tenure"});
+  EXPECT_EQ(start({"verify", "tagwarden-data"}).exit_code(), 0);
+  EXPECT_EQ(start({"replay", "tagwarden-data"}).exit_code(), 0);
+  Program& history = start({"history", "tagwarden-data", "--kind=tenure"});
   ASSERT_EQ(history.exit_code(), 0) << history.err();
   EXPECT_EQ(json_lines(history.out()).size(), 8U);
 }
