@@ -2,7 +2,7 @@
 
 The planner has to cut 20,000 to 200,000 federates over 1 to 1,000 nodes. On small nodes packets run out before cores do,
 so the number of peers matters as much as the load. Unless a run is named, figures are estimates from `tagwarden plan --json` on the port with
-seed 1, not from runs.
+seed 1, not from runs. They are from before the planner joined [budgets' paths](short-paths.md) into bundles.
 
 ## `apart` and `pin`, which METIS does not have
 

@@ -1,9 +1,12 @@
 #include "plan/placement.hpp"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
 
+#include "plan/bundles.hpp"
 #include "plan/burdens.hpp"
+#include "plan/merger.hpp"
 #include "plan/pieces.hpp"
 #include "plan/separation.hpp"
 
@@ -125,6 +128,47 @@ std::vector<WorkerAddress> assign_workers(const Units& units, std::span<const No
   return addresses;
 }
 
+/// Adds the few stakes that are left between bundles to the ties, so that they weigh as much as all the
+/// traffic.
+void weigh_stakes_in(Units& units) {
+  const auto sum = [](std::span<const Tie> ties) {
+    return std::accumulate(ties.begin(), ties.end(), 0.0,
+                           [](double all, Tie tie) { return all + tie.weight; });
+  };
+  if (units.stakes.empty()) return;
+  const double scale = std::max(1.0, sum(units.ties)) / sum(units.stakes);
+  for (const Tie& stake : units.stakes) units.ties.push_back({stake.a, stake.b, scale * stake.weight});
+}
+
+/// By UnitId. A bundle steps aside as a whole for `apart`, and comes to pieces only where that is not enough.
+std::vector<NodeId> separate_bundles(const Federation& federation, const Units& units, const Units& bundles,
+                                     std::vector<NodeId> node_of_bundle, std::uint32_t nodes,
+                                     Findings& findings) {
+  const auto nodes_of_units = [&] {
+    std::vector<NodeId> node_of = bundles.of;
+    for (NodeId& node : node_of) node = node_of_bundle[node];
+    return node_of;
+  };
+  const std::vector<double> of_units = local_attachment(units, nodes_of_units());
+  std::vector<double> of_bundles(bundles.all.size());
+  for (UnitId unit = 0; unit < units.all.size(); ++unit) of_bundles[bundles.of[unit]] += of_units[unit];
+  separate(bundles, federation.apart.size(), of_bundles, nodes, node_of_bundle);
+
+  std::vector<NodeId> node_of = nodes_of_units();
+  report(federation, units, separate(units, federation.apart.size(), of_units, nodes, node_of), findings);
+  return node_of;
+}
+
+/// What each node has of each bundle. The result's `of` is by UnitId.
+Units regroup(const Units& units, std::span<const UnitId> bundle_of, std::span<const NodeId> node_of) {
+  Merger merger{units.all};
+  boost::unordered_flat_map<Pair, std::vector<UnitId>> members;
+  for (UnitId unit = 0; unit < units.all.size(); ++unit)
+    members[{bundle_of[unit], node_of[unit]}].push_back(unit);
+  for (const auto& [key, parts] : members) merger.commit(merger.consider(parts));
+  return merger.finish(units);
+}
+
 }  // namespace
 
 std::vector<WorkerAddress> place(const Federation& federation, const Units& units, const Cluster& cluster,
@@ -133,16 +177,27 @@ std::vector<WorkerAddress> place(const Federation& federation, const Units& unit
   const std::vector<double> loads = units.loads();
   const double share = std::accumulate(loads.begin(), loads.end(), 0.0) / nodes;
   const double most_load = std::max(roomy_load, most_imbalance * share);
-  std::vector<NodeId> node_of =
-      nodes <= few_nodes ? cut(units, nodes, nodes) : place_by_packets(units, nodes, share, most_load);
+  Units bundles = form_bundles(units, cluster);
+  weigh_stakes_in(bundles);
+  const std::vector<NodeId> node_of_unit = separate_bundles(
+      federation, units, bundles,
+      nodes <= few_nodes ? cut(bundles, nodes, nodes) : place_by_packets(bundles, nodes, share, most_load),
+      nodes, findings);
 
-  separate(federation, units, local_attachment(units, node_of), nodes, node_of, findings);
+  bundles = regroup(units, bundles.of, node_of_unit);
+  weigh_stakes_in(bundles);
+  std::vector<NodeId> node_of(bundles.all.size());
+  for (UnitId unit = 0; unit < units.all.size(); ++unit) node_of[bundles.of[unit]] = node_of_unit[unit];
   if (has_idle_node(node_of, nodes)) {
-    Burdens burdens{units, std::move(node_of), nodes, most_load};
+    Burdens burdens{bundles, std::move(node_of), nodes, most_load};
     burdens.employ_idle_nodes();
     node_of = burdens.node_of();
   }
-  return assign_workers(units, node_of, cluster);
+  const std::vector<WorkerAddress> of_bundles = assign_workers(bundles, node_of, cluster);
+  std::vector<WorkerAddress> addresses;
+  addresses.reserve(units.all.size());
+  for (const UnitId bundle : bundles.of) addresses.push_back(of_bundles[bundle]);
+  return addresses;
 }
 
 }  // namespace tw::plan

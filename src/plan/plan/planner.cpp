@@ -56,7 +56,8 @@ std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluste
   const Traffic traffic = estimate_traffic(topology);
   const std::vector<ShardLane> lanes = assign_lanes(topology);
   const auto nodes = static_cast<std::uint32_t>(cluster.nodes.size());
-  const Units units = form_units(topology, loops, traffic, lanes, nodes, findings);
+  Units units = form_units(topology, loops, traffic, lanes, nodes, findings);
+  if (homes.empty()) units.stakes = avoidable_stakes(topology, {topology, ranks}, units, lanes, cluster);
 
   Plan plan{.name = federation.name, .cluster = cluster, .budgets = federation.budgets, .plain_math = true};
   form_shards(topology, traffic, lanes,

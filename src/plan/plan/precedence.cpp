@@ -3,14 +3,10 @@
 namespace tw::plan {
 
 Precedence::Precedence(const Topology& graph, const Plan& placed, std::span<const std::uint32_t> ranks)
-    : topology(graph), plan(placed), turn_of_(topology.phases()) {
-  const Components& components = topology.components();
-  const Lists members = Lists::positions(components.count, components.of);
-  for (std::uint32_t component = 0; component < components.count; ++component) {
-    const auto first =
-        phase_at_.insert(phase_at_.end(), members[component].begin(), members[component].end());
-    std::ranges::sort(first, phase_at_.end(), std::greater{}, [&](PhaseId phase) { return ranks[phase]; });
-  }
+    : topology(graph),
+      plan(placed),
+      phase_at_(topology.successors_first(ranks)),
+      turn_of_(topology.phases()) {
   inputs_.reserve(topology.federation.connections.size());
   for (std::uint32_t turn = 0; turn < phase_at_.size(); ++turn) {
     const PhaseId phase = phase_at_[turn];

@@ -74,29 +74,37 @@ std::vector<UnitId> settling_order(const Units& units, const Lists& members,
 
 }  // namespace
 
-void separate(const Federation& federation, const Units& units, std::span<const double> attachment,
-              std::uint32_t nodes, std::vector<NodeId>& node_of, Findings& findings) {
+std::vector<Crowded> separate(const Units& units, std::size_t groups, std::span<const double> attachment,
+                              std::uint32_t nodes, std::vector<NodeId>& node_of) {
   std::vector<Pair> memberships;
   for (UnitId unit = 0; unit < units.all.size(); ++unit) {
     for (const std::uint32_t group : units.all[unit].apart) memberships.emplace_back(group, unit);
   }
-  const Lists members{federation.apart.size(), memberships};
+  const Lists members{groups, memberships};
   Seats seats{members, nodes};
+  std::vector<Crowded> crowded;
   for (const UnitId id : settling_order(units, members, attachment)) {
     const Unit& unit = units.all[id];
     if (unit.pin == none) node_of[id] = seats.next_free(unit, node_of[id]);
-    if (const std::uint32_t full = seats.full_group(unit, node_of[id]); full != none) {
-      const Grouping& group = federation.apart[full];
-      findings.warning("apart", group.location, [&] {
-        const auto member =
-            std::ranges::find(group.federates, id, [&](FederateId each) { return units.of[each]; });
-        return fmt::format(
-            "{} shares a node with a federate that it should be apart from: {}",
-            federation.federates[*member].name,
-            unit.pin == none ? "no other node has room under its groups" : "both are pinned there");
-      });
-    }
+    if (const std::uint32_t full = seats.full_group(unit, node_of[id]); full != none)
+      crowded.push_back({id, full});
     seats.take(unit, node_of[id]);
+  }
+  return crowded;
+}
+
+void report(const Federation& federation, const Units& units, std::span<const Crowded> crowded,
+            Findings& findings) {
+  for (const Crowded& each : crowded) {
+    const Grouping& group = federation.apart[each.group];
+    findings.warning("apart", group.location, [&] {
+      const auto member =
+          std::ranges::find(group.federates, each.unit, [&](FederateId id) { return units.of[id]; });
+      return fmt::format("{} shares a node with a federate that it should be apart from: {}",
+                         federation.federates[*member].name,
+                         units.all[each.unit].pin == none ? "no other node has room under its groups"
+                                                          : "both are pinned there");
+    });
   }
 }
 

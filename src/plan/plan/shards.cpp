@@ -23,6 +23,15 @@ struct ShardKey {
   friend auto operator<=>(const ShardKey&, const ShardKey&) = default;
 };
 
+ShardKey key_of(const FederateDecl& federate, ShardLane lane, WorkerAddress home, const Cluster& cluster) {
+  const std::uint32_t room = std::min(most_copies, static_cast<std::uint32_t>(cluster.nodes.size()));
+  return {.node = federate.pin == none ? home.node : federate.pin,
+          .lane = lane,
+          .worker = lane == ShardLane::realtime ? home.worker : 0,
+          .pinned = federate.pin != none,
+          .copies = std::clamp(federate.copies == 0 ? cluster.copies : federate.copies, 1U, room)};
+}
+
 /// Copies go to the leader's two neighbours in a ring of the nodes, which costs each node only two peers.
 /// `forward` says which of them comes first, and so is the first choice in a failover.
 std::vector<WorkerAddress> copies_of(const ShardKey& key, const Cluster& cluster, bool forward) {
@@ -57,21 +66,18 @@ void space_bulk_commits(Plan& plan, const Traffic& traffic) {
 
 }  // namespace
 
+bool may_share_shard(const Topology& topology, std::span<const ShardLane> lanes, const Cluster& cluster,
+                     FederateId one, FederateId other) {
+  return key_of(topology.federate(one), lanes[one], {}, cluster) ==
+         key_of(topology.federate(other), lanes[other], {}, cluster);
+}
+
 void form_shards(const Topology& topology, const Traffic& traffic, std::span<const ShardLane> lanes,
                  std::span<const WorkerAddress> homes, std::span<const std::uint32_t> ranks, Plan& plan) {
   const Cluster& cluster = plan.cluster;
-  const std::uint32_t room = std::min(most_copies, static_cast<std::uint32_t>(cluster.nodes.size()));
   std::map<ShardKey, std::vector<FederateId>> members;
-  for (FederateId id = 0; id < topology.size(); ++id) {
-    const auto& federate = topology.federate(id);
-    const WorkerAddress address = homes[id];
-    members[{.node = address.node,
-             .lane = lanes[id],
-             .worker = lanes[id] == ShardLane::realtime ? address.worker : 0,
-             .pinned = federate.pin != none,
-             .copies = std::clamp(federate.copies == 0 ? cluster.copies : federate.copies, 1U, room)}]
-        .push_back(id);
-  }
+  for (FederateId id = 0; id < topology.size(); ++id)
+    members[key_of(topology.federate(id), lanes[id], homes[id], cluster)].push_back(id);
 
   plan.placements.resize(topology.size());
   std::vector<double> forward_excess(cluster.nodes.size());  // Of the load that each node would hand over.

@@ -6,6 +6,10 @@
 
 namespace tw::plan {
 
+/// Whether two federates would be in one shard if they were on one thread.
+bool may_share_shard(const Topology& topology, std::span<const ShardLane> lanes, const Cluster& cluster,
+                     FederateId one, FederateId other);
+
 /// Groups placed federates into shards and chooses where each shard's copies go. Fills in `plan.placements`,
 /// and of each shard all but its types, federates, links, loops and subscribers.
 void form_shards(const Topology& topology, const Traffic& traffic, std::span<const ShardLane> lanes,

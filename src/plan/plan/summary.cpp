@@ -12,6 +12,7 @@
 #include "plan/maxwaits.hpp"
 #include "plan/packets.hpp"
 #include "plan/paths.hpp"
+#include "plan/stakes.hpp"
 #include "plan/traffic.hpp"
 
 namespace tw::plan {
@@ -112,6 +113,21 @@ void add_budgets(const Topology& topology, const Slack& slack, Summary& summary)
   }
 }
 
+void add_commits(const Topology& topology, const Plan& plan, const Stakes& stakes, Summary& summary) {
+  std::vector<bool> crosses;
+  for (const Connection& wire : topology.federation.connections)
+    crosses.push_back(plan.placements[wire.from].shard != plan.placements[wire.to].shard);
+  const std::vector<std::uint32_t> crossings = stakes.crossings_before(crosses);
+  for (std::size_t index = 0; index < summary.budgets.size(); ++index) {
+    std::vector<std::size_t>& counts = summary.budgets[index].federates_by_commits;
+    for (const FederateId id : topology.federation.budgets[index].federates) {
+      const std::size_t before = crossings[topology.last_phase(id)];
+      counts.resize(std::max(counts.size(), before + 1));
+      ++counts[before];
+    }
+  }
+}
+
 }  // namespace
 
 Summary summarize(const Federation& federation, const Plan& plan) {
@@ -132,6 +148,7 @@ Summary summarize(const Federation& federation, const Plan& plan) {
   const Precedence precedence{topology, plan, ranks};
   add_maxwaits(topology, plan, slack_with_margins(precedence), summary);
   add_budgets(topology, {precedence, Slack::Limits::budgets}, summary);
+  add_commits(topology, plan, {topology, ranks}, summary);
   return summary;
 }
 

@@ -14,6 +14,17 @@ std::string rate_text(const Summary::Rate& rate) {
   return fmt::format("{:>10.0f} messages/s {:>9.2f} MB/s", rate.messages, rate.bytes / 1e6);
 }
 
+/// "2 for 2810 federates, 3 for 190"
+std::string commits_text(std::span<const std::size_t> federates_by_commits) {
+  std::vector<std::string> parts;
+  for (std::size_t commits = 1; commits <= federates_by_commits.size(); ++commits) {
+    const std::size_t count = federates_by_commits[commits - 1];
+    const char* noun = !parts.empty() ? "" : count == 1 ? " federate" : " federates";
+    if (count > 0) parts.push_back(fmt::format("{} for {}{}", commits, count, noun));
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Node, name, federates, load, peers, packets)
@@ -59,6 +70,7 @@ std::string summary_text(const Summary& summary) {
     text += budget.path.empty() ? "another budget is tighter on all its federates\n"
                                 : fmt::format("{} of slack\n    {}\n    {}\n", to_text(budget.slack),
                                               budget.takes, budget.path);
+    text += fmt::format("    commits on the way: {}\n", commits_text(budget.federates_by_commits));
   }
   return text;
 }
@@ -86,6 +98,7 @@ std::string summary_json(const Summary& summary) {
   for (const Summary::CriticalPath& budget : summary.budgets) {
     json["budgets"].push_back({{"name", budget.name},
                                {"within_ms", in_ms(budget.within)},
+                               {"federates_by_commits", budget.federates_by_commits},
                                {"slack_ms", in_ms(budget.slack)},
                                {"path", budget.path},
                                {"takes", budget.takes}});

@@ -1,5 +1,7 @@
 #include "plan/topology.hpp"
 
+#include <algorithm>
+
 namespace tw::plan {
 
 Topology::Topology(const Federation& source)
@@ -32,6 +34,17 @@ std::vector<Pair> Topology::phase_edges(bool with_delayed) const {
     if (with_delayed || wire.delay.is_zero()) edges.emplace_back(sending_phase(wire), receiving_phase(wire));
   }
   return edges;
+}
+
+std::vector<PhaseId> Topology::successors_first(std::span<const std::uint32_t> ranks) const {
+  std::vector<PhaseId> order;
+  order.reserve(phases());
+  const Lists members = Lists::positions(components_.count, components_.of);
+  for (std::uint32_t component = 0; component < components_.count; ++component) {
+    const auto first = order.insert(order.end(), members[component].begin(), members[component].end());
+    std::ranges::sort(first, order.end(), std::greater{}, [&](PhaseId phase) { return ranks[phase]; });
+  }
+  return order;
 }
 
 }  // namespace tw::plan

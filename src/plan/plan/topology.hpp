@@ -54,6 +54,8 @@ class Topology {
   [[nodiscard]] std::vector<Pair> phase_edges(bool with_delayed) const;
   /// Of the phases, with every edge.
   [[nodiscard]] const Components& components() const { return components_; }
+  /// Outside cycles, each phase comes after all its successors. Inside one, after those with no delay.
+  [[nodiscard]] std::vector<PhaseId> successors_first(std::span<const std::uint32_t> ranks) const;
 
  private:
   std::vector<std::vector<OutputTriggers>> triggers_;

@@ -3,10 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <boost/pending/disjoint_sets.hpp>
-#include <set>
 
+#include "base/units.hpp"
+#include "plan/merger.hpp"
 #include "plan/packets.hpp"
+#include "plan/shards.hpp"
 
 namespace tw::plan {
 namespace {
@@ -15,91 +16,27 @@ namespace {
 constexpr double bulk_tie = 0.1;
 constexpr double most_bulk_parcels = 25;
 
-/// Merges federates into units.
-class Merger {
- public:
-  Merger(const Topology& topology, const Traffic& traffic, std::span<const ShardLane> lanes)
-      : sets_(topology.size()), units_(topology.size()), apart_(topology.size()) {
-    for (FederateId id = 0; id < topology.size(); ++id) {
-      units_[id] = {.load = traffic.load[id],
-                    .pin = topology.federate(id).pin,
-                    .realtime = lanes[id] == ShardLane::realtime};
-    }
-    const std::vector<Grouping>& apart = topology.federation.apart;
-    for (std::uint32_t group = 0; group < apart.size(); ++group) {
-      for (const FederateId id : apart[group].federates) apart_[id].insert(group);
-    }
+// Any federate takes about this long for a tag, on top of its `cost`.
+constexpr double seconds_a_turn = 1e-6;
+// What is left of the stake in a connection that could cross while its receiver waits for another anyway.
+constexpr double shadowed_stake = 1e-6;
+
+std::vector<Unit> single_federates(const Topology& topology, const Traffic& traffic,
+                                   std::span<const ShardLane> lanes) {
+  std::vector<Unit> units;
+  units.reserve(topology.size());
+  for (FederateId id = 0; id < topology.size(); ++id) {
+    units.push_back({.load = traffic.load[id],
+                     .burst = seconds_a_turn + in_seconds(topology.federate(id).cost),
+                     .pin = topology.federate(id).pin,
+                     .realtime = lanes[id] == ShardLane::realtime});
   }
-
-  struct Merge {
-    std::vector<std::size_t> roots;
-    std::size_t most_apart = 0;  // The root with the most groups, which are not gone through.
-    Unit unit;
-    bool pins_differ = false;
-    bool has_apart_pair = false;
-  };
-
-  /// What merging these federates would give.
-  Merge consider(std::span<const FederateId> federates) {
-    Merge merge;
-    for (const FederateId id : federates) merge.roots.push_back(sets_.find_set(id));
-    std::ranges::sort(merge.roots);
-    merge.roots.erase(std::ranges::unique(merge.roots).begin(), merge.roots.end());
-    if (merge.roots.empty()) return merge;
-    merge.most_apart =
-        std::ranges::max(merge.roots, {}, [&](std::size_t root) { return apart_[root].size(); });
-    std::set<std::uint32_t> others_apart;
-    Unit& whole = merge.unit;
-    for (const std::size_t root : merge.roots) {
-      const Unit& part = units_[root];
-      whole.load += part.load;
-      whole.realtime |= part.realtime;
-      if (root != merge.most_apart) {
-        for (const std::uint32_t group : apart_[root])
-          merge.has_apart_pair |=
-              apart_[merge.most_apart].contains(group) || !others_apart.insert(group).second;
-      }
-      if (part.pin == none) continue;
-      merge.pins_differ |= whole.pin != none && whole.pin != part.pin;
-      whole.pin = part.pin;
-    }
-    return merge;
+  const std::vector<Grouping>& apart = topology.federation.apart;
+  for (std::uint32_t group = 0; group < apart.size(); ++group) {
+    for (const FederateId id : apart[group].federates) units[id].apart.push_back(group);
   }
-
-  void commit(Merge merge) {
-    if (merge.roots.empty()) return;
-    std::set<std::uint32_t> apart = std::exchange(apart_[merge.most_apart], {});
-    for (const std::size_t root : merge.roots) {
-      apart.merge(apart_[root]);
-      sets_.union_set(merge.roots.front(), root);
-    }
-    const std::size_t whole = sets_.find_set(merge.roots.front());
-    units_[whole] = std::move(merge.unit);
-    apart_[whole] = std::move(apart);
-  }
-
-  /// Units are numbered by their first federates.
-  Units finish() {
-    Units units;
-    std::vector<UnitId> of_root(units_.size(), none);
-    for (std::size_t id = 0; id < units_.size(); ++id) {
-      const std::size_t root = sets_.find_set(id);
-      if (of_root[root] == none) {
-        of_root[root] = static_cast<UnitId>(units.all.size());
-        units.all.push_back(std::move(units_[root]));
-        units.all.back().apart.assign(apart_[root].begin(), apart_[root].end());
-      }
-      units.of.push_back(of_root[root]);
-    }
-    return units;
-  }
-
- private:
-  boost::disjoint_sets_with_storage<> sets_;
-  // Both are valid at each set's root.
-  std::vector<Unit> units_;
-  std::vector<std::set<std::uint32_t>> apart_;
-};
+  return units;
+}
 
 bool kept_apart(const Unit& a, const Unit& b) {
   const auto& [few, many] =
@@ -135,7 +72,7 @@ std::vector<double> Units::loads() const {
 
 Units form_units(const Topology& topology, const Loops& loops, const Traffic& traffic,
                  std::span<const ShardLane> lanes, std::uint32_t nodes, Findings& findings) {
-  Merger merger{topology, traffic, lanes};
+  Merger merger{single_federates(topology, traffic, lanes)};
   for (const Grouping& group : topology.federation.together) {
     Merger::Merge merge = merger.consider(group.federates);
     if (!merge.pins_differ && !merge.has_apart_pair) {
@@ -159,6 +96,30 @@ Units form_units(const Topology& topology, const Loops& loops, const Traffic& tr
   Units units = merger.finish();
   tie_units(topology, traffic, lanes, units);
   return units;
+}
+
+std::vector<Tie> avoidable_stakes(const Topology& topology, const Stakes& stakes, const Units& units,
+                                  std::span<const ShardLane> lanes, const Cluster& cluster) {
+  const std::vector<Connection>& wires = topology.federation.connections;
+  std::vector<bool> must_cross;
+  must_cross.reserve(wires.size());
+  for (const Connection& wire : wires) {
+    const UnitId from = units.of[wire.from];
+    const UnitId to = units.of[wire.to];
+    must_cross.push_back(
+        !may_share_shard(topology, lanes, cluster, wire.from, wire.to) ||
+        (cluster.nodes.size() > 1 && from != to && kept_apart(units.all[from], units.all[to])));
+  }
+  const std::vector<std::uint32_t> forced = stakes.crossings_before(must_cross);
+  std::vector<Tie> ties;
+  for (ConnectionId id = 0; id < wires.size(); ++id) {
+    const Connection& wire = wires[id];
+    if (must_cross[id] || units.of[wire.from] == units.of[wire.to] || stakes.of(wire) == 0) continue;
+    const bool shadowed = forced[topology.sending_phase(wire)] < forced[topology.receiving_phase(wire)];
+    ties.push_back(
+        {units.of[wire.from], units.of[wire.to], stakes.of(wire) * (shadowed ? shadowed_stake : 1)});
+  }
+  return ties;
 }
 
 }  // namespace tw::plan
