@@ -86,6 +86,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [The outside check](outside-check.md) | Do clients see the same, with real power losses? |
 | [The manuals](manuals.md) | Does the code use the kernel and its libraries as they are documented? |
 | [Rare failures](rare-failures.md) | What fails once in twenty runs of the tests? |
+| [Layers and CI](layers-and-ci.md) | Why did CI take an hour, and what did each change gain? |
 | [Field cases](field-cases.md) | Do other systems' reported faults occur here? |
 | [What the fixes cost](cost-of-the-fixes.md) | How much is the end of leases, and how much the rest? |
 | [Known issues](known-issues.md) | How does an open bug keep showing, and which were not tried? |

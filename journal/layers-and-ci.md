@@ -1,0 +1,34 @@
+# Layers, and a quicker CI
+
+**The problem.** At ddfbb37 the whole of `.ci/run` took 59 minutes on 32 cores, and `src` had 35 folders side by side, one of them with 9,000 lines. Counted in processor time, a plain build took 9,500 s, the tests 2,900 s, and the linters 20,400 s. So it was compiling and linting that were dear, and not testing.
+
+## The tree
+
+The libraries are grouped into nine layers, and `shard` is split by job. A script made the move, and changed only paths and the check of layers.
+
+| Option for includes | Verdict |
+|---|---|
+| With the layer, as in `copies/storage/log.hpp` | It touches every file, so all open work would conflict, and a library that changes layers does so again. |
+| As before, with each layer on the include path | Taken. `tools/layers.py` still refuses an include from a later library. |
+
+## CI
+
+| Change | What it gains by itself | What it costs |
+|---|---|---|
+| Ten files are compiled as one | A full build went from 9,500 to about 4,500 s. Nearly all of a file's time was its headers. | Names in anonymous namespaces must differ within a library. An edit compiles its nine neighbours too, so `shard` is grouped by job. |
+| clang-tidy reads the same groups | 3.4 to 4 times quicker on two sample groups. It now checks about 240 units, and no longer 831. | Its check for an unused `using` sees only the main file, so `tools/lint.py` has one of its own. |
+| ccache, with paths made relative | One library in a second checkout took 1 s, and 75 s before. | Nothing with an empty cache. |
+| The sanitizers' builds and the linters run at idle priority during the tests | The tests use about 8 cores of 32. Not timed alone. | Memory and caches are shared with the tests. |
+| No thread sanitizer for suites that start no thread | Thirty simulator seeds took 8 s plain, and had not ended after 190 s under it. | A suite that gains a thread must leave the list. |
+| The known issues' scripts leave CI | They could not fail it. Not timed alone. | A script can rot unseen, so run `./dev known-issues` before a release. Only their lines in the README are still checked. |
+
+Precompiled headers gained 12% in one group and nothing in another, and were left out. The three passes of tests still take turns, since load had caused most of the recorded chance failures.
+
+## Tests that failed by chance
+
+None got a retry or a wider limit.
+
+- Both tests of a stop that is killed raced with the stop's own end. A silent client now keeps the stop from ending.
+- `NeedlessWork` and `DirectoryWork` compare processor times. A busy host only adds to a time, so each now takes the least of five. Their limits are unchanged.
+- Two waits in the tests of a command's age had been widened with no reason. They hid a fault, and are [back where they were](anchors.md).
+- Two new tests of tried backups needed the tried log to be ahead, which it was only by chance. A log that is not ahead is rightly set aside, and not refused.
