@@ -104,9 +104,10 @@ class Fleet : public testing::Test {
     cluster_ = start_after_change(next, code_, carried, resume - 500ms, resume);
     cluster_->run_until(resume);
     EXPECT_THAT(
-        change::misfits(
+        change::fit_of(
             next,
-            config::parse_federation(file, code_, next.cluster, "federation.toml", &next).federation.value()),
+            config::parse_federation(file, code_, next.cluster, "federation.toml", &next).federation.value())
+            .misfits,
         testing::IsEmpty());
     EXPECT_EQ(folder::fingerprint(next_plan(file)), folder::fingerprint(next));
   }

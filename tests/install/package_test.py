@@ -1,10 +1,7 @@
 """A new user's first hour: the Debian packages, unpacked into a scratch root, and the manual as written."""
 
-import re
-import time
 import unittest
 
-from pages import blocks_of
 from scratch import BUILD, ScratchTest
 
 
@@ -23,33 +20,6 @@ class PackageTest(ScratchTest):
         depends = self.shell("dpkg-deb -f packages/tagwarden_*.deb Depends")
         self.assertIn("libssl3", depends)
         self.assertNotRegex(depends, "python|-dev")
-
-    def run_block(self, block, expected):
-        """Each expected line must begin a printed line, in order. "..." stands for anything."""
-        lines = [re.escape(line).replace(r"\.\.\.", ".*") for line in expected.splitlines() if line]
-        give_up = time.monotonic() + (120 if "retry" in block.marks else 0)
-        while True:
-            try:
-                printed = self.shell(f"{block.text}\necho $PWD >~/folder", int(block.marks.get("exit", 0)))
-                self.assertRegex(printed, "(?m)" + r"[\s\S]*".join(f"^{line}" for line in lines), block.place)
-                break
-            except AssertionError:
-                if time.monotonic() >= give_up:
-                    raise
-        self.folder = self.folder / self.shell("cat ~/folder").strip()
-
-    def follow(self, page):
-        blocks = blocks_of(page)
-        self.assertTrue(any("run" in block.marks for block in blocks))
-        for block, after in zip(blocks, blocks[1:] + blocks[:1]):
-            if name := block.marks.get("file") or block.marks.get("append"):
-                with open(self.folder / name, "w" if "file" in block.marks else "a") as file:
-                    file.write(block.text)
-            elif "background" in block.marks:
-                process = self.start(block.text)
-                self.assertTrue(any(line.startswith("ready") for line in process.stdout), block.place)
-            elif "run" in block.marks:
-                self.run_block(block, after.text if "output" in after.marks else "")
 
     def test_the_packages_and_the_manual_in_them(self):
         self.unpack()

@@ -1,10 +1,14 @@
 """A folder outside the checkout, in which a test acts as a user."""
 
 import os
+import re
 import subprocess
 import tempfile
+import time
 import unittest
 from pathlib import Path
+
+from pages import blocks_of
 
 SOURCE = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ["TAGWARDEN_BUILD"]).resolve()
@@ -37,3 +41,30 @@ class ScratchTest(unittest.TestCase):
         self.enterContext(process)
         self.addCleanup(process.kill)
         return process
+
+    def run_block(self, block, expected):
+        """Each expected line must begin a printed line, in order. "..." stands for anything."""
+        lines = [re.escape(line).replace(r"\.\.\.", ".*") for line in expected.splitlines() if line]
+        give_up = time.monotonic() + (120 if "retry" in block.marks else 0)
+        while True:
+            try:
+                printed = self.shell(f"{block.text}\necho $PWD >~/folder", int(block.marks.get("exit", 0)))
+                self.assertRegex(printed, "(?m)" + r"[\s\S]*".join(f"^{line}" for line in lines), block.place)
+                break
+            except AssertionError:
+                if time.monotonic() >= give_up:
+                    raise
+        self.folder = self.folder / self.shell("cat ~/folder").strip()
+
+    def follow(self, page):
+        blocks = blocks_of(page)
+        self.assertTrue(any("run" in block.marks for block in blocks))
+        for block, after in zip(blocks, blocks[1:] + blocks[:1]):
+            if name := block.marks.get("file") or block.marks.get("append"):
+                with open(self.folder / name, "w" if "file" in block.marks else "a") as file:
+                    file.write(block.text)
+            elif "background" in block.marks:
+                process = self.start(block.text)
+                self.assertTrue(any(line.startswith("ready") for line in process.stdout), block.place)
+            elif "run" in block.marks:
+                self.run_block(block, after.text if "output" in after.marks else "")

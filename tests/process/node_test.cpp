@@ -290,8 +290,8 @@ TEST_F(Nodes, AStartThatCannotWorkSaysWhy) {
   write_cluster();
   expect_refusal(command("node", 1), "Address already in use");
 
-  write_federation("params.stop_after = 1");
-  expect_refusal(command("node", 1), "counter has a change in its params");
+  write_federation("timers.tick.offset = '1s'");
+  expect_refusal(command("node", 1), "counter has a change in its timers");
 }
 
 }  // namespace

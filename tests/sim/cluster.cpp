@@ -184,10 +184,10 @@ std::optional<NodeId> Cluster::leader_of(ShardId shard) const {
 }
 
 void Cluster::send(WorkerAddress from, WorkerAddress to, Bytes frame) {
-  if (out_of_reach) {
+  if (out_of_reach || lost_kind) {
     ByteView rest = frame;
     const shard::Envelope envelope = shard::Envelope::unpack(rest);
-    if (envelope.between_shards() && envelope.to == out_of_reach) return;
+    if ((envelope.between_shards() && envelope.to == out_of_reach) || envelope.kind == lost_kind) return;
   }
   if (wiretap) wiretap(frame);
   if (wires && from.node != to.node) return wires->send(from, to, frame);

@@ -11,6 +11,7 @@
 #include "audit/findings.hpp"
 #include "history/batch.hpp"
 #include "protocol/client_messages.hpp"
+#include "shard/worker/envelope.hpp"
 #include "sim/wires.hpp"
 
 namespace tw::sim {
@@ -133,8 +134,9 @@ class Cluster : private Surroundings {
   std::optional<Wires> wires;
   shard::ReplicaOptions options;  // For the nodes that start from now on.
   Happenings happenings;
-  std::function<void(ByteView frame)> wiretap;  // Sees each frame that a worker sends to another.
-  std::optional<ShardId> out_of_reach;          // Whatever other shards send it is lost.
+  std::function<void(ByteView frame)> wiretap;     // Sees each frame that a worker sends to another.
+  std::optional<ShardId> out_of_reach;             // Whatever other shards send it is lost.
+  std::optional<shard::Envelope::Kind> lost_kind;  // So is every frame of this kind.
 
  private:
   class Witness;

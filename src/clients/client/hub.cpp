@@ -176,6 +176,8 @@ protocol::Federates Hub::find_federates(const std::string& pattern) {
   return ask<protocol::Federates>(protocol::FindFederates{pattern});
 }
 
+protocol::StoredPlan Hub::fetch_plan() { return ask<protocol::StoredPlan>(protocol::GetPlan{}); }
+
 std::unique_ptr<LeaderLink> Hub::link_to(ShardId shard, LeaderLink::Handlers handlers) {
   handlers.troubled = [this](const std::string& trouble) { report(trouble); };
   handlers.clock = [this](const ClockSample& sample) { compare_clocks(sample); };

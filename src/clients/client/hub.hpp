@@ -71,6 +71,7 @@ class Hub {
   /// Each waits for the directory. They throw ClientError for an unknown name or a port of another type.
   protocol::Ports find_ports(const protocol::Question& question, const Schema* expected, const Facts& facts);
   protocol::Federates find_federates(const std::string& pattern);
+  protocol::StoredPlan fetch_plan();
 
   // The rest is for the hub's thread.
 

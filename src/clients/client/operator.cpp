@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <numeric>
+#include <ranges>
 #include <thread>
 
 #include "base/overloaded.hpp"
@@ -123,6 +124,35 @@ std::optional<protocol::Explanation> Operator::explain(ShardId shard, NodeId lea
   std::vector errands{make_errand(leader, protocol::ShardPurpose{shard}, protocol::Request{asked})};
   canvass(*hub_, errands, hub_->options().timeout);
   return answer_to<protocol::Reply, protocol::Explanation>(errands[0]);
+}
+
+protocol::StoredPlan Operator::fetch_plan() { return hub_->fetch_plan(); }
+
+std::map<ShardId, protocol::Reply> Operator::ask_leaders(const std::map<ShardId, protocol::Request>& requests,
+                                                         Duration patience) {
+  const std::vector<protocol::ShardEntry> shards = hub_->run([&] { return hub_->topology().shards; });
+  std::vector<Errand> errands;
+  for (const auto& [shard, request] : requests) {
+    const NodeId node = likely_leaders_.try_emplace(shard, shards.at(shard).copies.front()).first->second;
+    errands.push_back(make_errand(node, protocol::ShardPurpose{shard}, request));
+  }
+  canvass(*hub_, errands, patience);
+  std::map<ShardId, protocol::Reply> replies;
+  for (auto errand = errands.begin(); const ShardId shard : std::views::keys(requests)) {
+    const std::optional<Bytes>& answer = errand++->answer;
+    protocol::Reply reply = answer ? from_bytes<protocol::Reply>(*answer) : protocol::NotLeader{};
+    const auto* hint = std::get_if<protocol::NotLeader>(&reply);
+    if (hint == nullptr) {
+      replies.emplace(shard, std::move(reply));
+      continue;
+    }
+    NodeId& node = likely_leaders_[shard];
+    const std::vector<NodeId>& copies = shards[shard].copies;
+    const std::size_t next = (std::ranges::find(copies, node) - copies.begin() + 1) % copies.size();
+    node =
+        hint->leader < hub_->run([&] { return hub_->topology().nodes.size(); }) ? hint->leader : copies[next];
+  }
+  return replies;
 }
 
 std::string Operator::federate_name(ShardId shard, std::uint32_t federate) {

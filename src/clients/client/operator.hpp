@@ -35,6 +35,12 @@ class Operator {
   /// Nothing if that node does not lead the shard, or does not answer.
   std::optional<protocol::Explanation> explain(ShardId shard, NodeId leader, const protocol::Explain& asked);
 
+  protocol::StoredPlan fetch_plan();
+  /// Sends each shard's request to the copy that is likeliest to lead it, all side by side. Only leaders'
+  /// replies are returned. For the other shards, the next call tries another copy.
+  std::map<ShardId, protocol::Reply> ask_leaders(const std::map<ShardId, protocol::Request>& requests,
+                                                 Duration patience);
+
   /// The name of a federate that a status gives by number.
   std::string federate_name(ShardId shard, std::uint32_t federate);
 
@@ -62,6 +68,7 @@ class Operator {
 
   std::unique_ptr<Hub> hub_;
   std::map<std::pair<ShardId, std::uint32_t>, std::string> names_;
+  std::map<ShardId, NodeId> likely_leaders_;
 };
 
 }  // namespace tw::client

@@ -30,6 +30,20 @@ bool ShardState::copies_current() const {
   });
 }
 
+std::pair<std::uint64_t, std::vector<ShardId>> Survey::settings() const {
+  std::uint64_t latest = 0;
+  for (const ShardState& shard : shards) {
+    if (const CopyState* leader = shard.leader())
+      latest = std::max({latest, leader->status->settings.version, leader->status->settings.decided});
+  }
+  std::vector<ShardId> behind;
+  for (ShardId shard = 0; shard < shards.size(); ++shard) {
+    const CopyState* leader = shards[shard].leader();
+    if (leader != nullptr && leader->status->settings.version < latest) behind.push_back(shard);
+  }
+  return {latest, behind};
+}
+
 bool Survey::copies_current() const {
   return std::ranges::all_of(shards, &ShardState::copies_current) &&
          std::ranges::none_of(nodes, [](const NodeState& node) { return node.failure.has_value(); });

@@ -59,6 +59,8 @@ struct Survey {
   std::vector<NodeState> nodes;
   std::vector<ShardState> shards;
 
+  /// The latest version of the settings that any leader knows of, and the led shards that lack it.
+  [[nodiscard]] std::pair<std::uint64_t, std::vector<ShardId>> settings() const;
   /// Every node is up, and that holds for every shard. It says nothing of the work that they owe.
   [[nodiscard]] bool copies_current() const;
 };

@@ -27,6 +27,11 @@ struct Maxwait {
   [[nodiscard]] constexpr Duration share_of(Duration shift) const {
     return std::clamp(shift, -leeway, leeway);
   }
+
+  /// For a federate that waits `wait` under `old`. What it chose for itself stands, as far as this allows.
+  [[nodiscard]] constexpr Duration in_place_of(const Maxwait& old, Duration wait) const {
+    return wait == old.initial ? initial : std::clamp(wait, least, most);
+  }
 };
 
 constexpr Duration shifted(Duration maxwait, Duration shift) {

@@ -16,6 +16,7 @@
 #include "history/beat.hpp"
 #include "history/clocks.hpp"
 #include "history/relayed.hpp"
+#include "history/settings.hpp"
 #include "history/tenure.hpp"
 #include "tagwarden/bytes.hpp"
 #include "tagwarden/time.hpp"
@@ -362,6 +363,7 @@ struct Snapshot {
   CodeId code = unknown_code;  // It makes the steps that follow.
   std::optional<Beat> beat;    // If it has a budget.
   std::optional<Tenure> tenure;
+  std::optional<OwnSettings> settings;
 
   [[nodiscard]] bool is_signed_off() const { return tenure && !tenure->is_on(); }
 
@@ -431,6 +433,8 @@ struct Checkpoint {
   std::vector<AnchorMark> anchor_marks;  // For the channels that feed sinks.
   std::vector<Tag> frontiers;            // For each channel from another shard. Or empty.
   std::vector<Total> totals;             // Of what the sinks have been through.
+  ShardSettings settings;
+  Edition edition;
 
   static constexpr std::size_t format_1_fields = 13;
   static constexpr std::size_t format_2_fields = 16;
@@ -498,10 +502,10 @@ struct Claim {
 };
 
 /// A note is stored under its position here.
-using Note =
-    std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress, Ceiling, Skip,
-                 StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session, SubscriberPosition,
-                 Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage, Stall, Overtaken, Lease,
-                 Holding, NewCode, Remake, Stops, FarFrontier, Lead, Saved, Anchor, Claim, Tenure>;
+using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress,
+                          Ceiling, Skip, StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session,
+                          SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage,
+                          Stall, Overtaken, Lease, Holding, NewCode, Remake, Stops, FarFrontier, Lead, Saved,
+                          Anchor, Claim, Tenure, NewSettings, ShardSettings, Edition>;
 
 }  // namespace tw::history

@@ -18,7 +18,9 @@ std::optional<Failure> start(State& state, std::uint32_t federate, const abi::Ty
   std::optional<Failure> failure;
   calls.occasion = Occasion::start;
   if (!instance)
-    failure = state.attempt(federate, instance, [&] { instance = instantiate(state.spec, federate, type); });
+    failure = state.attempt(federate, instance, [&] {
+      instance = instantiate(state.spec, federate, type, state.params_of(federate));
+    });
   calls.occasion = Occasion::load;
   if (saved && !failure)
     failure = state.attempt(federate, instance, [&] { instance->load(saved->bytes, saved->version); });
@@ -174,6 +176,22 @@ void require_instance(State& state, std::uint32_t federate) {
   state.mark_broken(federate, state.members[federate].floor,
                     {fmt::format("it has steps to make again with the code {}, but {}", code_name(code),
                                  failure ? failure->describe() : "this node lacks that")});
+}
+
+std::optional<Failure> renew_instance(State& state, std::uint32_t federate) {
+  Member& member = state.members[federate];
+  const CodeId code = state.made_by[federate];
+  const bool is_own =
+      state.codes == nullptr || code == own_code(state, federate) || is_stood_in_for(state, federate);
+  const abi::Catalog* earlier = is_own ? nullptr : state.codes->find(code);
+  const abi::Type* type = earlier == nullptr ? member.type->code : earlier->find(member.type->info->name);
+  try {
+    const SavedState saved = save_instance(state, federate);
+    destroy(member.id, member.instance);
+    return start(state, federate, *type, saved, member.instance);
+  } catch (const SaveFailed& failure) {
+    return failure.failure();
+  }
 }
 
 bool has_code_of(const State& state, std::uint32_t federate) {

@@ -26,6 +26,10 @@ void follow(State& state, const history::NewCode& note);
 /// For a federate without an instance that has a step to make. It gets one, or is broken.
 void require_instance(State& state, std::uint32_t federate);
 
+/// Moves the state of a federate that has an instance to a new one, of the same code. Returns why that
+/// failed, if it did.
+std::optional<Failure> renew_instance(State& state, std::uint32_t federate);
+
 /// Whether this process can run the code that makes the federate's next step.
 bool has_code_of(const State& state, std::uint32_t federate);
 

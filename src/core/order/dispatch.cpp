@@ -1,5 +1,7 @@
 #include "order/dispatch.hpp"
 
+#include "order/settings.hpp"
+
 namespace tw::order {
 namespace {
 
@@ -87,7 +89,8 @@ bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, Tag tag
   Member& member = state_.members[federate];
   const Tag closed_until = member.closed_until(input);
   const abi::TardyEvent event{input.port, input.slot, tag, closing_event(closed_until), payload};
-  const auto failure = state_.attempt(federate, [&] { handlers_.handle_tardy(federate, event); });
+  auto failure = take_due_params(state_, federate, history::at_once);
+  if (!failure) failure = state_.attempt(federate, [&] { handlers_.handle_tardy(federate, event); });
   if (state_.voids(federate, failure)) return false;
   if (failure) {
     quarantine(federate, tag, {"its tardy handler failed: " + failure->reason});
@@ -98,7 +101,7 @@ bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, Tag tag
   const Duration wait = std::min(member.maxwait, input.absent_after);
   recorder_.note_tardy({federate, position, event.intended, event.delivered}, wait,
                        std::min(member.patience(), input.absent_after) - wait,
-                       state_.spec.federates[federate].maxwait.leeway);
+                       state_.maxwait_of(federate).leeway);
   if (member.type->kind == abi::Kind::sink) recorder_.timed().effect(federate, position, true, tag, payload);
   // Nor does another federate of the shard get the same tag, since one may pass its message on to the other.
   free_stamp_ = std::max(free_stamp_, Tag{recorder_.now()});

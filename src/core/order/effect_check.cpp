@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "order/code.hpp"
+#include "order/settings.hpp"
 
 namespace tw::order {
 
@@ -63,9 +64,10 @@ void EffectCheck::operator()(const history::Tardy& tardy) {
   const Input& input = member->inputs[tardy.input];
   const auto& message = member->latecomers.front(tardy.input);
   const abi::TardyEvent event{input.port, input.slot, tardy.intended, tardy.delivered, message.payload};
-  if (const auto failure =
-          state_.attempt(tardy.federate, [&] { handlers_.handle_tardy(tardy.federate, event); }))
-    return differs(tardy.federate, tardy.intended, "its tardy handler failed: " + failure->reason);
+  auto failure = take_due_params(state_, tardy.federate, history::at_once);
+  if (!failure)
+    failure = state_.attempt(tardy.federate, [&] { handlers_.handle_tardy(tardy.federate, event); });
+  if (failure) return differs(tardy.federate, tardy.intended, "its tardy handler failed: " + failure->reason);
   tardy_ = tardy;
   stamps_ = 0;
 }

@@ -141,7 +141,8 @@ bool Engine::visit(std::uint32_t federate) {
 
 bool Engine::is_due(std::uint32_t federate, Tag event) {
   const Member& member = state_.members[federate];
-  bool held = member.quarantined || is_past_stop(event);
+  bool held =
+      member.quarantined || is_past_stop(event) || (member.awaits_settings && event.time >= settings_hold_);
   if (event.time > paused_after_ && !held) [[unlikely]] {
     held = true;
     paused_since_ = std::min(paused_since_, std::max(now(), event.time));
@@ -159,6 +160,8 @@ void Engine::step(std::uint32_t federate, Tag tag) {
     prepare_(federate, tag);
     if (member.quarantined) return;
   }
+  if (member.has_next_params && !take_params(federate, tag)) [[unlikely]]
+    return;
   const std::uint32_t consumed = stepper_.gather(federate, tag);
   const auto failure = state_.attempt(federate, [&] {
     stepper_.react();

@@ -123,6 +123,11 @@ class Engine {
     dispatch_.quarantine(federate, tag, failure);
   }
 
+  // These three are in engine_settings.cpp. The caller logs the hold.
+  void adopt(const history::NewSettings& settings);
+  void hold_for_settings(const history::SettingsHold& hold);
+  void end_hold(const history::SettingsHold& hold);
+
   /// Until it is set to null, `prepare` is called before each step. It may quarantine the federate.
   void before_each_step(std::function<void(std::uint32_t federate, Tag tag)> prepare) {
     prepare_ = std::move(prepare);
@@ -144,6 +149,8 @@ class Engine {
   /// Whether the clock and any stop let the federate start `event`. If not, it is woken when the clock does.
   bool is_due(std::uint32_t federate, Tag event);
   void step(std::uint32_t federate, Tag tag);
+  /// Gives it the params for that tag. Returns whether it can make the step.
+  bool take_params(std::uint32_t federate, Tag tag);
   /// For a step that is near the end of its maxwait, or past it.
   void judge_hold(std::uint32_t federate, Tag tag);
   void count_round(std::uint32_t federate, Tag tag);
@@ -173,6 +180,7 @@ class Engine {
   Time horizon_ = Time::min();  // After an outage, ticks are let through in order rather than all at once.
   Time paused_after_ = forever;
   Time paused_since_ = forever;
+  Time settings_hold_ = forever;
   int draining_sweeps_ = 0;
   Tag furthest_{Time::min()};
   std::uint64_t activity_ = 0;

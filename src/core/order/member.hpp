@@ -125,9 +125,11 @@ struct alignas(cache_line_bytes) Member {
   Health health = Health::sound;
   bool quarantined = false;
   bool ended = false;
-  bool vacant = false;         // It is signed off.
-  bool open = false;           // It is between the two phases of `open_tag`.
-  bool gives_results = false;  // It is a sink, or has a budget.
+  bool vacant = false;           // It is signed off.
+  bool open = false;             // It is between the two phases of `open_tag`.
+  bool gives_results = false;    // It is a sink, or has a budget.
+  bool has_next_params = false;  // In its OwnSettings.
+  bool awaits_settings = false;  // It is in the shard's SettingsHold.
   FederateId id = 0;
   std::uint32_t spun = 0;  // How much of the allowance for microsteps it has used at the time of `floor`.
   std::multimap<Tag, Action> actions;

@@ -68,6 +68,7 @@ class Recorder {
 
   /// Returns true if the shift has changed. That is logged at once.
   bool set_bearing(const history::Bearing& bearing);
+  [[nodiscard]] Duration shift() const { return bearing_.shift; }
   void set_passage(const std::optional<history::Passage>& passage) {
     passage_ = passage;
     passage_stated_ = false;

@@ -6,6 +6,7 @@
 #include "base/python_hooks.hpp"
 #include "order/code.hpp"
 #include "order/delta.hpp"
+#include "order/settings.hpp"
 #include "order/snapshot.hpp"
 
 namespace tw::order {
@@ -67,10 +68,12 @@ void Replay::operator()(const history::Step& step) {
     return;
   }
   if (member->type->logs_state && pass_over(step)) [[unlikely]]
-    return;
+    return take_params(step);
   if (!member->instance && member->type->kind == abi::Kind::federate && member->health == Health::sound)
       [[unlikely]]
     require_instance(state_, step.federate);
+  if (member->has_next_params) [[unlikely]]
+    take_params(step);
   compared_ = step;
   next_write_ = 0;
   const bool expected = member->open == step.second_phase && member->next_event() == step.tag;
@@ -86,6 +89,11 @@ void Replay::operator()(const history::Step& step) {
   }
   stepper_.finish(now_);
   if (member->health != Health::sound) compared_.federate = none;
+}
+
+void Replay::take_params(const history::Step& step) {
+  if (const auto failure = take_due_params(state_, step.federate, step.tag.time))
+    state_.mark_broken(step.federate, step.tag, *failure);
 }
 
 bool Replay::pass_over(const history::Step& step) {
@@ -211,6 +219,11 @@ void Replay::operator()(const history::NewCode& note) {
   state_.released.erase(note.federate);
   if (!note.state_facts.empty())
     state_.state_facts[state_.spec.federates[note.federate].type] = note.state_facts;
+}
+
+void Replay::operator()(const history::NewSettings& settings) {
+  expect_no_more_emits();
+  if (awake(settings.federate) != nullptr) adopt(state_, settings);
 }
 
 void Replay::operator()(const history::Snapshot& snapshot) {

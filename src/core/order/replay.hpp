@@ -42,6 +42,7 @@ class Replay {
   void operator()(const history::Snapshot& snapshot);
   void operator()(const history::Saved& saved);
   void operator()(const history::NewCode& note);
+  void operator()(const history::NewSettings& settings);
   void operator()(const history::Anchor& anchor) { state_.anchors.add(anchor); }
   void operator()(const history::Lead& lead) { state_.anchors.add(lead); }
   void operator()(const history::Ceiling& ceiling) { state_.ceiling = ceiling.time; }
@@ -69,6 +70,7 @@ class Replay {
   ChannelState& channel_at(Channel channel);
   /// For a federate that logs its state. Returns false if its code has to make the step.
   bool pass_over(const history::Step& step);
+  void take_params(const history::Step& step);
   /// The log says that the federate is now in that state.
   void reach(const history::Saved& saved, SavedState state);
   void compare_state(std::uint32_t federate, const Bytes& saved, std::uint32_t version);

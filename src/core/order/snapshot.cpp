@@ -76,6 +76,7 @@ history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::S
   if (state.spec.federates[federate].budget != none) snapshot.beat = member.beat;
   if (const auto found = state.tenures.find(federate); found != state.tenures.end())
     snapshot.tenure = found->second;
+  if (const auto& own = state.own_settings[federate]) snapshot.settings = *own;
   if (member.open) snapshot.open_tag = member.open_tag;
   for (const Timer& timer : member.timers) snapshot.next_ticks.push_back(timer.next);
   snapshot.actions = actions_of(member);
@@ -111,6 +112,11 @@ void restore(State& state, const history::Snapshot& snapshot) {
   member.ended = snapshot.ended;
   member.spun = snapshot.spun;
   member.beat = snapshot.beat.value_or(history::Beat{});
+  if (const auto& own = snapshot.settings) {
+    state.own_settings[snapshot.federate] = std::make_unique<history::OwnSettings>(*own);
+    state.has_leeway |= own->maxwait.leeway > Duration{};
+    member.has_next_params = !own->next.empty();
+  }
   member.open = snapshot.open_tag.has_value();
   if (member.open) member.open_tag = *snapshot.open_tag;
   for (std::size_t i = 0; i < member.timers.size(); ++i) {

@@ -65,7 +65,8 @@ State::State(const ShardSpec& shard, const abi::Catalog& catalog, Shelf& backlog
       made_by(shard.federates.size(), unknown_code),
       logged(shard.federates.size()),
       is_blank(shard.federates.size(), true),
-      state_facts(shard.types.size()) {
+      state_facts(shard.types.size()),
+      own_settings(shard.federates.size()) {
   types_.reserve(spec.types.size());
   for (const abi::TypeInfo& info : spec.types) types_.push_back(describe(info, catalog));
 
@@ -98,6 +99,7 @@ void State::add_member(const FederateSpec& federate) {
   member.id = federate.id;
   member.type = &types_[federate.type];
   member.maxwait = federate.maxwait.initial;
+  has_leeway |= federate.maxwait.leeway > Duration{};
   member.gives_results = member.type->kind == abi::Kind::sink || federate.budget != none;
 
   const std::size_t first_input = inputs_.size();

@@ -99,6 +99,14 @@ class State {
     return members[federate].quarantined = true;
   }
 
+  // What the plan or the last `apply` gives a federate.
+  [[nodiscard]] const Maxwait& maxwait_of(std::uint32_t federate) const {
+    return own_settings[federate] ? own_settings[federate]->maxwait : spec.federates[federate].maxwait;
+  }
+  [[nodiscard]] const Bytes& params_of(std::uint32_t federate) const {
+    return own_settings[federate] ? own_settings[federate]->params : spec.federates[federate].params;
+  }
+
   /// Moves a timer to its first tick at or after `until` that is in no gap.
   void advance_timer(Timer& timer, Time until) const;
   [[nodiscard]] Channel first_import() const { return channels.size() - logged_frontiers.size(); }
@@ -145,6 +153,8 @@ class State {
   std::vector<bool> is_blank;        // A replay has met no state of theirs, and no Python step.
   std::vector<Facts> state_facts;    // As in a Checkpoint.
   std::set<std::uint32_t> released;  // No code has taken them up since.
+  std::vector<std::unique_ptr<history::OwnSettings>> own_settings;  // Null: it has the plan's.
+  bool has_leeway = false;                                          // Some federate's maxwait has, or had.
 
  private:
   void add_member(const FederateSpec& federate);

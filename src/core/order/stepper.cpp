@@ -166,7 +166,7 @@ void Stepper::check(const abi::Effects::Write& write) {
 }
 
 void Stepper::check_maxwait(Duration maxwait) const {
-  const Maxwait& range = state_.spec.federates[federate_].maxwait;
+  const Maxwait& range = state_.maxwait_of(federate_);
   if (maxwait >= range.least && maxwait <= range.most) return;
   throw Error("it set its maxwait to {}, outside the range {} to {} in the federation file", to_text(maxwait),
               to_text(range.least), to_text(range.most));

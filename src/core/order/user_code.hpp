@@ -122,7 +122,12 @@ std::optional<Failure> attempt(FederateId federate, std::unique_ptr<abi::Instanc
 }
 
 std::unique_ptr<abi::Instance> instantiate(const ShardSpec& shard, std::uint32_t federate,
-                                           const abi::Type& type);
+                                           const abi::Type& type, const Bytes& params);
+/// With the plan's params, which are all that a sink or a driver ever has.
+inline std::unique_ptr<abi::Instance> instantiate(const ShardSpec& shard, std::uint32_t federate,
+                                                  const abi::Type& type) {
+  return instantiate(shard, federate, type, shard.federates[federate].params);
+}
 
 /// A destructor is the user's code too.
 void destroy(FederateId federate, std::unique_ptr<abi::Instance>& instance);

@@ -158,8 +158,7 @@ void Waits::excuse(history::OverrunCause cause, Duration outage, Duration slept)
 void Waits::shift(Duration shift) {
   for (std::uint32_t federate = 0; federate < state_.members.size(); ++federate) {
     Member& member = state_.members[federate];
-    const Duration before =
-        std::exchange(member.shift, state_.spec.federates[federate].maxwait.share_of(shift));
+    const Duration before = std::exchange(member.shift, state_.maxwait_of(federate).share_of(shift));
     if (member.shift < before && recorder_.now() > recovered_)
       member.lowered.lower(member.floor, shifted(member.maxwait, before), recorder_.logged_time());
     if (member.shift != before) agenda_[federate] = true;
@@ -176,8 +175,7 @@ history::OverrunCause Waits::cause_of(std::uint32_t federate, Tag tag, Duration 
   if (member.lag > Duration{}) return history::OverrunCause::frozen;
   if (old_lease_ && old_lease_->explains(federate, tag, recorder_.now()))
     return history::OverrunCause::recovering;
-  return excuses_.cause_of(tag.time, held,
-                           shifted(state_.spec.federates[federate].maxwait.most, member.shift));
+  return excuses_.cause_of(tag.time, held, shifted(state_.maxwait_of(federate).most, member.shift));
 }
 
 void Waits::account(std::uint32_t federate, Tag tag) {

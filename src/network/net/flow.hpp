@@ -21,7 +21,8 @@ inline bool may_take_detour(Flow flow) {
   using Kind = shard::Envelope::Kind;
   const auto kind = static_cast<Kind>(flow >> 56U);
   return kind == Kind::link_control || kind == Kind::parcel || kind == Kind::stop_question ||
-         kind == Kind::stop_answer || kind == Kind::claim || kind == Kind::claims;
+         kind == Kind::stop_answer || kind == Kind::claim || kind == Kind::claims ||
+         kind == Kind::settings_question || kind == Kind::settings_answer;
 }
 
 }  // namespace tw::net

@@ -1,5 +1,6 @@
 tagwarden_library(cli USES
   CLI11::CLI11
+  tw_apply
   tw_audit
   tw_base
   tw_change

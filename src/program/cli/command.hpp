@@ -22,6 +22,7 @@ void add_drain(CLI::App& app);
 void add_restart(CLI::App& app);
 void add_release(CLI::App& app);
 void add_force_off(CLI::App& app);
+void add_apply(CLI::App& app);
 void add_plan(CLI::App& app);
 void add_verify(CLI::App& app);
 void add_history(CLI::App& app);

@@ -28,6 +28,8 @@ class ConnectOptions {
   [[nodiscard]] std::vector<std::string> addresses() const;
   /// The same by the names of their nodes. Empty without a cluster file.
   [[nodiscard]] std::map<std::string, std::string> named_addresses() const;
+  /// Empty if none was given.
+  [[nodiscard]] const std::string& cluster_file() const { return cluster_; }
   [[nodiscard]] Duration timeout() const;
   /// Empty if there are no certificates.
   [[nodiscard]] std::filesystem::path identity() const;

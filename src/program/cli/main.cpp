@@ -25,6 +25,7 @@ int main(int argc, char** argv) {
   tw::cli::add_stop(app);
   tw::cli::add_status(app);
   tw::cli::add_why(app);
+  tw::cli::add_apply(app);
   tw::cli::add_drain(app);
   tw::cli::add_restart(app);
   tw::cli::add_release(app);

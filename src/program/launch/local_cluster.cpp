@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/text.hpp"
+#include "change/live_settings.hpp"
 #include "config/limits.hpp"
 #include "config/load.hpp"
 #include "config/read_file.hpp"
@@ -146,7 +147,14 @@ Cluster LocalCluster::shaped(Cluster cluster) const {
 void LocalCluster::load_existing(const std::vector<folder::FolderView>& folders) {
   identity_ = folders.front().identity();
   plan_ = folders.front().load_plan();
-  node::load_fitting(options_.federation, shaped(plan_.cluster), plan_);
+  // Unlike a node, this has every log at hand, so it can tell an edit that was never applied.
+  const node::Code code =
+      node::load_fitting(options_.federation, shaped(plan_.cluster),
+                         change::with_edition(plan_, change::latest_edition(plan_, folders)));
+  if (!code.live_edits.empty()) {
+    throw Error("{}\nOr start with the earlier file, and make the edit live with `tagwarden apply`.",
+                node::describe_misfits(code.live_edits, options_.federation.string() + " or its module"));
+  }
   for (NodeId node = 0; node < plan_.cluster.nodes.size(); ++node) {
     if (!folder::is_data_folder(folder_of(node))) {
       throw Error("{} is missing. `tagwarden init --replace {} --name {}` makes an empty one to be refilled",

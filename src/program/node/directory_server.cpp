@@ -1,6 +1,7 @@
 #include "node/directory_server.hpp"
 
 #include "base/error.hpp"
+#include "folder/files.hpp"
 #include "net/listener.hpp"
 
 namespace tw::node {
@@ -80,6 +81,11 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool
       return clients_.send(client, to_bytes(find(*asked)));
     if (const auto* stated = std::get_if<protocol::StateAddress>(&question))
       return clients_.send(client, to_bytes(hear(*stated)));
+    if (std::holds_alternative<protocol::GetPlan>(question)) {
+      protocol::StoredPlan plan{setup_.folder.identity().plan_fingerprint,
+                                folder::read_file(setup_.folder.path() / folder::plan_file)};
+      return clients_.send(client, to_bytes(protocol::Answer{std::move(plan)}));
+    }
     // These are read first, so that the names are at least as new.
     const bool has_all_names = has_all_names_;
     const bool is_claiming = !setup_.names.claimant().is_settled();

@@ -60,8 +60,7 @@ abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
   return catalog;
 }
 
-Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, const Plan& plan,
-                  bool runs_python) {
+Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, Plan plan, bool runs_python) {
   require_fit(cluster, plan.cluster);
   const abi::Catalog planned = planned_python_types(plan);
   config::LoadedFederation loaded =
@@ -70,7 +69,9 @@ Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, con
   Code code{std::move(loaded.catalog)};
   for (const FederateDecl& federate : loaded.federation->federates)
     code.time_limits.push_back(federate.time_limit_or_default());
-  require_none(change::misfits(plan, std::move(*loaded.federation)), file.string() + " or its module");
+  change::Fit fit = change::fit_of(std::move(plan), std::move(*loaded.federation));
+  require_none(fit.fixed_misfits, file.string() + " or its module");
+  code.live_edits = std::move(fit.misfits);
   return code;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-// A federation runs by the plan that was stored when it was created. These check that the user's files still
-// say the same, so that an edit is never silently ignored.
+// A federation runs by the plan that was stored when it was created, and by the settings in its logs. These
+// check that the user's files still say the same, so that an edit is never silently ignored.
 
 #include <filesystem>
 #include <span>
@@ -22,12 +22,14 @@ abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
 
 struct Code {
   abi::Catalog catalog;
-  std::vector<Duration> time_limits;  // For one call, by FederateId.
+  std::vector<Duration> time_limits;    // For one call, by FederateId.
+  std::vector<std::string> live_edits;  // How the file differs from the plan in what `apply` changes.
 };
 
 /// Loads the federation file and its module. Throws Error if they, or the cluster, do not fit the plan.
+/// Live settings may differ, since the file may be of any version.
 /// Unless it `runs_python`, a node takes the Python types on trust from the plan, and needs no Python.
-Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, const Plan& plan,
+Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, Plan plan,
                   bool runs_python = true);
 
 }  // namespace tw::node

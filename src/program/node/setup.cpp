@@ -88,6 +88,12 @@ Code load_code(const Options& options, Setup& setup, const Cluster& planned) {
     code = load_fitting(options.federation, setup.station.cluster, setup.folder.load_plan(),
                         std::ranges::any_of(setup.shards, &ShardSpec::runs_python));
   }
+  if (!code.live_edits.empty()) {
+    spdlog::warn(
+        "{} was edited after the federation was created: {}. A start changes no setting. Those of the last "
+        "`tagwarden apply` stay in force, and `apply --dry-run` shows whether the file has others",
+        options.federation.string(), code.live_edits.front());
+  }
   setup.names.claim(code.catalog, setup.shards, setup.station.node);
   if (setup.last_start && !setup.names.claimant().may_run_all())
     throw Error("the modules have new enumerators, which only `restart` or a start by hand may add");

@@ -40,6 +40,9 @@ class Witness final : public shard::Observer {
   void counted(const ShardSpec& shard, std::span<const history::Total> totals) override {
     recorder_.commit(shard, totals);
   }
+  void settings_changed(const ShardSpec& shard, const history::SharedSettings& settings) override {
+    recorder_.take(shard, settings);
+  }
   void serving(const ShardSpec& shard, bool serving) override;
   void stop_requested(const ShardSpec& shard, std::uint32_t federate) override;
   void stop_unattended(const ShardSpec& shard, Tag stop, std::uint64_t number) override;

@@ -10,6 +10,7 @@
 
 #include "history/notes.hpp"
 #include "protocol/explanation.hpp"
+#include "protocol/settings.hpp"
 #include "protocol/standing.hpp"
 #include "skew/clock_watch.hpp"
 
@@ -159,9 +160,9 @@ struct ForceOff {
   std::vector<std::uint32_t> federates;
 };
 
-using Request =
-    std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt, Release,
-                 GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards, ForceOff>;
+using Request = std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt,
+                             Release, GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards,
+                             ForceOff, GetSettings, ProposeSettings, HoldForSettings, DecideSettings>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {
@@ -330,6 +331,7 @@ struct ShardStatus {
   /// It has committed a StopAt request for `stop`, and only the decider's word can end that.
   bool stop_agreed = false;
   DecidedStop decided_stop;
+  SettingsStatus settings;
   std::optional<ShardId> awaited_decider;  // It stands at its stop until that shard answers.
   /// Its clock is past the stop tag, it has no event up to it, and all that it sent is committed,
   /// acknowledged and given to its sinks. A stop is complete when every shard says so twice with the same
@@ -374,8 +376,8 @@ struct PortProgress {
   std::vector<std::uint32_t> known_ids;           // And how many ids it keeps.
 };
 
-using Reply =
-    std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages, Acknowledged,
-                 ShardStatus, PortProgress, Explanation, Epoch, ShardsListed, Tenures>;
+using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,
+                           Acknowledged, ShardStatus, PortProgress, Explanation, Epoch, ShardsListed, Tenures,
+                           SettingsInForce, Proposed, Decided>;
 
 }  // namespace tw::protocol

@@ -91,8 +91,11 @@ struct StateAddress {
   std::uint16_t port = 0;
 };
 
+/// The answer is a StoredPlan.
+struct GetPlan {};
+
 using Question = std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain,
-                              Restart, GetReading, FindNodes, StateAddress>;
+                              Restart, GetReading, FindNodes, StateAddress, GetPlan>;
 
 struct NodeEntry {
   std::string name;
@@ -184,11 +187,18 @@ struct Whereabouts {
   std::vector<NodeEntry> nodes;  // In the order asked.
 };
 
+/// The file `plan` of the node's folder.
+struct StoredPlan {
+  std::uint64_t fingerprint = 0;
+  Bytes file;
+};
+
 /// The question was malformed or named something that does not exist.
 struct Unknown {
   std::string reason;
 };
 
-using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading, Whereabouts>;
+using Answer =
+    std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading, Whereabouts, StoredPlan>;
 
 }  // namespace tw::protocol

@@ -13,11 +13,14 @@ constexpr Duration on_record_within = 2 * history::lasting_hold + history::hold_
 
 HoldCheck::HoldCheck(Scene& scene) : scene_(scene) {
   for (const FederateSpec& federate : scene.wiring.spec().federates)
-    federates_.push_back({federate.maxwait.initial});
+    federates_.push_back({federate.maxwait, federate.maxwait.initial});
 }
 
 void HoldCheck::restore(const history::Snapshot& snapshot) {
-  federates_[snapshot.federate] = {snapshot.maxwait, scene_.clock, scene_.clock, {scene_.clock, forever}};
+  const Maxwait range =
+      snapshot.settings ? snapshot.settings->maxwait : scene_.wiring.federate(snapshot.federate).maxwait;
+  federates_[snapshot.federate] = {
+      range, snapshot.maxwait, scene_.clock, scene_.clock, {scene_.clock, forever}};
 }
 
 void HoldCheck::on(const history::Step& step, bool ticked, Time first_message) {
@@ -96,21 +99,21 @@ void HoldCheck::on(const history::Timeout& timeout, bool still_silent) {
 }
 
 Duration HoldCheck::maxwait_of(std::uint32_t federate, Duration shift) const {
-  return shifted(federates_[federate].maxwait, scene_.wiring.federate(federate).maxwait.share_of(shift));
+  return shifted(federates_[federate].maxwait, federates_[federate].range.share_of(shift));
 }
 
 void HoldCheck::on(const history::Bearing& bearing) {
   const Duration before = std::exchange(shift_, bearing.shift).value_or(forever);
   if (bearing.shift >= before) return;
   for (std::uint32_t federate = 0; federate < federates_.size(); ++federate) {
-    const Maxwait& maxwait = scene_.wiring.federate(federate).maxwait;
+    const Maxwait& maxwait = federates_[federate].range;
     if (maxwait.share_of(bearing.shift) < maxwait.share_of(before))
       federates_[federate].lowered.lower(earliest_tag, maxwait_of(federate, before), scene_.clock);
   }
 }
 
 void HoldCheck::on(const history::MaxwaitChange& change) {
-  const Maxwait& range = scene_.wiring.federate(change.federate).maxwait;
+  const Maxwait& range = federates_[change.federate].range;
   if (change.maxwait < range.least || change.maxwait > range.most) {
     scene_.flag(Promise::hold, "{} changed its maxwait to {}, outside {} to {}", scene_.name(change.federate),
                 to_text(change.maxwait), to_text(range.least), to_text(range.most));
@@ -118,6 +121,15 @@ void HoldCheck::on(const history::MaxwaitChange& change) {
   Waits& waits = federates_[change.federate];
   if (change.maxwait < waits.maxwait) waits.lowered.lower(waits.last_tag, waits.maxwait, scene_.clock);
   waits.maxwait = std::max(change.maxwait, Duration{});
+}
+
+void HoldCheck::on(const history::NewSettings& settings) {
+  Waits& waits = federates_[settings.federate];
+  const Duration before = maxwait_of(settings.federate, shift_.value_or(forever));
+  waits.maxwait = settings.maxwait.in_place_of(waits.range, waits.maxwait);
+  waits.range = settings.maxwait;
+  if (maxwait_of(settings.federate, shift_.value_or(-forever)) < before)
+    waits.lowered.lower(earliest_tag, before, scene_.clock);
 }
 
 }  // namespace tw::audit

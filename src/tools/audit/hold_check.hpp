@@ -21,6 +21,7 @@ class HoldCheck {
   void on(const history::Timeout& timeout, bool still_silent);
   void on(const history::Overrun& overrun) { overrun_ = overrun; }
   void on(const history::MaxwaitChange& change);
+  void on(const history::NewSettings& settings);
   void on(const history::Bearing& bearing);
   void on(const history::Holding& holding);
   void on(const history::Resume& resume);
@@ -37,6 +38,7 @@ class HoldCheck {
 
  private:
   struct Waits {
+    Maxwait range;
     Duration maxwait{};
     Time last_active = Time::min();  // Whatever action is due was scheduled by then.
     Time first_event = Time::min();  // When its last tag first had an event.

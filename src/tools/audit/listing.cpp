@@ -28,10 +28,10 @@ Listing::Json to_json(const history::Overrun& overrun) {
 }  // namespace
 
 const std::set<std::string>& record_kinds() {
-  static const std::set<std::string> kinds{"step",    "message", "effect", "timeout", "tardy",
-                                           "overrun", "maxwait", "end",    "skip",    "quarantine",
-                                           "release", "leader",  "stop",   "gap",     "shift",
-                                           "stall",   "lease",   "code",   "holding", "tenure"};
+  static const std::set<std::string> kinds{
+      "step",  "message", "effect",     "timeout", "tardy",   "overrun", "maxwait",
+      "end",   "skip",    "quarantine", "release", "leader",  "stop",    "gap",
+      "shift", "stall",   "lease",      "code",    "holding", "tenure",  "settings"};
   return kinds;
 }
 
@@ -82,7 +82,9 @@ void Listing::list_late(std::string_view kind, std::uint32_t federate, Json deta
   details.update(to_json(bearing_.offset));
   details["cluster_ns"] = (clock_ + bearing_.offset.value).count();
   details["reference"] = bearing_.reference == none ? Json() : Json(bearing_.reference);
-  details["shift_ns"] = wiring_.federate(federate).maxwait.share_of(bearing_.shift).count();
+  const auto own = maxwaits_.find(federate);
+  const Maxwait& maxwait = own == maxwaits_.end() ? wiring_.federate(federate).maxwait : own->second;
+  details["shift_ns"] = maxwait.share_of(bearing_.shift).count();
   list(kind, federate, details);
 }
 
@@ -192,6 +194,22 @@ void Listing::on(const history::Release& release) { list("release", release.fede
 
 void Listing::on(const history::NewCode& note) {
   list("code", note.federate, {{"code", code_name(note.code)}});
+}
+
+void Listing::on(const history::NewSettings& settings) {
+  maxwaits_[settings.federate] = settings.maxwait;
+  if (!wanted("settings", settings.federate)) return;
+  const Schema& schema = wiring_.type(settings.federate).params;
+  const Duration maxwait = settings.maxwait.initial;
+  list("settings", settings.federate,
+       {{"version", settings.version},
+        {"maxwait_ns", maxwait == forever ? Json() : Json(maxwait.count())},
+        {"params", schema.nodes.empty() ? Json() : Json(module::to_json(schema, settings.params))},
+        {"from", settings.from == history::at_once ? Json() : tag_json(Tag{settings.from})}});
+}
+
+void Listing::on(const history::Snapshot& snapshot) {
+  if (snapshot.settings) maxwaits_[snapshot.federate] = snapshot.settings->maxwait;
 }
 
 void Listing::on(const history::Resume& resume) {

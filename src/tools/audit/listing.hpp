@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <string>
@@ -54,6 +55,8 @@ class Listing {
   void on(const history::Quarantine& quarantine);
   void on(const history::Release& release);
   void on(const history::NewCode& note);
+  void on(const history::NewSettings& settings);
+  void on(const history::Snapshot& snapshot);
   void on(const history::Resume& resume);
   void on(const history::StopAt& stop);
   void on(const history::Gap& gap);
@@ -69,7 +72,8 @@ class Listing {
   Wiring wiring_;
   const Filter& filter_;
   std::function<void(const Json&)> print_;
-  std::vector<std::string> channel_names_;  // Filled in as they are needed.
+  std::vector<std::string> channel_names_;     // Filled in as they are needed.
+  std::map<std::uint32_t, Maxwait> maxwaits_;  // Where they are not the plan's.
   Index entry_ = 0;
   Time clock_{};
   history::Bearing bearing_;

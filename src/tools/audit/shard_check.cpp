@@ -182,6 +182,10 @@ void ShardCheck::on(const history::MaxwaitChange& change) {
   if (judged(change.federate)) hold_.on(change);
 }
 
+void ShardCheck::on(const history::NewSettings& settings) {
+  if (judged(settings.federate)) hold_.on(settings);
+}
+
 void ShardCheck::on(const history::EndOfStream& end) {
   if (!judged(end.federate)) return;
   order_.on(end);

@@ -60,6 +60,7 @@ class ShardCheck {
   void on(const history::Bearing& bearing) { hold_.on(bearing); }
   void on(const history::Resume& resume) { hold_.on(resume); }
   void on(const history::MaxwaitChange& change);
+  void on(const history::NewSettings& settings);
   void on(const history::EndOfStream& end);
   void on(const history::Ceiling& ceiling) { tenure_.on(ceiling); }
   void on(const history::Tenure& tenure);

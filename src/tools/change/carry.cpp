@@ -7,6 +7,7 @@
 #include "change/compare.hpp"
 #include "change/crossing.hpp"
 #include "change/edited_rows.hpp"
+#include "change/live_settings.hpp"
 #include "config/select.hpp"
 #include "folder/pack.hpp"
 #include "module/conform.hpp"
@@ -115,7 +116,8 @@ std::optional<Edit> find_gained_value(const Lineage& lineage, const Plan& stored
 Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
               const Drops& drops, Shelf& shelf, const std::vector<Index>& carried_pieces) {
   const Atlas new_atlas{after};
-  const Plan before = with_facts_of_senders(with_all_facts(stored, copies), new_atlas);
+  const Plan before =
+      with_facts_of_senders(with_edition(with_all_facts(stored, copies), latest_edition(copies)), new_atlas);
   const Atlas old_atlas{before};
   const Lineage lineage{old_atlas, new_atlas};
   const std::set<std::string> states = expand(old_atlas, drops.state, false);

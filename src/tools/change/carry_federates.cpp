@@ -160,8 +160,8 @@ class Survivor {
   void carry_maxwait() {
     if (heir_.open_tag && heir_.open_tag->maxwait)
       heir_.open_tag->maxwait = std::clamp(*heir_.open_tag->maxwait, spec_.maxwait.least, spec_.maxwait.most);
-    if (saved_.maxwait != old_spec_.maxwait.initial)
-      heir_.maxwait = std::clamp(saved_.maxwait, spec_.maxwait.least, spec_.maxwait.most);
+    const Maxwait& old = saved_.settings ? saved_.settings->maxwait : old_spec_.maxwait;
+    heir_.maxwait = spec_.maxwait.in_place_of(old, saved_.maxwait);
   }
 
   void carry_timers() {

@@ -31,11 +31,27 @@ std::vector<bool> find_backlogs(const Crossing& crossing) {
   return found;
 }
 
+/// One that is behind has yet to run tags that belong to the params from before an `apply`.
+bool has_other_params_left(const Crossing& crossing, FederateId was, const Bytes& params) {
+  const Placement place = crossing.before.plan().placements[was];
+  const SavedShard& shard = crossing.still.shards[place.shard];
+  const std::optional<history::OwnSettings>& own = shard.federates[place.federate].settings;
+  if (shard.tables.settings.hold &&
+      std::ranges::count(shard.tables.settings.hold->federates, place.federate) > 0)
+    return true;
+  const auto is_other = [&](const history::NextParams& next) { return next.params != params; };
+  return own && !own->next.empty() &&
+         ((own->params != params && own->next.front().from != history::at_once) ||
+          std::ranges::any_of(own->next, is_other));
+}
+
 /// Null if it would do the same as before.
 const char* alteration_of(const Crossing& crossing, const abi::Catalog& code, FederateId was, FederateId is) {
   const abi::TypeInfo& type = crossing.after.type(is);
   if (!compare(crossing.before.type(was), type).empty()) return "other code";
-  if (crossing.before.federate(was).params != crossing.after.federate(is).params) return "other params";
+  const Bytes& params = crossing.after.federate(is).params;
+  if (crossing.before.federate(was).params != params || has_other_params_left(crossing, was, params))
+    return "other params";
   if (type.kind != abi::Kind::federate) return nullptr;  // The log names no other code.
   const module::Source* source = module::source_of(*code.find(type.name));
   const CodeId ran = crossing.still.snapshot(crossing.before, was).code;

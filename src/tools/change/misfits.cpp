@@ -7,6 +7,7 @@
 #include "base/facts.hpp"
 #include "change/compare.hpp"
 #include "change/edited_rows.hpp"
+#include "change/live_settings.hpp"
 #include "change/successor.hpp"
 #include "plan/planner.hpp"
 
@@ -43,7 +44,7 @@ std::vector<WorkerAddress> homes_of(const Atlas& before, const Federation& feder
 
 }  // namespace
 
-std::vector<std::string> misfits(const Plan& stored, Federation federation) {
+Fit fit_of(Plan stored, Federation federation) {
   const Atlas before{stored};
   keep_slots(before, federation);
   const plan::Outcome outcome = plan::make_plan(federation, stored.cluster, homes_of(before, federation));
@@ -51,8 +52,15 @@ std::vector<std::string> misfits(const Plan& stored, Federation federation) {
     throw Error("the federation file is refused:\n{}", boost::trim_copy(config::describe(outcome.problems)));
   const Atlas after{*outcome.plan};
   const Lineage lineage{before, after};
-  const std::vector<std::string> edited = find_edited_rows(lineage);
-  return edited.empty() ? in_words(compare(lineage, Purpose::start)) : edited;
+  Fit fit{.misfits = find_edited_rows(lineage), .warnings = outcome.problems};
+  fit.fixed_misfits = fit.misfits;
+  if (fit.misfits.empty()) {
+    fit.misfits = in_words(compare(lineage, Purpose::start));
+    take_live_settings(lineage, stored);
+    if (!fit.misfits.empty()) fit.fixed_misfits = in_words(compare(lineage, Purpose::start));
+  }
+  fit.plan = std::move(stored);
+  return fit;
 }
 
 std::vector<std::string> misfits(const Cluster& stored, const Cluster& cluster) {

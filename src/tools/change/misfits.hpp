@@ -9,9 +9,17 @@
 
 namespace tw::change {
 
+struct Fit {
+  std::vector<std::string> misfits;        // All of them.
+  std::vector<std::string> fixed_misfits;  // Those that no `apply` can put in force.
+  Plan plan;                               // The stored one, with the file's live settings.
+  std::vector<Problem> warnings;           // The planner's.
+};
+
 /// `federation` was loaded with the stored plan. It is checked and planned again, where it is running, and
 /// then compared as for a change. Throws Error if it cannot be planned.
-std::vector<std::string> misfits(const Plan& stored, Federation federation);
+Fit fit_of(Plan stored, Federation federation);
+
 std::vector<std::string> misfits(const Cluster& stored, const Cluster& cluster);
 std::vector<std::string> misfits(std::span<const ShardSpec> stored, const abi::Catalog& code);
 

@@ -66,11 +66,12 @@ apart = true
 from = "sensor[0]"
 )";
 
-class Fit : public testing::Test {
+class Fitting : public testing::Test {
  protected:
   std::vector<std::string> misfits_of(const std::string& text) {
-    return misfits(plan_,
-                   config::parse_federation(text, catalog_, cluster_, "f.toml", &plan_).federation.value());
+    return fit_of(plan_,
+                  config::parse_federation(text, catalog_, cluster_, "f.toml", &plan_).federation.value())
+        .misfits;
   }
   std::vector<std::string> after_edit(const std::string& before, const std::string& after) {
     return misfits_of(boost::replace_all_copy(original, before, after));
@@ -82,13 +83,13 @@ class Fit : public testing::Test {
   Plan plan_ = config::prepare_text(original, catalog_, cluster_).plan;
 };
 
-TEST_F(Fit, CommentsAddressesAndTimeLimitsMayChange) {
+TEST_F(Fitting, CommentsAddressesAndTimeLimitsMayChange) {
   EXPECT_THAT(after_edit("[[connect]]", "time_limit = '9s'\n# Moved down a line.\n[[connect]]"), IsEmpty());
   cluster_.nodes[1].host = "moved";
   EXPECT_THAT(misfits(plan_.cluster, cluster_), IsEmpty());
 }
 
-TEST_F(Fit, WhatAnotherPlannerChoseStands) {
+TEST_F(Fitting, WhatAnotherPlannerChoseStands) {
   const std::string file = boost::replace_all_copy(original, "20ms", "auto") +
                            "[budget.b]\nfederates = 'gauge'\nwithin = '50ms'\n";
   store(file + "[[together]]\nfederates = 'sensor'\n");
@@ -102,7 +103,7 @@ TEST_F(Fit, WhatAnotherPlannerChoseStands) {
   EXPECT_THAT(misfits_of(file), IsEmpty());
 }
 
-TEST_F(Fit, AnEditIsNamed) {
+TEST_F(Fitting, AnEditIsNamed) {
   EXPECT_THAT(after_edit("[[connect]]", "[federate.spare]\ntype = \"Sensor\"\n[[connect]]"),
               ElementsAre(HasSubstr("federate added: spare")));
   EXPECT_THAT(after_edit("gain = 2", "gain = { cycle = [2, 3] }"),
@@ -117,7 +118,7 @@ TEST_F(Fit, AnEditIsNamed) {
   EXPECT_THAT(after_edit("archive", "vault"), testing::Contains(HasSubstr("subscriber removed: archive")));
 }
 
-TEST_F(Fit, NoEditThatReachesThePlanIsIgnored) {
+TEST_F(Fitting, NoEditThatReachesThePlanIsIgnored) {
   EXPECT_EQ(after_edit("params.gain", "complete = true\nparams.gain").at(0),
             "sensor[0] has a change in its complete");
   EXPECT_EQ(after_edit("params.gain", "copies = 1\nparams.gain").at(0),
@@ -134,7 +135,7 @@ TEST_F(Fit, NoEditThatReachesThePlanIsIgnored) {
               ElementsAre("gauge has a change in its maxwait"));
 }
 
-TEST_F(Fit, WhatCheckRefusesIsRefused) {
+TEST_F(Fitting, WhatCheckRefusesIsRefused) {
   EXPECT_THAT([&] { after_edit("maxwait", "complete = true\nmaxwait"); },
               testing::ThrowsMessage<Error>(HasSubstr("gauge[0] is complete, but it can time out")));
   const std::string budgeted = original + "[budget.b]\nfederates = 'gauge'\nwithin = '50ms'\n";
@@ -154,7 +155,7 @@ TEST(Fields, OneThatNobodyListedIsCompared) {
   EXPECT_THAT(fields.differing({}, {1, 1, "x"}), ElementsAre("named", "setting number 3"));
 }
 
-TEST_F(Fit, AChangedModuleIsNamed) {
+TEST_F(Fitting, AChangedModuleIsNamed) {
   catalog_ = catalog_of<Sensor<double>, Gauge<double>>();
   const auto both =
       testing::UnorderedElementsAre("type changed: Sensor (outputs)", "type changed: Gauge (inputs)");
@@ -162,7 +163,7 @@ TEST_F(Fit, AChangedModuleIsNamed) {
   EXPECT_THAT(misfits(plan_.shards, catalog_), both);
 }
 
-TEST_F(Fit, AChangedClusterIsNamed) {
+TEST_F(Fitting, AChangedClusterIsNamed) {
   EXPECT_THAT(misfits(plan_.cluster, config::local_cluster(4)), ElementsAre("node added: node3"));
   std::swap(cluster_.nodes[0], cluster_.nodes[1]);
   EXPECT_THAT(misfits(plan_.cluster, cluster_),
@@ -179,7 +180,7 @@ std::string fleet(const std::string& rows, const std::string& more = "") {
                      more);
 }
 
-class Rows : public Fit {
+class Rows : public Fitting {
  protected:
   bool is_refused(const std::string& file) {
     return testing::Value(misfits_of(file),

@@ -228,6 +228,16 @@ SavedShard foresee_shard(const ShardSpec& spec, storage::LogReader log, Shelf& s
   return saved;
 }
 
+history::Edition read_edition(storage::LogReader log) {
+  if (log.last() < log.first()) return {};
+  shard::Round round = last_round(log);
+  seek(log, std::max<Index>(round.done.checkpoint, 1));
+  while (const std::optional<storage::Entry> entry = log.next())
+    history::scan_batch(*entry->payload,
+                        [&](const history::Edition& later) { round.checkpoint.edition = later; });
+  return round.checkpoint.edition;
+}
+
 void add_evidence(SavedShard& saved, const ShardSpec& spec, NodeId node, storage::LogReader log) {
   const auto place = std::ranges::find(spec.copies, node, &WorkerAddress::node);
   saved.copy = static_cast<std::uint32_t>(place - spec.copies.begin());

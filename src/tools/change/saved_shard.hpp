@@ -80,6 +80,9 @@ SavedShard read_shard(const ShardSpec& spec, storage::LogReader log, const OldCo
 /// leave. Its stop is `no_stop_yet`.
 SavedShard foresee_shard(const ShardSpec& spec, storage::LogReader log, Shelf& shelf);
 
+/// The last in the log of the shard that decides settings. Throws Error.
+history::Edition read_edition(storage::LogReader log);
+
 /// Adds what shows whether the copy on `node` has the same history as the others.
 void add_evidence(SavedShard& saved, const ShardSpec& spec, NodeId node, storage::LogReader log);
 

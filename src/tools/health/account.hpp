@@ -13,6 +13,8 @@ class Account {
   Account(Duration within, Duration period, Duration upstream_period, Duration silence)
       : within_(within), period_(period), upstream_period_(upstream_period), silence_(silence) {}
 
+  void set_limits(Duration within, Duration silence) { within_ = within, silence_ = silence; }
+
   /// Returns false if that work was already written off.
   bool release(Time tag, Duration lag) {
     if (tag > shown_.last && releases_++ == 0) first_tag_ = tag;

@@ -27,6 +27,7 @@ class StatusJson {
                 {"id", fmt::format("{:016x}", survey_.federation)},
                 {"healthy", verdict_.healthy()},
                 {"copies_current", survey_.copies_current()},
+                {"settings_version", survey_.settings().first},
                 {"troubles", troubles_json(verdict_, survey_)},
                 {"budgets", Json::array()},
                 {"nodes", Json::array()},

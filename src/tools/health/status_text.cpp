@@ -83,6 +83,15 @@ std::string troubles_text(const Verdict& verdict, std::size_t most) {
   return text;
 }
 
+/// Nothing until the first `apply`.
+std::string settings_text(const client::Survey& survey) {
+  const auto [version, behind] = survey.settings();
+  if (version == 0) return {};
+  if (behind.empty()) return fmt::format("version {} of the settings is in force\n", version);
+  return fmt::format("version {} of the settings is decided, and has yet to reach {}\n", version,
+                     count_of(behind.size(), "shard"));
+}
+
 std::string budgets_text(const Verdict& verdict, std::size_t most) {
   Table table{{"BUDGET", "WITHIN", "OWED IN 10s", "ON TIME", "OVERDUE NOW"}};
   for (const protocol::BudgetStanding& budget : verdict.budgets) {
@@ -111,8 +120,8 @@ class Report {
                        verdict_.healthy() ? "healthy" : "NOT HEALTHY", up,
                        count_of(survey_.nodes.size(), "node"), leaders_,
                        count_of(survey_.shards.size(), "shard"), count_of(federates_, "federate")) +
-           troubles_text(verdict_, most) + budgets_text(verdict_, most) + nodes_.text(most) +
-           shards_.text(most) + waits_.text(most / 2) + signed_off_text(most / 2);
+           settings_text(survey_) + troubles_text(verdict_, most) + budgets_text(verdict_, most) +
+           nodes_.text(most) + shards_.text(most) + waits_.text(most / 2) + signed_off_text(most / 2);
   }
 
  private:
@@ -172,6 +181,12 @@ class Report {
 
   void add_holds(ShardId id, const protocol::ShardStatus& status) {
     if (status.stop) waits_.add({fmt::format("shard {} stops at {}", id, tw::to_text(*status.stop))});
+    if (const Time from = status.settings.held_from; from <= status.now) {
+      waits_.add(
+          {fmt::format("shard {} holds federates at {}, until it hears whether new settings start there", id,
+                       tw::to_text(from))},
+          status.now - from);
+    }
     for (const protocol::Wait& wait : status.waits) {
       const Duration waited = status.now - wait.tag.time;
       if (waited >= notable_wait)

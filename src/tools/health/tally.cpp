@@ -27,16 +27,33 @@ void Tally::begin() {
     if (spec.budget == none) continue;
     const auto book = std::ranges::lower_bound(books_, spec.budget, {}, &Book::budget) - books_.begin();
     const Legend::Ancestry ancestry = legend_.ancestry_of(legend_.class_of(shard_, spec));
-    const Duration silence = ancestry.client_tags ? forever : later_by(ancestry.planned_wait, grace);
-    if (spec.command_period > Duration{}) {
-      Duration late = later_by(legend_.budgets[spec.budget].within, grace);
-      if (spec.deadline != forever) late = std::max(late, spec.deadline);
-      starvation_shows_in_ = std::max(starvation_shows_in_, later_by(late, spec.command_period));
-    }
     debtor_of_[federate] = debtors_.size();
-    debtors_.push_back({{legend_.budgets[spec.budget].within, period_of(spec), ancestry.period, silence},
-                        federate,
-                        static_cast<std::uint32_t>(book)});
+    debtors_.push_back(
+        {{{}, period_of(spec), ancestry.period, {}}, federate, static_cast<std::uint32_t>(book)});
+  }
+  set_limits();
+}
+
+void Tally::take(const history::SharedSettings& settings) {
+  for (std::size_t at = 0; at < std::min(legend_.budgets.size(), settings.budgets.size()); ++at)
+    legend_.budgets[at].within = settings.budgets[at];
+  for (std::size_t at = 0; at < std::min(legend_.ancestries.size(), settings.planned_waits.size()); ++at)
+    legend_.ancestries[at].planned_wait = settings.planned_waits[at];
+  set_limits();
+}
+
+void Tally::set_limits() {
+  starvation_shows_in_ = {};
+  for (Debtor& debtor : debtors_) {
+    const FederateSpec& spec = shard_.federates[debtor.federate];
+    const Duration within = legend_.budgets[spec.budget].within;
+    const Legend::Ancestry ancestry = legend_.ancestry_of(legend_.class_of(shard_, spec));
+    debtor.account.set_limits(within,
+                              ancestry.client_tags ? forever : later_by(ancestry.planned_wait, grace));
+    if (spec.command_period == Duration{}) continue;
+    Duration late = later_by(within, grace);
+    if (spec.deadline != forever) late = std::max(late, spec.deadline);
+    starvation_shows_in_ = std::max(starvation_shows_in_, later_by(late, spec.command_period));
   }
 }
 

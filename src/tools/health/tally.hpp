@@ -17,11 +17,13 @@ class Tally {
  public:
   using OnMissed = std::function<void(std::uint32_t federate, std::uint64_t count, Time through)>;
 
-  /// Both outlive this.
+  /// `shard` outlives this.
   Tally(const Legend& legend, const ShardSpec& shard);
 
   /// The copy begins to serve as leader. What it knew as an earlier leader no longer holds.
   void begin();
+  /// Work is judged by these budgets and waits from now on.
+  void take(const history::SharedSettings& settings);
 
   /// The federate has a budget. Returns what that adds, which is nothing if it was already counted as missed.
   Work released(std::uint32_t federate, Time tag, Duration lag) {
@@ -74,6 +76,7 @@ class Tally {
     books_[debtor.book].open.work.add(work);
   }
 
+  void set_limits();
   /// Returns how far it is behind, if that is more than its budget allows.
   std::optional<Duration> charge(const protocol::Owing& owing, Time now, const OnMissed& on_missed);
   [[nodiscard]] bool holds_too_long(const protocol::Owing& owing, Time now) const;
@@ -83,7 +86,7 @@ class Tally {
   [[nodiscard]] protocol::BudgetStanding standing_of(const Book& book) const;
   std::vector<ShardId> long_unheard(const std::vector<ShardId>& unheard, Duration now);
 
-  const Legend& legend_;
+  Legend legend_;
   const ShardSpec& shard_;
   std::vector<Book> books_;
   std::vector<Debtor> debtors_;

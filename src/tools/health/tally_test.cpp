@@ -49,7 +49,9 @@ class TallyTest : public testing::Test {
     return {federate, obstacle, tag, true, tag};
   }
 
-  Legend legend_{.budgets = {{"avoid", 40ms}}, .classes = {"billing", "driven", "timed"}};
+  Legend legend_{.budgets = {{"avoid", 40ms}},
+                 .classes = {"billing", "driven", "timed"},
+                 .ancestries = {{}, {forever, false}, {}}};
   std::vector<ShardSpec> shards_{{.types = {{}},
                                   .federates = {{.name = "timed", .timers = {{.period = 10ms}}, .budget = 0},
                                                 {.name = "driven", .budget = 0},
@@ -96,7 +98,7 @@ TEST_F(TallyTest, AFederateWithNoBeatOwesAtItsUsualPace) {
 }
 
 TEST_F(TallyTest, SilenceThatNoClientCanCauseIsAMiss) {
-  legend_.ancestries = {{}, {1s, false}, {}};
+  tally_.take({.planned_waits = {0s, 1s, 0s}});
   tally_.begin();
   review(0s);
   for (const Time tag : {0ms, 30ms, 370ms, 380ms}) tally_.released(driven, tag, 1ms);
@@ -188,7 +190,7 @@ TEST_F(TallyTest, AHoldIsJudgedByTheMaxwaitOrElseByWhatIsPlannedUpstream) {
               ElementsAre(testing::HasSubstr("3s behind, waiting for lidar.scan, which a lease")));
 
   held.maxwait = forever;
-  legend_.ancestries = {{30s}, {}, {}};
+  tally_.take({.planned_waits = {30s}});
   review(41s, {held});
   EXPECT_THAT(troubles(), IsEmpty());
   review(42s, {held});

@@ -184,6 +184,11 @@ std::string exposition(const NodeFacts& node, const Legend& legend, const std::v
     for (const ClassCounts& each : counts.classes)
       expose(out, std::to_string(shard), legend.classes.at(each.id), each);
   }
+  for (const auto& [shard, status] : figures.copies) {
+    for (const protocol::BudgetStanding& budget : status.standing.budgets) {
+      if (status.serving) limits[budget.name] = budget.within;  // An `apply` may have changed it.
+    }
+  }
   for (const auto& [budget, within] : limits)
     out.gauge("budget_seconds", "The budget's limit.", {{"budget", budget}}, in_seconds(within));
   for (const ShardSpec& spec : shards) expose(out, node, legend, spec, figures);

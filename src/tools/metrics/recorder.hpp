@@ -37,6 +37,9 @@ class Recorder {
   void add(const ShardSpec& shard);
 
   void set_serving(const ShardSpec& shard, bool serving);
+  void take(const ShardSpec& shard, const history::SharedSettings& settings) {
+    shards_.at(shard.id).tally.take(settings);
+  }
   void released(const ShardSpec& shard, std::uint32_t federate, Time tag, Duration lag,
                 shard::Totals& totals) {
     Shard& kept = shards_.find(shard.id)->second;

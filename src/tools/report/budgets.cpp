@@ -62,15 +62,16 @@ class Unaffected {
 class BudgetFigures::Figures {
  public:
   explicit Figures(const Budget& budget)
-      : within_(budget.within), missing_since_(budget.federates.size(), forever) {}
+      : planned_(budget.within), within_(budget.within), missing_since_(budget.federates.size(), forever) {}
 
   void set_period(Time recovered, Time end) {
     recovered_ = recovered;
     end_ = end;
   }
 
-  void add(std::size_t member, const OwedWork& work, const Spans& blind_spans, const Spans& bystander_spans,
-           const Spans& unaffected_spans) {
+  /// `changes` are of the budget in the member's shard.
+  void add(std::size_t member, const std::map<Time, Duration>& changes, const OwedWork& work,
+           const Spans& blind_spans, const Spans& bystander_spans, const Spans& unaffected_spans) {
     SpanWalker blind{blind_spans};
     SpanWalker bystander{bystander_spans};
     SpanWalker unaffected{unaffected_spans};
@@ -80,6 +81,8 @@ class BudgetFigures::Figures {
       const Time tick = (*work.ticks)[position];
       const LagCode lag = work.lags[position];
       const bool released = lag != never_released;
+      const auto next = changes.upper_bound(tick);
+      within_ = next == changes.begin() ? planned_ : std::prev(next)->second;
       const bool on_time = released && to_lag(lag) <= within_;
       ++owed_;
       const bool informed = released && !blind.contains(tick);
@@ -136,7 +139,8 @@ class BudgetFigures::Figures {
     if (from != forever) longest_gap_ = std::max(longest_gap_, until - from);
   }
 
-  Duration within_;
+  Duration planned_;
+  Duration within_;  // For the last tag that was counted.
   Time recovered_ = forever;
   Time end_{};
   LagCounts lags_;
@@ -174,8 +178,13 @@ void BudgetFigures::count(const std::vector<Tally>& tallies, const RunRecord& ru
   for (std::size_t budget = 0; budget < figures_.size(); ++budget) {
     figures_[budget].set_period(recovery_due(run), tags.last);
     std::size_t member = 0;
-    for (const FederateId id : plan_.budgets[budget].federates)
-      figures_[budget].add(member++, lags.of(id), *blind[id], bystanders.spans(id), unaffected.spans(id));
+    for (const FederateId id : plan_.budgets[budget].federates) {
+      std::map<Time, Duration> changes;
+      for (const auto& [since, all] : tallies[plan_.placements[id].shard].budgets)
+        changes[since] = all.at(budget);
+      figures_[budget].add(member++, changes, lags.of(id), *blind[id], bystanders.spans(id),
+                           unaffected.spans(id));
+    }
   }
 }
 

@@ -56,13 +56,26 @@ Json to_json(const Holds& holds) {
   return json;
 }
 
-HoldMeter::HoldMeter(const ShardSpec& shard) : shard_(shard) {
-  maxwaits_.reserve(shard.federates.size());
-  for (const FederateSpec& federate : shard.federates) maxwaits_.push_back(federate.maxwait.initial);
+HoldMeter::HoldMeter(const ShardSpec& shard) {
+  for (const FederateSpec& federate : shard.federates) {
+    ranges_.push_back(federate.maxwait);
+    maxwaits_.push_back(federate.maxwait.initial);
+  }
 }
 
 void HoldMeter::set_maxwait(std::uint32_t federate, Duration maxwait) {
   maxwaits_[audit::Wiring::known(federate, maxwaits_.size())] = maxwait;
+}
+
+void HoldMeter::take(const history::NewSettings& settings) {
+  Duration& maxwait = maxwaits_[audit::Wiring::known(settings.federate, maxwaits_.size())];
+  maxwait = settings.maxwait.in_place_of(ranges_[settings.federate], maxwait);
+  ranges_[settings.federate] = settings.maxwait;
+}
+
+void HoldMeter::take(const history::Snapshot& snapshot) {
+  set_maxwait(snapshot.federate, snapshot.maxwait);
+  if (snapshot.settings) ranges_[snapshot.federate] = snapshot.settings->maxwait;
 }
 
 void HoldMeter::count(const history::Overrun& overrun, Holds& holds) {
@@ -76,8 +89,7 @@ void HoldMeter::count(const history::Step& step, Holds& holds) {
   const Duration maxwait = maxwaits_[audit::Wiring::known(step.federate, maxwaits_.size())];
   if (maxwait == forever) return;
   ++holds.timed_steps;
-  const Time limit =
-      later_by(step.tag.time, shifted(maxwait, shard_.federates[step.federate].maxwait.share_of(shift_)));
+  const Time limit = later_by(step.tag.time, shifted(maxwait, ranges_[step.federate].share_of(shift_)));
   if (overran || clock_ < limit) return;
   // A longer hold would have its record, which `verify` checks.
   if (clock_ - limit > history::hold_tolerance) {

@@ -39,11 +39,13 @@ class HoldMeter {
   void set_clock(Time now) { clock_ = now; }
   void set_shift(Duration shift) { shift_ = shift; }
   void set_maxwait(std::uint32_t federate, Duration maxwait);
+  void take(const history::NewSettings& settings);
+  void take(const history::Snapshot& snapshot);
   void count(const history::Overrun& overrun, Holds& holds);
   void count(const history::Step& step, Holds& holds);
 
  private:
-  const ShardSpec& shard_;
+  std::vector<Maxwait> ranges_;
   std::vector<Duration> maxwaits_;
   Time clock_{};
   Duration shift_{};

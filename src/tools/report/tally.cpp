@@ -53,6 +53,13 @@ void TallyReader::feed(const storage::Entry& entry) {
               trail->add(last_step_);
           },
           [&](const history::MaxwaitChange& change) { holds_.set_maxwait(change.federate, change.maxwait); },
+          [&](const history::NewSettings& settings) { holds_.take(settings); },
+          [&](const history::ShardSettings& settings) { take(settings, sealed); },
+          // Where it has news, the record itself was trimmed.
+          [&](const history::Checkpoint& checkpoint) {
+            take(checkpoint.settings, tally_.budgets.empty() ? Time::min() : sealed);
+          },
+          [&](const history::Snapshot& snapshot) { holds_.take(snapshot); },
           [&](const history::Emit& emit) {
             count(emit);
             if (Trail* trail = messages_[emit.channel]) trail->add(emit.tag.time);
@@ -108,6 +115,12 @@ void TallyReader::count_late(std::uint32_t federate, std::uint32_t input, Latene
   const FederateId sender = sources[audit::Wiring::known(input, sources.size())].sender;
   lateness.first_rank = graph_.federate(sender).rank;
   slice(lateness.tags.first).late_feeds[feed_of(graph_, sender)].add(lateness);
+}
+
+void TallyReader::take(const history::ShardSettings& settings, Time since) {
+  if (!settings.shared) return;
+  if (tally_.budgets.empty() || tally_.budgets.rbegin()->second != settings.shared->budgets)
+    tally_.budgets[since] = settings.shared->budgets;
 }
 
 void TallyReader::count_tardy(const history::Tardy& tardy) {

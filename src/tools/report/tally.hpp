@@ -91,6 +91,7 @@ struct Tally {
   Footprints footprints;
   LongHolds long_holds;
   std::map<Time, Time> pauses;  // From each stop to the next start. No timer ticks strictly between them.
+  std::map<Time, std::vector<Duration>> budgets;  // From each `apply` on, as in Plan::budgets.
 
   [[nodiscard]] bool went_on_after(Time stop) const { return pauses.lower_bound(stop) != pauses.end(); }
   [[nodiscard]] bool is_paused_at(Time time) const {
@@ -117,6 +118,7 @@ class TallyReader {
  private:
   Slice& slice(Time time);
   void count_late(std::uint32_t federate, std::uint32_t input, Lateness lateness);
+  void take(const history::ShardSettings& settings, Time since);
   void count_tardy(const history::Tardy& tardy);
   void count_timeout(const history::Timeout& timeout);
 

@@ -3,6 +3,8 @@
 #include "base/json.hpp"
 #include "base/units.hpp"
 #include "health/schedule.hpp"
+#include "model/stop_plan.hpp"
+#include "order/settings.hpp"
 #include "trust/web_keys.hpp"
 #include "web/gate.hpp"
 #include "web/live.hpp"
@@ -97,6 +99,25 @@ std::size_t Watch::nodes_lately_heard_of() const {
 
 void Watch::update_survey() { client::take_answers(survey_, std::exchange(answers_, {})); }
 
+void Watch::update_settings() {
+  const ShardId decider = decider_among(plan_.shards);
+  const client::CopyState* leader = survey_.shards[decider].leader();
+  if (leader == nullptr || leader->status->settings.decided <= settings_version_) return;
+  client::Operator federation{{site_.address.text()}, site_.client_options()};
+  // A copy that does not lead names the one that does.
+  for (std::size_t left = plan_.shards[decider].copies.size(); left > 0; --left) {
+    for (const auto& [shard, reply] : federation.ask_leaders(
+             {{decider, protocol::GetSettings{.with_edition = true}}}, std::chrono::milliseconds{500})) {
+      const auto* told = std::get_if<protocol::SettingsInForce>(&reply);
+      if (told == nullptr || told->edition.version <= settings_version_) return;
+      order::take_edition(plan_, told->edition);
+      legend_ = make_legend(plan_);
+      settings_version_ = told->edition.version;
+      return;
+    }
+  }
+}
+
 /// In a storm it takes long, and is then done seldom enough to use a twentieth of a core.
 void Watch::regroup() {
   const client::Instant start = client::steady_now();
@@ -124,6 +145,7 @@ Json Watch::live() {
   if (const std::size_t asked = nodes_lately_heard_of(); asked < survey_.nodes.size())
     return {{"ready", false}, {"nodes_asked", asked}};
   update_survey();
+  update_settings();
   regroup();
   const health::Verdict verdict = health::judge(survey_, [this](ShardId shard, std::uint32_t federate) {
     return plan_.shards.at(shard).federates.at(federate).name;
@@ -149,6 +171,7 @@ Response Watch::answer(const Request& request) {
   if (request.path == "/api/live") {
     Json json = live();
     json["process"] = std::to_string(site_.process);
+    json["settings_version"] = settings_version_;
     return reply(json);
   }
   if (request.path == "/api/outline") {

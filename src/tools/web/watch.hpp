@@ -41,12 +41,14 @@ class Watch final : Poller::Listener {
   [[nodiscard]] client::Topology topology() const;
   [[nodiscard]] std::size_t nodes_lately_heard_of() const;
   void update_survey();
+  void update_settings();
   void regroup();
   [[nodiscard]] Json elsewhere() const;
   Json live();
 
   const Site& site_;
-  Plan plan_;
+  Plan plan_;  // As this version of the settings has it.
+  std::uint64_t settings_version_ = 0;
   audit::Graph graph_{plan_};
   Legend legend_ = make_legend(plan_);
   client::Survey survey_ = client::Operator{{site_.address.text()}, site_.client_options()}.outline();

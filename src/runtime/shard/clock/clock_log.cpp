@@ -8,8 +8,6 @@ ClockLog::ClockLog(const LeaderParts& parts, order::Engine& engine, skew::Anchor
       engine_(engine),
       clock_(clock),
       watch_(clock.watch()),
-      shifts_(std::ranges::any_of(parts.spec.federates,
-                                  [](const FederateSpec& one) { return one.maxwait.leeway > Duration{}; })),
       ages_(parts, anchors, clock, logged),
       stalls_(watch_.stalls()) {
   // If that stall cost it the shard, this is its first chance to say so.
@@ -26,7 +24,7 @@ void ClockLog::update() {
   // A stopped shard's log stays still.
   const std::optional<Tag>& stop = parts_.state.stop;
   if (!stop || parts_.engine.now() <= stop->time) {
-    if (shifts_) shift_ = bearing.shift;
+    if (parts_.state.has_leeway) shift_ = bearing.shift;
     if (std::exchange(stalls_, watch_.stalls()) != stalls_) log(watch_.last_stall());
   }
   bearing.shift = shift_;

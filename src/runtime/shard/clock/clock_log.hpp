@@ -29,7 +29,6 @@ class ClockLog {
   order::Engine& engine_;
   HostClock& clock_;
   const skew::ClockWatch& watch_;
-  bool shifts_;  // Some federate's maxwait has leeway.
   Ages ages_;
   std::uint64_t stalls_;
   Duration shift_{};

@@ -63,7 +63,7 @@ bool Fence::outruns_disk() const {
 
 bool Fence::is_out_of_disk() const {
   // A small backlog is not what fills a disk, and is not worth a deadline.
-  const std::uint64_t small = std::min(parts_.spec.retention.quota_bytes, pace_bytes);
+  const std::uint64_t small = std::min(room_.given_quota(), pace_bytes);
   return room_.has_backlog() && room_.used() >= std::max(small, room_.disk_limit(Room::last_reserve));
 }
 

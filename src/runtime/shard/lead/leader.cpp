@@ -42,7 +42,8 @@ Leader::Leader(const LeaderContext& context, std::unique_ptr<Replayer> replayed,
       sinks_(parts_, state_, tables_, clock_log_),
       snapshotter_(parts_, state_, tables_, engine_.states(), gate_),
       stops_(parts_, engine_, tables_.stops, replayed_->last_sealed() == Time::min()),
-      requests_(parts_, state_, admission_, subscriptions_, stops_),
+      settings_(parts_, engine_, tables_, epoch_, [this] { runner_.wake(); }),
+      requests_(parts_, state_, admission_, subscriptions_, stops_, settings_),
       runner_(parts_, engine_, clock_log_, admission_, stops_),
       sealer_(parts_, engine_, gate_, subscriptions_) {
   gate_.after_commit([this, started = copy_.clock.started()] {
@@ -76,6 +77,7 @@ void Leader::work(Time heard) {
                                                fence_.is_full(), copy_.monotonic())
                            : forever;
   if (may_log()) snapshot_at_ = std::min(snapshot_at_, code_keeper_.poll(copy_.monotonic()));
+  if (may_log()) snapshot_at_ = std::min(snapshot_at_, settings_.poll(copy_.monotonic()));
   seal();
 }
 
@@ -171,7 +173,8 @@ void Leader::on_claim(WorkerAddress from, ShardId its_shard, const ClaimRequest&
   if (serving() && may_log()) answer_claim(copy_, tables_, gate_, from, its_shard, request);
 }
 
-void Leader::review_stop() {
+void Leader::review() {
+  settings_.review();
   if (stops_.review()) runner_.wake();
 }
 

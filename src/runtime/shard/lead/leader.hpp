@@ -41,6 +41,7 @@ class Leader {
     subscriptions_.on_recalled(from, std::move(answer), copy_.monotonic());
   }
   void on_claim(WorkerAddress from, ShardId its_shard, const ClaimRequest& request);
+  SettingsKeeper& settings() { return settings_; }
   void on_reconnect(WorkerAddress peer) { links_.reconnected(peer, copy_.monotonic()); }
   /// `answer` sends the client the shard's status.
   void on_request(ClientId client, const protocol::Request& request, const protocol::Permit& permit,
@@ -59,7 +60,7 @@ class Leader {
   Duration release();
 
   /// Call four times a second.
-  void review_stop();
+  void review();
   void attend_stop() { stops_.attend(); }
   void on_stop_question(WorkerAddress from, const StopQuestion& question);
   void on_stop_answer(const StopAnswer& answer);
@@ -117,11 +118,12 @@ class Leader {
   SinkFeed sinks_;
   Snapshotter snapshotter_;
   StopKeeper stops_;
+  SettingsKeeper settings_;
   Requests requests_;
   Runner runner_;
   Sealer sealer_;
 
-  Duration snapshot_at_ = forever;  // Or the next move to new code.
+  Duration snapshot_at_ = forever;  // Or the next move to new code or settings.
   bool winding_down_ = false;
   bool sinks_closed_ = false;  // Also during a handover, which may fail.
   std::optional<std::string> failure_;

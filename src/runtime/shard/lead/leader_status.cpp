@@ -44,6 +44,7 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.earlier_leads = clock_log_.ages().earlier_leads();
   status.furthest = engine_.furthest();
   stops_.describe(status);
+  settings_.describe(status);
   status.uncommitted_bytes = gate_.uncommitted_bytes();
   status.hold = hold();
   status.bound = tables_.lease.bound;

@@ -3,22 +3,11 @@
 #include "shard/worker/envelope.hpp"
 
 namespace tw::shard {
-namespace {
-
-template <class Message>
-Bytes claim_frame(const Envelope& envelope, const Message& message) {
-  Bytes frame;
-  envelope.pack(frame);
-  encode(frame, message);
-  return frame;
-}
-
-}  // namespace
 
 Duration send_claim(Claimant& claimant, ShardId from, const StopPlan& keeper, Network& network,
                     Duration now) {
   if (const std::optional<ClaimRequest> request = claimant.next_request(now)) {
-    const Bytes frame = claim_frame({Envelope::Kind::claim, keeper.decider, from}, *request);
+    const Bytes frame = to_shard(Envelope::Kind::claim, keeper.decider, from, *request);
     for (const WorkerAddress copy : keeper.copies) network.send(copy, frame, nullptr);
   }
   return std::chrono::milliseconds{10};  // Another thread may get the answer.
@@ -34,7 +23,7 @@ void answer_claim(const CopyContext& copy, Tables& tables, CommitGate& gate, Wor
                   ShardId its_shard, const ClaimRequest& request) {
   if (request.judged_against == tables.claims.size() && !request.claim.types.empty())
     log_claim(request.claim, tables, gate, copy.options.claimant);
-  Bytes frame = claim_frame({Envelope::Kind::claims, its_shard, copy.spec.id}, tables.claims);
+  Bytes frame = to_shard(Envelope::Kind::claims, its_shard, copy.spec.id, tables.claims);
   gate.after_commit(
       [&network = copy.network, from, frame = std::move(frame)] { network.send(from, frame, nullptr); });
 }

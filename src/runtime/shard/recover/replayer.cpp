@@ -88,6 +88,8 @@ void Replayer::feed(const storage::Entry& entry) {
       [&](const history::Session& session) { tables_.apply(session); },
       [&](const history::SubscriberPosition& position) { tables_.apply(position); },
       [&](const history::Claim& claim) { tables_.apply(claim); },
+      [&](const history::ShardSettings& settings) { tables_.settings = settings; },
+      [&](const history::Edition& edition) { tables_.edition = edition; },
       [&](const history::Lease& lease) { tables_.lease = lease; },
       [&](const history::Remake& remake) { tables_.remake = remake; },
       [&](const history::Stops& stops) { tables_.stops = stops; },

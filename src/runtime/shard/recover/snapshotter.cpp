@@ -65,7 +65,9 @@ bool Snapshotter::short_of_room() const { return full_ || parts_.log.disk_full()
 bool Snapshotter::is_worth_saving(std::uint32_t federate) const {
   const order::Member& member = state_.members[federate];
   const std::size_t backlog = order::backlog_bytes(member);
-  const std::uint64_t share = parts_.spec.retention.quota_bytes / 8 / state_.members.size();
+  const std::optional<history::SharedSettings>& applied = parts_.tables.settings.shared;
+  const std::uint64_t quota = applied ? applied->quota_bytes : parts_.spec.retention.quota_bytes;
+  const std::uint64_t share = quota / 8 / state_.members.size();
   if (backlog <= std::clamp(share, least_usual_backlog, usual_backlog)) return true;
   const Saved& last = saved_[federate];
   return member.floor > last.floor && logged_ - last.logged >= logged_per_saved_byte * backlog &&

@@ -34,6 +34,8 @@ void Tables::save(history::Checkpoint& checkpoint) const {
   checkpoint.totals = totals.all();
   checkpoint.lease = lease;
   checkpoint.claims = claims;
+  checkpoint.settings = settings;
+  checkpoint.edition = edition;
   checkpoint.remake = remake;
   checkpoint.stops = stops;
 }
@@ -63,6 +65,8 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   totals.apply(checkpoint.totals);
   lease = checkpoint.lease;
   claims = checkpoint.claims;
+  settings = checkpoint.settings;
+  edition = checkpoint.edition;
   remake = checkpoint.remake;
   stops = checkpoint.stops;
 }

@@ -42,6 +42,8 @@ struct Tables {
   history::Remake remake;
   history::Stops stops;
   std::vector<TypeFacts> claims;
+  history::ShardSettings settings;
+  history::Edition edition;
   std::vector<Index> last_snapshots;  // For each federate; 0 if it has none.
   /// The entries in which federates left earlier code, until a committed round has saved them since.
   std::map<std::uint32_t, Index> moved_at;

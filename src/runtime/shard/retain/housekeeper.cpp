@@ -17,10 +17,18 @@ void Housekeeper::inspect(Duration now, Index committed) {
     observer_.warn(spec_, room_.describe_quota() + ", so new ingress is refused; nothing saved is dropped");
 }
 
+void Housekeeper::take(const history::ShardSettings& settings) {
+  if (settings.version <= settings_version_ || !settings.shared) return;
+  settings_version_ = settings.version;
+  room_.set_limits(settings.shared->quota_bytes, settings.shared->replay_window);
+  observer_.settings_changed(spec_, *settings.shared);
+}
+
 void Housekeeper::trim(const IncidentKeeper& incidents, Rebuilder& rebuilder) {
   const Round* round = trim_as_of_ ? rounds_.as_of(log_, *trim_as_of_) : nullptr;
   if (round == nullptr) return;
   trim_as_of_.reset();
+  take(round->checkpoint.settings);
   // Starting again from newer snapshots is quicker than replaying up to them.
   if (const std::optional<Index> next = rebuilder.next(); next && *next < round->replay_from())
     rebuilder.abandon();

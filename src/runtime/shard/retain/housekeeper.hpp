@@ -27,11 +27,13 @@ class Housekeeper {
   /// As of the last trim, nothing before this entry was needed but for the replay window.
   [[nodiscard]] Index needed_from() const { return needed_from_; }
   [[nodiscard]] const Trimmer& trimmer() const { return trimmer_; }
+  /// A leader knows its settings at once. A follower finds them in the next round.
+  void take(const history::ShardSettings& settings);
 
  private:
   const ShardSpec& spec_;
   storage::Log& log_;
-  const Room& room_;
+  Room& room_;
   HostClock& clock_;
   Observer& observer_;
   Trimmer trimmer_;
@@ -41,6 +43,7 @@ class Housekeeper {
   Index needed_from_ = 0;
   bool at_quota_ = false;
   bool disk_full_ = false;
+  std::uint64_t settings_version_ = 0;
 };
 
 }  // namespace tw::shard

@@ -19,7 +19,16 @@ class Room {
 
   Room(const Retention& retention, const storage::Log& log, const CountedShelf& shelf,
        const replication::Consensus& consensus)
-      : quota_(retention.quota_bytes), log_(log), shelf_(shelf), consensus_(consensus) {}
+      : quota_(retention.quota_bytes),
+        window_(retention.replay_window),
+        log_(log),
+        shelf_(shelf),
+        consensus_(consensus) {}
+
+  void set_limits(std::uint64_t quota, Duration window) { quota_ = quota, window_ = window; }
+  /// These two are as the settings have them.
+  [[nodiscard]] std::uint64_t given_quota() const { return quota_; }
+  [[nodiscard]] Duration replay_window() const { return window_; }
 
   /// Whether something still needs entries from before the previous round.
   void set_pinned(bool pinned) { pinned_ = pinned; }
@@ -40,6 +49,7 @@ class Room {
   static constexpr std::uint64_t usual_shelved_bytes = std::uint64_t{4} << 20U;
 
   std::uint64_t quota_;
+  Duration window_;
   const storage::Log& log_;
   const CountedShelf& shelf_;
   const replication::Consensus& consensus_;

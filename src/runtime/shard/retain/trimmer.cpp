@@ -23,7 +23,7 @@ std::optional<Time> Trimmer::sealed_at(Index index) {
 }
 
 Index Trimmer::window_start(Time now) {
-  const Duration window = spec_.retention.replay_window;
+  const Duration window = room_.replay_window();
   if (window == forever) return aged_ + 1;
   if (marks_.empty() || marks_.back().index < log_.last()) {
     if (const std::optional<Time> sealed = sealed_at(log_.last())) marks_.push_back({log_.last(), *sealed});
@@ -51,7 +51,7 @@ std::optional<Index> Trimmer::affordable_from() const {
 }
 
 void Trimmer::watch_window(bool pressed, Index unwanted_before, Time now) {
-  const Duration wanted = spec_.retention.replay_window;
+  const Duration wanted = room_.replay_window();
   if (!whole_since_) whole_since_ = now;
   const Duration held = std::max(now - *whole_since_, Duration{});
   if (unwanted_before > std::max({aged_ + 1, cut_before_, log_.first()})) {

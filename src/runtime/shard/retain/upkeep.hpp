@@ -25,6 +25,7 @@ class Upkeep {
   /// When `inspect` is next wanted, which is a few times a second.
   [[nodiscard]] Duration inspection_due_at() const { return housekeeper_.due_at(); }
   void inspect(Duration now);
+  void take(const history::ShardSettings& settings) { housekeeper_.take(settings); }
   /// These two return when to call them again. The second is for a log that is in doubt.
   Duration poll(Duration now, Rebuilder& rebuilder);
   Duration mend(Duration now) { return mender_.poll(now, 0); }

@@ -14,6 +14,7 @@ void Requests::serve(ClientId client, const protocol::Request& request, const pr
   }
   std::visit(
       Overloaded{[&](const SessionRequest auto&) { admission_.on_request(client, request, permit); },
+                 [&](const SettingsRequest auto& asked) { settings_.serve(client, asked); },
                  [&](const protocol::Subscribe& subscribe) { subscriptions_.subscribe(client, subscribe); },
                  [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
                  [&](const protocol::GetStatus&) { answer(); }, [&](const protocol::Explain&) { answer(); },

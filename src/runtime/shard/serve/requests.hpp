@@ -2,6 +2,7 @@
 
 #include "shard/lead/admission.hpp"
 #include "shard/serve/subscriptions.hpp"
+#include "shard/settings/settings_keeper.hpp"
 #include "shard/stop/stop_keeper.hpp"
 
 namespace tw::shard {
@@ -10,8 +11,13 @@ namespace tw::shard {
 class Requests {
  public:
   Requests(const LeaderParts& parts, order::State& state, Admission& admission, Subscriptions& subscriptions,
-           StopKeeper& stops)
-      : parts_(parts), state_(state), admission_(admission), subscriptions_(subscriptions), stops_(stops) {}
+           StopKeeper& stops, SettingsKeeper& settings)
+      : parts_(parts),
+        state_(state),
+        admission_(admission),
+        subscriptions_(subscriptions),
+        stops_(stops),
+        settings_(settings) {}
 
   /// `answer` sends the client the shard's status.
   void serve(ClientId client, const protocol::Request& request, const protocol::Permit& permit,
@@ -30,6 +36,7 @@ class Requests {
   Admission& admission_;
   Subscriptions& subscriptions_;
   StopKeeper& stops_;
+  SettingsKeeper& settings_;
   bool has_released_ = false;
 };
 

@@ -61,4 +61,8 @@ void StopLine::answer(WorkerAddress to, const StopAnswer& answer) {
   network_.send(to, to_other_copy(Envelope::Kind::stop_answer, decider_, answer), nullptr);
 }
 
+void StopLine::tell_decider(ByteView frame) {
+  for (const WorkerAddress copy : copies_) tell(copy, frame);
+}
+
 }  // namespace tw::shard

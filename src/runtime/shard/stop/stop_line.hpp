@@ -46,6 +46,10 @@ class StopLine {
   /// For the decider's leader.
   void answer(WorkerAddress to, const StopAnswer& answer);
 
+  // For the other business that shards have with the decider. Nothing is sent again.
+  void tell_decider(ByteView frame);
+  void tell(WorkerAddress to, ByteView frame) { network_.send(to, frame, nullptr); }
+
  private:
   Network& network_;
   ShardId decider_ = 0;

@@ -23,6 +23,8 @@ struct Envelope {
     stop_answer,
     claim,
     claims,
+    settings_question,
+    settings_answer,
     sign_of_life,  // Of the consensus, but in a lane where no entry is ahead of it.
     beacon
   };
@@ -58,13 +60,18 @@ struct Envelope {
   }
 };
 
+template <class Message>
+Bytes to_shard(Envelope::Kind kind, ShardId to, ShardId from, const Message& message) {
+  Bytes frame;
+  Envelope{kind, to, from}.pack(frame);
+  encode(frame, message);
+  return frame;
+}
+
 /// A frame between two copies of one shard.
 template <class Message>
 Bytes to_other_copy(Envelope::Kind kind, ShardId shard, const Message& message) {
-  Bytes frame;
-  Envelope{kind, shard, shard}.pack(frame);
-  encode(frame, message);
-  return frame;
+  return to_shard(kind, shard, shard, message);
 }
 
 }  // namespace tw::shard

@@ -91,6 +91,7 @@ class Observer {
   virtual void counted(const ShardSpec& /*shard*/, std::span<const history::Total> /*totals*/) {}
   /// This copy began to serve as leader, or ceased to.
   virtual void serving(const ShardSpec& /*shard*/, bool /*serving*/) {}
+  virtual void settings_changed(const ShardSpec& /*shard*/, const history::SharedSettings& /*settings*/) {}
   /// A federate's request to stop the federation was committed.
   virtual void stop_requested(const ShardSpec& /*shard*/, std::uint32_t /*federate*/) {}
   /// The node is to see the stop of that number through, since nobody else may.

@@ -31,6 +31,11 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
     if (leader_) leader_->on_stop_question(from, question);
   } else if (envelope.kind == Kind::claim) {
     if (leader_) leader_->on_claim(from, envelope.from, from_bytes<ClaimRequest>(message));
+  } else if (envelope.kind == Kind::settings_question) {
+    const auto question = from_bytes<SettingsQuestion>(message);
+    if (leader_ && leader_->serving()) leader_->settings().on_question(from, envelope.from, question);
+  } else if (envelope.kind == Kind::settings_answer) {
+    if (leader_) leader_->settings().on_answer(from_bytes<SettingsAnswer>(message));
   } else if (envelope.kind == Kind::claims) {
     takeover_.on_claims(message);
   } else {
@@ -128,6 +133,7 @@ bool Replica::take_over() {
 }
 
 Duration Replica::release() {
+  upkeep_.take(leader_->settings().logged());
   wind_down_if_last();  // Its heirs may have left since.
   const Duration wait = leader_->release();
   if (!clients_.is_serving() && leader_->serving()) clients_.start_serving();
@@ -150,7 +156,7 @@ void Replica::inspect(Duration now) {
     if (copy_.spec.copies.size() == 1 || own.superseded) return halt(own.detail);
     copy_.observer.warn(copy_.spec, own.detail);
   }
-  if (clients_.is_serving()) leader_->review_stop();
+  if (clients_.is_serving()) leader_->review();
 }
 
 bool Replica::catch_up(Time heard) {

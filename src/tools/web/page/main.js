@@ -65,6 +65,7 @@ function show(live) {
   setHealth(...(live.healthy ? ["Healthy", "good"] : ["Not healthy", "bad"]));
   showTroubles(live.troubles);
   byId("clock").textContent =
+    (live.settings_version > 0 ? `settings version ${live.settings_version} · ` : "") +
     `${wallTime(outline, live.now_s)} · tag ${live.now_s.toFixed(0)} s · from ${outline.nodes[outline.served_by]}`;
   showBudgets(outline, live);
   graph.showLateness(live.classes, live.overdue);
@@ -84,6 +85,7 @@ function askForToken() {
   byId("token").focus();
 }
 
+const editionOf = (live) => `${live.process} ${live.settings_version}`;
 const isOld = (time) => Date.now() - time > freshForMs;
 
 async function refresh() {
@@ -91,14 +93,14 @@ async function refresh() {
   try {
     let live = await askJson("live");
     // A node that has started again may be running a changed federation.
-    if (live.process !== outlined) {
+    if (editionOf(live) !== outlined) {
       const outline = await askJson("outline");
       if (JSON.stringify(outline) !== JSON.stringify(parts?.outline)) parts = build(outline);
-      outlined = live.process;
+      outlined = editionOf(live);
       askedAt = Date.now();
       live = await askJson("live");
     }
-    if (!isOld(askedAt) && live.process === outlined) {
+    if (!isOld(askedAt) && editionOf(live) === outlined) {
       heardAt = askedAt;
       show(live);
     }

@@ -1,0 +1,86 @@
+#pragma once
+
+// The stored plan never changes within a generation. What `tagwarden apply` changes is logged, as differences
+// from that plan. The shard that decides stops keeps the wanted version, and each shard takes up its part.
+
+#include <optional>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "model/timing.hpp"
+#include "tagwarden/bytes.hpp"
+
+namespace tw::history {
+
+/// The `from` of params that hold from a federate's next tag, whichever that is.
+inline constexpr Time at_once = Time::min();
+
+/// A federate has this maxwait from here on, and these params for its tags at or after `from`. Logging one
+/// again changes nothing.
+struct NewSettings {
+  std::uint32_t federate = 0;
+  std::uint64_t version = 0;  // The last that changed any of this.
+  Maxwait maxwait;
+  Bytes params;
+  Time from = at_once;
+};
+
+struct NextParams {
+  Time from{};
+  Bytes params;
+};
+
+/// What a federate has in place of the plan's settings.
+struct OwnSettings {
+  Maxwait maxwait;
+  Bytes params;
+  std::vector<NextParams> next;  // Earliest first. One that is behind may have several ahead of it.
+};
+
+/// One try at deciding a version. They rise, also from leader to leader.
+struct Proposal {
+  Index epoch = 0;  // The first entry of the leader that made it.
+  std::uint64_t serial = 0;
+  friend auto operator<=>(Proposal, Proposal) = default;
+};
+
+/// These federates start no tag at or after `from`, until the shard knows how the proposal ended.
+struct SettingsHold {
+  Proposal proposal;
+  Time from{};
+  std::vector<std::uint32_t> federates;
+};
+
+/// What is the same for every shard. No step depends on it.
+struct SharedSettings {
+  Duration replay_window{};
+  std::uint64_t quota_bytes = 0;
+  std::vector<Duration> budgets;        // As in Plan::budgets.
+  std::vector<Duration> planned_waits;  // As in Legend::ancestries. They follow from the maxwaits.
+};
+
+/// How far a shard has got. It replaces the record before it.
+struct ShardSettings {
+  std::uint64_t version = 0;  // All its NewSettings are logged. The plan is version 0.
+  std::optional<SettingsHold> hold;
+  std::optional<SharedSettings> shared;  // From version 1 on.
+};
+
+struct EditionPart {
+  ShardId shard = 0;
+  Bytes packed;  // Its NewSettings. See order/settings.hpp.
+};
+
+/// A version of the settings, in the shard that decides stops. It has every federate that any version has
+/// changed, so a shard may skip versions. It replaces the record before it.
+struct Edition {
+  std::uint64_t version = 0;
+  std::uint64_t author = 0;        // Random for each `apply`, which knows its own by this.
+  std::vector<EditionPart> parts;  // By shard.
+  SharedSettings shared;
+};
+
+/// For the parts together, which are in each checkpoint of that shard.
+inline constexpr std::size_t most_edition_bytes = std::size_t{4} << 20U;
+
+}  // namespace tw::history

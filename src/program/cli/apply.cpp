@@ -1,0 +1,186 @@
+#include <fmt/format.h>
+
+#include <random>
+#include <thread>
+
+#include "apply/coordinator.hpp"
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "change/misfits.hpp"
+#include "cli/connect.hpp"
+#include "config/load.hpp"
+#include "folder/packed_file.hpp"
+#include "module/load.hpp"
+#include "os/system_clock.hpp"
+
+namespace tw::cli {
+namespace {
+
+struct ApplyOptions {
+  ConnectOptions connect;
+  std::string file;
+  std::vector<std::string> backlog;
+  bool dry_run = false;
+  bool json = false;
+};
+
+class RunningLeaders final : public apply::Leaders {
+ public:
+  explicit RunningLeaders(client::Operator& federation) : federation_(federation) {}
+
+  Replies ask(const Requests& requests, Duration patience) override {
+    return federation_.ask_leaders(requests, patience);
+  }
+  void sleep(Duration span) override { std::this_thread::sleep_for(span); }
+  Duration monotonic() override { return os::read_clock(CLOCK_MONOTONIC); }
+
+ private:
+  client::Operator& federation_;
+};
+
+/// What the file asks for, and what came of it.
+struct Application {
+  std::vector<apply::Difference> differences;
+  std::vector<std::string> obstacles;  // If there are any, nothing was tried.
+  apply::Outcome outcome;
+  bool dry_run = false;
+
+  [[nodiscard]] std::string_view result() const {
+    constexpr std::array kinds{"in force", "decided", "refused", "unavailable", "unknown"};
+    if (!obstacles.empty()) return "refused";
+    return dry_run ? "dry run" : kinds.at(static_cast<std::size_t>(outcome.kind));
+  }
+  [[nodiscard]] bool succeeded() const {
+    return obstacles.empty() && outcome.kind == apply::Outcome::Kind::in_force;
+  }
+};
+
+void print_application_json(const Application& application) {
+  using Json = nlohmann::ordered_json;
+  const apply::Outcome& outcome = application.outcome;
+  Json result{{"result", application.result()},
+              {"version", outcome.version},
+              {"from", outcome.from ? tag_json(Tag{*outcome.from}) : Json()},
+              {"shards_behind", outcome.behind},
+              {"obstacles", outcome.reason.empty() ? application.obstacles : std::vector{outcome.reason}},
+              {"edits", Json::array()}};
+  for (const apply::Difference& each : application.differences) {
+    result["edits"].push_back({{"name", each.name},
+                               {"setting", each.setting},
+                               {"before", each.before},
+                               {"after", each.after},
+                               {"at_common_tag", each.at_common_tag}});
+  }
+  fmt::print("{}\n", json_line(result));
+}
+
+std::string closing_line(const Application& application) {
+  using Kind = apply::Outcome::Kind;
+  const apply::Outcome& outcome = application.outcome;
+  const std::string from = outcome.from ? fmt::format(". The common tag is {}", to_text(*outcome.from)) : "";
+  if (application.dry_run)
+    return fmt::format("This was a dry run. Version {} stays in force", outcome.version);
+  switch (outcome.kind) {
+    case Kind::in_force:
+      return fmt::format("Version {} of the settings is in force{}", outcome.version, from);
+    case Kind::decided:
+      return fmt::format(
+          "Version {} of the settings is decided{}. It has yet to reach shard {}, which will take it up "
+          "without "
+          "another apply",
+          outcome.version, from, fmt::join(outcome.behind, ", "));
+    case Kind::unknown:
+      return fmt::format("It is not known whether this was decided: {}. Apply the file again",
+                         outcome.reason);
+    default:
+      return fmt::format("Nothing was changed: {}", outcome.reason);
+  }
+}
+
+void print_application(const std::string& file, const Application& application) {
+  if (!application.obstacles.empty()) {
+    fmt::print("{} is refused, and nothing was changed:\n", file);
+    return print_reasons(application.obstacles);
+  }
+  fmt::print("{} {}\n", file, application.differences.empty() ? "changes no setting." : "changes:");
+  print_reasons(apply::summarize(application.differences));
+  fmt::print("{}.\n", closing_line(application));
+}
+
+std::vector<std::string> with_way_out(std::vector<std::string> misfits) {
+  if (!misfits.empty()) {
+    misfits.insert(
+        misfits.begin(),
+        "The edits below are not live. Undo them, or make them with `tagwarden stop` and `tagwarden "
+        "change`. Live are the params of federates other than sinks and drivers, maxwaits that "
+        "neither were nor become \"forever\", a budget's `within` as far as no federate needs "
+        "another thread or tightest budget for it, and retention's replay_window and quota.");
+  }
+  return misfits;
+}
+
+Application apply_file(const ApplyOptions& options) {
+  client::Operator federation = options.connect.as_operator();
+  const protocol::StoredPlan fetched = federation.fetch_plan();
+  const auto stored = folder::unpack<Plan>(fetched.file, fetched.fingerprint, "the running plan");
+  RunningLeaders leaders{federation};
+  apply::Coordinator coordinator{stored, leaders, options.connect.timeout()};
+  // Before the file is read, so that an apply which ends meanwhile counts as one at the same time.
+  const std::optional<history::Edition> in_force = coordinator.read_edition();
+  if (!in_force) throw Unavailable("the shard that decides settings has no leader within reach");
+
+  config::LoadedFederation loaded = config::load_federation(options.file, stored.cluster, &stored);
+  if (!loaded.federation)
+    throw Error("the federation file is refused:\n{}", config::describe(loaded.problems));
+  change::Fit fit = change::fit_of(stored, std::move(*loaded.federation));
+  fmt::print(stderr, "{}{}", config::describe(loaded.problems), config::describe(fit.warnings));
+  if (const std::string& cluster = options.connect.cluster_file(); !cluster.empty())
+    std::ranges::move(change::misfits(stored.cluster, config::read_cluster(cluster)),
+                      std::back_inserter(fit.fixed_misfits));
+
+  Application application{.obstacles = with_way_out(std::move(fit.fixed_misfits)),
+                          .outcome = {.version = in_force->version},
+                          .dry_run = options.dry_run};
+  if (!application.obstacles.empty()) return application;
+  const apply::Edit edit{stored, *in_force, fit.plan, options.backlog};
+  application.differences = edit.differences();
+  application.obstacles = apply::try_params(edit, fit.plan, loaded.catalog);
+  if (!application.obstacles.empty() || options.dry_run) return application;
+  std::random_device random;
+  application.outcome = coordinator.apply(edit, std::uniform_int_distribution<std::uint64_t>{1}(random));
+  return application;
+}
+
+}  // namespace
+
+void add_apply(CLI::App& app) {
+  const auto options = std::make_shared<ApplyOptions>();
+  CLI::App& command =
+      *app.add_subcommand("apply", "Put a file's settings in force while the federation runs");
+  command.add_option("federation", options->file, "The edited federation file")
+      ->required()
+      ->type_name("FILE");
+  command.add_flag("--dry-run", options->dry_run, "Check the file and list what it would change");
+  command.add_flag("--json", options->json, "Print the result as JSON");
+  command
+      .add_option(
+          "--apply-to-backlog", options->backlog,
+          "These federates do all the work that they have left with the file's params, and wait for no "
+          "common tag. May be repeated")
+      ->type_name("PATTERN")
+      ->allow_extra_args(false);
+  options->connect.add_to(command, "10s", "How long to wait for each answer");
+  command.footer(
+      "It brings no code: `restart` does that. Nothing stops, and clients carry on.\n\n"
+      "Example: tagwarden apply federation.toml --cluster cluster.toml\n\n"
+      "Exit codes: 0 the settings are in force, or a dry run found no obstacle; 1 the file has problems; 2 "
+      "the "
+      "edit is refused, or part of the federation is out of reach.");
+  set_client_callback(command, [options] {
+    const Application application = apply_file(*options);
+    options->json ? print_application_json(application) : print_application(options->file, application);
+    if (!application.succeeded()) throw CLI::RuntimeError(exit_unavailable);
+  });
+}
+
+}  // namespace tw::cli

@@ -1,0 +1,56 @@
+#pragma once
+
+// What `apply` says to the shards' leaders. Each reply waits until all that the leader has logged is
+// committed.
+
+#include "history/settings.hpp"
+
+namespace tw::protocol {
+
+/// The answer is SettingsInForce. A shard that is behind the `wanted` version asks the decider for it now.
+struct GetSettings {
+  std::uint64_t wanted = 0;
+  bool with_edition = false;
+};
+
+struct SettingsInForce {
+  std::uint64_t version = 0;
+  Time now{};
+  history::Edition edition;  // Only the decider has one.
+};
+
+/// For the decider. The answer is Proposed, or Decided if this author's version is. It is refused while
+/// another author's proposal is open, or once the version is no longer `based_on`.
+struct ProposeSettings {
+  std::uint64_t author = 0;
+  std::uint64_t based_on = 0;
+  Duration lead{};  // From now until the common tag. The proposal lapses after half of that.
+};
+
+struct Proposed {
+  history::Proposal proposal;
+  Time from{};
+};
+
+/// For a shard whose federates are to change at the common tag. The answer is SettingsInForce. Asking again
+/// is harmless.
+struct HoldForSettings {
+  std::uint64_t based_on = 0;
+  history::SettingsHold hold;
+};
+
+/// For the decider, once every such shard holds. The answer is Decided. Asking again is harmless.
+struct DecideSettings {
+  history::Proposal proposal;
+  history::Edition edition;
+};
+
+struct Decided {};
+
+struct SettingsStatus {
+  std::uint64_t version = 0;
+  std::uint64_t decided = 0;  // Only the decider knows that.
+  Time held_from = forever;   // Some federates wait there for the decider's word.
+};
+
+}  // namespace tw::protocol

@@ -1,0 +1,140 @@
+#include "shard/settings/settings_keeper.hpp"
+
+#include <fmt/core.h>
+
+#include "order/settings.hpp"
+#include "shard/worker/envelope.hpp"
+
+namespace tw::shard {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int settings_per_portion = 1'024;
+
+/// Only a shard that `apply` could not reach depends on this. It grows with the shard's number, so that the
+/// decider gets under 400 questions a second from 5,000 shards.
+Duration between_questions(ShardId shard) { return 1s + shard * 10ms; }
+
+}  // namespace
+
+SettingsKeeper::SettingsKeeper(const LeaderParts& parts, order::Engine& engine, Tables& tables, Index epoch,
+                               std::function<void()> wake)
+    : parts_(parts),
+      engine_(engine),
+      settings_(tables.settings),
+      desk_(parts, tables.edition, epoch),
+      wake_(std::move(wake)) {
+  if (settings_.hold) engine.hold_for_settings(*settings_.hold);
+}
+
+void SettingsKeeper::serve(ClientId client, const protocol::GetSettings& asked) {
+  if (settings_.hold || settings_.version < asked.wanted) ask();
+  protocol::SettingsInForce answer{settings_.version, engine_.now()};
+  if (asked.with_edition) answer.edition = parts_.tables.edition;
+  parts_.reply_after_commit(client, std::move(answer));
+}
+
+bool SettingsKeeper::decides_for(ClientId client) {
+  if (parts_.copy.decides_stops()) return true;
+  parts_.reply_after_commit(client, protocol::Refused{.reason = "that shard does not decide settings"});
+  return false;
+}
+
+void SettingsKeeper::serve(ClientId client, const protocol::ProposeSettings& asked) {
+  if (decides_for(client)) parts_.reply_after_commit(client, desk_.propose(asked));
+}
+
+void SettingsKeeper::serve(ClientId client, const protocol::DecideSettings& asked) {
+  if (decides_for(client)) parts_.reply_after_commit(client, desk_.decide(asked));
+}
+
+std::optional<std::string> SettingsKeeper::objection_to(const protocol::HoldForSettings& asked) const {
+  if (settings_.hold || settings_.version != asked.based_on)
+    return "it has yet to hear how an earlier change ended";
+  for (const std::uint32_t federate : asked.hold.federates) {
+    if (federate >= parts_.state.members.size()) return "it has no such federate";
+    if (parts_.state.members[federate].floor > Tag{asked.hold.from})
+      return fmt::format("{} has passed the tag", parts_.spec.federates[federate].name);
+  }
+  return std::nullopt;
+}
+
+void SettingsKeeper::serve(ClientId client, const protocol::HoldForSettings& asked) {
+  if (!settings_.hold || settings_.hold->proposal != asked.hold.proposal) {
+    if (std::optional<std::string> objection = objection_to(asked)) {
+      ask();
+      return parts_.reply_after_commit(client, protocol::Refused{.temporary = true, .reason = *objection});
+    }
+    engine_.hold_for_settings(settings_.hold.emplace(asked.hold));
+    parts_.note(settings_);
+  }
+  parts_.reply_after_commit(client, protocol::SettingsInForce{settings_.version, engine_.now()});
+}
+
+void SettingsKeeper::review() {
+  if (settings_.hold || parts_.copy.monotonic() >= ask_at_) ask();
+}
+
+void SettingsKeeper::ask() {
+  if (incoming_) return;
+  const ShardId self = parts_.spec.id;
+  ask_at_ = parts_.copy.monotonic() + between_questions(self);
+  const SettingsQuestion question{settings_.version, settings_.hold.has_value()};
+  const StopPlan& plan = parts_.copy.options.stop_plan;
+  if (parts_.copy.decides_stops()) return on_question(parts_.copy.self, self, question);
+  parts_.copy.stop_line.tell_decider(
+      to_shard(Envelope::Kind::settings_question, plan.decider, self, question));
+}
+
+void SettingsKeeper::on_question(WorkerAddress from, ShardId its_shard, const SettingsQuestion& question) {
+  if (!parts_.copy.decides_stops()) throw DecodeError("that shard does not decide settings");
+  const std::optional<SettingsAnswer> answer = desk_.answer(its_shard, question);
+  if (!answer) return;
+  Bytes frame = to_shard(Envelope::Kind::settings_answer, its_shard, parts_.spec.id, *answer);
+  parts_.after_commit(
+      [&line = parts_.copy.stop_line, from, frame = std::move(frame)] { line.tell(from, frame); });
+}
+
+void SettingsKeeper::on_answer(const SettingsAnswer& answer) {
+  // An earlier leader on this worker had a version that was never committed, and was not sent its part.
+  if (answer.asked_with > settings_.version) return;
+  if (answer.version > (incoming_ ? incoming_->version : settings_.version)) {
+    Incoming incoming{answer.version, answer.shared};
+    if (!answer.packed.empty()) incoming.left = order::unpack_settings(parts_.spec, answer.packed);
+    std::erase_if(incoming.left, [&](const auto& each) { return each.version <= settings_.version; });
+    std::ranges::reverse(incoming.left);
+    incoming_ = std::move(incoming);
+  }
+  ended_before_ = std::max(ended_before_, answer.ended_before);
+}
+
+Duration SettingsKeeper::poll(Duration now) {
+  const bool ends_hold = settings_.hold && settings_.hold->proposal < ended_before_;
+  if (!incoming_ && !ends_hold) [[likely]]
+    return forever;
+  wake_();
+  if (incoming_) {
+    std::vector<history::NewSettings>& left = incoming_->left;
+    for (int count = 0; !left.empty(); ++count, left.pop_back()) {
+      if (count == settings_per_portion || !engine_.has_room()) return now + 1ms;
+      engine_.adopt(left.back());
+    }
+    settings_.version = incoming_->version;
+    settings_.shared = std::move(incoming_->shared);
+    incoming_.reset();
+  }
+  if (ends_hold) {
+    engine_.end_hold(*settings_.hold);
+    settings_.hold.reset();
+  }
+  parts_.note(settings_);
+  return forever;
+}
+
+void SettingsKeeper::describe(protocol::ShardStatus& status) const {
+  status.settings = {settings_.version, parts_.tables.edition.version};
+  if (settings_.hold) status.settings.held_from = settings_.hold->from;
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,62 @@
+#pragma once
+
+// A leader's part in live settings. It asks the decider for later versions by itself, so a change that has
+// been decided reaches every shard whatever becomes of `apply`.
+
+#include "shard/settings/settings_desk.hpp"
+
+namespace tw::shard {
+
+template <class Request>
+concept SettingsRequest =
+    boost::mp11::mp_contains<boost::mp11::mp_list<protocol::GetSettings, protocol::ProposeSettings,
+                                                  protocol::HoldForSettings, protocol::DecideSettings>,
+                             Request>::value;
+
+class SettingsKeeper {
+ public:
+  /// `wake` is called when federates may have new work.
+  SettingsKeeper(const LeaderParts& parts, order::Engine& engine, Tables& tables, Index epoch,
+                 std::function<void()> wake);
+
+  void serve(ClientId client, const protocol::GetSettings& asked);
+  void serve(ClientId client, const protocol::ProposeSettings& asked);
+  void serve(ClientId client, const protocol::HoldForSettings& asked);
+  void serve(ClientId client, const protocol::DecideSettings& asked);
+
+  /// These two throw DecodeError.
+  void on_question(WorkerAddress from, ShardId its_shard, const SettingsQuestion& question);
+  void on_answer(const SettingsAnswer& answer);
+
+  /// Call four times a second while the leader serves.
+  void review();
+  /// Logs a portion of what it has heard. Call it while the leader may log. Returns when to call it again.
+  Duration poll(Duration now);
+
+  [[nodiscard]] const history::ShardSettings& logged() const { return settings_; }
+  void describe(protocol::ShardStatus& status) const;
+
+ private:
+  /// A later version, which is being logged.
+  struct Incoming {
+    std::uint64_t version = 0;
+    history::SharedSettings shared;
+    std::vector<history::NewSettings> left;
+  };
+
+  void ask();
+  [[nodiscard]] std::optional<std::string> objection_to(const protocol::HoldForSettings& asked) const;
+  /// Refuses the request unless this shard decides.
+  bool decides_for(ClientId client);
+
+  const LeaderParts& parts_;
+  order::Engine& engine_;
+  history::ShardSettings& settings_;
+  SettingsDesk desk_;
+  std::function<void()> wake_;
+  std::optional<Incoming> incoming_;
+  history::Proposal ended_before_;  // As in the answers so far, whose versions are logged or incoming.
+  Duration ask_at_ = Duration::min();
+};
+
+}  // namespace tw::shard

@@ -1,0 +1,1 @@
+tagwarden_library(apply USES tw_change)

@@ -1,0 +1,140 @@
+#include "apply/coordinator.hpp"
+
+#include <fmt/format.h>
+
+#include "model/stop_plan.hpp"
+
+namespace tw::apply {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = Outcome::Kind;
+
+/// A void proposal lapses half a lead before its tag, so that no federate waits for it. A far or busy cluster
+/// gets a longer lead at each try.
+constexpr std::array<Duration, 4> leads{1s, 2s, 4s, 8s};
+constexpr Duration between_tries = 20ms;
+/// Doubled while nobody answers, so that a silent node costs little and a slow one is still heard.
+constexpr Duration first_patience = 250ms;
+
+bool is_any(const protocol::Reply& /*reply*/) { return true; }
+
+}  // namespace
+
+Coordinator::Coordinator(const Plan& plan, Leaders& leaders, Duration patience)
+    : plan_(plan), decider_(decider_among(plan.shards)), leaders_(leaders), patience_(patience) {}
+
+Leaders::Replies Coordinator::insist(Leaders::Requests requests, Duration patience, const Accepts& accepts) {
+  Leaders::Replies accepted;
+  const Duration end = later_by(leaders_.monotonic(), patience);
+  for (Duration wait = first_patience; !requests.empty() && leaders_.monotonic() < end;) {
+    const Duration began = leaders_.monotonic();
+    for (auto& [shard, reply] : leaders_.ask(requests, std::min(wait, end - began))) {
+      if (!accepts(reply)) continue;
+      requests.erase(shard);
+      accepted.emplace(shard, std::move(reply));
+    }
+    if (leaders_.monotonic() - began >= wait) wait *= 2;
+    if (!requests.empty()) leaders_.sleep(between_tries);
+  }
+  return accepted;
+}
+
+std::optional<protocol::Reply> Coordinator::ask_decider(const protocol::Request& request) {
+  Leaders::Replies replies = insist({{decider_, request}}, patience_, is_any);
+  return replies.empty() ? std::nullopt : std::optional{std::move(replies.begin()->second)};
+}
+
+std::optional<history::Edition> Coordinator::read_edition() {
+  std::optional<protocol::Reply> reply = ask_decider(protocol::GetSettings{.with_edition = true});
+  auto* told = reply ? std::get_if<protocol::SettingsInForce>(&*reply) : nullptr;
+  return told == nullptr ? std::nullopt : std::optional{std::move(told->edition)};
+}
+
+std::vector<ShardId> Coordinator::await(const std::vector<ShardId>& shards, std::uint64_t version,
+                                        Time time) {
+  Leaders::Requests requests;
+  for (const ShardId shard : shards) requests[shard] = protocol::GetSettings{version};
+  const Leaders::Replies done = insist(std::move(requests), patience_, [&](const protocol::Reply& reply) {
+    const auto* told = std::get_if<protocol::SettingsInForce>(&reply);
+    return told != nullptr && told->version >= version && told->now >= time;
+  });
+  std::vector<ShardId> behind = shards;
+  std::erase_if(behind, [&](ShardId shard) { return done.contains(shard); });
+  return behind;
+}
+
+std::optional<std::string> Coordinator::hold(const Edit& edit, const protocol::Proposed& proposed,
+                                             Duration patience) {
+  Leaders::Requests requests;
+  for (const auto& [shard, federates] : edit.common())
+    requests[shard] =
+        protocol::HoldForSettings{edit.based_on(), {proposed.proposal, proposed.from, federates}};
+  std::string refusal = "it did not answer in time";
+  const Leaders::Replies held = insist(requests, patience, [&](const protocol::Reply& reply) {
+    if (const auto* refused = std::get_if<protocol::Refused>(&reply)) refusal = refused->reason;
+    return std::holds_alternative<protocol::SettingsInForce>(reply);
+  });
+  for (const auto& [shard, request] : requests) {
+    if (!held.contains(shard))
+      return fmt::format("shard {} did not agree to a common tag: {}", shard, refusal);
+  }
+  return std::nullopt;
+}
+
+Outcome Coordinator::decide(const Edit& edit, std::uint64_t author) {
+  const std::string silent =
+      fmt::format("shard {}, which decides settings, has no leader within reach", decider_);
+  Outcome decided{.version = edit.based_on() + 1};
+  Outcome failed{.kind = Kind::unavailable, .version = edit.based_on()};
+  for (const Duration lead : leads) {
+    const auto proposal = ask_decider(protocol::ProposeSettings{author, edit.based_on(), lead});
+    if (!proposal) return {failed.kind, silent, failed.version};
+    if (std::holds_alternative<protocol::Decided>(*proposal)) return decided;
+    if (const auto* refused = std::get_if<protocol::Refused>(&*proposal))
+      return {failed.kind == Kind::unknown ? Kind::unknown : Kind::refused, refused->reason, failed.version};
+    // The decider has ended every earlier proposal by now, and decided none of them.
+    failed.kind = Kind::unavailable;
+    const auto& proposed = std::get<protocol::Proposed>(*proposal);
+    if (std::optional<std::string> reason = hold(edit, proposed, lead / 2)) {
+      failed.reason = std::move(*reason);
+      continue;
+    }
+    if (!edit.common().empty()) decided.from = proposed.from;
+    const auto decision =
+        ask_decider(protocol::DecideSettings{proposed.proposal, edit.edition(author, proposed.from)});
+    if (decision && std::holds_alternative<protocol::Decided>(*decision)) return decided;
+    failed.kind = Kind::unknown;
+    failed.reason = decision ? std::get<protocol::Refused>(*decision).reason : silent;
+  }
+  return failed;
+}
+
+Outcome Coordinator::apply(const Edit& edit, std::uint64_t author) {
+  Outcome outcome{.version = edit.based_on()};
+  if (!edit.differences().empty()) {
+    std::vector<ShardId> holders;
+    for (const auto& [shard, federates] : edit.common()) holders.push_back(shard);
+    if (const std::vector<ShardId> away = await(holders, edit.based_on(), Time::min()); !away.empty()) {
+      return {
+          Kind::unavailable,
+          fmt::format("shard {} must agree to a common tag, and has no leader within reach of this host and "
+                      "of shard {}",
+                      away.front(), decider_),
+          edit.based_on()};
+    }
+    outcome = decide(edit, author);
+    if (outcome.kind != Kind::in_force) return outcome;
+  }
+  // A shard with no settings of its own is told too, so that all show the same version.
+  Leaders::Requests all;
+  for (const ShardSpec& shard : plan_.shards) all[shard.id] = protocol::GetSettings{outcome.version};
+  leaders_.ask(all, first_patience);
+  const Time passed = outcome.from ? *outcome.from + plan_.cluster.max_skew : Time::min();
+  if (outcome.from) await({decider_}, outcome.version, passed);
+  outcome.behind = await(edit.shards(), outcome.version, Time::min());
+  if (!outcome.behind.empty()) outcome.kind = Kind::decided;
+  return outcome;
+}
+
+}  // namespace tw::apply

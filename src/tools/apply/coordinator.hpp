@@ -1,0 +1,69 @@
+#pragma once
+
+// Takes an edit through the shards. Only the decider's one record makes it happen, so this may die at any
+// moment: before that record nothing has changed, and after it the shards finish by themselves.
+
+#include "apply/edit.hpp"
+#include "protocol/client_messages.hpp"
+
+namespace tw::apply {
+
+/// A running federation, on sockets or in the simulator.
+class Leaders {
+ public:
+  using Requests = std::map<ShardId, protocol::Request>;
+  using Replies = std::map<ShardId, protocol::Reply>;
+
+  virtual ~Leaders() = default;
+  /// One try for each shard. It has no reply if the copy that was tried does not lead, or is silent that
+  /// long.
+  virtual Replies ask(const Requests& requests, Duration patience) = 0;
+  virtual void sleep(Duration span) = 0;
+  virtual Duration monotonic() = 0;
+};
+
+struct Outcome {
+  enum class Kind : std::uint8_t {
+    in_force,
+    decided,      // The shards that are `behind` take it up once they can.
+    refused,      // Another `apply` came first.
+    unavailable,  // It has not begun.
+    unknown,      // The decider fell silent as it was asked to decide.
+  };
+
+  Kind kind = Kind::in_force;
+  std::string reason;  // For the last three.
+  std::uint64_t version = 0;
+  std::optional<Time> from;  // The common tag, if it has one.
+  std::vector<ShardId> behind;
+};
+
+class Coordinator {
+ public:
+  /// `patience` is for each stage. `plan` and `leaders` outlive this.
+  Coordinator(const Plan& plan, Leaders& leaders, Duration patience);
+
+  /// None if the decider is out of reach.
+  std::optional<history::Edition> read_edition();
+  /// `author` is random. An edit with no differences only waits for the version that it is based on.
+  Outcome apply(const Edit& edit, std::uint64_t author);
+
+ private:
+  using Accepts = std::function<bool(const protocol::Reply&)>;
+
+  /// Asks each shard again until its reply is accepted. Returns those replies.
+  Leaders::Replies insist(Leaders::Requests requests, Duration patience, const Accepts& accepts);
+  std::optional<protocol::Reply> ask_decider(const protocol::Request& request);
+  /// Returns the shards that are not yet at that version, with their clocks past `time`.
+  std::vector<ShardId> await(const std::vector<ShardId>& shards, std::uint64_t version, Time time);
+  /// Returns why not all of them hold.
+  std::optional<std::string> hold(const Edit& edit, const protocol::Proposed& proposed, Duration patience);
+  Outcome decide(const Edit& edit, std::uint64_t author);
+
+  const Plan& plan_;
+  ShardId decider_;
+  Leaders& leaders_;
+  Duration patience_;
+};
+
+}  // namespace tw::apply

@@ -1,0 +1,184 @@
+#include "apply/edit.hpp"
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+#include <ranges>
+#include <set>
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "config/select.hpp"
+#include "model/complete_readers.hpp"
+#include "model/member_name.hpp"
+#include "module/json.hpp"
+#include "order/settings.hpp"
+#include "tagwarden/codec.hpp"
+
+namespace tw::apply {
+namespace {
+
+std::string maxwait_text(const Maxwait& maxwait) {
+  if (maxwait.leeway > Duration{}) return fmt::format("auto ({})", to_text(maxwait.initial));
+  if (maxwait.least == maxwait.most) return to_text(maxwait.initial);
+  return fmt::format("{} ({} to {})", to_text(maxwait.initial), to_text(maxwait.least),
+                     to_text(maxwait.most));
+}
+
+std::vector<Difference> params_differences(const Schema& schema, const Bytes& before, const Bytes& after) {
+  const nlohmann::json old = module::to_json(schema, before);
+  const nlohmann::json now = module::to_json(schema, after);
+  std::vector<Difference> found;
+  for (const auto& [field, value] : now.items()) {
+    if (old.at(field).dump() != value.dump())
+      found.push_back({{}, "params." + field, old.at(field).dump(), value.dump()});
+  }
+  if (found.empty()) found.push_back({{}, "params", old.dump(), now.dump()});
+  return found;
+}
+
+std::vector<bool> select_federates(const Plan& plan, const std::vector<std::string>& patterns) {
+  std::vector<std::string> names;
+  for (const Placement place : plan.placements)
+    names.push_back(plan.shards[place.shard].federates[place.federate].name);
+  std::vector<bool> named(names.size());
+  for (const std::string& pattern : patterns) {
+    for (const std::uint32_t id : config::select(names, pattern)) named[id] = true;
+  }
+  return named;
+}
+
+std::string shortened(std::string text) {
+  constexpr std::size_t most = 60;
+  return text.size() <= most ? text : text.substr(0, most) + "...";
+}
+
+}  // namespace
+
+Edit::Edit(const Plan& stored, const history::Edition& in_force, const Plan& wanted,
+           const std::vector<std::string>& backlog)
+    : based_on_(in_force.version), shared_(order::shared_settings_of(wanted)) {
+  compare(wanted, based_on_ == 0 ? order::shared_settings_of(stored) : in_force.shared);
+  const bool concerns_all = !differences_.empty();
+  for (const history::EditionPart& part : in_force.parts) {
+    for (history::NewSettings& each : order::unpack_settings(stored.shards.at(part.shard), part.packed))
+      settings_[part.shard][each.federate] = std::move(each);
+  }
+  const std::vector<const FederateSpec*> complete_readers = find_complete_readers(stored);
+  const std::vector<bool> takes_backlog = select_federates(stored, backlog);
+  for (const auto [shard, federate] : stored.placements) {
+    const FederateSpec& planned = stored.shards[shard].federates[federate];
+    const auto part = settings_.find(shard);
+    const bool has_own = part != settings_.end() && part->second.contains(federate);
+    compare(
+        stored.shards[shard],
+        has_own ? part->second[federate] : history::NewSettings{federate, 0, planned.maxwait, planned.params},
+        wanted.shards[shard].federates[federate], complete_readers[planned.id] != nullptr,
+        takes_backlog[planned.id]);
+  }
+  for (const ShardSpec& shard : stored.shards) {
+    if (concerns_all || settings_.contains(shard.id)) shards_.push_back(shard.id);
+  }
+  std::ignore = edition(0, forever);
+}
+
+void Edit::compare(const ShardSpec& shard, history::NewSettings now, const FederateSpec& wanted, bool is_seen,
+                   bool takes_backlog) {
+  const std::size_t earlier = differences_.size();
+  if (now.params != wanted.params) {
+    const bool is_common = is_seen && !takes_backlog;
+    for (Difference& each : params_differences(shard.types[wanted.type].params, now.params, wanted.params)) {
+      each.name = wanted.name;
+      each.at_common_tag = is_common;
+      differences_.push_back(std::move(each));
+    }
+    renewed_.push_back(wanted.id);
+    if (is_common) common_[shard.id].push_back(now.federate);
+    now.params = wanted.params;
+    now.from = history::at_once;
+  } else if (takes_backlog && now.from != history::at_once) {
+    differences_.push_back({wanted.name, "params", "from " + to_text(now.from), "for all its work"});
+    now.from = history::at_once;
+  }
+  if (to_bytes(now.maxwait) != to_bytes(wanted.maxwait)) {
+    differences_.push_back({wanted.name, "maxwait", maxwait_text(now.maxwait), maxwait_text(wanted.maxwait)});
+    now.maxwait = wanted.maxwait;
+  }
+  if (differences_.size() == earlier) return;
+  now.version = based_on_ + 1;
+  settings_[shard.id][now.federate] = now;
+}
+
+void Edit::compare(const Plan& wanted, const history::SharedSettings& before) {
+  const auto note = [this](std::string name, const char* setting, std::string old, std::string now) {
+    if (old != now) differences_.push_back({std::move(name), setting, std::move(old), std::move(now)});
+  };
+  const auto size_text = [](std::uint64_t bytes) { return fmt::format("{}MiB", std::ldexp(bytes, -20)); };
+  note("retention", "replay_window", to_text(before.replay_window), to_text(shared_.replay_window));
+  note("retention", "quota", size_text(before.quota_bytes), size_text(shared_.quota_bytes));
+  for (std::size_t at = 0; at < wanted.budgets.size(); ++at) {
+    note("budget." + wanted.budgets[at].name, "within", to_text(before.budgets.at(at)),
+         to_text(shared_.budgets[at]));
+  }
+}
+
+history::Edition Edit::edition(std::uint64_t author, Time from) const {
+  history::Edition edition{based_on_ + 1, author, {}, shared_};
+  std::size_t bytes = 0;
+  for (auto [shard, settings] : settings_) {
+    if (const auto common = common_.find(shard); common != common_.end()) {
+      for (const std::uint32_t federate : common->second) settings[federate].from = from;
+    }
+    const auto all = std::views::values(settings);
+    edition.parts.push_back({shard, order::pack_settings({all.begin(), all.end()})});
+    bytes += edition.parts.back().packed.size();
+  }
+  if (bytes > history::most_edition_bytes) {
+    throw Error(
+        "the settings that differ from the stored plan would take {} bytes when compressed, and the limit is "
+        "{} "
+        "MiB. `tagwarden change` stores a new plan",
+        bytes, history::most_edition_bytes >> 20U);
+  }
+  return edition;
+}
+
+std::vector<std::string> try_params(const Edit& edit, const Plan& wanted, const abi::Catalog& code) {
+  std::vector<std::string> failures;
+  std::set<std::string_view> failed;
+  for (const FederateId id : edit.renewed()) {
+    const Placement place = wanted.placements[id];
+    const ShardSpec& shard = wanted.shards[place.shard];
+    const FederateSpec& federate = shard.federates[place.federate];
+    const std::string& type = shard.types[federate.type].name;
+    if (failed.contains(type)) continue;
+    const auto failure =
+        order::attempt(id, [&] { order::instantiate(shard, place.federate, *code.find(type)); });
+    if (!failure) continue;
+    failed.insert(type);
+    failures.push_back(
+        fmt::format("{} does not start with those params: {}", federate.name, failure->reason));
+  }
+  return failures;
+}
+
+std::vector<std::string> summarize(const std::vector<Difference>& differences) {
+  using Key = std::tuple<std::string_view, std::string_view, std::string_view, std::string_view, bool>;
+  std::map<Key, std::size_t> places;
+  std::vector<std::pair<const Difference*, std::size_t>> groups;
+  for (const Difference& each : differences) {
+    const Key key{bank_of(each.name), each.setting, each.before, each.after, each.at_common_tag};
+    const auto [place, is_new] = places.try_emplace(key, groups.size());
+    if (is_new) groups.emplace_back(&each, 0);
+    ++groups[place->second].second;
+  }
+  std::vector<std::string> lines;
+  for (const auto& [first, count] : groups) {
+    lines.push_back(fmt::format("{}{}: {} {} -> {}{}", first->name,
+                                count == 1 ? "" : fmt::format(" and {} more", count - 1), first->setting,
+                                shortened(first->before), shortened(first->after),
+                                first->at_common_tag ? ", at one tag" : ""));
+  }
+  return lines;
+}
+
+}  // namespace tw::apply

@@ -1,0 +1,64 @@
+#pragma once
+
+// How a federation file differs from the settings in force. It does no I/O.
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "history/settings.hpp"
+#include "model/plan.hpp"
+
+namespace tw::apply {
+
+/// One value, in words.
+struct Difference {
+  std::string name;     // The federate's, "retention" or "budget.NAME".
+  std::string setting;  // "maxwait", "params.margin_mm"
+  std::string before;
+  std::string after;
+  bool at_common_tag = false;
+};
+
+class Edit {
+ public:
+  /// `stored` is the running plan, and `wanted` the same with the file's live settings. The federates that
+  /// `backlog` names do all the work that they have left with the file's params. Throws Error.
+  Edit(const Plan& stored, const history::Edition& in_force, const Plan& wanted,
+       const std::vector<std::string>& backlog = {});
+
+  [[nodiscard]] const std::vector<Difference>& differences() const { return differences_; }
+  [[nodiscard]] std::uint64_t based_on() const { return based_on_; }
+  /// The federates with new params.
+  [[nodiscard]] const std::vector<FederateId>& renewed() const { return renewed_; }
+  /// Those of them that a `complete` federate can see, by their places in their shards. They change at one
+  /// tag.
+  [[nodiscard]] const std::map<ShardId, std::vector<std::uint32_t>>& common() const { return common_; }
+  /// Those that it concerns, and those whose federates an earlier edit has changed.
+  [[nodiscard]] const std::vector<ShardId>& shards() const { return shards_; }
+
+  /// The next version, with `from` as the common tag. Throws Error if it is too large.
+  [[nodiscard]] history::Edition edition(std::uint64_t author, Time from) const;
+
+ private:
+  void compare(const ShardSpec& shard, history::NewSettings now, const FederateSpec& wanted, bool is_seen,
+               bool takes_backlog);
+
+  void compare(const Plan& wanted, const history::SharedSettings& before);
+
+  std::uint64_t based_on_;
+  history::SharedSettings shared_;
+  std::vector<ShardId> shards_;
+  std::map<ShardId, std::map<std::uint32_t, history::NewSettings>> settings_;
+  std::map<ShardId, std::vector<std::uint32_t>> common_;
+  std::vector<FederateId> renewed_;
+  std::vector<Difference> differences_;
+};
+
+/// Makes an instance of each federate with new params. Returns why the first of each type failed.
+std::vector<std::string> try_params(const Edit& edit, const Plan& wanted, const abi::Catalog& code);
+
+/// One line for all the members of a bank that have the same difference.
+std::vector<std::string> summarize(const std::vector<Difference>& differences);
+
+}  // namespace tw::apply

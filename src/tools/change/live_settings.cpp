@@ -1,0 +1,71 @@
+#include "change/live_settings.hpp"
+
+#include "base/error.hpp"
+#include "order/settings.hpp"
+
+namespace tw::change {
+
+namespace {
+
+/// The planner chose each federate's thread by the budgets, and the metrics file it under its tightest.
+bool may_take_budgets(const Lineage& lineage) {
+  for (FederateId is = 0; is < lineage.after.size(); ++is) {
+    const FederateId was = lineage.predecessor(is);
+    if (was == none || lineage.before.federate(was).budget != lineage.after.federate(is).budget ||
+        (lineage.after.shard(is).realtime && !lineage.before.shard(was).realtime))
+      return false;
+  }
+  return std::ranges::equal(lineage.before.plan().budgets, lineage.after.plan().budgets, {}, &Budget::name,
+                            &Budget::name);
+}
+
+}  // namespace
+
+void take_live_settings(const Lineage& lineage, Plan& plan) {
+  const Plan& after = lineage.after.plan();
+  if (may_take_budgets(lineage)) {
+    for (std::size_t budget = 0; budget < plan.budgets.size(); ++budget)
+      plan.budgets[budget].within = after.budgets[budget].within;
+  }
+  for (ShardSpec& shard : plan.shards) {
+    shard.retention.replay_window = after.shards.front().retention.replay_window;
+    shard.retention.quota_bytes = after.shards.front().retention.quota_bytes;
+    for (FederateSpec& federate : shard.federates) {
+      const FederateId is = lineage.successor(federate.id);
+      if (is == none) continue;
+      const FederateSpec& wanted = lineage.after.federate(is);
+      // A sink or a driver holds a device open with its params, and has no state to move.
+      if (shard.types[federate.type].kind == abi::Kind::federate) federate.params = wanted.params;
+      if (order::may_replace_live(federate.maxwait, wanted.maxwait)) federate.maxwait = wanted.maxwait;
+    }
+  }
+}
+
+Plan with_edition(Plan plan, const history::Edition& edition) {
+  order::take_edition(plan, edition);
+  return plan;
+}
+
+history::Edition latest_edition(std::span<const SavedShard> copies) {
+  const auto rank = [](const SavedShard& copy) { return std::pair{copy.tables.edition.version, copy.term}; };
+  return copies.empty() ? history::Edition{} : std::ranges::max_element(copies, {}, rank)->tables.edition;
+}
+
+history::Edition latest_edition(const Plan& plan, std::span<const folder::FolderView> folders) {
+  const ShardId decider = decider_among(plan.shards);
+  std::vector<SavedShard> copies;
+  for (const folder::FolderView& folder : folders) {
+    if (std::ranges::count(folder.shard_ids(), decider) == 0) continue;
+    try {
+      storage::LogReader log = folder.read_log(decider);
+      SavedShard copy{decider, log.last_term()};
+      copy.tables.edition = read_edition(std::move(log));
+      copies.push_back(std::move(copy));
+    } catch (const std::exception&) {
+      continue;  // A copy that is damaged or behind is mended from the others.
+    }
+  }
+  return latest_edition(copies);
+}
+
+}  // namespace tw::change

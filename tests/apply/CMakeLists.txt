@@ -1,0 +1,8 @@
+tagwarden_module(terminal module/terminal.cpp)
+target_include_directories(terminal PRIVATE ..)
+
+tagwarden_tests(applying tw_apply tw_client tw_launch tw_sim)
+target_compile_definitions(applying_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden>"
+                                                 TERMINAL_MODULE="$<TARGET_FILE:terminal>"
+                                                 COUNTING_MODULE="" BOOKS_MODULE="")
+add_dependencies(applying_test tagwarden terminal)

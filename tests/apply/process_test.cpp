@@ -1,0 +1,90 @@
+// `apply` on real nodes.
+
+#include "apply/module/terminal.hpp"
+#include "apply/terminal_file.hpp"
+#include "clients/fixture.hpp"
+
+namespace tw::test {
+namespace {
+
+using terminal::File;
+
+class Applying : public BooksTest {
+ protected:
+  Applying() { module_ = TERMINAL_MODULE; }
+
+  void edit(const std::string& name, const File& file) const {
+    write(name, fmt::format("module = \"{}\"\n{}", module_, file.text()));
+  }
+
+  json apply(const File& file, Arguments more = {}, int exit_code = 0) {
+    edit("edited.toml", file);
+    more.insert(more.begin(), {"apply", "edited.toml", "--json", "--timeout=90s"});
+    return output_of(more, exit_code).at(0);
+  }
+};
+
+TEST_F(Applying, ReachesAClientThatStaysAndANodeThatWasDownWithAnOldFile) {
+  launch(3, File{}.text());
+  Client client = connect();
+  const auto decisions = client.subscribe<terminal::Decision>({.ports = {"guard[0].decision"}});
+  const auto statements = client.subscribe<std::vector<terminal::Bill>>({.ports = {"ledger.statement"}});
+  auto decision = decisions->next(long_enough).value().as<terminal::Decision>();
+
+  const File file{.price = 2, .margin = 250, .maxwait = "30ms", .budget = "900ms"};
+  const json rehearsed = apply(file, {"--dry-run"});
+  EXPECT_EQ(rehearsed.at("edits").size(), 8U);
+  EXPECT_EQ(rehearsed.at("version"), 0);
+  EXPECT_EQ(apply({.more = "federate.spare.type = 'Meter'"}, {}, 2).at("result"), "refused");
+  kill_node(2);
+  const json made = apply(file);
+  EXPECT_EQ(made.at("result"), "in force");
+  EXPECT_EQ(made.at("edits"), rehearsed.at("edits"));
+  EXPECT_THAT(apply(file).at("edits"), testing::IsEmpty());
+
+  // One comes back with the first file and one with the new, and then only they are left.
+  run_node(2);
+  await_health();
+  kill_node(1);
+  edit("books.toml", file);
+  run_node(1);
+  await_health();
+  kill_node(0);
+  const Time last = client.now();
+  for (Time tag{}; tag < last + 200ms;) {
+    const Received message = decisions->next(long_enough).value();
+    const auto next = message.as<terminal::Decision>();
+    ASSERT_EQ(next.number, decision.number + 1);
+    ASSERT_GE(next.margin, decision.margin);
+    std::tie(decision, tag) = std::pair{next, message.tag.time};
+  }
+  EXPECT_EQ(std::pair(decision.margin, decision.maxwait), std::pair(250, Duration{30ms}));
+  const Time from{made.at("from").at("time_ns").get<std::int64_t>()};
+  for (Time tag{}; tag < last + 200ms;) {
+    const Received message = statements->next(long_enough).value();
+    tag = message.tag.time;
+    for (const terminal::Bill& bill : message.as<std::vector<terminal::Bill>>())
+      ASSERT_EQ(bill.price, tag < from ? 1 : 2);
+  }
+
+  run_node(0);
+  await_health();
+  Program& status = command({"status", "--json"});
+  status.exit_code();
+  EXPECT_EQ(json::parse(status.out()).at("settings_version"), 1);
+  EXPECT_EQ(json::parse(status.out()).at("budgets").at(0).at("within_ns"), Duration{900ms}.count());
+  ASSERT_EQ(command({"stop"}).exit_code(), 0);
+  for (Program* node : nodes_) node->exit_code();
+  const std::string data = "tagwarden-data";
+  for (const Arguments& tool :
+       {Arguments{"verify", data}, {"replay", data, "--module", module_}, {"incidents", data}}) {
+    Program& program = start(tool);
+    EXPECT_EQ(program.exit_code(), 0) << program.out() << program.err();
+  }
+  Program& history = start({"history", data, "--kind=settings", "--federate=account[2]"});
+  ASSERT_EQ(history.exit_code(), 0) << history.err();
+  EXPECT_EQ(json_lines(history.out()).at(0).at("params").at("price"), 2);
+}
+
+}  // namespace
+}  // namespace tw::test

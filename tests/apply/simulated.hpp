@@ -1,0 +1,138 @@
+#pragma once
+
+// `apply` against a simulated cluster.
+
+#include "apply/coordinator.hpp"
+#include "apply/module/terminal.hpp"
+#include "apply/terminal_file.hpp"
+#include "change/live_settings.hpp"
+#include "change/misfits.hpp"
+#include "change/simulated.hpp"
+#include "config/load.hpp"
+
+namespace tw::terminal {
+
+using Kind = apply::Outcome::Kind;
+
+struct ApplyDied {};
+
+inline abi::Catalog terminal_code() { return catalog_of<Meter, Account, Ledger, Guard, Siren>(); }
+
+class Terminal : public sim::Cluster, private apply::Leaders {
+ public:
+  static constexpr NodeId nodes = 4;
+
+  explicit Terminal(std::uint64_t seed = 1, std::uint32_t copies = 3)
+      : sim::Cluster(File{}.text(), terminal_code(), nodes, copies, seed) {
+    options.snapshot_interval = 100ms;
+    for (NodeId node = 0; node < nodes; ++node) host(node).module = {CodeId{7}, terminal_code()};
+    start_all();
+    run_until(500ms);
+  }
+
+  using sim::Cluster::ask;
+
+  [[nodiscard]] change::Fit fit(const std::string& text) const {
+    return change::fit_of(plan(),
+                          config::parse_federation(text, terminal_code(), plan().cluster, "f.toml", &plan())
+                              .federation.value());
+  }
+
+  std::optional<history::Edition> edition() { return coordinator_.read_edition(); }
+
+  apply::Edit edit_for(const File& file, const std::vector<std::string>& backlog = {}) {
+    const std::optional<history::Edition> in_force = edition();
+    if (!in_force) throw ApplyDied{};
+    return {plan(), *in_force, fit(file.text()).plan, backlog};
+  }
+
+  apply::Outcome apply(const apply::Edit& edit) { return coordinator_.apply(edit, ++authors_); }
+  apply::Outcome apply(const File& file) { return apply(edit_for(file)); }
+
+  /// `apply` dies just before its next request of that kind.
+  template <class Request>
+  void die_before() {
+    before_asking = [](const protocol::Request& request) {
+      if (!std::holds_alternative<Request>(request)) return;
+      throw ApplyDied{};
+    };
+  }
+
+  /// What the federate's only output has had, as far as that is logged.
+  template <class Value>
+  std::map<Time, Value> output_of(std::string_view federate) {
+    const Placement place = find(federate);
+    const Channel channel = plan().shards[place.shard].federates[place.federate].outputs[0].first_channel;
+    std::map<Time, Value> values;
+    for (const storage::Entry& entry : history(place.shard)) {
+      history::scan_batch(*entry.payload, [&](const history::Emit& emit) {
+        if (emit.channel == channel) values[emit.tag.time] = from_bytes<Value>(emit.payload);
+      });
+    }
+    return values;
+  }
+
+  Decision last_decision() { return output_of<Decision>("guard[1]").rbegin()->second; }
+
+  protocol::ShardStatus status_of(ShardId shard) {
+    return std::get<protocol::ShardStatus>(ask(shard, protocol::GetStatus{}).value());
+  }
+
+  /// Stops, and expects every statement, with one price for all accounts and exact totals. Returns the first
+  /// tag of each run of one price.
+  std::map<Time, std::int64_t> stop_and_read_prices() {
+    const Time end = std::chrono::ceil<std::chrono::seconds>(now() + 500ms);
+    changes::expect_clean_stop(*this, end);
+    std::map<Time, std::int64_t> prices;
+    std::int64_t total = 0;
+    Time expected{};
+    for (const auto& [tag, bills] : output_of<std::vector<Bill>>("ledger")) {
+      EXPECT_EQ(tag, std::exchange(expected, tag + 20ms));
+      const std::int64_t price = bills.at(0).price;
+      if (prices.empty() || prices.rbegin()->second != price) prices[tag] = price;
+      total += price;
+      for (const Bill& bill : bills)
+        EXPECT_EQ(std::pair(bill.price, bill.total), std::pair(price, total)) << "at " << to_text(tag);
+      if (testing::Test::HasFailure()) break;
+    }
+    EXPECT_EQ(expected, end + 20ms);
+    for (const ShardSpec& shard : plan().shards)
+      EXPECT_THAT(status_of(shard.id).quarantined, testing::IsEmpty());
+    return prices;
+  }
+
+  std::function<void(const protocol::Request&)> before_asking;
+  std::function<bool()> loses_reply;
+
+ private:
+  Replies ask(const Requests& requests, Duration patience) override {
+    if (before_asking && !requests.empty()) before_asking(requests.begin()->second);
+    const auto replies = std::make_shared<std::map<ShardId, std::optional<protocol::Reply>>>();
+    std::vector<shard::ClientId> clients;
+    for (const auto& [shard, question] : requests) {
+      const std::optional<NodeId> leader = leader_of(shard);
+      if (!leader) continue;
+      const auto hear = [replies, id = shard](const auto& reply) { replies->try_emplace(id, reply); };
+      request(clients.emplace_back(connect(shard, *leader, hear)), question);
+    }
+    for (const Time limit = now() + patience; replies->size() < clients.size() && now() < limit;)
+      run_for(1ms);
+    for (const shard::ClientId client : clients) disconnect(client);
+    Replies heard;
+    for (const auto& [shard, reply] : *replies) {
+      if (reply && !std::holds_alternative<protocol::NotLeader>(*reply) && !(loses_reply && loses_reply()))
+        heard.emplace(shard, *reply);
+    }
+    return heard;
+  }
+  void sleep(Duration span) override { run_for(span); }
+  Duration monotonic() override { return now(); }
+
+  apply::Coordinator coordinator_{plan(), *this, 2s};
+  std::uint64_t authors_ = 0;
+};
+
+/// The meter's first tick at or after that time.
+inline Time first_tick_from(Time time) { return (time + 20ms - 1ns) / 20ms * 20ms; }
+
+}  // namespace tw::terminal

@@ -1,0 +1,345 @@
+#include "apply/simulated.hpp"
+
+#include <boost/algorithm/string/replace.hpp>
+
+namespace tw::terminal {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Pair;
+
+void restart_all(Terminal& terminal) {
+  for (NodeId node = 0; node < Terminal::nodes; ++node) terminal.lose_power(node);
+  terminal.start_all();
+  terminal.run_for(2s);
+}
+
+TEST(Apply, GivesGuardsNewParamsAndAMaxwaitWithTheirStatesAndNoMissedTick) {
+  Terminal terminal;
+  const apply::Outcome outcome = terminal.apply({.margin = 250, .maxwait = "30ms"});
+  EXPECT_EQ(outcome.kind, Kind::in_force);
+  EXPECT_EQ(outcome.version, 1U);
+  EXPECT_FALSE(outcome.from);
+  const Time applied = terminal.now();
+  EXPECT_LT(applied, 700ms);
+  terminal.run_for(500ms);
+  for (const auto& [federate, overruns] : terminal.happenings.overruns) EXPECT_EQ(overruns, 0U);
+  restart_all(terminal);
+  terminal.stop_and_read_prices();
+  for (std::int64_t number = 0; const auto& [tag, decision] : terminal.output_of<Decision>("guard[0]")) {
+    ASSERT_EQ(decision.number, ++number);
+    if (tag >= 500ms && tag <= applied) continue;
+    ASSERT_EQ(decision.margin, tag < 500ms ? 100 : 250);
+    ASSERT_EQ(decision.maxwait, tag < 500ms ? 20ms : 30ms);
+  }
+}
+
+TEST(Apply, MovesTheTimeoutsOfASilentSender) {
+  Terminal terminal;
+  terminal.set_lag("lidar", 40ms);
+  const auto timeouts = [&] {
+    terminal.run_for(500ms);
+    return terminal.records<history::Timeout>(terminal.find("guard[0]").shard).size();
+  };
+  EXPECT_GT(timeouts(), 10U);
+  terminal.apply({.maxwait = "60ms"});
+  const std::size_t before = timeouts();
+  EXPECT_EQ(timeouts(), before);
+  terminal.apply({.margin = 7, .maxwait = "1ms"});
+  EXPECT_GT(timeouts(), before + 10);
+  EXPECT_EQ(terminal.records<history::Stamp>(terminal.find("guard[0]").shard).back().payload,
+            to_bytes(std::int32_t{7}));
+  terminal.set_lag("lidar", {});
+  terminal.stop_and_read_prices();
+}
+
+TEST(Apply, ChangesATariffAtOneTagWhileAnAccountIsFarBehind) {
+  Terminal terminal;
+  terminal.set_lag("account[1]", 5s);
+  const Time first = terminal.apply({.price = 2}).from.value();
+  const Time second = terminal.apply({.price = 3}).from.value();
+  EXPECT_LT(terminal.output_of<Bill>("account[1]").size(), 30U);
+  restart_all(terminal);
+  terminal.set_lag("account[1]", {});
+  EXPECT_THAT(terminal.stop_and_read_prices(),
+              ElementsAre(Pair(0s, 1), Pair(first_tick_from(first), 2), Pair(first_tick_from(second), 3)));
+}
+
+TEST(Apply, HoldsAnAccountThatIsCutFromTheDecisionUntilItHears) {
+  Terminal terminal;
+  terminal.before_asking = [&](const protocol::Request& request) {
+    if (std::holds_alternative<protocol::DecideSettings>(request))
+      terminal.lost_kind = shard::Envelope::Kind::settings_answer;
+  };
+  const apply::Outcome outcome = terminal.apply({.price = 2, .margin = 5});
+  ASSERT_EQ(outcome.kind, Kind::decided);
+  terminal.run_for(1s);
+  EXPECT_LT(terminal.output_of<Bill>("account[0]").rbegin()->first, outcome.from);
+  EXPECT_EQ(terminal.status_of(terminal.find("account[0]").shard).settings.held_from, outcome.from);
+  terminal.lost_kind.reset();
+  terminal.run_for(2s);
+  EXPECT_EQ(terminal.last_decision().margin, 5);
+  EXPECT_THAT(terminal.stop_and_read_prices(),
+              ElementsAre(Pair(0s, 1), Pair(first_tick_from(*outcome.from), 2)));
+}
+
+TEST(Apply, ThatDiesBeforeTheDecisionChangesNothingAndHoldsNobodyUp) {
+  Terminal terminal;
+  terminal.die_before<protocol::DecideSettings>();
+  EXPECT_THROW(terminal.apply({.price = 2, .margin = 5}), ApplyDied);
+  terminal.before_asking = {};
+  for (const Time end = terminal.now() + 1500ms; terminal.now() < end; terminal.run_for(100ms))
+    ASSERT_GT(terminal.output_of<Bill>("account[0]").rbegin()->first, terminal.now() - 100ms);
+  EXPECT_EQ(terminal.edition()->version, 0U);
+  EXPECT_EQ(terminal.last_decision().margin, 100);
+  EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1)));
+}
+
+TEST(Apply, ThatDiesAfterTheDecisionFinishesByItself) {
+  Terminal terminal;
+  const apply::Edit edit = terminal.edit_for({.margin = 5});
+  terminal.die_before<protocol::GetSettings>();
+  EXPECT_THROW(terminal.apply(edit), ApplyDied);
+  terminal.run_for(1500ms);
+  EXPECT_EQ(terminal.last_decision().margin, 5);
+  for (const ShardSpec& shard : terminal.plan().shards)
+    EXPECT_EQ(terminal.status_of(shard.id).settings.version, 1U);
+}
+
+TEST(Apply, OfTwoAtOnceRefusesOne) {
+  Terminal terminal;
+  const apply::Edit first = terminal.edit_for({.margin = 1});
+  const apply::Edit second = terminal.edit_for({.margin = 2});
+  apply::Outcome meanwhile;
+  bool has_begun = false;
+  terminal.before_asking = [&](const protocol::Request& request) {
+    if (std::holds_alternative<protocol::DecideSettings>(request) && !std::exchange(has_begun, true))
+      meanwhile = terminal.apply(second);
+  };
+  EXPECT_EQ(terminal.apply(first).kind, Kind::in_force);
+  EXPECT_EQ(meanwhile.kind, Kind::refused);
+  EXPECT_THAT(meanwhile.reason, HasSubstr("under way"));
+  EXPECT_THAT(terminal.apply(second).reason, HasSubstr("has made version 1"));
+  terminal.run_for(100ms);
+  EXPECT_EQ(terminal.last_decision().margin, 1);
+}
+
+TEST(Apply, ReachesAShardThatMissedSeveralVersionsButSetsNoTariffWithoutIt) {
+  Terminal terminal{1, 1};
+  const NodeId decider = terminal.plan().shards[terminal.decider()].copies[0].node;
+  const auto node_of = [&](const std::string& name) {
+    return terminal.plan().shards[terminal.find(name).shard].copies[0].node;
+  };
+  const std::string guard = node_of("guard[0]") == decider ? "guard[1]" : "guard[0]";
+  ASSERT_NE(node_of(guard), decider);
+  for (NodeId node = 0; node < Terminal::nodes; ++node) {
+    if (node != decider) terminal.kill(node);
+  }
+  EXPECT_EQ(terminal.apply({.maxwait = "33ms"}).kind, Kind::decided);
+  EXPECT_EQ(terminal.apply({.margin = 9, .maxwait = "33ms"}).kind, Kind::decided);
+  EXPECT_EQ(terminal.apply({.price = 2}).kind, Kind::unavailable);
+  for (NodeId node = 0; node < Terminal::nodes; ++node) {
+    if (node != decider) terminal.start(node);
+  }
+  terminal.run_for(2s);
+  const Decision last = terminal.output_of<Decision>(guard).rbegin()->second;
+  EXPECT_EQ(std::pair(last.margin, last.maxwait), std::pair(9, Duration{33ms}));
+  EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1)));
+}
+
+TEST(Apply, CanTakeBackParamsThatQuarantinedTheirFederates) {
+  Terminal terminal;
+  const Time from = terminal.apply({.price = Account::fatal_price}).from.value();
+  terminal.run_for(500ms);
+  EXPECT_EQ(terminal.apply(terminal.edit_for({.price = 4}, {"account"})).kind, Kind::in_force);
+  for (const char* name : {"account[0]", "account[1]", "account[2]"}) {
+    const Placement place = terminal.find(name);
+    EXPECT_THAT(terminal.status_of(place.shard).quarantined, testing::Not(IsEmpty()));
+    terminal.ask(place.shard, protocol::Release{place.federate});
+    terminal.run_for(500ms);
+  }
+  EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1), Pair(first_tick_from(from), 4)));
+}
+
+TEST(Apply, GivesEveryCopyANewQuotaAndWindowForGood) {
+  Terminal terminal;
+  terminal.run_for(5s);
+  const ShardSpec& shard = terminal.plan().shards[terminal.find("guard[0]").shard];
+  for (const WorkerAddress copy : shard.copies)
+    EXPECT_EQ(terminal.host(copy.node).log(shard.id)->first(), 1U);
+  EXPECT_EQ(terminal.apply({.more = "retention = { quota = '1GiB', replay_window = '1s' }"}).kind,
+            Kind::in_force);
+  EXPECT_EQ(terminal.status_of(shard.id).quota_bytes, 1U << 30U);
+  terminal.run_for(2s);
+  restart_all(terminal);
+  for (const WorkerAddress copy : shard.copies) {
+    EXPECT_GT(terminal.host(copy.node).log(shard.id)->first(), 1U);
+    const protocol::Reply reply = terminal.ask(shard.id, copy.node, protocol::GetStatus{}, 1s).value();
+    EXPECT_EQ(std::get<protocol::ShardStatus>(reply).quota_bytes, 1U << 30U);
+  }
+}
+
+TEST(Apply, DerivesMaxwaitsFromANewBudget) {
+  Terminal terminal;
+  terminal.apply({.maxwait = "auto"});
+  terminal.run_for(100ms);
+  const Duration derived = terminal.last_decision().maxwait;
+  terminal.apply({.maxwait = "auto", .budget = "90ms"});
+  terminal.run_for(100ms);
+  EXPECT_EQ(terminal.last_decision().maxwait, derived + 10ms);
+  terminal.stop_and_read_prices();
+}
+
+TEST(Apply, TellsLiveEditsFromOthers) {
+  const Terminal terminal;
+  const auto fixed = [&](const std::string& old, const std::string& now) {
+    return terminal.fit(boost::replace_first_copy(File{}.text(), old, now)).fixed_misfits;
+  };
+  EXPECT_THAT(fixed("\"20ms\"", "\"auto\""), IsEmpty());
+  EXPECT_THAT(fixed("\"20ms\"", "\"forever\""), testing::Contains("guard[0] has a change in its maxwait"));
+  EXPECT_THAT(fixed("\"Siren\"", "\"Siren\", params.volume = 2"),
+              testing::Contains("siren[1] has a change in its params"));
+  EXPECT_THAT(fixed("margin = 100", "margin = 1, timers.check.period = \"1s\""),
+              testing::Contains("guard[0] has a change in its timers"));
+  EXPECT_THAT(fixed("federate.meter", "retention.incidents = '1d'\nfederate.meter"),
+              ElementsAre("the federation has a change in its retention"));
+  EXPECT_THAT(fixed("federates = \"siren\"", "federates = \"guard\""),
+              ElementsAre("the federation has a change in its budgets"));
+  EXPECT_THAT([&] { fixed("\"Account\"", "\"Account\", maxwait = \"1s\""); },
+              testing::ThrowsMessage<Error>(HasSubstr("ledger is complete, but")));
+}
+
+TEST(Apply, TriesNewParamsFirst) {
+  Terminal terminal;
+  const File file{.price = -1};
+  EXPECT_THAT(apply::try_params(terminal.edit_for(file), terminal.fit(file.text()).plan, terminal_code()),
+              ElementsAre("account[0] does not start with those params: a price is not negative"));
+}
+
+TEST(Apply, IsWhereALaterChangeStartsFrom) {
+  Terminal terminal;
+  terminal.apply({.price = Account::fatal_price});
+  const File file{.price = 2, .margin = 5};
+  terminal.apply(file);
+  terminal.stop_at({terminal.now() + 100ms}, 2s);
+  const auto review_of = [&](const File& next) {
+    const Plan plan = sim::plan_text(next.text(), terminal_code(), Terminal::nodes, 3);
+    return changes::carry(terminal, terminal_code(), plan, terminal_code()).review;
+  };
+  EXPECT_THAT(review_of(file).edits, IsEmpty());
+  const change::Review review = review_of({.price = 2, .margin = 6});
+  EXPECT_EQ(review.edits.size(), 2U);
+  EXPECT_THAT(review.obstacles, testing::Contains(HasSubstr("account[1] still has work"))) << to_text(review);
+}
+
+/// One fault at a time, or a power cut for all.
+void strike(Terminal& terminal) {
+  const auto below = [&](std::uint64_t limit) { return terminal.timeline.below(limit); };
+  terminal.heal();
+  terminal.lost_kind.reset();
+  for (NodeId node = 0; node < Terminal::nodes; ++node) {
+    if (!terminal.host(node).running()) terminal.start(node);
+    if (terminal.host(node).paused()) terminal.host(node).resume();
+  }
+  const auto node = static_cast<NodeId>(below(2) == 0 ? terminal.leader_of(terminal.decider()).value_or(0)
+                                                      : below(Terminal::nodes));
+  switch (below(9)) {
+    case 0:
+      return terminal.kill(node);
+    case 1:
+      return terminal.lose_power(node);
+    case 2:
+      return terminal.isolate(node);
+    case 3:
+      return terminal.host(node).pause();
+    case 4:
+      terminal.lost_kind = shard::Envelope::Kind::settings_answer;
+      return;
+    case 5:
+      for (NodeId each = 0; each < Terminal::nodes; ++each) terminal.lose_power(each);
+      return terminal.start_all();
+    case 6:
+      return terminal.set_lag(fmt::format("account[{}]", below(3)), below(3'000) * 1ms);
+    default:
+      return terminal.run_for(below(700) * 1ms);
+  }
+}
+
+std::uint64_t from_environment(const char* name, std::uint64_t usual) {
+  const char* given = std::getenv(name);
+  return given == nullptr ? usual : std::stoull(given);
+}
+
+TEST(Apply, FinishesOrHasNotBegunThroughRandomEditsAndFaults) {
+  const std::uint64_t first = from_environment("TAGWARDEN_FIRST_SEED", 1);
+  std::map<std::string, int> tally;
+  for (std::uint64_t seed = first; seed < first + from_environment("TAGWARDEN_SEEDS", 12) && !HasFailure();
+       ++seed) {
+    SCOPED_TRACE(seed);
+    Terminal terminal{seed};
+    const auto below = [&](std::uint64_t limit) { return static_cast<int>(terminal.timeline.below(limit)); };
+    terminal.before_asking = [&](const protocol::Request& request) {
+      const bool only_waits = std::holds_alternative<protocol::GetSettings>(request);
+      if (below(only_waits ? 25 : 5) == 0) strike(terminal);
+      if (below(only_waits ? 100 : 15) == 0) throw ApplyDied{};
+    };
+    terminal.loses_reply = [&] { return below(10) == 0; };
+    std::map<int, std::optional<apply::Outcome>> outcomes;  // By the price that each tried to set.
+    for (int turn = 0; turn < 5; ++turn) {
+      const File file{.price = 20 + turn,
+                      .margin = below(3),
+                      .maxwait = below(3) == 0 ? "auto" : fmt::format("{}ms", below(50))};
+      try {
+        std::optional<apply::Outcome>& outcome = outcomes[file.price];
+        outcome = terminal.apply(file);
+        ++tally[outcome->from ? "decided" : "not decided"];
+      } catch (const ApplyDied&) {
+        ++tally["died"];
+      }
+      strike(terminal);
+    }
+    terminal.before_asking = {};
+    terminal.loses_reply = {};
+    terminal.heal();
+    terminal.lost_kind.reset();
+    for (NodeId node = 0; node < Terminal::nodes; ++node) {
+      if (!terminal.host(node).running()) terminal.start(node);
+      if (terminal.host(node).paused()) terminal.host(node).resume();
+    }
+    for (int account = 0; account < 3; ++account) terminal.set_lag(fmt::format("account[{}]", account), {});
+    terminal.run_for(10s);
+
+    const history::Edition edition = terminal.edition().value();
+    for (const ShardSpec& shard : terminal.plan().shards) {
+      const protocol::SettingsStatus told = terminal.status_of(shard.id).settings;
+      EXPECT_EQ(std::pair(told.version, told.held_from), std::pair(edition.version, forever));
+    }
+    const Placement place = terminal.find("guard[1]");
+    const FederateSpec guard =
+        change::with_edition(terminal.plan(), edition).shards[place.shard].federates[place.federate];
+    EXPECT_EQ(to_bytes(terminal.last_decision().margin), guard.params);
+    EXPECT_EQ(terminal.last_decision().maxwait, guard.maxwait.initial);
+
+    std::map<std::int64_t, Time> starts;
+    for (const auto& [tag, price] : terminal.stop_and_read_prices()) {
+      EXPECT_TRUE(starts.empty() || price > starts.rbegin()->first);
+      starts[price] = tag;
+    }
+    EXPECT_LE(starts.size(), edition.version + 1);
+    for (const auto& [price, outcome] : outcomes) {
+      if (!outcome || outcome->kind == Kind::unknown) continue;
+      if (outcome->from) {
+        EXPECT_THAT(starts, testing::Contains(Pair(price, first_tick_from(*outcome->from))));
+      } else {
+        EXPECT_FALSE(starts.contains(price));
+      }
+    }
+  }
+  for (const char* kind : {"decided", "not decided", "died"}) EXPECT_GT(tally[kind], 0) << kind;
+  RecordProperty("outcomes", testing::PrintToString(tally));
+}
+
+}  // namespace
+}  // namespace tw::terminal

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <string>
+
+namespace tw::terminal {
+
+struct File {
+  int price = 1;
+  int margin = 100;
+  std::string maxwait = "20ms";
+  std::string budget = "80ms";
+  std::string more;  // Lines at the top.
+
+  [[nodiscard]] std::string text() const {
+    return fmt::format(R"({}
+federate.meter.type = "Meter"
+federate.account = {{ type = "Account", count = 3, params.price = {} }}
+federate.ledger = {{ type = "Ledger", complete = true }}
+federate.lidar.type = "Meter"
+federate.guard = {{ type = "Guard", count = 2, params.margin = {}, maxwait = "{}" }}
+federate.siren = {{ type = "Siren", count = 2 }}
+connect = [{{ from = "meter", to = "account" }}, {{ from = "account", to = "ledger" }},
+           {{ from = "lidar", to = "guard", apart = true }}, {{ from = "guard", to = "siren" }}]
+apart = [{{ federates = "account" }}]
+budget.avoid.federates = "siren"
+budget.avoid.within = "{}"
+)",
+                       more, price, margin, maxwait, budget);
+  }
+};
+
+}  // namespace tw::terminal
