@@ -97,6 +97,9 @@ struct Fusion : TimedFusion<Scan> {};
 
 /// Decides at every tick whether the machine brakes.
 struct Guard : tw::Federate {
+  struct Params {
+    std::int32_t clearance = 3'000;
+  };
   struct State {
     Track own{.fixed_at = long_ago, .scanned_at = long_ago, .echoed_at = long_ago};
     tw::Time ahead_fixed_at = long_ago;
@@ -106,7 +109,6 @@ struct Guard : tw::Federate {
   };
 
   static constexpr std::int32_t deceleration = 2'500;
-  static constexpr std::int32_t clearance = 3'000;
   static constexpr std::int32_t walking_pace = 1'400;  // The limit while the zone is silent.
 
   tw::Input<Track> own{this, "own"};
@@ -115,7 +117,7 @@ struct Guard : tw::Federate {
   tw::Timer check{this, "check", {.period = tick}};
   tw::Output<Brake> brake{this, "brake"};
 
-  void declare(tw::Reactions<State>& react) const {
+  void declare(tw::Reactions<State, Params>& react) const {
     react.on(own).run([](State& state, const tw::Event<Track>& track) { state.own = *track; });
     react.on(ahead).run([](State& state, const tw::Event<Track>& track) {
       state.ahead_fixed_at = track->fixed_at;
@@ -126,10 +128,12 @@ struct Guard : tw::Federate {
       state.speed_limit = picture->speed_limit;
     });
     react.on(check).writes(brake).run(
-        [](const State& state, tw::Tag now, tw::Writer<Brake> out) { out.set(decide(state, now.time)); });
+        [](const State& state, const Params& params, tw::Tag now, tw::Writer<Brake> out) {
+          out.set(decide(state, params.clearance, now.time));
+        });
   }
 
-  static Brake decide(const State& state, tw::Time now) {
+  static Brake decide(const State& state, std::int32_t clearance, tw::Time now) {
     const Track& own = state.own;
     const bool has_lidar = now - own.scanned_at <= scan_life;
     const bool has_radar = now - own.echoed_at <= echo_life;

@@ -19,6 +19,7 @@ struct Tally : tw::Federate {
   struct Params {
     /// The last booking number of each slot's account, rising. The last slot takes all that are left.
     std::vector<std::uint32_t> last_bookings;
+    std::uint32_t surcharge_cents = 0;  // For each move.
   };
   struct Line {
     std::uint32_t slot;
@@ -35,7 +36,8 @@ struct Tally : tw::Federate {
     react.on(moves).run([](State& state, const Params& params, const tw::Event<Move>& move) {
       const auto slot =
           std::ranges::lower_bound(params.last_bookings, move->booking) - params.last_bookings.begin();
-      state.priced.push_back({static_cast<std::uint32_t>(slot), {move->container, tariff_cents(*move)}});
+      state.priced.push_back({static_cast<std::uint32_t>(slot),
+                              {move->container, tariff_cents(*move) + params.surcharge_cents}});
     });
     react.on_any(moves).writes(charges).run([](State& state, tw::WideWriter<Charges> out) {
       std::map<std::uint32_t, Charges> batches;

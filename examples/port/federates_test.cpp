@@ -72,11 +72,11 @@ TEST(Avoidance, FollowsTheTrueGapAndBrakesOnlyWhenItIsShort) {
 
 TEST(Avoidance, GoesOnByRadarWithMoreRoomAndBrakesWhenBlind) {
   Machine machine;
-  EXPECT_LT(machine.run_for(100ms).needed, 2 * Guard::clearance);
+  EXPECT_LT(machine.run_for(100ms).needed, 2 * Guard::Params{}.clearance);
   machine.lidar_works = false;
   const Brake by_radar = machine.run_for(100ms);
   EXPECT_NE(by_radar.reason, Reason::blind);
-  EXPECT_GE(by_radar.needed, 2 * Guard::clearance);
+  EXPECT_GE(by_radar.needed, 2 * Guard::Params{}.clearance);
   machine.radar_works = false;
   const Brake blind = machine.run_for(100ms);
   EXPECT_EQ(blind.reason, Reason::blind);

@@ -5,7 +5,7 @@ It shares no code with the federates. It lists each machine's moves directly, wh
 
 import bisect
 import heapq
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from .layout import TALLY_FAN_IN, Layout, Zone
@@ -72,7 +72,9 @@ def statement_times(spans: list[Span]) -> list[int]:
 class Books:
     """Running totals, which only go forwards."""
 
-    def __init__(self, layout: Layout, spans: list[Span]) -> None:
+    def __init__(self, layout: Layout, spans: list[Span], surcharges: Sequence[tuple[int, int]] = ()) -> None:
+        """Each surcharge is a time, and the cents that a move costs extra from then on."""
+        self._surcharges = [(0, 0), *surcharges]
         self.moves = 0
         self.gate_events = 0
         self.balances = [0] * layout.accounts
@@ -83,8 +85,9 @@ class Books:
 
     def advance(self, time_ns: int, gate_events: int) -> None:
         while self._next_move and self._next_move[0] <= time_ns:
-            _, account, cents = self._next_move
-            self.balances[account] += cents
+            moved_ns, account, cents = self._next_move
+            surcharge = next(extra for since, extra in reversed(self._surcharges) if since <= moved_ns)
+            self.balances[account] += cents + surcharge
             self.moves += 1
             self._next_move = next(self._moves, None)
         while self.gate_events < gate_events:

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from .changes import Changes
 from .files import write_federation
 from .gateways import Gateways, summary
 from .home import Home, Refusal, Settings
@@ -53,6 +54,8 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     add("--data", type=Path, metavar="DIR", help="keep the nodes' data here [deleted afterwards]")
     add("--fault", action="append", default=[], metavar="SPEC",
         help="such as at=5s,node=1,kill=2s or at=5s,federates=lidar[0..299],delay=60ms,for=5s; repeatable")
+    add("--changes", action="store_true",
+        help="change a braking margin, a maxwait and the tariff during the run")
     add("--verify", action="store_true", help="check every message, and every ledger statement")
     add("--watched", action="store_true",
         help="keep the page open in Chromium, Prometheus scraping, and a subscriber to 100 brakes")
@@ -64,11 +67,11 @@ def parse(arguments: list[str]) -> argparse.Namespace:
 
 
 def check_ledger(home: Home, layout: Layout, clients: Clients, report: dict[str, Any],
-                 suspended: bool) -> list[str]:
+                 suspended: bool, changes: Changes) -> list[str]:
     verdict = check_statements(layout, home.spans(), home.statement_lines(),
                                functools.partial(clients.gate_events_by, report["started_ns"]), suspended,
                                works_while_stopped="gateways" in report,
-                               logged=clients.statements_left_behind())
+                               logged=clients.statements_left_behind(), surcharges=changes.edits.surcharges)
     report["ledger"] = dataclasses.asdict(verdict)
     report["verify"]["violations"] += len(verdict.problems)
     if not verdict.problems:
@@ -87,6 +90,7 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
                      settings.surge or 1)
     federation = write_federation(layout, home.folder, settings.nodes if settings.pinned else None,
                                   min(settings.copies, settings.nodes), settings.gateways > 0)
+    changes = Changes(home, federation)
     gateways = Gateways(home, layout, settings.gateways, options.fault)
     gateways.certify()
     watchers = Watchers(home, layout)
@@ -95,6 +99,8 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
         gateways.start()
         if options.watched:
             watchers.start()
+        if options.changes:
+            changes.start(options.run_for)
 
     report_file = home.next_report()
     code, clients = run_cluster(home, layout, [
@@ -106,18 +112,23 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
 
     at_gateways, failures = gateways.finish()
     failures += watchers.finish()
+    failures += changes.finish()
     failures += clients.finish() if clients else []
     text = report_file.read_text() if report_file.exists() else ""
     report: dict[str, Any] = json.loads(text or "{}")
     if not report and not clients:
         report_file.unlink(missing_ok=True)
+    if report:
+        report.update(changes_applied=len(changes.applied), changes=changes.applied)
+    for change in changes.applied:
+        print(f"changes: the {change['setting']} was applied in {change['seconds']} s")
     if report and settings.gateways:
         report["gateways"] = at_gateways
         print(summary(at_gateways))
         if report["budgets"]["avoid"]["timed_by_clients"] != report["budgets"]["avoid"]["owed"]:
             failures.append("some drives never got a command, so their figures are the nodes'")
     if report and clients and options.verify:
-        failures += check_ledger(home, layout, clients, report, code == EXIT_SUSPENDED)
+        failures += check_ledger(home, layout, clients, report, code == EXIT_SUSPENDED, changes)
     if code < 0 or (code != 0 and failures):  # The exit code below would not show it.
         failures.insert(0, f"tagwarden up ended with {code}")
     for failure in failures[:10]:

@@ -71,6 +71,18 @@ class DriverTest(unittest.TestCase):
         self.assertLessEqual(report["ledger"]["awaited"], 10)
         return report
 
+    def test_the_ledger_is_exact_across_live_changes_and_in_the_next_run(self) -> None:
+        edits = self.data / "port" / "edits.json"
+
+        def has_billed_the_new_tariff() -> bool:
+            surcharges = json.loads(edits.read_text() or "{}").get("surcharges") if edits.exists() else None
+            return bool(surcharges and f'"number":{surcharges[0][0] // 10**9 + 3},' in self.printed())
+
+        report = self.run_until(has_billed_the_new_tariff, "--scale", "0.004", "--nodes", "3", "--changes")
+        self.assertEqual((report["changes_applied"], report["verify"]["violations"]), (3, 0))
+        code, errors, report = self.run_port("--for", "2s")
+        self.assertEqual((code, report["changes_applied"]), (0, 0), errors)
+
     def test_the_subscriber_reads_on_across_a_kill(self) -> None:
         self.run_until_the_subscriber_has(3, "--scale", "0.004", "--nodes", "3", "--free-running", "--pinned",
                                           "--fault", "at=1s,node=1,kill=500ms")

@@ -2,7 +2,7 @@
 
 import itertools
 import json
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -26,13 +26,14 @@ class Verdict:
 
 def check_statements(layout: Layout, spans: list[Span], lines: Iterable[str],
                      gate_events_by: Callable[[int], range], suspended: bool = False,
-                     works_while_stopped: bool = False, logged: Iterable[str] = ()) -> Verdict:
+                     works_while_stopped: bool = False, logged: Iterable[str] = (),
+                     surcharges: Sequence[tuple[int, int]] = ()) -> Verdict:
     """`lines` are all that `tagwarden tail` ever printed. If the stop left it behind, those that are not
     overdue may be in `logged` instead. The node stamps gate events, so only a range is known for how many
     came by a given time. A run that was suspended may still owe statements. Machines with gateways go on
     moving containers between runs."""
     verdict = Verdict()
-    books = Books(layout, [Span(0, spans[-1].stopped_ns)] if works_while_stopped else spans)
+    books = Books(layout, [Span(0, spans[-1].stopped_ns)] if works_while_stopped else spans, surcharges)
     due = statement_times(spans)
     seen: dict[int, int] = {}
     received = 0
