@@ -50,8 +50,7 @@ LogWriter::LogWriter(Disk& disk, Background& background, const LogOptions& optio
   disk.sync_names();
   // Nothing is ever written after a torn tail, so no part of one can come back.
   close_segment();
-  state_.tail = tail();
-  state_file_.save(state_);
+  state_file_.save(next_state());
   state_changed_ = false;
   progress_ = {.first = state_.first,
                .synced = state_.tail.last,
@@ -191,8 +190,10 @@ void LogWriter::trim() {
     }
     state_.first = oldest.last + 1;
     state_.term_before = oldest.runs.back().term;
-    state_changed_ = true;
+    trimmed_ = true;
     dropped_.push_back(catalog_.drop_oldest());
+    // The next segment will name none before it, so only the state can say where the log starts.
+    if (catalog_.segments().empty()) state_changed_ = true;
   }
 }
 
@@ -212,11 +213,17 @@ Tail LogWriter::tail() const {
   return {newest.file.number, newest.last, newest.runs.back().term, newest.bytes};
 }
 
+const State& LogWriter::next_state() {
+  ++state_.serial;
+  state_.tail = tail();
+  return state_;
+}
+
 void LogWriter::save_state() {
+  if (std::exchange(trimmed_, false) && !state_changed_) save_trim();
   if (state_changed_) {
-    state_.tail = tail();
     try {
-      state_file_.save(state_);
+      state_file_.save(next_state());
     } catch (const DiskFull&) {  // Only on a file system that copies on write.
       on_disk_full();
       return report();
@@ -228,6 +235,23 @@ void LogWriter::save_state() {
   for (const SegmentFile file : std::exchange(dropped_, {})) retire(file);
   if (entries_.empty()) progress_.disk_full = false;
   report();
+}
+
+// A crash before the save only undoes the trim, since its files stay until then.
+void LogWriter::save_trim() {
+  background_.post(JobLane::tidy, [this, state = next_state(), files = std::exchange(dropped_, {}),
+                                   keep = retired_files_to_keep()] {
+    try {
+      state_file_.save(state);
+      for (const SegmentFile file : files) janitor_.retire(file, keep);
+    } catch (const DiskFull&) {
+      background_.post(JobLane::sync, [this, files] {
+        std::ranges::copy(files, std::back_inserter(dropped_));
+        state_changed_ = true;
+        step();
+      });
+    }
+  });
 }
 
 /// Up to the next ballot or cut. Trimming and thinning can wait for a larger group.
@@ -263,10 +287,12 @@ void LogWriter::write_group() {
 void LogWriter::make_room_for(std::uint64_t bytes) {
   if (segment_.active()) {
     if (segment_.used_bytes() + bytes <= segment_capacity_) return;
-    if (!segment_.has_entries() && !spare_) return;
+    // A file that grows as it is written is only a little slower, but making one here would cost a sync.
+    const bool spare_is_coming =
+        spare_asked_ && segment_.used_bytes() + bytes <= segment_capacity_ + options_.max_segment_bytes;
+    if (!spare_ && (!segment_.has_entries() || spare_is_coming)) return;
   }
-  if (!spare_) {
-    // Waiting for the janitor could take long. A file that grows as it is written is only a little slower.
+  if (!spare_) {  // Waiting for the janitor could take long.
     const SegmentFile file{next_number_++};
     spare_ = {file.number, wanted_segment_bytes(), disk_.open(file.name(), Access::create, Caching::direct)};
     disk_.sync_names();
@@ -386,9 +412,13 @@ void LogWriter::report_flaws(const Segment& segment, std::uint64_t log_id) {
 }
 
 void LogWriter::retire(SegmentFile file) {
+  background_.post(JobLane::tidy,
+                   [this, file, keep = retired_files_to_keep()] { janitor_.retire(file, keep); });
+}
+
+std::size_t LogWriter::retired_files_to_keep() const {
   const std::size_t like_the_log = catalog_.stored_bytes() / wanted_segment_bytes() + 1;
-  const std::size_t keep = may_keep_retired() ? std::min(like_the_log, max_retired_files) : 0;
-  background_.post(JobLane::tidy, [this, file, keep] { janitor_.retire(file, keep); });
+  return may_keep_retired() ? std::min(like_the_log, max_retired_files) : 0;
 }
 
 // No quota counts them, so they must not be what makes a disk look full.

@@ -12,8 +12,9 @@
 
 namespace tw::storage {
 
-/// Everything about a log that is on the disk. It runs in the sync lane, takes the owner's requests in order,
-/// and hands slow work to the janitor.
+/// Everything about a log that is on the disk. It runs in the sync lane and takes the owner's requests in
+/// order. There it waits only for entries, and for the ballots and cuts that later entries rest on. Trims
+/// and files are left to the tidy lane.
 ///
 /// It takes the next group of entries as soon as a sync ends, without waiting for the owner to poll.
 class LogWriter {
@@ -70,7 +71,9 @@ class LogWriter {
   void close_segment();
   void trim();
   void end_outworn_segment();
+  [[nodiscard]] const State& next_state();
   void save_state();
+  void save_trim();
   [[nodiscard]] bool is_closed(const Segment& segment) const;
   [[nodiscard]] Tail tail() const;
 
@@ -87,6 +90,7 @@ class LogWriter {
   void thin_next();
   void report_flaws(const Segment& segment, std::uint64_t log_id);
   void retire(SegmentFile file);
+  [[nodiscard]] std::size_t retired_files_to_keep() const;
   [[nodiscard]] bool may_keep_retired() const;
   void measure_room();
   void report();
@@ -107,7 +111,8 @@ class LogWriter {
 
   StateFile state_file_;
   State state_;
-  bool state_changed_ = false;
+  bool state_changed_ = false;  // In a way that no later entry may overtake.
+  bool trimmed_ = false;
   std::uint64_t ballots_ = 0;  // These two count what has been obeyed, whether or not it is saved.
   std::uint64_t cuts_ = 0;
   std::vector<SegmentFile> dropped_;  // To retire once the state is saved.

@@ -57,36 +57,38 @@ StateFile::StateFile(Disk& disk, Access access, bool only_copy)
   // The last save may be in a cache only, even one that takes it for clean after a failed sync. The next must
   // not tear the other slot too.
   if (access != Access::write) return;
-  write_slot(durable_slot_, copy_of(slot(durable_slot_)));
+  mark_file_ = disk.open(name, access, Caching::cached);
+  if (!mark_file_) throw Damaged("{} is missing", path);
+  write_slot(*file_, durable_slot_, copy_of(slot(durable_slot_)));
   file_->sync();
 }
 
 void StateFile::save(const State& state) {
-  const std::uint64_t serial = state_.serial + 1;
-  state_ = state;
-  state_.serial = serial;
-  const Bytes sealed = seal(to_bytes(state_));
+  const std::lock_guard lock{saving_};
+  if (state.serial <= saved_serial_) return;
+  const Bytes sealed = seal(to_bytes(state));
   for (const std::size_t slot : {1 - durable_slot_, durable_slot_}) {
-    write_slot(slot, sealed);
+    write_slot(*file_, slot, sealed);
     file_->sync();
     durable_slot_ = slot;
   }
+  saved_serial_ = state.serial;
 }
 
 void StateFile::mark(const Tail& tail) {
   try {
-    write_slot(mark_slot, seal(to_bytes(tail), state_.log_id));
+    write_slot(*mark_file_, mark_slot, seal(to_bytes(tail), state_.log_id));
   } catch (const DiskFull&) {
     return;  // Only on a file system that copies on write. An old mark is safe.
   }
-  if (only_copy_) file_->sync();
+  if (only_copy_) mark_file_->sync();
 }
 
 // Whole blocks, or the cache would first have to read a block that may be unreadable.
-void StateFile::write_slot(std::size_t slot, Bytes sealed) {
+void StateFile::write_slot(File& file, std::size_t slot, Bytes sealed) const {
   invariant(sealed.size() <= slot_bytes_, "the state fits its slot");
   sealed.resize(round_up(sealed.size(), block_bytes_), 0);
-  file_->write(slot * slot_bytes_, sealed);
+  file.write(slot * slot_bytes_, sealed);
 }
 
 }  // namespace tw::storage

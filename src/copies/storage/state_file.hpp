@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 
 #include "storage/disk.hpp"
 #include "storage/segment.hpp"
@@ -19,7 +20,7 @@ struct Tail {
 /// Says which segments are the log. Truncating, restarting and trimming change only this, so they are atomic
 /// and need no free space.
 struct State {
-  std::uint64_t serial = 0;  // Counts saves.
+  std::uint64_t serial = 0;  // Grows with each save.
   std::uint64_t log_id = 0;
   Ballot ballot;
   Index first = 1;
@@ -52,26 +53,32 @@ class StateFile {
   /// Reads the file. Throws Damaged.
   StateFile(Disk& disk, Access access, bool only_copy = false);
 
-  /// As found, or as last saved.
+  /// As found.
   [[nodiscard]] const State& state() const { return state_; }
   /// As found: the furthest that the log is known to have been synced.
   [[nodiscard]] const Tail& synced() const { return synced_; }
   [[nodiscard]] bool mark_was_readable() const { return mark_was_readable_; }
 
-  /// Waits until it is durable. After DiskFull it may be called again.
+  /// Waits until this state, or one with a higher serial, is durable. After DiskFull it may be called again.
+  /// Any thread may call it.
   void save(const State& state);
+  /// It does not wait for a save in another thread.
   void mark(const Tail& tail);
 
  private:
-  void write_slot(std::size_t slot, Bytes sealed);
+  void write_slot(File& file, std::size_t slot, Bytes sealed) const;
 
   std::unique_ptr<File> file_;
+  std::unique_ptr<File> mark_file_;  // The same file. A failed sync is reported once to each who opened it.
   std::size_t block_bytes_;
   std::size_t slot_bytes_;
   bool only_copy_;
   bool mark_was_readable_ = true;
   State state_;
   Tail synced_;
+
+  std::mutex saving_;
+  std::uint64_t saved_serial_ = 0;
   std::size_t durable_slot_ = 0;
 };
 

@@ -103,6 +103,10 @@ class SimDisk::Handle final : public File {
   }
 
   void sync() override {
+    if (auto work = std::exchange(disk_.during_syncs_, {})) {
+      work();
+      disk_.during_syncs_ = std::move(work);
+    }
     if (disk_.fail_syncs_) content_->fail_sync(disk_.block_bytes_);
     disk_.count_sync();
     content_->sync();
@@ -119,7 +123,9 @@ class SimDisk::Handle final : public File {
     disk_.count_operation();
     if (end > size() && disk_.capacity_ != unlimited) {
       const std::uint64_t room = disk_.capacity_ - std::min(disk_.capacity_, disk_.used_bytes());
-      end = std::min(end, size() + room - room % disk_.block_bytes_);
+      const std::size_t block = disk_.block_bytes_;
+      const std::uint64_t rest_of_last_block = (block - size() % block) % block;  // It is the file's already.
+      end = std::min(end, size() + rest_of_last_block + room - room % block);
     }
     content_->grow_to(end);
     return end;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <limits>
 #include <map>
 #include <optional>
@@ -42,6 +43,8 @@ class SimDisk final : public Disk {
   /// After this many more changes or syncs, every one throws. With no value, none does.
   void stop_after(std::optional<std::uint64_t> operations) { operations_left_ = operations; }
   [[nodiscard]] bool stopped() const { return operations_left_ == 0; }
+  /// Another thread's work, done while a file's sync is under way. Its own syncs are not interrupted.
+  void during_syncs(std::function<void()> work) { during_syncs_ = std::move(work); }
   /// Files cannot grow while they would take more than this in all.
   void set_capacity(std::uint64_t bytes) { capacity_ = bytes; }
   /// As on btrfs, a full disk cannot overwrite either.
@@ -83,6 +86,7 @@ class SimDisk final : public Disk {
   bool copies_on_write_ = false;
   bool fail_syncs_ = false;
   std::uint64_t syncs_ = 0;
+  std::function<void()> during_syncs_;
 };
 
 }  // namespace tw::storage

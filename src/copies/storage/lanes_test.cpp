@@ -1,0 +1,104 @@
+// What the sync lane leaves to the tidy lane, and what a power loss does while both are at work.
+
+#include <gtest/gtest.h>
+
+#include "storage/sim/log_rig.hpp"
+
+namespace tw::storage {
+namespace {
+
+void run_lane(LogRig& rig, JobLane lane) {
+  while (rig.runner.step(lane)) {
+  }
+}
+
+/// Returns how many syncs that took.
+std::uint64_t commit_in_sync_lane(LogRig& rig) {
+  const std::uint64_t before = rig.disk.syncs();
+  rig.log->append(sample_entry(rig.log->last() + 1));
+  run_lane(rig, JobLane::sync);
+  rig.log->poll();
+  return rig.disk.syncs() - before;
+}
+
+TEST(Lanes, ACommitTakesOneSyncWhileTheLogIsTrimmedAndBeginsSegments) {
+  LogRig rig;
+  rig.commit_through(100);
+  for (Index index = 101; index <= 1000; ++index) {
+    rig.log->trim_before(index - 50);
+    ASSERT_EQ(commit_in_sync_lane(rig), 1U) << index;
+    ASSERT_EQ(rig.log->synced(), index);
+    if (index % 30 == 0) rig.settle();  // The tidy lane is late by more than a segment.
+  }
+  EXPECT_GT(rig.log->first(), 850U);
+}
+
+TEST(Lanes, ASegmentDoesNotGrowWithoutLimitWhileTheTidyLaneIsStuck) {
+  LogRig rig;
+  while (rig.log->last() < 1000) commit_in_sync_lane(rig);
+  for (const std::string& name : rig.disk.list())
+    EXPECT_LE(rig.disk.open(name, Access::read, Caching::cached)->size(), 2 * rig.options.max_segment_bytes);
+}
+
+TEST(Lanes, ALateTrimDoesNotUndoALaterBallotOrCut) {
+  LogRig rig;
+  rig.commit_through(100);
+  rig.log->trim_before(50);
+  run_lane(rig, JobLane::sync);
+  rig.log->save_ballot({.term = 7});
+  rig.log->truncate_after(90);
+  run_lane(rig, JobLane::sync);
+  run_lane(rig, JobLane::tidy);
+  rig.lose_power(1);
+  EXPECT_EQ(rig.log->ballot().term, 7U);
+  EXPECT_EQ(rig.log->last(), 90U);
+  EXPECT_GT(rig.log->first(), 1U);
+}
+
+TEST(Lanes, ATrimThatFindsTheDiskFullKeepsItsFilesUntilItIsSaved) {
+  LogRig rig;
+  rig.commit_through(100);
+  rig.log->trim_before(50);
+  run_lane(rig, JobLane::sync);
+  rig.disk.copy_on_write();
+  rig.disk.set_capacity(0);
+  rig.settle();
+  SimDisk meanwhile = rig.disk.clone();
+  SimRunner unused;
+  EXPECT_EQ(open_log(meanwhile, unused, rig.options)->first(), 1U);
+
+  rig.disk.set_capacity(SimDisk::unlimited);
+  rig.settle();
+  rig.lose_power(1);
+  EXPECT_GT(rig.log->first(), 1U);
+}
+
+TEST(Lanes, CommitsInTheMiddleOfATrimSurviveAPowerLossAfterEveryDiskOperation) {
+  for (std::uint64_t trial = 0; trial < 2000 && !HasFailure(); ++trial) {
+    SCOPED_TRACE(trial);
+    LogOptions options = small_log_options();
+    options.only_copy = trial / 100 % 2 == 1;
+    LogRig rig{options};
+    rig.commit_through(40);
+    rig.disk.stop_after(trial % 100);
+    Index trimmed_before = 1;
+    while (!rig.disk.stopped()) {
+      rig.log->trim_before(trimmed_before = rig.log->last() - 10);
+      commit_in_sync_lane(rig);
+      rig.disk.during_syncs([&] {
+        for (int commits = 0; commits < 3; ++commits) commit_in_sync_lane(rig);
+      });
+      rig.runner.step(JobLane::tidy);
+      rig.disk.during_syncs({});
+    }
+    const Index synced = rig.log->synced();
+    rig.lose_power(trial);
+    ASSERT_LE(rig.log->first(), trimmed_before);
+    ASSERT_GE(rig.log->last(), synced);
+    for (Index index = rig.log->first(); index <= rig.log->last(); ++index)
+      ASSERT_TRUE(same(rig.fetch(index).value(), sample_entry(index)));
+  }
+}
+
+}  // namespace
+}  // namespace tw::storage
