@@ -14,6 +14,7 @@ using Json = nlohmann::ordered_json;
 
 struct Totals {
   std::uint64_t messages = 0;
+  std::uint64_t log_bytes = 0;
   Lateness lateness;
   Holds holds;
 };
@@ -25,6 +26,7 @@ Totals totals(const std::vector<Tally>& tallies, Time from, Time until) {
     for (const auto& [start, slice] : tally.slices) {
       if (start < from || start >= until) continue;
       sum.messages += slice.messages;
+      sum.log_bytes += slice.log_bytes;
       for (const auto& [feed, lateness] : slice.late_feeds) sum.lateness.add(lateness);
       sum.holds.add(slice.holds);
     }
@@ -32,12 +34,11 @@ Totals totals(const std::vector<Tally>& tallies, Time from, Time until) {
   return sum;
 }
 
-double messages_per_second(const std::vector<Tally>& tallies, Span measured) {
+double per_second(std::uint64_t Totals::*count, const std::vector<Tally>& tallies, Span measured) {
   const Time from = slice_of(measured.first + slice_width - Duration{1});
   const Time until = slice_of(measured.last);
-  return until <= from
-             ? 0
-             : static_cast<double>(totals(tallies, from, until).messages) / in_seconds(until - from);
+  if (until <= from) return 0;
+  return static_cast<double>(totals(tallies, from, until).*count) / in_seconds(until - from);
 }
 
 Json to_json(const Plan& plan, const std::vector<Incident>& incidents) {
@@ -95,7 +96,8 @@ Json build(const Plan& plan, const audit::Graph& graph, const std::vector<Tally>
       {"started_ns", run.started.count()},
       {"stopped_ns", run.stopped.count()},
       {"ended_as_outage", run.ended_as_outage},
-      {"messages_per_second", messages_per_second(tallies, measured)},
+      {"messages_per_second", per_second(&Totals::messages, tallies, measured)},
+      {"log_bytes_per_second", per_second(&Totals::log_bytes, tallies, measured)},
       {"cores", run.cores},
       {"peak_rss_mib", static_cast<double>(run.peak_rss_bytes) / (1U << 20U)},
       {"ready_seconds", in_seconds(run.ready_after)},

@@ -42,6 +42,7 @@ void Past::condense(Tally& tally, const RunRecord& run, Time until) const {
   for (auto next = std::next(first); next != tally.slices.end() && next->first < until;) {
     Slice& slice = next->second;
     first->second.messages += std::exchange(slice.messages, 0);
+    first->second.log_bytes += std::exchange(slice.log_bytes, 0);
     first->second.holds.add(std::exchange(slice.holds, {}));
     next = slice.late_feeds.empty() ? tally.slices.erase(next) : std::next(next);
   }

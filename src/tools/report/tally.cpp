@@ -1,6 +1,7 @@
 #include "report/tally.hpp"
 
 #include "base/overloaded.hpp"
+#include "storage/segment.hpp"
 
 namespace tw::report {
 
@@ -38,6 +39,7 @@ void TallyReader::feed(const storage::Entry& entry) {
   }
   const bool follows = entry.index == std::exchange(last_, entry.index) + 1;
   const Time sealed_before = std::exchange(tally_.last_sealed, sealed);
+  slice(sealed).log_bytes += storage::record_bytes(entry.payload->size());
 
   const auto count = [&](const auto& message) {
     slice(message.tag.time).messages += wiring_.route(message.channel).receivers.size();

@@ -58,6 +58,7 @@ struct Lateness {
 
 struct Slice {
   std::uint64_t messages = 0;
+  std::uint64_t log_bytes = 0;  // By when they were sealed.
   Holds holds;
   std::map<Feed, Lateness> late_feeds;
 };
