@@ -69,9 +69,10 @@ TEST_P(Cost, ALoopWithAMicrostepDoesNotCreepTowardsItsNextTick) {
   constexpr std::uint64_t steps = 60;
   const std::uint64_t busy = control_bytes_of_rallies(100ms);
   EXPECT_LT(busy / steps, 400U) << "a handful of frames for a step";
-  // Ten times as long between the same steps adds only the links' keepalives.
+  // Ten times as long between the same steps adds only the links' keepalives, and the clocks' beacons of that
+  // time.
   constexpr std::uint64_t more_keepalives = 20 * (1s - 100ms) / link::keepalive;
-  EXPECT_LT(control_bytes_of_rallies(1s), busy + more_keepalives * 190);
+  EXPECT_LT(control_bytes_of_rallies(1s), busy + more_keepalives * 210);
 }
 
 // timely-dataflow 190
