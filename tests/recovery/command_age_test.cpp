@@ -163,6 +163,8 @@ TEST_P(CommandAges, WhatItSendsOnlyOnceItIsSetRightIsStale) {
     relay_.kill(2);
     relay_.run_for(1s);
     const Time last = relay_.status_of("pilot0").now;
+    // A tick that the kill kept from being saved would be made anew at its true time, and rightly be fresh.
+    relay_.run_for(10ms);
     relay_.kill(0);
     relay_.start(2);
     relay_.run_for(outage);
