@@ -1,6 +1,7 @@
 """With no timeouts, the port's outputs follow from its seed alone, on any number of real nodes."""
 
 import json
+import re
 import subprocess
 import tempfile
 import unittest
@@ -20,8 +21,9 @@ class PortDigestsTest(unittest.TestCase):
     def digests(self, seed: int, nodes: int) -> dict[str, tuple[int, str]]:
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         federation = write_federation(lay_out(0.01, seed, False), folder, None)
-        # However loaded the machine is, nothing times out.
-        federation.write_text(federation.read_text().replace('maxwait = "auto"', 'maxwait = "forever"'))
+        # However loaded the machine is, nothing times out or is trimmed.
+        text = federation.read_text().replace('maxwait = "auto"', 'maxwait = "forever"')
+        federation.write_text(re.sub('replay_window = ".*?"', 'replay_window = "forever"', text))
         self.tagwarden("up", federation, "--data", folder / "data", "--nodes", nodes, "--for=2s",
                        "--stop-timeout=3min", "--no-realtime")
         findings = json.loads(self.tagwarden("verify", folder / "data", "--stopped", "--digest=2s", "--json"))

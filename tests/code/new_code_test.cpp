@@ -380,9 +380,13 @@ TEST_F(NewCode, AStandInMakesNewStepsUnderItsOwnNameWhileOtherCopiesHaveTheEarli
     return json::parse(status.out().empty() ? "{}" : status.out()).value("shards", json::array());
   };
   json shard;
-  for (const json& each : shards()) {
-    if (!each.at("code").empty()) shard = each;
-  }
+  // Only a shard with a leader names its code.
+  await("a shard that runs code", [&] {
+    for (const json& each : shards()) {
+      if (!each.value("code", json::array()).empty()) shard = each;
+    }
+    return !shard.is_null();
+  });
   const std::string home = shard.at("copies").at(0).at("node");
   const auto node = static_cast<NodeId>(home.back() - '0');
   const std::string earlier = touch_up();
