@@ -43,27 +43,6 @@ TEST(CommitSpacing, SpacedCommitsAreFewerAndLoseNothingInACrash) {
   EXPECT_LT(cluster.history(cluster.find("counter").shard).size(), 70U);
 }
 
-/// In 100 ms of a tick every 50 us.
-std::size_t entries(Duration sync, Duration hop) {
-  const std::string file = R"(federate.counter = { type = "Counter", timers.tick.period = "50us" }
-                              budget.soon = { federates = "counter", within = "40ms" })";
-  const abi::Catalog catalog = catalog_of<Counter>();
-  Cluster shape = config::local_cluster(1);
-  shape.hop = hop;
-  sim::Cluster cluster{config::prepare_text(file, catalog, shape).plan, catalog};
-  cluster.host(0).fastest_sync = cluster.host(0).slowest_sync = sync;
-  cluster.start_all();
-  EXPECT_TRUE(cluster.stop_at({100ms}));
-  return cluster.history(0).size();
-}
-
-TEST(CommitSpacing, ALeaderSealsFewerBatchesWhileItsDiskIsBehind) {
-  EXPECT_GT(entries(5us, 100us), 1900U);  // Nothing waits when nothing is uncommitted.
-  EXPECT_LT(entries(3ms, 100us), 150U);
-}
-
-TEST(CommitSpacing, TicksWithinAQuarterOfAHopShareABatch) { EXPECT_LT(entries(5us, 4ms), 150U); }
-
 TEST(CatchUp, AShardGainsOnTheClockEvenIfItsCommitsAreSlow) {
   // It logs 11 MB a second, and a sync takes a quarter of a second.
   const std::string file = R"(federate.counter = { type = "Counter", count = 200 })";

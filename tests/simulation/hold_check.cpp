@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "audit/listing.hpp"
+#include "order/engine.hpp"
 #include "simulation/stop_check.hpp"
 
 namespace tw::simulation {
@@ -102,7 +103,8 @@ class HoldCheck {
     if (maxwaits_[step.federate] == forever || written_->local_time <= clock_ + history::clock_grain) return;
     const FederateSpec& federate = shard_.federates[step.federate];
     const bool has_code = shard_.types[federate.type].kind == abi::Kind::federate;
-    if (has_code ? really_ran_then(federate.id, step.tag) : waited_in_open_batch()) return;
+    if (has_code ? really_ran_then(federate.id, step.tag) : waited_in_open_batch() || waited_for_cycle(step))
+      return;
     fail(step.federate, step.tag,
          fmt::format("when its clock really read {}", to_text(written_->local_time)));
   }
@@ -214,6 +216,13 @@ class HoldCheck {
     const ClockSettings& host_clock = faults_.alibis()[written_->author].clock;
     const bool ran_early = clock_ <= host_clock.highest_reading_by(previous_->time + longest_open);
     return ran_early && (frozen_meanwhile() || (after_silence_ && can_hand_over()));
+  }
+
+  /// A batch may also stay open until its cycle ends, but not so as to hide that a step started too late.
+  [[nodiscard]] bool waited_for_cycle(const history::Step& step) const {
+    const Time limit = later_by(wait_ends(step.federate, step.tag.time), history::hold_tolerance);
+    return written_->local_time <= clock_ + history::clock_grain + order::longest_cycle + commit_spacing &&
+           (written_->local_time <= limit || clock_ > limit);
   }
 
   [[nodiscard]] bool frozen_meanwhile() const {

@@ -67,8 +67,11 @@ struct FederateSpec {
   RowMarks row;
   // One for each of the type's inputs, if a change has left a slot vacant. Otherwise empty.
   std::vector<std::uint32_t> input_widths;
+  /// How long after a tag it may start, and still keep every budget and maxwait after it.
+  Duration latest_start{};
 
   static constexpr std::size_t format_1_fields = 17;
+  static constexpr std::size_t format_3_fields = 20;
 
   [[nodiscard]] bool keyed() const { return indices_used > 0; }
   /// The slots of one of the type's inputs.

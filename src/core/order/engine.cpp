@@ -8,8 +8,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int visits_per_run = 32;
-/// Alarms this close together share a sweep.
-constexpr Duration sweep_width = 1ms;
+/// A visit starts no further tag after this long, or once its tags span `late_tick`. Visits to backlogs share
+/// that time in each sweep.
+constexpr Duration longest_visit = 250us;
 /// A tick that is this late already waits for the work before it, for up to so many sweeps.
 constexpr Duration late_tick = 20ms;
 constexpr int most_draining_sweeps = 8;
@@ -23,7 +24,7 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
       recorder_(batch, now),
       agenda_(state.members.size()),
       wakes_(state.members.size()),
-      frontiers_(state, agenda_),
+      frontiers_(state, agenda_, urgency_),
       waits_(state, recorder_, agenda_, wakes_, frontiers_),
       dispatch_(state, recorder_, agenda_, frontiers_),
       stepper_(state),
@@ -61,27 +62,41 @@ bool Engine::run(Time heard, const std::function<bool()>& is_out_of_time) {
   if (!recorder_.has_room() || run_urgent(heard)) return true;
   bool stepped = false;
   for (int visits = 0; visits < visits_per_run; ++visits) {
-    std::size_t next = cursor_ == Agenda::npos ? Agenda::npos : agenda_.find_next(cursor_);
-    if (next == Agenda::npos) {
-      cursor_ = Agenda::npos;
-      if (!begin_sweep(heard)) return dispatch_.can_serve_line();
-      next = agenda_.find_first();
-      scout_.begin_sweep(next);
-    }
+    const std::size_t next = stays_ ? cursor_ : move_on(heard);
+    if (next == Agenda::npos) return dispatch_.can_serve_line();
     const auto federate = static_cast<std::uint32_t>(next);
     if (stepped && (state_.members[federate].maxwait != forever || (is_out_of_time && is_out_of_time()))) {
       if (cursor_ == Agenda::npos && federate > 0) cursor_ = federate - 1;
       return true;
     }
-    cursor_ = next;
-    agenda_[next] = false;
-    scout_.step_on(backlog_front() != forever);
-    if (!visit(federate)) continue;
+    const bool goes_on = std::exchange(stays_, false);
+    if (!goes_on) {
+      cursor_ = next;
+      visit_began_ = now();
+      scout_.step_on(backlog_front() != forever);
+    }
+    if (!visit(federate, goes_on)) continue;
     // There may be no end to such steps, and a reader's deadline may pass in any of them.
     if (stepper_.feeds_back() || !recorder_.has_room()) return true;
     stepped = true;
+    if (!agenda_[next]) continue;
+    const Time reached = state_.members[federate].floor.time;
+    if (!goes_on) visited_from_ = reached;
+    stays_ = reached - visited_from_ < late_tick &&
+             now() < (reached < horizon_ - late_tick ? sweep_began_ : visit_began_) + longest_visit;
   }
   return true;
+}
+
+std::size_t Engine::move_on(Time heard) {
+  if (cursor_ != Agenda::npos) {
+    if (const std::size_t next = agenda_.find_next(cursor_); next != Agenda::npos) return next;
+  }
+  cursor_ = Agenda::npos;
+  if (!begin_sweep(heard)) return Agenda::npos;
+  const std::size_t first = agenda_.find_first();
+  scout_.begin_sweep(first);
+  return first;
 }
 
 bool Engine::run_urgent(Time heard) {
@@ -92,21 +107,22 @@ bool Engine::run_urgent(Time heard) {
   }
   const std::uint32_t federate = waits_.take_urgent();
   if (federate == none) return false;
-  agenda_[federate] = false;
-  visit(federate);
+  visit(federate, false);
   return true;
 }
 
 bool Engine::begin_sweep(Time heard) {
   backlog_front_.end_sweep(now());
+  sweep_began_ = now();
+  // A deadline that the last sweep left standing waits for a sender's tick.
+  if (waits_.has_put_off_timeout()) cycle_began_ = std::max(cycle_began_, now());
   const Time first_alarm = wakes_.next();
-  // A sweep gives each federate one tag, so readers would never gain on their sources while each let a tick
-  // in.
+  // A reader that needs several visits for a sweep's ticks would otherwise never gain on its sources.
   const bool drains =
       first_alarm < now() - late_tick && agenda_.any() && ++draining_sweeps_ < most_draining_sweeps;
   if (!drains) {
     draining_sweeps_ = 0;
-    horizon_ = std::max(horizon_, std::min(now(), later_by(first_alarm, sweep_width)));
+    horizon_ = std::max(horizon_, std::min({now(), cycle_began_, later_by(first_alarm, longest_cycle)}));
   }
   wakes_.ring_until(horizon_, [&](std::uint32_t federate) { agenda_[federate] = true; });
   ports_.renew();
@@ -120,8 +136,9 @@ bool Engine::begin_sweep(Time heard) {
   return false;
 }
 
-bool Engine::visit(std::uint32_t federate) {
+bool Engine::visit(std::uint32_t federate, bool goes_on) {
   Member& member = state_.members[federate];
+  agenda_[federate] = false;
   if (member.type->kind == abi::Kind::ingress) {
     ports_.visit(federate);
     return false;
@@ -130,7 +147,7 @@ bool Engine::visit(std::uint32_t federate) {
   const bool runs =
       is_due(federate, event) && waits_.satisfied(federate, event) && !spinners_.is_aside(federate);
   if (runs) {
-    step(federate, event);
+    step(federate, event, goes_on);
     if (is_due(federate, member.next_event()) || dispatch_.may_take_tardy(federate)) agenda_[federate] = true;
   } else {
     dispatch_.offer_tardy(federate);
@@ -154,7 +171,7 @@ bool Engine::is_due(std::uint32_t federate, Tag event) {
   return due;
 }
 
-void Engine::step(std::uint32_t federate, Tag tag) {
+void Engine::step(std::uint32_t federate, Tag tag, bool goes_on) {
   Member& member = state_.members[federate];
   if (prepare_) [[unlikely]] {
     prepare_(federate, tag);
@@ -170,8 +187,8 @@ void Engine::step(std::uint32_t federate, Tag tag) {
   if (state_.voids(federate, failure)) return;
   if (failure) [[unlikely]]
     return quarantine(federate, tag, *failure);
-  if (later_by(tag.time, member.patience()) < later_by(now(), state_.spec.hop)) [[unlikely]]
-    judge_hold(federate, tag);
+  if (later_by(tag.time, member.patience()) < now() - history::hold_tolerance) [[unlikely]]
+    waits_.account(federate, tag);
   history::Writer& batch = recorder_.timed(tag.time);
   batch.step(federate, tag, member.open, consumed);
   if (member.type->kind == abi::Kind::sink) {
@@ -180,13 +197,17 @@ void Engine::step(std::uint32_t federate, Tag tag) {
     }
   }
   ++activity_;
+  variety_.tags.add(tag.time);
+  if (stepper_.turn().fired.timers != 0) variety_.ticks.add(tag.time);
+  urgency_.add(tag.time, std::min(member.latest_start, member.patience()));
   furthest_ = later(furthest_, tag);
   const Duration old_maxwait = member.maxwait;
   const bool had_ended = member.ended;
   if (member.type->logs_state) [[unlikely]]
     states_.add_step(federate, stepper_);
   stepper_.finish(recorder_.logged_time());
-  if (consumed > 0) backlog_front_.count_step(stepper_.present().front()->queue.next_tag(), now());
+  if (consumed > 0 && !goes_on)
+    backlog_front_.count_step(stepper_.present().front()->queue.next_tag(), now());
   record_effects(federate, tag, old_maxwait, had_ended);
   if (member.type->logs_state) [[unlikely]]
     states_.end_step(federate);
@@ -202,14 +223,6 @@ void Engine::count_round(std::uint32_t federate, Tag tag) {
   };
   if (spinners_.count_round(federate, tag.time, now()) && std::ranges::none_of(member.inputs, has_backlog))
     spinners_.set_aside(federate);
-}
-
-void Engine::judge_hold(std::uint32_t federate, Tag tag) {
-  if (tag.time + state_.members[federate].patience() + history::hold_tolerance < now()) {
-    waits_.account(federate, tag);
-  } else if (later_by(tag.time, state_.spec.hop) < now()) {
-    ++close_calls_;
-  }
 }
 
 void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended) {
@@ -249,6 +262,7 @@ void Engine::hear_frontier(Channel channel, Tag frontier) {
 
 void Engine::publish(std::uint32_t federate, Tag tag, ByteView payload) {
   count_activity(tag);
+  variety_.tags.add(tag.time);
   ports_.emit(federate, 0, tag, payload);
 }
 

@@ -3,8 +3,8 @@
 // The ordering core. It does no I/O and reads no clock: it is told the time and what has arrived, and writes
 // what happened into a batch. Nothing that it produces may leave the shard before that batch is committed.
 //
-// Work goes in sweeps over an agenda of federates in rank order, one tag for each, so the cost follows events
-// and a long backlog at one federate cannot starve the others.
+// Work goes in sweeps over an agenda of federates in rank order, so the cost follows events. A visit runs all
+// the tags that are ready, but only for a moment, so a long backlog at one federate cannot starve the others.
 
 #include <functional>
 #include <optional>
@@ -16,9 +16,13 @@
 #include "order/scout.hpp"
 #include "order/spinners.hpp"
 #include "order/state_log.hpp"
+#include "order/variety.hpp"
 #include "order/waits.hpp"
 
 namespace tw::order {
+
+/// One sweep takes the ticks of this long at most.
+inline constexpr Duration longest_cycle = std::chrono::milliseconds{5};
 
 class Engine {
  public:
@@ -38,6 +42,17 @@ class Engine {
   ///
   /// Between two steps it asks `is_out_of_time`, if there is one, since any step may be slow.
   bool run(Time heard, const std::function<bool()>& is_out_of_time = {});
+  /// Later tags wait for the next call, unless a timeout depends on one. Until the first call none waits.
+  void begin_cycle() { cycle_began_ = now(); }
+  /// Of the steps since the last call.
+  Variety take_variety() { return std::exchange(variety_, {}); }
+  /// How much longer the most pressing of the unsealed work can afford to wait.
+  [[nodiscard]] Duration slack() const { return urgency_.slack(); }
+  /// Call as the open batch is sealed.
+  News take_news() {
+    urgency_.clear();
+    return frontiers_.take_news();
+  }
   /// Ticks up to this time have been let through. It is behind the clock while the shard catches up.
   [[nodiscard]] Time horizon() const { return horizon_; }
   /// So far that it meets no deadline anyway.
@@ -46,10 +61,9 @@ class Engine {
   [[nodiscard]] Time next_event() { return wakes_.next(); }
   /// How far it has got, if it is swamped with queued messages; otherwise `forever`.
   [[nodiscard]] Time backlog_front() const { return backlog_front_.position(); }
-  /// When `run` next has work, if nothing arrives.
-  [[nodiscard]] Time next_wake() {
-    return std::min({wakes_.next(), waits_.next_deadline(), ports_.next_renewal()});
-  }
+  /// When `run` next has work that no cycle holds back, such as a timeout, if nothing arrives.
+  [[nodiscard]] Time next_deadline() { return std::min(waits_.next_deadline(), ports_.next_renewal()); }
+  [[nodiscard]] Time next_wake() { return std::min(next_event(), next_deadline()); }
 
   /// A message from another shard. Each must come once, and in its channel's order unless it is sure to
   /// be tardy (see overtaking.hpp).
@@ -91,8 +105,6 @@ class Engine {
   [[nodiscard]] std::uint64_t activity() const { return activity_; }
   /// Steps so far of sinks, and of federates with a budget.
   [[nodiscard]] std::uint64_t results() const { return results_; }
-  /// Steps so far that waited for over a hop, and had less than a hop of their maxwait left.
-  [[nodiscard]] std::uint64_t close_calls() const { return close_calls_; }
   /// Messages so far on the channels that clients read.
   [[nodiscard]] std::uint64_t subscribed_messages() const { return dispatch_.subscribed_messages(); }
 
@@ -144,15 +156,15 @@ class Engine {
   /// Returns whether there was a federate to visit ahead of the sweep.
   bool run_urgent(Time heard);
   bool begin_sweep(Time heard);
-  /// Returns whether it ran a step.
-  bool visit(std::uint32_t federate);
+  /// The sweep's next federate, or Agenda::npos if there is no work.
+  std::size_t move_on(Time heard);
+  /// Runs one tag if it can, and returns whether it did. `goes_on`: it has run one already in this visit.
+  bool visit(std::uint32_t federate, bool goes_on);
   /// Whether the clock and any stop let the federate start `event`. If not, it is woken when the clock does.
   bool is_due(std::uint32_t federate, Tag event);
-  void step(std::uint32_t federate, Tag tag);
+  void step(std::uint32_t federate, Tag tag, bool goes_on);
   /// Gives it the params for that tag. Returns whether it can make the step.
   bool take_params(std::uint32_t federate, Tag tag);
-  /// For a step that is near the end of its maxwait, or past it.
-  void judge_hold(std::uint32_t federate, Tag tag);
   void count_round(std::uint32_t federate, Tag tag);
   void record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended);
   /// What was kept from running until now is let through in order from `earliest`, as after a takeover.
@@ -164,6 +176,7 @@ class Engine {
 
   State& state_;
   Recorder recorder_;
+  Urgency urgency_{recorder_};
   Agenda agenda_;
   Calendar wakes_;
   Frontiers frontiers_;
@@ -177,6 +190,12 @@ class Engine {
   BacklogFront backlog_front_;
   std::function<void(std::uint32_t, Tag)> prepare_;
   std::size_t cursor_ = Agenda::npos;  // The federate visited last in this sweep.
+  bool stays_ = false;                 // It has another tag due, and time left for it.
+  Time sweep_began_{};
+  Time visit_began_{};
+  Time visited_from_{};  // The visit's first tag.
+  Time cycle_began_ = forever;
+  Variety variety_;
   Time horizon_ = Time::min();  // After an outage, ticks are let through in order rather than all at once.
   Time paused_after_ = forever;
   Time paused_since_ = forever;
@@ -185,7 +204,6 @@ class Engine {
   Tag furthest_{Time::min()};
   std::uint64_t activity_ = 0;
   std::uint64_t results_ = 0;
-  std::uint64_t close_calls_ = 0;
   // `reached_stop` looks again only when its answer may have changed, and first where it last found work.
   mutable std::uint32_t short_of_stop_ = 0;
   mutable std::optional<std::uint64_t> stop_checked_at_;  // The activity then.

@@ -8,9 +8,10 @@
 
 namespace tw::order {
 
-Frontiers::Frontiers(State& state, Agenda& agenda)
+Frontiers::Frontiers(State& state, Agenda& agenda, Urgency& urgency)
     : state_(state),
       agenda_(agenda),
+      urgency_(urgency),
       loops_(Loop::all_of(state)),
       stale_loops_(state.spec.loops.size()),
       unsolved_loops_(stale_loops_),
@@ -80,8 +81,11 @@ void Frontiers::raise(Output& output, Tag frontier) {
 void Frontiers::advance(Channel channel, Tag frontier) {
   ChannelState& state = state_.channels[channel];
   if (frontier <= state.frontier) return;
+  if (state.exported) {
+    mark_moved(channel);
+    urgency_.add(state.frontier.time, state_.members[state.writer].latest_start);
+  }
   state.frontier = frontier;
-  if (state.exported) mark_moved(channel);
   for (const Reader& reader : state.readers) {
     const Tag known = reader.delay.apply(frontier);
     if (known <= reader.input->known) continue;

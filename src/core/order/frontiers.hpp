@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "order/loop.hpp"
+#include "order/urgency.hpp"
 
 namespace tw::order {
 
@@ -23,7 +24,7 @@ struct News {
 /// so a later leader finds them again and cannot break them.
 class Frontiers {
  public:
-  Frontiers(State& state, Agenda& agenda);
+  Frontiers(State& state, Agenda& agenda, Urgency& urgency);
 
   /// Call whenever the federate's events or inputs may have changed.
   void refresh(Member& member);
@@ -66,6 +67,7 @@ class Frontiers {
 
   State& state_;
   Agenda& agenda_;
+  Urgency& urgency_;
   std::vector<Channel> moved_;
   std::vector<Loop> loops_;
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> loop_positions_;  // By id.

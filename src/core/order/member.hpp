@@ -116,6 +116,7 @@ struct alignas(cache_line_bytes) Member {
   Duration maxwait = forever;
   Duration shift{};  // Added to that for this host's clock. Its code never sees this.
   Duration lag{};
+  Duration latest_start{};  // The plan's, or its shortest `absent_after`.
   std::span<Input> inputs;
   std::unique_ptr<FanIn> fan_in;  // Null if it has few.
   std::span<Timer> timers;

@@ -100,10 +100,12 @@ void State::add_member(const FederateSpec& federate) {
   member.type = &types_[federate.type];
   member.maxwait = federate.maxwait.initial;
   has_leeway |= federate.maxwait.leeway > Duration{};
+  member.latest_start = federate.latest_start;
   member.gives_results = member.type->kind == abi::Kind::sink || federate.budget != none;
 
   const std::size_t first_input = inputs_.size();
   for (const InputSpec& input : federate.inputs) {
+    member.latest_start = std::min(member.latest_start, input.absent_after);
     inputs_.push_back({.known = input.delay.apply({}),
                        .slot = input.slot,
                        .port = input.port,

@@ -29,6 +29,8 @@ class Waits {
   [[nodiscard]] bool newly_expired(Time heard) {
     return heard > expired_through_ && next_deadline() > expired_through_ && next_deadline() <= heard;
   }
+  /// The last call of `expire` left a deadline standing, since a sender in this shard can still run.
+  [[nodiscard]] bool has_put_off_timeout() { return next_deadline() <= expired_through_; }
   /// A message for `event` has come from another shard. If it is a near thing, the federate becomes urgent.
   void note_arrival(std::uint32_t federate, Time event);
   /// A federate that is at or near its deadline, and so goes ahead of the sweep; or `none`.

@@ -162,4 +162,15 @@ std::vector<Maxwait> derive_maxwaits(const Topology& topology, const Plan& plan,
   return maxwaits;
 }
 
+void set_latest_starts(const Topology& topology, std::span<const std::uint32_t> ranks, Plan& plan) {
+  const Precedence precedence{topology, plan, ranks};
+  const Slack with_margins = slack_with_margins(precedence);
+  const Slack waits{precedence, Slack::Limits::all_waits};
+  for (FederateId id = 0; id < topology.size(); ++id) {
+    const auto [shard, position] = plan.placements[id];
+    plan.shards[shard].federates[position].latest_start =
+        std::max(Duration{}, std::min(with_margins.latest(id), waits.latest(id)));
+  }
+}
+
 }  // namespace tw::plan

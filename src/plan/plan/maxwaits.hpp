@@ -18,4 +18,7 @@ Slack slack_with_margins(const Precedence& precedence);
 std::vector<Maxwait> derive_maxwaits(const Topology& topology, const Plan& plan,
                                      std::span<const std::uint32_t> ranks, Findings& findings);
 
+/// Sets FederateSpec::latest_start, once the shards are wired.
+void set_latest_starts(const Topology& topology, std::span<const std::uint32_t> ranks, Plan& plan);
+
 }  // namespace tw::plan

@@ -66,6 +66,7 @@ std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluste
   const std::vector<Maxwait> maxwaits = derive_maxwaits(topology, plan, ranks, findings);
   if (findings.failed()) return std::nullopt;
   wire_shards(topology, loops, ranks, maxwaits, plan);
+  set_latest_starts(topology, ranks, plan);
   spare_hubs(lanes, plan);
   mark_awaited_presence(plan);
   for (ShardSpec& shard : plan.shards) {

@@ -30,17 +30,19 @@ Slack::Slack(const Precedence& precedence, Limits limits, std::vector<Margin> ma
       if (latest < bound.latest) bound = {.latest = latest, .budget = budget};
     }
   }
-  if (!budgets.empty()) propagate();
+  if (!budgets.empty() || limits == Limits::all_waits) propagate();
 }
 
 Duration Slack::margin(const Precedence::Input& input, PhaseId receiver) const {
+  if (budget(receiver) == none) return {};
   const Margin& margin = margins_[budget(receiver)];
   return bounded(input.crosses_shards ? margin.hop : margin.local);
 }
 
 Slack::Bound Slack::through(const Precedence::Input& input, PhaseId receiver) const {
-  const bool waited = limits_ == Limits::budgets_and_waits && input.explicit_wait < latest(receiver);
+  const bool waited = limits_ != Limits::budgets && input.explicit_wait < latest(receiver);
   const Duration arrival = waited ? input.explicit_wait : latest(receiver);
+  if (arrival == forever) return {};
   return {.latest = bounded(arrival + bounded(input.delay) - input.transit - margin(input, receiver)),
           .budget = budget(receiver),
           .next = receiver,
@@ -72,7 +74,7 @@ void Slack::propagate() {
   const auto visit = [&](std::uint32_t turn) {
     const PhaseId phase = precedence_.phase_at(turn);
     is_due[phase] = false;
-    if (latest(phase) == forever) return;
+    if (latest(phase) == forever && limits_ != Limits::all_waits) return;
     ++visits[phase];
     if (const FederateId id = topology_.owner(phase); id != phase)
       offer(id, {.latest = latest(phase), .budget = budget(phase), .next = phase});

@@ -16,6 +16,7 @@ class Slack {
   enum class Limits : std::uint8_t {
     budgets,
     budgets_and_waits,  // Also arrive before a successor's explicit maxwait or absent_after runs out.
+    all_waits,          // Even one that is under no budget.
   };
 
   struct Bound {
@@ -29,7 +30,7 @@ class Slack {
   /// `precedence` must outlive it. `margins`, if given, has one for each budget.
   Slack(const Precedence& precedence, Limits limits, std::vector<Margin> margins = {});
 
-  /// `forever` under no budget. Negative if even starting at the tag is too late.
+  /// `forever` if nothing limits it. Negative if even starting at the tag is too late.
   [[nodiscard]] Duration latest(PhaseId phase) const { return bounds_[phase].latest; }
   /// The budget that the phase's path ends in, even if an explicit wait on the way is tighter.
   [[nodiscard]] std::uint32_t budget(PhaseId phase) const { return bounds_[phase].budget; }

@@ -69,7 +69,7 @@ void compare_settings(const Lineage& lineage, FederateId was, FederateId is, Pur
           .call(&F::command_period, "command period")
           .call(&F::complete, "complete")
           .leave_out(&F::name, &F::id, &F::type, &F::maxwait, &F::inputs, &F::outputs, &F::input_widths,
-                     &F::budget)
+                     &F::budget, &F::latest_start)
           .leave_out(&F::rank, &F::second_phase_rank, &F::time_limit, &F::indices_used, &F::row);
   const F& before = lineage.before.federate(was);
   const F& after = lineage.after.federate(is);

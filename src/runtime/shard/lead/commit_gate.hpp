@@ -35,6 +35,7 @@ class CommitGate {
   [[nodiscard]] Index committed() const { return consensus_.committed(); }
   /// The last entry that may go to other shards, sinks and clients. At first, earlier leaders' last.
   [[nodiscard]] Index released() const { return released_; }
+  [[nodiscard]] Index uncommitted_entries() const { return sealed_ - released_; }
   [[nodiscard]] std::size_t uncommitted_bytes() const { return uncommitted_bytes_ + batch_.size(); }
   /// Its leader must log nothing more until some of that is committed.
   [[nodiscard]] bool is_full() const { return uncommitted_bytes() >= most_uncommitted_bytes; }

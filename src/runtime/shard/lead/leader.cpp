@@ -42,10 +42,14 @@ Leader::Leader(const LeaderContext& context, std::unique_ptr<Replayer> replayed,
       sinks_(parts_, state_, tables_, clock_log_),
       snapshotter_(parts_, state_, tables_, engine_.states(), gate_),
       stops_(parts_, engine_, tables_.stops, replayed_->last_sealed() == Time::min()),
-      settings_(parts_, engine_, tables_, epoch_, [this] { runner_.wake(); }),
+      settings_(parts_, engine_, tables_, epoch_,
+                [this] {
+                  cycle_.fit(state_);
+                  runner_.wake();
+                }),
       requests_(parts_, state_, admission_, subscriptions_, stops_, settings_),
-      runner_(parts_, engine_, clock_log_, admission_, stops_),
-      sealer_(parts_, engine_, gate_, subscriptions_) {
+      runner_(parts_, engine_, cycle_, clock_log_, admission_, stops_),
+      sealer_(parts_, engine_, gate_, cycle_, subscriptions_) {
   gate_.after_commit([this, started = copy_.clock.started()] {
     engine_.listen_from(std::max(runner_.read_clock(), started + time_to_connect));
     runner_.wake();
@@ -83,9 +87,7 @@ void Leader::work(Time heard) {
 
 bool Leader::catch_up(Time heard) {
   const bool ran = may_log() && runner_.run_overdue(heard);
-  const bool worked = (serving() && !failure_ && links_.catch_up(copy_.monotonic())) || ran;
-  if (worked) copy_.pressure.note_backlog(engine_.now());
-  return worked;
+  return (serving() && !failure_ && links_.catch_up(copy_.monotonic())) || ran;
 }
 
 void Leader::close_sinks() {
@@ -98,7 +100,7 @@ void Leader::seal() {
   const Duration now = copy_.monotonic();
   if (!context_.consensus.accepts_proposals() || dropped()) return;
   if (!requests_.has_released()) hold_watch_.look(may_log());
-  if (!sinks_closed_ && now < sealer_.due_at(runner_.has_work())) return;
+  if (!sinks_closed_ && now < sealer_.due_at(now)) return;
   if (!sealer_.save_states()) {
     sinks_.record_again();
     gate_.seal({}, engine_.now());
@@ -134,7 +136,7 @@ Duration Leader::release() {
     sinks_closed_ = false;  // A handover has failed.
   Duration wake = serving() && !failure_ ? serve_readers(now) : forever;
   if (context_.consensus.accepts_proposals() && sealer_.has_unsealed())
-    wake = std::min(wake, sealer_.due_at(runner_.has_work()));
+    wake = std::min(wake, sealer_.due_at(now));
   // Whatever lets it log again, such as a commit, also brings a turn.
   if (!may_log()) return time_until(wake, now);
   wake = std::min({wake, fence_.due_at(now), snapshot_at_});

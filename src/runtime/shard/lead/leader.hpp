@@ -120,6 +120,7 @@ class Leader {
   StopKeeper stops_;
   SettingsKeeper settings_;
   Requests requests_;
+  Cycle cycle_{state_};
   Runner runner_;
   Sealer sealer_;
 

@@ -1,23 +1,24 @@
 #include "shard/lead/runner.hpp"
 
-#include "shard/lead/seal_pacer.hpp"
+#include "shard/lead/sealer.hpp"
 
 namespace tw::shard {
 namespace {
 
 using namespace std::chrono_literals;
 
-// A slice ends at the first of these, so that sockets are read and heartbeats sent in time.
-constexpr Duration usual_slice = 1ms;
-constexpr Duration pressed_slice = 150us;
+// A slice ends at the first of these. On its way to a reader, a message waits for the slices of its leader,
+// a follower and the reader about six times, and all of that must fit into a hop.
+constexpr Duration usual_slice = 200us;
 constexpr int runs_per_slice = 4'096;
 
 }  // namespace
 
-Runner::Runner(const LeaderParts& parts, order::Engine& engine, ClockLog& clock_log, Admission& admission,
-               StopKeeper& stops)
+Runner::Runner(const LeaderParts& parts, order::Engine& engine, Cycle& cycle, ClockLog& clock_log,
+               Admission& admission, StopKeeper& stops)
     : parts_(parts),
       engine_(engine),
+      cycle_(cycle),
       clock_(parts.copy.clock),
       clock_log_(clock_log),
       admission_(admission),
@@ -51,6 +52,22 @@ void Runner::run_live(Time heard, Time start) {
   if (state() != State::overdue) run_slice(heard, start);
 }
 
+void Runner::block(Time start) {
+  blocked_since_ = blocked_since_.value_or(start);
+  end_cycle();
+}
+
+void Runner::begin_cycle_if_due() {
+  const Duration now = parts_.copy.monotonic();
+  if (cycle_.is_running() || now < cycle_.next_at(parts_.gate.uncommitted_entries())) return;
+  cycle_.begin(now, engine_.now());
+  engine_.begin_cycle();
+}
+
+void Runner::end_cycle() {
+  if (cycle_.is_running()) cycle_.end(engine_.take_variety());
+}
+
 bool Runner::run_overdue(Time heard) {
   if (state() != State::overdue) return false;
   read_clock();
@@ -69,22 +86,21 @@ Duration Runner::time_to_next_turn() {
     case State::idle:
       break;
   }
-  Time next = std::min(engine_.next_wake(), stops_.planned_for());
+  Time next = std::min(engine_.next_deadline(), stops_.planned_for());
   const std::optional<Tag>& stop = parts_.state.stop;
   if (stop && stop->time >= engine_.now()) next = std::min(next, stop->time + 1ns);
-  return time_until(next, clock_.local());
+  const Time now = clock_.local();
+  const Duration to_cycle =
+      time_until(cycle_.next_at(parts_.gate.uncommitted_entries()), parts_.copy.monotonic());
+  return std::min(time_until(next, now), std::max(time_until(engine_.next_event(), now), to_cycle));
 }
 
 Runner::Slice Runner::slice_from(Time start) const {
-  return {start + usual_slice, start + pressed_slice, parts_.gate.batch().size() + full_batch_bytes};
+  return {start + usual_slice, parts_.gate.batch().size() + full_batch_bytes};
 }
 
-bool Runner::is_over(Slice slice, Time now) {
-  Pressure& pressure = parts_.copy.pressure;
-  if (std::exchange(close_calls_, engine_.close_calls()) != engine_.close_calls())
-    pressure.note_close_call(now);
-  return now >= (pressure.is_on(now) ? slice.pressed_end : slice.end) ||
-         parts_.gate.batch().size() >= slice.full;
+bool Runner::is_over(Slice slice, Time now) const {
+  return now >= slice.end || parts_.gate.batch().size() >= slice.full;
 }
 
 Time Runner::admit(Time start) {
@@ -96,6 +112,7 @@ Time Runner::admit(Time start) {
 
 void Runner::run_slice(Time heard, Time start) {
   clock_log_.update();
+  begin_cycle_if_due();
   ticks_.begin_slice();
   const Slice slice = slice_from(admit(start));
   const std::function<bool()> is_out_of_time = [this, end = parts_.copy.monotonic() + usual_slice] {
@@ -110,6 +127,8 @@ void Runner::run_slice(Time heard, Time start) {
   }
   has_work_ = has_work_ || admission_.has_due();
   ticks_.end_slice(has_work_);
+  // Overdue ticks may get no further slice for long.
+  if (!has_work_ || is_far_behind() || cycle_.is_overlong(parts_.copy.monotonic())) end_cycle();
 }
 
 }  // namespace tw::shard

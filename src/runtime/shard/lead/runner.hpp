@@ -2,6 +2,7 @@
 
 #include "shard/clock/clock_log.hpp"
 #include "shard/lead/admission.hpp"
+#include "shard/lead/cycle.hpp"
 #include "shard/lead/tick_pacer.hpp"
 #include "shard/stop/stop_keeper.hpp"
 
@@ -18,8 +19,8 @@ class Runner {
     blocked,   // The leader could not log at its last turn. The first turn in which it can accounts for that.
   };
 
-  Runner(const LeaderParts& parts, order::Engine& engine, ClockLog& clock_log, Admission& admission,
-         StopKeeper& stops);
+  Runner(const LeaderParts& parts, order::Engine& engine, Cycle& cycle, ClockLog& clock_log,
+         Admission& admission, StopKeeper& stops);
 
   /// Call before the engine is given anything.
   Time read_clock();
@@ -28,13 +29,12 @@ class Runner {
 
   /// A turn that began at `start` calls one of these two, as the leader may log or not.
   void run_live(Time heard, Time start);
-  void block(Time start) { blocked_since_ = blocked_since_.value_or(start); }
+  void block(Time start);
   /// For spare time, if the leader may log. Returns whether it ran.
   bool run_overdue(Time heard);
 
   [[nodiscard]] State state() const;
-  /// These two say what there is to do even while it is blocked. One that is far behind always has work.
-  [[nodiscard]] bool has_work() const { return has_work_; }
+  /// Also while it is blocked.
   [[nodiscard]] bool is_far_behind() const { return ticks_.is_far_behind(); }
   /// How long its next live turn can wait, if nothing arrives and the leader may log.
   [[nodiscard]] Duration time_to_next_turn();
@@ -43,18 +43,20 @@ class Runner {
   /// It ends at this time, or when the open batch has this size.
   struct Slice {
     Time end{};
-    Time pressed_end{};  // Instead, while the worker is under pressure.
     std::size_t full = 0;
   };
 
   [[nodiscard]] Slice slice_from(Time start) const;
-  bool is_over(Slice slice, Time now);
+  [[nodiscard]] bool is_over(Slice slice, Time now) const;
+  void begin_cycle_if_due();
+  void end_cycle();
   /// Lets in, for a moment, what had to wait and is now needed. Returns the time.
   Time admit(Time start);
   void run_slice(Time heard, Time start);
 
   const LeaderParts& parts_;
   order::Engine& engine_;
+  Cycle& cycle_;
   HostClock& clock_;
   ClockLog& clock_log_;
   Admission& admission_;
@@ -62,7 +64,6 @@ class Runner {
   TickPacer ticks_;
   Duration lost_;  // These two are the clock's totals, as far as the engine has been told.
   Duration slept_;
-  std::uint64_t close_calls_ = 0;
   std::optional<Time> blocked_since_;
   bool has_work_ = true;
 };

@@ -1,13 +1,40 @@
 #include "shard/lead/sealer.hpp"
 
 namespace tw::shard {
+namespace {
+
+// A batch that nobody waits for, such as arrivals that complete no tag, stays open for more.
+// This is off the usual 10 ms grid, or it would often be sealed just ahead of an urgent one.
+constexpr Duration unawaited_spacing = std::chrono::milliseconds{25};
+// A state takes as long to save after one step as after thousands, so saving gets a quarter of the time at
+// most.
+constexpr int work_per_save = 3;
+constexpr std::size_t full_batch_bytes_with_states = 4 * full_batch_bytes;
+
+}  // namespace
+
+bool Sealer::is_awaited() const {
+  return engine_.frontiers().has_news() || engine_.results() != sealed_results_ || gate_.has_actions() ||
+         (subscriptions_.any() && engine_.subscribed_messages() != sealed_subscribed_) || parts_.state.stop;
+}
+
+Duration Sealer::due_at(Duration now) const {
+  const std::size_t size = gate_.batch().size();
+  const bool saves = engine_.states().has_unsaved();
+  if (saves && (!engine_.has_room() || size >= full_batch_bytes_with_states)) return Duration::min();
+  const Duration saving_allows = saves ? next_save_at_ : Duration::min();
+  if (size == 0 || size >= full_batch_bytes) return saving_allows;
+  const Duration due = is_awaited() ? cycle_.seal_at(now, engine_.slack(), gate_.uncommitted_entries())
+                                    : cycle_.sealed_at() + unawaited_spacing;
+  return std::max({due, saving_allows, cycle_.sealed_at() + parts_.spec.commit_spacing});
+}
 
 bool Sealer::save_states() {
   if (!engine_.states().has_unsaved()) return true;
   Clock& clock = parts_.copy.clock.source();
   const Duration began = clock.busy();
   parts_.long_work.save([&] { dropped_ = engine_.states().save_all(); });
-  pacer_.saved_states(clock.busy() - began, clock.monotonic());
+  next_save_at_ = clock.monotonic() + work_per_save * (clock.busy() - began);
   if (!dropped_) return true;
   for (const history::Quarantine& quarantine : gate_.drop_open_batch()) parts_.note(quarantine);
   return false;
@@ -16,8 +43,10 @@ bool Sealer::save_states() {
 std::size_t Sealer::seal(Duration now) {
   std::size_t bytes = 0;
   parts_.long_work.handle_entry(gate_.batch().size(),
-                                [&] { bytes = gate_.seal(engine_.frontiers().take_news(), engine_.now()); });
-  pacer_.sealed(bytes, now);
+                                [&] { bytes = gate_.seal(engine_.take_news(), engine_.now()); });
+  if (bytes > 0) cycle_.sealed(now);
+  sealed_subscribed_ = engine_.subscribed_messages();
+  sealed_results_ = engine_.results();
   // A stop that has moved counts too, or an idle shard would look drained before that is committed.
   if (!has_sealed_all_work()) last_active_ = gate_.sealed();
   sealed_activity_ = engine_.activity();

@@ -1,24 +1,30 @@
 #pragma once
 
-#include "shard/lead/seal_pacer.hpp"
+#include "shard/lead/cycle.hpp"
+#include "shard/lead/leader_parts.hpp"
+#include "shard/serve/subscriptions.hpp"
 
 namespace tw::shard {
+
+/// A batch of this size is sealed at once.
+inline constexpr std::size_t full_batch_bytes = std::size_t{1} << 20U;
 
 /// Turns a leader's open batch into a log entry, and knows how much of its work has been proposed.
 class Sealer {
  public:
-  Sealer(const LeaderParts& parts, order::Engine& engine, CommitGate& gate,
+  Sealer(const LeaderParts& parts, order::Engine& engine, CommitGate& gate, Cycle& cycle,
          const Subscriptions& subscriptions)
       : parts_(parts),
         engine_(engine),
         gate_(gate),
-        pacer_(parts, engine, subscriptions),
+        cycle_(cycle),
+        subscriptions_(subscriptions),
         last_active_(gate.open_index()) {}
 
   /// Something is waiting to be sealed.
   [[nodiscard]] bool has_unsealed() const { return gate_.has_unsealed() || engine_.frontiers().has_news(); }
-  /// On the monotonic clock. `has_work`: some federate could run now.
-  [[nodiscard]] Duration due_at(bool has_work) const { return pacer_.next_seal_at(has_work); }
+  /// On the monotonic clock.
+  [[nodiscard]] Duration due_at(Duration now) const;
   /// Adds the states of the open batch's steps. If it cannot, it drops all but the batch's quarantines and
   /// returns false.
   bool save_states();
@@ -38,10 +44,17 @@ class Sealer {
   [[nodiscard]] Index last_active() const { return last_active_; }
 
  private:
+  /// Whether anything outside the shard waits for the open batch.
+  [[nodiscard]] bool is_awaited() const;
+
   const LeaderParts& parts_;
   order::Engine& engine_;
   CommitGate& gate_;
-  SealPacer pacer_;
+  Cycle& cycle_;
+  const Subscriptions& subscriptions_;
+  Duration next_save_at_ = Duration::min();
+  std::uint64_t sealed_results_ = 0;
+  std::uint64_t sealed_subscribed_ = 0;
   std::uint64_t sealed_activity_ = 0;
   std::optional<Tag> sealed_stop_;
   Index last_active_;

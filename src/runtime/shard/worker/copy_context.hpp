@@ -4,7 +4,6 @@
 #include "shard/stop/stop_line.hpp"
 #include "shard/worker/environment.hpp"
 #include "shard/worker/long_work.hpp"
-#include "shard/worker/pressure.hpp"
 #include "shard/worker/replica_options.hpp"
 #include "storage/log.hpp"
 
@@ -20,7 +19,6 @@ struct CopyContext {
   Counters& counters;
   // The worker's, which all its copies share.
   HostClock& clock;
-  Pressure& pressure;
   Network& network;
   StopLine& stop_line;
   Observer& observer;

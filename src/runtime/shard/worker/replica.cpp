@@ -8,10 +8,9 @@ namespace tw::shard {
 
 Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options,
                  const abi::Catalog& catalog, Shelf& shelf, storage::Log& log, HostClock& clock,
-                 Pressure& pressure, Network& network, StopLine& stop_line, Presence& presence,
-                 Observer& observer)
+                 Network& network, StopLine& stop_line, Presence& presence, Observer& observer)
     : long_work_(presence, clock.source(), spec.heartbeat()),
-      copy_{spec, self, options, log, long_work_, counters_, clock, pressure, network, stop_line, observer},
+      copy_{spec, self, options, log, long_work_, counters_, clock, network, stop_line, observer},
       peers_(
           copy_, [this] { return upkeep_.has_kept_incidents(); },
           [this] {

@@ -14,8 +14,8 @@ namespace tw::shard {
 class Replica {
  public:
   Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options,
-          const abi::Catalog& catalog, Shelf& shelf, storage::Log& log, HostClock& clock, Pressure& pressure,
-          Network& network, StopLine& stop_line, Presence& presence, Observer& observer);
+          const abi::Catalog& catalog, Shelf& shelf, storage::Log& log, HostClock& clock, Network& network,
+          StopLine& stop_line, Presence& presence, Observer& observer);
 
   /// Throws DecodeError.
   void on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteView message);

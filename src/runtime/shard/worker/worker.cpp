@@ -24,7 +24,7 @@ void Worker::add(const ShardSpec& spec, storage::Log& log, const ReplicaOptions&
   clock_.node().declare(spec.max_skew, !clock_witnesses(spec, self_.node).empty());
   stop_line_.open(options.stop_plan, options.resume_at, options.seed);
   replicas_[spec.id] = std::make_unique<Replica>(spec, self_, options, catalog_, shelf_, log, clock_,
-                                                 pressure_, network_, stop_line_, presence_, observer_);
+                                                 network_, stop_line_, presence_, observer_);
 }
 
 void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {
@@ -106,8 +106,7 @@ bool Worker::use_spare_time() {
 }
 
 Duration Worker::poll() {
-  const Time now = clock_.local();
-  if (rested_) pressure_.note_rest(now);
+  clock_.local();  // Notices a freeze before the clocks are compared.
   review_clocks();
   if (far_off_) {
     // Tags run on a wrong clock could never be taken back. To its peers it is as if paused.
@@ -132,7 +131,6 @@ Duration Worker::poll() {
   }
   // The owner reads its sockets after this, so the next poll has heard everything up to now.
   heard_ = clock_.will_sleep(sleep);
-  rested_ = sleep > Duration{};
   return sleep;
 }
 

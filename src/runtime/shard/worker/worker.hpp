@@ -13,7 +13,6 @@
 #include "shard/stop/stop_line.hpp"
 #include "shard/worker/environment.hpp"
 #include "shard/worker/presence.hpp"
-#include "shard/worker/pressure.hpp"
 #include "shard/worker/replica_options.hpp"
 #include "shard/worker/spare_time.hpp"
 #include "storage/log.hpp"
@@ -81,10 +80,8 @@ class Worker {
   Shelf& shelf_;
   HostClock clock_;
   Time heard_ = Time::min();
-  Pressure pressure_;
   SpareTime spare_time_;
   LesserShare copies_share_;
-  bool rested_ = false;  // The last poll let the thread sleep.
   bool far_off_ = false;
   BeaconNetwork network_;
   StopLine stop_line_;  // Without beacons: who decides stops has no bearing on whose clocks are compared.

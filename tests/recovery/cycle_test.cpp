@@ -1,0 +1,105 @@
+// Busy shards gather their work into cycles, and nothing waits for one that it cannot afford.
+
+#include "recovery/relay.hpp"
+
+namespace tw::recovery {
+namespace {
+
+struct TickingReader : Federate {
+  struct State {
+    std::uint64_t ticks = 0;
+  };
+  Timer tick{this, "tick", {.period = 10ms}};
+  Input<std::uint64_t> count{this, "count"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(tick).run([](State& state) { ++state.ticks; });
+    react.on(count).run([](State& /*state*/) {});
+  }
+};
+
+class Cycles : public testing::Test {
+ protected:
+  /// `dense` ticks every 50 us on node 0, under a budget of 40 ms.
+  sim::Cluster& start(const std::string& more, const std::string& period = "50us") {
+    const std::string file = fmt::format(R"(
+      federate.dense = {{ type = "Counter", timers.tick.period = "{}", pin = 0 }}
+      budget.soon = {{ federates = "dense", within = "40ms" }}
+      {})",
+                                         period, more);
+    cluster_.emplace(file, catalog_of<Counter, Adder, TickingReader>(), 2, 1);
+    for (const NodeId node : {0, 1})
+      cluster_->host(node).fastest_sync = cluster_->host(node).slowest_sync = 5us;
+    cluster_->start_all();
+    return *cluster_;
+  }
+
+  std::size_t entries_in_100_ms() {
+    EXPECT_TRUE(cluster_->stop_at({100ms}));
+    return cluster_->history(cluster_->find("dense").shard).size();
+  }
+
+  /// From a tag until its work had left the shard.
+  Duration longest_lag(std::string_view federate) {
+    const Placement place = cluster_->find(federate);
+    const FederateId id = cluster_->plan().shards[place.shard].federates[place.federate].id;
+    Duration longest = Duration::min();
+    for (const sim::Happenings::Release& release : cluster_->happenings.releases) {
+      if (release.federate == id) longest = std::max(longest, release.time - release.tag.time);
+    }
+    EXPECT_GT(longest, 0ns);
+    return longest;
+  }
+
+  std::optional<sim::Cluster> cluster_;
+};
+
+TEST_F(Cycles, DenseTicksShareAnEntryEvery5Ms) {
+  start("");
+  EXPECT_LT(entries_in_100_ms(), 35U);
+  EXPECT_LT(longest_lag("dense"), 5500us);
+}
+
+TEST_F(Cycles, SparseTicksDoNotWait) {
+  start("", "3ms");
+  EXPECT_GT(entries_in_100_ms(), 33U);
+  EXPECT_LT(longest_lag("dense"), 500us);
+}
+
+TEST_F(Cycles, AShortMaxwaitInAnotherShardKeepsThemShort) {
+  sim::Cluster& cluster = start(R"(
+    federate.reader = { type = "TickingReader", maxwait = "4ms", timers.tick.period = "1100us", pin = 1 }
+    connect = [{ from = "dense.count", to = "reader.count" }])");
+  EXPECT_LT(entries_in_100_ms(), 120U);
+  EXPECT_TRUE(cluster.records<history::Timeout>(cluster.find("reader").shard).empty());
+}
+
+TEST_F(Cycles, ATimeoutAndItsStepDoNotWait) {
+  sim::Cluster& cluster = start(R"(
+    federate.sensor = { type = "Counter", timers.tick.period = "1ms", pin = 1 }
+    federate.guard = { type = "TickingReader", maxwait = "21ms", pin = 0 }
+    budget.brake = { federates = "guard", within = "40ms" }
+    connect = [{ from = "sensor.count", to = "guard.count" }])");
+  ASSERT_EQ(cluster.find("guard").shard, cluster.find("dense").shard);
+  cluster.run_until(1s);
+  cluster.kill(1);
+  cluster.run_until(1200ms);
+  EXPECT_GT(cluster.records<history::Timeout>(cluster.find("guard").shard).size(), 15U);
+  EXPECT_LT(longest_lag("guard"), 21500us);
+}
+
+TEST_F(Cycles, AVisitRunsAllOfAFederatesReadyTags) {
+  sim::Cluster& cluster = start(R"(
+    federate.adder = { type = "Adder", pin = 0 }
+    connect = [{ from = "dense.count", to = "adder.count", together = true }])");
+  ASSERT_TRUE(cluster.stop_at({100ms}));
+  const auto steps = cluster.records<history::Step>(cluster.find("adder").shard);
+  ASSERT_EQ(steps.size(), 2 * 2001U);
+  std::size_t visits = 1;
+  for (std::size_t step = 1; step < steps.size(); ++step)
+    visits += steps[step].federate != steps[step - 1].federate ? 1 : 0;
+  EXPECT_LT(visits, 60U);
+}
+
+}  // namespace
+}  // namespace tw::recovery
