@@ -1,5 +1,7 @@
 # When a batch is sealed
 
+Most of these rules were replaced by [one cycle](cycle.md).
+
 ## The problem
 
 At first a shard sealed a batch as soon as it had anything. But a commit costs 0.1 to 0.2 ms of CPU [whatever its size](log.md#the-real-log), and a packet or two for each copy.

@@ -91,6 +91,7 @@ TEST_F(Cycles, ATimeoutAndItsStepDoNotWait) {
 TEST_F(Cycles, AVisitRunsAllOfAFederatesReadyTags) {
   sim::Cluster& cluster = start(R"(
     federate.adder = { type = "Adder", pin = 0 }
+    budget.sum = { federates = "adder", within = "40ms" }
     connect = [{ from = "dense.count", to = "adder.count", together = true }])");
   ASSERT_TRUE(cluster.stop_at({100ms}));
   const auto steps = cluster.records<history::Step>(cluster.find("adder").shard);

@@ -176,6 +176,9 @@ void WorkerThread::loop() {
     spdlog::info("real-time priority is not permitted here, so deadlines will be kept less closely");
     realtime_ = false;
   }
+  Duration longest_nap = copies_.all().empty() ? Duration{} : forever;
+  for (const auto& [id, copy] : copies_.all())
+    longest_nap = std::min(longest_nap, copy.spec->commit_spacing / 3);
   os::PriorityGovernor governor;
   bool raised = realtime_;
   Duration woke = clock_.monotonic();
@@ -201,7 +204,10 @@ void WorkerThread::loop() {
     }
     const Duration flushed = clock_.monotonic();
     const Duration sleep = std::min({rest, until_fault, until_packet}) - (flushed - polled);
-    loop_.sleep(sleep);
+    // A wake-up costs more than most frames do, and costs their sender too. So frames are left to gather.
+    const Duration nap = std::clamp(sleep, Duration{}, longest_nap);
+    std::this_thread::sleep_for(nap);
+    loop_.sleep(sleep - nap);
     const Duration worked = flushed - std::exchange(woke, sleep > Duration{} ? clock_.monotonic() : flushed);
     if (realtime_ && governor.account(worked, woke - flushed) != raised) {
       raised = !raised;

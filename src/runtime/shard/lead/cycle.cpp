@@ -18,26 +18,27 @@ constexpr Duration spacing_per_uncommitted = 250us;
 /// A shard with no slack still gathers for this long. A hop allows for it.
 constexpr Duration short_cycle = 1ms;
 
+Duration longest_cycle_of(const order::State& state) {
+  // Each round of a loop between shards would wait for a cycle.
+  const auto is_shared = [](const LoopSpec& loop) { return !loop.other_shards.empty(); };
+  Duration slack = std::ranges::any_of(state.spec.loops, is_shared) ? Duration{} : forever;
+  for (std::uint32_t federate = 0; federate < state.members.size(); ++federate)
+    slack = std::min({slack, state.members[federate].latest_start, state.maxwait_of(federate).least});
+  return std::clamp(slack / slack_share, short_cycle, order::longest_cycle);
+}
+
 Duration spacing_behind(Index uncommitted) {
   return std::min(static_cast<Duration::rep>(uncommitted) * spacing_per_uncommitted, short_cycle);
 }
 
 }  // namespace
 
-void Cycle::fit(const order::State& state) {
-  // Each round of a loop between shards would wait for a cycle.
-  const auto is_shared = [](const LoopSpec& loop) { return !loop.other_shards.empty(); };
-  Duration slack = std::ranges::any_of(state.spec.loops, is_shared) ? Duration{} : forever;
-  for (std::uint32_t federate = 0; federate < state.members.size(); ++federate)
-    slack = std::min({slack, state.members[federate].latest_start, state.maxwait_of(federate).least});
-  longest_ = std::clamp(slack / slack_share, short_cycle, order::longest_cycle);
-}
-
 Duration Cycle::next_at(Index uncommitted) const {
   return began_ + std::max(length_, std::min(spacing_behind(uncommitted), to_grid_));
 }
 
 void Cycle::begin(Duration now, Time local) {
+  if (!std::exchange(knows_slack_, true)) longest_ = longest_cycle_of(state_);
   phase_ = Phase::running;
   if (now >= began_ + to_grid_) ticks_ = {};
   began_ = now;

@@ -15,9 +15,9 @@ namespace tw::shard {
 /// All times are on the monotonic clock, except where one is called local.
 class Cycle {
  public:
-  explicit Cycle(const order::State& state) { fit(state); }
-  /// Call again when a maxwait's range has changed.
-  void fit(const order::State& state);
+  explicit Cycle(const order::State& state) : state_(state) {}
+  /// Maxwaits are about to change.
+  void forget_slack() { knows_slack_ = false; }
 
   /// The earliest time for the next one. `uncommitted`: the entries that are on their way.
   [[nodiscard]] Duration next_at(Index uncommitted) const;
@@ -35,6 +35,8 @@ class Cycle {
  private:
   enum class Phase : std::uint8_t { running, ended, sealed };
 
+  const order::State& state_;
+  bool knows_slack_ = false;
   Duration longest_{};
   Phase phase_ = Phase::ended;
   Duration began_ = Duration::min();

@@ -44,7 +44,7 @@ Leader::Leader(const LeaderContext& context, std::unique_ptr<Replayer> replayed,
       stops_(parts_, engine_, tables_.stops, replayed_->last_sealed() == Time::min()),
       settings_(parts_, engine_, tables_, epoch_,
                 [this] {
-                  cycle_.fit(state_);
+                  cycle_.forget_slack();
                   runner_.wake();
                 }),
       requests_(parts_, state_, admission_, subscriptions_, stops_, settings_),
