@@ -1,0 +1,58 @@
+# One cycle
+
+## The problem
+
+With free-running sensors, 0 to 30% of the port's brake decisions were on time on eight nodes, though users' code took 3% of the processor. Each reading has a tag of its own, so a worker never rested: the next tag was microseconds away.
+A sweep gave each federate one tag, so a zone of 200 machines fell further behind its senders with each sweep. [Five rules](sealing.md) decided how long a batch stayed open, and none of them held back a tick.
+
+A trial of 30 lines let tags through and sealed every 5 ms, and ran all of a federate's ready tags in one visit. That made the port 100% on time. But it charged 5 ms for each hop of a chain, a loop or a client's request.
+
+## The options
+
+| How long is a cycle? | Verdict |
+|---|---|
+| Always 5 ms | The trial. Twelve hops would take 60 ms in place of 4. |
+| A fixed share of each path's slack | Rejected on paper. The yard's chain of twelve runs through every shard, and would hold all of them under 2 ms, which the trial had shown to be too short. |
+| A limit on entries a second, as in ea2f285 | Rejected on paper. A client that waits for each answer looks as busy as a thousand that do not, so it needs exceptions for clients and loops. |
+| As long as gathers something, within a share of the slack | Built. |
+
+**What gathers.** The sign is the number of *different tags*, and not of steps, frames or entries. A chain or a lone request has one tag in a cycle however many federates it crosses. They are counted in one word, by a hash.
+Ticks come whatever the shard does, so three of them earn the whole cycle. Other tags may come from clients that are waiting for their answers, so each earns only 0.125 ms.
+
+The first version counted ticks within the last cycle. On a quick disk each tick then had a cycle to itself, and the count never got past one: 2,006 entries for 2,000 ticks in the simulator. Counted over the longest cycle, it is 28.
+
+**What it may cost.** The plan gives each federate its latest start, also from maxwaits that are under no budget. A shard's longest cycle is a quarter of the least. Between cycles, a step whose own slack is short seals at once, which covers timeouts and a chain that has fallen behind.
+Work that is long overdue hurries nothing, or lateness would make more entries and so more lateness.
+
+**A visit** runs ready tags for up to 0.25 ms, and the clock is still read before each timed step. With no other bound, a released federate's whole backlog ran ahead of a punctual neighbour's tick in the simulator, where work is free. So a visit also ends once its tags span 20 ms.
+
+**Slices.** Short slices after a close call needed three timers for each worker. With them deleted, one timeout caused up to five more in the tests of knock-on timeouts. Slices are now always 0.2 ms. They no longer decide when an entry is sealed, so they cost only a look at the sockets.
+
+## The figures
+
+An idle machine of 32 cores, logs in memory with syncs of 1 ms, seed 7, and three runs of each in turn. This is the first version, before [short paths](short-paths.md).
+
+| On time; cores | Before | After |
+|---|---|---|
+| Free-running, 8 nodes | 0.4, 27 and 30%; 10.0-10.2 | 100% in all; 8.9-9.9 |
+| The same with one tag a visit, one run | | 100%; 9.6 |
+| The same with a cycle of 1 ms, one run | | 99.99%; 11.2 |
+| 16 gateways, unaligned | 96.4-99.9%; 5.1-5.2 | 99.97-100%; 4.4-4.6 |
+| Scale 0.01, unaligned | 100%; 1.18-1.22 | 100%; 1.15-1.28 |
+| Aligned, 4 nodes | 100%; 3.2-3.6 | **99.55-100%; 3.9-4.2** |
+| Twelve hops, median | 3.5-4.2 ms | 4.1-4.8 ms |
+| A lone client, median | 1.9-2.1 ms | 1.8-2.2 ms |
+
+So the gain comes from holding ticks back. Running all ready tags gains nothing by itself at this load: once ticks wait, further sweeps let a zone catch up.
+
+That version had also deleted the bulk workers' [naps](wake-ups.md#letting-frames-gather-for-a-bulk-worker). A cycle does not replace them, since it spares no wake-up for a frame, so they stay.
+
+## Modes and constants
+
+Counted in the engine's sweep, the runner, the sealing rules and the worker's pressure. The pacing of [overdue ticks](coming-back.md) and of naps is unchanged.
+
+| | Before | After |
+|---|---|---|
+| Reasons for a batch's time | 7: full, saving states, unawaited, close call, crowded, busy, behind others | 6: full, saving states, unawaited, short of slack, the cycle, behind others |
+| Lengths of a slice | 2, chosen by three timers | 1 |
+| Constants | 18 | 16 |
