@@ -24,7 +24,9 @@ inline std::vector<change::SavedShard> read_copies(sim::Cluster& cluster, const 
     for (auto& [shard, volume] : host.volumes()) {
       copies.push_back(change::read_shard(
           cluster.plan().shards[shard], storage::LogReader{volume.disk}, [&] { return code; }, host.shelf));
-      change::add_evidence(copies.back(), cluster.plan().shards[shard], node,
+      const std::vector<WorkerAddress>& planned = cluster.plan().shards[shard].copies;
+      change::add_evidence(copies.back(), node,
+                           std::ranges::find(planned, node, &WorkerAddress::node) - planned.begin(),
                            storage::LogReader{volume.disk});
     }
   }

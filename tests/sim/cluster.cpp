@@ -4,6 +4,7 @@
 #include "audit/verifier.hpp"
 #include "base/error.hpp"
 #include "config/load.hpp"
+#include "model/spares.hpp"
 #include "shard/worker/envelope.hpp"
 
 namespace tw::sim {
@@ -197,8 +198,13 @@ void Cluster::send(WorkerAddress from, WorkerAddress to, Bytes frame) {
   });
 }
 
+std::vector<WorkerAddress> Cluster::possible_holders(ShardId shard) const {
+  const std::vector<WorkerAddress>& planned = plan_.shards.at(shard).copies;
+  return hosts_.front().takes_copies ? tw::possible_holders(plan_.cluster, planned) : planned;
+}
+
 shard::ClientId Cluster::connect(ShardId shard, NodeId node, ReplyHandler handler) {
-  const auto& copies = plan_.shards.at(shard).copies;
+  const std::vector<WorkerAddress> copies = possible_holders(shard);
   const auto copy = std::ranges::find(copies, node, &WorkerAddress::node);
   ++last_client_;
   if (copy != copies.end() && host(node).running()) {

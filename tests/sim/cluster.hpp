@@ -88,6 +88,8 @@ class Cluster : private Surroundings {
   /// The node that most lately began to serve the shard, if it still believes that it does.
   [[nodiscard]] std::optional<NodeId> leader_of(ShardId shard) const;
 
+  /// The planned ones, and the spares if hosts take copies.
+  [[nodiscard]] std::vector<WorkerAddress> possible_holders(ShardId shard) const;
   shard::ClientId connect(ShardId shard, NodeId node, ReplyHandler handler);
   /// `permit` outlives the cluster's run.
   void request(shard::ClientId client, const protocol::Request& request,

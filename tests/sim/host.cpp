@@ -1,6 +1,7 @@
 #include "sim/host.hpp"
 
 #include "base/error.hpp"
+#include "model/spares.hpp"
 #include "shard/incidents/incident_store.hpp"
 
 namespace tw::sim {
@@ -13,6 +14,7 @@ constexpr Duration booted_before = 1h;
 constexpr Duration turn = 2us;
 constexpr Duration full_disk_retry = 20ms;
 constexpr Duration longest_lie = 40ms;
+constexpr Duration longest_opening = 30ms;
 
 }  // namespace
 
@@ -25,13 +27,19 @@ void Host::schedule(Time time, Event event) {
   });
 }
 
-class Host::Thread final : public Clock, public shard::Network {
+class Host::Thread final : public Clock, public shard::Network, public shard::Lodging {
  public:
   Thread(Host& host, std::uint32_t number, const abi::Catalog& catalog)
       : host_(host),
         self_{host.id_, number},
-        worker(self_, catalog, host.shelf, *this, *host.node_clock_, *this, host.around_.observer(host.id_)) {
-  }
+        worker(self_, catalog, host.shelf, *this, *host.node_clock_, *this, host.around_.observer(host.id_),
+               host.takes_copies ? this : nullptr) {}
+
+  [[nodiscard]] const tw::Cluster& cluster() const override { return host_.plan_.cluster; }
+  [[nodiscard]] const Arithmetic& arithmetic() const override { return arithmetic_; }
+  [[nodiscard]] std::uint64_t free_bytes() const override { return storage::SimDisk::unlimited; }
+  void take(const ShardSpec& planned, std::uint32_t copy) override { host_.take(planned, copy); }
+  void give_up(const ShardSpec& planned) override { host_.give_up(planned); }
 
   Time local() override {
     if (in_turn) spend(host_.work_per_reading);
@@ -87,6 +95,7 @@ class Host::Thread final : public Clock, public shard::Network {
 
   Host& host_;
   WorkerAddress self_;
+  Arithmetic arithmetic_;
   Duration worked_in_all_{};
   std::vector<std::pair<WorkerAddress, Bytes>> unflushed_;
   std::vector<shard::Sign> repeated_;
@@ -146,6 +155,9 @@ struct Host::Copy {
 
 struct Host::Process {
   Code code;
+  // Jobs for the disks of copies that have moved away may still be on the timeline.
+  std::vector<Volumes::node_type> former_volumes;
+  std::vector<std::map<ShardId, Copy>::node_type> former_copies;
   std::map<ShardId, Copy> copies;
   std::map<std::uint32_t, Thread> threads;  // They use the logs, so they go first.
 };
@@ -171,17 +183,51 @@ void Host::start(const shard::ReplicaOptions& options) {
   if (module.id != unknown_code) options_.codes = &process_->code;
   try {
     for (const auto& [shard, volume] : volumes_) open(shard);
+    for (const ShardSpec& shard : plan_.shards) {
+      const std::vector<WorkerAddress> holders = possible_holders(plan_.cluster, shard.copies);
+      if (takes_copies && !volumes_.contains(shard.id) &&
+          std::ranges::count(holders, id_, &WorkerAddress::node) > 0)
+        thread_for(shard).worker.stand_by(shard);
+    }
   } catch (const Error&) {
     kill();
     throw;
   }
 }
 
+Host::Thread& Host::thread_for(const ShardSpec& shard) {
+  const std::vector<WorkerAddress> holders = possible_holders(plan_.cluster, shard.copies);
+  const std::uint32_t worker = std::ranges::find(holders, id_, &WorkerAddress::node)->worker;
+  return process_->threads.try_emplace(worker, *this, worker, process_->code.catalog()).first->second;
+}
+
+void Host::take(const ShardSpec& shard, replication::CopyId copy) {
+  schedule(timeline_.now() + timeline_.between(1ms, longest_opening), [this, id = shard.id, copy] {
+    volumes_[id].copy = copy;
+    wipe(id);
+    open(id);
+  });
+}
+
+void Host::give_up(const ShardSpec& shard) {
+  Copy& copy = process_->former_copies.emplace_back(process_->copies.extract(shard.id)).mapped();
+  copy.log.reset();
+  process_->former_volumes.push_back(volumes_.extract(shard.id));
+  schedule(timeline_.now() + timeline_.between(1ms, longest_opening),
+           [this, &shard] { thread_for(shard).worker.stand_by(shard); });
+}
+
+void Host::replace_folder() {
+  volumes_.clear();
+  for (const ShardSpec& shard : plan_.shards) {
+    if (std::ranges::count(shard.copies, id_, &WorkerAddress::node) > 0) volumes_[shard.id];
+  }
+  wipe();
+}
+
 void Host::open(ShardId shard) {
   const ShardSpec& spec = plan_.shards[shard];
-  const std::uint32_t worker = std::ranges::find(spec.copies, id_, &WorkerAddress::node)->worker;
-  Thread& thread =
-      process_->threads.try_emplace(worker, *this, worker, process_->code.catalog()).first->second;
+  Thread& thread = thread_for(spec);
   Copy& copy = process_->copies[shard];
   Volume& volume = volumes_.at(shard);
   storage::LogOptions log = log_options;
@@ -202,6 +248,7 @@ void Host::open(ShardId shard) {
   replica.origin = copy.log->ballot().term > 0 ? replication::Origin::restarted : volume.origin;
   if (volume.origin == replication::Origin::vouched) replica.origin = volume.origin;
   if (volume.origin != replication::Origin::empty) volume.origin = replication::Origin::restarted;
+  replica.copy = volume.copy;
   replica.seed = timeline_.number();
   thread.worker.add(spec, *copy.log, replica);
   wake(thread, timeline_.now());

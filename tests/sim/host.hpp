@@ -28,9 +28,10 @@ struct Volume {
   storage::SimDisk disk;
   storage::SimDisk incidents;  // The directory beside it.
   replication::Origin origin = replication::Origin::created;
-  std::uint64_t repairs = 0;  // How often its log was found damaged and set aside.
+  std::uint64_t repairs = 0;        // How often its log was found damaged and set aside.
+  replication::CopyId copy = none;  // Unless it is the planned one.
 
-  [[nodiscard]] Volume clone() const { return {disk.clone(), incidents.clone(), origin}; }
+  [[nodiscard]] Volume clone() const { return {disk.clone(), incidents.clone(), origin, 0, copy}; }
   void lose_power(std::uint64_t seed) { disk.lose_power(seed), incidents.lose_power(~seed); }
 };
 using Volumes = std::map<ShardId, Volume>;
@@ -57,6 +58,8 @@ class Host {
   void boot();
   void wipe();
   void wipe(ShardId shard);
+  /// As `init --replace` does: it has empty logs for the copies that the plan gives it.
+  void replace_folder();
   [[nodiscard]] Volumes back_up() const;
   void put_back(const Volumes& backup);
 
@@ -80,6 +83,7 @@ class Host {
 
   /// For its next start. With `unknown_code` it runs as 0.1.0 did, and logs nothing about code.
   Module module;
+  bool takes_copies = false;  // Otherwise none moves.
   Code::Kept kept_code;
   std::vector<CodeId> stands_in_for;
   storage::SimShelf shelf;
@@ -102,7 +106,10 @@ class Host {
   /// Runs `event` at that time, unless the process has ended; while it is paused, once it resumes.
   template <class Event>
   void schedule(Time time, Event event);
+  Thread& thread_for(const ShardSpec& shard);
   void open(ShardId shard);
+  void take(const ShardSpec& shard, replication::CopyId copy);
+  void give_up(const ShardSpec& shard);
   void wipe_log(ShardId shard);
   void set_aside(ShardId shard);
   /// Lets some of the disk jobs in progress get part of the way.

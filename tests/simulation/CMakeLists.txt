@@ -22,9 +22,12 @@ endif()
 add_test(NAME simulation.seeds COMMAND tagwarden-sim --seeds 1..${seeds} --jobs ${cores})
 math(EXPR last_cramped "1000000 + ${seeds} / 5")
 add_test(NAME simulation.cramped COMMAND tagwarden-sim --seeds 1000000..${last_cramped} --jobs ${cores})
+math(EXPR last_lost "1000000000 + ${seeds} / 20")
+add_test(NAME simulation.lost_nodes COMMAND tagwarden-sim --seeds 1000000000..${last_lost} --jobs ${cores})
 math(EXPR last_fleet "5000000 + ${seeds} / 3")
 add_test(NAME simulation.fleet COMMAND tagwarden-sim --seeds 5000000..${last_fleet} --jobs ${cores})
-set_tests_properties(simulation.seeds simulation.cramped simulation.fleet PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
+set_tests_properties(simulation.seeds simulation.cramped simulation.fleet simulation.lost_nodes
+                     PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
 
 # Recovery then contradicts what was let out, and each witness must notice.
 if(NOT TAGWARDEN_SANITIZE)

@@ -20,7 +20,7 @@ void Client::rest(Duration duration) {
 }
 
 void Client::connect() {
-  const std::vector<WorkerAddress>& copies = world_.shards()[shard_].copies;
+  const std::vector<WorkerAddress> copies = world_.cluster.possible_holders(shard_);
   const NodeId node =
       hint_ != none ? std::exchange(hint_, none) : copies[world_.dice.below(copies.size())].node;
   heard_at_ = world_.now();

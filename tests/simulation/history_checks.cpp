@@ -118,6 +118,7 @@ void check_notes(World& world, const ShardSpec& shard, const History& history) {
       [&](const history::Arrive&) { overtaken += overtaken_arrive ? 1 : 0; },
       [&](const history::LinkPosition&) { overtaken_arrive = false; },
       [&](const history::Checkpoint&) { count_if_lacking("overtaking: checkpoints with a range"); },
+      [&](const history::Move& move) { world.count(fmt::format("moves: {}", move.cause_text())); },
       [&](const history::Skip&) { world.count("reached: timers that skipped"); },
       [&](const history::Gap&) { world.count("reached: gaps after a stop"); },
       [&](const history::Resume& resume) {

@@ -121,7 +121,7 @@ void abandon_stop(World& world) {
 std::string survey(World& world) {
   std::string text;
   for (const ShardSpec& shard : world.shards()) {
-    for (const WorkerAddress copy : shard.copies) {
+    for (const WorkerAddress copy : world.cluster.possible_holders(shard.id)) {
       text += fmt::format("\n    shard {} on node {}: ", shard.id, copy.node);
       const auto status = status_of(world, shard.id, copy.node);
       if (!status) continue;

@@ -71,12 +71,14 @@ void pass_some_off_as_python(Scenario& scenario) {
 
 Scenario make_scenario(std::uint64_t seed) {
   Dice dice{seed * 0x9E3779B97F4A7C15};
-  const bool fleet = seed >= first_fleet_seed;
-  const bool cramped = fleet ? seed % 8 == 0 : seed >= first_cramped_seed;
+  const bool has_spares = seed >= first_seed_with_spares;
+  const bool fleet = seed >= first_fleet_seed && !has_spares;
+  const bool cramped = fleet ? seed % 8 == 0 : seed >= first_cramped_seed && !has_spares;
   const bool all_bulk = cramped && !dice.one_in(3);
   auto [federation, catalog] = random_federation::generate(
       seed, {.most_federates = dice.pick({3U, 5U, 8U}), .timeouts = !dice.one_in(4) && !all_bulk});
-  const std::uint32_t nodes = dice.pick({1U, 2U, 3U, 3U, 3U, 3U, 3U, 4U, 4U, 5U});
+  const std::uint32_t nodes =
+      has_spares ? 4 + dice.below(5) : dice.pick({1U, 2U, 3U, 3U, 3U, 3U, 3U, 4U, 4U, 5U});
   if (fleet) add_fleet(federation, dice);
   add_settings(federation, nodes, dice);
   random_federation::part_at_random(federation, seed);
@@ -89,7 +91,8 @@ Scenario make_scenario(std::uint64_t seed) {
   if (cramped)
     cramp(federation, reserve == 0 || dice.one_in(2) ? std::optional{room_bytes} : std::nullopt, all_bulk);
 
-  const Cluster cluster{.nodes = std::vector<NodeSpec>(nodes), .copies = dice.pick({1U, 2U, 3U, 3U, 3U, 3U})};
+  const Cluster cluster{.nodes = std::vector<NodeSpec>(nodes),
+                        .copies = has_spares ? 3 : dice.pick({1U, 2U, 3U, 3U, 3U, 3U})};
   plan::Outcome planned = plan::make_plan(federation, cluster);
   if (!planned.plan) {
     federation.apart.clear();  // Pins can contradict them.

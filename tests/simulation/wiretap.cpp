@@ -22,7 +22,7 @@ Time Wiretap::last_fenced(ShardId receiver, ShardId sender) const {
 void Wiretap::hear(ByteView frame) {
   const shard::Envelope envelope = shard::Envelope::unpack(frame);
   if (!envelope.between_shards()) return;
-  const auto [kind, to, from, sent, beacon] = envelope;
+  const auto [kind, to, from, sent, beacon, ends] = envelope;
   if (kind == shard::Envelope::Kind::link_control) {
     const auto control = from_bytes<link::Control>(frame);
     if (const auto* ack = std::get_if<link::Ack>(&control)) {

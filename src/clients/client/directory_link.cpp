@@ -20,7 +20,8 @@ void check(const protocol::Overview& overview) {
     throw DecodeError("sessions have their home on no known shard");
   for (const protocol::ShardEntry& shard : overview.shards) {
     const auto unknown = [&](NodeId node) { return node >= overview.nodes.size(); };
-    if (shard.copies.empty() || std::ranges::any_of(shard.copies, unknown)) {
+    if (shard.copies.empty() || std::ranges::any_of(shard.copies, unknown) ||
+        std::ranges::any_of(shard.spares, unknown)) {
       throw DecodeError("a shard is on no known node");
     }
   }

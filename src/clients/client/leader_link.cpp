@@ -31,6 +31,8 @@ LeaderLink::LeaderLink(boost::asio::io_context& io, const Topology& topology, Sh
       handlers_(std::move(handlers)),
       alarm_(io, [this] { tick(); }) {
   for (const NodeId node : topology.shards.at(shard).copies) copies_.push_back({.node = node});
+  for (const NodeId node : topology.shards.at(shard).spares)
+    copies_.push_back({.node = node, .is_guess = true});
   ask(0);
   alarm_.set(std::min(slow_retry, options_.patience / 5));
 }
@@ -59,6 +61,7 @@ std::string LeaderLink::trouble() const {
     return fmt::format("shard {} on {} is slow", shard_, topology_.nodes[copies_[*leader_].node].name);
   std::string text;
   for (const Copy& copy : copies_) {
+    if (copy.is_guess) continue;
     const bool silent = copy.state.empty() || (copy.connection && copy.connection->silence() > long_search);
     text += fmt::format("{}{}: {}", text.empty() ? "" : "; ", topology_.nodes[copy.node].name,
                         silent ? "no answer" : copy.state);
@@ -95,7 +98,9 @@ void LeaderLink::tick() {
     return alarm_.set(period - content_at_.time_since_epoch() % period);
   }
   searched_at_ = steady_now();
+  const bool guesses = steady_now() - std::max(answered_at_, content_at_) > long_search;
   for (std::size_t copy = 0; copy < copies_.size(); ++copy) {
+    if (copies_[copy].is_guess && !guesses) continue;
     keep_spare(copy);
     if (copy == leader_) continue;
     const Connection* const probe = copies_[copy].connection.get();
@@ -175,6 +180,9 @@ void LeaderLink::on_frame(std::size_t copy, ByteView frame) {
 
 void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status) {
   copies_[copy].asked = false;
+  answered_at_ = steady_now();
+  learn_of(copies_[copy].node);
+  for (const NodeId holder : status.holders) learn_of(holder);
   const std::string state = status.detail.empty() ? status.role : status.role + ", " + status.detail;
   if (copy == leader_) {
     if (!status.serving) return drop(copy, state);
@@ -195,6 +203,11 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
   tell_clock(copy, status);
   clock_due_ = {};  // That sample took as long as the handshake.
   handlers_.connected(status);
+}
+
+void LeaderLink::learn_of(NodeId holder) {
+  const auto copy = std::ranges::find(copies_, holder, &Copy::node);
+  if (copy != copies_.end()) copy->is_guess = false;
 }
 
 void LeaderLink::tell_clock(std::size_t copy, const protocol::ShardStatus& status) const {

@@ -72,11 +72,13 @@ class LeaderLink {
     Duration asked_at{};  // A boot time. A spare may have asked later.
     std::string state;
     AnswerLimit limit;
+    bool is_guess = false;  // It is a spare, and no copy has said that it holds one.
   };
 
   [[nodiscard]] Duration leader_silence() const;
   void note_silence();
   void tick();
+  void learn_of(NodeId holder);
   void ask(std::size_t copy);
   std::unique_ptr<Connection> dial(std::size_t copy);
   void keep_spare(std::size_t copy);
@@ -97,6 +99,7 @@ class LeaderLink {
   bool told_outdated_ = false;
   Instant content_at_ = steady_now();  // When the link last had a leader that was not silent.
   Instant searched_at_{};
+  Instant answered_at_ = steady_now();  // By any copy.
   std::atomic<Instant> silent_since_ = Instant::max();
   Instant clock_due_{};
   std::optional<Instant> owing_since_;  // The leader has not answered what the owner sent then.

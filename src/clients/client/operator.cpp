@@ -68,7 +68,8 @@ Survey Operator::outline() {
     ShardState& shard = survey.shards.emplace_back(ShardState{.pinned = entry.pinned,
                                                               .realtime = entry.realtime,
                                                               .federates = entry.federates,
-                                                              .senders = entry.senders});
+                                                              .senders = entry.senders,
+                                                              .planned = entry.copies});
     for (const NodeId node : entry.copies) shard.copies.push_back({.node = node});
   }
   return survey;
@@ -147,7 +148,8 @@ std::map<ShardId, protocol::Reply> Operator::ask_leaders(const std::map<ShardId,
       continue;
     }
     NodeId& node = likely_leaders_[shard];
-    const std::vector<NodeId>& copies = shards[shard].copies;
+    std::vector<NodeId> copies = shards[shard].copies;
+    std::ranges::copy(shards[shard].spares, std::back_inserter(copies));
     const std::size_t next = (std::ranges::find(copies, node) - copies.begin() + 1) % copies.size();
     node =
         hint->leader < hub_->run([&] { return hub_->topology().nodes.size(); }) ? hint->leader : copies[next];

@@ -49,8 +49,43 @@ bool Survey::copies_current() const {
          std::ranges::none_of(nodes, [](const NodeState& node) { return node.failure.has_value(); });
 }
 
+namespace {
+
+using ToldCopies = std::map<NodeId, std::vector<protocol::CopyStatus>>;
+
+/// By the word of the copy that knows best, since a former holder may not have heard of its successor.
+void follow_moves(Survey& survey, const ToldCopies& told) {
+  const auto authority = [](const protocol::ShardStatus* status) {
+    return std::tuple{status->term, status->committed, status->serving, is_sound(*status)};
+  };
+  std::map<ShardId, const protocol::ShardStatus*> best;
+  const auto consider = [&](ShardId shard, const protocol::ShardStatus& status) {
+    const protocol::ShardStatus*& known = best.try_emplace(shard, &status).first->second;
+    if (authority(&status) > authority(known)) known = &status;
+  };
+  for (const auto& [node, copies] : told) {
+    for (const protocol::CopyStatus& copy : copies) {
+      if (copy.status && copy.shard < survey.shards.size()) consider(copy.shard, *copy.status);
+    }
+  }
+  for (const auto& [id, status] : best) {
+    ShardState& shard = survey.shards[id];
+    const std::vector<NodeId> holders = status->holders.empty() ? shard.planned : status->holders;
+    if (holders.size() != shard.copies.size() || std::ranges::max(holders) >= survey.nodes.size()) continue;
+    const CopyState* leader = shard.leader();
+    if (leader != nullptr && !told.contains(leader->node) && authority(&*leader->status) > authority(status))
+      continue;
+    for (std::size_t copy = 0; copy < holders.size(); ++copy) {
+      if (shard.copies[copy].node != holders[copy])
+        shard.copies[copy] = {holders[copy], std::nullopt, "not asked"};
+    }
+  }
+}
+
+}  // namespace
+
 void take_answers(Survey& survey, std::map<NodeId, NodeAnswer> answers) {
-  std::map<NodeId, std::vector<protocol::CopyStatus>> told;
+  ToldCopies told;
   for (auto& [id, answer] : answers) {
     NodeState& node = survey.nodes[id];
     node = {node.entry};
@@ -62,6 +97,7 @@ void take_answers(Survey& survey, std::map<NodeId, NodeAnswer> answers) {
       node.failure = std::get<std::string>(answer);
     }
   }
+  follow_moves(survey, told);
   for (ShardId shard = 0; shard < survey.shards.size(); ++shard) {
     for (CopyState& copy : survey.shards[shard].copies) {
       const auto copies = told.find(copy.node);

@@ -33,6 +33,7 @@ struct ShardState {
   bool realtime = false;
   std::uint32_t federates = 0;
   std::vector<ShardId> senders;
+  std::vector<NodeId> planned{};  // Where `copies` would be if none had moved.
 
   /// Null if that node has none.
   [[nodiscard]] const CopyState* copy_on(NodeId node) const;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw {
@@ -14,6 +15,9 @@ struct NodeSpec {
   std::uint16_t port = 0;
   std::uint32_t threads = 1;   // For shards with deadlines. Bulk shards have one more.
   std::uint16_t web_port = 0;  // For its page and its metrics. Zero: it serves neither.
+  std::string rack{};          // Nodes that may fail together have the same. Empty for none.
+
+  static constexpr std::size_t format_3_fields = 5;
 
   /// The thread for shards of Python federates comes last, and exists only where there are some.
   [[nodiscard]] std::uint32_t python_worker() const { return threads + 1; }
@@ -25,6 +29,10 @@ struct Cluster {
   Duration hop = std::chrono::milliseconds{4};       // A commit and a crossing, at their p99.
   Duration reserve = std::chrono::milliseconds{5};   // For the tail, taken once on each path.
   Duration max_skew = std::chrono::milliseconds{5};  // Between any two hosts' clocks.
+
+  [[nodiscard]] bool may_share_a_shard(NodeId one, NodeId other) const {
+    return one != other && (nodes[one].rack.empty() || nodes[one].rack != nodes[other].rack);
+  }
 };
 
 }  // namespace tw

@@ -30,6 +30,12 @@ struct Identity {
 /// A new federation, with a random id.
 Identity new_identity(std::uint64_t plan_fingerprint, std::int64_t origin_ns);
 
+/// A copy that the plan has on another node.
+struct Guest {
+  ShardId shard = 0;
+  std::uint32_t copy = 0;
+};
+
 /// A node's data folder, read-only. It takes no lock, so the node may be running. Calls throw Error.
 class FolderView {
  public:
@@ -39,11 +45,16 @@ class FolderView {
   [[nodiscard]] const Identity& identity() const { return identity_; }
   [[nodiscard]] NodeId node() const { return node_; }
   [[nodiscard]] const std::string& node_name() const { return node_name_; }
-  /// The shards with a copy on this node.
+  /// The shards with a copy on this node, when this view was made.
   [[nodiscard]] const std::vector<ShardId>& shard_ids() const { return shard_ids_; }
+  /// Which of that shard's copies it is.
+  [[nodiscard]] std::uint32_t copy_of(const ShardSpec& planned) const;
+  /// A node that has been away may still have the log of a copy that has moved.
+  static void leave_out_former_copies(std::vector<FolderView>& folders);
 
   /// Each call reads the file.
   [[nodiscard]] Plan load_plan() const;
+  /// Its `shards` are those of `shard_ids`, and its `spares` all others that the node may be given.
   [[nodiscard]] NodePlan load_node_plan() const;
 
   [[nodiscard]] std::filesystem::path log_path(ShardId shard) const;
@@ -57,6 +68,7 @@ class FolderView {
   NodeId node_ = 0;
   std::string node_name_;
   std::vector<ShardId> shard_ids_;
+  std::vector<Guest> guests_;
 };
 
 [[nodiscard]] bool is_data_folder(const std::filesystem::path& path);
@@ -109,6 +121,11 @@ class DataFolder : public FolderView {
   /// Moves a damaged log, which is not open, out of the way, and returns where to. The next `open_log` gives
   /// an empty one, for the other copies to refill.
   std::filesystem::path set_log_aside(ShardId shard);
+
+  /// For a copy that moves here or away, while its logs are not open. The next `open_log` gives an empty one.
+  /// One thread at a time may call these two.
+  void take_copy(const ShardSpec& planned, std::uint32_t copy) const;
+  void give_up_copy(ShardId shard) const;
 
   /// An operator has taken leadership off this node.
   [[nodiscard]] bool drained() const;

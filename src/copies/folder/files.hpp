@@ -30,7 +30,10 @@ struct Label {
   Identity identity;
   NodeId node = 0;
   std::string node_name;
-  std::vector<ShardId> shards;
+  std::vector<ShardId> shards;  // Those that it has a copy of now.
+  std::vector<Guest> guests{};
+
+  static constexpr std::size_t format_3_fields = 4;
 };
 
 /// Ties a file's checksum to its folder, so that one from another folder is not taken for it.

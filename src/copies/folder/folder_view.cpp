@@ -47,6 +47,7 @@ FolderView::FolderView(const fs::path& path) : path_(path) {
   node_ = label.node;
   node_name_ = std::move(label.node_name);
   shard_ids_ = std::move(label.shards);
+  guests_ = std::move(label.guests);
 }
 
 Plan FolderView::load_plan() const { return read_plan(path_, identity_.plan_fingerprint); }
@@ -55,15 +56,19 @@ NodePlan FolderView::load_node_plan() const {
   auto part = load<NodePlan>(path_ / node_plan_file, seed_of(identity_, node_));
   if (part.legend.ancestries.empty()) part.legend = make_legend(load_plan());  // Format 1.
   if (part.stops.copies.empty()) part.stops = plan_stops(load_plan());         // Before format 3.
+  if (!part.spares)
+    part.spares =
+        spare_shards(part.cluster.nodes.size() > 3 ? load_plan() : Plan{}, node_);  // Before format 4.
+  std::vector<ShardSpec> all = std::exchange(part.shards, {});
+  std::ranges::move(std::exchange(*part.spares, {}), std::back_inserter(all));
+  std::ranges::sort(all, {}, &ShardSpec::id);
+  for (ShardSpec& shard : all)
+    (std::ranges::binary_search(shard_ids_, shard.id) ? part.shards : *part.spares)
+        .push_back(std::move(shard));
   return part;
 }
 
-fs::path FolderView::log_path(ShardId shard) const {
-  if (!std::ranges::binary_search(shard_ids_, shard)) {
-    throw Error("node {} has no copy of shard {}", node_name_, shard);
-  }
-  return path_ / log_directory(shard);
-}
+fs::path FolderView::log_path(ShardId shard) const { return path_ / log_directory(shard); }
 
 std::uint64_t FolderView::log_owner(ShardId shard) const {
   Bytes name = to_bytes(identity_.id);
@@ -72,6 +77,8 @@ std::uint64_t FolderView::log_owner(ShardId shard) const {
 }
 
 storage::LogReader FolderView::read_log(ShardId shard) const {
+  if (!std::ranges::binary_search(shard_ids_, shard))
+    throw Error("node {} has no copy of shard {}", node_name_, shard);
   storage::LogReader reader{log_path(shard)};
   storage::require_owner(reader.owner(), log_owner(shard), log_path(shard));
   return reader;
@@ -98,6 +105,7 @@ std::vector<FolderView> find_folders(const std::vector<fs::path>& paths) {
     }
   }
   std::ranges::stable_sort(folders, {}, &FolderView::node);
+  FolderView::leave_out_former_copies(folders);
   return folders;
 }
 

@@ -1,11 +1,28 @@
 #include "folder/pack.hpp"
 
 #include "folder/files.hpp"
+#include "model/spares.hpp"
 
 namespace tw::folder {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// A Cluster as format 3 had it, so that a plan without racks keeps its fingerprint.
+struct CoveredCluster {
+  struct Node {
+    std::string name;
+    std::string host{};
+    std::uint16_t port = 0;
+    std::uint32_t threads = 0;
+    std::uint16_t web_port = 0;
+  };
+  std::vector<Node> nodes;
+  std::uint32_t copies = 0;
+  Duration hop{};
+  Duration reserve{};
+  Duration max_skew{};
+};
 
 fs::path part_file(const fs::path& pack, const std::string& node_name) {
   return pack / (node_name + ".part");
@@ -14,8 +31,10 @@ fs::path part_file(const fs::path& pack, const std::string& node_name) {
 }  // namespace
 
 std::uint64_t fingerprint_without_names(const Plan& plan) {
-  Cluster cluster = plan.cluster;
-  for (NodeSpec& node : cluster.nodes) node = {.name = node.name, .threads = node.threads};
+  const Cluster& whole = plan.cluster;
+  CoveredCluster cluster{{}, whole.copies, whole.hop, whole.reserve, whole.max_skew};
+  for (const NodeSpec& node : whole.nodes)
+    cluster.nodes.push_back({.name = node.name, .threads = node.threads});
   std::vector<Budget> budgets = plan.budgets;
   for (Budget& budget : budgets) budget.location = {};
 
@@ -35,10 +54,22 @@ std::uint64_t fingerprint_without_names(const Plan& plan) {
   cover(plan.placements);
   cover(budgets);
   cover(plan.plain_math);
+  for (const NodeSpec& node : whole.nodes) {
+    if (!node.rack.empty()) cover(node.name + '/' + node.rack);
+  }
   return sum;
 }
 
 // A node runs the plan's names without asking, so no folder may be made with others.
+std::vector<ShardSpec> spare_shards(const Plan& plan, NodeId node) {
+  std::vector<ShardSpec> shards;
+  for (const ShardSpec& shard : plan.shards) {
+    if (std::ranges::count(spares_of(plan.cluster, shard.copies), node, &WorkerAddress::node) > 0)
+      shards.push_back(shard);
+  }
+  return shards;
+}
+
 std::uint64_t fingerprint(const Plan& plan) {
   std::uint64_t sum = fingerprint_without_names(plan);
   for (const ShardSpec& shard : plan.shards) {
@@ -66,6 +97,7 @@ Kit Packer::kit_for(NodeId node) const {
   if (node >= shards_of_.size()) throw Error("the plan has no node {}", node);
   Kit kit{{plan_.name, fingerprint_, node, plan_.cluster, {}, legend_, plan_.plain_math, stops_}, whole_};
   for (const ShardId shard : shards_of_[node]) kit.part.shards.push_back(plan_.shards[shard]);
+  kit.part.spares = spare_shards(plan_, node);
   return kit;
 }
 

@@ -21,10 +21,15 @@ struct NodePlan {
   Legend legend;
   bool plain_math = false;
   StopPlan stops;
+  /// The other shards that it may be given a copy of. Earlier formats lack them.
+  std::optional<std::vector<ShardSpec>> spares{};
 
   static constexpr std::size_t format_1_fields = 6;
   static constexpr std::size_t format_2_fields = 7;
+  static constexpr std::size_t format_3_fields = 8;
 };
+
+std::vector<ShardSpec> spare_shards(const Plan& plan, NodeId node);
 
 /// All that a node's folder is made from.
 struct Kit {

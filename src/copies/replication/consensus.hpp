@@ -31,8 +31,9 @@ struct Settings {
   Origin origin = Origin::created;
   Duration heartbeat{};
   Duration election_timeout{};
-  std::uint64_t seed = 0;          // Different at every start.
-  std::vector<std::string> names;  // By CopyId, for a Status. A copy without one goes by its number.
+  std::uint64_t seed = 0;  // Different at every start.
+  /// For a Status.
+  std::function<std::string(CopyId)> name_of = [](CopyId copy) { return "copy " + std::to_string(copy); };
   /// Asked before a copy that is far behind drops its log to skip ahead. If not, it is asked again.
   std::function<bool()> may_drop_log = [] { return true; };
   Time started{};  // Of its process, by any clock that hosts share. It only decides which of two gives way.
@@ -104,6 +105,8 @@ class Consensus {
   virtual void hear_of(const Places& /*places*/) {}
   /// Gives away the place of `Status::vacancy`. The owner of that holder is to start it on an empty log.
   virtual void name_holder(Holder /*holder*/) {}
+  /// For a leader whose followers are both current: vacates that one's place, and keeps it so for a moment.
+  virtual void evict(CopyId /*copy*/) {}
 
   /// False unless leading, during a handover, and while too much waits for this copy's own disk.
   [[nodiscard]] virtual bool accepts_proposals() const = 0;

@@ -121,7 +121,7 @@ const Leadership::Follower* Leadership::successor(bool retiring) const {
   const Duration proven = healthy_before_handback * local_.usual_election_timeout();
   for (const Follower& peer : followers_) {
     if (!is_fit_to_lead(peer)) continue;
-    const bool planned = peer.id == 0 && local_.now() - peer.unfit_at >= proven;
+    const bool planned = peer.id == 0 && !local_.places()[0].holder && local_.now() - peer.unfit_at >= proven;
     const bool disk_trouble = !local_.has_room() && peer.counted > local_.log().synced();
     if (planned || retiring || disk_trouble) return &peer;
   }

@@ -33,10 +33,6 @@ Local::Local(const Settings& settings, storage::Log& log, Send send, Duration no
   if (const Term latest = end_of(log).term; latest > term()) save_vote(latest, settings.self);
 }
 
-std::string Local::name_of(CopyId copy) const {
-  return copy < settings_.names.size() ? settings_.names[copy] : "copy " + std::to_string(copy);
-}
-
 void Local::send(CopyId to, Message message, const SharedBytes& body) {
   if (StartNumber* const start = start_of(message)) *start = start_;
   write_message(head_, message);

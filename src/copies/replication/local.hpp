@@ -52,7 +52,7 @@ class Local {
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] Duration usual_election_timeout() const { return patience_.usual(); }
   [[nodiscard]] const Peers& peers() const { return peers_; }
-  [[nodiscard]] std::string name_of(CopyId copy) const;
+  [[nodiscard]] std::string name_of(CopyId copy) const { return settings_.name_of(copy); }
   /// Puts this copy's start number on the message, once it has joined.
   void send(CopyId to, Message message, const SharedBytes& body = {});
   Nonce new_nonce();

@@ -161,6 +161,13 @@ void PeerCopy::hear_of(const Places& places) {
   if (is<Recovery>()) as<Recovery>().hear_of(places);
 }
 
+void PeerCopy::evict(CopyId copy) {
+  invariant(is_peer(copy) && status().current_copies == max_copies,
+            "only a leader that can spare a copy evicts it");
+  as<Leadership>().vacating().evict(copy);
+  void_word_of(copy);
+}
+
 void PeerCopy::learn_of_places(const Places& places) {
   for (const CopyId peer : local_.peers()) {
     const Place before = local_.places()[peer];
@@ -266,6 +273,7 @@ void PeerCopy::on(CopyId from, const VoteReply& reply) {
 }
 
 void PeerCopy::on(CopyId from, const Hello& hello) {
+  if (leading() && as<Leadership>().vacating().keeps_out(from)) return;
   // Incarnations have no order, because an old disk would repeat a number. A stale Hello voids good
   // acknowledgements too, which costs one round trip.
   Acquaintance& known = acquaintances_[from];

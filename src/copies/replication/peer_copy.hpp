@@ -34,6 +34,7 @@ class PeerCopy final : public Consensus {
   }
   void hear_of(const Places& places) override;
   void name_holder(Holder holder) override { as<Leadership>().vacating().name_holder(holder); }
+  void evict(CopyId copy) override;
 
   [[nodiscard]] bool accepts_proposals() const override;
   [[nodiscard]] std::optional<std::uint64_t> followers_free_bytes() const override {

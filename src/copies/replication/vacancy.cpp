@@ -16,13 +16,21 @@ bool Vacating::is_on_both_disks(CopyId copy) const {
 void Vacating::poll(std::optional<Partner> partner) {
   if (!partner || local_.settings().copies != max_copies) return;
   const CopyId absent = third_beside(local_.settings().self, partner->id);
-  Place place = local_.places()[absent];
-  if (place.stage == Place::Stage::open && silence_of(absent) >= local_.settings().vacate_after) {
-    place.stage = Place::Stage::closing;
-    local_.save_place(absent, place);
-  }
-  if (place.stage == Place::Stage::closing) finish_closing(absent, *partner);
+  const auto stage = [&] { return local_.places()[absent].stage; };
+  if (stage() == Place::Stage::open && silence_of(absent) >= local_.settings().vacate_after) close(absent);
+  if (stage() == Place::Stage::closing) finish_closing(absent, *partner);
   if (!is_on_both_disks(absent) && !local_.is_saving_starts()) tell(partner->id);
+}
+
+void Vacating::close(CopyId copy) {
+  Place place = local_.places()[copy];
+  place.stage = Place::Stage::closing;
+  local_.save_place(copy, place);
+}
+
+void Vacating::evict(CopyId copy) {
+  close(copy);
+  kept_out_until_[copy] = local_.now() + local_.settings().vacate_after;
 }
 
 void Vacating::finish_closing(CopyId copy, Partner partner) {
@@ -57,6 +65,7 @@ void Vacating::name_holder(Holder holder) {
   const StartNumber start = naming_above(local_.places()[vacant->copy].start, local_.term());
   local_.save_place(vacant->copy, {start, Place::Stage::vacant, holder});
   began_ = local_.now();
+  kept_out_until_[vacant->copy] = long_ago;
 }
 
 }  // namespace tw::replication

@@ -34,6 +34,10 @@ class Vacating {
   void on_answer(CopyId from, const Census& answer) { stored_by_[from] = answer.places; }
   void on_restarted(CopyId copy) { stored_by_[copy].reset(); }
   void poll(std::optional<Partner> partner);
+  /// Closes the place of a copy that is not silent.
+  void evict(CopyId copy);
+  /// That copy must get no answer, or it would claim its place before another could be named.
+  [[nodiscard]] bool keeps_out(CopyId copy) const { return !local_.has_come(kept_out_until_[copy]); }
 
   /// Once both disks have it.
   [[nodiscard]] std::optional<Vacancy> vacancy() const;
@@ -49,6 +53,7 @@ class Vacating {
 
   [[nodiscard]] Duration silence_of(CopyId copy) const;
   [[nodiscard]] bool is_on_both_disks(CopyId copy) const;
+  void close(CopyId copy);
   void finish_closing(CopyId copy, Partner partner);
   void tell(CopyId partner);
 
@@ -56,6 +61,7 @@ class Vacating {
   Duration began_;  // Or when it last named a holder.
   std::array<std::optional<Places>, max_copies> stored_by_;
   std::optional<Closure> closure_;
+  std::array<Duration, max_copies> kept_out_until_{long_ago, long_ago, long_ago};
   Duration told_at_ = long_ago;
 };
 

@@ -159,6 +159,18 @@ TEST_F(Vacancies, TheFormerHolderIsNotHeardThoughItStartsAgain) {
   EXPECT_TRUE(becomes_healthy());
 }
 
+TEST_F(Vacancies, ACopyThatIsEvictedStaysOutUntilAnotherIsNamed) {
+  move_copy_2();
+  ASSERT_TRUE(becomes_healthy());
+  group[0].evict(2);
+  group.run(1s);
+  ASSERT_TRUE(group[0].status().vacancy);
+  group[0].name_holder({});
+  group.swap_process(2, frozen);
+  group.restart(2, Origin::empty, {});
+  EXPECT_TRUE(becomes_healthy());
+}
+
 TEST_F(Vacancies, AnEmptyDiskFindsTheNewHolder) {
   move_copy_2();
   ASSERT_TRUE(becomes_healthy());

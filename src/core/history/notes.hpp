@@ -501,11 +501,26 @@ struct Claim {
   std::vector<TypeFacts> types;
 };
 
+// Copies.
+
+/// The leader has given one copy's place to another node. Only the ballots say where the copies are.
+struct Move {
+  enum class Cause : std::uint8_t { silence, node_back };
+
+  NodeId from = 0;
+  NodeId to = 0;
+  Cause cause = Cause::silence;
+
+  [[nodiscard]] std::string_view cause_text() const {
+    return cause == Cause::silence ? "node silent" : "node back";
+  }
+};
+
 /// A note is stored under its position here.
 using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress,
                           Ceiling, Skip, StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session,
                           SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage,
                           Stall, Overtaken, Lease, Holding, NewCode, Remake, Stops, FarFrontier, Lead, Saved,
-                          Anchor, Claim, Tenure, NewSettings, ShardSettings, Edition>;
+                          Anchor, Claim, Tenure, NewSettings, ShardSettings, Edition, Move>;
 
 }  // namespace tw::history

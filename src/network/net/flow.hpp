@@ -22,7 +22,7 @@ inline bool may_take_detour(Flow flow) {
   const auto kind = static_cast<Kind>(flow >> 56U);
   return kind == Kind::link_control || kind == Kind::parcel || kind == Kind::stop_question ||
          kind == Kind::stop_answer || kind == Kind::claim || kind == Kind::claims ||
-         kind == Kind::settings_question || kind == Kind::settings_answer;
+         kind == Kind::settings_question || kind == Kind::settings_answer || kind == Kind::move;
 }
 
 }  // namespace tw::net

@@ -1,4 +1,5 @@
 #include <map>
+#include <set>
 #include <sstream>
 
 #include "base/text.hpp"
@@ -30,11 +31,12 @@ std::vector<NodeSpec> read_nodes(const std::vector<Section>& sections) {
   std::vector<NodeSpec> nodes;
   std::map<std::string, std::uint32_t> lines;  // Where each name and each address was first used.
   for (const Section& section : sections) {
-    section.allow({"name", "host", "port", "threads", "web_port"});
+    section.allow({"name", "host", "port", "threads", "web_port", "rack"});
     const auto name = section.require("name", as_node_name);
     const auto host = section.require("host", as_host);
     const auto port = section.require("port", as_port);
     const auto web_port = section.get("web_port", as_port);
+    const auto rack = section.get("rack", as_node_name);
     const auto threads =
         section.get("threads", [](const Value& n) { return as_whole(n, 1, limits::threads); });
     if (!name || !host || !port) continue;
@@ -44,9 +46,17 @@ std::vector<NodeSpec> read_nodes(const std::vector<Section>& sections) {
       const auto [first, is_new] = lines.emplace(own, section.location().line);
       if (!is_new) section.error({}, fmt::format("the node at line {} already has {}", first->second, own));
     }
-    nodes.push_back({*name, *host, *port, threads.value_or(1), web_port.value_or(0)});
+    nodes.push_back({*name, *host, *port, threads.value_or(1), web_port.value_or(0), rack.value_or("")});
   }
   return nodes;
+}
+
+/// A node that names none has one to itself.
+std::size_t count_racks(const Cluster& cluster) {
+  std::set<std::string> named;
+  for (const NodeSpec& node : cluster.nodes) named.insert(node.rack);
+  named.erase("");
+  return named.size() + std::ranges::count(cluster.nodes, "", &NodeSpec::rack);
 }
 
 }  // namespace
@@ -71,6 +81,11 @@ LoadedCluster parse_cluster(std::string_view text, const std::filesystem::path& 
     root.error({}, "there are no nodes; declare each under the heading [[node]]");
   } else {
     cluster.nodes = read_nodes(nodes);
+    if (const std::size_t racks = count_racks(cluster);
+        racks < std::min<std::size_t>(3, cluster.nodes.size()))
+      root.error(
+          "node",
+          fmt::format("a shard's copies never share a rack, so name at least 3 or none, not {}", racks));
   }
   if (problems.any()) return {.problems = problems.list()};
   return {.cluster = std::move(cluster)};
@@ -90,6 +105,7 @@ std::string cluster_file_text(const Cluster& cluster) {
     nodes.push_back(toml::table{
         {"name", node.name}, {"host", node.host}, {"port", node.port}, {"threads", node.threads}});
     if (node.web_port != 0) nodes.back().as_table()->insert("web_port", node.web_port);
+    if (!node.rack.empty()) nodes.back().as_table()->insert("rack", node.rack);
   }
   const toml::table root{{"copies", cluster.copies},
                          {"hop", to_text(cluster.hop)},

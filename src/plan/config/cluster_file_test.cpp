@@ -24,6 +24,18 @@ TEST(ClusterFile, WhatIsWrittenReadsBack) {
   EXPECT_EQ(to_bytes(*loaded.cluster), to_bytes(cluster));
 }
 
+TEST(ClusterFile, NamesThreeRacksOrNone) {
+  Cluster cluster = local_cluster(4);
+  for (std::size_t i = 0; i < cluster.nodes.size(); ++i) {
+    cluster.nodes[i].port = 7'400 + i;
+    cluster.nodes[i].rack = i % 2 == 0 ? "north" : "south";
+  }
+  EXPECT_THAT(describe(parse_cluster(cluster_file_text(cluster)).problems),
+              HasSubstr("at least 3 or none, not 2"));
+  cluster.nodes[3].rack = "west";
+  EXPECT_EQ(to_bytes(parse_cluster(cluster_file_text(cluster)).cluster.value()), to_bytes(cluster));
+}
+
 TEST(ClusterFile, ListsEveryProblem) {
   const LoadedCluster loaded = parse_cluster(R"(copys = 3
     node = [{ name = "a", host = "h", port = 1 },

@@ -32,12 +32,33 @@ ShardKey key_of(const FederateDecl& federate, ShardLane lane, WorkerAddress home
           .copies = std::clamp(federate.copies == 0 ? cluster.copies : federate.copies, 1U, room)};
 }
 
-/// Copies go to the leader's two neighbours in a ring of the nodes, which costs each node only two peers.
+/// The racks take turns, so that most neighbours are in different ones.
+std::vector<NodeId> ring_of(const Cluster& cluster) {
+  std::map<std::string, std::uint32_t> seen;
+  std::vector<std::uint32_t> turns;
+  std::vector<NodeId> ring;
+  for (const NodeSpec& node : cluster.nodes) {
+    ring.push_back(static_cast<NodeId>(ring.size()));
+    turns.push_back(node.rack.empty() ? 0 : seen[node.rack]++);
+  }
+  std::ranges::stable_sort(ring, {}, [&](NodeId node) { return turns[node]; });
+  return ring;
+}
+
+/// Copies go to the leader's two neighbours in that ring, which costs each node only two peers.
 /// `forward` says which of them comes first, and so is the first choice in a failover.
-std::vector<WorkerAddress> copies_of(const ShardKey& key, const Cluster& cluster, bool forward) {
-  const auto nodes = static_cast<std::uint32_t>(cluster.nodes.size());
-  const NodeId after = (key.node + 1) % nodes;
-  const NodeId before = (key.node + nodes - 1) % nodes;
+std::vector<WorkerAddress> copies_of(const ShardKey& key, const Cluster& cluster,
+                                     std::span<const NodeId> ring, bool forward) {
+  const std::size_t place = std::ranges::find(ring, key.node) - ring.begin();
+  const auto nearest = [&](std::size_t stride, NodeId taken) {
+    for (std::size_t steps = 1; steps < ring.size(); ++steps) {
+      const NodeId node = ring[(place + steps * stride) % ring.size()];
+      if (cluster.may_share_a_shard(node, key.node) && cluster.may_share_a_shard(node, taken)) return node;
+    }
+    return taken;  // There is room for no more copies.
+  };
+  const NodeId after = nearest(1, key.node);
+  const NodeId before = nearest(ring.size() - 1, after);
   std::vector<WorkerAddress> copies;
   for (const NodeId node : {key.node, forward ? after : before, forward ? before : after}) {
     const std::uint32_t threads = std::max(1U, cluster.nodes[node].threads);
@@ -80,6 +101,7 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
     members[key_of(topology.federate(id), lanes[id], homes[id], cluster)].push_back(id);
 
   plan.placements.resize(topology.size());
+  const std::vector<NodeId> ring = ring_of(cluster);
   std::vector<double> forward_excess(cluster.nodes.size());  // Of the load that each node would hand over.
   for (auto& [key, federates] : members) {
     const auto shard = static_cast<ShardId>(plan.shards.size());
@@ -94,7 +116,7 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
     plan.shards.push_back({.id = shard,
                            .realtime = key.lane == ShardLane::realtime,
                            .pinned = key.pinned,
-                           .copies = copies_of(key, cluster, forward),
+                           .copies = copies_of(key, cluster, ring, forward),
                            .federates = std::vector<FederateSpec>(federates.size()),
                            .retention = topology.federation.retention});
   }

@@ -66,8 +66,11 @@ void add_long_holds(Json& all, const Plan& plan, const audit::Graph& graph,
   }
 }
 
-void print_incidents(const Json& all, const Json& long_holds, bool as_json) {
-  if (as_json) return fmt::print("{}\n", json_line(Json{{"incidents", all}, {"overruns", long_holds}}));
+void print_incidents(const Json& all, const Json& long_holds, const Json& moves, bool as_json) {
+  if (as_json)
+    return fmt::print("{}\n",
+                      json_line(Json{{"incidents", all}, {"overruns", long_holds}, {"moves", moves}}));
+  for (const Json& move : moves) fmt::print("move: {}\n", report::describe_move(move));
   for (const Json& stretch : long_holds) fmt::print("overrun: {}\n", report::describe_long_hold(stretch));
   if (all.empty()) fmt::print("no timeouts and no tardy messages\n");
   for (const Json& incident : all) {
@@ -171,6 +174,7 @@ void show_incidents(const IncidentsCommandOptions& options) {
 
   Json all = Json::array();
   Json long_holds = Json::array();
+  Json moves = Json::array();
   for (const audit::Generation& generation : generations) {
     std::optional<Reading> earlier;
     const auto& [history, graph, tallies] =
@@ -184,9 +188,10 @@ void show_incidents(const IncidentsCommandOptions& options) {
       return print_one(options, generation, plan, graph, tallies, incidents[number - all.size() - 1]);
     add_to(all, plan, Duration{first.identity().origin_ns}, incidents);
     add_long_holds(long_holds, plan, graph, tallies);
+    for (Json& move : report::list_moves(plan, tallies)) moves.push_back(std::move(move));
   }
   if (number > 0) throw Error("there is no incident {}: this history has {}", number, all.size());
-  print_incidents(all, long_holds, options.json);
+  print_incidents(all, long_holds, moves, options.json);
   if (lost.are_within_retention()) throw CLI::RuntimeError(exit_incomplete);
 }
 

@@ -69,13 +69,13 @@ Containment::Guard::~Guard() {
   owner_.watches_.erase(watch_);
 }
 
-Containment::Containment(Legacy& legacy, std::span<const ShardSpec> shards, abi::Interpreter* interpreter,
-                         bool realtime)
+Containment::Containment(Legacy& legacy, std::span<const ShardSpec* const> shards,
+                         abi::Interpreter* interpreter, bool realtime)
     : legacy_(legacy), gil_(dynamic_cast<InterpreterLock*>(interpreter)) {
-  for (const ShardSpec& shard : shards) {
-    for (const FederateSpec& federate : shard.federates) {
+  for (const ShardSpec* shard : shards) {
+    for (const FederateSpec& federate : shard->federates) {
       time_limits_[federate.id] = federate.time_limit;
-      if (shard.types[federate.type].python) in_python_.insert(federate.id);
+      if (shard->types[federate.type].python) in_python_.insert(federate.id);
     }
   }
   Trap::install(legacy, interpreter);

@@ -44,7 +44,7 @@ class Containment {
     std::list<Watch>::iterator watch_;
   };
 
-  Containment(Legacy& legacy, std::span<const ShardSpec> shards, abi::Interpreter* interpreter,
+  Containment(Legacy& legacy, std::span<const ShardSpec* const> shards, abi::Interpreter* interpreter,
               bool realtime);
 
   Legacy& legacy() { return legacy_; }

@@ -14,10 +14,12 @@ constexpr Duration longest_patience = std::chrono::seconds{5};
 }  // namespace
 
 Controls::Controls(const folder::DataFolder& folder, std::map<std::uint32_t, WorkerThread>& workers,
-                   const std::map<ShardId, WorkerThread*>& worker_of, std::function<void()> restart)
+                   const std::map<ShardId, WorkerThread*>& worker_of, const Holdings& holdings,
+                   std::function<void()> restart)
     : folder_(folder),
       workers_(workers),
       worker_of_(worker_of),
+      holdings_(holdings),
       restart_(std::move(restart)),
       process_(os::wall_time().count()),
       drained_(folder.drained()) {
@@ -59,7 +61,8 @@ protocol::NodeStatus Controls::status(const protocol::GetNode& asked) const {
     ++answer;
   }
   protocol::NodeStatus status = without_copies();
-  for (const auto& [shard, worker] : worker_of_) {
+  for (const auto& [shard, which] : holdings_.all()) {
+    if (!worker_of_.contains(shard)) continue;
     protocol::CopyStatus& copy = status.copies.emplace_back(protocol::CopyStatus{.shard = shard});
     if (const auto found = told.find(shard); found != told.end()) copy.status = std::move(found->second);
     // A copy goes on writing and syncing the file that it has open.

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "folder/data_folder.hpp"
+#include "node/holdings.hpp"
 #include "protocol/directory.hpp"
 
 namespace tw::node {
@@ -17,7 +18,8 @@ class Controls {
  public:
   /// The maps are complete before the first call, and do not change afterwards.
   Controls(const folder::DataFolder& folder, std::map<std::uint32_t, WorkerThread>& workers,
-           const std::map<ShardId, WorkerThread*>& worker_of, std::function<void()> restart);
+           const std::map<ShardId, WorkerThread*>& worker_of, const Holdings& holdings,
+           std::function<void()> restart);
 
   /// Nothing if the question is for the directory. Throws Error.
   std::optional<protocol::NodeStatus> answer(const protocol::Question& question);
@@ -29,6 +31,7 @@ class Controls {
   const folder::DataFolder& folder_;
   std::map<std::uint32_t, WorkerThread>& workers_;
   const std::map<ShardId, WorkerThread*>& worker_of_;
+  const Holdings& holdings_;
   std::function<void()> restart_;
   std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
   std::uint64_t process_;

@@ -22,6 +22,7 @@ class CrashSeries {
   /// Convicts those that crash alike in the steps that are overdue, so that the next process bars them.
   /// The worker has ended.
   void find_the_rest(const StoredCopies& copies, Shelf& shelf, Clock& clock, shard::Observer& observer) const;
+  void forget(ShardId shard) { series_.erase(shard); }
 
  private:
   struct Series {

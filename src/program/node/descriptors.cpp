@@ -1,5 +1,7 @@
 #include "node/descriptors.hpp"
 
+#include "model/spares.hpp"
+
 #include <sys/resource.h>
 
 #include <set>
@@ -21,7 +23,8 @@ net::CallerLimits room_for_callers(const Cluster& cluster, NodeId self, std::spa
                                    const StopPlan& stops) {
   std::set<std::pair<std::uint32_t, WorkerAddress>> links;
   for (const ShardSpec& shard : shards) {
-    const std::uint32_t worker = std::ranges::find(shard.copies, self, &WorkerAddress::node)->worker;
+    const std::vector<WorkerAddress> holders = possible_holders(cluster, shard.copies);
+    const std::uint32_t worker = std::ranges::find(holders, self, &WorkerAddress::node)->worker;
     const auto link_to = [&](const std::vector<WorkerAddress>& copies) {
       for (const WorkerAddress copy : copies) {
         if (copy.node != self) links.emplace(worker, copy);

@@ -59,6 +59,7 @@ class Fields {
 
  private:
   void add(const std::string& part) {
+    if (boost::trim_copy(part) == "lose") return void(values_["lose"]);
     const std::size_t equals = part.find('=');
     if (equals == std::string::npos) throw Error("\"{}\" is not of the form key=value", part);
     const std::string key = boost::trim_copy(part.substr(0, equals));
@@ -124,13 +125,19 @@ Fault read_fault(Fields fields, Time start, const Plan& plan) {
     fault.kind = Kind::lag;
     fault.late = select_federates(fields.take("federates"), plan);
     fault.amount = take_duration(fields, "delay");
+  } else if (fields.has("lose")) {
+    fault.kind = Kind::kill;
+    fault.node = parse_node(fields.take("node"), plan.cluster);
+    if (!fields.take("lose").empty()) throw Error("lose takes no value, since it is for good");
+    length_key.clear();
   } else {
     fault.node = parse_node(fields.take("node"), plan.cluster);
     const auto* const named =
         std::ranges::find_if(kinds, [&](const auto& kind) { return fields.has(kind.first); });
     if (named == kinds.end())
       throw Error(
-          "it needs one of pause=, kill=, wipe=, cut=, delay=, loss=, skew=, drift=, sync= and starve=");
+          "it needs one of pause=, kill=, wipe=, cut=, delay=, loss=, skew=, drift=, sync=, starve= and "
+          "lose");
     fault.kind = named->second;
     if (fault.kind == Kind::loss) {
       fault.loss = parse_percentage(fields.take("loss"));

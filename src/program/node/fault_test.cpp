@@ -21,6 +21,13 @@ Fault parse(std::string_view spec, Time start = {}) {
   return parse_fault(spec, start, plan);
 }
 
+TEST(Fault, ALostNodeIsKilledForGood) {
+  const Fault fault = parse("at=5s,node=1,lose");
+  EXPECT_EQ(fault.kind, Fault::Kind::kill);
+  EXPECT_EQ(fault.until, forever);
+  EXPECT_THROW(parse("at=5s,node=1,lose,for=2s"), Error);
+}
+
 TEST(Fault, CountsFromTheStartOfTheRun) {
   const Fault fault = parse("at=5s,node=1,kill=2s", 100s);
   EXPECT_EQ(fault.kind, Fault::Kind::kill);

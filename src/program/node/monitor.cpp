@@ -46,6 +46,13 @@ void Monitor::serve(const Options& options) {
   spdlog::info("its page is at {0}/ and its metrics at {0}/metrics", server_->address());
 }
 
+std::vector<const ShardSpec*> Monitor::held_shards() const {
+  std::vector<const ShardSpec*> shards = setup_.possible_shards();
+  std::erase_if(shards,
+                [held = holdings_.all()](const ShardSpec* shard) { return !held.contains(shard->id); });
+  return shards;
+}
+
 metrics::Figures Monitor::figures() const {
   metrics::Figures figures;
   for (const auto& [number, worker] : workers_) worker.recorder().add_to(figures, net::monotonic());
@@ -56,7 +63,8 @@ protocol::Reading Monitor::read(const protocol::GetReading& asked) {
   metrics::Figures now = figures();
   protocol::Reading reading{controls_.without_copies(), std::move(now.counts),
                             now.traffic.data_bytes + now.traffic.progress_bytes + now.traffic.copy_bytes};
-  for (const ShardSpec& shard : setup_.shards) {
+  for (const ShardSpec* held : held_shards()) {
+    const ShardSpec& shard = *held;
     protocol::CopyStatus& copy = reading.status.copies.emplace_back(protocol::CopyStatus{.shard = shard.id});
     if (now.copies.contains(shard.id)) copy.status = std::move(now.copies[shard.id]);
     const auto cursor = std::ranges::find(asked.incidents, shard.id, &protocol::PageCursor::shard);
@@ -71,7 +79,9 @@ web::Response Monitor::scrape() const {
                                 .id = setup_.station.node,
                                 .drained = controls_.without_copies().drained,
                                 .certificate_left = setup_.station.credentials->time_left()};
-  return {.body = metrics::exposition(node, setup_.legend, setup_.shards, figures()),
+  std::vector<ShardSpec> shards;
+  for (const ShardSpec* held : held_shards()) shards.push_back(*held);
+  return {.body = metrics::exposition(node, setup_.legend, shards, figures()),
           .type = "text/plain; version=0.0.4; charset=utf-8"};
 }
 

@@ -13,8 +13,9 @@ namespace tw::node {
 class Monitor {
  public:
   /// `workers` is complete before the first call, and does not change afterwards.
-  Monitor(const Setup& setup, const std::map<std::uint32_t, WorkerThread>& workers, const Controls& controls)
-      : setup_(setup), workers_(workers), controls_(controls) {}
+  Monitor(const Setup& setup, const std::map<std::uint32_t, WorkerThread>& workers, const Controls& controls,
+          const Holdings& holdings)
+      : setup_(setup), workers_(workers), controls_(controls), holdings_(holdings) {}
   ~Monitor();
   Monitor(const Monitor&) = delete;
   Monitor& operator=(const Monitor&) = delete;
@@ -25,12 +26,14 @@ class Monitor {
   protocol::Reading read(const protocol::GetReading& asked);
 
  private:
+  [[nodiscard]] std::vector<const ShardSpec*> held_shards() const;
   [[nodiscard]] metrics::Figures figures() const;
   [[nodiscard]] web::Response scrape() const;
 
   const Setup& setup_;
   const std::map<std::uint32_t, WorkerThread>& workers_;
   const Controls& controls_;
+  const Holdings& holdings_;
   IncidentNewsReader incidents_{setup_.folder};
   std::optional<web::Server> server_;
   std::optional<web::Dashboard>

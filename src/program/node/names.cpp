@@ -16,13 +16,13 @@ std::string describe_objections(std::span<const std::string> objections) {
 Names::Names(const folder::DataFolder& folder)
     : folder_(folder), claimant_(folder::load_claims(folder.path(), folder.identity())) {}
 
-void Names::claim(const abi::Catalog& catalog, std::span<const ShardSpec> shards, NodeId node) {
+void Names::claim(const abi::Catalog& catalog, std::span<const ShardSpec* const> leadable) {
   const shard::Claims noted = folder::format_3_names(folder_.path(), folder_.identity());
   shard::Claims code;
   shard::Claims earlier;
   bool is_planned = true;
-  for (const ShardSpec& shard : shards) {
-    if (!shard.may_be_led_by(node)) continue;
+  for (const ShardSpec* each : leadable) {
+    const ShardSpec& shard = *each;
     for (std::uint32_t position = 0; position < shard.types.size(); ++position) {
       const std::string& name = shard.types[position].name;
       const abi::Type* type = catalog.find(name);

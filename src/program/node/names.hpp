@@ -12,7 +12,7 @@ class Names {
   explicit Names(const folder::DataFolder& folder);
 
   /// Claims the names of the types that the node may lead. Throws Error if they are known not to fit.
-  void claim(const abi::Catalog& catalog, std::span<const ShardSpec> shards, NodeId node);
+  void claim(const abi::Catalog& catalog, std::span<const ShardSpec* const> leadable);
   /// Call a few times a second. It saves what the node has learnt, and returns why its code is refused, if it
   /// is.
   std::optional<std::string> poll();

@@ -13,6 +13,7 @@
 #include "client/address.hpp"
 #include "client/stop.hpp"
 #include "containment/dismissal.hpp"
+#include "model/spares.hpp"
 #include "net/listener.hpp"
 #include "node/address_announcer.hpp"
 #include "node/arithmetic.hpp"
@@ -87,13 +88,14 @@ class Node final : Overseer {
   containment::Containment containment_;
   FailSafes fail_safes_;
   net::Listener listener_;
+  Holdings holdings_{setup_.folder, setup_.shards};
   std::map<std::uint32_t, WorkerThread> workers_;
-  std::map<ShardId, WorkerThread*> worker_of_;  // For the shards whose logs are open.
-  Controls controls_{setup_.folder, workers_, worker_of_, [this] {
+  std::map<ShardId, WorkerThread*> worker_of_;  // For the shards whose logs are open, and the spares.
+  Controls controls_{setup_.folder, workers_, worker_of_, holdings_, [this] {
                        containment_.legacy().note_request();
                        loop_.post([this] { restart("as an operator asks"); });
                      }};
-  Monitor monitor_{setup_, workers_, controls_};
+  Monitor monitor_{setup_, workers_, controls_, holdings_};
   DirectoryServer directory_;
   std::optional<Drivers> drivers_;
   std::optional<Meter> meter_;
@@ -120,7 +122,7 @@ Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging
       signals_(loop_.io(), containment::heed_dismissal(legacy.began_in_terminal())),
       setup_(options, legacy),
       self_(setup_.station.cluster.nodes[setup_.station.node]),
-      containment_(legacy, setup_.shards, setup_.catalog.interpreter, options.realtime),
+      containment_(legacy, setup_.possible_shards(), setup_.catalog.interpreter, options.realtime),
       fail_safes_(setup_, options.realtime, containment_, *this),
       listener_(loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this),
                 room_for_callers(setup_.station.cluster, setup_.station.node, setup_.shards, setup_.stops)),
@@ -182,14 +184,31 @@ std::optional<int> Node::run() {
 }
 
 void Node::open_shards() {
-  const Surroundings surroundings{
-      options_,     setup_.station, fail_safes_.catalog(), setup_.faults, setup_.folder,
-      *this,        containment_,   setup_.legend,         *setup_.codes, setup_.names.claimant(),
-      setup_.clock, setup_.stops};
-  for (const ShardSpec& spec : setup_.shards) {
+  const Surroundings surroundings{options_,
+                                  setup_.station,
+                                  fail_safes_.catalog(),
+                                  setup_.faults,
+                                  setup_.folder,
+                                  *this,
+                                  containment_,
+                                  setup_.legend,
+                                  *setup_.codes,
+                                  setup_.names.claimant(),
+                                  setup_.clock,
+                                  setup_.stops,
+                                  holdings_};
+  const auto worker_for = [&](const ShardSpec& spec) -> WorkerThread& {
+    const std::vector<WorkerAddress> holders = possible_holders(setup_.station.cluster, spec.copies);
     const std::uint32_t number =
-        std::ranges::find(spec.copies, setup_.station.node, &WorkerAddress::node)->worker;
-    WorkerThread& worker = workers_.try_emplace(number, surroundings, number).first->second;
+        std::ranges::find(holders, setup_.station.node, &WorkerAddress::node)->worker;
+    return workers_.try_emplace(number, surroundings, number).first->second;
+  };
+  for (const ShardSpec& spare : setup_.spares) {
+    worker_of_[spare.id] = &worker_for(spare);
+    worker_of_[spare.id]->stand_by(spare);
+  }
+  for (const ShardSpec& spec : setup_.shards) {
+    WorkerThread& worker = worker_for(spec);
     try {
       worker.open(spec);
       worker_of_[spec.id] = &worker;
@@ -342,7 +361,7 @@ void Node::on_halted(ShardId shard, const std::string& reason) {
   spdlog::error("shard {} has halted on this node: {}", shard, reason);
   failed_ = true;
   halted_.insert(shard);
-  if (halted_.size() == setup_.shards.size()) quit();
+  if (halted_.size() >= holdings_.all().size()) quit();
 }
 
 void Node::quit() {
@@ -370,7 +389,7 @@ void Node::worker_ready() {
   loop_.post([this] {
     if (++ready_workers_ <= workers_.size() || leaving_) return;
     spdlog::info("ready on {}:{} with copies of {} shards; the federation's ticket is {}", setup_.listen_host,
-                 self_.port, worker_of_.size(), to_ticket(setup_.folder.identity()));
+                 self_.port, worker_of_.size() - setup_.spares.size(), to_ticket(setup_.folder.identity()));
     tell(Ready{});
     if (meter_) meter_->ready();
   });

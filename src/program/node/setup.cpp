@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include "change/misfits.hpp"
 #include "config/load.hpp"
 #include "net/listener.hpp"
 #include "node/arithmetic.hpp"
@@ -79,6 +80,23 @@ void warn_if_out_of_reach(const std::string& listen_host, const Cluster& cluster
   }
 }
 
+/// A node that has no Python shard may have no Python.
+bool can_run(const Setup& setup, const ShardSpec& spare, const abi::Catalog& catalog) {
+  return (!spare.runs_python() || std::ranges::any_of(setup.shards, &ShardSpec::runs_python)) &&
+         change::misfits(std::span{&spare, 1}, catalog).empty();
+}
+
+void claim_names(Setup& setup, const abi::Catalog& catalog) {
+  std::vector<const ShardSpec*> leadable;
+  for (const ShardSpec& shard : setup.shards) {
+    if (!shard.pinned || shard.copies.front().node == setup.station.node) leadable.push_back(&shard);
+  }
+  for (const ShardSpec& spare : setup.spares) {
+    if (!spare.pinned && can_run(setup, spare, catalog)) leadable.push_back(&spare);
+  }
+  setup.names.claim(catalog, leadable);
+}
+
 Code load_code(const Options& options, Setup& setup, const Cluster& planned) {
   Code code;
   if (options.federation.empty()) {
@@ -94,7 +112,7 @@ Code load_code(const Options& options, Setup& setup, const Cluster& planned) {
         "`tagwarden apply` stay in force, and `apply --dry-run` shows whether the file has others",
         options.federation.string(), code.live_edits.front());
   }
-  setup.names.claim(code.catalog, setup.shards, setup.station.node);
+  claim_names(setup, code.catalog);
   if (setup.last_start && !setup.names.claimant().may_run_all())
     throw Error("the modules have new enumerators, which only `restart` or a start by hand may add");
   folder::keep_code(setup.folder, code.catalog);
@@ -108,7 +126,7 @@ Code choose_code(const Options& options, Setup& setup, const Cluster& planned) {
     if (!setup.last_start) throw;
     warn_of_fallback("code and time limits", refusal);
     Code code{load_again(setup.last_start->modules, setup.folder.path()), setup.last_start->time_limits};
-    setup.names.claim(code.catalog, setup.shards, setup.station.node);
+    claim_names(setup, code.catalog);
     return code;
   }
 }
@@ -122,6 +140,13 @@ std::vector<CodeId> choose_stood_in_for(const Options& options, const abi::Catal
   if (legacy.note_code(all)) return options.stands_in_for;
   spdlog::info("--stand-in-for no longer counts, since this node has had other code since it was given");
   return {};
+}
+
+void set_time_limits(std::vector<ShardSpec>& shards, const std::vector<Duration>& limits) {
+  if (limits.empty()) return;
+  for (ShardSpec& shard : shards) {
+    for (FederateSpec& federate : shard.federates) federate.time_limit = limits[federate.id];
+  }
 }
 
 std::vector<Fault> read_faults(const Options& options, const Plan& plan) {
@@ -155,16 +180,15 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
   station.generation = identity.generation;
   folder::NodePlan part = folder.load_node_plan();
   shards = std::move(part.shards);
+  spares = std::move(part.spares.value());
   name = std::move(part.name);
   legend = std::move(part.legend);
   stops = std::move(part.stops);
   Code code = choose_code(options, *this, part.cluster);
   catalog = std::move(code.catalog);
-  if (!code.time_limits.empty()) {
-    for (ShardSpec& shard : shards) {
-      for (FederateSpec& federate : shard.federates) federate.time_limit = code.time_limits[federate.id];
-    }
-  }
+  std::erase_if(spares, [this](const ShardSpec& spare) { return !can_run(*this, spare, catalog); });
+  set_time_limits(shards, code.time_limits);
+  set_time_limits(spares, code.time_limits);
   legacy.set_start(to_bytes(LastStart{station.cluster, modules_of(catalog), std::move(code.time_limits)}));
   last_start.reset();
   codes.emplace(catalog,
@@ -192,6 +216,13 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
   settle_arithmetic(station, folder, shards);
   clock.set_host(boot_id(options.name), options.ahead);
   clock_record.emplace(folder.path(), clock, station.origin - options.ahead);
+}
+
+std::vector<const ShardSpec*> Setup::possible_shards() const {
+  std::vector<const ShardSpec*> all;
+  for (const ShardSpec& shard : shards) all.push_back(&shard);
+  for (const ShardSpec& spare : spares) all.push_back(&spare);
+  return all;
 }
 
 Plan Setup::load_plan() const {

@@ -22,6 +22,8 @@ struct Setup {
   Setup(const Setup&) = delete;
   Setup& operator=(const Setup&) = delete;
 
+  /// Both `shards` and `spares`.
+  [[nodiscard]] std::vector<const ShardSpec*> possible_shards() const;
   /// The stored plan, with today's addresses.
   [[nodiscard]] Plan load_plan() const;
 
@@ -39,7 +41,8 @@ struct Setup {
   abi::Catalog catalog;
   Names names{folder};
   std::optional<folder::KeptCode> codes;
-  std::vector<ShardSpec> shards;  // Those with a copy on this node.
+  std::vector<ShardSpec> shards;  // Those with a copy on this node at its start.
+  std::vector<ShardSpec> spares;  // The others that it may be given, and has the code for.
   std::string name;               // The federation's.
   Legend legend;
   StopPlan stops;

@@ -31,11 +31,16 @@ void StoredCopies::open(const ShardSpec& spec) {
         left && opened.origin == replication::Origin::restarted && is_as_left(*opened.log, *left))
       opened.origin = replication::Origin::kept;
   }
-  copies_[spec.id] = {&spec, std::move(opened),
-                      std::make_unique<IncidentFolder>(around_.folder, spec, wake_)};
+  copies_[spec.id] = {&spec, std::move(opened), std::make_unique<IncidentFolder>(around_.folder, spec, wake_),
+                      around_.folder.copy_of(spec)};
 }
 
-folder::OpenedLog StoredCopies::open_log(const ShardSpec& spec) {
+StoredCopy StoredCopies::make(const ShardSpec& spec, std::uint32_t copy) const {
+  around_.holdings.take(spec, copy);
+  return {&spec, open_log(spec), std::make_unique<IncidentFolder>(around_.folder, spec, wake_), copy};
+}
+
+folder::OpenedLog StoredCopies::open_log(const ShardSpec& spec) const {
   const auto on_thread_start = [realtime = spec.realtime && around_.options.realtime,
                                 id = spec.id](storage::JobLane lane) {
     const bool syncs = lane == storage::JobLane::sync;

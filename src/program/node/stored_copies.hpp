@@ -11,6 +11,7 @@ struct StoredCopy {
   const ShardSpec* spec = nullptr;
   folder::OpenedLog opened;
   std::unique_ptr<IncidentFolder> incidents;
+  std::uint32_t copy = 0;  // Which of the shard's it is.
 };
 
 /// The logs of one worker's copies.
@@ -22,6 +23,13 @@ class StoredCopies {
 
   /// Throws Error, and storage::Damaged if no other copy can refill a damaged log.
   void open(const ShardSpec& spec);
+  /// For a copy that moves here: makes its empty logs. It waits for the disk, so it is for another thread.
+  [[nodiscard]] StoredCopy make(const ShardSpec& spec, std::uint32_t copy) const;
+  const StoredCopy& insert(StoredCopy copy) {
+    StoredCopy& stored = copies_[copy.spec->id];
+    return stored = std::move(copy);
+  }
+  StoredCopy extract(ShardId shard) { return std::move(copies_.extract(shard).mapped()); }
   /// Swaps a log that its mender has given up for an empty one. It waits for the disk.
   const StoredCopy& replace(ShardId shard);
   /// Waits a moment at most, since a stalled disk must not keep the node from leaving.
@@ -31,7 +39,7 @@ class StoredCopies {
   [[nodiscard]] const std::map<ShardId, StoredCopy>& all() const { return copies_; }
 
  private:
-  folder::OpenedLog open_log(const ShardSpec& spec);
+  folder::OpenedLog open_log(const ShardSpec& spec) const;
 
   const Surroundings& around_;
   std::function<void()> wake_;

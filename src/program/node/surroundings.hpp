@@ -7,6 +7,7 @@
 #include "net/transport.hpp"
 #include "node/device_faults.hpp"
 #include "node/fault.hpp"
+#include "node/holdings.hpp"
 #include "node/node.hpp"
 #include "shard/names/claimant.hpp"
 #include "skew/node_clock.hpp"
@@ -48,6 +49,7 @@ struct Surroundings {
   shard::Claimant& claimant;
   skew::NodeClock& clock;
   const StopPlan& stops;
+  Holdings& holdings;
 };
 
 }  // namespace tw::node

@@ -59,6 +59,12 @@ void Witness::warn(const ShardSpec& shard, const std::string& text) {
   spdlog::warn("shard {}: {}", shard.id, text);
 }
 
+void Witness::moved(const ShardSpec& shard, const history::Move& move) {
+  const std::vector<NodeSpec>& nodes = around_.station.cluster.nodes;
+  spdlog::info("shard {}: the copy on {} moves to {} ({})", shard.id, nodes[move.from].name,
+               nodes[move.to].name, move.cause_text());
+}
+
 void Witness::clock_alarm(const skew::Alarm& alarm) {
   const Cluster& cluster = around_.station.cluster;
   spdlog::log(alarm.raised ? spdlog::level::warn : spdlog::level::info,

@@ -1,12 +1,14 @@
 #include "node/worker_thread.hpp"
 
 #include "base/random.hpp"
+#include "model/spares.hpp"
 #include "net/flow.hpp"
 #include "node/logging.hpp"
 #include "order/code.hpp"
 #include "os/locale.hpp"
 #include "os/priority.hpp"
 #include "storage/file_shelf.hpp"
+#include "storage/followed_folders.hpp"
 
 namespace tw::node {
 namespace {
@@ -29,7 +31,7 @@ WorkerThread::WorkerThread(const Surroundings& surroundings, std::uint32_t numbe
       clock_(around_.station.origin - around_.options.ahead),
       shelf_(storage::open_shelf(around_.folder.path())),
       worker_(std::in_place, self_, around_.catalog, *shelf_, clock_, around_.clock, rehearsal_.network(),
-              witness_) {
+              witness_, static_cast<shard::Lodging*>(this)) {
   if (!around_.options.bookmarks.empty()) bookmarks_.emplace(around_.options.bookmarks);
 }
 
@@ -39,6 +41,63 @@ void WorkerThread::open(const ShardSpec& spec) {
   copies_.open(spec);
   witness_.recorder().add(spec);
   realtime_ = realtime_ || (spec.realtime && around_.options.realtime);
+}
+
+void WorkerThread::stand_by(const ShardSpec& spec) {
+  worker_->stand_by(spec);
+  realtime_ = realtime_ || (spec.realtime && around_.options.realtime);
+}
+
+std::uint64_t WorkerThread::free_bytes() const {
+  std::error_code failure;
+  const std::filesystem::space_info space =
+      std::filesystem::space(storage::present_path(around_.folder.path()), failure);
+  return failure ? 0 : space.available;
+}
+
+void WorkerThread::take(const ShardSpec& planned, std::uint32_t copy) {
+  spdlog::info("shard {}: this node is given a copy", planned.id);
+  move_logs(planned, [this, &planned, copy] { return copies_.make(planned, copy); });
+}
+
+void WorkerThread::give_up(const ShardSpec& planned) {
+  spdlog::info("shard {}: its copy has moved to another node, so its log here is deleted", planned.id);
+  witness_.recorder().remove(planned.id);
+  damaged_.erase(planned.id);
+  crash_series_.forget(planned.id);
+  const auto stored = std::make_shared<StoredCopy>(copies_.extract(planned.id));
+  move_logs(planned, [this, id = planned.id, stored] {
+    *stored = {};
+    around_.holdings.give_up(id);
+    return std::nullopt;
+  });
+}
+
+void WorkerThread::move_logs(const ShardSpec& planned, std::function<std::optional<StoredCopy>()> job) {
+  moving_[&planned] = std::async(std::launch::async, [job = std::move(job)] {
+    os::set_priority(os::Priority::normal);
+    return job();
+  });
+}
+
+void WorkerThread::finish_moves() {
+  std::erase_if(moving_, [this](auto& move) { return !move.second.valid(); });
+  for (auto& [planned, outcome] : moving_) {
+    if (outcome.wait_for(0s) != std::future_status::ready) continue;
+    std::optional<StoredCopy> made;
+    try {
+      made = outcome.get();
+    } catch (const std::exception& error) {
+      spdlog::warn("shard {}: its copy could not be moved: {}", planned->id, error.what());
+    }
+    if (!made) {
+      worker_->stand_by(*planned);
+      continue;
+    }
+    witness_.recorder().add(*planned);
+    add(copies_.insert(std::move(*made)));
+    rehearsal_.repeat();
+  }
 }
 
 /// This waits for the disk on the worker's thread, which is a fair price for something so rare.
@@ -124,13 +183,12 @@ void WorkerThread::add(const StoredCopy& copy) {
   replica.claimant = &around_.claimant;
   if (bookmarks_) replica.bookmarks = &*bookmarks_;
   if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
-  for (const WorkerAddress holder : copy.spec->copies)
-    replica.node_names.push_back(around_.station.cluster.nodes[holder.node].name);
+  replica.copy = copy.copy;
   for (const auto& [code, verdict] : around_.containment.legacy().condemned())
     order::condemn(code, fmt::format("it failed to take a federate over: {}", describe(verdict.offence)));
   worker_->add(*copy.spec, *copy.opened.log, replica);
   worker_->set_drained(drained_);
-  connect_ahead(*copy.spec);
+  connect_ahead(*copy.spec, copy.opened.log->ballot().places);
   for (const containment::Verdict& verdict : around_.containment.legacy().verdicts()) {
     const std::uint32_t federate = position_in(*copy.spec, verdict.federate);
     if (federate != none)
@@ -161,14 +219,20 @@ void WorkerThread::heed_verdicts() {
 }
 
 /// Only the pairs that talk when all is well. The rest connect when leadership moves.
-void WorkerThread::connect_ahead(const ShardSpec& spec) {
+void WorkerThread::connect_ahead(const ShardSpec& spec, const Places& places) {
   const auto connect = [&](WorkerAddress peer) {
     if (peer.node != self_.node) transport_.keep_connected(peer);
   };
-  for (const WorkerAddress copy : spec.copies) connect(copy);
+  for (std::size_t copy = 0; copy < spec.copies.size(); ++copy) connect(holder_of(spec.copies, places, copy));
   if (spec.copies.front() != self_) return;
   for (const OutboundLinkSpec& link : spec.outbound) connect(link.copies.front());
   for (const InboundLinkSpec& link : spec.inbound) connect(link.copies.front());
+}
+
+Duration WorkerThread::longest_nap() const {
+  Duration nap = copies_.all().empty() ? Duration{} : forever;
+  for (const auto& [id, copy] : copies_.all()) nap = std::min(nap, copy.spec->commit_spacing / 3);
+  return nap;
 }
 
 void WorkerThread::loop() {
@@ -176,9 +240,6 @@ void WorkerThread::loop() {
     spdlog::info("real-time priority is not permitted here, so deadlines will be kept less closely");
     realtime_ = false;
   }
-  Duration longest_nap = copies_.all().empty() ? Duration{} : forever;
-  for (const auto& [id, copy] : copies_.all())
-    longest_nap = std::min(longest_nap, copy.spec->commit_spacing / 3);
   os::PriorityGovernor governor;
   bool raised = realtime_;
   Duration woke = clock_.monotonic();
@@ -187,6 +248,7 @@ void WorkerThread::loop() {
     loop_.receive();
     if (quitting_) return;
     restart_damaged_copies();
+    finish_moves();
     rehearsal_.poll(*worker_, copies_);
     const Duration rest = worker_->poll();
     heed_verdicts();
@@ -203,9 +265,10 @@ void WorkerThread::loop() {
       published = polled;
     }
     const Duration flushed = clock_.monotonic();
-    const Duration sleep = std::min({rest, until_fault, until_packet}) - (flushed - polled);
+    const Duration sleep =
+        std::min({rest, until_fault, until_packet, moving_.empty() ? forever : 5ms}) - (flushed - polled);
     // A wake-up costs more than most frames do, and costs their sender too. So frames are left to gather.
-    const Duration nap = std::clamp(sleep, Duration{}, longest_nap);
+    const Duration nap = std::clamp(sleep, Duration{}, longest_nap());
     std::this_thread::sleep_for(nap);
     loop_.sleep(sleep - nap);
     const Duration worked = flushed - std::exchange(woke, sleep > Duration{} ? clock_.monotonic() : flushed);

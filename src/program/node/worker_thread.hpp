@@ -14,13 +14,15 @@
 namespace tw::node {
 
 /// One shard::Worker on a thread of its own, with real sockets, logs and clocks.
-class WorkerThread final : net::Receiver {
+class WorkerThread final : net::Receiver, shard::Lodging {
  public:
   WorkerThread(const Surroundings& surroundings, std::uint32_t number);
   ~WorkerThread() override;
 
   /// Before `start`. Throws Error, and storage::Damaged if no other copy can refill a damaged log.
   void open(const ShardSpec& spec);
+  /// Before `start`, for a shard that it may be given a copy of.
+  void stand_by(const ShardSpec& spec);
   net::Transport& transport() { return transport_; }
   void start();
 
@@ -44,7 +46,8 @@ class WorkerThread final : net::Receiver {
  private:
   void run();
   void add(const StoredCopy& copy);
-  void connect_ahead(const ShardSpec& spec);
+  void connect_ahead(const ShardSpec& spec, const Places& places);
+  [[nodiscard]] Duration longest_nap() const;
   void loop();
   void restart_damaged_copies();
   void heed_verdicts();
@@ -59,6 +62,16 @@ class WorkerThread final : net::Receiver {
                        const protocol::Permit& permit) override;
   void on_client_closed(shard::ClientId client, ShardId shard) override;
 
+  [[nodiscard]] const Cluster& cluster() const override { return around_.station.cluster; }
+  [[nodiscard]] const Arithmetic& arithmetic() const override { return around_.station.arithmetic; }
+  [[nodiscard]] std::uint64_t free_bytes() const override;
+  void take(const ShardSpec& planned, std::uint32_t copy) override;
+  void give_up(const ShardSpec& planned) override;
+  /// Does `job` on another thread, since it waits for the disk. Unless that gives a copy, the worker then
+  /// stands by.
+  void move_logs(const ShardSpec& planned, std::function<std::optional<StoredCopy>()> job);
+  void finish_moves();
+
   Surroundings around_;
   WorkerAddress self_;
   net::EventLoop loop_;
@@ -66,6 +79,7 @@ class WorkerThread final : net::Receiver {
   os::SystemClock clock_;
   StoredCopies copies_{around_, [this] { loop_.wake(); }};
   std::set<ShardId> damaged_;
+  std::map<const ShardSpec*, std::future<std::optional<StoredCopy>>> moving_;
   CrashSeries crash_series_{around_};
   Rehearsal rehearsal_{around_.faults, self_.node, transport_, clock_};
   Witness witness_{around_, clock_, std::bind_front(&WorkerThread::on_halted, this)};

@@ -317,6 +317,9 @@ struct ShardStatus {
   std::uint64_t quota_bytes = 0;
   bool disk_full = false;
   std::vector<NodeId> behind;      // As a leader sees it: the copies that are not current.
+  std::vector<NodeId> holders;     // Of its copies in order, if any is away from its planned node.
+  NodeId vacant = none;            // As a leader sees it: the node whose copy has lost its place.
+  bool lacks_spare = false;        // That copy is due to move, and no node has offered to take it.
   std::string damage;              // What is wrong with its log, until that is repaired.
   bool borrows_incidents = false;  // It lacks timeout or tardy records that other copies may have.
   std::string incident_failure;    // Why it keeps no more of those, until a restart.

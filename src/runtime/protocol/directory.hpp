@@ -111,6 +111,7 @@ struct ShardEntry {
   bool has_ingress = false;
   std::vector<ShardId> senders;  // The other shards that it reads.
   bool makes_every_tick = false;
+  std::vector<NodeId> spares{};  // The other nodes that its copies may have moved to.
 };
 
 /// The federation's id and origin are in the handshake's Welcome.

@@ -101,7 +101,8 @@ std::optional<storage::Entry> CommittedReader::next() {
 
   last_ = {index, best->term, compare_ ? fingerprint(*best->payload) : 0};
   for (Holder& holder : holders_) {
-    if (!compare_ || best->thin || &holder == source) continue;
+    if (!compare_ || best->thin || &holder == source || (holder.extent.last == 0 && holder.copy->is_spare()))
+      continue;
     holder.uncompared.push_back(last_);
     if (holder.uncompared.size() > most_uncompared) holder.uncompared.pop_front();
     compare(holder);

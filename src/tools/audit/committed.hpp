@@ -38,6 +38,8 @@ class Copy {
   [[nodiscard]] virtual bool is_refused() const { return false; }
   /// There is no log where one should be, so it says nothing of what was committed.
   [[nodiscard]] virtual bool is_missing() const { return false; }
+  /// A log would be there only if a copy had moved there.
+  [[nodiscard]] virtual bool is_spare() const { return false; }
 };
 
 class CommittedReader {
@@ -47,6 +49,8 @@ class CommittedReader {
   /// disk time from the commits of a running federation.
   CommittedReader(ShardId shard, std::vector<std::unique_ptr<Copy>> copies, std::size_t planned,
                   bool compare);
+
+  void add(std::unique_ptr<Copy> spare) { holders_.push_back({std::move(spare)}); }
 
   /// Finds out how far the history reaches. At rest that is the end of the best log: a wiped copy may have
   /// left a committed entry on one disk, and the next leader would commit that log whole in any case.

@@ -29,9 +29,9 @@ Listing::Json to_json(const history::Overrun& overrun) {
 
 const std::set<std::string>& record_kinds() {
   static const std::set<std::string> kinds{
-      "step",  "message", "effect",     "timeout", "tardy",   "overrun", "maxwait",
-      "end",   "skip",    "quarantine", "release", "leader",  "stop",    "gap",
-      "shift", "stall",   "lease",      "code",    "holding", "tenure",  "settings"};
+      "step",  "message",    "effect",  "timeout", "tardy",    "overrun", "maxwait", "end",
+      "skip",  "quarantine", "release", "leader",  "stop",     "gap",     "shift",   "stall",
+      "lease", "code",       "holding", "tenure",  "settings", "move"};
   return kinds;
 }
 
@@ -98,6 +98,10 @@ void Listing::on(const history::Bearing& bearing) {
 void Listing::on(const history::Lease& lease) {
   const auto time = [](Time at) { return at == Time::min() ? Json() : Json(at.count()); };
   list("lease", none, {{"until_ns", time(lease.until)}, {"bound_ns", time(lease.bound)}});
+}
+
+void Listing::on(const history::Move& move) {
+  list("move", none, {{"from", move.from}, {"to", move.to}, {"cause", move.cause_text()}});
 }
 
 void Listing::on(const history::Stall& stall) {

@@ -60,6 +60,7 @@ class Listing {
   void on(const history::Resume& resume);
   void on(const history::StopAt& stop);
   void on(const history::Gap& gap);
+  void on(const history::Move& move);
 
   [[nodiscard]] bool wanted(std::string_view kind, std::uint32_t federate = none) const;
   void list(std::string_view kind, std::uint32_t federate, const Json& details);

@@ -8,6 +8,7 @@
 
 #include "audit/copies_at_hand.hpp"
 #include "folder/data_folder.hpp"
+#include "model/spares.hpp"
 
 namespace tw::audit {
 namespace {
@@ -28,13 +29,15 @@ constexpr int mapped_from_bytes = 256 << 10;
 
 class StoredCopy final : public Copy {
  public:
-  StoredCopy(const folder::FolderView& folder, ShardId shard)
-      : name_(folder.node_name()), path_(folder.log_path(shard)) {}
+  StoredCopy(const folder::FolderView& folder, ShardId shard, bool is_spare = false)
+      : name_(folder.node_name()), path_(folder.log_path(shard)), is_spare_(is_spare) {}
 
   [[nodiscard]] std::string name() const override { return name_; }
   [[nodiscard]] std::optional<std::string> damage() const override { return damage_; }
   [[nodiscard]] bool is_refused() const override { return refused_; }
   [[nodiscard]] bool is_missing() const override { return !reader_ && lacks_log(path_); }
+
+  [[nodiscard]] bool is_spare() const override { return is_spare_; }
 
   Extent look(bool at_rest) override {
     at_rest_ = at_rest;
@@ -79,6 +82,7 @@ class StoredCopy final : public Copy {
 
   std::string name_;
   std::filesystem::path path_;
+  bool is_spare_;
   std::optional<storage::LogReader> reader_;
   bool at_rest_ = false;
   bool refused_ = false;
@@ -87,7 +91,8 @@ class StoredCopy final : public Copy {
 
 }  // namespace
 
-StoredHistory::StoredHistory(const std::vector<std::filesystem::path>& paths, bool compare_copies) {
+StoredHistory::StoredHistory(const std::vector<std::filesystem::path>& paths, bool compare_copies)
+    : paths_(paths) {
   const std::vector<folder::FolderView> folders = folder::find_folders(paths);
   plan_ = folders.front().load_plan();
   std::vector<std::vector<std::unique_ptr<Copy>>> copies(plan_.shards.size());
@@ -135,7 +140,21 @@ bool StoredHistory::read_some(ShardId shard, const Consumer& consume) {
   return true;
 }
 
+void StoredHistory::add_spares() {
+  const std::vector<folder::FolderView> folders = folder::find_folders(paths_);
+  for (const ShardSpec& shard : plan_.shards) {
+    for (const WorkerAddress holder : possible_holders(plan_.cluster, shard.copies)) {
+      for (const folder::FolderView& folder :
+           std::ranges::equal_range(folders, holder.node, {}, &folder::FolderView::node)) {
+        if (!std::ranges::binary_search(folder.shard_ids(), shard.id))
+          readers_[shard.id].add(std::make_unique<StoredCopy>(folder, shard.id, true));
+      }
+    }
+  }
+}
+
 void StoredHistory::follow(Consumer consume) {
+  add_spares();
   ::mallopt(M_MMAP_THRESHOLD, mapped_from_bytes);
   following_ = true;
   followers_ = in_parallel([this, consume = std::move(consume)](ShardId first, ShardId stride) {

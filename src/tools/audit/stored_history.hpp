@@ -26,7 +26,8 @@ class StoredHistory {
   /// Leaves a shard unread.
   void pass_over(ShardId shard) { readers_[shard] = CommittedReader{shard, {}, 1, false}; }
 
-  /// Reads entries as they are committed, on low-priority threads, until `finish`.
+  /// Reads entries as they are committed, on low-priority threads, until `finish`. It follows copies that
+  /// move.
   void follow(Consumer consume);
   /// Returns once `follow` makes no more calls.
   void stop_following();
@@ -42,6 +43,9 @@ class StoredHistory {
   [[nodiscard]] std::vector<std::future<void>> in_parallel(const Work& work) const;
   bool read_some(ShardId shard, const Consumer& consume);
 
+  void add_spares();
+
+  std::vector<std::filesystem::path> paths_;
   Plan plan_;
   std::vector<CommittedReader> readers_;
   std::atomic<bool> following_ = false;

@@ -127,7 +127,7 @@ Export read_folder(const folder::FolderView& folder, const OldCode& code, CodeSt
         storage::LogReader log = folder.read_log(shard.id);
         SavedShard copy = running ? foresee_shard(shard, std::move(log), *shelf)
                                   : read_shard(shard, std::move(log), code, *shelf, kept);
-        add_evidence(copy, shard, folder.node(), folder.read_log(shard.id));
+        add_evidence(copy, folder.node(), folder.copy_of(shard), folder.read_log(shard.id));
         return copy;
       } catch (const Error& error) {
         return {.id = shard.id, .trouble = error.what()};

@@ -238,9 +238,10 @@ history::Edition read_edition(storage::LogReader log) {
   return round.checkpoint.edition;
 }
 
-void add_evidence(SavedShard& saved, const ShardSpec& spec, NodeId node, storage::LogReader log) {
-  const auto place = std::ranges::find(spec.copies, node, &WorkerAddress::node);
-  saved.copy = static_cast<std::uint32_t>(place - spec.copies.begin());
+void add_evidence(SavedShard& saved, NodeId node, std::uint32_t copy, storage::LogReader log) {
+  saved.node = node;
+  saved.copy = copy;
+  saved.places = log.ballot().places;
   saved.starts = log.ballot().starts;
   saved.wrote_as = log.ballot().wrote_as;
   // A log that names no writer must show an entry that another has. After a stop, their ends are close.

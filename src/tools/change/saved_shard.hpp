@@ -64,6 +64,8 @@ struct SavedShard {
   std::vector<storage::Position> outline{};
   storage::StartNumber wrote_as = 0;
   std::vector<replication::EntryStamp> stamps{};  // Of its last entries.
+  Places places{};
+  NodeId node = none;  // That it was read on.
 
   static constexpr std::size_t format_2_fields = 11;
   static constexpr std::size_t format_3_fields = 18;
@@ -84,6 +86,6 @@ SavedShard foresee_shard(const ShardSpec& spec, storage::LogReader log, Shelf& s
 history::Edition read_edition(storage::LogReader log);
 
 /// Adds what shows whether the copy on `node` has the same history as the others.
-void add_evidence(SavedShard& saved, const ShardSpec& spec, NodeId node, storage::LogReader log);
+void add_evidence(SavedShard& saved, NodeId node, std::uint32_t copy, storage::LogReader log);
 
 }  // namespace tw::change

@@ -4,22 +4,34 @@
 #include <tuple>
 
 #include "base/text.hpp"
+#include "model/spares.hpp"
 #include "model/stop_plan.hpp"
 #include "replication/witness.hpp"
 
 namespace tw::change {
 namespace {
 
+/// A node that has been away may still have the log of a copy that has moved.
+void leave_out_former_copies(const Plan& plan, std::vector<SavedShard>& copies) {
+  std::vector<Places> places(plan.shards.size());
+  for (const SavedShard& copy : copies) places.at(copy.id) = later_of(places.at(copy.id), copy.places);
+  std::erase_if(copies, [&](const SavedShard& copy) {
+    return copy.node != none && places[copy.id].at(copy.copy).start != 0 &&
+           holder_of(plan.shards[copy.id].copies, places[copy.id], copy.copy).node != copy.node;
+  });
+}
+
 /// Terms and indices rank copies only within one history.
 void keep_logs_that_count(const Plan& plan, std::vector<SavedShard>& copies, Standstill& still) {
   std::vector<replication::Disks> disks(plan.shards.size());
   for (const SavedShard& copy : copies) {
     if (copy.copy != none)
-      disks.at(copy.id).at(copy.copy) = {{copy.term, copy.last}, copy.wrote_as, copy.starts, copy.stamps};
+      disks.at(copy.id).at(copy.copy) = {
+          {copy.term, copy.last}, copy.wrote_as, copy.starts, copy.stamps, false, copy.places};
   }
   for (const ShardSpec& shard : plan.shards) {
     const auto name_of = [&](replication::CopyId copy) {
-      return plan.cluster.nodes.at(shard.copies.at(copy).node).name;
+      return plan.cluster.nodes.at(holder_of(shard.copies, disks[shard.id].at(copy)->places, copy).node).name;
     };
     if (const std::optional<std::string> refusal = replication::find_refusal(disks[shard.id], name_of))
       still.obstacles.push_back(fmt::format("in shard {}, {}", shard.id, *refusal));
@@ -189,6 +201,7 @@ Tag next_event(const history::Snapshot& snapshot) {
 
 Standstill settle(const Atlas& atlas, std::vector<SavedShard> copies) {
   Standstill still{no_stop_yet};
+  leave_out_former_copies(atlas.plan(), copies);
   keep_logs_that_count(atlas.plan(), copies, still);
   choose_copies(atlas.plan(), std::move(copies), still);
   // Shards that are at work were each read at another moment, so their links cannot be compared.

@@ -132,11 +132,14 @@ class StatusJson {
                 {"waits", Json::array()},
                 {"quarantined", Json::array()}};
     for (const CopyState& copy : shard.copies) report["copies"].push_back(copy_json(copy));
+    report["planned"] = Json::array();
+    for (const NodeId node : shard.planned) report["planned"].push_back(name_of(node));
     if (shard.leader() == nullptr) return report;
 
     const protocol::ShardStatus& status = *shard.leader()->status;
     report["leader"] = name_of(shard.leader()->node);
     report["current_copies"] = status.current_copies;
+    report["vacant"] = status.vacant < survey_.nodes.size() ? Json(name_of(status.vacant)) : Json();
     report["code"] = code_json(status.code.running);
     report["now_ns"] = status.now.count();
     report["stop"] = status.stop ? tag_json(*status.stop) : Json();

@@ -121,7 +121,8 @@ class Report {
                        count_of(survey_.nodes.size(), "node"), leaders_,
                        count_of(survey_.shards.size(), "shard"), count_of(federates_, "federate")) +
            settings_text(survey_) + troubles_text(verdict_, most) + budgets_text(verdict_, most) +
-           nodes_.text(most) + shards_.text(most) + waits_.text(most / 2) + signed_off_text(most / 2);
+           nodes_.text(most) + shards_.text(most) + moves_.text(most) + waits_.text(most / 2) +
+           signed_off_text(most / 2);
   }
 
  private:
@@ -154,6 +155,7 @@ class Report {
     Cells cells{std::to_string(id),
                 fmt::format("{}{}", shard.realtime ? "realtime" : "bulk", shard.pinned ? ",pinned" : ""),
                 std::to_string(shard.federates), fmt::format("{}", fmt::join(holders, ","))};
+    add_moves(id);
     const client::CopyState* leader = shard.leader();
     if (leader == nullptr) {
       cells.insert(cells.end(), {"NONE", "-", "-", "-", "-", "-"});
@@ -177,6 +179,22 @@ class Report {
       table.add({name + ' ' + history::describe(tenure)},
                 tenure.sign == Sign::forced ? forever : tenure.last.time);
     return table.text(most);
+  }
+
+  void add_moves(ShardId id) {
+    const client::ShardState& shard = survey_.shards[id];
+    for (std::size_t copy = 0; copy < shard.planned.size(); ++copy) {
+      const NodeId home = shard.planned[copy];
+      if (home == shard.copies[copy].node) continue;
+      moves_.add({fmt::format("shard {}: the copy of {} is on {}, since that node fell silent{}", id,
+                              name_of(home), name_of(shard.copies[copy].node),
+                              survey_.nodes[home].failure ? "" : ". It is to go back")});
+    }
+    const client::CopyState* leader = shard.leader();
+    if (leader == nullptr || leader->status->vacant >= survey_.nodes.size()) return;
+    moves_.add({fmt::format("shard {}: the place of {} is vacant{}", id, name_of(leader->status->vacant),
+                            leader->status->lacks_spare ? ", and no spare node offers to take it" : "")},
+               1h);
   }
 
   void add_holds(ShardId id, const protocol::ShardStatus& status) {
@@ -205,6 +223,7 @@ class Report {
   Table nodes_{{"NODE", "ADDRESS", "STATE", "UP FOR", "LEADS", "CLOCK", "SAFE TO RESTART"}};
   Table shards_{
       {"SHARD", "KIND", "FEDERATES", "COPIES", "LEADER", "LAG", "TIMEOUTS", "TARDY", "LOG", "BACKLOG"}};
+  Table moves_{{"MOVES"}};
   Table waits_{{"WAITS, which `tagwarden why FEDERATE` follows to their cause"}};
 };
 

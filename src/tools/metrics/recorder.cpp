@@ -48,6 +48,7 @@ void Recorder::publish(Duration now, const shard::Counters& traffic,
   if (!lock) return;
   if (now >= next_census_) {
     next_census_ = now + std::chrono::seconds{1};
+    published_.copies.clear();
     for (const auto& [shard, kept] : shards_) published_.copies[shard] = status_of(shard);
   }
   published_.counts.clear();

@@ -33,8 +33,9 @@ class Recorder {
   Recorder(const Legend& legend, NodeId node, Duration now)
       : legend_(legend), node_(node), published_at_(now) {}
 
-  /// Before anything is counted. `shard` outlives this.
+  /// Before anything of it is counted. `shard` outlives this.
   void add(const ShardSpec& shard);
+  void remove(ShardId shard) { shards_.erase(shard); }
 
   void set_serving(const ShardSpec& shard, bool serving);
   void take(const ShardSpec& shard, const history::SharedSettings& settings) {

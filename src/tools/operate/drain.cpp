@@ -17,6 +17,11 @@ constexpr Duration between_looks = 100ms;
 constexpr Duration trial = 1s;
 constexpr Duration first_remark = 2s;
 
+/// A spare that stands in for the planned leader does not.
+bool gets_lead_back(const client::ShardState& shard, NodeId node) {
+  return shard.copies.front().node == node && shard.planned.front() == node;
+}
+
 }  // namespace
 
 Neighbourhood::Neighbourhood(client::Operator& federation, const std::string& name, Progress progress)
@@ -112,8 +117,8 @@ Lines Neighbourhood::watch_for_overload(Duration length) {
     for (const ShardId id : shards_) {
       const client::ShardState& shard = survey_.shards[id];
       const client::CopyState* leader = shard.leader();
-      if (!shard.realtime || shard.copies.front().node != node_ || leader == nullptr ||
-          leader->node == node_ || leader->status->hold != protocol::Hold::catching_up)
+      if (!shard.realtime || !gets_lead_back(shard, node_) || leader == nullptr || leader->node == node_ ||
+          leader->status->hold != protocol::Hold::catching_up)
         continue;
       return {fmt::format("{} cannot keep up with shard {} on top of its own work",
                           survey_.nodes[leader->node].entry.name, id)};
@@ -143,7 +148,8 @@ Lines Neighbourhood::await_handback(Duration limit, bool bulk_too) {
     for (const ShardId shard : shards_) {
       if (!bulk_too && !survey_.shards[shard].realtime) continue;
       const client::CopyState& planned = survey_.shards[shard].copies.front();
-      if (planned.node == node_ && !leads(shard) && (bulk_too || !planned.has_unfit_code()))
+      if (gets_lead_back(survey_.shards[shard], node_) && !leads(shard) &&
+          (bulk_too || !planned.has_unfit_code()))
         lines.push_back(fmt::format("it does not lead shard {} yet", shard));
     }
     return lines;

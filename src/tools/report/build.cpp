@@ -87,6 +87,7 @@ Json build(const Plan& plan, const audit::Graph& graph, const std::vector<Tally>
     federates += graph.type(id).kind == abi::Kind::ingress ? 0 : 1;
   std::size_t copies = 0;
   for (const ShardSpec& shard : plan.shards) copies = std::max(copies, shard.copies.size());
+  const Json moves = list_moves(plan, tallies);
 
   Json json{
       {"federates", federates},
@@ -116,6 +117,8 @@ Json build(const Plan& plan, const audit::Graph& graph, const std::vector<Tally>
       {"history_complete",
        std::ranges::all_of(tallies, [&](const Tally& tally) { return tally.unbroken_since < run.started; })},
       {"budgets", past.budgets.to_json()},
+      {"copies_moved", moves.size()},
+      {"moves", moves},
       {"incidents", to_json(plan, incidents)}};
   if (findings) {
     require_whole_run(*findings, run);

@@ -29,6 +29,28 @@ Json to_json(const Plan& plan, const Incident& incident) {
           {"other_nodes", other_nodes}};
 }
 
+Json list_moves(const Plan& plan, const std::vector<Tally>& tallies) {
+  std::multimap<Time, Json> by_time;
+  for (ShardId shard = 0; shard < tallies.size(); ++shard) {
+    for (const auto& [time, move] : tallies[shard].moves) {
+      by_time.emplace(time, Json{{"at_s", in_seconds(time)},
+                                 {"shard", shard},
+                                 {"from", plan.cluster.nodes.at(move.from).name},
+                                 {"to", plan.cluster.nodes.at(move.to).name},
+                                 {"cause", move.cause_text()}});
+    }
+  }
+  Json moves = Json::array();
+  for (auto& [time, move] : by_time) moves.push_back(std::move(move));
+  return moves;
+}
+
+std::string describe_move(const Json& move) {
+  const auto text = [&](const char* key) { return move.at(key).get<std::string>(); };
+  return fmt::format("{:.2f} s, a copy of shard {} from {} to {}: {}", move.at("at_s").get<double>(),
+                     move.at("shard").get<ShardId>(), text("from"), text("to"), text("cause"));
+}
+
 std::string describe_incident(const Json& incident) {
   auto nodes = incident.at("node_name").get<std::string>();
   for (const Json& name : incident.at("other_nodes")) nodes += " and " + name.get<std::string>();

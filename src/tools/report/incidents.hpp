@@ -30,4 +30,9 @@ nlohmann::ordered_json to_json(const Plan& plan, const Incident& incident);
 /// One line, from that JSON.
 std::string describe_incident(const nlohmann::ordered_json& incident);
 
+/// Each copy that has moved to another node, the earliest first.
+nlohmann::ordered_json list_moves(const Plan& plan, const std::vector<Tally>& tallies);
+/// One line, from an element of that list.
+std::string describe_move(const nlohmann::ordered_json& move);
+
 }  // namespace tw::report

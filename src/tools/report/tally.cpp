@@ -96,6 +96,7 @@ void TallyReader::feed(const storage::Entry& entry) {
           [&](const history::Checkpoint& checkpoint) {
             for (const history::Gap& gap : checkpoint.gaps) tally_.pauses[gap.stopped] = gap.resumed;
           },
+          [&](const history::Move& move) { tally_.moves.emplace_back(sealed, move); },
           [&](const history::Resume& resume) {
             holds_.set_shift({});
             tally_.takeovers.push_back(

@@ -85,6 +85,7 @@ struct Tally {
   std::map<FederateId, Spans> timed_out;
   std::map<FederateId, Time> ended;  // The last tag of a federate that ended its stream.
   std::vector<Takeover> takeovers;
+  std::vector<std::pair<Time, history::Move>> moves;
   std::vector<std::pair<NodeId, Span>> stalls;
   /// The local time since which no entry has been missed; `forever` if none has been read.
   Time unbroken_since = forever;

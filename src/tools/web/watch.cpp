@@ -3,6 +3,7 @@
 #include "base/json.hpp"
 #include "base/units.hpp"
 #include "health/schedule.hpp"
+#include "model/spares.hpp"
 #include "model/stop_plan.hpp"
 #include "order/settings.hpp"
 #include "trust/web_keys.hpp"
@@ -28,7 +29,8 @@ Watch::Watch(boost::asio::io_context& io, const Site& site)
       trend_(survey_.nodes.size(), site.now()),
       poller_(io, topology(), *this) {
   for (const ShardSpec& shard : plan_.shards) {
-    for (const WorkerAddress copy : shard.copies) next_pages_[copy.node][shard.id] = 0;
+    for (const WorkerAddress copy : possible_holders(plan_.cluster, shard.copies))
+      next_pages_[copy.node][shard.id] = 0;
   }
 }
 

@@ -102,7 +102,7 @@ class RandomFaults {
     if (const CopyId copy = any_copy(); one_in(8) && is_misplaced(copy)) change_machines(copy);
     const std::optional<CopyId> leader = group_.leader();
     const std::optional<Vacancy> vacancy = leader ? group_[*leader].status().vacancy : std::nullopt;
-    if (!vacancy) return;
+    if (!vacancy) return evict_at_times(leader);
     const Place place = group_[*leader].places()[vacancy->copy];
     vacated_.insert(place.start);
     for (const CopyId stayer : {*leader, third_beside(*leader, vacancy->copy)}) {
@@ -112,6 +112,14 @@ class RandomFaults {
     if (group_.member(*leader).paused || vacancy->silence < 20ms || !one_in(60)) return;
     group_[*leader].name_holder(other_than(place.holder));
     ++tally_.moves;
+  }
+
+  void evict_at_times(std::optional<CopyId> leader) {
+    if (!leader || group_.member(*leader).paused || !one_in(400) ||
+        group_[*leader].status().current_copies < max_copies)
+      return;
+    if (const CopyId copy = any_copy(); copy != *leader && group_.member(copy).holder)
+      group_[*leader].evict(copy);
   }
 
   static Holder other_than(Holder holder) { return holder ? Holder{} : WorkerAddress{max_copies, 0}; }
@@ -427,7 +435,9 @@ class RandomFaults {
       for (CopyId copy = 0; copy < group_.shape().copies; ++copy) {
         if (group_[copy].committed() < goal) return false;
       }
-      return group_[0].status().current_copies == group_.shape().copies;
+      // The lead goes back only to the planned node.
+      const CopyId leader = group_.member(0).holder ? group_.leader().value_or(0) : 0;
+      return group_[leader].status().current_copies == group_.shape().copies;
     };
     if (group_.run_until(healthy, 2s)) return;
     // A backup from before a move may have counted more starts of the former holder than the next has had.

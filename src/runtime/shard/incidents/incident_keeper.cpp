@@ -33,6 +33,13 @@ IncidentKeeper::IncidentKeeper(const ShardSpec& spec, WorkerAddress self, Incide
   }
 }
 
+void IncidentKeeper::replace_peer(WorkerAddress former, WorkerAddress holder) {
+  const auto lender = std::ranges::find(lenders_, former, &Lender::address);
+  if (lender == lenders_.end()) return;
+  *lender = Lender{holder};
+  if (!place_.missing.empty()) lender->start_over();
+}
+
 bool IncidentKeeper::poll(Index committed) {
   // Commits that are slow would otherwise come from the disk, and be slower for it. This serves sinks too.
   log_.keep_cached_from(store_ != nullptr ? place_.next : committed + 1);

@@ -32,6 +32,7 @@ class IncidentKeeper {
   [[nodiscard]] const std::string& failure() const { return failure_; }
   /// The log should keep its entries whole from this one on.
   [[nodiscard]] Index needed_from() const;
+  void replace_peer(WorkerAddress former, WorkerAddress holder);
 
  private:
   void handle_failure();

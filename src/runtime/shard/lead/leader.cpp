@@ -195,6 +195,12 @@ void Leader::on_stop_answer(const StopAnswer& answer) {
   runner_.wake();
 }
 
+bool Leader::log(const history::Move& move) {
+  if (!may_log()) return false;
+  gate_.batch().note(move);
+  return true;
+}
+
 void Leader::quarantine(std::uint32_t federate, const order::Failure& failure) {
   const order::Member& member = state_.members[federate];
   if (!member.quarantined) engine_.quarantine(federate, member.floor, failure);

@@ -49,6 +49,8 @@ class Leader {
   void on_client_closed(ClientId client) { requests_.forget(client); }
   void set_lag(std::uint32_t federate, Duration lag) { engine_.set_lag(federate, lag); }
   void quarantine(std::uint32_t federate, const order::Failure& failure);
+  /// Returns false if it can log nothing just now.
+  bool log(const history::Move& move);
   void save_each_step_for(Duration span) { engine_.states().save_each_step_until(engine_.now() + span); }
 
   /// Runs federates for a moment, and proposes what they did.

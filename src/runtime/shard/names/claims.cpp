@@ -4,11 +4,11 @@
 
 namespace tw::shard {
 
-Duration send_claim(Claimant& claimant, ShardId from, const StopPlan& keeper, Network& network,
-                    Duration now) {
+Duration send_claim(Claimant& claimant, ShardId from, ShardId keeper, std::span<const WorkerAddress> holders,
+                    Network& network, Duration now) {
   if (const std::optional<ClaimRequest> request = claimant.next_request(now)) {
-    const Bytes frame = to_shard(Envelope::Kind::claim, keeper.decider, from, *request);
-    for (const WorkerAddress copy : keeper.copies) network.send(copy, frame, nullptr);
+    const Bytes frame = to_shard(Envelope::Kind::claim, keeper, from, *request);
+    for (const WorkerAddress copy : holders) network.send(copy, frame, nullptr);
   }
   return std::chrono::milliseconds{10};  // Another thread may get the answer.
 }

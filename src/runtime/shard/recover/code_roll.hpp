@@ -24,6 +24,9 @@ class CodeRoll {
 
   void on_report(WorkerAddress from, CodeReport report, Duration now);
   void on_connected(WorkerAddress peer) { send(peer, true); }
+  void replace_peer(WorkerAddress former, WorkerAddress holder) {
+    if (peers_.erase(former) > 0) peers_[holder];
+  }
   /// Call a few times a second. A copy that leads says what is `needed`.
   void poll(std::optional<std::vector<CodeId>> needed, Duration now);
 

@@ -20,7 +20,7 @@ Takeover::Takeover(const CopyContext& copy, replication::Consensus& consensus, c
       roll_(copy.spec, copy.self, copy.options.codes, copy.network),
       rebuilder_(copy.spec, catalog, copy.options.codes, upkeep.shelf(), copy.log, copy.clock.source(),
                  copy.observer),
-      standby_(copy.spec, copy.self, copy.log, consensus, rebuilder_, copy.monotonic()),
+      standby_(copy.planned, copy.self, copy.log, consensus, rebuilder_, copy.monotonic()),
       clock_check_(copy.spec, copy.self.node, copy.log, copy.clock, copy.network) {}
 
 void Takeover::on_code_report(WorkerAddress from, CodeReport report) {
@@ -50,7 +50,8 @@ Duration Takeover::pursue_claim() {
   lacks_names_ = copy_.decides_stops() ? !claimant.objections().empty() : !claimant.may_run(copy_.spec);
   review_reluctance();
   if (!is_claiming_) return forever;
-  return send_claim(claimant, copy_.spec.id, copy_.options.stop_plan, copy_.network, copy_.monotonic());
+  return send_claim(claimant, copy_.spec.id, copy_.options.stop_plan.decider, copy_.stop_line.holders(),
+                    copy_.network, copy_.monotonic());
 }
 
 bool Takeover::stand_by() {

@@ -23,6 +23,7 @@ class Takeover {
   /// Throws DecodeError.
   void on_claims(ByteView message);
   void on_connected(WorkerAddress peer) { roll_.on_connected(peer); }
+  void replace_peer(WorkerAddress former, WorkerAddress holder) { roll_.replace_peer(former, holder); }
   /// While it is drained, it leaves the lead to other copies.
   void set_drained(bool drained);
 

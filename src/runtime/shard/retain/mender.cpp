@@ -48,6 +48,12 @@ Mender::Mender(const ShardSpec& spec, WorkerAddress self, storage::Log& log, Net
   }
 }
 
+void Mender::replace_peer(WorkerAddress former, WorkerAddress holder) {
+  const auto lender = std::ranges::find(lenders_, former, &Lender::address);
+  if (lender != lenders_.end()) *lender = {holder, least_patience};
+  searches_.clear();
+}
+
 Duration Mender::poll(Duration now, Index needed_from) {
   if (!repairs_.has_damage()) {
     if (std::exchange(warned_, false)) observer_.warn(spec_, "its log has no known damage any more");

@@ -32,6 +32,7 @@ class Mender {
   [[nodiscard]] bool is_stuck() const { return stuck_; }
   /// Empty if none is known.
   [[nodiscard]] std::string describe_damage() const;
+  void replace_peer(WorkerAddress former, WorkerAddress holder);
 
  private:
   struct Wanted;

@@ -20,6 +20,11 @@ class Upkeep {
   }
   void on_mending_frame(WorkerAddress from, Envelope::Kind kind, ByteView message);
 
+  void replace_peer(WorkerAddress former, WorkerAddress holder) {
+    mender_.replace_peer(former, holder);
+    incidents_.replace_peer(former, holder);
+  }
+
   /// The copy must do nothing with its log but lend and borrow.
   [[nodiscard]] bool is_in_doubt() const { return mender_.is_in_doubt(); }
   /// When `inspect` is next wanted, which is a few times a second.

@@ -1,5 +1,6 @@
 #include "shard/stop/stop_line.hpp"
 
+#include "model/spares.hpp"
 #include "shard/worker/envelope.hpp"
 
 namespace tw::shard {
@@ -9,17 +10,27 @@ using namespace std::chrono_literals;
 
 constexpr Duration shortest_retry = 20ms;
 constexpr Duration longest_retry = 250ms;
+/// Before it asks the spares too, which would otherwise be called by every worker at each start.
+constexpr Duration short_wait = 5s;
+constexpr Duration long_wait = 30s;
 
 }  // namespace
 
-void StopLine::open(const StopPlan& plan, std::optional<Time> resume_at, std::uint64_t seed) {
+void StopLine::open(const StopPlan& plan, std::vector<WorkerAddress> spares, std::optional<Time> resume_at,
+                    std::uint64_t seed) {
   if (!copies_.empty() || plan.copies.empty()) return;
   decider_ = plan.decider;
-  copies_ = plan.copies;
+  planned_ = copies_ = plan.copies;
+  everywhere_ = std::move(spares);
+  everywhere_.insert(everywhere_.end(), planned_.begin(), planned_.end());
   likeliest_ = copies_.front();
   resume_at_ = resume_at;
   first_serial_ = next_serial_ = seed / 2;
   ask();
+}
+
+void StopLine::relocate(ShardId shard, const Places& places) {
+  if (shard == decider_ && !planned_.empty()) copies_ = likely_holders(planned_, places);
 }
 
 void StopLine::ask() {
@@ -28,7 +39,9 @@ void StopLine::ask() {
 }
 
 void StopLine::on_connected(WorkerAddress peer) {
-  if (!awaited_ || std::ranges::count(copies_, peer) == 0) return;
+  if (std::ranges::count(copies_, peer) == 0) return;
+  in_reach_.insert(peer);
+  if (!awaited_) return;
   asking_since_.reset();
   ask_at_ = Duration::min();
 }
@@ -38,7 +51,8 @@ Duration StopLine::poll(Duration now) {
   if (now < ask_at_) return ask_at_ - now;
   const StopQuestion question{next_serial_++, is_new_, resume_at_};
   const Bytes frame = to_other_copy(Envelope::Kind::stop_question, decider_, question);
-  for (const WorkerAddress copy : copies_) {
+  is_searching_ = asking_since_ && now - *asking_since_ > (in_reach_.empty() ? short_wait : long_wait);
+  for (const WorkerAddress copy : holders()) {
     if (asking_since_ || copy == likeliest_) network_.send(copy, frame, nullptr);
   }
   asking_since_ = asking_since_.value_or(now);
@@ -49,6 +63,7 @@ Duration StopLine::poll(Duration now) {
 bool StopLine::hear(WorkerAddress from, const StopAnswer& answer) {
   if (answer.serial < first_serial_ || answer.serial >= next_serial_) return false;
   likeliest_ = from;
+  if (std::ranges::count(copies_, from) == 0) copies_.push_back(from);
   // A start that comes while the nodes are being told to exit counts once that is over.
   is_new_ = is_new_ && answer.stops.has_taken_place();
   if (is_new_ || answer.serial < awaited_) return true;

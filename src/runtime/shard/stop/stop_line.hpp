@@ -4,7 +4,9 @@
 // its thread, and tells the decider once that its process has started.
 
 #include <optional>
+#include <set>
 
+#include "base/places.hpp"
 #include "model/stop_plan.hpp"
 #include "shard/worker/environment.hpp"
 
@@ -29,7 +31,14 @@ class StopLine {
   explicit StopLine(Network& network) : network_(network) {}
 
   /// Only the first call counts. `seed` is different at every start.
-  void open(const StopPlan& plan, std::optional<Time> resume_at, std::uint64_t seed);
+  void open(const StopPlan& plan, std::vector<WorkerAddress> spares, std::optional<Time> resume_at,
+            std::uint64_t seed);
+  /// Of any shard.
+  void relocate(ShardId shard, const Places& places);
+  /// The workers that may lead the decider.
+  [[nodiscard]] std::span<const WorkerAddress> holders() const {
+    return is_searching_ ? everywhere_ : copies_;
+  }
 
   /// The decider has yet to take note that this process has started.
   [[nodiscard]] bool is_new() const { return is_new_; }
@@ -38,6 +47,7 @@ class StopLine {
   /// Asks until such an answer comes.
   void ask();
   void on_connected(WorkerAddress peer);
+  void on_lost(WorkerAddress peer) { in_reach_.erase(peer); }
   /// Returns how long it can wait.
   Duration poll(Duration now);
   /// Returns whether it answers a question of this process.
@@ -53,7 +63,11 @@ class StopLine {
  private:
   Network& network_;
   ShardId decider_ = 0;
+  std::vector<WorkerAddress> planned_;
   std::vector<WorkerAddress> copies_;
+  std::vector<WorkerAddress> everywhere_;  // The planned holders and the spares.
+  std::set<WorkerAddress> in_reach_;       // Any of those would say where the decider has moved to.
+  bool is_searching_ = false;
   WorkerAddress likeliest_;
   std::optional<Time> resume_at_;
   bool is_new_ = true;

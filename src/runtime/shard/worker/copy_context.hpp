@@ -11,7 +11,8 @@ namespace tw::shard {
 
 /// What every part of one copy of a shard is given, whether or not the copy leads.
 struct CopyContext {
-  const ShardSpec& spec;
+  const ShardSpec& spec;  // With the addresses that are in force.
+  const ShardSpec& planned;
   WorkerAddress self;
   ReplicaOptions options;
   storage::Log& log;

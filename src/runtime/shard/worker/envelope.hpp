@@ -25,6 +25,7 @@ struct Envelope {
     claims,
     settings_question,
     settings_answer,
+    move,
     sign_of_life,  // Of the consensus, but in a lane where no entry is ahead of it.
     beacon
   };
@@ -34,7 +35,10 @@ struct Envelope {
   ShardId from = 0;
   Time sent{};  // Of a parcel, on the sender's clock.
   std::optional<skew::Beacon> beacon;
+  /// Of the consensus: which copies its sender takes the two ends for. A worker may hold another in time.
+  std::uint8_t ends = 0;
 
+  [[nodiscard]] bool is_of_consensus() const { return kind == Kind::consensus || kind == Kind::sign_of_life; }
   [[nodiscard]] bool between_shards() const { return kind == Kind::link_control || kind == Kind::parcel; }
 
   void pack(Bytes& out) const {
@@ -42,6 +46,7 @@ struct Envelope {
     history::append_varint(out, to);
     history::append_varint(out, from);
     if (kind == Kind::parcel) skew::pack(out, sent);
+    if (is_of_consensus()) encode(out, ends);
   }
 
   static Envelope unpack(ByteView& in) {
@@ -56,6 +61,7 @@ struct Envelope {
     envelope.to = static_cast<ShardId>(history::take_varint(in));
     envelope.from = static_cast<ShardId>(history::take_varint(in));
     if (envelope.kind == Kind::parcel) envelope.sent = skew::unpack_time(in);
+    if (envelope.is_of_consensus()) decode(in, envelope.ends);
     return envelope;
   }
 };

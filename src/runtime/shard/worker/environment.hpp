@@ -101,6 +101,8 @@ class Observer {
   virtual void unbarred(const ShardSpec& /*shard*/, std::uint32_t /*federate*/) {}
   /// Something an operator should know, such as a malformed frame or a full quota.
   virtual void warn(const ShardSpec& /*shard*/, const std::string& /*text*/) {}
+  /// This copy leads, and has given the place of another to a different node.
+  virtual void moved(const ShardSpec& /*shard*/, const history::Move& /*move*/) {}
   virtual void clock_alarm(const skew::Alarm& /*alarm*/) {}
   /// The worker has begun to stand aside because its host's clock is far off, or has ceased to.
   virtual void clock_far_off(bool /*far_off*/) {}

@@ -3,8 +3,9 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "model/spares.hpp"
 #include "replication/messages.hpp"
-#include "shard/worker/envelope.hpp"
+#include "shard/move/lodging.hpp"
 
 namespace tw::shard {
 namespace {
@@ -14,14 +15,22 @@ using namespace std::chrono_literals;
 /// Bulk shards may run long reactions on the thread that sends their heartbeats.
 Duration election_timeout(const ShardSpec& spec) { return spec.realtime ? 45ms : 500ms; }
 
+std::uint8_t pair_of(replication::CopyId from, replication::CopyId to) {
+  return static_cast<std::uint8_t>(from * replication::max_copies + to);
+}
+
 }  // namespace
 
 Peers::Peers(const CopyContext& copy, std::function<bool()> may_drop_log,
              std::function<void()> before_handover)
     : copy_(copy) {
-  invariant(copy_at(copy.self) != none, "a worker was given a shard that has no copy on it");
+  invariant(self_ < copy.spec.copies.size(), "a worker was given a shard that has no copy on it");
   replication::Settings all = settings();
   all.may_drop_log = std::move(may_drop_log);
+  if (const Lodging* lodging = copy.options.lodging)
+    all.name_of = [this, lodging](replication::CopyId peer) {
+      return lodging->cluster().nodes[address_of(peer).node].name;
+    };
   all.before_handover = std::move(before_handover);
   consensus_ =
       replication::make_consensus(all, copy.log, std::bind_front(&Peers::send, this), copy.monotonic());
@@ -29,41 +38,48 @@ Peers::Peers(const CopyContext& copy, std::function<bool()> may_drop_log,
 
 replication::Settings Peers::settings() const {
   const ShardSpec& spec = copy_.spec;
-  return {.self = copy_at(copy_.self),
+  return {.self = self_,
           .copies = static_cast<std::uint32_t>(spec.copies.size()),
           .pinned = spec.pinned,
           .origin = copy_.options.origin,
           .heartbeat = spec.heartbeat(),
           .election_timeout = election_timeout(spec),
           .seed = copy_.options.seed,
-          .names = copy_.options.node_names,
           .started = copy_.options.process_started,
           .uses_spare_time = true,
-          .fails_over_quickly = spec.realtime && !spec.pinned};
+          .fails_over_quickly = spec.realtime && !spec.pinned,
+          .vacate_after = copy_.options.vacate_after,
+          .holder = copy_.self == copy_.planned.copies[self_] ? Holder{} : copy_.self};
 }
 
-replication::CopyId Peers::copy_at(WorkerAddress address) const {
-  const std::vector<WorkerAddress>& copies = copy_.spec.copies;
-  const auto found = std::ranges::find(copies, address);
-  return found == copies.end() ? none : static_cast<replication::CopyId>(found - copies.begin());
+WorkerAddress Peers::address_of(replication::CopyId copy) const {
+  return copy == self_ ? copy_.self : holder_of(copy_.planned.copies, consensus_->places(), copy);
+}
+
+replication::CopyId Peers::sender_of(WorkerAddress from, const Envelope& envelope) const {
+  const replication::CopyId sender = other_copy_at(from);
+  return sender != none && envelope.ends == pair_of(sender, self_) ? sender : none;
 }
 
 replication::CopyId Peers::other_copy_at(WorkerAddress address) const {
-  return address == copy_.self ? none : copy_at(address);
+  for (replication::CopyId copy = 0; copy < copy_.spec.copies.size(); ++copy) {
+    if (copy != self_ && address_of(copy) == address) return copy;
+  }
+  return none;
 }
 
-void Peers::pack(ByteView head) {
+void Peers::pack(replication::CopyId to, ByteView head) {
   const auto kind =
       replication::is_sign_of_life(head) ? Envelope::Kind::sign_of_life : Envelope::Kind::consensus;
   frame_.clear();
-  Envelope{kind, copy_.spec.id, copy_.spec.id}.pack(frame_);
+  Envelope{.kind = kind, .to = copy_.spec.id, .from = copy_.spec.id, .ends = pair_of(self_, to)}.pack(frame_);
   append(frame_, head);
 }
 
 void Peers::send(replication::CopyId to, ByteView head, const SharedBytes& body) {
-  pack(head);
+  pack(to, head);
   copy_.counters.copy_bytes += frame_.size() + (body ? body->size() : 0);
-  copy_.network.send(copy_.spec.copies[to], frame_, body);
+  copy_.network.send(address_of(to), frame_, body);
 }
 
 void Peers::add_signs(std::vector<Sign>& signs, Duration repeat_for) {
@@ -73,8 +89,8 @@ void Peers::add_signs(std::vector<Sign>& signs, Duration repeat_for) {
     if (repeat_for == Duration{}) return;
   }
   consensus_->write_signs_of_life([&](replication::CopyId to, ByteView head, const SharedBytes& /*body*/) {
-    pack(head);
-    signs.push_back({copy_.spec.copies[to], frame_, repeat_for});
+    pack(to, head);
+    signs.push_back({address_of(to), frame_, repeat_for});
   });
 }
 
@@ -92,11 +108,15 @@ void Peers::describe(protocol::ShardStatus& status) const {
   const std::optional<replication::CopyId> leader = consensus_->leader();
   status.role = roles.at(static_cast<std::size_t>(own.role));
   status.detail = own.detail;
-  status.leader = leader ? copy_.spec.copies[*leader].node : none;
+  status.leader = leader ? address_of(*leader).node : none;
   status.term = consensus_->term();
   status.committed = consensus_->committed();
   status.current_copies = own.current_copies;
-  for (const replication::CopyId behind : own.behind) status.behind.push_back(copy_.spec.copies[behind].node);
+  if (own.vacancy) status.vacant = address_of(own.vacancy->copy).node;
+  if (copy_.spec.copies != copy_.planned.copies) {
+    for (const WorkerAddress holder : copy_.spec.copies) status.holders.push_back(holder.node);
+  }
+  for (const replication::CopyId behind : own.behind) status.behind.push_back(address_of(behind).node);
 }
 
 }  // namespace tw::shard

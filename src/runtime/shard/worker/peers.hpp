@@ -4,6 +4,7 @@
 
 #include "protocol/client_messages.hpp"
 #include "shard/worker/copy_context.hpp"
+#include "shard/worker/envelope.hpp"
 
 namespace tw::shard {
 
@@ -15,6 +16,9 @@ class Peers {
   Peers(const CopyContext& copy, std::function<bool()> may_drop_log, std::function<void()> before_handover);
 
   [[nodiscard]] replication::Consensus& consensus() const { return *consensus_; }
+  [[nodiscard]] WorkerAddress address_of(replication::CopyId copy) const;
+  /// The copy that sent a frame of the consensus. `none` unless both ends agree on which copies they hold.
+  [[nodiscard]] replication::CopyId sender_of(WorkerAddress from, const Envelope& envelope) const;
   /// `none` unless that worker holds another copy of the shard.
   [[nodiscard]] replication::CopyId other_copy_at(WorkerAddress address) const;
   /// Adds its signs of life, to be repeated for at most that long.
@@ -25,12 +29,12 @@ class Peers {
   void describe(protocol::ShardStatus& status) const;
 
  private:
-  [[nodiscard]] replication::CopyId copy_at(WorkerAddress address) const;
   [[nodiscard]] replication::Settings settings() const;
-  void pack(ByteView head);
+  void pack(replication::CopyId to, ByteView head);
   void send(replication::CopyId to, ByteView head, const SharedBytes& body);
 
   const CopyContext& copy_;
+  replication::CopyId self_ = copy_.options.copy;
   Bytes frame_;
   std::unique_ptr<replication::Consensus> consensus_;
 };

@@ -3,14 +3,26 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "model/spares.hpp"
+#include "shard/move/lodging.hpp"
 
 namespace tw::shard {
+namespace {
+
+ShardSpec as_placed(ShardSpec spec, const Places& places, replication::CopyId own, WorkerAddress self) {
+  for (replication::CopyId copy = 0; copy < spec.copies.size(); ++copy)
+    spec.copies[copy] = copy == own ? self : holder_of(spec.copies, places, copy);
+  return spec;
+}
+
+}  // namespace
 
 Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions& options,
                  const abi::Catalog& catalog, Shelf& shelf, storage::Log& log, HostClock& clock,
                  Network& network, StopLine& stop_line, Presence& presence, Observer& observer)
-    : long_work_(presence, clock.source(), spec.heartbeat()),
-      copy_{spec, self, options, log, long_work_, counters_, clock, network, stop_line, observer},
+    : spec_(as_placed(spec, log.ballot().places, options.copy, self)),
+      long_work_(presence, clock.source(), spec.heartbeat()),
+      copy_{spec_, spec, self, options, log, long_work_, counters_, clock, network, stop_line, observer},
       peers_(
           copy_, [this] { return upkeep_.has_kept_incidents(); },
           [this] {
@@ -38,14 +50,22 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
   } else if (envelope.kind == Kind::claims) {
     takeover_.on_claims(message);
   } else {
-    on_copy_frame(from, envelope.kind, message);
+    on_copy_frame(from, envelope, message);
   }
 }
 
-void Replica::on_copy_frame(WorkerAddress from, Envelope::Kind kind, ByteView message) {
+void Replica::on_copy_frame(WorkerAddress from, const Envelope& envelope, ByteView message) {
   using Kind = Envelope::Kind;
-  const replication::CopyId sender = peers_.other_copy_at(from);
-  if (sender == none) throw DecodeError("the sender holds no other copy of that shard");
+  const Kind kind = envelope.kind;
+  const replication::CopyId sender =
+      envelope.is_of_consensus() ? peers_.sender_of(from, envelope) : peers_.other_copy_at(from);
+  if (sender == none) {
+    const Lodging* lodging = copy_.options.lodging;
+    if (lodging == nullptr ||
+        std::ranges::count(possible_holders(lodging->cluster(), copy_.planned.copies), from) == 0)
+      throw DecodeError("the sender holds no other copy of that shard");
+    return announcer_.on_stray_frame(from);
+  }
   if (kind == Kind::borrow || kind == Kind::lent) return upkeep_.on_incident_frame(from, kind, message);
   if (kind == Kind::entries_wanted || kind == Kind::entries_given)
     return upkeep_.on_mending_frame(from, kind, message);
@@ -65,7 +85,51 @@ void Replica::on_copy_frame(WorkerAddress from, Envelope::Kind kind, ByteView me
   step_down_if_deposed();
 }
 
+bool Replica::is_displaced_by(const Places& places) const {
+  const replication::CopyId own = copy_.options.copy;
+  return places.at(own) > copy_.log.ballot().places.at(own) &&
+         holder_of(copy_.planned.copies, places, own) != copy_.self;
+}
+
+void Replica::relocate(ShardId linked, const Places& places) {
+  for (std::size_t link = 0; link < spec_.outbound.size(); ++link) {
+    if (spec_.outbound[link].to == linked)
+      spec_.outbound[link].copies = likely_holders(copy_.planned.outbound[link].copies, places);
+  }
+  for (std::size_t link = 0; link < spec_.inbound.size(); ++link) {
+    if (spec_.inbound[link].from == linked)
+      spec_.inbound[link].copies = likely_holders(copy_.planned.inbound[link].copies, places);
+  }
+}
+
+void Replica::follow_holders() {
+  for (replication::CopyId copy = 0; copy < spec_.copies.size(); ++copy) {
+    const WorkerAddress holder = peers_.address_of(copy);
+    const WorkerAddress former = std::exchange(spec_.copies[copy], holder);
+    if (former == holder) continue;
+    upkeep_.replace_peer(former, holder);
+    takeover_.replace_peer(former, holder);
+  }
+}
+
+void Replica::review_places(Duration now, const replication::Status& own) {
+  if (const std::optional<history::Move> move = mover_.inspect(now, own, upkeep_.room().used())) {
+    copy_.observer.moved(copy_.spec, *move);
+    unlogged_moves_.push_back(*move);
+  }
+  if (leader_)
+    std::erase_if(unlogged_moves_, [this](const history::Move& move) { return leader_->log(move); });
+  takeover_.set_drained(drained_ || mover_.steps_aside());
+  announcer_.poll(now, has_joined(), consensus_.leading());
+}
+
+void Replica::set_drained(bool drained) {
+  drained_ = drained;
+  takeover_.set_drained(drained_ || mover_.steps_aside());
+}
+
 void Replica::on_peer_connected(WorkerAddress peer) {
+  announcer_.on_connected(peer);
   if (leader_) leader_->on_reconnect(peer);
   if (!halted_) takeover_.on_connected(peer);
 }
@@ -83,6 +147,7 @@ Duration Replica::poll(Time heard) {
   if (halted_) return forever;
   if (upkeep_.is_in_doubt()) {
     const Duration now = copy_.monotonic();
+    follow_holders();
     return upkeep_.mend(now) - now;
   }
   // This copy may have lost the lead while such a call ran, and must not run it again when it next leads.
@@ -115,6 +180,7 @@ Duration Replica::poll(Time heard) {
 
 Duration Replica::poll_consensus() {
   const Duration wake = consensus_.poll(copy_.monotonic());
+  follow_holders();
   step_down_if_deposed();
   return wake;
 }
@@ -155,6 +221,7 @@ void Replica::inspect(Duration now) {
     if (copy_.spec.copies.size() == 1 || own.superseded) return halt(own.detail);
     copy_.observer.warn(copy_.spec, own.detail);
   }
+  review_places(now, own);
   if (clients_.is_serving()) leader_->review();
 }
 
@@ -246,6 +313,7 @@ protocol::ShardStatus Replica::status(bool brief) const {
   const skew::ClockWatch& watch = copy_.clock.watch();
   status.clock = {watch.bearing(), watch.alarms(), watch.is_far_off()};
   peers_.describe(status);
+  status.lacks_spare = mover_.lacks_offers();
   takeover_.describe(status);
   upkeep_.describe(status);
   if (leader_) leader_->describe(status, brief);

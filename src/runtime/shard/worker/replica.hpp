@@ -3,6 +3,8 @@
 #include <map>
 #include <memory>
 
+#include "shard/move/announcer.hpp"
+#include "shard/move/mover.hpp"
 #include "shard/recover/takeover.hpp"
 #include "shard/serve/client_router.hpp"
 #include "shard/worker/peers.hpp"
@@ -22,6 +24,13 @@ class Replica {
   void on_stop_answer(const StopAnswer& answer) {
     if (leader_) leader_->on_stop_answer(answer);
   }
+  void on_offer(WorkerAddress from, const Offer& offer) { mover_.on_offer(from, offer); }
+  /// Of its own shard, on any copy's word.
+  void hear_of(const Places& places) { consensus_.hear_of(places); }
+  /// Whether these, which are sure, have given its place to another worker.
+  [[nodiscard]] bool is_displaced_by(const Places& places) const;
+  /// Of any shard that it has a link with.
+  void relocate(ShardId linked, const Places& places);
   void on_peer_connected(WorkerAddress peer);
   void on_peer_lost(WorkerAddress peer);
   void on_client_frame(ClientId client, ByteView frame, const protocol::Permit& permit) {
@@ -39,7 +48,7 @@ class Replica {
   bool feed_lagging_copies();
   [[nodiscard]] bool leads() const { return leader_ != nullptr; }
   /// It leads in place of the planned leader.
-  [[nodiscard]] bool is_guest() const { return leader_ && copy_.self != copy_.spec.copies.front(); }
+  [[nodiscard]] bool is_guest() const { return leader_ && copy_.self != copy_.planned.copies.front(); }
   [[nodiscard]] bool is_far_behind() const { return leader_ && leader_->is_far_behind(); }
   /// Whether any shard that this thread leads is far behind.
   void set_hurried(bool hurried);
@@ -54,7 +63,7 @@ class Replica {
   [[nodiscard]] bool has_joined() const;
   /// Drops its leader and what that had not proposed. If it still leads, the next poll makes another.
   void step_down();
-  void set_drained(bool drained) { takeover_.set_drained(drained); }
+  void set_drained(bool drained);
   [[nodiscard]] protocol::ShardStatus status(bool brief = false) const;
   void retire();
   [[nodiscard]] bool retired() const;
@@ -62,7 +71,10 @@ class Replica {
 
  private:
   [[nodiscard]] bool takes_part() const { return !halted_ && !upkeep_.is_in_doubt(); }
-  void on_copy_frame(WorkerAddress from, Envelope::Kind kind, ByteView message);
+  void on_copy_frame(WorkerAddress from, const Envelope& envelope, ByteView message);
+  /// Tells the parts of any copy that has another holder.
+  void follow_holders();
+  void review_places(Duration now, const replication::Status& own);
   Duration poll_consensus();
   /// Returns whether it should be called again at once.
   bool take_over();
@@ -76,6 +88,7 @@ class Replica {
   /// Whatever is looked at a few times a second.
   void inspect(Duration now);
 
+  ShardSpec spec_;
   Counters counters_;
   LongWork long_work_;
   CopyContext copy_;
@@ -84,10 +97,14 @@ class Replica {
   Upkeep upkeep_;
   Takeover takeover_;
   ClientRouter clients_;
+  Announcer announcer_{copy_};
+  Mover mover_{copy_, consensus_};
+  std::vector<history::Move> unlogged_moves_;
   std::unique_ptr<Leader> leader_;
   Term leader_term_ = 0;  // The last in which it began to take over.
   std::map<std::uint32_t, Duration> lags_;
   bool retiring_ = false;
+  bool drained_ = false;
   bool stalled_ = false;  // Its consensus has halted, which may yet end.
   std::optional<std::string> halted_;
 };

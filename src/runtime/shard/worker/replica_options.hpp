@@ -11,6 +11,7 @@ namespace tw::shard {
 
 class Claimant;
 class IncidentStore;
+class Lodging;
 
 struct ReplicaOptions {
   replication::Origin origin = replication::Origin::created;
@@ -25,8 +26,13 @@ struct ReplicaOptions {
   Duration snapshot_interval = std::chrono::seconds{1};
   /// How far past its oldest tag a shard runs when it is out of room.
   Duration fence_lead = std::chrono::seconds{1};
-  /// Of the nodes that hold the shard's copies, in the spec's order. A status names them.
-  std::vector<std::string> node_names;
+  /// Which of the shard's copies this is. By default, the one that the plan gives this worker.
+  replication::CopyId copy = none;
+  Duration vacate_after = replication::Settings{}.vacate_after;
+  /// Of silence, before a copy moves to another node. It outlasts a restart of a node's process.
+  Duration repair_after = std::chrono::seconds{15};
+  /// The worker sets it to its own.
+  const Lodging* lodging = nullptr;
   /// It outlives the worker. With none, incidents are kept only for the replay window.
   IncidentStore* incidents = nullptr;
   /// It outlives the worker. What a checker has yet to read is kept as if it were in the replay window.

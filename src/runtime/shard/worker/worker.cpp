@@ -1,12 +1,14 @@
 #include "shard/worker/worker.hpp"
 
+#include "base/overloaded.hpp"
+#include "model/spares.hpp"
 #include "shard/clock/clock_check.hpp"
 #include "shard/worker/replica.hpp"
 
 namespace tw::shard {
 
 Worker::Worker(WorkerAddress self, const abi::Catalog& catalog, Shelf& shelf, Clock& clock,
-               skew::NodeClock& node_clock, Network& network, Observer& observer)
+               skew::NodeClock& node_clock, Network& network, Observer& observer, Lodging* lodging)
     : self_(self),
       catalog_(catalog),
       shelf_(shelf),
@@ -14,17 +16,67 @@ Worker::Worker(WorkerAddress self, const abi::Catalog& catalog, Shelf& shelf, Cl
       network_(network, clock_),
       stop_line_(network),
       presence_(network, clock, std::bind_front(&Worker::gather_signs, this)),
-      observer_(observer) {}
+      observer_(observer),
+      lodging_(lodging) {
+  // Not beside beacons, since who is told of moves has no bearing on whose clocks are compared.
+  if (lodging != nullptr) locator_.emplace(self, network, *lodging);
+}
 
 Worker::~Worker() = default;
 
-void Worker::add(const ShardSpec& spec, storage::Log& log, const ReplicaOptions& options) {
+void Worker::add(const ShardSpec& spec, storage::Log& log, ReplicaOptions options) {
+  if (options.copy == none) options.copy = std::ranges::find(spec.copies, self_) - spec.copies.begin();
+  options.lodging = lodging_;
   order::check_types(spec, catalog_);
   clock_.wound_watch().declare(spec.max_skew);
   clock_.node().declare(spec.max_skew, !clock_witnesses(spec, self_.node).empty());
-  stop_line_.open(options.stop_plan, options.resume_at, options.seed);
+  const StopPlan& stops = options.stop_plan;
+  stop_line_.open(
+      stops,
+      lodging_ != nullptr ? spares_of(lodging_->cluster(), stops.copies) : std::vector<WorkerAddress>{},
+      options.resume_at, options.seed);
   replicas_[spec.id] = std::make_unique<Replica>(spec, self_, options, catalog_, shelf_, log, clock_,
                                                  network_, stop_line_, presence_, observer_);
+  Replica& replica = *replicas_.at(spec.id);
+  if (retiring_) replica.retire();
+  if (!locator_) return;
+  locator_->watch(spec, true);
+  locator_->watch(stops.decider, stops.copies);
+  replica.hear_of(locator_->places_of(spec.id));
+  for (const OutboundLinkSpec& link : spec.outbound) replica.relocate(link.to, locator_->places_of(link.to));
+  for (const InboundLinkSpec& link : spec.inbound)
+    replica.relocate(link.from, locator_->places_of(link.from));
+  stop_line_.relocate(stops.decider, locator_->places_of(stops.decider));
+}
+
+void Worker::stand_by(const ShardSpec& spec) { locator_.value().watch(spec, false); }
+
+void Worker::on_move_frame(WorkerAddress from, ShardId shard, const MoveMessage& message) {
+  if (!locator_) return;
+  std::visit(Overloaded{[&](const Whereabouts& news) { on_whereabouts(shard, news); },
+                        [&](const Invitation& invitation) {
+                          if (takes_copies_ && !retiring_)
+                            locator_->answer(from, shard, invitation, replicas_.size());
+                        },
+                        [&](const Offer& offer) {
+                          if (replicas_.contains(shard)) replicas_.at(shard)->on_offer(from, offer);
+                        }},
+             message);
+}
+
+void Worker::on_whereabouts(ShardId shard, const Whereabouts& news) {
+  if (locator_->hear(shard, news)) {
+    stop_line_.relocate(shard, locator_->places_of(shard));
+    for (auto& [id, replica] : replicas_) replica->relocate(shard, locator_->places_of(shard));
+  }
+  if (retiring_) return;
+  const auto own = replicas_.find(shard);
+  if (own == replicas_.end()) return locator_->take_if_named(shard, news.places);
+  if (!own->second->is_displaced_by(locator_->places_of(shard))) return own->second->hear_of(news.places);
+  own->second->step_down();
+  former_copies_ += own->second->counters();
+  replicas_.erase(own);
+  locator_->give_up(shard);
 }
 
 void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {
@@ -40,9 +92,17 @@ void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {
     for (auto& [shard, replica] : replicas_) replica->on_stop_answer(answer);
     return;
   }
+  if (envelope.kind == Envelope::Kind::move)
+    return on_move_frame(from, envelope.to, from_bytes<MoveMessage>(frame));
   const auto found = replicas_.find(envelope.to);
-  if (found == replicas_.end()) throw DecodeError("the frame is for a shard that has no copy here");
-  found->second->on_peer_frame(from, envelope, frame);
+  const bool is_question = envelope.kind == Envelope::Kind::stop_question ||
+                           envelope.kind == Envelope::Kind::claim ||
+                           envelope.kind == Envelope::Kind::settings_question;
+  if (locator_ && is_question) locator_->redirect(from, envelope.to);
+  if (found != replicas_.end()) return found->second->on_peer_frame(from, envelope, frame);
+  // A spare may be unable to run the shard, and so know nothing of it.
+  if (!locator_ || !(is_question || locator_->may_hold(envelope.to)))
+    throw DecodeError("the frame is for a shard that has no copy here");
 }
 
 void Worker::on_peer_connected(WorkerAddress peer) {
@@ -51,16 +111,18 @@ void Worker::on_peer_connected(WorkerAddress peer) {
 }
 
 void Worker::on_peer_lost(WorkerAddress peer) {
+  stop_line_.on_lost(peer);
   for (auto& [shard, replica] : replicas_) replica->on_peer_lost(peer);
 }
 
 void Worker::on_client_frame(ClientId client, ShardId shard, ByteView frame, const protocol::Permit& permit) {
   clock_.wound_watch();
+  if (!replicas_.contains(shard)) return reply(network_, client, protocol::NotLeader{});
   replicas_.at(shard)->on_client_frame(client, frame, permit);
 }
 
 void Worker::on_client_closed(ClientId client, ShardId shard) {
-  replicas_.at(shard)->on_client_closed(client);
+  if (replicas_.contains(shard)) replicas_.at(shard)->on_client_closed(client);
 }
 
 void Worker::review_clocks() {
@@ -151,10 +213,12 @@ protocol::ShardStatus Worker::status(ShardId shard, bool brief) const {
 }
 
 void Worker::set_drained(bool drained) {
+  takes_copies_ = !drained;
   for (auto& [shard, replica] : replicas_) replica->set_drained(drained);
 }
 
 void Worker::retire() {
+  retiring_ = true;
   for (auto& [shard, replica] : replicas_) replica->retire();
 }
 
@@ -165,6 +229,7 @@ bool Worker::retired() const {
 
 Counters Worker::counters() const {
   Counters total = network_.counters();
+  total += former_copies_;
   for (const auto& [shard, replica] : replicas_) total += replica->counters();
   return total;
 }

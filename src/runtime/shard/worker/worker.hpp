@@ -10,6 +10,7 @@
 #include "protocol/permit.hpp"
 #include "shard/clock/beacon_network.hpp"
 #include "shard/clock/host_clock.hpp"
+#include "shard/move/locator.hpp"
 #include "shard/stop/stop_line.hpp"
 #include "shard/worker/environment.hpp"
 #include "shard/worker/presence.hpp"
@@ -28,14 +29,17 @@ class Replica;
 /// long as `poll` allows or until a frame comes or a log wakes it.
 class Worker {
  public:
+  /// With no `lodging`, no copy moves.
   Worker(WorkerAddress self, const abi::Catalog& catalog, Shelf& shelf, Clock& clock,
-         skew::NodeClock& node_clock, Network& network, Observer& observer);
+         skew::NodeClock& node_clock, Network& network, Observer& observer, Lodging* lodging = nullptr);
   ~Worker();
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
 
   /// `spec` and `log` outlive the worker. Throws Error if the catalog's types do not fit the spec.
-  void add(const ShardSpec& spec, storage::Log& log, const ReplicaOptions& options);
+  void add(const ShardSpec& spec, storage::Log& log, ReplicaOptions options);
+  /// It has no copy of that shard, but may be given one. `spec` outlives the worker.
+  void stand_by(const ShardSpec& spec);
 
   /// Throws DecodeError for a malformed frame, which changes nothing.
   void on_peer_frame(WorkerAddress from, ByteView frame);
@@ -43,7 +47,7 @@ class Worker {
   void on_peer_connected(WorkerAddress peer);
   void on_peer_lost(WorkerAddress peer);
 
-  /// `shard` is one that was added. Bad requests get a Refused.
+  /// Bad requests get a Refused.
   void on_client_frame(ClientId client, ShardId shard, ByteView frame, const protocol::Permit& permit);
   void on_client_closed(ClientId client, ShardId shard);
 
@@ -70,6 +74,8 @@ class Worker {
   [[nodiscard]] Counters counters() const;
 
  private:
+  void on_move_frame(WorkerAddress from, ShardId shard, const MoveMessage& message);
+  void on_whereabouts(ShardId shard, const Whereabouts& news);
   void review_clocks();
   std::vector<Sign> gather_signs(Duration repeat_for);
   /// Returns whether there was anything to do.
@@ -87,6 +93,11 @@ class Worker {
   StopLine stop_line_;  // Without beacons: who decides stops has no bearing on whose clocks are compared.
   Presence presence_;
   Observer& observer_;
+  Lodging* lodging_;
+  std::optional<Locator> locator_;
+  bool takes_copies_ = true;  // It is not drained.
+  bool retiring_ = false;
+  Counters former_copies_;
   std::map<ShardId, std::unique_ptr<Replica>> replicas_;
 };
 

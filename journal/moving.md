@@ -1,0 +1,34 @@
+# Finding a copy that has moved
+
+**The problem.** A [vacant place](vacancy.md) can be given to another node. But addresses were frozen in the plan: in each shard, in each link, in the stop decider's line, in clients and in every tool.
+A node also knew at its start all that it would ever run. The code is in `shard/move`, `model/spares` and `node/holdings`.
+
+## Where a copy may go
+
+| Option | Verdict |
+|---|---|
+| Anywhere, with a keeper of the placement | The keeper would have to be repaired too, and everybody would ask it. |
+| Anywhere, with an atlas on each node's disk and a search outward (ea2f285) | A node had to read the whole plan to take a copy, and to learn its time limits and enumerators while it ran. A tried backup would also have spread its atlas. |
+| **Only to one of five spares that the plan implies** | Taken. A node prepares at its start for all that it may be given, and opens only a log later. A search is eight calls at any size. The price is that each node reads 8/3 as many shards' specs, and that a shard outlasts only five lost nodes. |
+
+## Who knows
+
+The ballots are the only record. While a copy is away, its shard's leader says so once a second to every worker that may hold that shard or a linked one. Workers keep that in memory, in their `Locator`, and put it into their own copy of each spec.
+So nothing is sent in a cluster that has lost no node, and a restart needs no file to be right.
+
+Only a copy that has joined is believed, since any other may be a tried backup. What the others say is only a hint for a recovering copy, which must hear from whomever a disk names.
+
+Two lines have no such audience, because it would be the whole cluster. A worker that asks the stop decider is redirected by any holder or spare, and a client learns the holders from any copy's status. Each asks the spares only after some seconds with no answer.
+
+A frame of the consensus has one more byte, for which copies its sender takes the two ends to be. A spare may hold one copy now and another later, and start numbers of different copies cannot be compared.
+
+## Going back
+
+Without a way back, a rolling reboot would empty each node in turn. The leader evicts the spare's copy, and does not answer it until the planned node is named, since its claim would otherwise end the vacancy first.
+A fourth copy that fills before the third is dropped would spare the shard a moment with two. It needs a role that neither votes nor counts, and was not built.
+
+The lead does not go to a spare that has taken the planned leader's place. That would be a second handover for each loss, and would spread no load: every node already leads something.
+
+## Evidence
+
+RESULTS

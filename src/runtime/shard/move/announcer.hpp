@@ -1,0 +1,34 @@
+#pragma once
+
+#include <set>
+
+#include "shard/move/messages.hpp"
+#include "shard/worker/copy_context.hpp"
+
+namespace tw::shard {
+
+/// Says where a shard's copies are, for as long as any is away from its planned node. A leader tells every
+/// worker that may hold a copy of this shard or of a linked one. Any other copy tells its peers.
+class Announcer {
+ public:
+  explicit Announcer(const CopyContext& copy) : copy_(copy) {}
+
+  /// That worker takes itself or this one for another copy than it is.
+  void on_stray_frame(WorkerAddress from) { astray_.insert(from); }
+  void on_connected(WorkerAddress peer);
+  /// Call a few times a second.
+  void poll(Duration now, bool has_joined, bool leads);
+
+ private:
+  [[nodiscard]] std::set<WorkerAddress> all_concerned() const;
+
+  const CopyContext& copy_;
+  Whereabouts told_;
+  std::set<WorkerAddress> audience_;
+  std::set<WorkerAddress> astray_;
+  bool led_ = false;
+  Duration tell_at_ = Duration::min();
+  Duration tell_until_ = Duration::min();
+};
+
+}  // namespace tw::shard
