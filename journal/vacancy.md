@@ -38,6 +38,8 @@ Two rules are there only to end deadlocks that the random test found. A disk tha
 - **While a place is vacant, a start has one witness**, as in any shard of two copies.
 - Two failures within 3 s still wait for an operator. So does a power cut after which one machine stays dead.
 
+Each step saves both ballots. At first a commit waited behind that, as behind a vote, and a test of a guard's lag found the extra sync. A ballot that is new only in its places is now saved beside the commits, and acknowledgements do not wait for it.
+
 ## Evidence
 
 **Spin.** Four machines, start numbers, one vacancy, one naming and two faults hold in 11.5 million states, in 40 s. The faults are restarts, vouches, wipes, backups from any stage of the move, and tried backups. Each of 13 planted bugs fails it.

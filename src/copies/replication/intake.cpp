@@ -121,7 +121,7 @@ void Intake::poll(Standing standing) {
                 .pull = pull_,
                 .pass = pass_,
                 .received = received,
-                .synced = log.settled() ? std::min(received, log.synced()) : last_ack_.synced,
+                .synced = local_.may_acknowledge() ? std::min(received, log.synced()) : last_ack_.synced,
                 .resend_after = resend_after(),
                 .counts = standing.counts,
                 .has_room = wants_more(),

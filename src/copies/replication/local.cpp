@@ -104,7 +104,13 @@ void Local::restart_after(Position position) {
   commit(position.index);
 }
 
+void Local::save(const storage::Ballot& ballot) {
+  awaits_only_places_ = false;
+  log_.save_ballot(ballot);
+}
+
 void Local::note_cut(Index kept) {
+  awaits_only_places_ = false;
   unsynced_.drop_after(kept);
   ++cuts_;
 }
@@ -115,14 +121,14 @@ void Local::save_vote(Term term, CopyId voted_for) {
   storage::Ballot ballot = log_.ballot();
   ballot.term = term;
   ballot.voted_for = voted_for;
-  log_.save_ballot(ballot);
+  save(ballot);
 }
 
 void Local::save_incarnation(std::uint64_t incarnation, CopyId voted_for) {
   storage::Ballot ballot = log_.ballot();
   ballot.incarnation = incarnation;
   ballot.voted_for = voted_for;
-  log_.save_ballot(ballot);
+  save(ballot);
 }
 
 void Local::save_in_roster(CopyId copy, StartNumber start) {
@@ -135,7 +141,9 @@ void Local::save_place(CopyId peer, const Place& place) {
   invariant(is_writer_ && place > places().at(peer), "only a writer changes a place, and never back");
   storage::Ballot ballot = log_.ballot();
   ballot.places[peer] = place;
+  const bool could_acknowledge = may_acknowledge();
   save_with_starts(ballot);
+  awaits_only_places_ = could_acknowledge;
 }
 
 void Local::witness(CopyId peer, StartNumber start) {
@@ -168,7 +176,7 @@ void Local::save_with_starts(storage::Ballot ballot) {
   }
   if (ballot.roster == roster() && ballot.starts == starts() && ballot.places == places()) return;
   if (!before_save_) before_save_ = log_.ballot();
-  log_.save_ballot(ballot);
+  save(ballot);
 }
 
 StartNumber Local::new_start(std::uint64_t count) {

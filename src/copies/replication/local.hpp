@@ -87,6 +87,8 @@ class Local {
   [[nodiscard]] std::uint64_t cuts() const { return cuts_; }
   [[nodiscard]] std::uint64_t appended_bytes() const { return appended_bytes_; }
   [[nodiscard]] std::size_t unsynced_bytes() const { return unsynced_.bytes(); }
+  /// Its term, its vote and its cuts are on disk. Places may be on their way.
+  [[nodiscard]] bool may_acknowledge() const { return log_.settled() || awaits_only_places_; }
   /// Whether the disk keeps up well enough to be given more.
   [[nodiscard]] bool has_room() const;
 
@@ -141,6 +143,7 @@ class Local {
     Term through = 0;
   };
 
+  void save(const storage::Ballot& ballot);
   void note_cut(Index kept);
   void save_with_starts(storage::Ballot ballot);
   StartNumber new_start(std::uint64_t count);
@@ -155,6 +158,7 @@ class Local {
   StartNumber start_ = 0;
   StartNumber own_start_ = 0;
   bool is_writer_ = false;
+  bool awaits_only_places_ = false;
   Starts witnessed_;
   std::optional<storage::Ballot> before_save_;  // While a save of the roster or of starts is under way.
   Duration owner_now_;

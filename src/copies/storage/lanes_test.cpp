@@ -40,6 +40,21 @@ TEST(Lanes, ASegmentDoesNotGrowWithoutLimitWhileTheTidyLaneIsStuck) {
     EXPECT_LE(rig.disk.open(name, Access::read, Caching::cached)->size(), 2 * rig.options.max_segment_bytes);
 }
 
+TEST(Lanes, NoCommitWaitsForNewPlacesButTheLogIsNotSettledWithoutThem) {
+  LogRig rig;
+  rig.commit_through(100);
+  Ballot ballot = rig.log->ballot();
+  ballot.places[2] = {.start = 5, .stage = tw::Place::Stage::closing};
+  rig.log->save_ballot(ballot);
+  EXPECT_EQ(commit_in_sync_lane(rig), 1U);
+  EXPECT_EQ(rig.log->synced(), 101U);
+  EXPECT_FALSE(rig.log->settled());
+  rig.settle();
+  EXPECT_TRUE(rig.log->settled());
+  rig.lose_power(1);
+  EXPECT_EQ(rig.log->ballot().places, ballot.places);
+}
+
 TEST(Lanes, ALateTrimDoesNotUndoALaterBallotOrCut) {
   LogRig rig;
   rig.commit_through(100);

@@ -136,6 +136,11 @@ void LogWriter::obey_orders() {
                             state_changed_ = true;
                             ++ballots_;
                           },
+                          [&](const NewPlaces& order) {
+                            state_.ballot = order.ballot;
+                            changed_aside_ = true;
+                            ++ballots_;
+                          },
                           [&](const Cut& order) { cut(order, next.entries_before); },
                           [&](const Trim& order) { trim_before_ = std::max(trim_before_, order.before); },
                           [&](Thin& order) { thin_ = std::move(order); },
@@ -190,7 +195,7 @@ void LogWriter::trim() {
     }
     state_.first = oldest.last + 1;
     state_.term_before = oldest.runs.back().term;
-    trimmed_ = true;
+    changed_aside_ = true;
     dropped_.push_back(catalog_.drop_oldest());
     // The next segment will name none before it, so only the state can say where the log starts.
     if (catalog_.segments().empty()) state_changed_ = true;
@@ -220,7 +225,7 @@ const State& LogWriter::next_state() {
 }
 
 void LogWriter::save_state() {
-  if (std::exchange(trimmed_, false) && !state_changed_) save_trim();
+  if (std::exchange(changed_aside_, false) && !state_changed_) save_aside();
   if (state_changed_) {
     try {
       state_file_.save(next_state());
@@ -237,13 +242,19 @@ void LogWriter::save_state() {
   report();
 }
 
-// A crash before the save only undoes the trim, since its files stay until then.
-void LogWriter::save_trim() {
+// A crash before the save only undoes a trim, since its files stay until then.
+void LogWriter::save_aside() {
   background_.post(JobLane::tidy, [this, state = next_state(), files = std::exchange(dropped_, {}),
-                                   keep = retired_files_to_keep()] {
+                                   keep = retired_files_to_keep(), ballots = ballots_,
+                                   is_awaited = ballots_ > progress_.ballots] {
     try {
       state_file_.save(state);
       for (const SegmentFile file : files) janitor_.retire(file, keep);
+      if (!is_awaited) return;
+      background_.post(JobLane::sync, [this, ballots] {
+        progress_.ballots = std::max(progress_.ballots, ballots);
+        report();
+      });
     } catch (const DiskFull&) {
       background_.post(JobLane::sync, [this, files] {
         std::ranges::copy(files, std::back_inserter(dropped_));

@@ -37,7 +37,12 @@ class LogWriter {
     Index before = 0;
     Thinner thinner;
   };
-  using Order = std::variant<Ballot, Cut, Trim, Thin, ThinAgain>;
+  /// A ballot that is new only in its places. No entry waits for it, since the shard has a copy less just
+  /// then.
+  struct NewPlaces {
+    Ballot ballot;
+  };
+  using Order = std::variant<Ballot, NewPlaces, Cut, Trim, Thin, ThinAgain>;
 
   /// Recovers the log and syncs what it finds. Throws Damaged or Error.
   LogWriter(Disk& disk, Background& background, const LogOptions& options);
@@ -73,7 +78,7 @@ class LogWriter {
   void end_outworn_segment();
   [[nodiscard]] const State& next_state();
   void save_state();
-  void save_trim();
+  void save_aside();
   [[nodiscard]] bool is_closed(const Segment& segment) const;
   [[nodiscard]] Tail tail() const;
 
@@ -112,8 +117,8 @@ class LogWriter {
   StateFile state_file_;
   State state_;
   bool state_changed_ = false;  // In a way that no later entry may overtake.
-  bool trimmed_ = false;
-  std::uint64_t ballots_ = 0;  // These two count what has been obeyed, whether or not it is saved.
+  bool changed_aside_ = false;  // In a way that they may.
+  std::uint64_t ballots_ = 0;   // These two count what has been obeyed, whether or not it is saved.
   std::uint64_t cuts_ = 0;
   std::vector<SegmentFile> dropped_;  // To retire once the state is saved.
   std::vector<Flaw> flaws_;

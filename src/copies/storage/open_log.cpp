@@ -5,6 +5,7 @@
 #include "storage/read_ahead.hpp"
 #include "storage/scrubber.hpp"
 #include "storage/unopened_log.hpp"
+#include "tagwarden/codec.hpp"
 
 namespace tw::storage {
 namespace {
@@ -121,8 +122,12 @@ class DiskLog final : public Log {
   [[nodiscard]] const Ballot& ballot() const override { return ballot_; }
 
   void save_ballot(const Ballot& ballot) override {
-    ballot_ = ballot;
+    Ballot but_for_places = std::exchange(ballot_, ballot);
+    const bool has_new_places = std::exchange(but_for_places.places, ballot.places) != ballot.places;
+    but_for_places.roster = ballot.roster;  // A place takes its start with it.
     ++ballots_;
+    if (has_new_places && to_bytes(but_for_places) == to_bytes(ballot))
+      return writer_.submit(LogWriter::NewPlaces{ballot});
     writer_.submit(ballot_);
   }
 
