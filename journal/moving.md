@@ -31,4 +31,9 @@ The lead does not go to a spare that has taken the planned leader's place. That 
 
 ## Evidence
 
-RESULTS
+**The simulator**, from seed 1,000,000,000, loses up to three of four to eight nodes, with restarts and pauses in mid-repair, and power cuts and wipes after it. Some lost nodes are only frozen, and all return at the end.
+Every shard that does not need a lost node must get three copies again. In half of the runs every copy must also go home, and the rest stop with copies away.
+
+**The port** at scale 0.1 on 8 nodes, with `--verify`, lost three neighbours 21 s apart, so that one shard lost all its planned nodes. The machine was overloaded by other work, and logs were in memory.
+All 14 moves came 15.0 to 15.3 s after their loss, and the check found no violation. 99.990% of the brake decisions were on time. Of 432 timeouts, 324 came from the three failovers, and 83 from a stall 0.1 s after the first moves, which was not traced.
+Four of five copies went to one spare, since their leaders all chose from the same offers. Shards now take turns, half a second apart.
