@@ -23,6 +23,11 @@ struct ReplayIncomplete : ClientError {
   using ClientError::ClientError;
 };
 
+/// Every seat of the pool is taken just now. The publisher can go on, and may ask again.
+struct PoolFull : ClientError {
+  using ClientError::ClientError;
+};
+
 /// A message was refused for good, and is not saved.
 struct MessageRefused : ClientError {
   MessageRefused(std::uint64_t refused, const std::string& reason) : ClientError(reason), number(refused) {}

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "tagwarden/client_error.hpp"
+#include "tagwarden/client_seat.hpp"
 #include "tagwarden/codec.hpp"
 #include "tagwarden/describe.hpp"
 #include "tagwarden/facts.hpp"
@@ -163,6 +164,11 @@ class Publisher {
   virtual Tag sign_on(std::span<const RawPort> ports) = 0;
   /// Sends a sign-on or a sign-off, and returns its number at once.
   virtual std::uint64_t send_sign(const RawPort& port, Sign sign) = 0;
+
+  /// Signs on at any free seat of the pool, or throws PoolFull. A holder that has a seat there gets the same
+  /// again, and its earlier publisher loses it. It waits as `sign_on` does. Open the seat's ports after this;
+  /// a sign-off on any of them gives the whole seat up.
+  virtual Seat take_seat(const std::string& pool, const std::string& holder) = 0;
 };
 
 }  // namespace tw

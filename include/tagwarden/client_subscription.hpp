@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "tagwarden/client_error.hpp"
+#include "tagwarden/client_seat.hpp"
 #include "tagwarden/codec.hpp"
 #include "tagwarden/schema.hpp"
 #include "tagwarden/time.hpp"
@@ -53,6 +53,9 @@ struct SubscriptionOptions {
   /// The `--data` of a `tagwarden up` on this host. Its report then takes the lag of these ports' federates
   /// when `next` returns their messages, and not at the node.
   std::filesystem::path timed_for;
+  /// The ports are outputs of this seat, such as "guard.brake". Only the tenure's own messages come, and
+  /// `next` throws ClientError once the seat has another holder.
+  std::optional<Seat> seat = std::nullopt;
 };
 
 /// Reads committed messages, each once and each port's in tag order, across any failure of nodes or of the

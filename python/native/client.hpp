@@ -29,6 +29,9 @@ struct PythonClient {
   tw::detail::HomeProcess home;
 };
 
+/// Those of tw::Seat.
+using SeatFields = std::tuple<std::string, std::string, Tag, Tag, std::vector<std::string>>;
+
 using SubjectsAndSenses = std::vector<std::pair<std::string, std::string>>;
 
 struct Expected {

@@ -20,6 +20,8 @@ void translate(std::exception_ptr thrown) {
     raise("Unavailable", error);
   } catch (const ReplayIncomplete& error) {
     raise("ReplayIncomplete", error);
+  } catch (const PoolFull& error) {
+    raise("PoolFull", error);
   } catch (const ClientError& error) {
     raise("ClientError", error);
   } catch (const Error& error) {

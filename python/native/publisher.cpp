@@ -149,6 +149,11 @@ void bind_publisher(py::module_& core) {
            [](Self self, const std::vector<PythonPort>& ports) {
              return self.waiting([raw = raw_of(ports)](Publisher& it) { return it.sign_on(raw); });
            })
+      .def("take_seat",
+           [](Self self, const std::string& pool, const std::string& holder) {
+             const tw::Seat seat = self.waiting([=](Publisher& it) { return it.take_seat(pool, holder); });
+             return SeatFields{seat.pool, seat.holder, seat.since, seat.first_tag, seat.members};
+           })
       .def("wait_saved",
            [](Self self, std::uint64_t number) {
              self.waiting([number](Publisher& it) { it.wait_saved(number); });

@@ -130,12 +130,20 @@ void bind_subscription(py::module_& core) {
   py::class_<PythonSubscription>(core, "Subscription")
       .def(py::init([](const PythonClient& client, std::vector<std::string> ports, std::string durable,
                        std::string cursor, bool from_start, bool until_stop, std::size_t window_bytes,
-                       SharedCodec declared, const SubjectsAndSenses& facts, py::type message_type) {
-        return PythonSubscription{
-            client,
-            {std::move(ports), std::move(durable), std::move(cursor), from_start, until_stop, window_bytes},
-            Codecs{std::move(declared), facts},
-            std::move(message_type)};
+                       SharedCodec declared, const SubjectsAndSenses& facts, py::type message_type,
+                       const std::optional<SeatFields>& held) {
+        const auto as_seat = [](const auto&... fields) { return std::optional{tw::Seat{fields...}}; };
+        return PythonSubscription{client,
+                                  {std::move(ports),
+                                   std::move(durable),
+                                   std::move(cursor),
+                                   from_start,
+                                   until_stop,
+                                   window_bytes,
+                                   {},
+                                   held ? std::apply(as_seat, *held) : std::nullopt},
+                                  Codecs{std::move(declared), facts},
+                                  std::move(message_type)};
       }))
       .def("offer_one", &PythonSubscription::offer_one)
       .def("offer", &PythonSubscription::offer)

@@ -2,13 +2,14 @@
 
 from ._core import version as __version__
 from .client import Client, ClockCheck, StopResult
-from .errors import (ClientError, DeclarationError, DecodeError, Error, MessageRefused, ReactionError,
-                     ReplayIncomplete, Unavailable)
+from .errors import (ClientError, DeclarationError, DecodeError, Error, MessageRefused, PoolFull,
+                     ReactionError, ReplayIncomplete, Unavailable)
 from .federate import Federate, Saved, Tardy
 from .ports import Action, Input, Output, ReplyInput, Timer, WideInput, WideOutput, WideReplyInput
 from .presence import Presence, Sign
 from .publisher import Port, Publisher
 from .reactions import after_replies, on, on_any, on_tardy
+from .seat import Seat
 from .sink import Delivery, Sink
 from .subscription import Message, Subscription
 from .time import Tag, forever, ms, never, second, us
@@ -18,7 +19,7 @@ from .watchdog import Device, Watchdog
 __all__ = [
     "__version__",
     "Client", "ClockCheck", "StopResult", "Port", "Publisher", "Message", "Subscription",
-    "Device", "Watchdog", "Presence", "Sign",
+    "Device", "Watchdog", "Presence", "Sign", "Seat", "PoolFull",
     "ClientError", "DeclarationError", "DecodeError", "Error", "MessageRefused", "ReactionError",
     "ReplayIncomplete", "Unavailable",
     "Federate", "Saved", "Tardy", "Sink", "Delivery", "after_replies", "on", "on_any", "on_tardy",

@@ -10,6 +10,7 @@ from ._facts import facts_for_client
 from ._scope import Scoped
 from ._shapes import codec_of
 from .publisher import Publisher
+from .seat import Seat
 from .subscription import Message, Subscription
 from .time import Tag, wait_of
 from .watchdog import Age
@@ -88,24 +89,26 @@ class Client(Scoped):
     @overload
     def subscribe(self, *ports: str, of: type[T], durable: str = ..., cursor: str = ...,
                   from_start: bool = ..., until_stop: bool = ...,
-                  window_bytes: int = ...) -> Subscription[T]: ...
+                  window_bytes: int = ..., seat: Seat | None = ...) -> Subscription[T]: ...
 
     @overload
     def subscribe(self, *ports: str, of: object = ..., durable: str = ..., cursor: str = ...,
                   from_start: bool = ..., until_stop: bool = ...,
-                  window_bytes: int = ...) -> Subscription[Any]: ...
+                  window_bytes: int = ..., seat: Seat | None = ...) -> Subscription[Any]: ...
 
     def subscribe(self, *ports: str, of: Any = None, durable: str = "", cursor: str = "",
                   from_start: bool = False, until_stop: bool = False,
-                  window_bytes: int = WINDOW_BYTES) -> Subscription[Any]:
+                  window_bytes: int = WINDOW_BYTES, seat: Seat | None = None) -> Subscription[Any]:
         """Give patterns such as "guard[0..9].brake", or the name of a `durable` subscriber.
 
         Values have the type `of`. Without it, records are dicts. Returns once the subscription has begun.
+        With a `seat`, the ports are its own, such as "guard.brake", and only its tenure's messages come.
         """
         declared = None if of is None else codec_of(of)
+        held = None if seat is None else (seat.pool, seat.holder, seat.since, seat.first_tag, seat.members)
         return Subscription(_core.Subscription(self._core, list(ports), durable, cursor, from_start,
                                                until_stop, window_bytes, declared, facts_for_client(of),
-                                               Message))
+                                               Message, held))
 
     def status(self, timeout: float = 3) -> dict[str, Any]:
         """What `tagwarden status --json` prints. A node that is silent for `timeout` is unreachable."""

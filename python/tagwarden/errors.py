@@ -17,6 +17,10 @@ class ReplayIncomplete(ClientError):
     """That cannot be saved until the rest of a replay has been sent. The publisher can go on."""
 
 
+class PoolFull(ClientError):
+    """Every seat of the pool is taken just now. The publisher can go on, and may ask again."""
+
+
 class MessageRefused(ClientError):
     """The message with this `number` was refused for good, and is not saved."""
 

@@ -14,6 +14,8 @@ class Sign(enum.IntEnum):
     LEFT = 1
     PARKED = 2
     FORCED = 3
+    EXPIRED = 4
+    UNHEARD = 5
 
 
 @dataclass(frozen=True)

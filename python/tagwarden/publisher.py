@@ -10,6 +10,7 @@ from ._scope import Scoped
 from ._shapes import codec_of
 from .errors import ClientError, MessageRefused
 from .presence import Sign
+from .seat import Seat
 from .time import Tag, never
 
 T = TypeVar("T")
@@ -116,6 +117,13 @@ class Publisher(Scoped):
     def sign_on(self, ports: Iterable[Port[Any]]) -> Tag:
         """Ends their silence. It waits until that is saved, and returns the first tag that they all take."""
         return self._core.sign_on([port._port for port in ports])
+
+    def take_seat(self, pool: str, holder: str) -> Seat:
+        """Signs on at any free seat, or raises PoolFull. A holder that has a seat there gets the same again.
+
+        Open the seat's ports after this. A sign-off on any of them gives the whole seat up.
+        """
+        return Seat(*self._core.take_seat(pool, holder))
 
     def close_session(self) -> None:
         """Flushes, then has the federation forget the session, so that its name starts afresh."""

@@ -1,7 +1,7 @@
 import unittest
 
 import tagwarden as tw
-from local_cluster import cluster_of, first
+from local_cluster import cluster_of, first, wait_for
 
 FEDERATION = """
 module = "office.py"
@@ -27,6 +27,32 @@ class Office(tw.Federate):
         self.line.set(presence.sign.name)
 """
 
+POOL = """
+module = "shift.py"
+ingress.moves = { count = 1 }
+federate.shift = { type = "Shift", count = 1 }
+connect = [{ from = "moves", to = "shift" }]
+pool.crew.federates = ["moves", "shift"]
+"""
+
+SHIFT = """
+from dataclasses import dataclass
+import tagwarden as tw
+
+class Shift(tw.Federate):
+    @dataclass
+    class State:
+        total: int = 0
+
+    moves = tw.Input(int)
+    total = tw.Output(int)
+
+    @tw.on(moves, writes=[total])
+    def add(self, move):
+        self.state.total += move
+        self.total.set(self.state.total)
+"""
+
 
 class SigningTest(unittest.TestCase):
     def test_a_python_federate_sees_a_python_client_sign_off_and_on(self):
@@ -44,6 +70,27 @@ class SigningTest(unittest.TestCase):
             publisher.wait_saved(moves.sign_off(tw.Sign.LEFT))
             self.assertEqual([refusal.number for refusal in publisher.take_refusals()], [refused])
         self.assertEqual([got.value for got in first(lines, 5)], ["move 1", "PARKED", "ON", "move 3", "LEFT"])
+
+    def test_each_holder_of_a_python_seat_starts_afresh_also_after_a_failover(self):
+        cluster = self.enterContext(cluster_of(POOL))
+        (cluster.folder / "shift.py").write_text(SHIFT)
+        client = self.enterContext(cluster.start("--nodes=3"))
+
+        def has_a_free_seat():
+            return any(pool["free"] for shard in client.status()["shards"] for pool in shard.get("pools", []))
+
+        for holder, fails_over in ("AGV-1", False), ("AGV-2", True):
+            wait_for("a free seat", has_a_free_seat)
+            with client.publisher() as publisher:
+                seat = publisher.take_seat("crew", holder)
+                self.assertRaises(tw.PoolFull, publisher.take_seat, "crew", "another")
+                if fails_over:
+                    cluster.kill(cluster.python_leader(client))
+                totals = client.subscribe("shift.total", of=int, seat=seat, from_start=True)
+                moves = publisher.port(seat.name_of("moves"), int)
+                moves.publish_many([1, 2])
+                self.assertEqual([got.value for got in first(totals, 2)], [1, 3])
+                moves.sign_off(tw.Sign.LEFT)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,7 @@
 #include "simulation/client.hpp"
 
+#include "model/pools.hpp"
+#include "simulation/rider.hpp"
 #include "simulation/subscriber.hpp"
 #include "simulation/vehicle.hpp"
 
@@ -46,7 +48,8 @@ std::vector<std::unique_ptr<Client>> make_clients(World& world) {
   std::vector<std::unique_ptr<Client>> clients;
   for (const ShardSpec& shard : world.shards()) {
     for (std::uint32_t port = 0; port < shard.federates.size(); ++port) {
-      if (shard.types[shard.federates[port].type].kind != abi::Kind::ingress) continue;
+      if (shard.types[shard.federates[port].type].kind != abi::Kind::ingress || shard.federates[port].seat)
+        continue;
       if (world.scenario.fleet) {
         auto vehicle = std::make_unique<Vehicle>(world, shard.id, port, fmt::format("s{}", clients.size()));
         clients.push_back(std::make_unique<Dispatcher>(world, *vehicle));
@@ -57,6 +60,12 @@ std::vector<std::unique_ptr<Client>> make_clients(World& world) {
       for (int left = shared ? 2 : 1; left > 0; --left)
         clients.push_back(
             std::make_unique<Publisher>(world, shard.id, port, fmt::format("s{}", clients.size())));
+    }
+    const Pools pools{shard};
+    for (const auto& [name, seats] : pools.by_name()) {
+      const auto riders = static_cast<std::uint32_t>(seats.size() + 1);
+      for (std::uint32_t rider = 0; rider < riders; ++rider)
+        clients.push_back(std::make_unique<Rider>(world, shard.id, rider, riders));
     }
     for (const SubscriberSpec& durable : shard.subscribers)
       clients.push_back(std::make_unique<Subscriber>(world, shard.id, durable));

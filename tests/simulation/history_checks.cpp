@@ -4,6 +4,7 @@
 #include "audit/verifier.hpp"
 #include "base/overloaded.hpp"
 #include "shard/recover/replayer.hpp"
+#include "simulation/rider.hpp"
 
 namespace tw::simulation {
 namespace {
@@ -145,6 +146,7 @@ void check_histories(World& world, const std::vector<History>& histories, bool s
   for (const ShardSpec& shard : world.shards()) {
     replay(world, shard, histories[shard.id]);
     check_notes(world, shard, histories[shard.id]);
+    if (world.scenario.fleet) check_fresh_starts(world, shard, histories[shard.id]);
   }
 }
 

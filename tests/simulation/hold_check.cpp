@@ -51,6 +51,11 @@ class HoldCheck {
     note_wait(change.federate);
   }
 
+  void operator()(const history::Tenure& tenure) {
+    if (tenure.is_on())
+      (*this)(history::MaxwaitChange{tenure.federate, shard_.federates[tenure.federate].maxwait.initial});
+  }
+
   void operator()(const history::Bearing& bearing) {
     if (bearing.shift != shift_) set_shift(bearing.shift);
   }

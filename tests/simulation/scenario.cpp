@@ -81,6 +81,7 @@ Scenario make_scenario(std::uint64_t seed) {
       has_spares ? 4 + dice.below(5) : dice.pick({1U, 2U, 3U, 3U, 3U, 3U, 3U, 4U, 4U, 5U});
   if (fleet) add_fleet(federation, dice);
   add_settings(federation, nodes, dice);
+  if (fleet && !dice.one_in(4)) add_pool(federation, dice);
   random_federation::part_at_random(federation, seed);
   const bool bulky = dice.one_in(8) && !cramped;
   if (!bulky && dice.one_in(8)) federation.retention.quota_bytes = 48 * std::uint64_t{1024};

@@ -28,7 +28,7 @@ Vehicle::Vehicle(World& world, ShardId shard, std::uint32_t port, std::string se
     : Publisher(world, shard, port, std::move(session)), will_be_wrecked_(world.dice.one_in(3)) {}
 
 void Vehicle::sign(Sign sign) {
-  items_.push_back({.federate = port_, .sign = sign});
+  items_.push_back({.federate = port_, .mark = protocol::OfTenure{sign}});
   last_message_ = items_.size();
   stage_ = sign == Sign::on ? Stage::signing_on : Stage::parked;
 }
@@ -75,7 +75,10 @@ void Vehicle::check(const History& history) {
   const auto was_forced = [](const LoggedTenure& each) { return each.tenure.sign == Sign::forced; };
   if (forced_ > 0 && std::ranges::none_of(logged, was_forced))
     fail("was told of a forced sign-off that is lost");
-  const auto is_sign_on = [](const protocol::PublishItem& item) { return item.sign == Sign::on; };
+  const auto is_sign_on = [](const protocol::PublishItem& item) {
+    const auto* terms = std::get_if<protocol::OfTenure>(&item.mark);
+    return terms != nullptr && terms->sign == Sign::on;
+  };
   const auto sign_ons = std::ranges::count_if(logged, &history::Tenure::is_on, &LoggedTenure::tenure);
   if (sign_ons < std::ranges::count_if(std::span{items_}.first(saved_at_.size()), is_sign_on) ||
       sign_ons > std::ranges::count_if(items_, is_sign_on))

@@ -28,11 +28,16 @@ protocol::Tenures Operator::force_off(ShardId shard, const protocol::ForceOff& o
   throw Unavailable(fmt::format("shard {} did not confirm the sign-off. It is safe to ask again", shard));
 }
 
-std::vector<protocol::NamedTenure> Operator::force_off(const std::vector<std::string>& patterns) {
+std::vector<protocol::NamedTenure> Operator::force_off(const std::vector<std::string>& patterns,
+                                                       const std::string& holder) {
   std::map<ShardId, protocol::ForceOff> orders;
   for (const protocol::PortEntry& port : hub_->find_ports(protocol::FindPorts{patterns}, nullptr, {}).ports) {
     if (port.ingress == protocol::Ingress::no) throw ClientError(port.name + " is not an ingress port");
     orders[port.shard].federates.push_back(port.federate);
+  }
+  const std::vector<protocol::ShardEntry>& shards = hub_->topology().shards;
+  for (ShardId shard = 0; shard < shards.size() && !holder.empty(); ++shard) {
+    if (!shards[shard].pools.empty()) orders[shard].holder = holder;
   }
   std::vector<protocol::NamedTenure> all;
   for (const auto& [shard, order] : orders) {

@@ -53,9 +53,10 @@ class Operator {
   /// which it failed, or has failed again.
   std::vector<Released> release(const std::string& pattern);
 
-  /// Signs off the ingress ports that the patterns name, in their clients' stead. Returns how each stands,
-  /// unless its stream has ended.
-  std::vector<protocol::NamedTenure> force_off(const std::vector<std::string>& patterns);
+  /// Signs off the ingress ports that the patterns name, and the seats of `holder`, in their clients' stead.
+  /// Returns how each port stands, unless its stream has ended.
+  std::vector<protocol::NamedTenure> force_off(const std::vector<std::string>& patterns,
+                                               const std::string& holder);
 
  private:
   /// Asks the shard's leader until it answers.

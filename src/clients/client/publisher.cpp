@@ -50,6 +50,16 @@ void check(const RawPort& port, const Outgoing& message) {
   }
 }
 
+ShardId shard_of_pool(const std::vector<protocol::ShardEntry>& shards, const std::string& pool) {
+  std::string_view example;
+  for (ShardId shard = 0; shard < shards.size(); ++shard) {
+    if (std::ranges::count(shards[shard].pools, pool) > 0) return shard;
+    if (!shards[shard].pools.empty()) example = shards[shard].pools.front();
+  }
+  throw ClientError(
+      fmt::format("there is no pool \"{}\"{}{}", pool, example.empty() ? "" : "; one is ", example));
+}
+
 /// The session on one shard.
 struct SessionLane {
   SessionLane(bool replays, bool skips) : outbox(replays, skips) {}
@@ -86,10 +96,11 @@ struct SessionLane {
   std::uint64_t reporting = no_number;  // The first number whose callback is running.
   std::uint64_t progress = 0;           // Changes whenever a waiting caller should be patient again.
   std::string temporary_refusal;
-  std::optional<protocol::GetProgress> question;  // Asked again on each connection, until it is answered.
+  std::optional<protocol::Request> question;  // Asked again on each connection, until it is answered.
   bool asked = false;
   std::map<std::uint32_t, PortRange> answer;  // By federate.
-  bool gathered = false;                      // It has items that `together` holds back.
+  protocol::SeatTaken seat;
+  bool gathered = false;  // It has items that `together` holds back.
 };
 
 class SessionPublisher final : public Relay {
@@ -141,8 +152,10 @@ class SessionPublisher final : public Relay {
       go_home();
       std::vector<RawPort> ports;
       for (protocol::PortEntry& entry : found.ports) {
-        const auto [known, added] = handles_.try_emplace(entry.name, routes_.size());
-        if (added) routes_.push_back({&lane_of(entry.shard), entry.federate, entry.name});
+        const auto seated = tenures_.find(entry.name);
+        const auto tenure = seated == tenures_.end() ? std::nullopt : std::optional{seated->second};
+        const auto [known, added] = handles_.try_emplace({entry.name, tenure}, routes_.size());
+        if (added) routes_.push_back({&lane_of(entry.shard), entry.federate, entry.name, tenure});
         ports.push_back({.handle = known->second,
                          .name = std::move(entry.name),
                          .client_tags = entry.ingress == protocol::Ingress::client_tags,
@@ -174,9 +187,34 @@ class SessionPublisher final : public Relay {
     wait_saved(last);
     Tag first;
     for (const Tag tag : progress(ports)) first = std::max(first, tag);
-    if (const Duration ahead = first.time - hub_->clock().now(); ahead <= longest_sign_on)
-      std::this_thread::sleep_for(ahead);
+    await_clock(first);
     return first;
+  }
+
+  Seat take_seat(const std::string& pool, const std::string& holder) override {
+    const ShardId shard = shard_of_pool(hub_->topology().shards, pool);
+    SessionLane& lane = *hub_->run([&] {
+      const std::scoped_lock held(mutex_);
+      go_home();
+      SessionLane* const found = &lane_of(shard);
+      list_lanes();
+      return found;
+    });
+    const std::scoped_lock one_at_a_time(asking_);
+    std::unique_lock lock = enter();
+    await_answers(lock);
+    // The question would overtake a sign-off that has yet to be sent.
+    wait(lock, [&, last = numbered_] { return lane.unsaved() <= last || lane.failure ? &lane : nullptr; });
+    lane.question = protocol::TakeSeat{pool, holder};
+    post_pump(lane);
+    await_answers(lock);
+    const protocol::SeatTaken answer = lane.seat;
+    if (answer.is_full) throw PoolFull(answer.refusal);
+    if (!answer.seat) throw ClientError(answer.refusal);
+    for (const std::string& member : answer.seat->members) tenures_[member] = answer.seat->since.time;
+    lock.unlock();
+    await_clock(answer.seat->first_tag);
+    return *answer.seat;
   }
 
   void keep_to(ShardId shard) { only_shard_ = shard; }
@@ -234,7 +272,7 @@ class SessionPublisher final : public Relay {
     const std::scoped_lock one_at_a_time(asking_);
     std::unique_lock lock = enter();
     await_answers(lock);
-    home_->question = {.queues = std::move(queues)};
+    home_->question = protocol::GetProgress{.queues = std::move(queues)};
     post_pump(*home_);
     await_answers(lock);
   }
@@ -349,7 +387,13 @@ class SessionPublisher final : public Relay {
     SessionLane* lane = nullptr;
     std::uint32_t federate = 0;
     std::string name;
+    std::optional<Time> tenure;
   };
+
+  void await_clock(Tag first) const {
+    if (const Duration ahead = first.time - hub_->clock().now(); ahead <= longest_sign_on)
+      std::this_thread::sleep_for(ahead);
+  }
 
   /// Waits until it is known what earlier publishers have saved.
   void hear_all_lanes() {
@@ -436,7 +480,7 @@ class SessionPublisher final : public Relay {
     if (failure_) std::rethrow_exception(failure_);
     const Route& route = route_of(port);
     route.lane->outbox.add(++numbered_, {route.federate, message.payload, message.tag, message.progress,
-                                         std::nullopt, relayed, sign});
+                                         std::nullopt, relayed, sign, route.tenure});
     check_replay(*route.lane);
     if (replaying_) check_turns();
     if (gathering_ == 0) {
@@ -704,20 +748,34 @@ class SessionPublisher final : public Relay {
                               lane.outbox.saved(saved.through);
                             },
                             [&](const protocol::PortProgress& told) { on_progress(lane, told); },
+                            [&](const protocol::SeatTaken& told) { on_seat(lane, told); },
                             [&](const protocol::SessionClosed&) { on_closed(lane); }, [](const auto&) {}},
                  reply);
     }
     pump(lane);
   }
 
+  template <class Question>
+  static const Question* take_question(SessionLane& lane) {
+    const auto* asked =
+        std::exchange(lane.asked, false) ? std::get_if<Question>(&lane.question.value()) : nullptr;
+    if (asked == nullptr) throw DecodeError("an answer came that was not asked for");
+    return asked;
+  }
+
+  static void on_seat(SessionLane& lane, const protocol::SeatTaken& told) {
+    take_question<protocol::TakeSeat>(lane);
+    lane.seat = told;
+    lane.question.reset();
+  }
+
   static void on_progress(SessionLane& lane, const protocol::PortProgress& told) {
-    if (!std::exchange(lane.asked, false) || told.tags.size() != lane.question->federates.size() ||
-        told.latest.size() != told.tags.size() || told.dicts.size() != told.tags.size() ||
-        told.known_ids.size() != told.tags.size())
+    const auto* asked = take_question<protocol::GetProgress>(lane);
+    if (told.tags.size() != asked->federates.size() || told.latest.size() != told.tags.size() ||
+        told.dicts.size() != told.tags.size() || told.known_ids.size() != told.tags.size())
       throw DecodeError("progress came that was not asked for");
     for (std::size_t i = 0; i < told.tags.size(); ++i)
-      lane.answer[lane.question->federates[i]] = {told.tags[i], told.latest[i], told.dicts[i],
-                                                  told.known_ids[i]};
+      lane.answer[asked->federates[i]] = {told.tags[i], told.latest[i], told.dicts[i], told.known_ids[i]};
     lane.question.reset();
   }
 
@@ -810,7 +868,7 @@ class SessionPublisher final : public Relay {
     while (connection != nullptr && !held && lane.outbox.take_frame(connection->outgoing())) {
     }
     if (connection != nullptr && lane.question && !std::exchange(lane.asked, true))
-      connection->send(protocol::Request{*lane.question});
+      connection->send(*lane.question);
     if (moved) lane.reporting = *oldest;
     if (lane.outbox.owes_receipts()) post_pump(lane);
     lock.unlock();
@@ -848,7 +906,9 @@ class SessionPublisher final : public Relay {
   bool all_listed_ = true;
   std::deque<std::vector<SessionLane*>> awaiting_home_;  // What each ListShards under way will vouch for.
   std::vector<Route> routes_;                            // By handle.
-  std::map<std::string, std::uint32_t> handles_;
+  /// A port has a new handle in each tenure, so that nothing meant for one goes out in the next.
+  std::map<std::pair<std::string, std::optional<Time>>, std::uint32_t> handles_;
+  std::map<std::string, Time> tenures_;  // The latest that it has had of each member of a seat.
   LeftOut left_out_;
   std::vector<history::BrokerQueue> earlier_queues_;
   std::uint64_t numbered_ = 0;

@@ -24,6 +24,17 @@ constexpr Duration resubscribe_after_refusal = 100ms;
 /// How long a leader may stay up after the word that nodes are exiting, before its stream counts as ended.
 constexpr Duration exit_grace = 3s;
 
+std::optional<protocol::Ticket> ticket_of(const std::optional<Seat>& seat) {
+  return seat ? std::optional{protocol::Ticket{seat->pool, seat->holder, seat->since}} : std::nullopt;
+}
+
+std::vector<std::string> patterns_of(const SubscriptionOptions& options) {
+  std::vector<std::string> patterns = options.ports;
+  if (!options.seat) return patterns;
+  for (std::string& pattern : patterns) pattern = options.seat->name_of(pattern);
+  return patterns;
+}
+
 /// The subscription on one shard.
 struct ShardFeed {
   ShardId shard = 0;
@@ -277,7 +288,8 @@ class ShardSubscription final : public PiecemealSubscription {
         .channels = options_.durable.empty() ? lane.channels : std::vector<std::uint32_t>{},
         .durable = options_.durable,
         .cursor = lane.received,
-        .start = options_.from_start ? protocol::Start::earliest : protocol::Start::now});
+        .start = options_.from_start ? protocol::Start::earliest : protocol::Start::now,
+        .ticket = ticket_of(options_.seat)});
   }
 
   void on_reply(ShardFeed& lane, protocol::Reply& reply) {
@@ -423,7 +435,7 @@ std::unique_ptr<ShardSubscription> start(std::shared_ptr<Hub> hub, const Subscri
     throw ClientError("a subscription with a cursor or a durable name cannot also begin from the start");
   }
   protocol::Ports ports = options.durable.empty()
-                              ? hub->find_ports(protocol::FindPorts{options.ports}, expected, facts)
+                              ? hub->find_ports(protocol::FindPorts{patterns_of(options)}, expected, facts)
                               : hub->find_ports(protocol::FindSubscriber{options.durable}, expected, facts);
   if (ports.ports.empty()) throw ClientError("the subscription names no port");
   return std::make_unique<ShardSubscription>(std::move(hub), options, std::move(ports));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -62,6 +63,7 @@ struct FederateDecl {
   RowMarks row;
   std::vector<std::uint32_t> input_widths;
   abi::Mask slots_from_file = 0;  // The wide outputs whose width, or any of whose slots, the file gives.
+  std::optional<SeatSpec> seat;
 
   [[nodiscard]] bool keyed() const { return indices_used > 0; }
   [[nodiscard]] Duration time_limit_or_default() const {

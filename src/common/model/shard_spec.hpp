@@ -69,6 +69,7 @@ struct FederateSpec {
   std::vector<std::uint32_t> input_widths;
   /// How long after a tag it may start, and still keep every budget and maxwait after it.
   Duration latest_start{};
+  std::optional<SeatSpec> seat;
 
   static constexpr std::size_t format_1_fields = 17;
   static constexpr std::size_t format_3_fields = 20;

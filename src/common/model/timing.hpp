@@ -3,6 +3,7 @@
 // The settings that the federation file gives and the ordering core obeys.
 
 #include <algorithm>
+#include <string>
 
 #include "tagwarden/time.hpp"
 
@@ -71,6 +72,20 @@ struct IngressSpec {
   /// hears of a forced sign-off at the very tag from which messages may be missing.
   bool presence_waits = false;
 };
+
+/// Where a federate or a port sits in a pool.
+struct SeatSpec {
+  std::string pool;  // "near[3]"
+  std::string name;  // That of the seat's first member.
+  Duration expire_after = forever;
+  bool drops_wait = false;  // Its maxwait is derived, so it does not wait for a port that is long silent.
+
+  friend bool operator==(const SeatSpec&, const SeatSpec&) = default;
+};
+
+/// A federate that `drops_wait` has no wait for a port of its seat whose progress is this far behind, and
+/// which it has timed out. Or a vehicle that has vanished would use up its neighbours' slack at every tick.
+inline constexpr Duration long_silence = std::chrono::milliseconds{100};
 
 /// An ingress port has this second output only if the file uses it.
 inline constexpr std::uint16_t presence_output = 1;

@@ -366,6 +366,8 @@ struct Snapshot {
   std::optional<OwnSettings> settings;
 
   [[nodiscard]] bool is_signed_off() const { return tenure && !tenure->is_on(); }
+  /// It has made the last step of its tenure, if it makes steps.
+  [[nodiscard]] bool is_vacant() const { return is_signed_off() && floor > tenure->last && !open_tag; }
 
   static constexpr std::size_t format_1_fields = 10;
   static constexpr std::size_t format_2_fields = 12;

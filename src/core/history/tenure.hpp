@@ -8,16 +8,24 @@
 
 namespace tw::history {
 
-/// An ingress port from one sign-on to its sign-off. Each record replaces the federate's last. A port that
-/// has none has been signed on from the beginning.
+/// An ingress port, or a member of a seat, from one sign-on to its sign-off. Each record replaces the
+/// federate's last, and a seat's members get theirs in one batch. A port outside any seat that has none has
+/// been signed on from the beginning.
 struct Tenure {
   std::uint32_t federate = 0;
   Sign sign = Sign::on;  // Or how it ended.
   Tag first;
-  Tag last = Tag::never();
+  Tag last = Tag::never();  // A seat's federates make a step here, and are vacant after it.
   std::string holder;
   std::string forced_by;  // The operator's certificate.
+  std::string session;    // Of a seat's port: the only one that may publish.
 
+  /// A seat starts so.
+  static Tenure never_held(std::uint32_t federate) {
+    return {.federate = federate, .sign = Sign::left, .first = {Time{-1}}, .last = {Time{-1}}};
+  }
+
+  [[nodiscard]] bool was_ever_held() const { return first >= Tag{}; }
   [[nodiscard]] bool is_on() const { return sign == Sign::on; }
   /// The port takes no message before this.
   [[nodiscard]] Tag floor() const { return is_on() ? Tag{first.time + Duration{1}} : last.next(); }
@@ -33,6 +41,10 @@ constexpr std::string_view name_of(Sign sign) {
       return "parked";
     case Sign::forced:
       return "forced";
+    case Sign::expired:
+      return "expired";
+    case Sign::unheard:
+      return "unheard";
   }
   return "unknown";
 }

@@ -7,9 +7,11 @@
 namespace tw::history {
 
 std::string describe(const Tenure& tenure) {
-  if (tenure.is_on()) return fmt::format("signed on at {}", to_text(tenure.first));
+  if (!tenure.was_ever_held()) return "has never had a holder";
+  if (tenure.is_on()) return fmt::format("is held by {} since {}", tenure.holder, to_text(tenure.first));
   if (tenure.sign == Sign::forced)
     return fmt::format("was forced off at {} by {}", to_text(tenure.last), tenure.forced_by);
+  if (tenure.sign == Sign::expired) return fmt::format("expired at {}", to_text(tenure.last));
   return fmt::format("signed off as {} at {}", name_of(tenure.sign), to_text(tenure.last));
 }
 

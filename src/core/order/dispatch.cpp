@@ -56,6 +56,8 @@ void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
   Shipment kept_waiting{state_.pool, recorder_.logged_time() - unheard.length(), payload};
   for (const Reader& reader : state.readers) {
     const Tag due = reader.delay.apply(tag);
+    if (due < reader.input->known && state_.members[reader.federate].passes_by(tag)) [[unlikely]]
+      continue;
     // One that misses both the aftermath of an outage and its grace is late for a reason of its own.
     const bool was_held =
         unheard.length() > Duration{} && ((unheard.in_aftermath && due.time < unheard.until) ||

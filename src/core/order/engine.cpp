@@ -46,6 +46,10 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
     if (member.type->kind == abi::Kind::ingress) continue;
     if (member.floor.microstep > 0)
       furthest_ = std::max(furthest_, Tag{member.floor.time, member.floor.microstep - 1});
+    // Its floor may have been raised past its last holder's last step.
+    if (member.seated && member.floor.microstep == 0 && state.tenures.at(federate).was_ever_held()) {
+      furthest_ = std::max(furthest_, std::min({member.floor, Tag{now}, state.stop.value_or(Tag::never())}));
+    }
     is_due(federate, member.next_event());
   }
   for (Channel channel = state.first_import(); const Tag frontier : state.logged_frontiers)
@@ -126,6 +130,7 @@ bool Engine::begin_sweep(Time heard) {
   }
   wakes_.ring_until(horizon_, [&](std::uint32_t federate) { agenda_[federate] = true; });
   ports_.renew();
+  seating_.expire_silent_seats();
   if (dispatch_.can_serve_line() && dispatch_.serve_line()) ++activity_;
   frontiers_.solve_loops();
   waits_.expire(std::min(heard, now()));
@@ -268,6 +273,8 @@ void Engine::publish(std::uint32_t federate, Tag tag, ByteView payload) {
 
 void Engine::sign(std::uint32_t federate, Sign sign, const std::string& signer) {
   count_activity(ports_.next_tag(federate));
+  if (const SeatMembers* seat = state_.pools.seat_of(federate))
+    return seating_.sign_off(*seat, sign, sign == Sign::forced ? signer : "");
   sign == Sign::on ? ports_.sign_on(federate, signer) : ports_.sign_off(federate, sign, signer);
 }
 

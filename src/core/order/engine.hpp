@@ -12,8 +12,8 @@
 
 #include "order/backlog_front.hpp"
 #include "order/dispatch.hpp"
-#include "order/ingress_ports.hpp"
 #include "order/scout.hpp"
+#include "order/seating.hpp"
 #include "order/spinners.hpp"
 #include "order/state_log.hpp"
 #include "order/variety.hpp"
@@ -86,8 +86,9 @@ class Engine {
   void publish(std::uint32_t federate, Tag tag, ByteView payload);
   /// The port has nothing more before `tag`. Tag::never() ends its stream.
   void promise(std::uint32_t federate, Tag tag);
-  /// Signs the port on or off. `signer` is its client, or the operator who forces it.
+  /// Signs the port on or off, or its seat off. `signer` is its client, or the operator who forces it.
   void sign(std::uint32_t federate, Sign sign, const std::string& signer);
+  Seating& seating() { return seating_; }
 
   /// Runs no further than `tag`. Returns false if a federate has passed it.
   bool stop_at(Tag tag);
@@ -185,6 +186,7 @@ class Engine {
   IngressPorts ports_{state_, recorder_, agenda_, wakes_, frontiers_, dispatch_};
   Stepper stepper_;
   StateLog states_{state_, recorder_, dispatch_};
+  Seating seating_{state_, recorder_, agenda_, dispatch_, ports_, states_};
   Spinners spinners_;
   Scout scout_;
   BacklogFront backlog_front_;

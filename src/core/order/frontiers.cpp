@@ -62,7 +62,11 @@ Frontiers::Frontiers(State& state, Agenda& agenda, Urgency& urgency)
 void Frontiers::refresh(Member& member) {
   for (std::size_t position = 0; position < member.outputs.size(); ++position) {
     Output& output = member.outputs[position];
-    Tag frontier = outlook(member, position).earliest;
+    auto [unprompted, frontier] = outlook(member, position);
+    if (member.seated && unprompted >= next_tenure(member)) {
+      frontier = earlier(frontier, next_tenure(member));
+      if (!member.vacant || output.leaves_seat) capped_.set(&member - state_.members.data());
+    }
     if (output.loop != none && !member.ended && !member.quarantined) {
       const Loop& loop = loops_[output.loop];
       frontier = later(later(loop.bound(), member.first_writable(position)), earlier(frontier, loop.cap()));
@@ -114,7 +118,7 @@ void Frontiers::hear(ShardId from, const LoopReport& report) {
 
 Tag Frontiers::first_impulse(Loop::Port port) const {
   const Member& member = state_.members[port.federate];
-  const Tag own = outlook(member, port.output).unprompted;
+  const Tag own = earlier(outlook(member, port.output).unprompted, next_tenure(member));
   if (!member.quarantined) [[likely]]
     return own;
   const Output& output = member.outputs[port.output];

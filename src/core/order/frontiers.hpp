@@ -30,6 +30,11 @@ class Frontiers {
   void refresh(Member& member);
   /// Sets the frontier of an ingress port.
   void promise(Output& output, Tag frontier) { raise(output, frontier); }
+  /// Puts the seats' federates on the agenda whose promises the ceiling has held back.
+  void follow_ceiling() {
+    agenda_ |= capped_;
+    capped_.reset();
+  }
   /// Nothing more comes on the channel before `frontier`.
   void advance(Channel channel, Tag frontier);
 
@@ -58,7 +63,12 @@ class Frontiers {
     Tag earliest;
   };
 
+  /// Leaving out any later tenure.
   [[nodiscard]] static Outlook outlook(const Member& member, std::size_t output);
+  /// The earliest tag at which its seat's next holder may sign on.
+  [[nodiscard]] Tag next_tenure(const Member& member) const {
+    return member.seated ? std::max(member.floor, Tag{state_.ceiling}) : Tag::never();
+  }
   /// The first tag at which the port may set its loop going. What a federate in quarantine will send is tardy
   /// as far as its readers have timed it out.
   [[nodiscard]] Tag first_impulse(Loop::Port port) const;
@@ -68,6 +78,7 @@ class Frontiers {
   State& state_;
   Agenda& agenda_;
   Urgency& urgency_;
+  Agenda capped_{state_.members.size()};
   std::vector<Channel> moved_;
   std::vector<Loop> loops_;
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> loop_positions_;  // By id.

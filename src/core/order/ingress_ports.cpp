@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "order/tenure.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::order {
@@ -14,8 +15,6 @@ using namespace std::chrono_literals;
 constexpr Duration ceiling_lead = 50ms;
 /// While the clock is behind a port's floor, its messages must not use up their readers' microsteps.
 constexpr std::uint32_t most_stamps_at_one_time = 100;
-
-Tag without_microstep(Tag tag) { return tag.microstep == 0 ? tag : Tag{tag.time + 1ns}; }
 
 }  // namespace
 
@@ -45,19 +44,23 @@ bool IngressPorts::follows_ceiling(std::uint32_t port) const {
 }
 
 void IngressPorts::review_follower(std::uint32_t port) {
-  followers_[port] = follows_ceiling(port);
-  if (followers_[port] && renew_at_ == forever) renew_at_ = recorder_.now();
+  const Member& member = state_.members[port];
+  const bool is_unread =
+      member.seated && member.vacant && std::ranges::none_of(member.outputs, &Output::leaves_seat);
+  followers_[port] = follows_ceiling(port) && !is_unread;
+  if ((followers_[port] || member.seated) && renew_at_ == forever) renew_at_ = recorder_.now();
 }
 
 void IngressPorts::raise_ceiling() {
   const Time now = recorder_.now();
-  renew_at_ = followers_.any() ? now + ceiling_lead / 2 : forever;
+  renew_at_ = followers_.any() || !state_.pools.by_name().empty() ? now + ceiling_lead / 2 : forever;
   if (renew_at_ == forever) return;
   if (now + ceiling_lead > state_.ceiling) {
     state_.ceiling = now + ceiling_lead;
     recorder_.timed().note(history::Ceiling{state_.ceiling});
   }
   agenda_ |= followers_;
+  frontiers_.follow_ceiling();
 }
 
 void IngressPorts::visit(std::uint32_t port) {
@@ -77,10 +80,11 @@ void IngressPorts::visit(std::uint32_t port) {
   }
   Tag promised = member.ended ? Tag::never() : member.floor;
   if (!member.vacant) frontiers_.promise(member.outputs[0], promised);
-  if (followers_[port]) {
+  if (follows_ceiling(port)) {
     renew();
     promised = std::max(promised, Tag{state_.ceiling});
-    followers_[port] = !member.ended;
+  } else {
+    followers_[port] = false;
   }
   for (Output& output : member.outputs.subspan(member.vacant ? 0 : presence_output))
     frontiers_.promise(output, promised);
@@ -110,20 +114,23 @@ void IngressPorts::emit(std::uint32_t port, std::uint16_t output, Tag tag, ByteV
   dispatch_.route(channel, tag, payload);
 }
 
-void IngressPorts::announce(const history::Tenure& tenure, Tag tag) {
-  const std::uint32_t port = tenure.federate;
+void IngressPorts::tell(std::uint32_t port, Tag tag, const Presence& presence) {
   if (state_.members[port].outputs.size() > presence_output)
-    emit(port, presence_output, tag, to_bytes(Presence{tenure.sign, tenure.holder}));
+    emit(port, presence_output, tag, to_bytes(presence));
+}
+
+void IngressPorts::announce(const history::Tenure& tenure) {
+  const std::uint32_t port = tenure.federate;
+  tell(port, tenure.is_on() ? tenure.first : tenure.last, {tenure.sign, tenure.holder});
   recorder_.note(tenure);
-  state_.set_tenure(tenure);
+  begin_or_end(state_, tenure, recorder_.logged_time());
   review_follower(port);
   agenda_[port] = true;
 }
 
 void IngressPorts::sign_on(std::uint32_t port, const std::string& holder) {
   if (!state_.members[port].vacant || state_.members[port].ended) return;
-  const Tag first = without_microstep(first_unpromised(port));
-  announce({.federate = port, .first = first, .holder = holder}, first);
+  announce({.federate = port, .first = without_microstep(first_unpromised(port)), .holder = holder});
 }
 
 void IngressPorts::sign_off(std::uint32_t port, Sign why, const std::string& signer) {
@@ -133,7 +140,7 @@ void IngressPorts::sign_off(std::uint32_t port, Sign why, const std::string& sig
   tenure.sign = why;
   tenure.last = first_unpromised(port);
   (why == Sign::forced ? tenure.forced_by : tenure.holder) = signer;
-  announce(tenure, tenure.last);
+  announce(tenure);
 }
 
 }  // namespace tw::order

@@ -10,6 +10,8 @@
 
 namespace tw::order {
 
+inline Tag without_microstep(Tag tag) { return tag.microstep == 0 ? tag : Tag{tag.time + Duration{1}}; }
+
 class IngressPorts {
  public:
   IngressPorts(State& state, Recorder& recorder, Agenda& agenda, Calendar& wakes, Frontiers& frontiers,
@@ -29,19 +31,22 @@ class IngressPorts {
   /// `tag` is at or after `next_tag`.
   void emit(std::uint32_t port, std::uint16_t output, Tag tag, ByteView payload);
 
-  // These two do nothing to a port that is so already, or has ended.
+  // These two are for a port outside any seat. They do nothing to a port that is so already, or has ended.
   void sign_on(std::uint32_t port, const std::string& holder);
   /// `signer` is the holder, or the operator who forces it.
   void sign_off(std::uint32_t port, Sign why, const std::string& signer);
 
+  /// The first tag that none of the port's outputs has promised away, under this leader or an earlier one.
+  [[nodiscard]] Tag first_unpromised(std::uint32_t port) const;
+  /// Logs the tenure, and tells the readers of `presence`.
+  void announce(const history::Tenure& tenure);
+  /// Tells them only.
+  void tell(std::uint32_t port, Tag tag, const Presence& presence);
+
  private:
   /// Some output of the port promises silence up to the ceiling.
   [[nodiscard]] bool follows_ceiling(std::uint32_t port) const;
-  /// The first tag that none of the port's outputs has promised away, under this leader or an earlier one.
-  [[nodiscard]] Tag first_unpromised(std::uint32_t port) const;
   void raise_ceiling();
-  /// Logs the tenure, and tells the readers of `presence` at that tag.
-  void announce(const history::Tenure& tenure, Tag tag);
   void review_follower(std::uint32_t port);
 
   State& state_;

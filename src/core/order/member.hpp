@@ -92,6 +92,7 @@ struct Output {
   Channel first_channel = 0;
   std::uint32_t width = 1;
   std::uint32_t loop = none;
+  bool leaves_seat = false;  // Its frontier matters even while its seat is vacant.
 };
 
 /// What all federates of one type share.
@@ -126,7 +127,8 @@ struct alignas(cache_line_bytes) Member {
   Health health = Health::sound;
   bool quarantined = false;
   bool ended = false;
-  bool vacant = false;           // It is signed off.
+  bool vacant = false;  // It is signed off, and has made its last step.
+  bool seated = false;
   bool open = false;             // It is between the two phases of `open_tag`.
   bool gives_results = false;    // It is a sink, or has a budget.
   bool has_next_params = false;  // In its OwnSettings.
@@ -148,6 +150,19 @@ struct alignas(cache_line_bytes) Member {
   history::Beat beat;  // If it gives results.
   Tag last_stamp;
   Tag timed_out_until;  // The furthest of its inputs.
+  // These three are for a federate in a seat.
+  Tag first_tag;                // Of its tenure.
+  Tag last_tag = Tag::never();  // From its sign-off until it has made a step there.
+  Time signed_off_at{};
+
+  /// Whether a message that was sent at that tag is none of this holder's, and so has no reader here. The
+  /// next sign-on then comes after it.
+  bool passes_by(Tag sent) {
+    if (!seated) [[likely]]
+      return false;
+    if (vacant) floor = std::max(floor, Tag{sent.time + Duration{1}});
+    return vacant || sent < first_tag;
+  }
 
   [[nodiscard]] Duration patience() const { return shifted(maxwait, shift); }
 
@@ -155,6 +170,7 @@ struct alignas(cache_line_bytes) Member {
   [[nodiscard]] Tag next_event() const {
     if (open) return open_tag.tag;
     Tag next = actions.empty() ? Tag::never() : actions.begin()->first;
+    if (seated) next = earlier(next, last_tag);
     for (const Timer& timer : timers) next = earlier(next, Tag{timer.next});
     if (fan_in) return earlier(next, fan_in->queued.earliest());
     for (const Input& input : inputs) next = earlier(next, input.queue.next_tag());
@@ -238,7 +254,7 @@ struct alignas(cache_line_bytes) Member {
   /// When the first of its events at `tag`, which is its next, came to be.
   [[nodiscard]] Time first_arrival(Tag tag) const {
     if (open) return opened;
-    Time first = forever;
+    Time first = tag == last_tag ? signed_off_at : forever;
     for (const Timer& timer : timers) {
       if (Tag{timer.next} == tag) first = tag.time;
     }

@@ -17,7 +17,8 @@ bool goes_on_without(const State& state, Channel channel) {
 Time closed_before(const State& state, Channel channel) {
   Time closed = forever;
   for (const Reader& reader : state.channels[channel].readers) {
-    const Tag until = state.members[reader.federate].closed_until(*reader.input);
+    const Member& member = state.members[reader.federate];
+    const Tag until = member.vacant ? Tag{state.ceiling} : member.closed_until(*reader.input);
     closed = std::min(closed, until.time - reader.delay.apply({}).time);
   }
   return closed;

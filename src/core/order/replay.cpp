@@ -8,6 +8,7 @@
 #include "order/delta.hpp"
 #include "order/settings.hpp"
 #include "order/snapshot.hpp"
+#include "order/tenure.hpp"
 
 namespace tw::order {
 namespace {
@@ -157,7 +158,7 @@ void Replay::route(Channel channel, Tag tag, ByteView payload) {
   Shipment shipment{state_.pool, now_, payload};
   for (const Reader& reader : state.readers) {
     Member& member = state_.members[reader.federate];
-    if (member.health == Health::dormant) continue;
+    if (member.health == Health::dormant || member.passes_by(tag)) continue;
     Input& input = *reader.input;
     const Tag due = reader.delay.apply(tag);
     if (due < member.closed_until(input)) [[unlikely]] {
@@ -205,7 +206,8 @@ void Replay::operator()(const history::Progress& progress) {
 }
 
 void Replay::operator()(const history::Tenure& tenure) {
-  if (awake(tenure.federate) != nullptr) state_.set_tenure(tenure);
+  expect_no_more_emits();
+  if (awake(tenure.federate) != nullptr) begin_or_end(state_, tenure, now_);
 }
 
 void Replay::operator()(const history::Skip& skip) {

@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "order/code.hpp"
 #include "order/delta.hpp"
+#include "order/tenure.hpp"
 
 namespace tw::order {
 namespace {
@@ -126,6 +127,7 @@ void restore(State& state, const history::Snapshot& snapshot) {
   for (const history::ScheduledAction& action : snapshot.actions) {
     member.schedule(action.tag, {action.action, {}, action.payload});
   }
+  restore_tenure(state, snapshot);
   for (const history::InputSnapshot& saved : snapshot.inputs) {
     if (saved.input >= member.inputs.size()) throw Error("a snapshot names an input that does not exist");
     Input& input = member.inputs[saved.input];
@@ -141,7 +143,6 @@ void restore(State& state, const history::Snapshot& snapshot) {
     }
     if (member.fan_in) member.fan_in->queued.fell(input, input.queue.next_tag());
   }
-  if (snapshot.tenure) state.set_tenure(*snapshot.tenure);
   take_up(state, snapshot.federate, snapshot.code, SavedState{snapshot.state, snapshot.state_version});
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "order/code.hpp"
+#include "order/tenure.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::order {
@@ -84,6 +85,7 @@ State::State(const ShardSpec& shard, const abi::Catalog& catalog, Shelf& backlog
 
   for (const FederateSpec& federate : spec.federates) add_member(federate);
   wire_channels();
+  set_up_seats(*this);
   for (const auto& [federate, failure] : barred) mark_broken(federate, {}, failure);
   if (codes != nullptr) return;
   for (std::uint32_t federate = 0; federate < members.size(); ++federate) require_instance(*this, federate);
@@ -201,13 +203,6 @@ void State::add_gap(const history::Gap& gap) {
 void State::end_stream(Member& member) {
   member.ended = true;
   for (Timer& timer : member.timers) timer.next = forever;
-}
-
-void State::set_tenure(const history::Tenure& tenure) {
-  Member& member = members.at(tenure.federate);
-  member.vacant = !tenure.is_on();
-  member.floor = std::max(member.floor, tenure.floor());
-  tenures[tenure.federate] = tenure;
 }
 
 void State::mark_broken(std::uint32_t federate, Tag tag, const Failure& failure) {

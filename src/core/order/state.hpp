@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/code_store.hpp"
+#include "model/pools.hpp"
 #include "order/member.hpp"
 #include "order/shared_shelf.hpp"
 #include "order/user_code.hpp"
@@ -114,7 +115,6 @@ class State {
   void set_stop(const history::StopAt& note);
   void add_gap(const history::Gap& gap);
   void end_stream(Member& member);
-  void set_tenure(const history::Tenure& tenure);
   /// Marks its state as lost, for the engine to quarantine.
   void mark_broken(std::uint32_t federate, Tag tag, const Failure& failure);
   void mark_broken(const history::Quarantine& note);
@@ -137,7 +137,9 @@ class State {
   std::vector<history::Gap> gaps;
   /// For each channel from another shard, the last frontier that the log holds.
   std::vector<Tag> logged_frontiers = std::vector<Tag>(spec.all_channels() - spec.own_channels());
-  std::map<std::uint32_t, history::Tenure> tenures;  // Of the federates that have ever had one logged.
+  const Pools pools{spec};
+  std::uint64_t sign_ons = 0;                        // At seats, under this leader.
+  std::map<std::uint32_t, history::Tenure> tenures;  // Of seats' members, and of ports that have signed off.
   std::map<std::uint32_t, history::Quarantine> quarantined;
   std::map<std::uint32_t, history::Quarantine> broken;
   CodeStore* const codes;

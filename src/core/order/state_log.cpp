@@ -81,7 +81,9 @@ void StateLog::write(std::uint32_t federate, SavedState state,
   std::optional<SavedState>& logged = state_.logged[federate];
   history::Saved note;
   if (logged && is_written_[federate]) {
-    std::erase_if(actions, [&](const history::ScheduledAction& action) { return action.tag < member.floor; });
+    std::erase_if(actions, [&](const history::ScheduledAction& action) {
+      return action.tag < member.floor || member.vacant;
+    });
     note = saved_since(state_, federate, state, logged->bytes, std::move(actions));
   } else {
     note = saved_whole(state_, federate, state);

@@ -32,6 +32,10 @@ class StateLog {
   [[nodiscard]] bool has_unsaved() const { return !stepped_.empty(); }
   /// Writes a Saved, if the federate has made steps since its last.
   void save(std::uint32_t federate);
+  /// The federate starts afresh, so its next Saved cannot add to its last.
+  void start_over(std::uint32_t federate) {
+    if (state_.members[federate].type->logs_state) is_written_[federate] = false;
+  }
   /// Call it last, before a batch is sealed.
   [[nodiscard]] std::optional<Obstacle> save_all();
 

@@ -72,6 +72,8 @@ class Waits {
     std::uint32_t federate = 0;
   };
 
+  /// See `long_silence`.
+  [[nodiscard]] bool is_long_silent(std::uint32_t federate, const Input& input, Tag event) const;
   Time deadline(std::uint32_t federate, const Input& input, Tag event);
   bool awaits_runnable_sender(std::uint32_t federate, Tag event);
   /// Looks at each sender once in a search, and leaves its own senders to be explored.

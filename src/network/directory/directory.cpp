@@ -13,6 +13,7 @@
 #include "config/suggest.hpp"
 #include "model/complete_readers.hpp"
 #include "model/member_name.hpp"
+#include "model/pools.hpp"
 #include "model/session_homes.hpp"
 #include "model/spares.hpp"
 #include "model/stop_plan.hpp"
@@ -187,6 +188,8 @@ protocol::Overview Directory::overview() const {
     entry.pinned = shard.pinned;
     entry.realtime = shard.realtime;
     entry.federates = shard.federates.size();
+    const Pools pools{shard};
+    for (const auto& [name, seats] : pools.by_name()) entry.pools.push_back(name);
     entry.has_ingress = has_ingress(shard);
     entry.makes_every_tick = makes_every_tick(shard);
     for (const InboundLinkSpec& link : shard.inbound) entry.senders.push_back(link.from);

@@ -21,11 +21,12 @@ constexpr std::size_t max_name_bytes = 64;
 constexpr std::size_t max_grants_bytes = 8192;
 constexpr std::size_t bytes_around_a_grant = 24;
 
-constexpr std::array<std::pair<std::string_view, std::vector<std::string> Grants::*>, 4> grant_kinds{
+constexpr std::array<std::pair<std::string_view, std::vector<std::string> Grants::*>, 5> grant_kinds{
     {{"publish ", &Grants::publish},
      {"subscribe ", &Grants::subscribe},
      {"session ", &Grants::sessions},
-     {"durable ", &Grants::durables}}};
+     {"durable ", &Grants::durables},
+     {"pool ", &Grants::pools}}};
 
 void add_to_subject(X509* certificate, int field, const std::string& text) {
   must(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), field, MBSTRING_UTF8,

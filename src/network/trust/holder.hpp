@@ -14,6 +14,7 @@ struct Grants {
   std::vector<std::string> subscribe;  // Outputs, likewise: "guard[0..9].brake".
   std::vector<std::string> sessions;   // Names, with the shell's wildcards.
   std::vector<std::string> durables;   // Durable subscribers, likewise.
+  std::vector<std::string> pools;      // "near[3]", or "near" for each of its parts.
 
   static Grants everything() { return {{"*"}, {"*"}, {"*"}, {"*"}}; }
   friend bool operator==(const Grants&, const Grants&) = default;

@@ -59,5 +59,6 @@ void read_params(Draft& draft, const Section& root);
 void read_wiring(Draft& draft, const Section& root);
 /// Budgets, `together` and `apart`.
 void read_groups(Draft& draft, const Section& root);
+void read_pools(Draft& draft, const Section& root);
 
 }  // namespace tw::config

@@ -65,7 +65,7 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
 
   const Section root{*document, problems};
   root.allow({"module", "name", "params", "retention", "federate", "ingress", "connect", "subscriber",
-              "budget", "together", "apart"});
+              "budget", "together", "apart", "pool"});
   LoadedFederation loaded;
   Draft draft{loaded.catalog, cluster, problems, {file.parent_path(), *document, problems}, stored, purpose};
   Federation& federation = draft.federation;
@@ -86,6 +86,7 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
     read_params(draft, root);
     read_wiring(draft, root);
     read_groups(draft, root);
+    read_pools(draft, root);
   }
   federation.files = problems.files();
   loaded.problems = problems.list();

@@ -7,6 +7,7 @@
 
 #include "base/text.hpp"
 #include "model/complete_readers.hpp"
+#include "model/pools.hpp"
 
 namespace tw::plan {
 namespace {
@@ -73,10 +74,17 @@ void check_completeness(const Topology& topology, Findings& findings) {
 void mark_awaited_presence(Plan& plan) {
   const std::vector<const FederateSpec*> complete_readers = find_complete_readers(plan);
   for (ShardSpec& shard : plan.shards) {
-    for (FederateSpec& port : shard.federates) {
-      port.ingress.presence_waits = shard.types[port.type].kind == abi::Kind::ingress &&
-                                    port.outputs.size() > presence_output &&
-                                    complete_readers[port.id] != nullptr;
+    const Pools pools{shard};
+    const auto is_awaited = [&](std::uint32_t member) {
+      return complete_readers[shard.federates[member].id] != nullptr;
+    };
+    for (std::uint32_t position = 0; position < shard.federates.size(); ++position) {
+      FederateSpec& port = shard.federates[position];
+      if (shard.types[port.type].kind != abi::Kind::ingress) continue;
+      const SeatMembers* seat = pools.seat_of(position);
+      port.ingress.presence_waits = seat != nullptr
+                                        ? std::ranges::any_of(seat->all(), is_awaited)
+                                        : port.outputs.size() > presence_output && is_awaited(position);
     }
   }
 }

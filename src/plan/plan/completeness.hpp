@@ -9,7 +9,8 @@ namespace tw::plan {
 /// Refuses each `complete` federate that might miss something: it or an ancestor can time out or skip ticks.
 void check_completeness(const Topology& topology, Findings& findings);
 
-/// Sets `presence_waits` on the ports that have that output and a `complete` descendant.
+/// Sets `presence_waits` on the ports that have that output or a seat, if they or their seat have a
+/// `complete` descendant.
 void mark_awaited_presence(Plan& plan);
 
 }  // namespace tw::plan

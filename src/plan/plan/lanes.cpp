@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "plan/pools.hpp"
+
 namespace tw::plan {
 namespace {
 
@@ -35,9 +37,14 @@ std::vector<ShardLane> assign_lanes(const Topology& topology) {
   for (const Budget& budget : topology.federation.budgets) {
     if (budget.within < relaxed) std::ranges::for_each(budget.federates, hurry);
   }
+  const std::vector<std::vector<FederateId>> pools = members_of_pools(topology.federation);
+  std::map<std::string_view, std::span<const FederateId>> unhurried_pools;
+  for (const auto& pool : pools) unhurried_pools[topology.federate(pool.front()).seat.value().pool] = pool;
   while (!pending.empty()) {
     const FederateId id = pending.back();
     pending.pop_back();
+    if (const std::optional<SeatSpec>& seat = topology.federate(id).seat)
+      std::ranges::for_each(std::exchange(unhurried_pools[seat->pool], {}), hurry);
     for (const ConnectionId incoming : topology.incoming(id)) {
       const Connection& wire = topology.connection(incoming);
       if (wire.delay.after < relaxed) hurry(wire.from);
@@ -45,6 +52,13 @@ std::vector<ShardLane> assign_lanes(const Topology& topology) {
   }
   for (FederateId id = 0; id < topology.size(); ++id) {
     if (topology.federation.types[topology.federate(id).type].python) lanes[id] = ShardLane::python;
+  }
+  // A pool has one lane, which Python or a long reaction decides.
+  for (const std::vector<FederateId>& pool : pools) {
+    for (const ShardLane lane : {ShardLane::python, ShardLane::slow}) {
+      if (std::ranges::none_of(pool, [&](FederateId id) { return lanes[id] == lane; })) continue;
+      for (const FederateId id : pool) lanes[id] = lane;
+    }
   }
   return lanes;
 }

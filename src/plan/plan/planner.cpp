@@ -5,6 +5,7 @@
 #include "plan/completeness.hpp"
 #include "plan/maxwaits.hpp"
 #include "plan/placement.hpp"
+#include "plan/pools.hpp"
 #include "plan/ranks.hpp"
 #include "plan/shards.hpp"
 #include "plan/wiring.hpp"
@@ -36,6 +37,9 @@ std::vector<WorkerAddress> stay_at(std::span<const WorkerAddress> given, const F
   std::vector<WorkerAddress> homes{given.begin(), given.end()};
   for (const Grouping& group : federation.together) {
     for (const FederateId id : group.federates) homes[id].node = homes[group.federates.front()].node;
+  }
+  for (const std::vector<FederateId>& pool : members_of_pools(federation)) {
+    for (const FederateId id : pool) homes[id] = homes[pool.front()];
   }
   for (FederateId id = 0; id < homes.size(); ++id) {
     if (federation.federates[id].pin != none) homes[id].node = federation.federates[id].pin;
@@ -69,6 +73,8 @@ std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluste
   set_latest_starts(topology, ranks, plan);
   spare_hubs(lanes, plan);
   mark_awaited_presence(plan);
+  check_pools(federation, plan, findings);
+  if (findings.failed()) return std::nullopt;
   for (ShardSpec& shard : plan.shards) {
     shard.hop = cluster.hop;
     shard.max_skew = cluster.max_skew;

@@ -53,7 +53,8 @@ class Wiring {
                      .complete = federate.complete,
                      .indices_used = federate.indices_used,
                      .row = federate.row,
-                     .input_widths = federate.input_widths};
+                     .input_widths = federate.input_widths,
+                     .seat = federate.seat};
     }
     for (std::uint32_t budget = 0; budget < plan_.budgets.size(); ++budget) {
       for (const FederateId id : plan_.budgets[budget].federates) {

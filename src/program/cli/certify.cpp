@@ -80,6 +80,7 @@ void add_certify(CLI::App& app) {
   add_grant("--subscribe", options->grants.subscribe, "Outputs, such as guard.brake");
   add_grant("--session", options->grants.sessions, "Names of sessions, such as 'gate-*'");
   add_grant("--durable", options->grants.durables, "Durable subscribers");
+  add_grant("--pool", options->grants.pools, "Pools in which it may hold a seat, such as near or 'near[3]'");
   command.footer(
       "It prints the files that it wrote. Running nodes and clients take them up within a second.\n\n"
       "Example: tagwarden certify --cluster cluster.toml --client gatehouse --publish gate\n\n"

@@ -9,11 +9,15 @@ namespace {
 struct ForceOffOptions {
   ConnectOptions connect;
   std::vector<std::string> ports;
+  std::string holder;
   bool json = false;
 };
 
 void force_off(const ForceOffOptions& options) {
-  const std::vector<protocol::NamedTenure> all = options.connect.as_operator().force_off(options.ports);
+  if (options.ports.empty() == options.holder.empty()) throw Error("name either ports, or a --holder");
+  const std::vector<protocol::NamedTenure> all =
+      options.connect.as_operator().force_off(options.ports, options.holder);
+  if (all.empty() && options.ports.empty()) throw Error("{} holds no seat", options.holder);
   if (all.empty()) throw Error("there is nothing to force off: those streams have ended");
   for (const auto& [name, tenure] : all) {
     nlohmann::ordered_json line{{"port", name}};
@@ -28,7 +32,8 @@ void add_force_off(CLI::App& app) {
   const auto options = std::make_shared<ForceOffOptions>();
   CLI::App& command =
       *app.add_subcommand("force-off", "Sign off the ports of a client that cannot do so itself");
-  command.add_option("ports", options->ports, "Ingress ports, such as 'moves[AGV-101]'")->required();
+  command.add_option("ports", options->ports, "Ingress ports, such as 'moves[AGV-101]'");
+  command.add_option("--holder", options->holder, "Every seat that this one holds")->type_name("NAME");
   command.add_flag("--json", options->json, "Print a line of JSON for each port");
   options->connect.add_to(command, "5s", "How long to wait for each shard");
   command.footer(

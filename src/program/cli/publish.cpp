@@ -17,6 +17,8 @@ struct PublishOptions {
   std::string port;
   std::string input;
   std::string session;
+  std::string pool;
+  std::string holder;
 };
 
 /// Knows the line of each message that is not yet saved, and prints the receipts.
@@ -73,6 +75,7 @@ class Publication {
                                       .on_saved = [this](Receipt receipt) { receipts_.print(receipt); }})) {}
 
   void run(WatchfulInput& input) {
+    if (!options_.pool.empty()) take_seat();
     if (!options_.port.empty() && port_named(options_.port).client_tags) {
       throw Error(R"({0} needs tags: leave it off the command line and write lines such as )"
                   R"({{"port": "{0}", "tag": "1.5s", "value": ...}})",
@@ -154,6 +157,13 @@ class Publication {
     sent_ = publisher_->send(port, message);
   }
 
+  void take_seat() {
+    seat_ = publisher_->take_seat(options_.pool, options_.holder);
+    fmt::print("{}\n", json_line(nlohmann::ordered_json{{"seat", seat_->members},
+                                                        {"first_tag", tag_json(seat_->first_tag)}}));
+    std::fflush(stdout);
+  }
+
   void sign(const SignLine& wanted, std::uint64_t line) {
     const RawPort& port = port_named(wanted.port);
     receipts_.expect(line);
@@ -169,7 +179,7 @@ class Publication {
 
   const RawPort& port_named(const std::string& name) {
     if (const auto known = ports_.find(name); known != ports_.end()) return known->second;
-    std::vector<RawPort> found = publisher_->raw_ports(name);
+    std::vector<RawPort> found = publisher_->raw_ports(seat_ ? seat_->name_of(name) : name);
     if (found.size() != 1)
       throw Error("{} names {} ports; name one, such as {}", name, found.size(), found.at(0).name);
     return ports_[name] = std::move(found.front());
@@ -180,6 +190,7 @@ class Publication {
   Client client_;
   std::unique_ptr<Publisher> publisher_;
   std::unordered_map<std::string, RawPort> ports_;
+  std::optional<Seat> seat_;
   std::uint64_t sent_ = 0;
   std::future<void> flushed_;
 };
@@ -203,6 +214,13 @@ void add_publish(CLI::App& app) {
       .add_option("--session", options->session,
                   "Names this input. Run again under the same name, it passes over the lines that are saved")
       ->type_name("NAME");
+  CLI::Option* const pool =
+      command
+          .add_option("--pool", options->pool,
+                      "Take a seat of this pool, whose ports then go by their banks' names")
+          ->type_name("POOL");
+  pool->needs(
+      command.add_option("--holder", options->holder, "Who takes it")->type_name("NAME")->needs(pool));
   options->connect.add_to(command, "10s", "Give up after this long without progress");
   command.footer(R"(Without a port, each line names its own:
   {"port": "gate", "value": {"truck": 7}}

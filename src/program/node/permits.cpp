@@ -24,7 +24,9 @@ protocol::Permit without_named_ports(const trust::Holder& holder) {
           .channels = {.all = names_all(holder.grants.subscribe)},
           .sessions = holder.grants.sessions,
           .durables = holder.grants.durables,
-          .publishes = !holder.grants.publish.empty()};
+          .publishes = !holder.grants.publish.empty(),
+          .name = holder.name,
+          .pools = holder.grants.pools};
 }
 
 }  // namespace

@@ -29,6 +29,7 @@ struct ItemView {
   std::optional<Mark> mark;
   std::optional<Relayed> relayed;
   std::optional<Sign> sign;
+  std::optional<Time> tenure;
 };
 
 inline void put_item(Bytes& out, const ItemView& item) {
@@ -40,8 +41,8 @@ inline void put_item(Bytes& out, const ItemView& item) {
   ItemMark mark;
   if (item.relayed) mark = *item.relayed;
   if (item.mark) mark = *item.mark;
+  if (item.sign || item.tenure) mark = OfTenure{item.sign, item.tenure, item.mark};
   encode(out, mark);
-  encode(out, item.sign);
 }
 
 /// Throws DecodeError.
@@ -57,7 +58,8 @@ inline ItemView take_item(ByteView& in) {
   decode(in, mark);
   if (const auto* replayed = std::get_if<Mark>(&mark)) item.mark = *replayed;
   if (const auto* relayed = std::get_if<Relayed>(&mark)) item.relayed = *relayed;
-  decode(in, item.sign);
+  if (const auto* held = std::get_if<OfTenure>(&mark))
+    std::tie(item.sign, item.tenure, item.mark) = std::tie(held->sign, held->tenure, held->mark);
   return item;
 }
 

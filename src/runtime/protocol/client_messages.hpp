@@ -13,6 +13,7 @@
 #include "protocol/settings.hpp"
 #include "protocol/standing.hpp"
 #include "skew/clock_watch.hpp"
+#include "tagwarden/client_seat.hpp"
 
 namespace tw::protocol {
 
@@ -64,8 +65,15 @@ struct Relayed {
   bool may_be_pinned = true;     // Otherwise only the port's latest ids can make it a repeat.
 };
 
+/// For a sign-on or sign-off, or any item to a seat. Other items are spared these bytes.
+struct OfTenure {
+  std::optional<Sign> sign;    // Such an item has no payload, tag or progress.
+  std::optional<Time> tenure;  // For a seat's port: when its holder signed on.
+  std::optional<Mark> mark;
+};
+
 struct Unmarked {};
-using ItemMark = std::variant<Unmarked, Mark, Relayed>;
+using ItemMark = std::variant<Unmarked, Mark, Relayed, OfTenure>;
 
 /// One with no payload, progress or sign keeps the place of a refused item, and has a tag if that was a
 /// message.
@@ -75,7 +83,6 @@ struct PublishItem {
   std::optional<Tag> tag;       // The payload's, if the client tags.
   std::optional<Tag> progress;  // Nothing more comes before this tag. Tag::never() ends the stream.
   ItemMark mark;
-  std::optional<Sign> sign;  // Such an item has nothing else.
 };
 
 /// Items are numbered from 1 within the session. One that is already saved is passed over.
@@ -93,12 +100,20 @@ enum class Start : std::uint8_t { now, earliest };
 /// Stands for the oldest message that is kept, while a leader is still asking the other copies for it.
 inline constexpr Cursor earliest_cursor{.index = 0};
 
+/// Names a tenure of a seat.
+struct Ticket {
+  std::string pool;
+  std::string holder;
+  Tag since;
+};
+
 /// One for each connection. A durable subscriber gives its name and no channels.
 struct Subscribe {
   std::vector<std::uint32_t> channels;
   std::string durable;
   std::optional<Cursor> cursor;  // From an earlier subscription to the same channels.
   Start start = Start::now;      // Used with neither a cursor nor a durable name.
+  std::optional<Ticket> ticket;  // The channels are that seat's, and only that tenure's messages are wanted.
 };
 
 /// A durable subscriber needs nothing before the cursor any more.
@@ -158,11 +173,19 @@ struct GetProgress {
 /// Signs ingress ports off in their clients' stead. The answer is Tenures, for each that has not ended.
 struct ForceOff {
   std::vector<std::uint32_t> federates;
+  std::string holder;  // And every seat that this one holds.
 };
 
-using Request = std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt,
-                             Release, GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards,
-                             ForceOff, GetSettings, ProposeSettings, HoldForSettings, DecideSettings>;
+/// Within an open session, which alone may then publish to the seat. The answer is SeatTaken.
+struct TakeSeat {
+  std::string pool;
+  std::string holder;
+};
+
+using Request =
+    std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt, Release,
+                 GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards, ForceOff,
+                 GetSettings, ProposeSettings, HoldForSettings, DecideSettings, TakeSeat>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {
@@ -243,6 +266,25 @@ struct NamedTenure {
 
 struct Tenures {
   std::vector<NamedTenure> tenures;
+};
+
+struct SeatTaken {
+  std::optional<Seat> seat;
+  std::string refusal;  // If there is none.
+  bool is_full = false;
+};
+
+struct PoolStanding {
+  struct Held {
+    std::string seat;
+    std::string holder;
+    Tag since;
+  };
+
+  std::string name;
+  std::uint32_t seats = 0;
+  std::uint32_t free = 0;
+  std::vector<Held> held;
 };
 
 /// The clock of a copy's host.
@@ -365,6 +407,7 @@ struct ShardStatus {
   std::vector<EarlierLead> earlier_leads;  // Of the messages that its log still has.
   std::uint32_t ports_signed_off = 0;
   std::vector<NamedTenure> signed_off;  // Some of those: the forced ones first, and then the latest.
+  std::vector<PoolStanding> pools;
 };
 
 struct Explanation {
@@ -381,6 +424,6 @@ struct PortProgress {
 
 using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,
                            Acknowledged, ShardStatus, PortProgress, Explanation, Epoch, ShardsListed, Tenures,
-                           SettingsInForce, Proposed, Decided>;
+                           SettingsInForce, Proposed, Decided, SeatTaken>;
 
 }  // namespace tw::protocol

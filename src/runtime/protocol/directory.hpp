@@ -112,6 +112,7 @@ struct ShardEntry {
   std::vector<ShardId> senders;  // The other shards that it reads.
   bool makes_every_tick = false;
   std::vector<NodeId> spares{};  // The other nodes that its copies may have moved to.
+  std::vector<std::string> pools{};
 };
 
 /// The federation's id and origin are in the handshake's Welcome.

@@ -51,6 +51,7 @@ struct FederateStatus {
   Duration progress_every{};  // Of a stamped port.
   bool ended = false;
   std::optional<history::Tenure> signed_off;
+  std::string holder;  // Of its seat, unless that is vacant.
   std::optional<history::Quarantine> quarantine;
   Duration maxwait{};
   Duration lag{};  // A rehearsed fault.

@@ -48,12 +48,14 @@ Objection Permit::objection_to(const Request& request, const ShardSpec& shard) c
   };
   const auto open = [&](const OpenSession& session) -> Objection {
     // A named session is also opened at its home, and wherever its earlier publishers have been.
-    if (!ports.any() && (!publishes || is_made_up(session.name)))
+    if (!ports.any() && pools.empty() && (!publishes || is_made_up(session.name)))
       return fmt::format("{} may not publish to any port of shard {}", holder, shard.id);
     return use_name(session.name);
   };
   const auto ask = [&](const GetEpoch& asked) { return use_name(asked.name); };
   const auto subscribe = [&](const Subscribe& wanted) -> Objection {
+    if (wanted.ticket && wanted.durable.empty())
+      return objection_to_seat(wanted.ticket->pool, wanted.ticket->holder);
     if (!wanted.durable.empty()) {
       if (matches(durables, wanted.durable)) return std::nullopt;
       return fmt::format("{} may not act as that durable subscriber", holder);
@@ -67,6 +69,7 @@ Objection Permit::objection_to(const Request& request, const ShardSpec& shard) c
     if (channels.any()) return std::nullopt;
     return fmt::format("{} may not subscribe to any output of shard {}", holder, shard.id);
   };
+  const auto take = [&](const TakeSeat& wanted) { return objection_to_seat(wanted.pool, wanted.holder); };
   // A new kind of request is for operators until it is listed here.
   const auto other = [&]<class Kind>(const Kind&) -> Objection {
     using ForAnyone =
@@ -74,7 +77,17 @@ Objection Permit::objection_to(const Request& request, const ShardSpec& shard) c
     if (operates || boost::mp11::mp_contains<ForAnyone, Kind>::value) return std::nullopt;
     return fmt::format("{} is not an operator", holder);
   };
-  return std::visit(Overloaded{open, ask, subscribe, other}, request);
+  return std::visit(Overloaded{open, ask, subscribe, take, other}, request);
+}
+
+Objection Permit::objection_to_seat(const std::string& pool, const std::string& as) const {
+  const auto names_it = [&](const std::string& granted) {
+    return granted == "*" || granted == pool || granted == pool.substr(0, pool.find('['));
+  };
+  if (!ports.all && std::ranges::none_of(pools, names_it))
+    return fmt::format("{} may not hold a seat of that pool", holder);
+  if (as == name || matches(sessions, as)) return std::nullopt;
+  return fmt::format("{} may hold a seat as \"{}\", but not under that name", holder, name);
 }
 
 ShardStatus Permit::censor(ShardStatus status) const {

@@ -30,12 +30,17 @@ struct Permit {
   std::vector<std::string> sessions;  // Names, with the shell's wildcards.
   std::vector<std::string> durables;
   bool publishes = false;  // On some shard.
+  std::string name;        // The certificate's own, without its role.
+  std::vector<std::string> pools;
 
   /// For the callers of a node that has no certificates.
   static const Permit& unlimited();
 
   /// Why the request is refused, if it is. The items of a Publish are judged one by one, by `ports`.
   [[nodiscard]] std::optional<std::string> objection_to(const Request& request, const ShardSpec& shard) const;
+  /// It holds seats under its own name, or one that it may give a session.
+  [[nodiscard]] std::optional<std::string> objection_to_seat(const std::string& pool,
+                                                             const std::string& as) const;
   /// Leaves what any client needs to find the leader, unless this is an operator's.
   [[nodiscard]] ShardStatus censor(ShardStatus status) const;
 };

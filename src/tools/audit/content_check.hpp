@@ -18,6 +18,10 @@ class ContentCheck {
   void on(const history::Emit& emit);
   void on(const history::Arrive& arrive, bool overtaken);
   void on(const history::EndOfStream& end);
+  /// A seat's federate ends its stream for one tenure only.
+  void on(const history::Tenure& tenure) {
+    if (tenure.is_on()) silent_from_[tenure.federate] = Tag::never();
+  }
   /// Entries were skipped.
   void interrupt() { step_.reset(); }
 

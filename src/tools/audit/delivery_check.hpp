@@ -34,6 +34,11 @@ class DeliveryCheck {
     if (!owed_.empty() || !given_.empty()) compare_effects();
   }
 
+  /// After the last step of a tenure, what still waits has no reader.
+  void vacate(std::uint32_t federate) {
+    inboxes_[federate] = {};
+    postponed_[federate].clear();
+  }
   /// The federate should have done everything through `tag`.
   void expect_done(std::uint32_t federate, Tag tag);
   /// The federate should have had all its tardy messages.

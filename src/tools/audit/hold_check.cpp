@@ -82,13 +82,14 @@ void HoldCheck::interrupt() {
   watched_since_ = forever;
 }
 
-void HoldCheck::on(const history::Timeout& timeout, bool still_silent) {
+void HoldCheck::on(const history::Timeout& timeout, bool still_silent, bool long_silent) {
   const Receiver& to = scene_.wiring.receiver(timeout.federate, timeout.input);
   const Duration wait = std::min(maxwait_of(to.federate, shift_.value_or(-forever)),
                                  scene_.wiring.federate(to.federate).inputs[to.input].absent_after);
   const bool starts_tag = to.reply && timeout.until == timeout.event;
   if (wait == forever ||
-      scene_.latest() < later_by(timeout.event.time, starts_tag && still_silent ? Duration{} : wait)) {
+      scene_.latest() <
+          later_by(timeout.event.time, (starts_tag && still_silent) || long_silent ? Duration{} : wait)) {
     scene_.flag(Promise::hold, "{} timed out {} when its clock read {}, but it waits {}", scene_.name(to),
                 to_text(timeout.event), to_text(scene_.clock), to_text(wait));
   }
@@ -96,6 +97,12 @@ void HoldCheck::on(const history::Timeout& timeout, bool still_silent) {
     scene_.flag(Promise::hold, "{} timed out {}, but was closed up to {}", scene_.name(to),
                 to_text(timeout.event), to_text(timeout.until));
   }
+}
+
+void HoldCheck::on(const history::Tenure& tenure) {
+  Waits& waits = federates_[tenure.federate];
+  if (tenure.is_on()) waits.maxwait = waits.range.initial;
+  waits.last_active = scene_.clock;
 }
 
 Duration HoldCheck::maxwait_of(std::uint32_t federate, Duration shift) const {

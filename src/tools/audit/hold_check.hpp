@@ -18,7 +18,8 @@ class HoldCheck {
   /// `first_message` is when the first message for the step's tag arrived; `forever` if there is none.
   void on(const history::Step& step, bool ticked, Time first_message);
   /// `still_silent`: nothing was heard of the input since it last timed out.
-  void on(const history::Timeout& timeout, bool still_silent);
+  void on(const history::Timeout& timeout, bool still_silent, bool long_silent);
+  void on(const history::Tenure& tenure);
   void on(const history::Overrun& overrun) { overrun_ = overrun; }
   void on(const history::MaxwaitChange& change);
   void on(const history::NewSettings& settings);

@@ -25,6 +25,8 @@ OrderCheck::OrderCheck(Scene& scene) : scene_(scene), federates_(scene.wiring.fe
     for (const TimerSpec& timer : federate.timers) federates_[id].next_ticks.push_back(timer.offset);
     federates_[id].two_phases = std::ranges::any_of(scene.wiring.type(id).inputs, &abi::PortInfo::reply);
 
+    if (federate.seat) vacate(id);
+
     FederateId previous = 0;
     for (const InputSpec& input : federate.inputs) {
       const Route& route = scene.wiring.route(input.channel);
@@ -50,6 +52,7 @@ void OrderCheck::restore(const history::Snapshot& snapshot) {
   progress.floor = snapshot.floor;
   progress.open = snapshot.open_tag ? std::optional{snapshot.open_tag->tag} : std::nullopt;
   progress.next_ticks = snapshot.next_ticks;
+  progress.last = snapshot.tenure && !snapshot.is_vacant() ? snapshot.tenure->last : Tag::never();
   progress.stamps.clear();
   for (const history::ScheduledAction& action : snapshot.actions)
     add(progress.stamps[action.tag], {1, action.payload.size()});
@@ -91,7 +94,7 @@ bool OrderCheck::on(const history::Step& step, std::span<const Delivery> waiting
   }
   const bool ticked = take_ticks(id, step.tag);
   const bool stamped = take_stamps(id, step.tag);
-  if (!ticked && !stamped && waiting.empty() && !progress.two_phases &&
+  if (!ticked && !stamped && step.tag != progress.last && waiting.empty() && !progress.two_phases &&
       scene_.wiring.type(id).actions.empty()) {
     scene_.flag(Promise::order, "{} stepped at {}, where it had no event", scene_.name(id),
                 to_text(step.tag));
@@ -153,6 +156,7 @@ Tag OrderCheck::next_own_event(std::uint32_t federate) const {
   const Progress& progress = federates_[federate];
   if (progress.open) return *progress.open;
   Tag next = progress.stamps.empty() ? Tag::never() : progress.stamps.begin()->first;
+  next = std::min(next, progress.last);
   const std::vector<TimerSpec>& timers = scene_.wiring.federate(federate).timers;
   for (std::size_t timer = 0; timer < timers.size(); ++timer)
     next = std::min(next, Tag{outside_gaps(progress.next_ticks[timer], timers[timer])});
@@ -210,13 +214,35 @@ void OrderCheck::on(const history::EndOfStream& end) {
   federates_[end.federate].stamps.clear();
 }
 
+void OrderCheck::on(const history::Tenure& tenure) {
+  Progress& progress = federates_[tenure.federate];
+  progress.last = tenure.last;
+  if (!tenure.is_on()) return;
+  const Time first = tenure.first.time;
+  progress.floor = std::max(progress.floor, tenure.first);
+  progress.next_ticks.clear();
+  for (const TimerSpec& timer : scene_.wiring.federate(tenure.federate).timers) {
+    progress.next_ticks.push_back(timer.period == Duration{} ? later_by(first, timer.offset)
+                                                             : first_tick_from(timer.offset, timer, first));
+  }
+}
+
+void OrderCheck::vacate(std::uint32_t federate) {
+  Progress& progress = federates_[federate];
+  std::ranges::fill(progress.next_ticks, forever);
+  progress.stamps.clear();
+  progress.at_end_of_stream = {};
+  progress.last = Tag::never();
+}
+
 void OrderCheck::on(const history::Gap& gap) {
   gaps_.push_back(gap);
   stop_.reset();
 }
 
 void OrderCheck::expect_done(std::uint32_t federate, Tag tag) {
-  if (take_ticks(federate, tag) || take_stamps(federate, tag) || federates_[federate].open) {
+  if (take_ticks(federate, tag) || take_stamps(federate, tag) || federates_[federate].open ||
+      federates_[federate].last <= tag) {
     scene_.flag(Promise::order, "{} had not finished the stop tag {}", scene_.name(federate), to_text(tag));
   }
 }

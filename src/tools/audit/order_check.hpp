@@ -26,6 +26,9 @@ class OrderCheck {
   void on(const history::Stamp& stamp);
   void on(const history::Skip& skip);
   void on(const history::EndOfStream& end);
+  void on(const history::Tenure& tenure);
+  /// After the last step of a tenure.
+  void vacate(std::uint32_t federate);
   void on(const history::StopAt& stop) { stop_ = stop.tag; }
   void on(const history::Gap& gap);
 
@@ -44,6 +47,7 @@ class OrderCheck {
   struct Progress {
     Tag floor = earliest_tag;  // The first tag that it may still start.
     std::optional<Tag> open;   // Between its two phases.
+    Tag last = Tag::never();   // Of its tenure, until it has made that step.
     bool two_phases = false;
     std::vector<Time> next_ticks;
     std::map<Tag, history::ActionLoad> stamps;  // With all the actions of a snapshot, which may be stamps.

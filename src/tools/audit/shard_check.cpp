@@ -51,6 +51,7 @@ void ShardCheck::feed(const storage::Entry& entry) {
     }
     history::scan_records(records, [this](const auto& record) -> decltype(this->on(record)) { on(record); });
     hold_.end_entry(header.sealed);
+    tenure_.end_entry(state_known_);
   } catch (const DecodeError& error) {
     scene_.flag(Promise::delivery, "the entry cannot be read: {}", error.what());
   }
@@ -86,9 +87,14 @@ void ShardCheck::leave_unchecked(std::uint64_t messages) {
 
 void ShardCheck::settle() {
   if (const Route* route = std::exchange(undecided_.route, nullptr)) {
-    for (const Receiver& to : route->receivers)
+    for (const Receiver& to : route->receivers) {
+      if (state_known_[to.federate] != 0 && !tenure_.reaches(to, undecided_.tag)) {
+        tenure_.pass_by(to, undecided_.tag);
+        continue;
+      }
       deliver(to, {to.delay.apply(undecided_.tag), undecided_.fingerprint, undecided_.arrived, to.input},
               undecided_.overtaken);
+    }
   }
   for (const history::Tardy& verdict : verdicts_) {
     if (!judged(verdict.federate) || delivery_.tardy(verdict)) continue;
@@ -125,7 +131,11 @@ void ShardCheck::on(const history::Step& step) {
   content_.on(step);
   if (!judged(step.federate)) return;
   const std::span<const Delivery> waiting = delivery_.take(step);
-  hold_.on(step, order_.on(step, waiting), delivery_.first_arrival(step, waiting));
+  hold_.on(step, order_.on(step, waiting),
+           std::min(delivery_.first_arrival(step, waiting), tenure_.ends_at(step.federate, step.tag)));
+  if (!tenure_.on(step)) return;
+  order_.vacate(step.federate);
+  delivery_.vacate(step.federate);
 }
 
 void ShardCheck::on(const history::Emit& emit) {
@@ -162,7 +172,8 @@ void ShardCheck::on(const history::Timeout& timeout) {
                 to_text(timeout.event));
   }
   if (!judged(to.federate)) return;
-  hold_.on(timeout, tardy_.continues(to, timeout));
+  const bool still_silent = tardy_.continues(to, timeout);
+  hold_.on(timeout, still_silent, still_silent && tenure_.is_long_silent(timeout, state_known_));
   tardy_.on(timeout);
 }
 
@@ -194,7 +205,16 @@ void ShardCheck::on(const history::EndOfStream& end) {
 
 void ShardCheck::on(const history::Tenure& tenure) {
   settle();
-  if (judged(tenure.federate)) tenure_.on(tenure);
+  if (!judged(tenure.federate)) return;
+  tenure_.on(tenure);
+  if (scene_.wiring.kind(tenure.federate) == abi::Kind::ingress) return;
+  order_.on(tenure);
+  hold_.on(tenure);
+  content_.on(tenure);
+}
+
+void ShardCheck::on(const history::Progress& progress) {
+  if (judged(progress.federate)) tenure_.on(progress);
 }
 
 void ShardCheck::on(const history::Skip& skip) {
@@ -315,6 +335,7 @@ void ShardCheck::expect(Channel import, Tag sent, bool stop_completed, Findings&
   // In a trimmed history, a channel with no arrival may have had it before the start.
   if (arrived ? *arrived >= sent : coverage_.first != 1) return;
   for (const Receiver& to : scene_.wiring.route(import).receivers) {
+    if (!tenure_.reaches(to, sent)) continue;
     const Tag tag = to.delay.apply(sent);
     const bool overtaken = order_.passed(to, tag) && !tardy_.closed(to, tag);
     const bool stranded = stop_completed && order_.stop() >= tag && !quarantined_[to.federate];

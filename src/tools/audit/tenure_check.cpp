@@ -2,37 +2,106 @@
 
 namespace tw::audit {
 
+TenureCheck::TenureCheck(Scene& scene)
+    : scene_(scene), pools_(scene.wiring.spec()), members_(scene.wiring.federates()) {
+  for (std::uint32_t federate = 0; federate < members_.size(); ++federate) {
+    if (is_seated(federate))
+      members_[federate] = {.tenure = history::Tenure::never_held(federate), .vacant = true};
+  }
+}
+
 void TenureCheck::restore(const history::Snapshot& snapshot) {
-  ports_[snapshot.federate] = {snapshot.tenure.value_or(history::Tenure{})};
+  members_[snapshot.federate] = {snapshot.tenure.value_or(history::Tenure{}), snapshot.floor,
+                                 snapshot.is_vacant(), scene_.clock};
 }
 
 void TenureCheck::on(const history::Tenure& tenure) {
-  Port& port = ports_[tenure.federate];
-  const auto flag = [&](std::string_view what, Tag tag, std::string_view fault) {
-    scene_.flag(Promise::content, "{} signed {} at {}, {}", scene_.name(tenure.federate), what, to_text(tag),
-                fault);
+  const std::uint32_t federate = tenure.federate;
+  Member& member = members_[federate];
+  const auto flag = [&](Tag tag, std::string_view fault) {
+    scene_.flag(Promise::content, "{} signed {} at {}, {}", scene_.name(federate),
+                tenure.is_on() ? "on" : "off", to_text(tag), fault);
   };
-  if (tenure.is_on()) {
-    if (port.tenure.is_on()) {
-      flag("on", tenure.first, "though it had not signed off");
-    } else if (tenure.first < std::max(port.tenure.floor(), Tag{ceiling_})) {
-      flag("on", tenure.first, "where it had promised to be silent");
-    }
-  } else if (tenure.last < port.floor) {
-    flag("off", tenure.last, "before its last message");
+  const bool goes_on = member.tenure.is_on() && tenure.first == member.tenure.first;
+  // A port's presence, which comes first, has taken its floor just past the tag.
+  const Tag slack_for_presence =
+      is_port(federate) ? (tenure.is_on() ? tenure.first : tenure.last).next() : Tag{};
+  if (!tenure.is_on()) {
+    if (!goes_on) flag(tenure.last, "though it had not signed on");
+    if (std::max(tenure.last, slack_for_presence) < member.floor)
+      flag(tenure.last, "before its last message or step");
+    member.signed_off_at = scene_.clock;
+  } else if (goes_on && is_port(federate) && is_seated(federate)) {
+    if (tenure.holder != member.tenure.holder) flag(tenure.first, "as another holder of the same tenure");
+  } else if (!member.vacant) {
+    flag(tenure.first, "though its last tenure was not over");
+  } else if (std::max(tenure.first, slack_for_presence) < member.floor || tenure.first.time < ceiling_) {
+    flag(tenure.first, "where it had promised to be silent, or had let a message pass");
   }
-  port.tenure = tenure;
+  member.tenure = tenure;
+  member.vacant = is_port(federate) && !tenure.is_on();
+  if (is_port(federate)) member.floor = std::max(member.floor, tenure.floor());
+  if (is_seated(federate)) changed_.insert(federate);
 }
 
 void TenureCheck::on(const history::Emit& emit, std::uint32_t writer) {
-  if (scene_.wiring.kind(writer) != abi::Kind::ingress ||
-      emit.channel != scene_.wiring.federate(writer).outputs[0].first_channel)
-    return;
-  Port& port = ports_[writer];
-  port.floor = emit.tag.next();
-  if (port.tenure.is_on() && emit.tag >= port.tenure.first) return;
+  if (!is_port(writer) || emit.channel != scene_.wiring.federate(writer).outputs[0].first_channel) return;
+  const Member& port = members_[writer];
+  if (!port.vacant && emit.tag >= port.tenure.first) return;
   scene_.flag(Promise::content, "{} emitted at {}, when it was signed off", scene_.name(writer),
               to_text(emit.tag));
+}
+
+bool TenureCheck::on(const history::Step& step) {
+  if (!is_port(step.federate) && !is_seated(step.federate)) return false;
+  Member& member = members_[step.federate];
+  member.floor = std::max(member.floor, step.tag.next());
+  if (is_port(step.federate)) return false;
+  if (member.vacant || step.tag < member.tenure.first || step.tag > member.tenure.last) {
+    scene_.flag(Promise::order, "{} processed {}, when its seat was vacant", scene_.name(step.federate),
+                to_text(step.tag));
+  }
+  if (step.tag != member.tenure.last) return false;
+  const bool has_replies =
+      std::ranges::any_of(scene_.wiring.type(step.federate).inputs, &abi::PortInfo::reply);
+  return member.vacant = step.second_phase || !has_replies;
+}
+
+void TenureCheck::pass_by(const Receiver& to, Tag sent) {
+  Member& member = members_[to.federate];
+  if (member.vacant) member.floor = std::max(member.floor, sent.next());
+}
+
+void TenureCheck::end_entry(std::span<const std::uint8_t> known) {
+  for (const std::uint32_t federate : std::exchange(changed_, {})) {
+    const history::Tenure& own = members_[federate].tenure;
+    const SeatMembers* seat = pools_.seat_of(federate);
+    for (const std::uint32_t other : seat->all()) {
+      const history::Tenure& its = members_[other].tenure;
+      if (known[other] == 0 ||
+          std::tie(own.first, own.last, own.holder) == std::tie(its.first, its.last, its.holder))
+        continue;
+      scene_.flag(Promise::content, "{} and {} are in one seat, but not in one tenure", scene_.name(federate),
+                  scene_.name(other));
+    }
+    if (!own.is_on() || federate != seat->ports.front()) continue;
+    for (const SeatMembers& other : pools_.by_name().at(scene_.wiring.federate(federate).seat.value().pool)) {
+      const history::Tenure& its = members_[other.ports.front()].tenure;
+      if (&other == seat || known[other.ports.front()] == 0 || !its.is_on() || its.holder != own.holder)
+        continue;
+      scene_.flag(Promise::content, "{} holds both {} and {}", own.holder, scene_.name(federate),
+                  scene_.name(its.federate));
+    }
+  }
+}
+
+bool TenureCheck::is_long_silent(const history::Timeout& timeout, std::span<const std::uint8_t> known) const {
+  const FederateSpec& reader = scene_.wiring.federate(timeout.federate);
+  if (!reader.seat || !reader.seat->drops_wait) return false;
+  const std::uint32_t sender = scene_.wiring.route(reader.inputs[timeout.input].channel).writer;
+  return pools_.seat_of(sender) == pools_.seat_of(timeout.federate) && is_port(sender) &&
+         scene_.wiring.federate(sender).ingress.client_tags &&
+         (known[sender] == 0 || later_by(members_[sender].floor.time, long_silence) < timeout.event.time);
 }
 
 }  // namespace tw::audit

@@ -1,32 +1,63 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "audit/scene.hpp"
+#include "model/pools.hpp"
 
 namespace tw::audit {
 
-/// A port that is signed off sends nothing, and signs on only above all the silence that it may have
-/// promised.
+/// Nothing happens outside a tenure, and none begins where silence may have been promised. A seat has one
+/// holder at a tag, and a holder one seat of a pool.
 class TenureCheck {
  public:
-  explicit TenureCheck(Scene& scene) : scene_(scene), ports_(scene.wiring.federates()) {}
+  explicit TenureCheck(Scene& scene);
 
   void restore(const history::Checkpoint& checkpoint) { ceiling_ = checkpoint.ceiling; }
   void restore(const history::Snapshot& snapshot);
 
   void on(const history::Ceiling& ceiling) { ceiling_ = ceiling.time; }
+  void on(const history::Progress& progress) { members_[progress.federate].floor = progress.tag; }
   void on(const history::Tenure& tenure);
   void on(const history::Emit& emit, std::uint32_t writer);
+  /// Returns whether that was the last step of a tenure.
+  bool on(const history::Step& step);
+  /// Compares the members of the seats that have changed hands. `known` has a flag for each federate.
+  void end_entry(std::span<const std::uint8_t> known);
+
+  /// Whether a message that was sent at that tag has a reader there.
+  [[nodiscard]] bool reaches(const Receiver& to, Tag sent) const {
+    return !members_[to.federate].vacant &&
+           (!is_seated(to.federate) || sent >= members_[to.federate].tenure.first);
+  }
+  /// One that has none must come before the next tenure.
+  void pass_by(const Receiver& to, Tag sent);
+  [[nodiscard]] bool is_seated(std::uint32_t federate) const { return pools_.seat_of(federate) != nullptr; }
+  /// When it was signed off, if its last step is at that tag. Otherwise `forever`.
+  [[nodiscard]] Time ends_at(std::uint32_t federate, Tag tag) const {
+    return members_[federate].tenure.last == tag ? members_[federate].signed_off_at : forever;
+  }
+  /// See `long_silence`.
+  [[nodiscard]] bool is_long_silent(const history::Timeout& timeout,
+                                    std::span<const std::uint8_t> known) const;
 
  private:
-  struct Port {
+  struct Member {
     history::Tenure tenure;
-    Tag floor = earliest_tag;  // It is past its messages.
+    Tag floor = earliest_tag;  // It is past all that it has done, promised or passed by.
+    bool vacant = false;
+    Time signed_off_at{};
   };
 
+  [[nodiscard]] bool is_port(std::uint32_t federate) const {
+    return scene_.wiring.kind(federate) == abi::Kind::ingress;
+  }
+
   Scene& scene_;
-  std::vector<Port> ports_;  // By federate.
+  Pools pools_;
+  std::vector<Member> members_;
+  std::set<std::uint32_t> changed_;  // In this entry.
   Time ceiling_{};
 };
 

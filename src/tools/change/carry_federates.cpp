@@ -51,6 +51,8 @@ class Forfeits {
     const Tag stop = crossing_.still.stop;
     if (sessions_[was]) {
       reason += ", and without its sessions' counts a publisher that replays would save its messages again";
+    } else if (spec.seat && saved.is_vacant()) {
+      return;
     } else if (saved.ended) {
       reason += ", and its end of stream would be forgotten";
     } else if (spec.ingress.client_tags && saved.floor > stop.next()) {
@@ -86,6 +88,11 @@ class Survivor {
   /// `heir_` is as a new federate's would be, and so is `member`. Whatever happens it repeats no tag.
   void carry(order::State& state, Inheritance& shard, const Forfeits& forfeits) {
     heir_.floor = std::max(heir_.floor, saved_.floor);
+    if (old_spec_.seat.has_value() == spec_.seat.has_value() && (spec_.seat || old_type_.kind == type_.kind))
+      heir_.tenure = saved_.tenure;
+    if (heir_.tenure) heir_.tenure->federate = heir_.federate;
+    // Its last holder's state is of no more use.
+    if (spec_.seat && saved_.is_vacant() && type_.kind != abi::Kind::ingress) return;
     if (old_type_.kind == abi::Kind::ingress && type_.kind == abi::Kind::ingress) return carry_port();
     const Unreadable* unreadable = note_on(old_shard_.unreadable, old_position_);
     std::optional<std::string> objection = objection_to_state(unreadable);
@@ -105,8 +112,6 @@ class Survivor {
  private:
   void carry_port() {
     heir_.ended = saved_.ended;
-    heir_.tenure = saved_.tenure;
-    if (heir_.tenure) heir_.tenure->federate = heir_.federate;
     // A client that is behind the stop may still catch up.
     heir_.floor =
         old_spec_.ingress.client_tags ? saved_.floor : std::max(heir_.floor, Tag{old_shard_.tables.ceiling});
@@ -248,12 +253,14 @@ void carry_federates(const Crossing& crossing, const abi::Catalog& code, Shelf& 
       const FederateSpec& spec = shard.federates[federate];
       if (const FederateId was = crossing.lineage.predecessor(spec.id); was != none)
         Survivor{crossing, was, spec.id}.carry(state, heir, forfeits);
+      if (heir.federates.back().is_vacant()) std::ranges::fill(heir.federates.back().next_ticks, forever);
     }
   }
   for (FederateId was = 0; was < crossing.before.size(); ++was) {
     if (crossing.successor(was) == none) forfeits.add(was, "it is removed");
   }
   carry_gaps(crossing);
+  guard_seats(crossing);
 }
 
 }  // namespace tw::change

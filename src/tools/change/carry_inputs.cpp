@@ -49,8 +49,15 @@ void fill_new_input(const Crossing& crossing, const Ahead& ahead, FederateId is,
       !crossing.reads_alike(port, crossing.before.type(port).outputs[source.output], is,
                             crossing.after.input_port(is, input)))
     return;
-  Queue& queue = queue_of(crossing.heir(is), input);
-  for (const auto& [tag, payload] : found->second) queue.push_back({source.delay.apply(tag), payload});
+  history::Snapshot& heir = crossing.heir(is);
+  if (heir.is_vacant()) {
+    heir.floor = std::max(heir.floor, Tag{found->second.rbegin()->first.time + Duration{1}});
+    return;
+  }
+  Queue& queue = queue_of(heir, input);
+  for (const auto& [tag, payload] : found->second) {
+    if (!heir.tenure || tag >= heir.tenure->first) queue.push_back({source.delay.apply(tag), payload});
+  }
 }
 
 /// Messages on their way get the new delay, or later ones could pass them. Returns how many cannot.

@@ -68,6 +68,7 @@ void compare_settings(const Lineage& lineage, FederateId was, FederateId is, Pur
           .call(&F::deadline, "deadline")
           .call(&F::command_period, "command period")
           .call(&F::complete, "complete")
+          .call(&F::seat, "pool")
           .leave_out(&F::name, &F::id, &F::type, &F::maxwait, &F::inputs, &F::outputs, &F::input_widths,
                      &F::budget, &F::latest_start)
           .leave_out(&F::rank, &F::second_phase_rank, &F::time_limit, &F::indices_used, &F::row);

@@ -39,6 +39,9 @@ struct Crossing {
   }
 };
 
+/// Finds seats that would change under their holders.
+void guard_seats(const Crossing& crossing);
+
 // In this order:
 
 /// Each federate's state, timers, actions and quarantine.

@@ -11,7 +11,7 @@ namespace {
 /// The first tag at which it may send of its own accord: for a client's message, or for an event that it has.
 Tag earliest_cause(const Crossing& crossing, FederateId id) {
   const history::Snapshot& saved = crossing.heir(id);
-  if (saved.ended || saved.is_signed_off()) return Tag::never();
+  if (saved.ended || saved.is_vacant()) return Tag::never();
   if (crossing.after.type(id).kind == abi::Kind::ingress)
     return crossing.after.federate(id).ingress.client_tags ? saved.floor : Tag::never();
   return next_event(saved);

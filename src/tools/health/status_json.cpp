@@ -150,6 +150,14 @@ class StatusJson {
                                  {"source", wait.source},
                                  {"ever_heard", wait.ever_heard}});
     }
+    report["pools"] = Json::array();
+    for (const protocol::PoolStanding& pool : status.pools) {
+      Json held = Json::array();
+      for (const auto& [seat, holder, since] : pool.held)
+        held.push_back({{"seat", seat}, {"holder", holder}, {"since", tag_json(since)}});
+      report["pools"].push_back(
+          {{"name", pool.name}, {"seats", pool.seats}, {"free", pool.free}, {"held", held}});
+    }
     report["ports_signed_off"] = status.ports_signed_off;
     report["signed_off"] = Json::array();
     for (const auto& [name, tenure] : status.signed_off)

@@ -121,8 +121,8 @@ class Report {
                        count_of(survey_.nodes.size(), "node"), leaders_,
                        count_of(survey_.shards.size(), "shard"), count_of(federates_, "federate")) +
            settings_text(survey_) + troubles_text(verdict_, most) + budgets_text(verdict_, most) +
-           nodes_.text(most) + shards_.text(most) + moves_.text(most) + waits_.text(most / 2) +
-           signed_off_text(most / 2);
+           nodes_.text(most) + shards_.text(most) + moves_.text(most) + pools_.text(most) +
+           waits_.text(most / 2) + signed_off_text(most / 2);
   }
 
  private:
@@ -169,6 +169,11 @@ class Report {
                   std::to_string(status.tardy), rough_size(status.stored_bytes), backlog_text(status)});
     shards_.add(cells, status.lag + (troubled_.contains(id) ? 24h : 0h));
     add_holds(id, status);
+    for (const protocol::PoolStanding& pool : status.pools) {
+      pools_.add({pool.name, std::to_string(id), std::to_string(pool.seats), std::to_string(pool.held.size()),
+                  std::to_string(pool.free)},
+                 -Duration{pool.free});
+    }
     ports_signed_off_ += status.ports_signed_off;
     signed_off_.insert(signed_off_.end(), status.signed_off.begin(), status.signed_off.end());
   }
@@ -224,6 +229,7 @@ class Report {
   Table shards_{
       {"SHARD", "KIND", "FEDERATES", "COPIES", "LEADER", "LAG", "TIMEOUTS", "TARDY", "LOG", "BACKLOG"}};
   Table moves_{{"MOVES"}};
+  Table pools_{{"POOL", "SHARD", "SEATS", "HELD", "FREE"}};
   Table waits_{{"WAITS, which `tagwarden why FEDERATE` follows to their cause"}};
 };
 

@@ -68,7 +68,9 @@ Cause silent_client(const Sighting& seen) {
       port.floor == Tag{} ? std::string{"has never been heard from"}
                           : fmt::format("has declared progress only to {}, which is {} behind the clock",
                                         to_text(port.floor), rough(seen.shard.now - port.floor.time));
-  return {"silent_client", fmt::format("the client of {} {}", port.name, state),
+  return {"silent_client",
+          fmt::format("the client of {}{} {}", port.name, port.holder.empty() ? "" : ", " + port.holder + ",",
+                      state),
           fmt::format("Start or mend that client. It tags its own messages, so it must declare progress even "
                       "when it has nothing to send, or sign off. If it cannot come back, run `tagwarden "
                       "force-off '{}'`; what it has not saved is then left out.",

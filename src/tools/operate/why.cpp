@@ -78,6 +78,7 @@ class Inquiry {
   }
 
   void add(const Sighting& seen, std::string waits_for, std::string text) {
+    if (!seen.federate.holder.empty()) text += fmt::format(" (its holder is {})", seen.federate.holder);
     chain_.push_back({seen.federate.name, seen.shard_id, seen.node, std::move(waits_for), std::move(text)});
   }
 
@@ -96,7 +97,7 @@ class Inquiry {
   std::optional<Cause> examine(const Sighting& seen, std::string& state) {
     const protocol::FederateStatus& federate = seen.federate;
     if (auto cause = why_held(seen, seen.shard.now - options_.longer_than)) return end_at(seen, *cause);
-    if (federate.signed_off && !federate.ended) {
+    if (federate.signed_off && (!federate.ended || federate.feed == protocol::Feed::federate)) {
       state = "signed_off";
       add(seen, {}, history::describe(*federate.signed_off) + ", so nobody waits for it");
       return std::nullopt;

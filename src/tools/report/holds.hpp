@@ -39,6 +39,7 @@ class HoldMeter {
   void set_clock(Time now) { clock_ = now; }
   void set_shift(Duration shift) { shift_ = shift; }
   void set_maxwait(std::uint32_t federate, Duration maxwait);
+  void start_afresh(std::uint32_t federate) { set_maxwait(federate, ranges_.at(federate).initial); }
   void take(const history::NewSettings& settings);
   void take(const history::Snapshot& snapshot);
   void count(const history::Overrun& overrun, Holds& holds);

@@ -54,7 +54,10 @@ Owed::Times Owed::ticks(const Lead& lead) const {
     const std::int64_t more = timer.period > Duration{} ? forever / timer.period : 0;
     Trail{{{timer.offset, timer.period, more}}}.list(lead.delay, span, times);
   }
-  std::erase_if(times, [&](Time tick) { return tally_of(lead.federate).is_paused_at(tick - lead.delay); });
+  std::erase_if(times, [&](Time tick) {
+    const Tally& tally = tally_of(lead.federate);
+    return tally.is_paused_at(tick - lead.delay) || tally.is_vacant_at(lead.federate, tick - lead.delay);
+  });
   return times;
 }
 
@@ -74,6 +77,9 @@ const Owed::Times& Owed::undone(const Lead& lead) {
     // It may have run that tag, but not with this message.
     list(tally_of(lead.federate).footprints.tardy, {lead.federate, input}, lead.delay, span, undone);
   }
+  std::erase_if(events, [&](Time event) {
+    return tally_of(lead.federate).is_vacant_at(lead.federate, event - lead.delay);
+  });
   put_in_order(events);
   std::ranges::set_difference(events, steps(lead), std::back_inserter(undone));
   return undone;

@@ -18,6 +18,9 @@ TallyReader::TallyReader(const audit::Graph& graph, const ShardSpec& shard, cons
       steps_(wiring_.federates()),
       messages_(wiring_.channels()),
       keeps_tardy_(wiring_.federates()) {
+  for (const FederateSpec& federate : shard.federates) {
+    if (federate.seat) tally_.tenures.try_emplace(federate.id);
+  }
   if (paths == nullptr) return;
   for (std::size_t place = 0; place < steps_.size(); ++place) {
     const FederateId id = shard.federates[place].id;
@@ -57,11 +60,6 @@ void TallyReader::feed(const storage::Entry& entry) {
           [&](const history::MaxwaitChange& change) { holds_.set_maxwait(change.federate, change.maxwait); },
           [&](const history::NewSettings& settings) { holds_.take(settings); },
           [&](const history::ShardSettings& settings) { take(settings, sealed); },
-          // Where it has news, the record itself was trimmed.
-          [&](const history::Checkpoint& checkpoint) {
-            take(checkpoint.settings, tally_.budgets.empty() ? Time::min() : sealed);
-          },
-          [&](const history::Snapshot& snapshot) { holds_.take(snapshot); },
           [&](const history::Emit& emit) {
             count(emit);
             if (Trail* trail = messages_[emit.channel]) trail->add(emit.tag.time);
@@ -85,15 +83,27 @@ void TallyReader::feed(const storage::Entry& entry) {
           },
           [&](const history::Holding& holding) { tally_.long_holds.add(holding, sealed); },
           [&](const history::EndOfStream& end) {
-            tally_.ended[wiring_.federate(end.federate).id] = last_step_;
+            const FederateSpec& federate = wiring_.federate(end.federate);
+            if (!federate.seat) {
+              tally_.ended[federate.id] = last_step_;
+            } else if (auto& tenures = tally_.tenures[federate.id]; !tenures.empty()) {
+              tenures.rbegin()->second = last_step_;
+            }
+          },
+          [&](const history::Tenure& tenure) {
+            note_tenure(tenure);
+            if (tenure.is_on()) holds_.start_afresh(tenure.federate);
           },
           [&](const history::Snapshot& snapshot) {
-            holds_.set_maxwait(snapshot.federate, snapshot.maxwait);
-            if (snapshot.ended)
+            holds_.take(snapshot);
+            if (snapshot.tenure) note_tenure(*snapshot.tenure);
+            if (snapshot.ended && !wiring_.federate(snapshot.federate).seat)
               tally_.ended.try_emplace(wiring_.federate(snapshot.federate).id, snapshot.floor.time);
           },
           [&](const history::Gap& gap) { tally_.pauses[gap.stopped] = gap.resumed; },
           [&](const history::Checkpoint& checkpoint) {
+            // Where it has news, the record itself was trimmed.
+            take(checkpoint.settings, tally_.budgets.empty() ? Time::min() : sealed);
             for (const history::Gap& gap : checkpoint.gaps) tally_.pauses[gap.stopped] = gap.resumed;
           },
           [&](const history::Move& move) { tally_.moves.emplace_back(sealed, move); },
@@ -124,6 +134,13 @@ void TallyReader::take(const history::ShardSettings& settings, Time since) {
   if (!settings.shared) return;
   if (tally_.budgets.empty() || tally_.budgets.rbegin()->second != settings.shared->budgets)
     tally_.budgets[since] = settings.shared->budgets;
+}
+
+void TallyReader::note_tenure(const history::Tenure& tenure) {
+  const FederateSpec& federate = wiring_.federate(tenure.federate);
+  if (!federate.seat) return;
+  Time& last = tally_.tenures[federate.id].try_emplace(tenure.first.time, forever).first->second;
+  last = std::min(last, tenure.last.time);
 }
 
 void TallyReader::count_tardy(const history::Tardy& tardy) {

@@ -93,8 +93,15 @@ struct Tally {
   Footprints footprints;
   LongHolds long_holds;
   std::map<Time, Time> pauses;  // From each stop to the next start. No timer ticks strictly between them.
-  std::map<Time, std::vector<Duration>> budgets;  // From each `apply` on, as in Plan::budgets.
+  std::map<Time, std::vector<Duration>> budgets;       // From each `apply` on, as in Plan::budgets.
+  std::map<FederateId, std::map<Time, Time>> tenures;  // Of seats' federates, from first tag to last.
 
+  [[nodiscard]] bool is_vacant_at(FederateId federate, Time time) const {
+    const auto seat = tenures.find(federate);
+    if (seat == tenures.end()) return false;
+    const auto next = seat->second.upper_bound(time);
+    return next == seat->second.begin() || time > std::prev(next)->second;
+  }
   [[nodiscard]] bool went_on_after(Time stop) const { return pauses.lower_bound(stop) != pauses.end(); }
   [[nodiscard]] bool is_paused_at(Time time) const {
     const auto next = pauses.lower_bound(time);
@@ -121,6 +128,7 @@ class TallyReader {
   Slice& slice(Time time);
   void count_late(std::uint32_t federate, std::uint32_t input, Lateness lateness);
   void take(const history::ShardSettings& settings, Time since);
+  void note_tenure(const history::Tenure& tenure);
   void count_tardy(const history::Tardy& tardy);
   void count_timeout(const history::Timeout& timeout);
 

@@ -61,9 +61,29 @@ struct Office : tw::Federate {
   void declare(tw::Reactions<Statement>& react) const {
     react.on(charges).run([](Statement& state, const tw::Event<Charge>& got) { state.total += got->amount; });
     react.on(presence).run([](Statement& state, const tw::Event<tw::Presence>& got) {
-      state.signs += "olpf"[static_cast<int>(got->sign)] + std::to_string(got.slot) + ' ';
+      state.signs += "olpfeu"[static_cast<int>(got->sign)] + std::to_string(got.slot) + ' ';
     });
     react.on(close).writes(statement).run(
+        [](const Statement& state, tw::Writer<Statement> out) { out.set(state); });
+  }
+};
+
+/// Sums up one holder's charges, and passes the sum on as that leaves.
+struct Shift : tw::Federate {
+  tw::Input<Charge> charge{this, "charge"};
+  tw::Input<tw::Presence> presence{this, "presence"};
+  tw::Timer tick{this, "tick", {.period = 10ms}};
+  tw::Output<Statement> so_far{this, "so_far"};
+  tw::Output<Charge> sum{this, "sum"};
+
+  void declare(tw::Reactions<Statement>& react) const {
+    react.on(charge).run([](Statement& state, const tw::Event<Charge>& got) { state.total += got->amount; });
+    react.on(presence).writes(sum).run(
+        [](Statement& state, const tw::Event<tw::Presence>& got, tw::Writer<Charge> out) {
+          if (got->sign == tw::Sign::on) state.signs += got->holder;
+          if (got->sign != tw::Sign::on && got->sign != tw::Sign::unheard) out.set({state.total});
+        });
+    react.on(tick).writes(so_far).run(
         [](const Statement& state, tw::Writer<Statement> out) { out.set(state); });
   }
 };
@@ -122,4 +142,4 @@ struct Valve : tw::Sink {
   void fail_safe() { say("fail-safe"); }
 };
 
-TAGWARDEN_MODULE(Ledger, Clerk, Office, Till, SlippedMeter, Burster, Valve)
+TAGWARDEN_MODULE(Ledger, Clerk, Office, Shift, Till, SlippedMeter, Burster, Valve)

@@ -112,6 +112,7 @@ void Admission::serve(ClientId client, const protocol::Request& request, const p
                  [&](const protocol::GetEpoch& asked) { ingress_.tell_epoch(client, asked); },
                  [&](const protocol::ListShards& wanted) { ingress_.list_shards(client, wanted); },
                  [&](const protocol::ForceOff& order) { ingress_.force_off(client, order, permit); },
+                 [&](const protocol::TakeSeat& wanted) { ingress_.take_seat(client, wanted); },
                  [&](const protocol::CloseSession&) { ingress_.close(client); }, [](const auto&) {}},
       request);
 }

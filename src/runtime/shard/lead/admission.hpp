@@ -13,7 +13,7 @@ template <class T>
 concept SessionRequest = std::same_as<T, protocol::OpenSession> || std::same_as<T, protocol::Publish> ||
     std::same_as<T, protocol::GetProgress> || std::same_as<T, protocol::CloseSession> ||
     std::same_as<T, protocol::GetEpoch> || std::same_as<T, protocol::ListShards> ||
-    std::same_as<T, protocol::ForceOff>;
+    std::same_as<T, protocol::ForceOff> || std::same_as<T, protocol::TakeSeat>;
 
 /// Decides when parcels and clients' messages enter a shard. As a rule that is at once. But a swamped shard
 /// takes in only a little more than it has run, since deep queues would fill memory and slow it further. A

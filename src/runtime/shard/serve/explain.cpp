@@ -92,7 +92,8 @@ class Explainer {
                                     .event = member_.next_event()};
     if (member_.type->kind == abi::Kind::ingress)
       status.feed = spec.ingress.client_tags ? protocol::Feed::client_port : protocol::Feed::stamped_port;
-    if (member_.vacant) status.signed_off = parts_.state.tenures.at(federate_);
+    if (member_.vacant) status.signed_off.emplace(parts_.state.tenures.at(federate_)).session.clear();
+    if (member_.seated && !member_.vacant) status.holder = parts_.state.tenures.at(federate_).holder;
     if (const auto found = parts_.state.quarantined.find(federate_); found != parts_.state.quarantined.end())
       status.quarantine = found->second;
     if (const auto* last = parts_.engine.mishaps().last_overrun(federate_)) {
@@ -199,6 +200,7 @@ bool take_census(const LeaderParts& parts, protocol::ShardStatus& status) {
   }
   for (const auto& [federate, note] : state.quarantined) status.quarantined.push_back(note);
   list_signed_off(state, status);
+  list_pools(state, status);
   return only_waits;
 }
 

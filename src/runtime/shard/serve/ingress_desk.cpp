@@ -132,7 +132,8 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request,
   forget(client);
   Connection& connection = connections_[client] = {request.name, request.holder};
   for (const protocol::Unsaved& port : request.unsaved | std::views::take(ports_.size())) {
-    if (!fault_in_port(port.federate, permit)) connection.unsaved.push_back(port);
+    if (!fault_in_port(port.federate, permit_on(port.federate, request.name, permit)))
+      connection.unsaved.push_back(port);
   }
   holders_[request.name] = client;
   // A deposed leader could give too low a number, and the client would reuse it. Committing rules that out.
@@ -191,6 +192,13 @@ IngressDesk::Connection* IngressDesk::connection_of(ClientId client) {
   return nullptr;
 }
 
+const protocol::Permit& IngressDesk::permit_on(std::uint32_t federate, const std::string& session,
+                                               const protocol::Permit& own) const {
+  const bool holds =
+      parts_.state.pools.seat_of(federate) != nullptr && parts_.state.tenures.at(federate).session == session;
+  return holds ? protocol::Permit::unlimited() : own;
+}
+
 std::optional<std::string> IngressDesk::fault_in_port(std::uint32_t federate,
                                                       const protocol::Permit& permit) const {
   if (federate >= ports_.size()) return "there is no such port in this shard";
@@ -200,11 +208,15 @@ std::optional<std::string> IngressDesk::fault_in_port(std::uint32_t federate,
   return std::nullopt;
 }
 
-std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
+std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item, const std::string& session,
                                                  const protocol::Permit& permit) const {
   // It keeps the place of a refused item, which may have been refused for the permit.
   if (!item.payload && !item.progress && !item.sign) return std::nullopt;
-  if (auto fault = fault_in_port(item.federate, permit)) return fault;
+  // The permit was judged when the session took the seat.
+  const bool seated = parts_.state.pools.seat_of(item.federate) != nullptr;
+  if (auto fault = fault_in_port(item.federate, seated ? protocol::Permit::unlimited() : permit))
+    return fault;
+  if (auto fault = seated ? fault_in_holder(parts_.state, item, session) : std::nullopt) return fault;
   if (item.sign || parts_.state.members[item.federate].vacant) [[unlikely]]
     return fault_in_signing(parts_.state, item);
   const FederateSpec& port = parts_.spec.federates[item.federate];
@@ -284,12 +296,14 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
     if (number != saved.through + 1) {
       refusal = {number, false,
                  fmt::format("the session's next message is number {}, not {}", saved.through + 1, number)};
-    } else if (auto fault = fault_in(item, permit)) {
+    } else if (auto fault = fault_in(item, connection->session, permit)) {
       refusal = {number, false, std::move(*fault)};
     } else if (overflows(item.federate)) {
       refusal = out_of_room(before.owner);
     } else if (no_room && item.payload) {
       refusal = {number, true, *no_room};
+    } else if (item.sign && must_put_off_sign_off(parts_.state, item.federate)) {
+      refusal = {number, true, "the seat's federates have yet to handle its tardy messages"};
     } else {
       if (item.payload) take_in(item, saved, ids);
       if (item.progress) engine_.promise(item.federate, *item.progress);
@@ -324,7 +338,7 @@ void IngressDesk::tell_progress(ClientId client, const protocol::GetProgress& re
                                      protocol::Refused{.reason = "the shard has fewer ports than that"});
   protocol::PortProgress answer;
   for (const std::uint32_t federate : request.federates) {
-    if (auto fault = fault_in_port(federate, permit))
+    if (auto fault = fault_in_port(federate, permit_on(federate, connection->session, permit)))
       return parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(*fault)});
     answer.tags.push_back(engine_.next_ingress_tag(federate));
     answer.latest.push_back(latest_on(federate));
@@ -347,13 +361,31 @@ void IngressDesk::force_off(ClientId client, const protocol::ForceOff& request,
     if (auto fault = fault_in_port(federate, protocol::Permit::unlimited()))
       return parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(*fault)});
   }
-  protocol::Tenures answer;
-  for (const std::uint32_t federate : std::set(request.federates.begin(), request.federates.end())) {
-    if (parts_.state.members[federate].ended) continue;
-    engine_.sign(federate, tw::Sign::forced, permit.holder);
-    answer.tenures.push_back({parts_.spec.federates[federate].name, parts_.state.tenures.at(federate)});
+  std::set ports(request.federates.begin(), request.federates.end());
+  for (const auto& [name, pool] : parts_.state.pools.by_name()) {
+    for (const SeatMembers& seat : pool) {
+      // One that it has been forced off already is listed again, for an operator whose answer was lost.
+      const history::Tenure& tenure = parts_.state.tenures.at(seat.ports.front());
+      if (tenure.holder == request.holder && (tenure.is_on() || tenure.sign == tw::Sign::forced))
+        ports.insert(seat.ports.begin(), seat.ports.end());
+    }
   }
-  // A deposed leader could take a port for signed off that has signed on since.
+  protocol::Tenures answer;
+  for (const std::uint32_t port : ports) {
+    if (parts_.state.members[port].ended) continue;
+    engine_.sign(port, tw::Sign::forced, permit.holder);
+    answer.tenures.push_back({parts_.spec.federates[port].name, parts_.state.tenures.at(port)});
+    answer.tenures.back().tenure.session.clear();
+  }
+  reply_if_leading(client, std::move(answer));
+}
+
+void IngressDesk::take_seat(ClientId client, const protocol::TakeSeat& request) {
+  if (const Connection* connection = connection_of(client))
+    reply_if_leading(client, give_seat(engine_, request, connection->session));
+}
+
+void IngressDesk::reply_if_leading(ClientId client, protocol::Reply answer) const {
   parts_.after_fresh_commit(
       [&network = parts_.network, client, answer = std::move(answer)] { reply(network, client, answer); });
 }

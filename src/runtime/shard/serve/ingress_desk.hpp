@@ -24,6 +24,7 @@ class IngressDesk {
   void publish(ClientId client, const protocol::Publish& request, const protocol::Permit& permit,
                const std::optional<std::string>& no_room);
   void tell_progress(ClientId client, const protocol::GetProgress& request, const protocol::Permit& permit);
+  void take_seat(ClientId client, const protocol::TakeSeat& request);
   void force_off(ClientId client, const protocol::ForceOff& request, const protocol::Permit& permit);
   /// Refuses, for the time being, all that the client has sent and is not saved.
   void turn_away(ClientId client, std::string reason);
@@ -52,9 +53,13 @@ class IngressDesk {
   /// Null, with a refusal sent, if the client holds no session.
   Connection* connection_of(ClientId client);
 
+  /// A session that has taken a seat needs no other right to its ports.
+  [[nodiscard]] const protocol::Permit& permit_on(std::uint32_t federate, const std::string& session,
+                                                  const protocol::Permit& own) const;
   [[nodiscard]] std::optional<std::string> fault_in_port(std::uint32_t federate,
                                                          const protocol::Permit& permit) const;
   [[nodiscard]] std::optional<std::string> fault_in(const protocol::ItemView& item,
+                                                    const std::string& session,
                                                     const protocol::Permit& permit) const;
   /// Publishes a sound message, unless its terms leave it out. `ids` gets its own, if it has one.
   void take_in(const protocol::ItemView& item, protocol::Saved& saved, std::vector<history::SavedId>& ids);
@@ -66,6 +71,8 @@ class IngressDesk {
   /// How many more places the session may take.
   [[nodiscard]] std::size_t room_for(const history::Session& session) const;
   [[nodiscard]] protocol::Refused out_of_room(const std::string& owner) const;
+  /// Only a commit shows that this leader has not been deposed, and knows who holds what.
+  void reply_if_leading(ClientId client, protocol::Reply answer) const;
   void record(const history::Session& session);
 
   LeaderParts parts_;

@@ -5,11 +5,13 @@
 #include <algorithm>
 
 #include "base/text.hpp"
+#include "history/tenure_text.hpp"
 
 namespace tw::shard {
 namespace {
 
 constexpr std::size_t signed_off_told = 32;
+constexpr std::size_t max_holder_bytes = 200;
 
 }  // namespace
 
@@ -27,17 +29,88 @@ std::optional<std::string> fault_in_signing(const order::State& state, const pro
   if (ends) return std::nullopt;
   const history::Tenure& tenure = state.tenures.at(item.federate);
   if (tenure.sign != tw::Sign::forced)
-    return fmt::format("{} signed off at {}, and must sign on first", port, to_text(tenure.last));
+    return fmt::format("{} {}, and must sign on first", port, history::describe(tenure));
   return fmt::format(
       "{} was forced off at {} by {}, and its readers have gone on without it. Sign on again, and send what "
       "was not saved as a correction",
       port, to_text(tenure.last), tenure.forced_by);
 }
 
+std::optional<std::string> fault_in_holder(const order::State& state, const protocol::ItemView& item,
+                                           const std::string& session) {
+  const FederateSpec& port = state.spec.federates[item.federate];
+  const history::Tenure& tenure = state.tenures.at(item.federate);
+  if (!item.tenure) {
+    return fmt::format("{} is in a seat of {}. Take a seat, and open its ports after that", port.name,
+                       port.seat.value().pool);
+  }
+  if (item.tenure != tenure.first.time) return fmt::format("that tenure of {} is over", port.name);
+  if (session != tenure.session)
+    return fmt::format("another publisher has taken over the seat of {}", port.name);
+  if (item.sign == tw::Sign::on) return "a seat is signed on by taking it";
+  if (item.progress == Tag::never())
+    return fmt::format("{} is in a seat, so its stream cannot end", port.name);
+  return std::nullopt;
+}
+
+bool must_put_off_sign_off(const order::State& state, std::uint32_t port) {
+  const SeatMembers* seat = state.pools.seat_of(port);
+  const auto has_latecomers = [&](std::uint32_t federate) {
+    return !state.members[federate].latecomers.empty();
+  };
+  return seat != nullptr && !state.members[port].vacant &&
+         std::ranges::any_of(seat->federates, has_latecomers);
+}
+
+bool is_ticket_for(const order::State& state, const SeatMembers& seat, const protocol::Ticket& ticket) {
+  const history::Tenure& tenure = state.tenures.at(seat.ports.front());
+  return state.spec.federates[tenure.federate].seat.value().pool == ticket.pool && tenure.was_ever_held() &&
+         tenure.first == ticket.since && tenure.holder == ticket.holder;
+}
+
+protocol::SeatTaken give_seat(order::Engine& engine, const protocol::TakeSeat& request,
+                              const std::string& session) {
+  const order::State& state = engine.state();
+  const auto pool = state.pools.by_name().find(request.pool);
+  if (pool == state.pools.by_name().end()) return {.refusal = "the shard has no such pool"};
+  if (request.holder.empty() || request.holder.size() > max_holder_bytes)
+    return {.refusal = fmt::format("a holder's name has 1 to {} bytes", max_holder_bytes)};
+  const SeatMembers* members = engine.seating().take(pool->second, request.holder, session);
+  if (members == nullptr) {
+    const auto is_held = [&](const SeatMembers& seat) { return !state.members[seat.ports.front()].vacant; };
+    const auto held = std::ranges::count_if(pool->second, is_held);
+    return {
+        .refusal = fmt::format("the pool {} is full: {} seats are held, and {} have yet to finish their last "
+                               "holder's work",
+                               request.pool, held, std::ssize(pool->second) - held),
+        .is_full = true};
+  }
+  Seat seat{request.pool, request.holder, state.tenures.at(members->ports.front()).first};
+  for (const std::uint32_t port : members->ports)
+    seat.first_tag = std::max(seat.first_tag, engine.next_ingress_tag(port));
+  for (const std::uint32_t member : members->all()) seat.members.push_back(state.spec.federates[member].name);
+  return {std::move(seat)};
+}
+
+void list_pools(const order::State& state, protocol::ShardStatus& status) {
+  for (const auto& [name, seats] : state.pools.by_name()) {
+    protocol::PoolStanding& pool = status.pools.emplace_back(protocol::PoolStanding{name});
+    for (const SeatMembers& seat : seats) {
+      const history::Tenure& tenure = state.tenures.at(seat.ports.front());
+      ++pool.seats;
+      pool.free += order::is_free(state, seat) ? 1 : 0;
+      if (tenure.is_on())
+        pool.held.push_back(
+            {state.spec.federates[tenure.federate].seat.value().name, tenure.holder, tenure.first});
+    }
+  }
+}
+
 void list_signed_off(const order::State& state, protocol::ShardStatus& status) {
   std::vector<const history::Tenure*> all;
   for (const auto& [federate, tenure] : state.tenures) {
-    if (!tenure.is_on() && !state.members[federate].ended) all.push_back(&tenure);
+    const order::Member& port = state.members[federate];
+    if (!tenure.is_on() && !port.ended && !port.seated) all.push_back(&tenure);
   }
   status.ports_signed_off = all.size();
   const std::span told = std::span{all}.first(std::min(all.size(), signed_off_told));

@@ -1,8 +1,8 @@
 #pragma once
 
-// What a leader says about ports that sign off and on.
+// What a leader says about ports that sign off and on, and about seats.
 
-#include "order/state.hpp"
+#include "order/engine.hpp"
 #include "protocol/client_frames.hpp"
 
 namespace tw::shard {
@@ -10,6 +10,18 @@ namespace tw::shard {
 /// For an item that has a sign, or is for a port that is signed off: why it is refused, if it is.
 std::optional<std::string> fault_in_signing(const order::State& state, const protocol::ItemView& item);
 
+/// For any item to a seat's port: why it is not the holder's, if it is not.
+std::optional<std::string> fault_in_holder(const order::State& state, const protocol::ItemView& item,
+                                           const std::string& session);
+/// The port's seat has tardy messages that wait for their handlers, and a sign-off would drop them.
+bool must_put_off_sign_off(const order::State& state, std::uint32_t port);
+
+/// Whether that is the seat's latest tenure. A holder may have had two seats of a pool at one tag.
+bool is_ticket_for(const order::State& state, const SeatMembers& seat, const protocol::Ticket& ticket);
+protocol::SeatTaken give_seat(order::Engine& engine, const protocol::TakeSeat& request,
+                              const std::string& session);
+
+void list_pools(const order::State& state, protocol::ShardStatus& status);
 void list_signed_off(const order::State& state, protocol::ShardStatus& status);
 
 }  // namespace tw::shard

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "history/batch.hpp"
+#include "shard/serve/signing.hpp"
 #include "shard/worker/envelope.hpp"
 
 namespace tw::shard {
@@ -41,10 +42,21 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   } else if (request.start == protocol::Start::earliest) {
     place.cursor = protocol::earliest_cursor;
   }
+  const auto seat_of = [&](Channel channel) { return state_.pools.seat_of(state_.channels[channel].writer); };
+  const SeatMembers* seat = request.ticket && !channels.empty() ? seat_of(channels.front()) : nullptr;
+  if (request.ticket) {
+    if (seat == nullptr || std::ranges::count(channels, seat, seat_of) != std::ssize(channels))
+      return refuse("those are not the outputs of one seat");
+    if (!is_ticket_for(state_, *seat, *request.ticket)) return refuse_past_holder(client);
+  }
   place.cursor = request.cursor.value_or(place.cursor);
   place.seeking = durable == none && place.cursor == protocol::earliest_cursor;
   if (place.seeking) place.cursor = {trimmer_.holds_whole_window() ? parts_.log.first() : 1};
   Feed feed{.reading = {std::move(channels), parts_.spec}, .place = place, .durable = durable};
+  if (seat != nullptr) {
+    feed.tenure = &state_.tenures.at(seat->ports.front());
+    feed.since = feed.tenure->first;
+  }
   const protocol::Subscribed answer{request.cursor.value_or(resume_at(feed))};
   const bool asks_its_place = durable != none && !request.cursor;
   feed.answered = !asks_its_place;
@@ -128,6 +140,7 @@ void Subscriptions::on_recalled(WorkerAddress from, Recalled answer, Duration no
   Feed& feed = found->second;
   if (!feed.lenders || feed.place != question.from || feed.reading.channels() != question.channels) return;
   feed.lenders->on_answer(from, answer, now);
+  std::erase_if(answer.messages, [&](const protocol::Message& each) { return each.tag < feed.since; });
   feed.place = answer.after;
   seek_earliest_lender(feed);
   if (!answer.messages.empty())
@@ -154,8 +167,9 @@ Reading::Progress Subscriptions::catch_up(Feed& feed, Index least_entries, std::
   const Reading::Progress progress =
       feed.reading.collect(parts_.log, head_ - 1, kept_from, feed.place, messages);
   scanned += feed.reading.scanned_bytes() - before;
-  for (const protocol::Message& each : messages)
-    feed.unsent.add(each.channel, each.tag, each.payload, each.after);
+  for (const protocol::Message& each : messages) {
+    if (each.tag >= feed.since) feed.unsent.add(each.channel, each.tag, each.payload, each.after);
+  }
   return progress;
 }
 
@@ -186,7 +200,7 @@ std::optional<std::size_t> Subscriptions::share(Index index) {
   std::size_t bytes = entry->payload->size();
   history::scan_batch(*entry->payload, [&](const history::Emit& emit) {
     for (Feed* const feed : readers_[emit.channel]) {
-      if (!feed->sharing || ++feed->taken <= feed->place.cursor.taken) continue;
+      if (!feed->sharing || ++feed->taken <= feed->place.cursor.taken || emit.tag < feed->since) continue;
       feed->unsent.add(emit.channel, emit.tag, emit.payload, {index, feed->taken});
       bytes += emit.payload.size();
     }
@@ -215,6 +229,7 @@ bool Subscriptions::is_congested(ClientId client) const {
 }
 
 Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
+  end_feeds_of_past_holders();
   const Index old_head = head_;
   advance_head();
   Duration wake = take_turns(now, stopped_after, 2 * (head_ - old_head));
@@ -254,6 +269,24 @@ Duration Subscriptions::take_turns(Duration now, std::optional<Index> stopped_af
     forget(client);
   }
   return wake;
+}
+
+void Subscriptions::end_feeds_of_past_holders() {
+  if (std::exchange(sign_ons_seen_, state_.sign_ons) == state_.sign_ons) return;
+  for (auto next = feeds_.begin(); next != feeds_.end();) {
+    const auto& [client, feed] = *next++;
+    if (feed.tenure == nullptr || feed.tenure->first == feed.since) continue;
+    refuse_past_holder(client);
+    forget(client);
+  }
+}
+
+void Subscriptions::refuse_past_holder(ClientId client) {
+  // A deposed leader may not know of the tenure.
+  parts_.after_fresh_commit([&network = parts_.network, client] {
+    reply(network, client,
+          protocol::Refused{.reason = "that tenure is over, and that seat has had another holder"});
+  });
 }
 
 void Subscriptions::refuse_lost(ClientId client, const Feed& feed) {

@@ -41,6 +41,9 @@ class Subscriptions {
     protocol::MessagesWriter unsent;
     bool sharing = false;     // It takes the entry that the shared pass is on,
     std::uint32_t taken = 0;  // and has had this many messages from it.
+    // A seat's holder gets nothing from before its tenure, and its feed ends when another's begins.
+    const history::Tenure* tenure = nullptr;  // The seat's latest.
+    Tag since{Time::min()};
   };
 
   /// Moves `head_` on, with every feed that is there.
@@ -53,6 +56,9 @@ class Subscriptions {
   /// Sends what the feed has gathered, or a heartbeat if one is due.
   void speak(ClientId client, Feed& feed, Duration now, std::optional<Index> stopped_after);
 
+  /// Call before any feed is given an entry that it has not had.
+  void end_feeds_of_past_holders();
+  void refuse_past_holder(ClientId client);
   void refuse_lost(ClientId client, const Feed& feed);
   /// The log may have let go of what lies between a durable subscriber's acknowledgement and its place.
   void skip_quiet_stretch(Feed& feed) const;
@@ -76,6 +82,7 @@ class Subscriptions {
   std::map<ClientId, Feed> feeds_;
   std::vector<std::vector<Feed*>> readers_;  // By channel.
   Index head_ = 1;                           // The next entry of the shared pass.
+  std::uint64_t sign_ons_seen_ = 0;
   ClientId next_turn_ = 0;  // Where the last poll left off, if it did not get through them all.
 };
 

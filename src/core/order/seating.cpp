@@ -1,0 +1,149 @@
+#include "order/seating.hpp"
+
+#include "order/code.hpp"
+#include "order/tenure.hpp"
+
+namespace tw::order {
+namespace {
+
+constexpr Duration between_looks_for_silence = std::chrono::milliseconds{250};
+
+}  // namespace
+
+const SeatMembers* seat_held_by(const State& state, std::span<const SeatMembers> pool,
+                                std::string_view holder) {
+  const auto found = std::ranges::find_if(pool, [&](const SeatMembers& seat) {
+    const history::Tenure& tenure = state.tenures.at(seat.ports.front());
+    return tenure.is_on() && tenure.holder == holder;
+  });
+  return found == pool.end() ? nullptr : &*found;
+}
+
+bool is_free(const State& state, const SeatMembers& seat) {
+  const auto is_ready = [&](std::uint32_t member) {
+    return state.members[member].vacant && !state.members[member].quarantined;
+  };
+  return is_ready(seat.ports.front()) && std::ranges::all_of(seat.federates, is_ready);
+}
+
+Seating::Seating(State& state, Recorder& recorder, Agenda& agenda, Dispatch& dispatch, IngressPorts& ports,
+                 StateLog& states)
+    : state_(state),
+      recorder_(recorder),
+      agenda_(agenda),
+      dispatch_(dispatch),
+      ports_(ports),
+      states_(states),
+      listening_since_(recorder.now()) {
+  const auto expires = [](const FederateSpec& member) {
+    return member.seat && member.seat->expire_after != forever;
+  };
+  if (std::ranges::any_of(state.spec.federates, expires)) expire_at_ = recorder.now();
+}
+
+Tag Seating::first_free_tag(const SeatMembers& seat) const {
+  Tag tag;
+  for (const std::uint32_t port : seat.ports) tag = std::max(tag, ports_.first_unpromised(port));
+  for (const std::uint32_t federate : seat.federates) {
+    const Member& member = state_.members[federate];
+    tag = std::max({tag, member.floor, member.timed_out_until});
+    if (!member.vacant) tag = std::max(tag, member.last_stamp.next());
+  }
+  return without_microstep(tag);
+}
+
+const SeatMembers* Seating::take(std::span<const SeatMembers> pool, const std::string& holder,
+                                 const std::string& session) {
+  if (const SeatMembers* held = seat_held_by(state_, pool, holder)) {
+    for (const std::uint32_t port : held->ports) {
+      history::Tenure& tenure = state_.tenures.at(port);
+      tenure.session = session;
+      recorder_.note(tenure);
+    }
+    return held;
+  }
+  // Of those that can begin first, the one that has been vacant longest.
+  const auto rank = [&](const SeatMembers& seat) {
+    return std::pair{first_free_tag(seat), state_.tenures.at(seat.ports.front()).last};
+  };
+  const SeatMembers* best = nullptr;
+  for (const SeatMembers& seat : pool) {
+    if (is_free(state_, seat) && (best == nullptr || rank(seat) < rank(*best))) best = &seat;
+  }
+  if (best != nullptr) sign_on(*best, {.first = first_free_tag(*best), .holder = holder, .session = session});
+  return best;
+}
+
+void Seating::sign_on(const SeatMembers& seat, history::Tenure tenure) {
+  ++state_.sign_ons;
+  // The federates go first, since they may read the ports' presence.
+  for (const std::uint32_t federate : seat.federates)
+    start({.federate = federate, .first = tenure.first, .holder = tenure.holder});
+  for (const std::uint32_t port : seat.ports) {
+    tenure.federate = port;
+    ports_.announce(tenure);
+  }
+}
+
+void Seating::start(const history::Tenure& tenure) {
+  const std::uint32_t federate = tenure.federate;
+  Member& member = state_.members[federate];
+  states_.save(federate);
+  states_.start_over(federate);
+  recorder_.note(tenure);
+  begin_or_end(state_, tenure, recorder_.logged_time());
+  agenda_[federate] = true;
+  if (member.type->logs_state) {
+    load_logged_state(state_, federate);
+  } else if (!member.instance && member.health == Health::sound) {
+    require_instance(state_, federate);
+  }
+  if (const auto failed = state_.broken.find(federate); failed != state_.broken.end() && !member.quarantined)
+    dispatch_.quarantine(failed->second);
+}
+
+void Seating::sign_off(const SeatMembers& seat, Sign why, const std::string& forced_by) {
+  if (state_.members[seat.ports.front()].vacant) return;
+  const bool is_awaited = state_.spec.federates[seat.ports.front()].ingress.presence_waits;
+  const Tag last = std::max(first_free_tag(seat), is_awaited ? Tag{} : Tag{recorder_.now()});
+  const auto ended = [&](std::uint32_t member) {
+    history::Tenure tenure = state_.tenures.at(member);
+    tenure.sign = why;
+    tenure.last = last;
+    tenure.forced_by = forced_by;
+    return tenure;
+  };
+  for (const std::uint32_t federate : seat.federates) {
+    const history::Tenure tenure = ended(federate);
+    recorder_.note(tenure);
+    begin_or_end(state_, tenure, recorder_.logged_time());
+    agenda_[federate] = true;
+  }
+  for (const std::uint32_t port : seat.ports) {
+    const history::Tenure tenure = ended(port);
+    const Tag unheard = ports_.first_unpromised(port);
+    if (why == Sign::forced && is_awaited && without_microstep(unheard) < last)
+      ports_.tell(port, unheard, {Sign::unheard, tenure.holder});
+    ports_.announce(tenure);
+  }
+}
+
+void Seating::look_for_silent_seats() {
+  const Time now = recorder_.now();
+  // A holder is not to blame for a time in which this shard was paused or stopped.
+  if (now > expire_at_ + between_looks_for_silence || state_.stop) listening_since_ = now;
+  expire_at_ = now + between_looks_for_silence;
+  for (const auto& [name, pool] : state_.pools.by_name()) {
+    for (const SeatMembers& seat : pool) {
+      Time heard = listening_since_;
+      for (const std::uint32_t port : seat.ports) {
+        if (state_.spec.federates[port].ingress.client_tags)
+          heard = std::max(heard, state_.members[port].floor.time);
+      }
+      if (later_by(heard, state_.spec.federates[seat.ports.front()].seat.value().expire_after) < now)
+        sign_off(seat, Sign::expired);
+    }
+  }
+}
+
+}  // namespace tw::order

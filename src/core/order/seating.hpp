@@ -1,0 +1,50 @@
+#pragma once
+
+// Gives out a shard's seats, and ends their tenures.
+
+#include "order/ingress_ports.hpp"
+#include "order/state_log.hpp"
+
+namespace tw::order {
+
+/// Null if the holder has none.
+const SeatMembers* seat_held_by(const State& state, std::span<const SeatMembers> pool,
+                                std::string_view holder);
+/// Its last holder's work is done, and none of its federates is in quarantine.
+bool is_free(const State& state, const SeatMembers& seat);
+
+class Seating {
+ public:
+  Seating(State& state, Recorder& recorder, Agenda& agenda, Dispatch& dispatch, IngressPorts& ports,
+          StateLog& states);
+
+  /// The holder's seat, which it is given if it has none. From now on only that session may publish to it.
+  /// Null if the pool is full.
+  const SeatMembers* take(std::span<const SeatMembers> pool, const std::string& holder,
+                          const std::string& session);
+  /// Does nothing to a seat that is signed off.
+  void sign_off(const SeatMembers& seat, Sign why, const std::string& forced_by = {});
+  /// Call it at least as often as the ceiling is raised.
+  void expire_silent_seats() {
+    if (recorder_.now() >= expire_at_) [[unlikely]]
+      look_for_silent_seats();
+  }
+
+ private:
+  /// The first tag that no member has started, closed or promised away.
+  [[nodiscard]] Tag first_free_tag(const SeatMembers& seat) const;
+  void sign_on(const SeatMembers& seat, history::Tenure tenure);
+  void start(const history::Tenure& tenure);
+  void look_for_silent_seats();
+
+  State& state_;
+  Recorder& recorder_;
+  Agenda& agenda_;
+  Dispatch& dispatch_;
+  IngressPorts& ports_;
+  StateLog& states_;
+  Time listening_since_;  // Without a break.
+  Time expire_at_ = forever;
+};
+
+}  // namespace tw::order

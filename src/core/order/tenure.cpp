@@ -1,0 +1,104 @@
+#include "order/tenure.hpp"
+
+#include "order/code.hpp"
+#include "order/settings.hpp"
+
+namespace tw::order {
+namespace {
+
+bool leaves_seat(const State& state, const SeatMembers* seat, const Output& output) {
+  const auto is_outside = [&](const Reader& reader) { return state.pools.seat_of(reader.federate) != seat; };
+  const auto leaves = [&](const ChannelState& channel) {
+    return channel.exported || std::ranges::any_of(channel.readers, is_outside);
+  };
+  return output.loop != none ||
+         std::ranges::any_of(std::span{state.channels}.subspan(output.first_channel, output.width), leaves);
+}
+
+/// From now on it reads what is sent at or after `first`.
+void open_inputs(State& state, std::uint32_t federate, Tag first) {
+  Member& member = state.members[federate];
+  member.vacant = false;
+  member.first_tag = first;
+  for (Input& input : member.inputs) {
+    const Delay delay = state.spec.federates[federate].inputs[member.position_of(input)].delay;
+    input.known = delay.apply(std::max(first, state.channels[input.channel].frontier));
+    if (member.fan_in) member.fan_in->known.fell(input, input.known);
+  }
+}
+
+void start_afresh(State& state, std::uint32_t federate, Tag first) {
+  Member& member = state.members[federate];
+  const FederateSpec& spec = state.spec.federates[federate];
+  open_inputs(state, federate, first);
+  member.floor = first;
+  member.ended = false;
+  member.maxwait = state.maxwait_of(federate).initial;
+  member.spun = 0;
+  member.beat = {};
+  for (std::size_t place = 0; place < member.timers.size(); ++place) {
+    // A periodic timer keeps to its grid, on which its readers rely. A single tick counts from the sign-on.
+    const TimerSpec& timer = spec.timers[place];
+    member.timers[place].next =
+        timer.period == Duration{} ? later_by(first.time, timer.offset) : timer.offset;
+    state.advance_timer(member.timers[place], first.time);
+  }
+  // Its initial state comes from the params of that tag, and the last holder's need not move to them.
+  if (member.health == Health::sound) destroy(member.id, member.instance);
+  take_due_params(state, federate, first.time);
+  follow(state, {.federate = federate, .code = state.made_by[federate], .afresh = true});
+}
+
+}  // namespace
+
+void set_up_seats(State& state) {
+  for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
+    const SeatMembers* seat = state.pools.seat_of(federate);
+    if (seat == nullptr) continue;
+    Member& member = state.members[federate];
+    member.seated = true;
+    for (Output& output : member.outputs) output.leaves_seat = leaves_seat(state, seat, output);
+    state.tenures[federate] = history::Tenure::never_held(federate);
+    vacate(state, federate);
+  }
+}
+
+void begin_or_end(State& state, const history::Tenure& tenure, Time now) {
+  Member& member = state.members.at(tenure.federate);
+  state.tenures[tenure.federate] = tenure;
+  if (member.type->kind == abi::Kind::ingress) {
+    member.vacant = !tenure.is_on();
+    member.floor = std::max(member.floor, tenure.floor());
+  } else if (tenure.is_on()) {
+    start_afresh(state, tenure.federate, tenure.first);
+  } else {
+    member.last_tag = tenure.last;
+    member.signed_off_at = now;
+  }
+}
+
+void restore_tenure(State& state, const history::Snapshot& snapshot) {
+  if (!snapshot.tenure) return;
+  Member& member = state.members[snapshot.federate];
+  const history::Tenure& tenure = state.tenures[snapshot.federate] = *snapshot.tenure;
+  if (snapshot.is_vacant()) return vacate(state, snapshot.federate);
+  open_inputs(state, snapshot.federate, tenure.first);
+  if (member.type->kind != abi::Kind::ingress) member.last_tag = tenure.last;
+}
+
+void vacate(State& state, std::uint32_t federate) {
+  Member& member = state.members[federate];
+  member.vacant = true;
+  member.last_tag = Tag::never();
+  for (Timer& timer : member.timers) timer.next = forever;
+  member.drop_actions_through(Tag::never());
+  member.timeouts.clear();
+  member.latecomers = {};
+  for (Input& input : member.inputs) {
+    const Duration delay = state.spec.federates[federate].inputs[member.position_of(input)].delay.after;
+    for (; !input.queue.empty(); input.queue.pop()) member.passes_by({input.queue.next_tag().time - delay});
+    input.known = Tag::never();
+  }
+}
+
+}  // namespace tw::order

@@ -1,0 +1,270 @@
+// Seats and pools, on real processes.
+
+#include "clients/fixture.hpp"
+
+namespace tw::test {
+namespace {
+
+/// Zone 0 has two seats, and zone 1 has one.
+std::string terminal(std::string_view shift = "", std::string_view rest = "", int seats = 3) {
+  std::string rows = R"({ seat = "A", zone = 0 }, { seat = "B", zone = 0 })";
+  if (seats == 3) rows += R"(, { seat = "C", zone = 1 })";
+  return fmt::format(R"(
+[ingress.moves]
+tags = "client"
+rows = [{0}]
+key = "seat"
+[federate.shift]
+type = "Shift"
+rows = [{0}]
+key = "seat"
+{1}
+[[connect]]
+from = "moves"
+to = "shift.charge"
+[[connect]]
+from = "moves.presence"
+to = "shift.presence"
+[pool.near]
+federates = ["moves", "shift"]
+by = {{ column = "zone" }}
+{2})",
+                     rows, shift, rest);
+}
+
+constexpr std::string_view billed = R"(
+[federate.office]
+type = "Office"
+complete = true
+[[connect]]
+from = "shift.sum"
+to = "office.charges"
+[[connect]]
+from = "moves.presence"
+to = "office.presence"
+)";
+
+class Seats : public BooksTest {
+ protected:
+  /// A vehicle's program.
+  struct Rider {
+    Rider(Client& client, const std::string& pool, const std::string& name)
+        : clock(client),
+          publisher(client.publisher()),
+          seat(publisher->take_seat(pool, name)),
+          moves(publisher->port<Charge>(seat.name_of("moves"))),
+          sums(client.subscribe<Statement>({.ports = {"shift.so_far"}, .from_start = true, .seat = seat})) {}
+
+    /// Returns the first that it reads after that move.
+    Statement move(std::int64_t amount) {
+      const Tag tag = seat.first_tag;
+      publisher->publish(moves, {amount}, tag);
+      publisher->advance(moves, seat.first_tag = Tag{std::max(tag.time, clock.now()) + 20ms});
+      publisher->flush();
+      while (true) {
+        const Received got = sums->next(long_enough).value();
+        EXPECT_GE(got.tag, seat.since);
+        if (got.tag >= tag) return got.as<Statement>();
+      }
+    }
+
+    void leave() const { publisher->wait_saved(publisher->sign_off(moves, Sign::left)); }
+
+    const Client& clock;
+    std::unique_ptr<Publisher> publisher;
+    Seat seat;
+    Port<Charge> moves;
+    std::unique_ptr<Subscription> sums;
+  };
+
+  json pool_status(const std::string& name) {
+    Program& status = command({"status", "--json"});
+    status.exit_code();
+    const json report = json::parse(status.out());
+    for (const json& shard : report.at("shards")) {
+      for (const json& pool : shard.value("pools", json::array())) {
+        if (pool.at("name") == name) return pool;
+      }
+    }
+    return {{"free", -1}};
+  }
+
+  void await_free(const std::string& pool, int seats) {
+    await("free seats", [&] { return pool_status(pool).at("free") == seats; });
+  }
+
+  static Statement statement_after(Client& client, Time time) {
+    const auto statements = client.subscribe<Statement>({.ports = {"office"}});
+    while (true) {
+      if (const Received next = statements->next(long_enough).value(); next.tag.time > time)
+        return next.as<Statement>();
+    }
+  }
+
+  void stop_and_check() {
+    ASSERT_EQ(command({"stop", "--timeout=2s"}).exit_code(), 0);
+    for (Program* node : nodes_) node->exit_code();
+    for (const char* tool : {"verify", "replay"}) {
+      Program& check = start({tool, "tagwarden-data"});
+      EXPECT_EQ(check.exit_code(), 0) << check.out() << check.err();
+    }
+  }
+
+  std::vector<json> records(const std::string& kind) {
+    Program& history = start({"history", "tagwarden-data", "--kind=" + kind});
+    EXPECT_EQ(history.exit_code(), 0) << history.err();
+    return json_lines(history.out());
+  }
+
+  std::string problems_of(const std::string& federation) {
+    write("bad.toml", fmt::format("module = \"{}\"\n{}", module_, federation));
+    Program& check = start({"check", "bad.toml", "--nodes=3"});
+    EXPECT_EQ(check.exit_code(), 1);
+    return check.out() + check.err();
+  }
+};
+
+TEST_F(Seats, EachHolderStartsAfreshAndBillingIsExactAcrossTheLossOfEachNode) {
+  launch(3, terminal("", billed));
+  Client client = connect();
+  std::string signs;
+  for (NodeId node = 0; node < 3; ++node) {
+    const std::string name = fmt::format("AGV-{}", node);
+    Rider rider{client, "near[1]", name};
+    EXPECT_EQ(rider.seat.members, (std::vector<std::string>{"moves[C]", "shift[C]"}));
+    EXPECT_EQ(to_bytes(rider.move(1)), to_bytes(Statement{1, name}));
+    kill_node(node);
+    expect_throw<PoolFull>([&] { client.publisher()->take_seat("near[1]", "another"); }, "1 seats are held");
+    EXPECT_EQ(to_bytes(rider.move(10)), to_bytes(Statement{11, name}));
+    rider.leave();
+    signs += "o2 l2 ";
+    EXPECT_EQ(to_bytes(statement_after(client, rider.seat.first_tag.time + 1ms)),
+              to_bytes(Statement{11 * (node + 1), signs}));
+    run_node(node);
+    await_health();
+  }
+  stop_and_check();
+  for (const json& step : records("step"))
+    EXPECT_THAT(step.at("federate"), testing::AnyOf("office", "moves[C]", "shift[C]"));
+}
+
+TEST_F(Seats, ARebootedHolderGetsItsSeatAgainAndAPastHolderReachesNothing) {
+  launch(1, terminal("", billed));
+  Client client = connect();
+  Rider before{client, "near[1]", "AGV-1"};
+  before.move(1);
+  Rider after{client, "near[1]", "AGV-1"};
+  EXPECT_EQ(after.seat.since, before.seat.since);
+  expect_throw<MessageRefused>([&] { before.move(100); }, "another publisher has taken over");
+  EXPECT_EQ(after.move(2).total, 3);
+  EXPECT_EQ(pool_status("near[1]").at("held").at(0).at("holder"), "AGV-1");
+
+  EXPECT_EQ(output_of({"force-off", "--holder=AGV-1", "--json"}).at(0).at("port"), "moves[C]");
+  await_free("near[1]", 1);
+  // A gateway's one publisher gets the same seat for another vehicle, and still has the first one's port.
+  const Seat next = after.publisher->take_seat("near[1]", "AGV-2");
+  after.publisher->publish(after.moves, {100}, next.first_tag);
+  expect_throw<MessageRefused>([&] { after.publisher->flush(); }, "is over");
+  expect_throw<ClientError>(
+      [&] {
+        while (const auto got = after.sums->next(long_enough)) EXPECT_LT(got->tag, next.since);
+      },
+      "another holder");
+
+  const auto stranger = client.publisher();
+  stranger->publish(stranger->port<Charge>("moves[C]"), {100}, next.first_tag);
+  expect_throw<MessageRefused>([&] { stranger->flush(); }, "is in a seat of near[1]");
+  expect_throw<ClientError>([&] { client.publisher()->take_seat("far", "AGV-3"); }, "there is no pool");
+  write("lines", R"({"port": "moves", "sign": "left"})");
+  EXPECT_EQ(output_of({"publish", "--pool=near[1]", "--holder=AGV-2", "--input=lines"}).size(), 2U);
+  EXPECT_EQ(to_bytes(statement_after(client, client.now())), to_bytes(Statement{3, "o2 f2 o2 l2 "}));
+  stop_and_check();
+}
+
+TEST_F(Seats, ASilentHolderIsSoonNotWaitedForAndThenExpires) {
+  launch(1, terminal("maxwait = \"auto\"", R"(expire_after = "1s"
+[budget.decide]
+federates = "shift"
+within = "600ms")"));
+  Client client = connect();
+  const Rider rider{client, "near[1]", "AGV-1"};
+  await_free("near[1]", 1);
+  rider.publisher->advance(rider.moves, Tag{client.now()});
+  expect_throw<MessageRefused>([&] { rider.publisher->flush(); }, "expired");
+  stop_and_check();
+  // Its maxwait is over half a second. A host may be slow, but it never times an input out early.
+  const auto waited = [](const json& timeout) {
+    return Duration{timeout.at("clock_ns").get<std::int64_t>() -
+                    timeout.at("tag").at("time_ns").get<std::int64_t>()};
+  };
+  const std::vector<json> timeouts = records("timeout");
+  EXPECT_GT(waited(timeouts.at(0)), 500ms);
+  EXPECT_LT(waited(std::ranges::min(timeouts, {}, waited)), 500ms);
+}
+
+TEST_F(Seats, AChangeKeepsAHeldSeatAndRemovesOnlyAVacantOne) {
+  launch(1, terminal());
+  {
+    Client client = connect();
+    Rider{client, "near[0]", "AGV-0"}.move(5);
+    Rider{client, "near[1]", "AGV-1"}.move(7);
+  }
+  stop_and_check();
+  const auto change_to = [&](const std::string& federation) -> Program& {
+    write("next.toml", fmt::format("name = \"books\"\nmodule = \"{}\"\n{}", module_, federation));
+    return command({"change", "next.toml"});
+  };
+  Program& refused = change_to(terminal("", "", 2));
+  EXPECT_EQ(refused.exit_code(), 2);
+  EXPECT_THAT(refused.out() + refused.err(), HasSubstr("AGV-1 has the seat of moves[C]"));
+
+  run_all();
+  EXPECT_EQ(command({"force-off", "--holder=AGV-1"}).exit_code(), 0);
+  await_free("near[1]", 1);
+  stop_and_check();
+  Program& change = change_to(terminal("", "", 2));
+  ASSERT_EQ(change.exit_code(), 0) << change.out() << change.err();
+  std::filesystem::rename(folder_ / "next.toml", folder_ / "books.toml");
+  run_all();
+  Client client = connect();
+  Rider rider{client, "near[0]", "AGV-0"};
+  EXPECT_EQ(to_bytes(rider.move(1)), to_bytes(Statement{6, "AGV-0"}));
+  rider.leave();
+  stop_and_check();
+}
+
+TEST_F(Seats, TheFileIsRefusedWhereATenureCouldNotBeWhole) {
+  EXPECT_THAT(problems_of(terminal("", "expire_after = \"1min\"" + std::string{billed})),
+              HasSubstr("office is complete"));
+  EXPECT_THAT(problems_of(terminal("copies = 1")), HasSubstr("lives in one shard"));
+  EXPECT_THAT(problems_of(terminal("", "[pool.far]\nfederates = [\"shift\"]")),
+              HasSubstr("needs an ingress port"));
+  EXPECT_THAT(problems_of(terminal("", "[pool.far]\nfederates = [\"moves\"]")),
+              HasSubstr("can be in only one"));
+  std::string delayed = terminal();
+  delayed.insert(delayed.find("to = \"shift.charge\""), "after = \"1ms\"\n");
+  EXPECT_THAT(problems_of(delayed), HasSubstr("may have no delay"));
+}
+
+TEST_F(Seats, OneCertificateLetsAVehicleHoldASeatAndNothingElse) {
+  create(1, terminal());
+  ASSERT_EQ(command({"certify"}).exit_code(), 0);
+  ASSERT_EQ(command({"certify", "--client=AGV-1", "--pool=near[0]"}).exit_code(), 0);
+  run_all();
+  Client client{addresses_, {.timeout = long_enough, .identity = folder_ / "keys/client-AGV-1.pem"}};
+  Rider rider{client, "near[0]", "AGV-1"};
+  EXPECT_EQ(rider.move(4).total, 4);
+  expect_throw<ClientError>([&] { client.publisher()->take_seat("near[1]", "AGV-1"); },
+                            "may not hold a seat of that pool");
+  expect_throw<ClientError>([&] { client.publisher()->take_seat("near[0]", "AGV-2"); },
+                            "not under that name");
+  expect_throw<ClientError>([&] { client.subscribe<Statement>({.ports = {"shift[B].so_far"}}); },
+                            "may not subscribe");
+  Seat widened = rider.seat;
+  widened.members = {"shift[B]"};
+  expect_throw<ClientError>(
+      [&] { client.subscribe<Statement>({.ports = {"shift.so_far"}, .seat = widened}); }, "another holder");
+}
+
+}  // namespace
+}  // namespace tw::test

@@ -1,0 +1,205 @@
+#include "simulation/rider.hpp"
+
+#include "base/overloaded.hpp"
+#include "history/batch.hpp"
+#include "order/user_code.hpp"
+
+namespace tw::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::string rider_name(std::uint32_t number) { return fmt::format("rider{}", number); }
+
+/// For each federate, its tenures by their first tags.
+using TenuresOfAll = std::map<std::uint32_t, std::map<Tag, history::Tenure>>;
+
+TenuresOfAll tenures_in(const History& history) {
+  TenuresOfAll all;
+  for (const Written& written : history.entries) {
+    history::scan_batch(*written.entry.payload,
+                        [&](const history::Tenure& tenure) { all[tenure.federate][tenure.first] = tenure; });
+  }
+  return all;
+}
+
+}  // namespace
+
+Rider::Rider(World& world, ShardId shard, std::uint32_t number, std::uint32_t riders)
+    : Client(world, shard, world.dice.pick({7ms, 13ms, 29ms})), name_(rider_name(number)), riders_(riders) {}
+
+void Rider::reboot() {
+  ++boots_;
+  seat_.reset();
+  items_.clear();
+  saved_ = 0;
+  is_leaving_ = false;
+  rest(world_.dice.pick({0ms, 10ms, 60ms}));
+}
+
+void Rider::on_connected() {
+  is_open_ = has_asked_ = false;
+  send(protocol::OpenSession{fmt::format("~{:>16}{:016}", name_, boots_)});
+}
+
+void Rider::sit(const Seat& seat) {
+  seat_ = seats_.emplace_back(seat);
+  floors_.clear();
+  channels_.clear();
+  for (const std::string& name : seat.members) {
+    const auto member = std::ranges::find(spec().federates, name, &FederateSpec::name);
+    if (spec().types[member->type].kind == abi::Kind::ingress)
+      floors_[member - spec().federates.begin()] = seat.first_tag;
+    for (const OutputSpec& output : member->outputs) channels_.push_back(output.first_channel);
+  }
+  // From the earliest, as a holder would who pries into the tenures before its own.
+  send(protocol::Subscribe{.channels = channels_,
+                           .start = protocol::Start::earliest,
+                           .ticket = protocol::Ticket{seat.pool, seat.holder, seat.since}});
+}
+
+void Rider::compose() {
+  for (auto& [port, floor] : floors_) {
+    protocol::PublishItem item{.federate = port, .mark = protocol::OfTenure{.tenure = seat_->since.time}};
+    if (misbehaves(2)) {
+      item.payload = to_bytes(fmt::format("{}/{}", name_, messages_.size()));
+      messages_[fingerprint(*item.payload)] = {port, seat_->since};
+    }
+    if (spec().federates[port].ingress.client_tags) {
+      floor = std::max(floor, Tag{(world_.now() + world_.dice.pick({-20ms, 0ms, 0ms, 30ms})) / 1ms * 1ms});
+      if (item.payload) item.tag = std::exchange(floor, floor.next());
+      item.progress = floor;
+    }
+    if (item.payload || item.progress) items_.push_back(std::move(item));
+  }
+  is_leaving_ = misbehaves(12);
+  if (is_leaving_)
+    items_.push_back(
+        {.federate = floors_.begin()->first, .mark = protocol::OfTenure{Sign::left, seat_->since.time}});
+}
+
+bool Rider::on_tick() {
+  if (misbehaves(80)) reboot();
+  if (misbehaves(60)) silent_until_ = world_.now() + world_.dice.pick({150ms, 700ms});
+  if (world_.troubled && world_.now() < silent_until_) return false;
+  if (seat_ && !is_leaving_) compose();
+  if (!connected() || !is_open_) return true;
+  if (misbehaves(50)) send(protocol::ForceOff{.holder = rider_name(world_.dice.below(riders_))});
+  while (sent_ < items_.size()) {
+    const auto items = std::span{items_}.subspan(sent_, std::min<std::size_t>(items_.size() - sent_, 16));
+    send(protocol::publish_of(sent_ + 1, {items.begin(), items.end()}));
+    sent_ += items.size();
+  }
+  if (is_leaving_ && saved_ == items_.size()) {
+    seat_.reset();
+    is_leaving_ = false;
+    rest(world_.dice.pick({0ms, 30ms}));
+  } else if (!seat_ && !std::exchange(has_asked_, true)) {
+    send(protocol::TakeSeat{"pool", name_});
+  }
+  return !seat_ || saved_ < items_.size();
+}
+
+void Rider::note_saved(std::uint64_t through) {
+  for (; saved_ < through; ++saved_) {
+    if (const std::optional<Bytes>& payload = items_.at(saved_).payload)
+      messages_.at(fingerprint(*payload)).saved = true;
+  }
+}
+
+void Rider::on_reply(const protocol::Reply& reply) {
+  const Overloaded visit{[&](const protocol::SessionOpened& opened) {
+                           is_open_ = true;
+                           note_saved(sent_ = opened.saved);
+                         },
+                         [&](const protocol::Saved& saved) { note_saved(saved.through); },
+                         [&](const protocol::SeatTaken& taken) {
+                           if (taken.seat) return sit(*taken.seat);
+                           world_.count("fleet: pools found full");
+                           rest(30ms);
+                         },
+                         [&](const protocol::Messages& batch) {
+                           for (const protocol::Message& each : batch.messages)
+                             commands_.push_back({each.channel, each.tag, seats_.back().since});
+                         },
+                         [&](const protocol::Refused& refused) {
+                           if (refused.temporary && world_.troubled) return rest(50ms);
+                           const auto says = [&](const char* words) {
+                             return refused.reason.find(words) != std::string::npos;
+                           };
+                           if (!refused.temporary && !says("forced off") && !says("expired") &&
+                               !says("is over") && !says("taken over") && !says("replay window"))
+                             world_.outcome.fail("seats", "{} was refused: {}", name_, refused.reason);
+                           reboot();
+                         },
+                         [](const auto&) {}};
+  std::visit(visit, reply);
+}
+
+void Rider::check(const History& history) {
+  TenuresOfAll tenures = tenures_in(history);
+  const auto is_within = [&](std::uint32_t federate, Tag since, Tag tag) {
+    const auto found = tenures[federate].find(since);
+    return found != tenures[federate].end() && found->second.holder == name_ && since <= tag &&
+           tag <= found->second.last;
+  };
+  const auto fail = [&](std::string_view what, Tag tag) {
+    world_.outcome.fail("seats", "{} {} at {}", name_, what, to_text(tag));
+  };
+  for (const Seat& seat : seats_) {
+    const auto port = std::ranges::find(spec().federates, seat.members.front(), &FederateSpec::name);
+    if (!is_within(port - spec().federates.begin(), seat.since, seat.since))
+      fail("was given a tenure that is lost", seat.since);
+  }
+  for (const Command& command : commands_) {
+    if (!is_within(spec().writer_of(command.channel), command.since, command.tag))
+      fail("read a message of another tenure", command.tag);
+  }
+  for (Channel channel = 0; channel < history.channels.size(); ++channel) {
+    for (const Sent& sent : history.channels[channel]) {
+      const auto own = messages_.extract(sent.content);
+      if (own && (spec().writer_of(channel) != own.mapped().port ||
+                  !is_within(own.mapped().port, own.mapped().since, sent.tag)))
+        fail("has a message in another tenure", sent.tag);
+    }
+  }
+  for (const auto& [content, message] : messages_) {
+    if (message.saved) fail("has lost a saved message of its tenure", message.since);
+  }
+  world_.count("fleet: seats given", seats_.size());
+  world_.count("fleet: messages read by holders", commands_.size());
+}
+
+void check_fresh_starts(World& world, const ShardSpec& shard, const History& history) {
+  std::map<std::uint32_t, Tag> untouched;  // Those that have had no step since they signed on at that tag.
+  const Overloaded visit{
+      [&](const history::Tenure& tenure) {
+        if (shard.types[shard.federates[tenure.federate].type].kind == abi::Kind::federate && tenure.is_on())
+          untouched[tenure.federate] = tenure.first;
+        if (tenure.sign == Sign::expired) world.count("fleet: members of seats that expired");
+      },
+      [&](const history::Step& step) { untouched.erase(step.federate); },
+      [&](const history::Stamp& stamp) { untouched.erase(stamp.federate); },
+      [&](const history::Snapshot& snapshot) {
+        const auto found = untouched.find(snapshot.federate);
+        if (found == untouched.end()) return;
+        const FederateSpec& federate = shard.federates[snapshot.federate];
+        const auto holds_earlier = [&](const history::InputSnapshot& input) {
+          return !input.queue.empty() &&
+                 input.queue.front().tag < federate.inputs[input.input].delay.apply(found->second);
+        };
+        Bytes initial;
+        order::instantiate(shard, snapshot.federate,
+                           *world.scenario.catalog.find(shard.types[federate.type].name))
+            ->save(initial);
+        if (std::ranges::search(snapshot.state, initial).empty() || !snapshot.actions.empty() ||
+            snapshot.ended || snapshot.maxwait != federate.maxwait.initial ||
+            std::ranges::any_of(snapshot.inputs, holds_earlier))
+          world.outcome.fail("seats", "{} is not fresh at its sign-on at {}", federate.name,
+                             to_text(found->second));
+        world.count("fleet: fresh starts checked");
+      }};
+  for (const Written& written : history.entries) history::scan_batch(*written.entry.payload, visit);
+}
+
+}  // namespace tw::simulation
