@@ -23,12 +23,16 @@ void check_room(World& world, const Faults& faults) {
       // Damage to an entry that nobody has read since is still there.
       if (faults.disks().was_damaged(copy.node, shard.id)) continue;
       sim::Host& host = world.cluster.host(copy.node);
-      // A write that met a full disk has left entries that count only once it has been tried again.
-      for (int waits = 0; waits < 100 && host.log(shard.id)->disk_full(); ++waits)
+      storage::SimDisk& disk = host.volumes().at(shard.id).disk;
+      // A write that met a full disk has left entries that count only once it has been tried again. And a
+      // trim counts before the disk has it.
+      const auto is_unsettled = [&] {
+        return host.log(shard.id)->disk_full() || held_on(disk).value().first < host.log(shard.id)->first();
+      };
+      for (int waits = 0; waits < 100 && is_unsettled(); ++waits)
         world.cluster.run_for(std::chrono::milliseconds{10});
       host.log(shard.id)->poll();
       const std::uint64_t counted = host.log(shard.id)->stored_bytes();
-      storage::SimDisk& disk = host.volumes().at(shard.id).disk;
       // Entries that were taken back leave their bytes in a segment until it is trimmed.
       const std::uint64_t held = held_on(disk).value().bytes;
       if (counted >= held && counted <= disk.used_bytes()) continue;
