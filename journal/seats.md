@@ -1,0 +1,56 @@
+# Seats and pools
+
+## The problem
+
+A carrier was a row in the federation file. Commissioning one took a stop and a change, and no carrier could drive into another zone: wiring each of 3,000 machines to every zone comes to 30 million messages a second.
+
+## The options
+
+| Option | Why not, or why |
+|---|---|
+| Rewire while running | Channels are numbered, and links and logs use those numbers. Each new connection needs an agreed tag on both sides, at every border crossing. |
+| One federate for each zone that keeps a map of its vehicles | Needs no runtime support. But one vehicle's crash or silence is then the zone's, and nothing stops a vehicle from reading another's commands. |
+| **Fixed seats, which change hands** | Chosen. No number changes its meaning, and a vacant seat is a port that has [signed off](signing-off.md). |
+
+## A tenure ends in a step
+
+A seat must not change hands while its federates still owe work to the last holder. Testing that from outside needs a rule for each thing that they may wait for, and frontiers are not logged.
+Instead each federate gets an event at the sign-off's tag. It waits for that as for any other, under its own maxwait, and is vacant once it has made the step. So being free follows from the log, and a replay needs nothing new.
+The same step lets it react to `presence`, and pass on what it has summed up.
+
+Everything due after that step is dropped. A delay inside a seat would therefore lose a holder's last saved move, and the planner refuses one. Shifting each member's end by its delays was the alternative; readers would then get messages from a seat that they had been told was vacant.
+
+A message to a vacant seat is dropped too, and pushes the next sign-on past its sending tag. Without that, a sender whose clock is ahead could lose a message that belongs to the next tenure.
+
+## What a vacant seat costs
+
+Its inputs count as known for ever, so no frontier wakes it and each message takes the path that tardy ones already took. Every output of a seat, held or not, promises no further than the shard's ceiling, above which the next holder starts.
+When the ceiling moves, only the outputs that it held back are looked at, and of a vacant seat only those that are read outside it.
+
+One node with one copy, over 6 s, on a host with a load of about 100. Each seat had one port and one federate with a 10 ms timer.
+
+| Vacant seats | Outputs read outside a seat | Node's CPU, ms a second | Entries a second |
+|---|---|---|---|
+| 1 | 2 | 45 | 41 |
+| 3,000 | 0 | 51 | 40 |
+| 3,000 | 6,000 | 84 | 40 |
+
+So a vacant seat makes no steps and no entries, but it is not free: about 6 µs a second for each output that leaves it. One frontier for all of a shard's vacant seats would remove that. It needs a reader's `known` to fall at a sign-on, and a second kind of frontier on links, and was not built.
+A round of snapshots also still holds each vacant member.
+
+## A holder that has vanished
+
+The plan was to log a maxwait of zero after 100 ms of silence. But a guard reads its zone as well as its vehicle, and would then time out a zone that is on time.
+Only the wait for the silent port drops. It needs no record of its own: the port's progress and the earlier timeout are in the log, so `verify` derives the same rule.
+
+## What the simulator found
+
+Seeds from 5,000,000 on add ports that park and are wrecked, and a pool with one rider more than it has seats. The first 250 passed, and the next 2,400 found three faults.
+
+| Fault | Cause |
+|---|---|
+| A worker spun for ever, in 7 seeds | Before a timeout, a reader looks upstream for a sender that could still run. A vacant port always can, but one that nobody outside its seat reads had been spared its promises, so it never got anywhere. |
+| A holder was refused its own commands, in 3 | A tenure was named by its pool, holder and first tag. A holder that is forced off and asks again within 25 ms gets another seat at the same tag. It is now looked up by the seat. |
+| An input that waits for ever was timed out, in 1 | The rule for a vanished holder did not ask whether there was a wait to drop. |
+
+Adding two optional fields to every published item was a mistake too. They made a plain item 34 bytes where it had been 32, which two tests of a stopped shard's allowance noticed. Only signs and seats' items carry them now.
