@@ -36,7 +36,7 @@ TEST(LowerBounds, AgreesWithLookingAtEveryItem) {
       const Tag last = any_tag();
       std::vector<const Tag*> expected;
       for (const Tag& tag : tags) {
-        if (tag <= last) expected.push_back(&tag);
+        if (tag <= last && tag != Tag::never()) expected.push_back(&tag);
       }
       std::vector<const Tag*> visited;
       bounds.each_through(last, [&](const Tag& tag) { visited.push_back(&tag); });
