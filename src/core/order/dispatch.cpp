@@ -80,7 +80,7 @@ void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
 
 void Dispatch::route_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload) {
   Member& member = state_.members[federate];
-  if (member.latecomers.empty() && has_room(member) && log_has_room() &&
+  if (member.latecomers.empty() && has_room(member) && may_deliver() &&
       deliver_tardy(federate, input, tag, payload))
     return;
   member.latecomers.add(member.position_of(input), {tag, recorder_.passage(), payload}, state_.shelf);
@@ -92,7 +92,9 @@ bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, Tag tag
   const Tag closed_until = member.closed_until(input);
   const abi::TardyEvent event{input.port, input.slot, tag, closing_event(closed_until), payload};
   auto failure = take_due_params(state_, federate, history::at_once);
+  const Duration began = stopwatch_();
   if (!failure) failure = state_.attempt(federate, [&] { handlers_.handle_tardy(federate, event); });
+  spent_in_sweep_ += stopwatch_() - began;
   if (state_.voids(federate, failure)) return false;
   if (failure) {
     quarantine(federate, tag, {"its tardy handler failed: " + failure->reason});
@@ -130,7 +132,7 @@ void Dispatch::offer_tardy(std::uint32_t federate) {
 
 bool Dispatch::serve_line() {
   ActionLoad served;
-  const auto goes_on = [&] { return served.is_under(state_.pace.portion) && log_has_room(); };
+  const auto goes_on = [&] { return served.is_under(state_.pace.portion) && may_deliver(); };
   for (; !line_.empty() && goes_on(); line_.pop_front()) {
     const std::uint32_t federate = line_.front();
     Member& member = state_.members[federate];

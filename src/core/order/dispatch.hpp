@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "order/frontiers.hpp"
 #include "order/recorder.hpp"
@@ -11,10 +12,16 @@ namespace tw::order {
 /// Takes a logged message to each of its readers: into the queue, or to the tardy handler.
 ///
 /// After an outage tardy messages come as fast as a link can bring them. So once their actions or their
-/// records pile up they wait, and each federate takes them in portions when it has nothing else to do.
+/// records pile up, or their handlers have had their time in a sweep, they wait. Each federate takes them in
+/// portions when it has nothing else to do.
 class Dispatch {
  public:
   Dispatch(State& state, Recorder& recorder, Agenda& agenda, Frontiers& frontiers);
+
+  /// Until it has one, handlers seem to take no time.
+  void set_stopwatch(std::function<Duration()> stopwatch) { stopwatch_ = std::move(stopwatch); }
+  void begin_sweep() { spent_in_sweep_ = {}; }
+  [[nodiscard]] bool has_time() const { return spent_in_sweep_ < time_in_sweep; }
 
   void route(Channel channel, Tag tag, ByteView payload);
 
@@ -41,6 +48,8 @@ class Dispatch {
   /// Fresh work is committed behind these.
   static constexpr std::size_t most_uncommitted = std::size_t{1} << 20U;
 
+  static constexpr Duration time_in_sweep = std::chrono::milliseconds{1};
+
   void route_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload);
   /// Returns false if the handler fails, which quarantines the federate.
   bool deliver_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload);
@@ -48,6 +57,7 @@ class Dispatch {
   [[nodiscard]] bool has_room(const Member& member) const {
     return !member.quarantined && member.stamped_actions.is_under(state_.pace.most_stamped);
   }
+  [[nodiscard]] bool may_deliver() const { return log_has_room() && has_time(); }
   [[nodiscard]] bool log_has_room() const { return claimed_bytes_ + unclaimed_bytes_ < most_uncommitted; }
 
   State& state_;
@@ -61,6 +71,8 @@ class Dispatch {
   // What tardy messages have added to the log, and is not known to be committed.
   std::size_t claimed_bytes_ = 0;
   std::size_t unclaimed_bytes_ = 0;
+  std::function<Duration()> stopwatch_ = [] { return Duration{}; };
+  Duration spent_in_sweep_{};
   Stepper handlers_;  // Its own, because a handler runs while the sender's effects are being routed.
 };
 

@@ -79,7 +79,9 @@ bool Engine::run(Time heard, const std::function<bool()>& is_out_of_time) {
       visit_began_ = now();
       scout_.step_on(backlog_front() != forever);
     }
-    if (!visit(federate, goes_on)) continue;
+    const bool ran = visit(federate, goes_on);
+    if (!ran && !dispatch_.has_time()) return true;  // The next sweep must not go by a stale clock.
+    if (!ran) continue;
     // There may be no end to such steps, and a reader's deadline may pass in any of them.
     if (stepper_.feeds_back() || !recorder_.has_room()) return true;
     stepped = true;
@@ -131,6 +133,7 @@ bool Engine::begin_sweep(Time heard) {
   wakes_.ring_until(horizon_, [&](std::uint32_t federate) { agenda_[federate] = true; });
   ports_.renew();
   seating_.expire_silent_seats();
+  dispatch_.begin_sweep();
   if (dispatch_.can_serve_line() && dispatch_.serve_line()) ++activity_;
   frontiers_.solve_loops();
   waits_.expire(std::min(heard, now()));

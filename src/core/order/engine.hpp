@@ -131,6 +131,8 @@ class Engine {
   void set_passage(const std::optional<history::Passage>& passage) { recorder_.set_passage(passage); }
   /// The thread's latest stall that matters. What waited for it to end counts as held meanwhile.
   void set_stall(history::Stall stall) { recorder_.set_stall(stall); }
+  /// By which tardy handlers are kept from holding up the thread.
+  void set_stopwatch(std::function<Duration()> stopwatch) { dispatch_.set_stopwatch(std::move(stopwatch)); }
   void set_lag(std::uint32_t federate, Duration lag);
   void quarantine(std::uint32_t federate, Tag tag, const Failure& failure) {
     dispatch_.quarantine(federate, tag, failure);

@@ -23,6 +23,17 @@ Time first_tag_in(ByteView parcel) {
 
 }  // namespace
 
+bool Admission::feeds_backlog(ShardId sender) const {
+  const auto link = std::ranges::find(parts_.spec.inbound, sender, &InboundLinkSpec::from);
+  if (link == parts_.spec.inbound.end()) return false;
+  const auto has_backlog = [stale = parts_.engine.now() - read_ahead](const order::Reader& reader) {
+    return reader.input->queue.next_tag().time < stale;
+  };
+  return std::ranges::any_of(
+      std::span{parts_.state.channels}.subspan(link->first_channel, link->imports.size()),
+      [&](const order::ChannelState& channel) { return std::ranges::any_of(channel.readers, has_backlog); });
+}
+
 Time Admission::limit() const { return later_by(parts_.engine.backlog_front(), read_ahead); }
 
 Time Admission::limit_for_clients() const {
@@ -52,7 +63,9 @@ void Admission::on_link_frame(WorkerAddress from, const Envelope& envelope, Byte
   if (envelope.kind != Envelope::Kind::parcel || (!queues && limit() == forever))
     return links_.receive(from, envelope, message, clock_.monotonic());
   const Time tag = first_tag_in(message);
-  if (!queues && tag <= limit()) return links_.receive(from, envelope, message, clock_.monotonic());
+  // A link whose readers keep up is no part of the backlog, and they would time it out for nothing.
+  if (!queues && (tag <= limit() || !feeds_backlog(envelope.from)))
+    return links_.receive(from, envelope, message, clock_.monotonic());
   parcels_.add(envelope.from, tag, message.size(), [this, from, envelope, copy = copy_of(message)] {
     try {
       links_.receive(from, envelope, copy, clock_.monotonic());

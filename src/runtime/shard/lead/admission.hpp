@@ -48,6 +48,8 @@ class Admission {
   void admit_some();
 
  private:
+  /// Some of that shard's messages have long been queued here.
+  [[nodiscard]] bool feeds_backlog(ShardId sender) const;
   [[nodiscard]] Time limit() const;
   [[nodiscard]] Time limit_for_clients() const;
   [[nodiscard]] bool stop_needs_no_ingress() const;

@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 // A slice ends at the first of these. On its way to a reader, a message waits for the slices of its leader,
 // a follower and the reader about six times, and all of that must fit into a hop.
 constexpr Duration usual_slice = 200us;
+/// Overdue ticks get a turn only now and then, beside other backlogs with portions of this size.
+constexpr Duration overdue_slice = 1ms;
 constexpr int runs_per_slice = 4'096;
 
 }  // namespace
@@ -25,7 +27,9 @@ Runner::Runner(const LeaderParts& parts, order::Engine& engine, Cycle& cycle, Cl
       stops_(stops),
       ticks_(parts),
       lost_(clock_.lost()),
-      slept_(clock_.slept()) {}
+      slept_(clock_.slept()) {
+  engine_.set_stopwatch([&copy = parts.copy] { return copy.monotonic(); });
+}
 
 Runner::State Runner::state() const {
   if (blocked_since_) return State::blocked;
@@ -95,8 +99,10 @@ Duration Runner::time_to_next_turn() {
   return std::min(time_until(next, now), std::max(time_until(engine_.next_event(), now), to_cycle));
 }
 
+Duration Runner::slice_length() const { return is_far_behind() ? overdue_slice : usual_slice; }
+
 Runner::Slice Runner::slice_from(Time start) const {
-  return {start + usual_slice, parts_.gate.batch().size() + full_batch_bytes};
+  return {start + slice_length(), parts_.gate.batch().size() + full_batch_bytes};
 }
 
 bool Runner::is_over(Slice slice, Time now) const {
@@ -115,7 +121,7 @@ void Runner::run_slice(Time heard, Time start) {
   begin_cycle_if_due();
   ticks_.begin_slice();
   const Slice slice = slice_from(admit(start));
-  const std::function<bool()> is_out_of_time = [this, end = parts_.copy.monotonic() + usual_slice] {
+  const std::function<bool()> is_out_of_time = [this, end = parts_.copy.monotonic() + slice_length()] {
     return parts_.copy.monotonic() >= end;
   };
   for (int runs = 1; (has_work_ = engine_.run(admission_.has_due() ? Time::min() : heard, is_out_of_time));

@@ -46,6 +46,7 @@ class Runner {
     std::size_t full = 0;
   };
 
+  [[nodiscard]] Duration slice_length() const;
   [[nodiscard]] Slice slice_from(Time start) const;
   [[nodiscard]] bool is_over(Slice slice, Time now) const;
   void begin_cycle_if_due();

@@ -1,0 +1,81 @@
+// A backlog must not cost the punctual federates of its shard their inputs or their deadlines.
+
+#include "recovery/relay.hpp"
+
+namespace tw::recovery {
+namespace {
+
+struct SlowTracker : Federate {
+  struct State {
+    std::uint64_t seen = 0;
+  };
+  Input<std::uint64_t> count{this, "count"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(count).run([](State& state) {
+      ++state.seen;
+      sim::Host::spend(30us);
+    });
+  }
+};
+
+/// Its tardy handler is slow.
+struct Lookout : Federate {
+  struct State {
+    std::uint64_t seen = 0;
+  };
+  Timer tick{this, "tick", {.period = 10ms}};
+  Input<std::uint64_t> count{this, "count"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(tick).run([](State& /*state*/) {});
+    react.on(count).run([](State& state) { ++state.seen; });
+    react.on_tardy(count).run([](const State& /*state*/) { sim::Host::spend(500us); });
+  }
+};
+
+class Bystander : public testing::Test {
+ protected:
+  /// A guard on node 0 reads a lidar that is always on time. The gateway's node is away for 10 s.
+  void run_beside(std::string_view readers_of_gateway) {
+    const std::string file = fmt::format(R"(
+      federate.gateway = {{ type = "Counter", pin = 2 }}
+      federate.reader = {{ {}, maxwait = "25ms", pin = 0 }}
+      federate.lidar = {{ type = "Counter", pin = 1 }}
+      federate.guard = {{ type = "Lookout", maxwait = "25ms", pin = 0 }}
+      budget.brake = {{ federates = ["guard", "reader"], within = "40ms" }}
+      connect = [{{ from = "gateway.count", to = "reader.count" }}, {{ from = "lidar.count", to = "guard.count" }}])",
+                                         readers_of_gateway);
+    sim::Cluster& cluster = cluster_.emplace(file, catalog_of<Counter, SlowTracker, Lookout>(), 3, 1);
+    ASSERT_EQ(cluster.find("guard").shard, cluster.find("reader[0]").shard);
+    cluster.start_all();
+    cluster.run_until(1s);
+    cluster.kill(2);
+    cluster.run_for(10s);
+    cluster.start(2);
+    ASSERT_TRUE(cluster.stop_at({15s}, 20s));
+    EXPECT_EQ(cluster.verify(true).violations.count, 0U);
+  }
+
+  template <class Record>
+  std::ptrdiff_t count_of(std::string_view federate) {
+    const Placement place = cluster_->find(federate);
+    return std::ranges::count(cluster_->records<Record>(place.shard), place.federate, &Record::federate);
+  }
+
+  std::optional<sim::Cluster> cluster_;
+};
+
+TEST_F(Bystander, HearsItsSensorWhileOthersSwampTheShard) {
+  run_beside(R"(type = "SlowTracker", count = 40)");
+  EXPECT_EQ(count_of<history::Timeout>("guard"), 0);
+}
+
+TEST_F(Bystander, IsOnTimeWhileASlowHandlerTakesABacklogOfTardyMessages) {
+  run_beside(R"(type = "Lookout", count = 1)");
+  EXPECT_GT(count_of<history::Tardy>("reader[0]"), 990);
+  EXPECT_EQ(count_of<history::Overrun>("guard"), 0);
+}
+
+}  // namespace
+}  // namespace tw::recovery
