@@ -26,7 +26,7 @@ Work that is long overdue hurries nothing, or lateness would make more entries a
 
 **A visit** runs ready tags for up to 0.25 ms, and the clock is still read before each timed step. With no other bound, a released federate's whole backlog ran ahead of a punctual neighbour's tick in the simulator, where work is free. So a visit also ends once its tags span 20 ms.
 
-**Slices.** Short slices after a close call needed three timers for each worker. With them deleted, one timeout caused up to five more in the tests of knock-on timeouts. Slices are now always 0.2 ms. They no longer decide when an entry is sealed, so they cost only a look at the sockets.
+**Slices.** Short slices after a close call needed three timers for each worker. With them deleted, one timeout caused up to five more in the tests of knock-on timeouts. Live slices are now always 0.2 ms. They no longer decide when an entry is sealed, so they cost only a look at the sockets.
 
 ## The figures
 
@@ -47,6 +47,18 @@ So the gain comes from holding ticks back. Running all ready tags gains nothing 
 
 That version had also deleted the bulk workers' [naps](wake-ups.md#letting-frames-gather-for-a-bulk-worker). A cycle does not replace them, since it spares no wake-up for a frame, so they stay.
 
+## Bystanders of a backlog
+
+A swamped shard held back every parcel that was over 50 ms ahead of its backlog, so a guard timed out a punctual sensor for seconds. It now holds back only the links that feed a queue of that age. Memory stays bounded, since any other link is held as soon as its own queue grows that old.
+
+Tardy handlers ran as their messages arrived, or 256 at a time, however long each took. They now share 1 ms in each sweep. The first version still left five overruns, because one call of the engine made many sweeps without reading the clock.
+A slow sink has no such limit yet.
+
+## The calendar
+
+Alarms were kept in a tree with a page for each time. That suits shared ticks, but with a tag for each reading it was the largest function, at 3.1% of all samples. The flat array of ea2f285 replaces it, with its tree of lower bounds, which wide inputs use too.
+That commit's list of spent actions, its fetching ahead for arrivals and its timeouts by range were not taken over.
+
 ## Modes and constants
 
 Counted in the engine's sweep, the runner, the sealing rules and the worker's pressure. The pacing of [overdue ticks](coming-back.md) and of naps is unchanged.
@@ -54,5 +66,5 @@ Counted in the engine's sweep, the runner, the sealing rules and the worker's pr
 | | Before | After |
 |---|---|---|
 | Reasons for a batch's time | 7: full, saving states, unawaited, close call, crowded, busy, behind others | 6: full, saving states, unawaited, short of slack, the cycle, behind others |
-| Lengths of a slice | 2, chosen by three timers | 1 |
-| Constants | 18 | 16 |
+| Lengths of a slice | 2, chosen by three timers | 2: live, and overdue |
+| Constants | 18 | 17 |
