@@ -47,5 +47,6 @@ Each step saves both ballots. At first a commit waited behind that, as behind a 
 **Random faults.** Two more variants of `RandomFaults` give up a place after 60 or 100 ms, and give it to another machine at random. Former holders thaw, and disks are lost in mid-move. A seed has about 8 vacancies and 5 namings.
 
 Of 6,000 fresh seeds, none lost an entry or broke an invariant.
+Of four bugs planted in the C++, 500 seeds caught a missing fence and, in one seed, an empty partner. They missed a skipped catch-up and a copy that takes its own word, which only Spin catches.
 
 One seed in some thousands ends with no loss but no progress, in a corner that is older than this design. A bench's start number has reached the others' rosters, two disks are empty, and the vouched third is told that it has been replaced.
