@@ -46,13 +46,14 @@ An idle machine of 32 cores, logs in memory with syncs of 1 ms, seed 7, and thre
 So the gain comes from holding ticks back. Running all ready tags gains nothing by itself at this load: once ticks wait, further sweeps let a zone catch up.
 
 That version had also deleted the bulk workers' [naps](wake-ups.md#letting-frames-gather-for-a-bulk-worker). A cycle does not replace them, since it spares no wake-up for a frame, so they stay.
+They are only the likeliest cause of the aligned port's higher cost. The table was not measured again with the naps, the new count of ticks, the shorter slices or the flat calendar, so what each of those gains or costs is not known.
 
 ## Bystanders of a backlog
 
 A swamped shard held back every parcel that was over 50 ms ahead of its backlog, so a guard timed out a punctual sensor for seconds. It now holds back only the links that feed a queue of that age. Memory stays bounded, since any other link is held as soon as its own queue grows that old.
 
 Tardy handlers ran as their messages arrived, or 256 at a time, however long each took. They now share 1 ms in each sweep. The first version still left five overruns, because one call of the engine made many sweeps without reading the clock.
-A slow sink has no such limit yet.
+In the simulator, the first change took a guard from 110 timeouts to none, and the second from 47 overruns to none. A slow sink has no such limit yet.
 
 ## The calendar
 
