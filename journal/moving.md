@@ -41,4 +41,4 @@ Four of five copies went to one spare, since their leaders all chose from the sa
 **F3**, once, at scale 0.25 instead of 1, on the same overloaded machine (8 nodes, logs in memory, `--verify`), lost three nodes 60 s apart. The 15 moves came 15.2 to 18.0 s after their loss, with no incident at any and no violation.
 776 of 11.1 million brake decisions were missed, in the three failovers and in small stalls, so "no decision missed" is not met. In a run at scale 0.1, every shard had three current copies 18.3 s after the loss.
 
-Only about 850 simulator seeds with lost nodes were run to the end. Two failed, since the harness called a shard whole too early, which is mended.
+About 1,650 simulator seeds with lost nodes were run. Two early ones failed, since the harness called a shard whole too early. The 1,000 run since that was mended all passed.
