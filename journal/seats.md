@@ -54,3 +54,18 @@ Seeds from 5,000,000 on add ports that park and are wrecked, and a pool with one
 | An input that waits for ever was timed out, in 1 | The rule for a vanished holder did not ask whether there was a wait to drop. |
 
 Adding two optional fields to every published item was a mistake too. They made a plain item 34 bytes where it had been 32, which two tests of a stopped shard's allowance noticed. Only signs and seats' items carry them now.
+
+Ten bugs were then planted, one at a time, and each was caught within its first 12 seeds.
+
+| Planted | Caught by |
+|---|---|
+| A sign-on ignores the ceiling | `verify`, and a message behind a frontier that was on the wire |
+| The ceiling is raised and not logged | That frontier, after a takeover |
+| A snapshot's sign-off is not restored | `verify`, and the client's count of its sign-ons |
+| The next holder gets the last one's state | The comparison of a snapshot with a new instance |
+| A message from before the tenure is read | `verify` and the replay |
+| A seat's outputs promise past the ceiling | The engine's own check of writes |
+| A seat is given out before its last step | `verify` |
+| A holder that asks again is not given its seat | A stop that never ends |
+| An item's tenure is not checked | The holder, which is refused for a stranger's progress |
+| A holder's subscription reaches back | That holder's record of what it read |
