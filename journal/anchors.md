@@ -70,3 +70,7 @@ A message for a sink costs one comparison with its channel's last mark. A node t
 **A delay after the last hop.** Once the bridge has handed a command to its connection, [only the device sees how long it takes](bug-mqtt-held-command.md).
 
 One more limit is a choice. A `lag` begins at the federate that sends to the sink. To carry anchors through every step would let any one input's clock stop a device, though a sound guard had decided on time.
+
+## A client with a certificate was not told the earlier leads
+
+A status for anyone but an operator is cut down to a list of fields, and the earlier leads were not on it. So such a client could take an old command for younger than it was. The tests' clients were operators or had no certificate, and it was found by reading. The list now has the leads, and the holders of moved copies. Only a unit test of that list checks it.

@@ -96,8 +96,10 @@ ShardStatus Permit::censor(ShardStatus status) const {
           .leader = status.leader,
           .term = status.term,
           .clock = {.bearing = status.clock.bearing},
+          .holders = std::move(status.holders),
           .serving = status.serving,
-          .now = status.now};
+          .now = status.now,
+          .earlier_leads = std::move(status.earlier_leads)};
 }
 
 Request decode_request(ByteView frame) {

@@ -1,0 +1,22 @@
+#include "protocol/permit.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tw::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Permit, LeavesAClientWhatItNeedsToFindCopiesAndToAgeCommands) {
+  ShardStatus status;
+  status.stored_bytes = 7;
+  status.holders = {0, 4, 2};
+  status.earlier_leads = {{.after = 1s, .through = 5s, .by = 3s}};
+  const ShardStatus told = Permit{}.censor(status);
+  EXPECT_EQ(told.stored_bytes, 0);
+  EXPECT_THAT(told.holders, testing::ElementsAre(0, 4, 2));
+  EXPECT_THAT(told.earlier_leads, testing::ElementsAre(testing::Field(&EarlierLead::by, 3s)));
+}
+
+}  // namespace
+}  // namespace tw::protocol
