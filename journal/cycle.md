@@ -48,6 +48,8 @@ So the gain comes from holding ticks back. Running all ready tags gains nothing 
 That version had also deleted the bulk workers' [naps](wake-ups.md#letting-frames-gather-for-a-bulk-worker). A cycle does not replace them, since it spares no wake-up for a frame, so they stay.
 They are only the likeliest cause of the aligned port's higher cost. The table was not measured again with the naps, the new count of ticks, the shorter slices or the flat calendar, so what each of those gains or costs is not known.
 
+A chain that runs through busy shards does pay for their cycles, within its budget. With free-running sensors at scale 0.05, the yard's twelve hops took 50 ms of their 100 at the median, and 57 at worst. That is one run of the last version, on a busy machine.
+
 ## Bystanders of a backlog
 
 A swamped shard held back every parcel that was over 50 ms ahead of its backlog, so a guard timed out a punctual sensor for seconds. It now holds back only the links that feed a queue of that age. Memory stays bounded, since any other link is held as soon as its own queue grows that old.
