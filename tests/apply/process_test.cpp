@@ -86,5 +86,20 @@ TEST_F(Applying, ReachesAClientThatStaysAndANodeThatWasDownWithAnOldFile) {
   EXPECT_EQ(json_lines(history.out()).at(0).at("params").at("price"), 2);
 }
 
+TEST_F(Applying, GivesTheNextRunsReportItsBudget) {
+  edit("edited.toml", {});
+  Program& first = start({"up", "edited.toml", "--no-realtime"});
+  await("the cluster", [&] { return first.out().find("ready") != std::string::npos; });
+  edit("edited.toml", {.budget = "900ms"});
+  EXPECT_EQ(
+      start({"apply", "edited.toml", "--cluster=tagwarden-data/cluster.toml", "--timeout=90s"}).exit_code(),
+      0);
+  first.signal(SIGINT);
+  ASSERT_EQ(first.exit_code(), 0) << first.err();
+  Program& next = start({"up", "edited.toml", "--for=1s", "--no-realtime"});
+  ASSERT_EQ(next.exit_code(), 0) << next.err();
+  EXPECT_THAT(next.out(), HasSubstr("budget avoid (900 ms)"));
+}
+
 }  // namespace
 }  // namespace tw::test

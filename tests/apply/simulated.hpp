@@ -22,8 +22,8 @@ class Terminal : public sim::Cluster, private apply::Leaders {
  public:
   static constexpr NodeId nodes = 4;
 
-  explicit Terminal(std::uint64_t seed = 1, std::uint32_t copies = 3)
-      : sim::Cluster(File{}.text(), terminal_code(), nodes, copies, seed) {
+  explicit Terminal(std::uint64_t seed = 1, std::uint32_t copies = 3, const File& file = {})
+      : sim::Cluster(file.text(), terminal_code(), nodes, copies, seed) {
     options.snapshot_interval = 100ms;
     for (NodeId node = 0; node < nodes; ++node) host(node).module = {CodeId{7}, terminal_code()};
     start_all();

@@ -67,6 +67,26 @@ TEST(Apply, ChangesATariffAtOneTagWhileAnAccountIsFarBehind) {
               ElementsAre(Pair(0s, 1), Pair(first_tick_from(first), 2), Pair(first_tick_from(second), 3)));
 }
 
+TEST(Apply, PutsATariffAfterOneThatIsStillAhead) {
+  Terminal terminal;
+  bool is_decided = false;
+  const Time cut_until = terminal.now() + 1500ms;
+  terminal.before_asking = [&](const protocol::Request& request) {
+    if (is_decided) throw ApplyDied{};
+    const bool holds = std::holds_alternative<protocol::HoldForSettings>(request);
+    terminal.loses_reply = [&, holds] { return holds && terminal.now() < cut_until; };
+    is_decided = std::holds_alternative<protocol::DecideSettings>(request);
+  };
+  EXPECT_THROW(terminal.apply({.price = 2}), ApplyDied);
+  terminal.before_asking = {};
+  const Time first = terminal.edition()->last_common_tag;
+  ASSERT_GT(first, terminal.now() + 2s);
+  const Time second = terminal.apply({.price = 3}).from.value();
+  EXPECT_GT(terminal.now(), second);
+  EXPECT_THAT(terminal.stop_and_read_prices(),
+              ElementsAre(Pair(0s, 1), Pair(first_tick_from(first), 2), Pair(first_tick_from(second), 3)));
+}
+
 TEST(Apply, HoldsAnAccountThatIsCutFromTheDecisionUntilItHears) {
   Terminal terminal;
   terminal.before_asking = [&](const protocol::Request& request) {
@@ -127,7 +147,7 @@ TEST(Apply, OfTwoAtOnceRefusesOne) {
 }
 
 TEST(Apply, ReachesAShardThatMissedSeveralVersionsButSetsNoTariffWithoutIt) {
-  Terminal terminal{1, 1};
+  Terminal terminal{1, 1, {.pins_guards = true}};
   const NodeId decider = terminal.plan().shards[terminal.decider()].copies[0].node;
   const auto node_of = [&](const std::string& name) {
     return terminal.plan().shards[terminal.find(name).shard].copies[0].node;
@@ -137,9 +157,9 @@ TEST(Apply, ReachesAShardThatMissedSeveralVersionsButSetsNoTariffWithoutIt) {
   for (NodeId node = 0; node < Terminal::nodes; ++node) {
     if (node != decider) terminal.kill(node);
   }
-  EXPECT_EQ(terminal.apply({.maxwait = "33ms"}).kind, Kind::decided);
-  EXPECT_EQ(terminal.apply({.margin = 9, .maxwait = "33ms"}).kind, Kind::decided);
-  EXPECT_EQ(terminal.apply({.price = 2}).kind, Kind::unavailable);
+  EXPECT_EQ(terminal.apply({.maxwait = "33ms", .pins_guards = true}).kind, Kind::decided);
+  EXPECT_EQ(terminal.apply({.margin = 9, .maxwait = "33ms", .pins_guards = true}).kind, Kind::decided);
+  EXPECT_EQ(terminal.apply({.price = 2, .pins_guards = true}).kind, Kind::unavailable);
   for (NodeId node = 0; node < Terminal::nodes; ++node) {
     if (node != decider) terminal.start(node);
   }
@@ -310,6 +330,7 @@ TEST(Apply, FinishesOrHasNotBegunThroughRandomEditsAndFaults) {
     }
     for (int account = 0; account < 3; ++account) terminal.set_lag(fmt::format("account[{}]", account), {});
     terminal.run_for(10s);
+    terminal.run_until(std::max(terminal.now(), terminal.edition().value().last_common_tag));
 
     const history::Edition edition = terminal.edition().value();
     for (const ShardSpec& shard : terminal.plan().shards) {

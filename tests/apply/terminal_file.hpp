@@ -11,7 +11,8 @@ struct File {
   int margin = 100;
   std::string maxwait = "20ms";
   std::string budget = "80ms";
-  std::string more;  // Lines at the top.
+  bool pins_guards = false;  // To two nodes.
+  std::string more;          // Lines at the top.
 
   [[nodiscard]] std::string text() const {
     return fmt::format(R"({}
@@ -19,7 +20,7 @@ federate.meter.type = "Meter"
 federate.account = {{ type = "Account", count = 3, params.price = {} }}
 federate.ledger = {{ type = "Ledger", complete = true }}
 federate.lidar.type = "Meter"
-federate.guard = {{ type = "Guard", count = 2, params.margin = {}, maxwait = "{}" }}
+federate.guard = {{ type = "Guard", count = 2, params.margin = {}, maxwait = "{}"{} }}
 federate.siren = {{ type = "Siren", count = 2 }}
 connect = [{{ from = "meter", to = "account" }}, {{ from = "account", to = "ledger" }},
            {{ from = "lidar", to = "guard", apart = true }}, {{ from = "guard", to = "siren" }}]
@@ -27,7 +28,7 @@ apart = [{{ federates = "account" }}]
 budget.avoid.federates = "siren"
 budget.avoid.within = "{}"
 )",
-                       more, price, margin, maxwait, budget);
+                       more, price, margin, maxwait, pins_guards ? ", pin = { step = 1 }" : "", budget);
   }
 };
 

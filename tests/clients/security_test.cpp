@@ -163,13 +163,17 @@ connect = [{ from = "gate", to = "ledger" }]
 
 TEST_F(Security, OperatorsRequestsNeedTheirRole) {
   secure(1);
-  for (Arguments arguments : {Arguments{"status"}, Arguments{"stop"}, Arguments{"release", "ledger"}}) {
+  for (Arguments arguments : {Arguments{"status"}, Arguments{"stop"}, Arguments{"release", "ledger"},
+                              Arguments{"apply", "books.toml"}}) {
     arguments.insert(arguments.end(), {"--cluster=cluster.toml", "--identity=keys/client-gatehouse.pem"});
     expect_refusal(arguments, "client-gatehouse is not an operator");
   }
   Caller shard = call("client-gatehouse", protocol::ShardPurpose{0});
   EXPECT_THAT(shard.refusal_of(protocol::StopAt{Tag{1s}}), HasSubstr("not an operator"));
   EXPECT_THAT(shard.refusal_of(protocol::Release{0}), HasSubstr("not an operator"));
+  for (const Request& request : {Request{protocol::GetSettings{}}, Request{protocol::ProposeSettings{}},
+                                 Request{protocol::HoldForSettings{}}, Request{protocol::DecideSettings{}}})
+    EXPECT_THAT(shard.refusal_of(request), HasSubstr("not an operator"));
   const auto status = std::get<protocol::ShardStatus>(shard.ask<Reply>(Request{protocol::GetStatus{}}));
   EXPECT_TRUE(status.serving);
   EXPECT_EQ(status.committed, 0);

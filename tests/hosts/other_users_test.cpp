@@ -112,5 +112,18 @@ TEST_F(OtherUsers, NorFromItsPeers) {
   await_health();
 }
 
+TEST_F(OtherUsers, KeepTheirFoldersFromAChangeByRoot) {
+  create(1);
+  for (const auto& file : fs::recursive_directory_iterator{folder_ / "tagwarden-data"})
+    ASSERT_EQ(::chown(file.path().c_str(), nobody, nobody), 0);
+  for (const Arguments& change : {Arguments{"change", "books.toml", "--nodes=2"},
+                                  {"change", "export", "tagwarden-data/node0", "--out=node0.export"}}) {
+    Program& program = start(change);
+    EXPECT_EQ(program.exit_code(), 1);
+    EXPECT_THAT(program.err(), HasSubstr("belongs to user 65534"));
+  }
+  EXPECT_FALSE(fs::exists(folder_ / "tagwarden-data/node0/frozen"));
+}
+
 }  // namespace
 }  // namespace tw::test

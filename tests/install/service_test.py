@@ -38,16 +38,32 @@ class ServiceTest(ScratchTest):
         holder.bind(("127.0.0.1", 0))
         return holder.getsockname()[1]
 
-    def create(self):
+    def create(self, names=NAMES, more=""):
         self.use(BUILD)
         self.shell(f"mkdir -p etc/tagwarden && cp '{SOURCE}/examples/hello/federation.toml' etc/tagwarden")
-        ports = [self.reserve_port() for _ in NAMES]
+        with open(self.folder / "etc/tagwarden/federation.toml", "a") as file:
+            file.write(more)
+        ports = [self.reserve_port() for _ in names]
         (self.folder / "etc/tagwarden/cluster.toml").write_text("".join(
             f'[[node]]\nname = "{name}"\nhost = "127.0.0.1"\nport = {port}\n'
-            for name, port in zip(NAMES, ports)))
+            for name, port in zip(names, ports)))
         self.shell("""cd etc/tagwarden
                       tagwarden certify --cluster cluster.toml
                       tagwarden init federation.toml --cluster cluster.toml --data ../../var/lib/tagwarden""")
+
+    def test_a_node_with_a_halted_shard_is_ready_and_names_it(self):
+        self.create(["quay"], '[federate.pinned]\ntype = "Counter"\npin = 0\n')
+        service = Service(self, "quay")
+        service.await_ready()
+        self.shell("tagwarden tail pinned --count 3 --cluster etc/tagwarden/cluster.toml")
+        service.process.terminate()
+        service.process.wait()
+        segment = min((self.folder / "var/lib/tagwarden/quay/shard-1").glob("*.segment"))
+        with open(segment, "r+b") as file:
+            file.write(b"\xff" * 64)
+        service = Service(self, "quay")
+        service.await_ready()
+        self.assertEqual(service.hear(), "STATUS=Running, but halted in shard 1")
 
     def test_a_node_is_ready_only_once_it_has_recovered_and_leaves_in_order(self):
         self.create()

@@ -42,6 +42,15 @@ class FiguresTest(BrowserRig):
         eventually("the percentiles",
                    lambda: self.figures()[0].startswith("≈") and self.figures()[1] == "overdue")
 
+    def test_an_apply_shows_with_its_version_and_its_budget(self):
+        self.launch("at=0s,federates=guard[0..0],delay=1ms")
+        self.await_text("#budgets", "within 400 ms")
+        file = self.folder / "federation.toml"
+        file.write_text(file.read_text().replace("400ms", "300ms"))
+        self.tagwarden("apply", file, "--cluster", self.cluster, "--timeout=90s")
+        self.await_text("#clock", "settings version 1")
+        self.await_text("#budgets", "within 300 ms")
+
     def test_a_share_of_nothing_is_red_though_no_leader_says_so(self):
         self.launch("at=0s,node=all,cut=1h")
         eventually("a red share", lambda: self.texts("#budgets .figures b.bad") == ["0%"])

@@ -78,6 +78,7 @@ struct Edition {
   std::uint64_t author = 0;        // Random for each `apply`, which knows its own by this.
   std::vector<EditionPart> parts;  // By shard.
   SharedSettings shared;
+  Time last_common_tag = at_once;  // Of this version or an earlier one.
 };
 
 /// For the parts together, which are in each checkpoint of that shard.

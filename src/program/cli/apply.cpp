@@ -10,7 +10,6 @@
 #include "cli/connect.hpp"
 #include "config/load.hpp"
 #include "folder/packed_file.hpp"
-#include "module/load.hpp"
 #include "os/system_clock.hpp"
 
 namespace tw::cli {
@@ -119,6 +118,19 @@ std::vector<std::string> with_way_out(std::vector<std::string> misfits) {
   return misfits;
 }
 
+/// Only a node's own start reads these, so the nodes may have them already.
+void remark_on_time_limits(const Plan& stored, const Federation& federation) {
+  for (FederateId id = 0; id < std::min(stored.placements.size(), federation.federates.size()); ++id) {
+    const FederateSpec& planned =
+        stored.shards[stored.placements[id].shard].federates[stored.placements[id].federate];
+    const FederateDecl& wanted = federation.federates[id];
+    if (planned.name != wanted.name || planned.time_limit == wanted.time_limit_or_default()) continue;
+    return remark(fmt::format(
+        "{} has another time_limit than at first. A node reads that from its own file as it starts",
+        wanted.name));
+  }
+}
+
 Application apply_file(const ApplyOptions& options) {
   client::Operator federation = options.connect.as_operator();
   const protocol::StoredPlan fetched = federation.fetch_plan();
@@ -132,6 +144,7 @@ Application apply_file(const ApplyOptions& options) {
   config::LoadedFederation loaded = config::load_federation(options.file, stored.cluster, &stored);
   if (!loaded.federation)
     throw Error("the federation file is refused:\n{}", config::describe(loaded.problems));
+  remark_on_time_limits(stored, *loaded.federation);
   change::Fit fit = change::fit_of(stored, std::move(*loaded.federation));
   fmt::print(stderr, "{}{}", config::describe(loaded.problems), config::describe(fit.warnings));
   if (const std::string& cluster = options.connect.cluster_file(); !cluster.empty())

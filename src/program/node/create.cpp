@@ -23,7 +23,8 @@ folder::Identity choose_identity(const InitOptions& options, std::uint64_t plan_
   if (identity.plan_fingerprint != plan_fingerprint) {
     throw Error(
         "these files give another plan than the ticket's. Use the same federation file, cluster file, "
-        "module and version of tagwarden as when the federation was created. Or, with --replace, give --pack "
+        "module and version of tagwarden as when the federation was created, before any `apply`. Or, with "
+        "--replace, give --pack "
         "a folder that holds the file `plan` from any other node's folder");
   }
   // A folder that claims to be new would vote at once, and could outvote the copy that has the history.

@@ -286,7 +286,10 @@ void Node::tick() {
   drivers_->heed_lost_threads();
   const bool recovered =
       std::ranges::all_of(workers_, [](auto& worker) { return worker.second.recovered(); });
-  service_.reach(recovered && !failed_ ? ServiceManager::Stage::ready : ServiceManager::Stage::recovering);
+  // Any other failure ends the process. A halted copy does not, and a boot must not wait for it for ever.
+  const bool serves = recovered && (!failed_ || !halted_.empty());
+  service_.reach(serves ? ServiceManager::Stage::ready : ServiceManager::Stage::recovering);
+  service_.name_halted(halted_);
   tell_counters();
   tell_of_correction();
   if (announcer_) announcer_->poll();

@@ -1,8 +1,13 @@
 #pragma once
 
+#include <fmt/format.h>
 #include <systemd/sd-daemon.h>
 
 #include <cstdint>
+#include <set>
+#include <utility>
+
+#include "base/ids.hpp"
 
 namespace tw::node {
 
@@ -21,8 +26,14 @@ class ServiceManager {
                                            : "STOPPING=1\nSTATUS=Handing its shards over");
   }
 
+  void name_halted(const std::set<ShardId>& shards) {
+    if (stage_ != Stage::ready || std::exchange(named_, shards.size()) == shards.size()) return;
+    ::sd_notify(0, fmt::format("STATUS=Running, but halted in shard {}", fmt::join(shards, ", ")).c_str());
+  }
+
  private:
   Stage stage_ = Stage::opening;
+  std::size_t named_ = 0;
 };
 
 }  // namespace tw::node

@@ -258,8 +258,9 @@ void WorkerThread::loop() {
     if (retiring_ && worker_->retired()) return;
 
     if (!recovered_)
-      recovered_ =
-          std::ranges::all_of(copies_.all(), [this](auto& copy) { return worker_->has_joined(copy.first); });
+      recovered_ = std::ranges::all_of(copies_.all(), [this](auto& copy) {
+        return worker_->has_joined(copy.first) || worker_->has_halted(copy.first);
+      });
     if (polled - published > 100ms) {
       publish_counters();
       published = polled;

@@ -15,7 +15,6 @@ struct GetSettings {
 
 struct SettingsInForce {
   std::uint64_t version = 0;
-  Time now{};
   history::Edition edition;  // Only the decider has one.
 };
 
@@ -24,12 +23,13 @@ struct SettingsInForce {
 struct ProposeSettings {
   std::uint64_t author = 0;
   std::uint64_t based_on = 0;
-  Duration lead{};  // From now until the common tag. The proposal lapses after half of that.
+  Duration lead{};  // The least time until the common tag. The proposal lapses after half of that.
 };
 
 struct Proposed {
   history::Proposal proposal;
   Time from{};
+  Time now{};
 };
 
 /// For a shard whose federates are to change at the common tag. The answer is SettingsInForce. Asking again

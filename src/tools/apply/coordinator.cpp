@@ -51,13 +51,12 @@ std::optional<history::Edition> Coordinator::read_edition() {
   return told == nullptr ? std::nullopt : std::optional{std::move(told->edition)};
 }
 
-std::vector<ShardId> Coordinator::await(const std::vector<ShardId>& shards, std::uint64_t version,
-                                        Time time) {
+std::vector<ShardId> Coordinator::await(const std::vector<ShardId>& shards, std::uint64_t version) {
   Leaders::Requests requests;
   for (const ShardId shard : shards) requests[shard] = protocol::GetSettings{version};
   const Leaders::Replies done = insist(std::move(requests), patience_, [&](const protocol::Reply& reply) {
     const auto* told = std::get_if<protocol::SettingsInForce>(&reply);
-    return told != nullptr && told->version >= version && told->now >= time;
+    return told != nullptr && told->version >= version;
   });
   std::vector<ShardId> behind = shards;
   std::erase_if(behind, [&](ShardId shard) { return done.contains(shard); });
@@ -96,11 +95,15 @@ Outcome Coordinator::decide(const Edit& edit, std::uint64_t author) {
     // The decider has ended every earlier proposal by now, and decided none of them.
     failed.kind = Kind::unavailable;
     const auto& proposed = std::get<protocol::Proposed>(*proposal);
+    const Duration proposed_at = leaders_.monotonic();
     if (std::optional<std::string> reason = hold(edit, proposed, lead / 2)) {
       failed.reason = std::move(*reason);
       continue;
     }
-    if (!edit.common().empty()) decided.from = proposed.from;
+    if (!edit.common().empty()) {
+      decided.from = proposed.from;
+      tag_passes_at_ = proposed_at + (proposed.from - proposed.now) + plan_.cluster.max_skew;
+    }
     const auto decision =
         ask_decider(protocol::DecideSettings{proposed.proposal, edit.edition(author, proposed.from)});
     if (decision && std::holds_alternative<protocol::Decided>(*decision)) return decided;
@@ -115,7 +118,7 @@ Outcome Coordinator::apply(const Edit& edit, std::uint64_t author) {
   if (!edit.differences().empty()) {
     std::vector<ShardId> holders;
     for (const auto& [shard, federates] : edit.common()) holders.push_back(shard);
-    if (const std::vector<ShardId> away = await(holders, edit.based_on(), Time::min()); !away.empty()) {
+    if (const std::vector<ShardId> away = await(holders, edit.based_on()); !away.empty()) {
       return {
           Kind::unavailable,
           fmt::format("shard {} must agree to a common tag, and has no leader within reach of this host and "
@@ -130,9 +133,8 @@ Outcome Coordinator::apply(const Edit& edit, std::uint64_t author) {
   Leaders::Requests all;
   for (const ShardSpec& shard : plan_.shards) all[shard.id] = protocol::GetSettings{outcome.version};
   leaders_.ask(all, first_patience);
-  const Time passed = outcome.from ? *outcome.from + plan_.cluster.max_skew : Time::min();
-  if (outcome.from) await({decider_}, outcome.version, passed);
-  outcome.behind = await(edit.shards(), outcome.version, Time::min());
+  outcome.behind = await(edit.shards(), outcome.version);
+  if (outcome.from) leaders_.sleep(std::max(tag_passes_at_ - leaders_.monotonic(), Duration{}));
   if (!outcome.behind.empty()) outcome.kind = Kind::decided;
   return outcome;
 }

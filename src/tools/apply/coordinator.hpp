@@ -54,8 +54,8 @@ class Coordinator {
   /// Asks each shard again until its reply is accepted. Returns those replies.
   Leaders::Replies insist(Leaders::Requests requests, Duration patience, const Accepts& accepts);
   std::optional<protocol::Reply> ask_decider(const protocol::Request& request);
-  /// Returns the shards that are not yet at that version, with their clocks past `time`.
-  std::vector<ShardId> await(const std::vector<ShardId>& shards, std::uint64_t version, Time time);
+  /// Returns the shards that are not yet at that version.
+  std::vector<ShardId> await(const std::vector<ShardId>& shards, std::uint64_t version);
   /// Returns why not all of them hold.
   std::optional<std::string> hold(const Edit& edit, const protocol::Proposed& proposed, Duration patience);
   Outcome decide(const Edit& edit, std::uint64_t author);
@@ -64,6 +64,7 @@ class Coordinator {
   ShardId decider_;
   Leaders& leaders_;
   Duration patience_;
+  Duration tag_passes_at_{};  // On every node, for the last proposal.
 };
 
 }  // namespace tw::apply

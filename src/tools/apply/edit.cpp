@@ -56,7 +56,9 @@ std::string shortened(std::string text) {
 
 Edit::Edit(const Plan& stored, const history::Edition& in_force, const Plan& wanted,
            const std::vector<std::string>& backlog)
-    : based_on_(in_force.version), shared_(order::shared_settings_of(wanted)) {
+    : based_on_(in_force.version),
+      last_common_tag_(in_force.last_common_tag),
+      shared_(order::shared_settings_of(wanted)) {
   compare(wanted, based_on_ == 0 ? order::shared_settings_of(stored) : in_force.shared);
   const bool concerns_all = !differences_.empty();
   for (const history::EditionPart& part : in_force.parts) {
@@ -122,7 +124,7 @@ void Edit::compare(const Plan& wanted, const history::SharedSettings& before) {
 }
 
 history::Edition Edit::edition(std::uint64_t author, Time from) const {
-  history::Edition edition{based_on_ + 1, author, {}, shared_};
+  history::Edition edition{based_on_ + 1, author, {}, shared_, common_.empty() ? last_common_tag_ : from};
   std::size_t bytes = 0;
   for (auto [shard, settings] : settings_) {
     if (const auto common = common_.find(shard); common != common_.end()) {

@@ -47,6 +47,7 @@ class Edit {
   void compare(const Plan& wanted, const history::SharedSettings& before);
 
   std::uint64_t based_on_;
+  Time last_common_tag_;
   history::SharedSettings shared_;
   std::vector<ShardId> shards_;
   std::map<ShardId, std::map<std::uint32_t, history::NewSettings>> settings_;

@@ -182,6 +182,7 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
       throw Error(
           "{} is the folder of {}; --data takes the folder that holds one for each node, under its name",
           view.path().string(), view.node_name());
+    if (!options.dry_run) require_owner(view.path());
     require_room_for_archive(view);
     if (options.dry_run) {
       running = running || folder::is_in_use(view.path());
@@ -252,6 +253,7 @@ void export_folder(const fs::path& path, const fs::path& file, const Options& op
   std::optional<folder::DataFolder> held;
   if (!options.dry_run) held.emplace(path, folder::Expected{.may_be_frozen = true});
   const folder::FolderView folder{path};
+  if (held) require_owner(path);
   require_room_for_archive(folder);
   options.progress(fmt::format("reading the {} shards of {}", folder.shard_ids().size(), folder.node_name()));
   const bool running = !held && folder::is_in_use(path);

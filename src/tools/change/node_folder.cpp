@@ -1,5 +1,8 @@
 #include "change/node_folder.hpp"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include "base/random.hpp"
 #include "folder/directory_turn.hpp"
 #include "folder/incident_logs.hpp"
@@ -89,6 +92,15 @@ void require_unmoved(const folder::DataFolder& held, const Manifest& manifest, c
 
 }  // namespace
 
+void require_owner(const fs::path& folder) {
+  struct stat label {};
+  if (::stat((folder / folder::label_file).c_str(), &label) != 0 || label.st_uid == ::geteuid()) return;
+  throw Error(
+      "{0} belongs to user {1}, whose node could not read what this user writes. Run it with `sudo -u "
+      "'#{1}'`",
+      folder.string(), label.st_uid);
+}
+
 void require_room_for_archive(const folder::FolderView& folder) {
   const fs::path archive = folder::earlier_generation(folder.path(), folder.identity().generation);
   if (fs::exists(archive) && !fs::exists(folder.path() / folder::frozen_file)) {
@@ -154,6 +166,7 @@ Installed install(const fs::path& pack, const fs::path& folder, const std::strin
     return outcome;
   };
 
+  require_owner(folder);
   const bool labelled = folder::is_data_folder(folder);
   if (!labelled && !stays && exported == nullptr) throw Error("this change has no node named \"{}\"", node);
   if (!labelled && stays && exported != nullptr) {

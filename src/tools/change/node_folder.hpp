@@ -7,6 +7,8 @@
 
 namespace tw::change {
 
+/// What another user wrote, even root, the node could not read.
+void require_owner(const std::filesystem::path& folder);
 /// Before a freeze. From then on, an archive of its generation means that `install` has begun.
 void require_room_for_archive(const folder::FolderView& folder);
 /// Keeps the node from starting, until the change is installed or called off.

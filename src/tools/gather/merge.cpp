@@ -114,22 +114,24 @@ bool is_of_run(const Plan& plan, const report::RunRecord& run, const history::Re
 }
 
 /// Shows which machines a budget's misses come from.
-std::uint64_t count_late(const Plan& plan, const ReleaseColumns& releases, const report::RunRecord& run) {
+std::uint64_t count_late(const Plan& plan, const std::vector<report::Tally>& tallies,
+                         const ReleaseColumns& releases, const report::RunRecord& run) {
   std::uint64_t late = 0;
   releases.visit([&](const history::ReleaseSample& sample) {
     if (!is_of_run(plan, run, sample)) return;
-    const Budget& budget = plan.budgets.at(plan.shards.at(sample.shard).federates.at(sample.federate).budget);
-    late += sample.released - sample.tag > budget.within ? 1 : 0;
+    const std::uint32_t budget = plan.shards[sample.shard].federates[sample.federate].budget;
+    late += sample.released - sample.tag > tallies[sample.shard].within(plan, budget, sample.tag) ? 1 : 0;
   });
   return late;
 }
 
-Json machines(const Plan& plan, const std::vector<Summary>& summaries, const report::RunRecord& run) {
+Json machines(const Plan& plan, const std::vector<report::Tally>& tallies,
+              const std::vector<Summary>& summaries, const report::RunRecord& run) {
   Json each = Json::object();
   for (const Summary& summary : summaries) {
     Json& figures = each[plan.cluster.nodes.at(summary.node).name];
     figures = to_json(usage_within(summary.readings, {run.started, run.stopped}));
-    figures["late_releases"] = count_late(plan, summary.releases, run);
+    figures["late_releases"] = count_late(plan, tallies, summary.releases, run);
   }
   Json json{{"missing", Json::array()}};
   for (const NodeSpec& node : plan.cluster.nodes) {
@@ -180,7 +182,7 @@ Json merge(const Plan& plan, std::vector<Summary> summaries, const MergeOptions&
 
   Json json = report::build(plan, audit::Graph{plan}, tallies, run, std::move(findings));
   json["stop_completed"] = run.stop_completed;
-  json["machines"] = machines(plan, summaries, run);
+  json["machines"] = machines(plan, tallies, summaries, run);
   return json;
 }
 

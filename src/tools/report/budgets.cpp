@@ -62,16 +62,15 @@ class Unaffected {
 class BudgetFigures::Figures {
  public:
   explicit Figures(const Budget& budget)
-      : planned_(budget.within), within_(budget.within), missing_since_(budget.federates.size(), forever) {}
+      : within_(budget.within), missing_since_(budget.federates.size(), forever) {}
 
   void set_period(Time recovered, Time end) {
     recovered_ = recovered;
     end_ = end;
   }
 
-  /// `changes` are of the budget in the member's shard.
-  void add(std::size_t member, const std::map<Time, Duration>& changes, const OwedWork& work,
-           const Spans& blind_spans, const Spans& bystander_spans, const Spans& unaffected_spans) {
+  void add(std::size_t member, const auto& within_at, const OwedWork& work, const Spans& blind_spans,
+           const Spans& bystander_spans, const Spans& unaffected_spans) {
     SpanWalker blind{blind_spans};
     SpanWalker bystander{bystander_spans};
     SpanWalker unaffected{unaffected_spans};
@@ -81,8 +80,7 @@ class BudgetFigures::Figures {
       const Time tick = (*work.ticks)[position];
       const LagCode lag = work.lags[position];
       const bool released = lag != never_released;
-      const auto next = changes.upper_bound(tick);
-      within_ = next == changes.begin() ? planned_ : std::prev(next)->second;
+      within_ = within_at(tick);
       const bool on_time = released && to_lag(lag) <= within_;
       ++owed_;
       const bool informed = released && !blind.contains(tick);
@@ -139,7 +137,6 @@ class BudgetFigures::Figures {
     if (from != forever) longest_gap_ = std::max(longest_gap_, until - from);
   }
 
-  Duration planned_;
   Duration within_;  // For the last tag that was counted.
   Time recovered_ = forever;
   Time end_{};
@@ -179,10 +176,9 @@ void BudgetFigures::count(const std::vector<Tally>& tallies, const RunRecord& ru
     figures_[budget].set_period(recovery_due(run), tags.last);
     std::size_t member = 0;
     for (const FederateId id : plan_.budgets[budget].federates) {
-      std::map<Time, Duration> changes;
-      for (const auto& [since, all] : tallies[plan_.placements[id].shard].budgets)
-        changes[since] = all.at(budget);
-      figures_[budget].add(member++, changes, lags.of(id), *blind[id], bystanders.spans(id),
+      const Tally& tally = tallies[plan_.placements[id].shard];
+      const auto within_at = [&](Time tag) { return tally.within(plan_, budget, tag); };
+      figures_[budget].add(member++, within_at, lags.of(id), *blind[id], bystanders.spans(id),
                            unaffected.spans(id));
     }
   }

@@ -102,6 +102,10 @@ struct Tally {
     const auto next = seat->second.upper_bound(time);
     return next == seat->second.begin() || time > std::prev(next)->second;
   }
+  [[nodiscard]] Duration within(const Plan& plan, std::size_t budget, Time tag) const {
+    const auto next = budgets.upper_bound(tag);
+    return next == budgets.begin() ? plan.budgets[budget].within : std::prev(next)->second.at(budget);
+  }
   [[nodiscard]] bool went_on_after(Time stop) const { return pauses.lower_bound(stop) != pauses.end(); }
   [[nodiscard]] bool is_paused_at(Time time) const {
     const auto next = pauses.lower_bound(time);

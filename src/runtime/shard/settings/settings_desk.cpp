@@ -22,7 +22,9 @@ protocol::Reply SettingsDesk::propose(const protocol::ProposeSettings& asked) {
   const Duration lead = std::clamp(asked.lead, Duration{}, longest_lead);
   open_ = {next_, asked.author, parts_.copy.monotonic() + lead / 2};
   ++next_.serial;
-  return protocol::Proposed{open_->proposal, parts_.engine.now() + lead};
+  // The last tag may be still ahead, and its params must get their turn.
+  const Time now = parts_.engine.now();
+  return protocol::Proposed{open_->proposal, std::max(now, edition_.last_common_tag) + lead, now};
 }
 
 protocol::Reply SettingsDesk::decide(const protocol::DecideSettings& asked) {

@@ -30,7 +30,7 @@ SettingsKeeper::SettingsKeeper(const LeaderParts& parts, order::Engine& engine, 
 
 void SettingsKeeper::serve(ClientId client, const protocol::GetSettings& asked) {
   if (settings_.hold || settings_.version < asked.wanted) ask();
-  protocol::SettingsInForce answer{settings_.version, engine_.now()};
+  protocol::SettingsInForce answer{settings_.version};
   if (asked.with_edition) answer.edition = parts_.tables.edition;
   parts_.reply_after_commit(client, std::move(answer));
 }
@@ -69,7 +69,7 @@ void SettingsKeeper::serve(ClientId client, const protocol::HoldForSettings& ask
     engine_.hold_for_settings(settings_.hold.emplace(asked.hold));
     parts_.note(settings_);
   }
-  parts_.reply_after_commit(client, protocol::SettingsInForce{settings_.version, engine_.now()});
+  parts_.reply_after_commit(client, protocol::SettingsInForce{settings_.version});
 }
 
 void SettingsKeeper::review() {

@@ -206,6 +206,8 @@ void Worker::bar(ShardId shard, std::uint32_t federate, order::Failure failure) 
 
 bool Worker::has_joined(ShardId shard) const { return replicas_.at(shard)->has_joined(); }
 
+bool Worker::has_halted(ShardId shard) const { return replicas_.at(shard)->has_halted(); }
+
 protocol::ShardStatus Worker::status(ShardId shard, bool brief) const {
   protocol::ShardStatus status = replicas_.at(shard)->status(brief);
   status.clock.correction = clock_.watch().correction();

@@ -61,6 +61,8 @@ class Worker {
   void bar(ShardId shard, std::uint32_t federate, order::Failure failure);
   /// Whether that copy has passed the restart rule, and has not halted.
   [[nodiscard]] bool has_joined(ShardId shard) const;
+  /// For good.
+  [[nodiscard]] bool has_halted(ShardId shard) const;
 
   [[nodiscard]] protocol::ShardStatus status(ShardId shard, bool brief) const;
   /// While it is drained, it leads only what no other copy can.
