@@ -52,3 +52,4 @@ The retention of incidents stayed fixed. A copy that restarts would prune by the
 tests/apply/simulated_test.cpp makes random edits while nodes are killed, paused and cut off, all lose power, replies are lost and `apply` dies at any request. It checks that every statement has one price for all accounts, that each price starts at the tag that `apply` reported, that a refused one never appears, and the five promises.
 
 Its first long run failed at seed 1041. After three void proposals a tariff had been decided for a tag 8 s ahead, and the next `apply` chose an earlier tag. All accounts agreed, but the first tariff never started at the tag that had been reported. A common tag now always follows the one before it.
+Seeds 1000 to 2099 then passed, with 5,500 applies: 3,089 were reported as decided, 402 were not, and 2,009 died on the way.

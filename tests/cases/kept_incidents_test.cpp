@@ -170,8 +170,11 @@ TEST_P(CopiedIncidents, TheKeeperKeepsUpWithAStormThatFillsSeveralPagesInOneSync
   cluster_->set_lag("source", 50ms);
   cluster_->host(1).fastest_sync = cluster_->host(1).slowest_sync = 200ms;
   cluster_->run_for(20s);
-  // Of 10,000. The log cannot be trimmed past what the keeper has yet to write.
-  EXPECT_LT(listed("timeout").size(), 2'000U);
+  // Of 10,000 and more. The log cannot be trimmed past what the keeper has yet to write. It grows from one
+  // trim to the next, so one reading says little.
+  std::size_t sum = 0;
+  for (int reading = 0; reading < 20; ++reading, cluster_->run_for(250ms)) sum += listed("timeout").size();
+  EXPECT_LT(sum / 20, 2'000U);
 }
 
 TEST_P(CopiedIncidents, AStormOutlastsEveryDiskThatSawIt) {
