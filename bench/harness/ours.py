@@ -55,7 +55,7 @@ def run_workload(workload: Workload, trial: Trial) -> Figures:
         loopback = Loopback()
         with start("up", federation, f"--data={logs}", f"--report={report_file}", f"--for={end_ns}ns",
                    f"--nodes={workload.nodes}", f"--copies={workload.copies}",
-                   f"--threads={workload.threads}",
+                   *([f"--threads={workload.threads}"] if workload.threads else []),
                    f"--stop-timeout={trial.patience_seconds}s",
                    *(f"--fault={fault}" for fault in workload.faults),
                    *["--verify"] * trial.verify, *["--no-realtime"] * (not trial.realtime),

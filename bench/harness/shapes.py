@@ -28,7 +28,7 @@ class Workload:
     tables: dict[str, list[Row]] = field(default_factory=dict)
     nodes: int = 4
     copies: int = 3
-    threads: int = 1
+    threads: int | None = None  # By default, as the planner chooses.
     faults: tuple[str, ...] = ()
     route: Route | None = None
     scattered: bool = False  # Whatever the trial says.

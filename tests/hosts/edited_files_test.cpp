@@ -88,7 +88,7 @@ TEST_F(EditedFiles, TheNodeKeepsItsClusterAndItsAddress) {
   edit("cluster.toml", port, std::to_string(ports_.emplace_back(io_).number()));
   ASSERT_NO_FATAL_FAILURE(expect_to_outlive("first"));
   EXPECT_EQ(count(nodes_[0]->err(), "ready on 127.0.0.1:" + port), 2U);
-  edit("cluster.toml", "threads = 1", "threads = 2");
+  edit("cluster.toml", "[[node]]", "[[node]]\nthreads = 2");
   expect_to_outlive("second");
 }
 

@@ -1,5 +1,7 @@
 // Folders keep the placement that they were made with, though today's planner would choose another.
 
+#include <sched.h>
+
 #include "base/text.hpp"
 #include "folder/data_folder.hpp"
 #include "os/system_clock.hpp"
@@ -54,7 +56,7 @@ class StoredPlacement : public DepotFixture, public testing::WithParamInterface<
   Cluster cluster_;
 };
 
-INSTANTIATE_TEST_SUITE_P(Released, StoredPlacement, testing::Values("spread"),
+INSTANTIATE_TEST_SUITE_P(Released, StoredPlacement, testing::Values("spread", "crowded"),
                          [](const auto& test) { return test.param; });
 
 TEST_P(StoredPlacement, RunsFromTheUnchangedFile) {
@@ -65,9 +67,24 @@ TEST_P(StoredPlacement, RunsFromTheUnchangedFile) {
 }
 
 TEST_P(StoredPlacement, GivesWayToTodaysInAChange) {
-  require(command({"change", "depot.toml", "--data=data"}));
+  require(start({"change", "depot.toml", "--data=data", "--threads=auto"}));
   EXPECT_EQ(stored_homes(), fresh_homes());
   expect_to_count_on();
+}
+
+TEST_P(StoredPlacement, IsPlannedAlikeOnHostsWithOtherCores) {
+  const auto ticket_from = [&](const std::string& node, const std::string& how) {
+    return require(command({"init", "depot.toml", "--data=new", "--name=" + node, how})).substr(0, 80);
+  };
+  const std::string ticket = ticket_from("node0", "--start-in=1h");
+  // Programs inherit this. `--join` refuses files that give another plan than the ticket's.
+  cpu_set_t all;
+  ASSERT_EQ(::sched_getaffinity(0, sizeof all, &all), 0);
+  cpu_set_t one{};
+  CPU_SET(::sched_getcpu(), &one);
+  ASSERT_EQ(::sched_setaffinity(0, sizeof one, &one), 0);
+  EXPECT_EQ(ticket_from("node1", "--join=" + ticket), ticket);
+  ::sched_setaffinity(0, sizeof all, &all);
 }
 
 }  // namespace

@@ -41,7 +41,7 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     add("--nodes", type=number_from(int, 1, 256), metavar="N", help="node processes [4]")
     add("--copies", type=number_from(int, 1, 3), metavar="N", help="of each shard, at most one a node [3]")
     add("--threads", type=number_from(int, 1, 64), metavar="N",
-        help="of each node, for shards with deadlines [1]")
+        help="of each node, for shards with deadlines [as the work needs]")
     add("--for", dest="run_for", default="20s", metavar="DURATION", help="or forever, until Ctrl-C [20s]")
     add("--unaligned", action="store_true", default=None, help="give each zone its own random phase")
     add("--free-running", action="store_true", default=None,

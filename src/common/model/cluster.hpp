@@ -9,6 +9,9 @@
 
 namespace tw {
 
+/// In place of a number of threads, it leaves that to the planner. No plan has it.
+inline constexpr std::uint32_t auto_threads = 0;
+
 struct NodeSpec {
   std::string name;
   std::string host;
@@ -32,6 +35,13 @@ struct Cluster {
 
   [[nodiscard]] bool may_share_a_shard(NodeId one, NodeId other) const {
     return one != other && (nodes[one].rack.empty() || nodes[one].rack != nodes[other].rack);
+  }
+
+  /// Puts the numbers that were `planned` in place of each `auto_threads`.
+  void take_threads_from(const Cluster& planned) {
+    for (std::size_t node = 0; node < nodes.size() && node < planned.nodes.size(); ++node) {
+      if (nodes[node].threads == auto_threads) nodes[node].threads = planned.nodes[node].threads;
+    }
   }
 };
 

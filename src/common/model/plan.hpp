@@ -24,8 +24,16 @@ struct Plan {
   std::vector<Budget> budgets;
   /// See os/arithmetic.hpp. Under a plan without it, each host computes as its processor suggests.
   bool plain_math = false;
+  std::vector<NodeId> auto_threaded{};  // The nodes whose threads the planner chose.
 
   static constexpr std::size_t format_1_fields = 5;
+  static constexpr std::size_t format_3_fields = 6;
+
+  [[nodiscard]] Cluster cluster_as_given() const {
+    Cluster given = cluster;
+    for (const NodeId node : auto_threaded) given.nodes.at(node).threads = auto_threads;
+    return given;
+  }
 };
 
 }  // namespace tw

@@ -46,7 +46,8 @@ std::vector<NodeSpec> read_nodes(const std::vector<Section>& sections) {
       const auto [first, is_new] = lines.emplace(own, section.location().line);
       if (!is_new) section.error({}, fmt::format("the node at line {} already has {}", first->second, own));
     }
-    nodes.push_back({*name, *host, *port, threads.value_or(1), web_port.value_or(0), rack.value_or("")});
+    nodes.push_back(
+        {*name, *host, *port, threads.value_or(auto_threads), web_port.value_or(0), rack.value_or("")});
   }
   return nodes;
 }
@@ -102,8 +103,8 @@ LoadedCluster load_cluster(const std::filesystem::path& file) {
 std::string cluster_file_text(const Cluster& cluster) {
   toml::array nodes;
   for (const NodeSpec& node : cluster.nodes) {
-    nodes.push_back(toml::table{
-        {"name", node.name}, {"host", node.host}, {"port", node.port}, {"threads", node.threads}});
+    nodes.push_back(toml::table{{"name", node.name}, {"host", node.host}, {"port", node.port}});
+    if (node.threads != auto_threads) nodes.back().as_table()->insert("threads", node.threads);
     if (node.web_port != 0) nodes.back().as_table()->insert("web_port", node.web_port);
     if (!node.rack.empty()) nodes.back().as_table()->insert("rack", node.rack);
   }
@@ -123,7 +124,8 @@ Cluster local_cluster(std::uint32_t nodes) {
   }
   Cluster cluster;
   for (std::uint32_t id = 0; id < nodes; ++id)
-    cluster.nodes.push_back({fmt::format("node{}", id), "127.0.0.1"});
+    cluster.nodes.push_back(
+        {.name = fmt::format("node{}", id), .host = "127.0.0.1", .threads = auto_threads});
   return cluster;
 }
 

@@ -9,6 +9,7 @@
 #include "plan/merger.hpp"
 #include "plan/pieces.hpp"
 #include "plan/separation.hpp"
+#include "plan/threads.hpp"
 
 namespace tw::plan {
 namespace {
@@ -110,24 +111,6 @@ bool has_idle_node(std::span<const NodeId> node_of, std::uint32_t nodes) {
   return std::ranges::count(busy, false) > 0;
 }
 
-/// Cuts each node's realtime units again, among its threads.
-std::vector<WorkerAddress> assign_workers(const Units& units, std::span<const NodeId> node_of,
-                                          const Cluster& cluster) {
-  std::vector<NodeId> sharing(node_of.begin(), node_of.end());
-  for (UnitId unit = 0; unit < units.all.size(); ++unit) {
-    if (!units.all[unit].realtime) sharing[unit] = none;
-  }
-  std::vector<std::uint32_t> threads;
-  threads.reserve(cluster.nodes.size());
-  for (const NodeSpec& node : cluster.nodes) threads.push_back(node.threads);
-  const std::vector<std::uint32_t> parts = partition_each(units.loads(), units.ties, sharing, threads);
-  std::vector<WorkerAddress> addresses;
-  addresses.reserve(units.all.size());
-  for (UnitId unit = 0; unit < units.all.size(); ++unit)
-    addresses.push_back({node_of[unit], 1 + parts[unit]});
-  return addresses;
-}
-
 /// Adds the few stakes that are left between bundles to the ties, so that they weigh as much as all the
 /// traffic.
 void weigh_stakes_in(Units& units) {
@@ -171,7 +154,7 @@ Units regroup(const Units& units, std::span<const UnitId> bundle_of, std::span<c
 
 }  // namespace
 
-std::vector<WorkerAddress> place(const Federation& federation, const Units& units, const Cluster& cluster,
+std::vector<WorkerAddress> place(const Topology& topology, const Units& units, const Cluster& cluster,
                                  Findings& findings) {
   const auto nodes = static_cast<std::uint32_t>(cluster.nodes.size());
   const std::vector<double> loads = units.loads();
@@ -180,7 +163,7 @@ std::vector<WorkerAddress> place(const Federation& federation, const Units& unit
   Units bundles = form_bundles(units, cluster);
   weigh_stakes_in(bundles);
   const std::vector<NodeId> node_of_unit = separate_bundles(
-      federation, units, bundles,
+      topology.federation, units, bundles,
       nodes <= few_nodes ? cut(bundles, nodes, nodes) : place_by_packets(bundles, nodes, share, most_load),
       nodes, findings);
 
@@ -193,11 +176,14 @@ std::vector<WorkerAddress> place(const Federation& federation, const Units& unit
     burdens.employ_idle_nodes();
     node_of = burdens.node_of();
   }
-  const std::vector<WorkerAddress> of_bundles = assign_workers(bundles, node_of, cluster);
-  std::vector<WorkerAddress> addresses;
-  addresses.reserve(units.all.size());
-  for (const UnitId bundle : bundles.of) addresses.push_back(of_bundles[bundle]);
-  return addresses;
+  std::vector<UnitId> bundle_of = units.of;
+  for (UnitId& unit : bundle_of) unit = bundles.of[unit];
+  bundles.of = std::move(bundle_of);
+  const std::vector<WorkerAddress> of_bundles = assign_threads(topology, bundles, node_of, cluster);
+  std::vector<WorkerAddress> homes;
+  homes.reserve(topology.size());
+  for (const UnitId bundle : bundles.of) homes.push_back(of_bundles[bundle]);
+  return homes;
 }
 
 }  // namespace tw::plan

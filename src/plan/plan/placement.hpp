@@ -5,8 +5,9 @@
 
 namespace tw::plan {
 
-/// For each unit, its node and the realtime worker there. Warns of `apart` groups that it could not separate.
-std::vector<WorkerAddress> place(const Federation& federation, const Units& units, const Cluster& cluster,
+/// For each federate, its node and the realtime worker there. Warns of `apart` groups that it could not
+/// separate.
+std::vector<WorkerAddress> place(const Topology& topology, const Units& units, const Cluster& cluster,
                                  Findings& findings);
 
 }  // namespace tw::plan

@@ -8,6 +8,7 @@
 #include "plan/pools.hpp"
 #include "plan/ranks.hpp"
 #include "plan/shards.hpp"
+#include "plan/threads.hpp"
 #include "plan/wiring.hpp"
 
 namespace tw::plan {
@@ -22,15 +23,6 @@ void check_nodes(const Federation& federation, const Cluster& cluster, Findings&
                          federate.name, federate.pin, cluster.nodes.size());
     });
   }
-}
-
-std::vector<WorkerAddress> place_afresh(const Federation& federation, const Units& units,
-                                        const Cluster& cluster, Findings& findings) {
-  const std::vector<WorkerAddress> addresses = place(federation, units, cluster, findings);
-  std::vector<WorkerAddress> homes;
-  homes.reserve(units.of.size());
-  for (const UnitId unit : units.of) homes.push_back(addresses[unit]);
-  return homes;
 }
 
 std::vector<WorkerAddress> stay_at(std::span<const WorkerAddress> given, const Federation& federation) {
@@ -64,9 +56,10 @@ std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluste
   if (homes.empty()) units.stakes = avoidable_stakes(topology, {topology, ranks}, units, lanes, cluster);
 
   Plan plan{.name = federation.name, .cluster = cluster, .budgets = federation.budgets, .plain_math = true};
-  form_shards(topology, traffic, lanes,
-              homes.empty() ? place_afresh(federation, units, cluster, findings) : stay_at(homes, federation),
-              ranks, plan);
+  const std::vector<WorkerAddress> workers =
+      homes.empty() ? place(topology, units, cluster, findings) : stay_at(homes, federation);
+  plan.auto_threaded = settle_threads(workers, lanes, plan.cluster);
+  form_shards(topology, traffic, lanes, workers, ranks, plan);
   const std::vector<Maxwait> maxwaits = derive_maxwaits(topology, plan, ranks, findings);
   if (findings.failed()) return std::nullopt;
   wire_shards(topology, loops, ranks, maxwaits, plan);

@@ -196,8 +196,10 @@ void add_change(CLI::App& app) {
       ->check(CLI::Range(1, 3))
       ->excludes(cluster);
   command
-      .add_option("--threads", options.threads, "Threads of each node for shards with deadlines [as before]")
-      ->check(CLI::Range(1, 16))
+      .add_option("--threads", options.threads,
+                  "Threads of each node for shards with deadlines, or auto [as before]")
+      ->transform(CLI::Transformer({{"auto", std::to_string(auto_threads)}}).description(""))
+      ->check(CLI::Range(auto_threads, 16U))
       ->excludes(cluster);
   add_old_module(command, options);
   add_export(command, arguments);

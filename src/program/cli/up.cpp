@@ -18,7 +18,7 @@ void add_up(CLI::App& app) {
       ->check(CLI::Range(1, 3));
   command
       .add_option("--threads", options->threads,
-                  "Threads of each node for shards with deadlines [1, or as before]")
+                  "Threads of each node for shards with deadlines [as the work needs, or as before]")
       ->check(CLI::Range(1, 16));
   add_duration_option(command, "--for", options->run_for, "Stop after this long [at Ctrl-C]");
   command

@@ -105,7 +105,7 @@ LocalCluster::LocalCluster(const Options& options) : options_(options) {
     start_ = std::max<Time>(Time{}, std::chrono::ceil<std::chrono::milliseconds>(ready - origin()));
   for (const std::string& spec : options.faults) faults_.push_back(node::parse_fault(spec, start_, plan_));
 
-  write_file(cluster_file(), config::cluster_file_text(plan_.cluster));
+  write_file(cluster_file(), config::cluster_file_text(plan_.cluster_as_given()));
   fs::remove_all(releases());
   if (!is_new_) return;
   const folder::Packer packer{plan_};

@@ -184,6 +184,7 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
   name = std::move(part.name);
   legend = std::move(part.legend);
   stops = std::move(part.stops);
+  station.cluster.take_threads_from(part.cluster);
   Code code = choose_code(options, *this, part.cluster);
   catalog = std::move(code.catalog);
   std::erase_if(spares, [this](const ShardSpec& spare) { return !can_run(*this, spare, catalog); });

@@ -196,7 +196,7 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
   std::vector<Export> exports;
   if (!options.old_modules.empty()) exports = read_folders(folders, options.old_modules, running);
   const config::Prepared after =
-      prepare_successor(before, options.federation, new_cluster(options, before.cluster));
+      prepare_successor(before, options.federation, new_cluster(options, before.cluster_as_given()));
   if (options.old_modules.empty()) exports = read_folders(folders, after.catalog, running);
   require_every_node(before.cluster, exports, options);
   for (std::size_t node = 0; node < folders.size() && !options.dry_run; ++node)
@@ -287,7 +287,7 @@ Combined combine(const std::vector<fs::path>& files, const fs::path& pack, const
   if (!before) throw Error("the exports of some nodes are missing: none of these has a copy of shard 0");
   options.progress("planning " + options.federation.string());
   const config::Prepared after =
-      prepare_successor(*before, options.federation, new_cluster(options, before->cluster));
+      prepare_successor(*before, options.federation, new_cluster(options, before->cluster_as_given()));
   require_every_node(before->cluster, exports, options);
   const std::vector<WrappedPieces> records = take_records(exports, *before, std::move(plan_file), after.plan);
   Carried carried = carry_exports(*before, exports, after, records, options);

@@ -191,8 +191,9 @@ bool same_budgets(const Lineage& lineage) {
 }
 
 void compare_wholes(const Lineage& lineage, Purpose purpose, std::vector<Edit>& edits) {
-  static const auto fields = Fields<Plan>{}.leave_out(&Plan::name, &Plan::cluster, &Plan::shards,
-                                                      &Plan::placements, &Plan::budgets, &Plan::plain_math);
+  static const auto fields =
+      Fields<Plan>{}.leave_out(&Plan::name, &Plan::cluster, &Plan::shards, &Plan::placements, &Plan::budgets,
+                               &Plan::plain_math, &Plan::auto_threaded);
   const Plan& before = lineage.before.plan();
   const Plan& after = lineage.after.plan();
   Words words = fields.differing(before, after);

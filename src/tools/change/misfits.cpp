@@ -63,7 +63,8 @@ Fit fit_of(Plan stored, Federation federation) {
   return fit;
 }
 
-std::vector<std::string> misfits(const Cluster& stored, const Cluster& cluster) {
+std::vector<std::string> misfits(const Cluster& stored, Cluster cluster) {
+  cluster.take_threads_from(stored);
   return in_words(compare(stored, cluster));
 }
 

@@ -20,7 +20,7 @@ struct Fit {
 /// then compared as for a change. Throws Error if it cannot be planned.
 Fit fit_of(Plan stored, Federation federation);
 
-std::vector<std::string> misfits(const Cluster& stored, const Cluster& cluster);
+std::vector<std::string> misfits(const Cluster& stored, Cluster cluster);
 std::vector<std::string> misfits(std::span<const ShardSpec> stored, const abi::Catalog& code);
 
 }  // namespace tw::change

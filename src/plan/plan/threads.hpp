@@ -1,0 +1,18 @@
+#pragma once
+
+#include "model/cluster.hpp"
+#include "plan/units.hpp"
+
+namespace tw::plan {
+
+/// Divides each node's realtime units among its threads, and returns each unit's worker. A node that does not
+/// state its `threads` uses as many as its work needs. The units' `of` is by FederateId.
+std::vector<WorkerAddress> assign_threads(const Topology& topology, const Units& units,
+                                          std::span<const NodeId> node_of, const Cluster& cluster);
+
+/// Gives each node that does not state its `threads` as many as any node uses, so that it can take over any
+/// node's shards. Returns those nodes. `homes` and `lanes` are by FederateId.
+std::vector<NodeId> settle_threads(std::span<const WorkerAddress> homes, std::span<const ShardLane> lanes,
+                                   Cluster& cluster);
+
+}  // namespace tw::plan

@@ -1,0 +1,90 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "plan/fixtures/sketch.hpp"
+#include "plan/lookup.hpp"
+#include "plan/summary.hpp"
+
+namespace tw::plan {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Each;
+using testing::ElementsAre;
+using testing::Field;
+
+Cluster with_auto_threads(std::uint32_t nodes) {
+  Cluster cluster = Sketch::cluster_of(nodes);
+  for (NodeSpec& node : cluster.nodes) node.threads = auto_threads;
+  return cluster;
+}
+
+/// Tickers of 100 Hz with a deadline, each of which feeds a relay.
+struct Pairs : Sketch {
+  Pairs(std::uint32_t count, Duration cost) {
+    add("sensor", ticker, count);
+    add("filter", relay, count);
+    add_budget("all", 40ms, {});
+    for (FederateId id = 0; id < count; ++id) {
+      connect(id, count + id);
+      federates[count + id].cost = cost;
+      budgets[0].federates.push_back(count + id);
+    }
+  }
+};
+
+TEST(Threads, ALightNodeHasOne) {
+  const Plan plan = Pairs{1000, 0us}.plan(with_auto_threads(2));
+  EXPECT_THAT(plan.cluster.nodes, Each(Field(&NodeSpec::threads, 1)));
+  EXPECT_EQ(plan.shards.size(), 2);
+}
+
+TEST(Threads, NoneGetsMoreThanItCanDoAndNoPathIsCut) {
+  const Pairs pairs{4000, 10us};  // Four cores of reactions.
+  for (const std::uint32_t nodes : {1, 3}) {
+    const Summary summary = summarize(pairs, pairs.plan(with_auto_threads(nodes)));
+    EXPECT_THAT(summary.shards, Each(Field(&Summary::Shard::load, testing::Le(1.7e6))));
+    EXPECT_LE(summary.shards.size(), 15);
+    EXPECT_THAT(summary.budgets[0].federates_by_commits, ElementsAre(4000));
+  }
+}
+
+TEST(Threads, AFewHeavyFederatesGetOneEach) {
+  Sketch sketch;
+  sketch.add("solver", Sketch::ticker, 3);
+  for (auto& federate : sketch.federates) {
+    federate.timers[0].period = 1ms;
+    federate.cost = 700us;
+    federate.deadline = 10ms;
+  }
+  EXPECT_EQ(sketch.plan(with_auto_threads(1)).shards.size(), 3);
+}
+
+TEST(Threads, TimersWithPhasesOfTheirOwnNeedMore) {
+  Pairs pairs{2500, 0us};
+  EXPECT_EQ(pairs.plan(with_auto_threads(1)).shards.size(), 1);
+  for (FederateId id = 0; id < 2500; ++id) pairs.federates[id].timers[0].offset = id * 1us;
+  EXPECT_EQ(pairs.plan(with_auto_threads(1)).shards.size(), 2);
+}
+
+TEST(Threads, ALightNodeCanTakeOverEachShardOfAHeavyOneOnAThreadOfItsOwn) {
+  Pairs pairs{1000, 10us};
+  for (FederateId id = 0; id < 1000; ++id) pairs.federates[1000 + id].pin = 0;
+  const Plan plan = pairs.plan(with_auto_threads(3));
+  ASSERT_GT(plan.cluster.nodes[0].threads, 1);
+  for (const ShardSpec& shard : plan.shards)
+    EXPECT_THAT(shard.copies, Each(Field(&WorkerAddress::worker, shard.copies.front().worker)));
+}
+
+TEST(Threads, ThoseThatAreStatedStandAndThePlanKnowsWhich) {
+  Cluster cluster = with_auto_threads(2);
+  cluster.nodes[0].threads = 1;
+  const Plan plan = Pairs{2000, 10us}.plan(cluster);
+  EXPECT_EQ(plan.cluster.nodes[0].threads, 1);
+  EXPECT_GT(plan.cluster.nodes[1].threads, 1);
+  EXPECT_THAT(plan.cluster_as_given().nodes,
+              ElementsAre(Field(&NodeSpec::threads, 1), Field(&NodeSpec::threads, auto_threads)));
+}
+
+}  // namespace
+}  // namespace tw::plan
