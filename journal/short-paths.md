@@ -53,3 +53,13 @@ A light federation with a budget may now be on one node, while the others only h
 ## Folders that exist
 
 A start compares the file with the stored plan by planning with each federate at its stored home, so a new planner moves nothing. `change` plans afresh. A folder that 0.2.0 placed otherwise tests both.
+
+## The hop that a budget bears
+
+The critical path in `plan` could not tell. A federate belongs to the tightest budget after it, so the port's `yard` showed 12 commits, where its longest path from a lidar has 14. And the path that is tightest at 4 ms need not be the one with the most commits.
+So each budget is worked out alone: take the hop that just fits the tightest path, and repeat until none is tighter. The port bears hops of 11.7 ms for `avoid` and 6.8 ms for `yard`.
+
+A longer `hop` than that used to be refused, so one slow budget kept the user from stating the truth for the others. Only warning of it is not enough either: its negative slack would give the fusions, which it shares with the brakes, a maxwait of zero.
+Its maxwaits are derived as if it were longer, by as much as restores the slack that it had at 4 ms.
+
+`hop` is not set from measurements. Every host must make the same plan, an idle disk says little about a loaded one, and a maxwait that differs from run to run changes what a program computes. `doctor` and `status` measure, and the user states it.

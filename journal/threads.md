@@ -49,3 +49,16 @@ default stays 1, so that the plan does not depend on the machine.
 ## Measuring from outside
 `wait4` reports a peak of memory that starts at the parent's own, so `up` reads `VmHWM` instead. CPU time is read from the
 nodes' clocks at the run's start and stop: over their whole lives, loading would inflate it and waiting would dilute it.
+
+## How many threads
+With one thread for each node, three times the port was never on time on four nodes while most cores stood idle. Now a node that states no `threads` gets one for each 1.6 million events a second that the planner estimates.
+That is just above the reference port on four nodes, 1.4 million, which one thread carries. So that keeps its one, three times the port gets three, and the port on one node gets four.
+
+The estimate counts a free-running port like an aligned one, though it costs about twice as much. So each distinct tag of a node's timers counts as six more events, which gives the free-running port two threads on four nodes and one on eight.
+The six is chosen to match that ratio, and was not fitted further.
+
+Counting the host's cores was the first plan, and ea2f285 did that. But each host makes the plan for itself at `init --join`, so the cores would have to be stated in the cluster file, which is no better than stating `threads`.
+Nor would they change much: work that needs three threads overloads one core either way, and work that needs one only pays for more, since each shard has its own syncs and links.
+For that reason a node is also not cut into spare shards for nodes that may be added later. A new node can take whole shards only, and `change` cuts them again.
+
+METIS gives two heavy federates one thread however many there are, since it needs twice as many vertices as parts. A greedy pass after it moves units off any thread that is overloaded.

@@ -161,5 +161,18 @@ TEST(OwedWork, WhatMayHoldAFederateBackPassesDownstreamAlone) {
                           Ancestry{0ms, true}, Ancestry{20ms, false, 10ms}));
 }
 
+TEST(CommitTimes, FollowTheDisksUpAndDown) {
+  Guarded relay{3};
+  const auto commits_after = [&](Duration sync, Time until) {
+    relay.set_syncs(sync);
+    relay.run_until(until);
+    return relay.status_of("adder").commit_p99;
+  };
+  EXPECT_GE(commits_after(8ms, 3s), 8ms);
+  const Duration quick = commits_after(500us, 10s);
+  EXPECT_GT(quick, 0ms);
+  EXPECT_LT(quick, relay.status_of("adder").hop);
+}
+
 }  // namespace
 }  // namespace tw::recovery

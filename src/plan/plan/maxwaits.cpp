@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/text.hpp"
+#include "plan/bearing.hpp"
 #include "plan/paths.hpp"
 
 namespace tw::plan {
@@ -136,6 +137,7 @@ std::vector<Maxwait> derive_maxwaits(const Topology& topology, const Plan& plan,
   const Precedence precedence{topology, plan, ranks};
   const Slack budgeted{precedence, Slack::Limits::budgets};
   check_budgets(topology, budgeted, findings);
+  report_stretched(precedence, findings);
   for (ConnectionId id = 0; id < topology.federation.connections.size(); ++id)
     check_cascade(precedence, id, findings);
 

@@ -31,7 +31,7 @@ Path Paths::ending_at(PhaseId phase) const {
           .closing = phase,
           .last = id,
           .budget = budget,
-          .limit = topology_.federation.budgets[budget].within,
+          .limit = slack_.precedence().within(budget),
           .costs = topology_.federate(id).cost};
 }
 

@@ -1,5 +1,7 @@
 #include "plan/precedence.hpp"
 
+#include "plan/bearing.hpp"
+
 namespace tw::plan {
 
 Precedence::Precedence(const Topology& graph, const Plan& placed, std::span<const std::uint32_t> ranks)
@@ -16,6 +18,8 @@ Precedence::Precedence(const Topology& graph, const Plan& placed, std::span<cons
     }
     starts_.push_back(inputs_.size());
   }
+  for (const Budget& budget : topology.federation.budgets) withins_.push_back(bounded(budget.within));
+  withins_ = stretch_budgets(*this);
 }
 
 Precedence::Input Precedence::input(ConnectionId id) const {

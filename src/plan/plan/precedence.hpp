@@ -38,12 +38,15 @@ class Precedence {
     return std::span{inputs_}.subspan(starts_[turn], starts_[turn + 1] - starts_[turn]);
   }
   [[nodiscard]] Input input(ConnectionId id) const;
+  /// The time that maxwaits allow the budget; see `stretch_budgets`.
+  [[nodiscard]] Duration within(std::uint32_t budget) const { return withins_[budget]; }
 
  private:
   std::vector<PhaseId> phase_at_;
   std::vector<std::uint32_t> turn_of_;
   std::vector<std::size_t> starts_{0};
   std::vector<Input> inputs_;
+  std::vector<Duration> withins_;
 };
 
 }  // namespace tw::plan

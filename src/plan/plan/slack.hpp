@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "plan/precedence.hpp"
 
 namespace tw::plan {
@@ -7,7 +9,8 @@ namespace tw::plan {
 /// What a connection is given on top of its transit.
 struct Margin {
   Duration hop{};
-  Duration local{};  // Inside a shard, whose one thread runs senders and receivers in turn.
+  Duration local{};                  // Inside a shard, whose one thread runs senders and receivers in turn.
+  std::optional<Duration> within{};  // In place of the budget's own time. `forever` leaves the budget out.
 };
 
 /// For each phase, how long after a tag it may start and still let everything after it keep its budget.

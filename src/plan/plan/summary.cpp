@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/text.hpp"
+#include "plan/bearing.hpp"
 #include "plan/lookup.hpp"
 #include "plan/maxwaits.hpp"
 #include "plan/packets.hpp"
@@ -100,14 +101,16 @@ void add_maxwaits(const Topology& topology, const Plan& plan, const Slack& slack
 void add_budgets(const Topology& topology, const Slack& slack, Summary& summary) {
   const std::vector<PhaseId> tightest = tightest_phases(topology, slack);
   Paths paths{slack};
-  for (std::size_t index = 0; index < tightest.size(); ++index) {
+  for (std::uint32_t index = 0; index < tightest.size(); ++index) {
     const Budget& budget = topology.federation.budgets[index];
     Summary::CriticalPath& row = summary.budgets.emplace_back();
     row.name = budget.name;
     row.within = budget.within;
+    row.longest_hop = longest_hop(slack.precedence(), index);
+    row.longest_sync = std::chrono::floor<std::chrono::microseconds>(row.longest_hop / syncs_in_a_hop);
     if (tightest[index] == none) continue;
     const Path path = paths.from(tightest[index]);
-    row.slack = slack.latest(tightest[index]);
+    row.slack = slack.latest(tightest[index]) - (slack.precedence().within(index) - bounded(budget.within));
     row.path = paths.names(path);
     row.takes = paths.sum(path);
   }

@@ -53,6 +53,8 @@ struct Summary {
     Duration within{};
     /// How many of its federates have at most 1, 2, ... commits on each path to them, their own included.
     std::vector<std::size_t> federates_by_commits;
+    Duration longest_hop{};  // That it bears.
+    Duration longest_sync{};
     Duration slack{};
     std::string path;  // Empty if all its federates have a tighter budget.
     std::string takes;

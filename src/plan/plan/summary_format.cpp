@@ -71,6 +71,8 @@ std::string summary_text(const Summary& summary) {
                                 : fmt::format("{} of slack\n    {}\n    {}\n", to_text(budget.slack),
                                               budget.takes, budget.path);
     text += fmt::format("    commits on the way: {}\n", commits_text(budget.federates_by_commits));
+    text += fmt::format("    bears hops of {:.1f}ms, and so syncs of {:.1f}ms\n", in_ms(budget.longest_hop),
+                        in_ms(budget.longest_sync));
   }
   return text;
 }
@@ -99,6 +101,8 @@ std::string summary_json(const Summary& summary) {
     json["budgets"].push_back({{"name", budget.name},
                                {"within_ms", in_ms(budget.within)},
                                {"federates_by_commits", budget.federates_by_commits},
+                               {"longest_hop_ms", in_ms(budget.longest_hop)},
+                               {"longest_sync_ms", in_ms(budget.longest_sync)},
                                {"slack_ms", in_ms(budget.slack)},
                                {"path", budget.path},
                                {"takes", budget.takes}});

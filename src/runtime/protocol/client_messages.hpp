@@ -405,6 +405,8 @@ struct ShardStatus {
   std::uint64_t tardy = 0;
   std::uint64_t overruns = 0;
   std::vector<EarlierLead> earlier_leads;  // Of the messages that its log still has.
+  Duration commit_p99{};                   // Of its last 500 batches. Zero until it has had a hundred.
+  Duration hop{};                          // What the plan allows for a commit and a crossing.
   std::uint32_t ports_signed_off = 0;
   std::vector<NamedTenure> signed_off;  // Some of those: the forced ones first, and then the latest.
   std::vector<PoolStanding> pools;

@@ -109,14 +109,19 @@ Finding judge_budgets(const Readings& readings, const Cluster& cluster, const Fe
   Finding budgets{.subject = "budgets",
                   .measured = fmt::format("with a hop of {} and a reserve of {}", to_text(needed.hop),
                                           to_text(needed.reserve))};
+  constexpr const char* cure = "Cure the disk and the timers, or widen the budget.";
   const plan::Outcome outcome = plan::make_plan(federation, needed);
   if (!outcome.plan) {
     budgets.measured += ", " + std::ranges::find(outcome.problems, false, &Problem::warning)->text;
-    return graded(budgets, Grade::failed, "Cure the disk and the timers, or widen the budget.");
+    return graded(budgets, Grade::failed, cure);
   }
   for (const auto& budget : plan::summarize(federation, *outcome.plan).budgets) {
-    if (budget.path.empty()) continue;
-    budgets.measured += fmt::format(", '{}' has {} of slack", budget.name, to_text(budget.slack));
+    if (budget.longest_hop < needed.hop) {
+      budgets.measured +=
+          fmt::format(", '{}' bears hops of only {}", budget.name, short_text(budget.longest_hop));
+      budgets = graded(budgets, Grade::failed, cure);
+    } else if (!budget.path.empty())
+      budgets.measured += fmt::format(", '{}' has {} of slack", budget.name, to_text(budget.slack));
   }
   return budgets;
 }

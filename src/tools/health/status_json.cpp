@@ -100,6 +100,8 @@ class StatusJson {
     report["behind"] = Json::array();
     for (const NodeId node : status.behind) report["behind"].push_back(name_of(node));
     report["lag_ns"] = status.lag.count();
+    report["commit_p99_ns"] = status.commit_p99.count();
+    report["hop_ns"] = status.hop.count();
     report["waiting"] = status.waiting;
     report["queued_bytes"] = status.queued_bytes;
     report["uncommitted_bytes"] = status.uncommitted_bytes;

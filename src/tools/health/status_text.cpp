@@ -105,6 +105,23 @@ std::string budgets_text(const Verdict& verdict, std::size_t most) {
   return table.text(most);
 }
 
+/// This is no trouble while the budgets hold. Only shards with deadlines are planned by their hops.
+std::string slow_hops_text(const client::Survey& survey) {
+  std::vector<std::tuple<Duration, Duration, ShardId>> slow;
+  for (ShardId id = 0; id < survey.shards.size(); ++id) {
+    const client::CopyState* leader = survey.shards[id].leader();
+    if (survey.shards[id].realtime && leader != nullptr && leader->status->commit_p99 > leader->status->hop)
+      slow.emplace_back(leader->status->commit_p99, leader->status->hop, id);
+  }
+  if (slow.empty()) return {};
+  const auto [took, hop, id] = std::ranges::max(slow);
+  return fmt::format(
+      "\nHOPS ARE LONGER THAN THE PLAN'S {} in {}: commits of shard {} take {} at p99\n"
+      "  To do: Use quicker disks, or raise `hop` with `tagwarden change`. Until then one timeout may cause "
+      "the next.\n",
+      tw::to_text(hop), count_of(slow.size(), "shard"), id, rough(took));
+}
+
 class Report {
  public:
   Report(const client::Survey& survey, const Verdict& verdict)
@@ -121,8 +138,8 @@ class Report {
                        count_of(survey_.nodes.size(), "node"), leaders_,
                        count_of(survey_.shards.size(), "shard"), count_of(federates_, "federate")) +
            settings_text(survey_) + troubles_text(verdict_, most) + budgets_text(verdict_, most) +
-           nodes_.text(most) + shards_.text(most) + moves_.text(most) + pools_.text(most) +
-           waits_.text(most / 2) + signed_off_text(most / 2);
+           slow_hops_text(survey_) + nodes_.text(most) + shards_.text(most) + moves_.text(most) +
+           pools_.text(most) + waits_.text(most / 2) + signed_off_text(most / 2);
   }
 
  private:

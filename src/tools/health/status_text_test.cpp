@@ -30,5 +30,26 @@ TEST(StatusText, AThousandNodesFitAScreenOrTwoWithTheTroubleAmongThem) {
                     HasSubstr("shard 777 has NO LEADER"), HasSubstr("\n555 "), HasSubstr("and 980 more")));
 }
 
+TEST(StatusText, SaysWhenHopsAreLongerThanThePlansAndStaysHealthy) {
+  const auto text_with = [](Duration took, bool realtime) {
+    const protocol::ShardStatus status{.role = "leader",
+                                       .current_copies = 1,
+                                       .quota_bytes = 1024,
+                                       .serving = true,
+                                       .commit_p99 = took,
+                                       .hop = 4ms};
+    client::Survey survey;
+    survey.nodes.push_back({.entry = {.name = "quay"}});
+    survey.shards.push_back({.copies = {{0, status}}});
+    survey.shards[0].realtime = realtime;
+    return status_text(survey, judge(survey, {}), 20);
+  };
+  EXPECT_THAT(text_with(11ms, true),
+              AllOf(HasSubstr(": healthy"), HasSubstr("LONGER THAN THE PLAN'S 4ms in 1 shard"),
+                    HasSubstr("shard 0 take 11")));
+  EXPECT_THAT(text_with(3ms, true), testing::Not(HasSubstr("HOPS")));
+  EXPECT_THAT(text_with(11ms, false), testing::Not(HasSubstr("HOPS")));
+}
+
 }  // namespace
 }  // namespace tw::health

@@ -126,6 +126,8 @@ Duration Leader::release() {
     if (cleared->batch) {
       links_.exports().release(cleared->index, *cleared->batch, copy_.clock.local());
       fence_.count_released(*cleared->batch);
+      ByteView batch = *cleared->batch;
+      recent_commits_.add(copy_.clock.local() - history::take_header(batch).sealed);
     }
     links_.exports().release(cleared->news);
   }

@@ -4,6 +4,7 @@
 
 #include "shard/lead/code_keeper.hpp"
 #include "shard/lead/hold_watch.hpp"
+#include "shard/lead/recent_commits.hpp"
 #include "shard/lead/runner.hpp"
 #include "shard/lead/sealer.hpp"
 #include "shard/names/claims.hpp"
@@ -106,6 +107,7 @@ class Leader {
   order::State& state_ = replayed_->state();
   Tables& tables_ = replayed_->tables();
   link::Epoch epoch_;
+  RecentCommits recent_commits_;
   CommitGate gate_;
   order::Engine engine_;
   LeaderParts parts_;

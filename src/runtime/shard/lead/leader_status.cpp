@@ -64,6 +64,8 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   // The origin may be still to come.
   if (status.serving && reached > std::max(status.now, Time{})) status.log_ahead = reached - status.now;
   if (brief) return;
+  status.commit_p99 = recent_commits_.p99();
+  status.hop = copy_.spec.hop;
   describe_rest(status);
   review_owed_work(parts_, sinks_, tables_.totals, status);
 }
