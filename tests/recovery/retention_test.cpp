@@ -2,6 +2,7 @@
 
 #include "recovery/relay.hpp"
 #include "shard/retain/trimmer.hpp"
+#include "storage/log_reader.hpp"
 #include "storage/sim/log_rig.hpp"
 
 namespace tw::recovery {
@@ -22,6 +23,28 @@ TEST(Retention, TheLogStaysFlat) {
   relay.run_until(20s);
   EXPECT_LT(stored(relay, "counter"), 2 * early);
   relay.expect_exact(21s, 2101);
+}
+
+/// Of the counter's log after 50 s on a disk that has 10 MB, where it logs about 70 kB a second.
+Duration history_on_a_small_disk(const std::string& retention) {
+  Relay relay{1, retention};
+  sim::Host& host = relay.host(relay.home_of("counter"));
+  const ShardId shard = relay.find("counter").shard;
+  host.volumes().at(shard).disk.set_capacity(10'000'000);
+  relay.run_until(50s);
+  EXPECT_FALSE(relay.status_of("counter").window_cut);
+  storage::LogReader reader{host.volumes().at(shard).disk};
+  const storage::Entry oldest = reader.next().value();
+  ByteView batch = *oldest.payload;
+  return relay.now() - history::take_header(batch).sealed;
+}
+
+TEST(Retention, TheDefaultWindowShrinksToFitTheDiskButNotBelowTenSeconds) {
+  EXPECT_THAT(history_on_a_small_disk(""), testing::AllOf(testing::Ge(10s), testing::Lt(12s)));
+}
+
+TEST(Retention, AWindowThatTheFileAsksForIsKeptWhole) {
+  EXPECT_GT(history_on_a_small_disk("retention.replay_window = \"60s\"\n"), 49s);
 }
 
 TEST(Retention, AStalledReceiverPinsOnlyItsOwnMessages) {

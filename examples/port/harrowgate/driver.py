@@ -89,7 +89,7 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
     layout = lay_out(settings.scale, settings.seed, settings.unaligned, settings.free_running,
                      settings.surge or 1)
     federation = write_federation(layout, home.folder, settings.nodes if settings.pinned else None,
-                                  min(settings.copies, settings.nodes), settings.gateways > 0)
+                                  settings.gateways > 0)
     changes = Changes(home, federation)
     gateways = Gateways(home, layout, settings.gateways, options.fault)
     gateways.certify()

@@ -14,19 +14,8 @@ Row = dict[str, object]
 
 SENSOR_TIMERS = {"lidar": "sweep", "radar": "ping", "pose": "sample"}
 
-DEFAULT_WINDOW_S = 60
-LOG_BYTES_A_SECOND_FOR_A_MACHINE = 65_000
-HISTORY_BYTES = 9_000_000_000
 
-
-def replay_window_s(layout: Layout, copies: int) -> int:
-    """Every copy is on this one disk, so the window shrinks until all of them fit in HISTORY_BYTES."""
-    rate = len(layout.ahead) * copies * LOG_BYTES_A_SECOND_FOR_A_MACHINE
-    return max(5, min(DEFAULT_WINDOW_S, HISTORY_BYTES // rate))
-
-
-def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, copies: int = 1,
-                     gateways: bool = False) -> Path:
+def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, gateways: bool = False) -> Path:
     """With `pinned_nodes`, sensors and drives are pinned across that many nodes."""
     folder.mkdir(parents=True, exist_ok=True)
     write_table(folder / "machines.csv", list(machine_rows(layout, pinned_nodes)))
@@ -49,7 +38,7 @@ def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, cop
     path = folder / "federation.toml"
     path.write_text(string.Template(TEMPLATE.read_text()).substitute(
         seed=layout.seed, yard_stages=len(layout.zones) // 2 * CHAIN_LENGTH, accounts=layout.accounts,
-        window=replay_window_s(layout, copies), fusion=fusion_keys(layout),
+        fusion=fusion_keys(layout),
         vehicles=vehicles.substitute(
             {sensor: sensor_keys(layout, sensor, timer) for sensor, timer in SENSOR_TIMERS.items()},
             outside=outside)))

@@ -112,6 +112,10 @@ struct Retention {
   std::uint64_t quota_bytes = std::uint64_t{16} << 30U;  // For each copy of each shard.
   Duration incidents = std::chrono::days{7};             // For timeout and tardy records.
   std::uint64_t incident_quota_bytes = std::uint64_t{256} << 20U;
+  /// What is older than this stays in the replay window only while the log is small.
+  Duration least_window = forever;
+
+  static constexpr std::size_t format_3_fields = 4;
 };
 
 struct Federation {

@@ -57,6 +57,7 @@ struct SharedSettings {
   std::uint64_t quota_bytes = 0;
   std::vector<Duration> budgets;        // As in Plan::budgets.
   std::vector<Duration> planned_waits;  // As in Legend::ancestries. They follow from the maxwaits.
+  Duration least_window = forever;
 };
 
 /// How far a shard has got. It replaces the record before it.

@@ -43,7 +43,11 @@ std::uint64_t as_size(const Value& size) {
 Retention read_retention(const Section& section) {
   Retention retention;
   section.allow({"replay_window", "quota", "incidents", "incident_quota"});
-  section.read("replay_window", retention.replay_window, as_wait);
+  if (const auto window = section.get("replay_window", as_wait)) {
+    retention.replay_window = *window;
+  } else {
+    retention.least_window = std::chrono::seconds{10};
+  }
   section.read("quota", retention.quota_bytes, as_size);
   section.read("incidents", retention.incidents, as_wait);
   section.read("incident_quota", retention.incident_quota_bytes, [](const Value& size) {

@@ -115,7 +115,10 @@ void Edit::compare(const Plan& wanted, const history::SharedSettings& before) {
     if (old != now) differences_.push_back({std::move(name), setting, std::move(old), std::move(now)});
   };
   const auto size_text = [](std::uint64_t bytes) { return fmt::format("{}MiB", std::ldexp(bytes, -20)); };
-  note("retention", "replay_window", to_text(before.replay_window), to_text(shared_.replay_window));
+  const auto window_of = [](const history::SharedSettings& settings) {
+    return (settings.least_window < settings.replay_window ? "up to " : "") + to_text(settings.replay_window);
+  };
+  note("retention", "replay_window", window_of(before), window_of(shared_));
   note("retention", "quota", size_text(before.quota_bytes), size_text(shared_.quota_bytes));
   for (std::size_t at = 0; at < wanted.budgets.size(); ++at) {
     note("budget." + wanted.budgets[at].name, "within", to_text(before.budgets.at(at)),

@@ -198,8 +198,11 @@ void compare_wholes(const Lineage& lineage, Purpose purpose, std::vector<Edit>& 
   const Plan& after = lineage.after.plan();
   Words words = fields.differing(before, after);
   if (!same_budgets(lineage)) words.emplace_back("budgets");
-  if (to_bytes(before.shards.front().retention) != to_bytes(after.shards.front().retention))
-    words.emplace_back("retention");
+  const Retention& had = before.shards.front().retention;
+  Retention has = after.shards.front().retention;
+  // Up to format 3 the default had no least window, and such a plan must still start with its file.
+  if (purpose == Purpose::start && had.least_window == forever) has.least_window = forever;
+  if (to_bytes(had) != to_bytes(has)) words.emplace_back("retention");
   std::vector<FederateId> order;
   for (FederateId is = 0; is < lineage.after.size(); ++is) {
     if (lineage.predecessor(is) != none) order.push_back(lineage.predecessor(is));

@@ -20,7 +20,7 @@ void Housekeeper::inspect(Duration now, Index committed) {
 void Housekeeper::take(const history::ShardSettings& settings) {
   if (settings.version <= settings_version_ || !settings.shared) return;
   settings_version_ = settings.version;
-  room_.set_limits(settings.shared->quota_bytes, settings.shared->replay_window);
+  room_.set_limits(*settings.shared);
   observer_.settings_changed(spec_, *settings.shared);
 }
 

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "history/settings.hpp"
 #include "model/shard_spec.hpp"
 #include "replication/consensus.hpp"
 #include "shard/retain/counted_shelf.hpp"
@@ -21,14 +22,20 @@ class Room {
        const replication::Consensus& consensus)
       : quota_(retention.quota_bytes),
         window_(retention.replay_window),
+        least_window_(retention.least_window),
         log_(log),
         shelf_(shelf),
         consensus_(consensus) {}
 
-  void set_limits(std::uint64_t quota, Duration window) { quota_ = quota, window_ = window; }
-  /// These two are as the settings have them.
+  void set_limits(const history::SharedSettings& settings) {
+    quota_ = settings.quota_bytes;
+    window_ = settings.replay_window;
+    least_window_ = settings.least_window;
+  }
+  /// These three are as the settings have them.
   [[nodiscard]] std::uint64_t given_quota() const { return quota_; }
   [[nodiscard]] Duration replay_window() const { return window_; }
+  [[nodiscard]] Duration least_window() const { return std::min(window_, least_window_); }
 
   /// Whether something still needs entries from before the previous round.
   void set_pinned(bool pinned) { pinned_ = pinned; }
@@ -50,6 +57,7 @@ class Room {
 
   std::uint64_t quota_;
   Duration window_;
+  Duration least_window_;
   const storage::Log& log_;
   const CountedShelf& shelf_;
   const replication::Consensus& consensus_;

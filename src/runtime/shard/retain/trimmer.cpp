@@ -12,6 +12,10 @@ constexpr std::uint64_t most_trims_held_up = 20;
 /// At most, in a shard that has work.
 constexpr Duration between_rounds = std::chrono::seconds{2};
 constexpr Duration longest_silence = std::chrono::seconds{15};
+/// What a copy keeps beyond the least window. The sooner a log is trimmed, the sooner it overwrites its own
+/// files, which syncs faster than new space does (journal/log.md).
+constexpr std::uint64_t small_log_bytes = std::uint64_t{512} << 20U;
+constexpr std::uint64_t free_bytes_per_small_log_byte = 32;
 
 }  // namespace
 
@@ -36,8 +40,12 @@ Index Trimmer::window_start(Time now) {
   }
   // No peer may have borne this host's clock out yet, and a shard that runs logs something every 10 s.
   if (!marks_.empty()) now = std::min(now, later_by(marks_.back().time, longest_silence));
-  for (; !marks_.empty() && later_by(marks_.front().time, window) <= now; marks_.pop_front())
-    aged_ = marks_.front().index;
+  const Index small_from =
+      log_.start_of_newest(std::min(small_log_bytes, log_.free_bytes() / free_bytes_per_small_log_byte));
+  const auto has_aged = [&](const Mark& mark) {
+    return later_by(mark.time, mark.index < small_from ? room_.least_window() : window) <= now;
+  };
+  for (; !marks_.empty() && has_aged(marks_.front()); marks_.pop_front()) aged_ = marks_.front().index;
   return aged_ + 1;
 }
 
@@ -51,7 +59,7 @@ std::optional<Index> Trimmer::affordable_from() const {
 }
 
 void Trimmer::watch_window(bool pressed, Index unwanted_before, Time now) {
-  const Duration wanted = room_.replay_window();
+  const Duration wanted = room_.least_window();
   if (!whole_since_) whole_since_ = now;
   const Duration held = std::max(now - *whole_since_, Duration{});
   if (unwanted_before > std::max({aged_ + 1, cut_before_, log_.first()})) {
