@@ -10,6 +10,8 @@ namespace {
 
 /// A segment is about this share of the log, which bounds what trimming has to leave behind.
 constexpr std::uint64_t segments_in_a_log = 4;
+/// A spare takes its space ahead of time, and other logs may need the last of a disk.
+constexpr std::uint64_t free_bytes_per_spare_byte = 16;
 
 /// Trims come in bursts, so several retired files are kept to last until the next. Deleting one
 /// can stall the whole disk, where the file system discards freed blocks.
@@ -331,8 +333,9 @@ void LogWriter::on_disk_full() {
 }
 
 std::uint64_t LogWriter::wanted_segment_bytes() const {
-  return std::clamp(std::bit_ceil(catalog_.stored_bytes() / segments_in_a_log), options_.min_segment_bytes,
-                    options_.max_segment_bytes);
+  const std::uint64_t wanted = std::min(std::bit_ceil(catalog_.stored_bytes() / segments_in_a_log),
+                                        std::bit_floor(progress_.free_bytes / free_bytes_per_spare_byte));
+  return std::clamp(wanted, options_.min_segment_bytes, options_.max_segment_bytes);
 }
 
 bool LogWriter::prewriting_pays() const {

@@ -53,12 +53,25 @@ Time start_of_backlog(const LeaderParts& parts, std::uint64_t stored) {
   return parts.engine.oldest_event().time;
 }
 
+/// The horizon says which ticks are let through. After a pause or a takeover that may be all of them, long
+/// before they have run.
+Time front_of_ticks(const LeaderParts& parts) {
+  const Time furthest = parts.engine.furthest().time;
+  Time front = parts.engine.horizon();
+  if (later_by(furthest, between_reviews) >= front) return front;
+  for (const order::Member& member : parts.state.members) {
+    if (member.inputs.empty() && !member.timers.empty() && !member.quarantined)
+      front = std::min(front, later_by(member.next_event().time, member.lag));
+  }
+  return std::max(front, furthest);
+}
+
 }  // namespace
 
 // Overdue ticks can be made faster than any log is trimmed.
-bool Fence::outruns_disk() const {
-  return (parts_.engine.is_far_behind() || parts_.engine.is_paused()) &&
-         room_.used() >= room_.disk_limit(Room::reserve);
+bool Fence::outruns_room(Time reached) const {
+  return (reached < parts_.engine.now() - between_reviews || parts_.engine.is_paused()) &&
+         room_.used() >= std::min(room_.quota(), room_.disk_limit(Room::reserve));
 }
 
 bool Fence::is_out_of_disk() const {
@@ -80,9 +93,9 @@ Time Fence::oldest_in(Receivers which, Duration now) const {
 }
 
 Duration Fence::due_at(Duration now) const {
-  if (is_full() ? logged_ >= pace_bytes && !past_pace_ : room_.at_quota() || outruns_disk())
+  if (is_full() ? logged_ >= pace_bytes && !past_pace_ : room_.at_quota() || outruns_room(engine_.horizon()))
     return Duration::min();
-  const bool busy = position_ == Time::min() ||
+  const bool busy = position_ == Time::min() || keeps_step_ ||
                     (is_full() && parts_.engine.activity() != reviewed_activity_) ||
                     later_by(oldest_in(Receivers::binding, now), lead_) != for_receivers_;
   const Duration due = reviewed_at_ + (busy ? between_busy_reviews : between_reviews);
@@ -92,7 +105,7 @@ Duration Fence::due_at(Duration now) const {
 bool Fence::review(Duration now) {
   reviewed_at_ = now;
   reviewed_activity_ = engine_.activity();
-  const Time reached = std::min(position_, engine_.horizon());
+  const Time reached = std::min(position_, front_of_ticks(parts_));
   paced_from_ = std::min(paced_from_, reached);
   if (now >= pace_ends_at_) {
     paced_from_ = reached;
@@ -103,13 +116,17 @@ bool Fence::review(Duration now) {
   const bool pauses = parts_.spec.realtime ? is_out_of_disk() : room_.at_quota();
   Time position = for_receivers_ = later_by(oldest_in(Receivers::binding, now), lead_);
   awaited_ = forever;
-  if (room_.at_quota() || outruns_disk()) {
+  keeps_step_ = !pauses && outruns_room(reached);
+  if (room_.at_quota() || keeps_step_) {
     if (!untaken_) untaken_.emplace(parts_, links_.exports());
     const bool stands = untaken_->most(now) > std::min(most_untaken_bytes, room_.used() / untaken_share);
-    if (!stands) awaited_ = std::min(start_of_backlog(parts_, room_.used()), oldest_in(Receivers::all, now));
-    if (pauses) position = stands ? Time::min() : later_by(awaited_, lead_);
-    if (past_pace_ && (pauses || outruns_disk()))
-      position = std::min(position, pauses ? reached : std::max(reached, later_by(paced_from_, least_pace)));
+    const Time oldest = std::min(start_of_backlog(parts_, room_.used()), oldest_in(Receivers::all, now));
+    if (!stands) awaited_ = oldest;
+    const Time fence = std::min(later_by(oldest, lead_), past_pace_ ? reached : forever);
+    if (pauses) position = stands ? Time::min() : fence;
+    // Ticks that run ahead of the slowest reader only pile up. But a stuck reader must not stop the brakes.
+    if (keeps_step_)
+      position = std::min(position, std::max({fence, reached, later_by(paced_from_, least_pace)}));
   } else {
     untaken_.reset();
   }

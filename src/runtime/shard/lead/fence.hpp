@@ -38,7 +38,7 @@ class Fence {
   [[nodiscard]] std::string describe_limit() const;
 
  private:
-  [[nodiscard]] bool outruns_disk() const;
+  [[nodiscard]] bool outruns_room(Time reached) const;
   /// Even deadlines must give way.
   [[nodiscard]] bool is_out_of_disk() const;
   /// The oldest tag in the receivers that are full, or only in those for which it must wait though it has
@@ -62,6 +62,7 @@ class Fence {
   Time paced_from_ = Time::min();
   std::uint64_t logged_ = 0;  // Toward the pace.
   bool past_pace_ = false;    // At the last review.
+  bool keeps_step_ = false;   // It makes up overdue ticks no faster than they are read.
 };
 
 }  // namespace tw::shard
