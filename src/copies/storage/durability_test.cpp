@@ -16,6 +16,16 @@ class Durability : public testing::Test, public LogRig {
     ASSERT_TRUE(log->failure());
     disk.fail_syncs(false);
   }
+
+  void expect_term_despite_damage(const std::vector<std::uint64_t>& slots, Term term) {
+    for (std::uint64_t seed = 0; seed <= 20; ++seed) {
+      SimDisk after = disk.clone();
+      after.lose_power(seed);
+      for (const std::uint64_t slot : slots) after.corrupt(StateFile::name, slot * 4096);
+      SimRunner unused;
+      EXPECT_EQ(open_log(after, unused, options)->ballot().term, term);
+    }
+  }
 };
 
 TEST_F(Durability, AWriteWhoseSyncFailedIsWrittenAgainAtTheNextStart) {
@@ -48,19 +58,40 @@ TEST_F(Durability, AnOnlyCopyNeverTakesItsDamagedLastWriteForATornOne) {
   }
 }
 
-TEST_F(Durability, OneDamagedSlotNeverBringsBackAnEarlierBallot) {
+TEST_F(Durability, ABallotTakesOneSyncAndThenNoDamagedSlotBringsBackAnEarlierOne) {
+  for (const Term term : {7, 8, 9}) {
+    const std::uint64_t syncs = disk.syncs();
+    log->save_ballot({.term = term});
+    runner.step(JobLane::sync);
+    log->poll();
+    ASSERT_TRUE(log->settled());
+    EXPECT_EQ(disk.syncs(), syncs + 1);
+    for (const std::uint64_t slot : {0, 1, 2, 3}) expect_term_despite_damage({slot}, term);
+  }
+}
+
+TEST_F(Durability, AMomentLaterNotEvenTwoDamagedSlotsDo) {
   log->save_ballot({.term = 7});
   settle();
-  log.reset();
-  const SimDisk written = disk.clone();
-  const std::uint64_t slot_bytes = disk.open(StateFile::name, Access::read, Caching::cached)->size() / 3;
-  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
-    disk = written.clone();
-    disk.lose_power(seed / 2);
-    disk.corrupt(StateFile::name, seed % 2 * slot_bytes);
-    reopen();
-    EXPECT_EQ(log->ballot().term, 7U);
-    log.reset();
+  for (const auto& slots : {std::vector<std::uint64_t>{0, 1}, {0, 3}, {1, 3}})
+    expect_term_despite_damage(slots, 7);
+}
+
+TEST_F(Durability, APowerLossInASaveLeavesThatBallotOrTheOneBefore) {
+  for (std::uint64_t trial = 0; trial < 2000; ++trial) {
+    LogRig rig;
+    rig.disk.stop_after(trial % 16);
+    Term settled = 0;
+    while (!rig.disk.stopped()) {
+      Ballot ballot{.term = settled + 1};
+      ballot.starts[1].assign(20, ballot.term);  // It spans sectors.
+      rig.log->save_ballot(ballot);
+      rig.runner.step(JobLane::sync);
+      rig.log->poll();
+      if (rig.log->settled()) ++settled;
+    }
+    rig.lose_power(trial);
+    ASSERT_LE(rig.log->ballot().term - settled, 1U) << trial;
   }
 }
 
