@@ -17,6 +17,8 @@ namespace tw::history {
 enum class Kind : std::uint8_t {
   at,     // id: microstep. Then 8 bytes of time. The tag of the records that follow.
   clock,  // Then 8 bytes of local time. The records that follow happened within `clock_grain` after it.
+          // With an id other than 0 it is a tag instead, of microstep 0 and that far from the last, in
+          // zigzag.
   step,   // id: federate. Then a varint: how many messages it consumed. An ingress port steps once a message.
   replies,  // The same for a second phase.
   emit,     // id: channel. Then a varint size and the payload. It belongs to the last step.
@@ -57,6 +59,9 @@ struct Backdrop {
   std::uint32_t federate = 0;
   std::uint32_t channel = 0;
 };
+
+/// Of its time. Differences wrap around, so that no tag makes one overflow.
+constexpr std::uint64_t bits_of(Tag tag) { return static_cast<std::uint64_t>(tag.time.count()); }
 
 /// Builds a run of records.
 class Writer {
@@ -131,6 +136,12 @@ class Writer {
 
   void at(Tag tag) {
     if (tag == last_.tag) return;
+    const std::uint64_t difference = zigzag(static_cast<std::int64_t>(bits_of(tag) - bits_of(last_.tag)));
+    if (tag.microstep == 0 && last_.tag != Tag::never() && difference != 0 &&
+        std::in_range<std::uint32_t>(difference)) {
+      last_.tag = tag;
+      return out_.number(head(Kind::clock, difference));
+    }
     last_ = {tag};
     stamp(Kind::at, tag.microstep, tag.time);
   }
@@ -197,7 +208,10 @@ class Reader {
         last_ = {Tag{from_bytes<Time>(take(in_, sizeof(Time))), id}};
         return;
       case Kind::clock:
-        return offer(visit, ClockReading{from_bytes<Time>(take(in_, sizeof(Time)))});
+        if (id == 0) return offer(visit, ClockReading{from_bytes<Time>(take(in_, sizeof(Time)))});
+        last_.tag = Tag{
+            Time{static_cast<std::int64_t>(bits_of(last_.tag) + static_cast<std::uint64_t>(unzigzag(id)))}};
+        return;
       case Kind::step:
       case Kind::replies:
         return offer(visit, Step{move(last_.federate, id), last_.tag, kind == Kind::replies, number()});

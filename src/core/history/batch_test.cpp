@@ -16,6 +16,42 @@ TEST(Batch, IsWrittenAsDocumented) {
               ElementsAre(0x00, 0x80, 0x96, 0x98, 0, 0, 0, 0, 0, 0x32, 0x01, 0x54, 0x02, 0xAB, 0xCD));
 }
 
+TEST(Batch, WritesANearTagAsADifferenceAndGoesOnFromTheLastIds) {
+  Writer batch;
+  batch.step(300, Tag{10ms}, false, 1);
+  const std::size_t first = batch.size();
+  batch.step(301, Tag{10ms - 3ns}, false, 0);
+  EXPECT_THAT(copy_of(batch.view().subspan(first)), ElementsAre(0x29, 0x12, 0x00));
+}
+
+TEST(Batch, KeepsAnyTagAfterAnyOtherAcrossJoinedRuns) {
+  const std::vector<Tag> tags{Tag{},
+                              Tag{0ns, 1},
+                              Tag{1ns},
+                              Tag{-1ns},
+                              Tag{2147483647ns},
+                              Tag{2147483648ns},
+                              Tag{-2147483648ns},
+                              Tag{Time::min()},
+                              Tag{forever - 1ns},
+                              Tag{5ms, 2}};
+  Bytes joined;
+  std::vector<std::pair<std::uint32_t, Tag>> written;
+  for (const Tag first : tags) {
+    for (const Tag second : tags) {
+      Writer batch;
+      batch.arrive(7, first, {});
+      batch.clock(1s);
+      batch.arrive(9, second, {});
+      append(joined, batch.view());
+      written.insert(written.end(), {{7, first}, {9, second}});
+    }
+  }
+  std::vector<std::pair<std::uint32_t, Tag>> read;
+  scan_records(joined, [&](const Arrive& arrive) { read.emplace_back(arrive.channel, arrive.tag); });
+  EXPECT_TRUE(read == written);
+}
+
 TEST(Batch, KeepsIdsThatJumpEitherWayAcrossJoinedRuns) {
   const std::vector<std::uint32_t> ids{7, 0, 0xFFFF'FFFE, 1, 0x8000'0001, 0x8000'0001, 5};
   Writer batch;
