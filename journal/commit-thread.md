@@ -1,0 +1,53 @@
+# A commit thread that only commits
+
+## The problem
+
+With four nodes on one disk, 71 to 99.5% of brake decisions were on time. A probe wrote the same bytes to twelve logs on those machines, and two of three had synced within 5 to 8 ms at p99.9.
+So the disk was not the limit. Reading the thread that syncs a log's entries found three other things that it waited for:
+
+| Work | Syncs on that thread | How often |
+|---|---|---|
+| Saving a trim | 2 | For each segment, so more than once a second in a busy log |
+| Making a file when the spare was late | 1, and the file's creation | Mostly while a new log's segments are small |
+| Saving a ballot or a cut | 2 | At each vote, start and change of places |
+
+## Trims
+
+A trim is now applied in memory, and saved in the tidy lane, which then retires its files. A crash before the save only undoes it.
+Each state has a serial, so a trim that is saved late cannot undo a later ballot. The mark has a descriptor of its own, because Linux reports a failed sync once to each.
+
+One trim still waits: the one that empties the log. The next segment names none before it, so the saved state has to say where the log starts.
+
+## New files
+
+A segment now grows past its size, by at most one largest segment, while its successor is being prepared.
+
+## Ballots
+
+| Option | Verdict |
+|---|---|
+| Save them on another thread | No gain. Entries of a new term must not reach the disk before that term, so they would wait all the same. |
+| Count a vote after the first of two slots | One sync. But a power loss and one damaged slot could then leave an old ballot beside newer entries, which is not a state that any backup has. |
+| **Three slots: write two with one sync, while the third keeps the state before** | One sync, also for cuts. A torn write and one damaged slot are survived as before. |
+
+The third slot is written straight after, and synced in the tidy lane. Two damaged slots used to lose the log, and are now survived.
+There is one new outcome: a power loss before that second sync, together with damage to both other slots, brings back the state before.
+
+## What each gains
+
+Syncs that a commit can wait for, as the tests count them on the simulated disk:
+
+| | Before | After |
+|---|---|---|
+| With a trim before it | 3 | 1 |
+| With a late spare | 2 | 1 |
+| A ballot | 2 | 1 |
+
+## Not built
+
+Overlapping a log's syncs helps where a disk is slow by delay, as an emulation showed. It was not tried on a real disk, so it stays out.
+
+## Testing
+
+The simulated disk can now run commits in the middle of another lane's sync, with a power loss after each operation. Seven bugs were planted one at a time, and each was caught:
+files retired before their trim was saved, a late trim over a later ballot, an emptying trim in the background, all three slots written at once, the unsynced slot taken for the safe one, and a trim or a new file back on the commit thread.
