@@ -103,6 +103,13 @@ TEST_F(Fitting, WhatAnotherPlannerChoseStands) {
   EXPECT_THAT(misfits_of(file), IsEmpty());
 }
 
+TEST_F(Fitting, AnEarlierFormatsDefaultWindowStands) {
+  EXPECT_THAT(misfits_of("retention.replay_window = '60s'\n" + original),
+              ElementsAre(HasSubstr("retention")));
+  for (ShardSpec& shard : plan_.shards) shard.retention = {};
+  EXPECT_THAT(misfits_of(original), IsEmpty());
+}
+
 TEST_F(Fitting, AnEditIsNamed) {
   EXPECT_THAT(after_edit("[[connect]]", "[federate.spare]\ntype = \"Sensor\"\n[[connect]]"),
               ElementsAre(HasSubstr("federate added: spare")));

@@ -11,6 +11,7 @@
 #include "report/blindness.hpp"
 #include "report/build.hpp"
 #include "report/incidents.hpp"
+#include "storage/segment.hpp"
 
 namespace tw::report {
 namespace {
@@ -267,6 +268,15 @@ TEST_F(Report, OwesNothingAfterAnEndOfStream) {
 TEST_F(Report, CountsEachDeliveryAsAMessage) {
   run.stopped = 100ms;
   EXPECT_DOUBLE_EQ(report()["messages_per_second"], 80);
+}
+
+TEST_F(Report, CountsTheBytesOfEachShardsLogOnce) {
+  run.stopped = 100ms;
+  std::uint64_t bytes = 0;
+  for (const Log& log : logs) {
+    for (const storage::Entry& entry : log.entries()) bytes += storage::record_bytes(entry.payload->size());
+  }
+  EXPECT_DOUBLE_EQ(report()["log_bytes_per_second"], static_cast<double>(bytes) * 10);
 }
 
 TEST_F(Report, TakesAMachineForABystanderOnlyIfNoneOfItRanOnTheNode) {
