@@ -1,7 +1,6 @@
 """With no timeouts, the port's outputs follow from its seed alone, on any number of real nodes."""
 
 import json
-import re
 import subprocess
 import tempfile
 import unittest
@@ -23,7 +22,7 @@ class PortDigestsTest(unittest.TestCase):
         federation = write_federation(lay_out(0.01, seed, False), folder, None)
         # However loaded the machine is, nothing times out or is trimmed.
         text = federation.read_text().replace('maxwait = "auto"', 'maxwait = "forever"')
-        federation.write_text(re.sub('replay_window = ".*?"', 'replay_window = "forever"', text))
+        federation.write_text('retention.replay_window = "forever"\n' + text)
         self.tagwarden("up", federation, "--data", folder / "data", "--nodes", nodes, "--for=2s",
                        "--stop-timeout=3min", "--no-realtime")
         findings = json.loads(self.tagwarden("verify", folder / "data", "--stopped", "--digest=2s", "--json"))
