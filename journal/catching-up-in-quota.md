@@ -26,6 +26,8 @@ Overdue ticks were paced only near the limit of a disk, by then too late, and ea
 The first try got through, but with 343 MiB of a disk used: two shards still ran away. It asked the engine's horizon whether the shard was behind.
 After a pause or a takeover the horizon can leap to the present long before those ticks have run. The fence now looks at the sources' own next ticks.
 
+Keeping step also held back shards that stored a few kilobytes on a cramped disk, and the simulator found holds that nothing excused. It now applies from 8 MiB.
+
 | One run each, on a busy machine | Fullest disk | Largest log | Caught up after |
 |---|---|---|---|
 | Before | 400 MiB | 135 MiB | Never |

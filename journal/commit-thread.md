@@ -43,6 +43,21 @@ Syncs that a commit can wait for, as the tests count them on the simulated disk:
 | With a late spare | 2 | 1 |
 | A ballot | 2 | 1 |
 
+On an idle machine with one virtual disk, three rounds ran each build in turn, with one seed and the planner's short paths but no cycle. The later build also has the new default window and the smaller tags.
+These are brake decisions missed, of 5.4 million with four nodes and 3 million with eight. A star marks a round in which the host held up the machine's processors.
+
+| | Before | After |
+|---|---|---|
+| Four nodes, 20 s, window of 15 s | 406,662\*, 1,366, 34,474 | 39, 10, 293,146\* |
+| The same, each build's default window | 371, 28, 6 | 439,429, 86, 0\* |
+| Eight nodes, 12 s | 10,539\*, 136, 2,298 | 767, 2, 100,814\* |
+| The probe's p99.9 on new space, ms | 2.0\*, 1.5, 2.6 | 1.8, 7.2, 4.7\* |
+| The probe's p99.9 on reused space, ms | 1.4\*, 1.3, 1.4 | 1.5, 1.3, 5.8\* |
+
+In calm rounds a log that was trimmed missed thousands before, and tens after. The earlier default of 60 s never trims in so short a run, and did as well as the later build.
+So trims were a cost, as guessed, but reusing space early showed no gain on this disk. The ranges overlap, and the runs of a row were not at the same place in their rounds.
+One calm run of the later build missed 8%, and why is not known. A suspect is the first trim, which deletes a new log's small files and so makes the file system discard blocks.
+
 ## Not built
 
 Overlapping a log's syncs helps where a disk is slow by delay, as an emulation showed. It was not tried on a real disk, so it stays out.

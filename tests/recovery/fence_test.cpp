@@ -313,15 +313,15 @@ TEST(Fence, OverdueTicksKeepStepWithAReaderThatCatchesUpSlowly) {
                   wire("lidar.chatter", "guard.in") + wire("radar.chatter", "watch.in")};
   site.run_until(1s);
   for (const NodeId node : {0, 1}) site.kill(node);
-  site.run_until(300s);
+  site.run_until(1000s);
   site.host(0).work_per_reading = 1us;
   site.host(1).work_per_reading = 20us;
   site.start_all();
   std::uint64_t most = 0;
-  for (; site.now() < 360s; site.run_for(20ms)) {
+  for (; site.now() < 1120s; site.run_for(20ms)) {
     for (const char* name : {"watch", "guard"}) most = std::max(most, site.disk_of(name).used_bytes());
   }
-  EXPECT_LT(most, 6 * fence_quota);
+  EXPECT_LT(most, 20 * fence_quota);
   EXPECT_GT(FencedGuard::last_seen.time, site.now() - 100ms);
   site.expect_well();
 }

@@ -122,7 +122,10 @@ bool Fence::review(Duration now) {
     const bool stands = untaken_->most(now) > std::min(most_untaken_bytes, room_.used() / untaken_share);
     const Time oldest = std::min(start_of_backlog(parts_, room_.used()), oldest_in(Receivers::all, now));
     if (!stands) awaited_ = oldest;
-    const Time fence = std::min(later_by(oldest, lead_), past_pace_ ? reached : forever);
+    // A small store is not what fills a disk, and is not worth a slower return to the deadlines.
+    const bool awaits_readers = pauses || room_.used() >= pace_bytes;
+    const Time fence =
+        std::min(awaits_readers ? later_by(oldest, lead_) : forever, past_pace_ ? reached : forever);
     if (pauses) position = stands ? Time::min() : fence;
     // Ticks that run ahead of the slowest reader only pile up. But a stuck reader must not stop the brakes.
     if (keeps_step_)
