@@ -5,11 +5,13 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "tagwarden/client_age.hpp"
 #include "tagwarden/client_publisher.hpp"
+#include "tagwarden/client_rehearsal.hpp"
 #include "tagwarden/client_subscription.hpp"
 #include "tagwarden/client_watchdog.hpp"
 
@@ -17,8 +19,21 @@ namespace tw {
 
 namespace client {
 class Hub;
+class IoThread;
 class Piecemeal;
 }  // namespace client
+
+/// One thread for the I/O and the callbacks of many clients. Its copies are the same thread, which lasts as long
+/// as any of them or of those clients.
+class ClientThread {
+ public:
+  ClientThread();
+
+ private:
+  friend class client::Hub;
+
+  std::shared_ptr<client::IoThread> thread_;
+};
 
 struct ClientOptions {
   /// How long a call waits on a federation that makes no progress before it throws Unavailable.
@@ -31,6 +46,9 @@ struct ClientOptions {
   /// The file from `tagwarden certify` with this client's key, beside which lies trusted.pem. Without one,
   /// the client can reach only nodes on loopback that have no certificates.
   std::filesystem::path identity;
+  /// Without one, the client has a thread of its own.
+  std::optional<ClientThread> thread;
+  BadRadio rehearse;
 };
 
 /// This host's clock against the federation's.
@@ -40,7 +58,7 @@ struct ClockCheck {
   bool wrong = false;  // It is off by over 5 ms more than the doubt, so the client does not go by it.
 };
 
-/// A connection to a federation, with one thread of its own. Any thread may call it, and its publishers and
+/// A connection to a federation. Any thread may call it, and its publishers and
 /// subscribers may outlive it. In a child of `fork` they all throw ClientError, so make a new one there.
 class Client {
  public:

@@ -2,7 +2,7 @@
 
 #include "base/error.hpp"
 #include "fuzz/targets.hpp"
-#include "net/courier.hpp"
+#include "courier/courier.hpp"
 
 namespace tw::fuzz {
 namespace {

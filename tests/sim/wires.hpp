@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "net/courier.hpp"
+#include "courier/courier.hpp"
 #include "sim/host.hpp"
 
 namespace tw::sim {

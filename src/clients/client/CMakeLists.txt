@@ -1,2 +1,2 @@
-tagwarden_library(client USES tw_os tw_framing tw_protocol nlohmann_json::nlohmann_json ${XXHASH_LIBRARY})
+tagwarden_library(client USES tw_os tw_courier tw_protocol nlohmann_json::nlohmann_json ${XXHASH_LIBRARY})
 add_library(Tagwarden::client ALIAS tw_client)

@@ -6,6 +6,8 @@
 
 namespace tw {
 
+ClientThread::ClientThread() : thread_(client::IoThread::start()) {}
+
 Client::Client(const std::vector<std::string>& addresses, ClientOptions options)
     : hub_(new client::Hub(addresses, std::move(options)), [](const client::Hub* hub) {
         if (hub->home().is_this_one()) delete hub;

@@ -17,7 +17,6 @@ namespace {
 using boost::asio::ip::tcp;
 using boost::system::error_code;
 
-constexpr std::size_t max_reply_bytes = std::size_t{256} << 20U;
 constexpr std::size_t most_read_at_once = std::size_t{256} << 10U;
 
 }  // namespace
@@ -91,6 +90,9 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
   [[nodiscard]] bool connected() const { return connected_; }
 
+  [[nodiscard]] bool has_lapsed() const { return session_ && session_->lapsed(); }
+  tcp::socket& socket() { return socket_; }
+
   Duration since_acknowledged() {
     tcp_info info{};
     socklen_t size = sizeof info;
@@ -124,7 +126,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   }
 
   void decrypt(std::size_t bytes) {
-    if (session_->lapsed()) return fail("its certificate has expired or been withdrawn");
+    if (session_->lapsed()) return fail(lapsed_node);
     try {
       const auto no_fork = hold_off_forks();
       inlet_.pour(bytes, *session_, reader_);
@@ -152,7 +154,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
         }
       }
     } catch (const DecodeError& error) {
-      fail(std::string("it does not speak Tagwarden's protocol: ") + error.what());
+      fail(std::string(foreign_protocol) + error.what());
     }
   }
 
@@ -238,6 +240,10 @@ Duration Connection::silence() const {
 Duration Connection::dead_air() const { return std::min(silence(), socket_->since_acknowledged()); }
 
 bool Connection::reached() const { return socket_->connected(); }
+
+bool Connection::has_lapsed() const { return socket_->has_lapsed(); }
+
+tcp::socket& Connection::socket() { return socket_->socket(); }
 
 bool Connection::refused() const { return socket_->refused; }
 

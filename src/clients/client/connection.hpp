@@ -1,55 +1,41 @@
 #pragma once
 
-#include <functional>
+#include <boost/asio/ip/tcp.hpp>
 #include <memory>
 #include <string>
 
 #include "client/address.hpp"
 #include "client/alarm.hpp"
-#include "framing/frame.hpp"
+#include "client/call.hpp"
 #include "protocol/handshake.hpp"
 
 namespace tw::client {
 
-/// One socket to a node: the handshake, then frames each way. Use it on its io_context's thread.
-/// No handler runs inside a call to it or after its destruction, and a handler may destroy it.
-class Connection {
+inline constexpr std::size_t max_reply_bytes = std::size_t{256} << 20U;
+inline constexpr const char* lapsed_node = "its certificate has expired or been withdrawn";
+inline constexpr const char* foreign_protocol = "it does not speak Tagwarden's protocol: ";
+
+/// A call over a TCP connection of its own.
+class Connection final : public Call {
  public:
   using Purpose = decltype(protocol::Hello::purpose);
-
-  struct Handlers {
-    /// A DecodeError from here closes the connection.
-    std::function<void(ByteView frame)> frame;
-    std::function<void(const std::string& cause)> closed;
-  };
 
   /// If `expected` is given, a node of any other federation or plan is turned down. It outlives this.
   Connection(boost::asio::io_context& io, const Address& address, Purpose purpose,
              const std::shared_ptr<trust::Credentials>& credentials, const Topology* expected,
              Handlers handlers);
-  ~Connection();
-  Connection(const Connection&) = delete;
-  Connection& operator=(const Connection&) = delete;
+  ~Connection() override;
 
-  template <class Message>
-  void send(const Message& message) {
-    framing::append_frame(outgoing(), message);
-    flush();
-  }
+  Bytes& outgoing() override;
+  void flush() override;
+  void pause(bool paused) override;
+  [[nodiscard]] Duration silence() const override;
+  [[nodiscard]] Duration dead_air() const override;
+  [[nodiscard]] bool reached() const override;
 
-  /// Whole frames may be appended here, and then flushed.
-  Bytes& outgoing();
-  void flush();
-
-  /// While it is paused nothing more is read, which in the end holds back the node.
-  void pause(bool paused);
-
-  /// How long nothing has arrived. Time spent paused does not count.
-  [[nodiscard]] Duration silence() const;
-  /// The same, but TCP's own acknowledgements count too. Those come from a node that is paused or busy.
-  [[nodiscard]] Duration dead_air() const;
-  /// Whether the node's host has answered at all.
-  [[nodiscard]] bool reached() const;
+  /// The node's certificate has expired or been withdrawn.
+  [[nodiscard]] bool has_lapsed() const;
+  boost::asio::ip::tcp::socket& socket();
   /// Whether it closed over a certificate, or because the node would not have it.
   [[nodiscard]] bool refused() const;
   /// Valid once a frame has come.
@@ -65,7 +51,7 @@ class Connection {
 class AnswerLimit {
  public:
   /// If this says so, the caller is to hang up.
-  bool gives_up_on(const Connection& connection, Duration silence) {
+  bool gives_up_on(const Call& connection, Duration silence) {
     if (silence <= (connection.reached() ? limit_ : to_reach)) return false;
     if (connection.reached()) expect(2 * limit_);
     return true;

@@ -52,38 +52,49 @@ void check_type(const std::string& port, const Schema& actual, const Schema& exp
 Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, const std::stop_token& give_up)
     : options_(std::move(options)),
       credentials_(load_credentials(options_.identity)),
-      directory_(io_, parse_all(addresses), credentials_,
-                 {.ready = [this](const ClockSample& sample) { take_first_sample(sample); },
-                  .exiting =
-                      [this](protocol::StopOutcome outcome) {
-                        for (const auto& [owner, listener] : exit_listeners_) listener(outcome);
-                      },
-                  .troubled = [this](const std::string& trouble) { report(trouble); },
-                  .shut_out = [this] { shut_out_ = true; }}) {
+      thread_(options_.thread ? options_.thread->thread_ : IoThread::start()) {
+  thread_->home.require("client thread");
+  const std::vector<Address> seeds = parse_all(addresses);
   if (options_.patience < 1ms || options_.patience > 1h || options_.timeout <= 0s) {
     throw ClientError("a client's patience must be from 1ms to 1h, and its timeout above zero");
   }
+  const BadRadio& radio = options_.rehearse;
+  if (std::min(radio.delay, radio.jitter) < 0s || std::max(radio.delay, radio.jitter) > 1min ||
+      !(radio.loss >= 0 && radio.loss <= 1))
+    throw ClientError("a rehearsed delay or jitter must be from 0 to 1min, and a loss from 0 to 1");
   const std::future<void> ready = ready_.get_future();
-  if (credentials_) refresh_.set(1s);
-  thread_ = std::thread([this] {
-    io_.run();
-    const auto no_fork = hold_off_forks();
-    trust::release_thread();
-  });
+  run([&] { begin(seeds); });
   const Instant deadline = instant_in(options_.timeout);
   while (ready.wait_for(10ms) != std::future_status::ready) {
     if (steady_now() < deadline && !give_up.stop_requested() && !shut_out_) continue;
+    const std::string trouble = run([&] { return directory_->trouble(); });
     finish();
-    if (shut_out_) throw ClientError(directory_.trouble());
-    throw Unavailable(directory_.trouble());
+    if (shut_out_) throw ClientError(trouble);
+    throw Unavailable(trouble);
   }
 }
 
 Hub::~Hub() { finish(); }
 
+void Hub::begin(const std::vector<Address>& seeds) {
+  directory_.emplace(io_, seeds, credentials_,
+                 DirectoryLink::Handlers{.ready = [this](const ClockSample& sample) { take_first_sample(sample); },
+                  .exiting =
+                      [this](protocol::StopOutcome outcome) {
+                        for (const auto& [owner, listener] : exit_listeners_) listener(outcome);
+                      },
+                  .troubled = [this](const std::string& trouble) { report(trouble); },
+                  .shut_out = [this] { shut_out_ = true; }});
+  if (credentials_) refresh_.emplace(io_, [this] { refresh_credentials(); }).set(1s);
+}
+
 void Hub::finish() {
-  io_.stop();
-  thread_.join();
+  run([&] {
+    clock_poll_.reset();
+    refresh_.reset();
+    tunnels_.reset();
+    directory_.reset();
+  });
 }
 
 void Hub::refresh_credentials() {
@@ -93,7 +104,7 @@ void Hub::refresh_credentials() {
   } catch (const Error& error) {
     report(fmt::format("keeping the earlier certificates: {}", error.what()));
   }
-  refresh_.set(1s);
+  refresh_->set(1s);
 }
 
 void Hub::take_first_sample(const ClockSample& sample) {
@@ -104,7 +115,7 @@ void Hub::take_first_sample(const ClockSample& sample) {
   FederationClock trial{{.wall = [this] { return os::wall_time() - topology().origin; }}};
   trial.take(sample);
   if (!trial.check().wrong || topology().nodes.size() == 1) return take(sample);
-  clock_poll_.emplace(io_, topology(), directory_.node(), sample,
+  clock_poll_.emplace(io_, topology(), directory_->node(), sample,
                       std::min<Duration>(options_.timeout / 4, 2s), take);
 }
 
@@ -144,11 +155,11 @@ Expected Hub::ask(protocol::Question question) {
   std::future<protocol::Answer> future = promise->get_future();
   if (run([&] { return topology().outdated; })) throw ClientError(outdated_client);
   run([&] {
-    directory_.ask(std::move(question),
+    directory_->ask(std::move(question),
                    [promise](protocol::Answer answer) { promise->set_value(std::move(answer)); });
   });
   if (!within_timeout([&](Instant until) { return future.wait_until(until) == std::future_status::ready; })) {
-    throw Unavailable(run([&] { return directory_.trouble(); }));
+    throw Unavailable(run([&] { return directory_->trouble(); }));
   }
   protocol::Answer answer = future.get();
   if (auto* expected = std::get_if<Expected>(&answer)) return std::move(*expected);
@@ -181,7 +192,9 @@ protocol::StoredPlan Hub::fetch_plan() { return ask<protocol::StoredPlan>(protoc
 std::unique_ptr<LeaderLink> Hub::link_to(ShardId shard, LeaderLink::Handlers handlers) {
   handlers.troubled = [this](const std::string& trouble) { report(trouble); };
   handlers.clock = [this](const ClockSample& sample) { compare_clocks(sample); };
-  return std::make_unique<LeaderLink>(io_, topology(), shard, LeaderLink::Options{options_.patience},
+  if (!tunnels_) tunnels_.emplace(*thread_, *directory_, options_.rehearse);
+  tunnels_->keep_ready(shard);
+  return std::make_unique<LeaderLink>(io_, topology(), shard, LeaderLink::Options{.patience = options_.patience, .tunnels = &*tunnels_},
                                       std::move(handlers));
 }
 

@@ -1,22 +1,21 @@
 #pragma once
 
-#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <condition_variable>
 #include <future>
 #include <map>
 #include <stop_token>
-#include <thread>
 
 #include "client/clock_poll.hpp"
 #include "client/directory_link.hpp"
 #include "client/leader_link.hpp"
+#include "client/tunnels.hpp"
 #include "tagwarden/client.hpp"
 #include "tagwarden/client_process.hpp"
 
 namespace tw::client {
 
-/// The thread that does a client's I/O, and its link to the directory. Calls that wait are for other threads.
+/// A client's thread, its tunnels and its link to the directory. Calls that wait are for other threads.
 class Hub {
  public:
   /// Waits for a node to answer. Throws ClientError.
@@ -28,7 +27,7 @@ class Hub {
   [[nodiscard]] const ClientOptions& options() const { return options_; }
   boost::asio::io_context& io() { return io_; }
   /// Its nodes are for the hub's thread alone.
-  [[nodiscard]] const Topology& topology() const { return directory_.topology(); }
+  [[nodiscard]] const Topology& topology() const { return directory_->topology(); }
 
   [[nodiscard]] const detail::HomeProcess& home() const { return home_; }
   /// Throws ClientError in a child of `fork`. Call it before taking any lock, which may be held there for
@@ -75,7 +74,7 @@ class Hub {
 
   // The rest is for the hub's thread.
 
-  DirectoryLink& directory() { return directory_; }
+  DirectoryLink& directory() { return *directory_; }
   /// A link that pings, and reports its troubles to the user.
   std::unique_ptr<LeaderLink> link_to(ShardId shard, LeaderLink::Handlers handlers);
   void report(const std::string& trouble);
@@ -85,6 +84,7 @@ class Hub {
  private:
   template <class Expected>
   Expected ask(protocol::Question question);
+  void begin(const std::vector<Address>& seeds);
   void finish();
   void refresh_credentials();
   void take_first_sample(const ClockSample& sample);
@@ -94,17 +94,18 @@ class Hub {
   ClientOptions options_;
   std::shared_ptr<trust::Credentials> credentials_;
   std::atomic<bool> shut_out_ = false;
-  boost::asio::io_context io_{1};
-  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> keep_running_{io_.get_executor()};
+  std::shared_ptr<IoThread> thread_;
+  boost::asio::io_context& io_ = thread_->io;
   std::promise<void> ready_;
   FederationClock clock_{{.wall = [this] { return os::wall_time() - topology().origin; }}};
   std::optional<Duration> told_ahead_;  // While the user knows that the clock is wrong.
-  DirectoryLink directory_;
+  // These come and go on the thread, which may outlive the hub.
+  std::optional<DirectoryLink> directory_;
+  std::optional<Tunnels> tunnels_;
+  std::optional<Alarm> refresh_;
   std::optional<ClockPoll> clock_poll_;
   std::map<const void*, std::function<void(protocol::StopOutcome)>> exit_listeners_;
   Instant next_report_{};
-  Alarm refresh_{io_, [this] { refresh_credentials(); }};
-  std::thread thread_;
 };
 
 }  // namespace tw::client

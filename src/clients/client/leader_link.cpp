@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "client/tunnels.hpp"
 #include "protocol/client_frames.hpp"
 
 namespace tw::client {
@@ -14,9 +15,6 @@ constexpr Duration stuck_leader = 10s;
 /// A search that lasts longer is an outage and not a failover, and any deposed leader has stepped down.
 constexpr Duration long_search = 1s;
 constexpr Duration slow_retry = 100ms;
-/// By then TCP has resent once in vain.
-constexpr Duration dead_line = 500ms;
-constexpr Duration redial = 150ms;
 /// A busy link needs no ping but for the clock.
 constexpr Duration between_clock_samples = 250ms;
 
@@ -84,8 +82,8 @@ void LeaderLink::tick() {
   }
   note_silence();
   // On a slow line the pings wait behind a large message, and only TCP shows that it is getting through.
-  if (leader_ && std::min(leader_silence(), leader()->dead_air()) > stuck_leader + options_.patience)
-    drop(*leader_, "");
+  const Duration too_long = stuck_leader + options_.patience;
+  if (leader_ && leader_silence() > too_long && leader()->dead_air() > too_long) drop(*leader_, "");
   if (leader_ && options_.pings &&
       (leader()->silence() >= options_.patience / 2 || steady_now() >= clock_due_))
     ask(*leader_);
@@ -103,7 +101,7 @@ void LeaderLink::tick() {
     if (copies_[copy].is_guess && !guesses) continue;
     keep_spare(copy);
     if (copy == leader_) continue;
-    const Connection* const probe = copies_[copy].connection.get();
+    const Call* const probe = copies_[copy].connection.get();
     if (probe != nullptr && copies_[copy].limit.gives_up_on(*probe, probe->silence())) drop(copy, "");
     ask(copy);
   }
@@ -112,13 +110,13 @@ void LeaderLink::tick() {
   if (outage && handlers_.troubled) handlers_.troubled(trouble());
 }
 
-std::unique_ptr<Connection> LeaderLink::dial(std::size_t copy) {
-  const auto self = std::make_shared<const Connection*>();
+std::unique_ptr<Call> LeaderLink::dial(std::size_t copy) {
+  const auto self = std::make_shared<const Call*>();
   const auto is_spare = [this, copy, self] { return copies_[copy].spare.get() == *self; };
   const auto on_frame = [this, copy, is_spare](ByteView frame) {
     Copy& target = copies_[copy];
     const bool takes_over = is_spare();
-    std::unique_ptr<Connection> spare = std::move(target.spare);
+    std::unique_ptr<Call> spare = std::move(target.spare);
     // A slow line stalls now and then, and changing over would begin a large message again.
     if (takes_over && copy == leader_ && target.connection->dead_air() < dead_line) return;
     if (takes_over) {
@@ -132,9 +130,12 @@ std::unique_ptr<Connection> LeaderLink::dial(std::size_t copy) {
     if (is_spare()) return copies_[copy].spare.reset();
     drop(copy, cause);
   };
-  auto connection = std::make_unique<Connection>(io_, topology_.address_of(copies_[copy].node),
-                                                 protocol::ShardPurpose{shard_}, topology_.credentials,
-                                                 &topology_, Connection::Handlers{on_frame, on_closed});
+  const NodeId node = copies_[copy].node;
+  std::unique_ptr<Call> connection =
+      options_.tunnels != nullptr
+          ? options_.tunnels->call(node, shard_, {on_frame, on_closed})
+          : std::make_unique<Connection>(io_, topology_.address_of(node), protocol::ShardPurpose{shard_},
+                                         topology_.credentials, &topology_, Call::Handlers{on_frame, on_closed});
   *self = connection.get();
   return connection;
 }
@@ -144,7 +145,7 @@ void LeaderLink::keep_spare(std::size_t copy) {
   if (!target.connection || !target.asked ||
       target.connection->dead_air() < (target.connection->reached() ? dead_line : redial))
     return;
-  if (const Connection* const spare = target.spare.get()) {
+  if (const Call* const spare = target.spare.get()) {
     if (spare->reached() ? !target.limit.gives_up_on(*spare, spare->silence()) : spare->silence() < redial)
       return;
   }

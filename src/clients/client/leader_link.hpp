@@ -20,6 +20,8 @@
 
 namespace tw::client {
 
+class Tunnels;
+
 /// Stays connected to whichever copy leads a shard. Use it on its io_context's thread.
 class LeaderLink {
  public:
@@ -28,6 +30,7 @@ class LeaderLink {
     /// Without pings, every ShardStatus answers a request of the owner's, and the first is a full one.
     /// A leader is then silent only while it owes an answer.
     bool pings = true;
+    Tunnels* tunnels = nullptr;  // Without them each call is a TCP connection, as suits one that is soon over.
   };
 
   /// A handler may call the link, but not destroy it. Only the first two must be given.
@@ -48,7 +51,7 @@ class LeaderLink {
              Handlers handlers);
 
   /// The connection to the leader, or null.
-  [[nodiscard]] Connection* leader() const { return leader_ ? copies_[*leader_].connection.get() : nullptr; }
+  [[nodiscard]] Call* leader() const { return leader_ ? copies_[*leader_].connection.get() : nullptr; }
 
   /// Sends nothing if there is no leader.
   void send(const protocol::Request& request);
@@ -66,8 +69,8 @@ class LeaderLink {
  private:
   struct Copy {
     NodeId node = 0;
-    std::unique_ptr<Connection> connection;
-    std::unique_ptr<Connection> spare;
+    std::unique_ptr<Call> connection;
+    std::unique_ptr<Call> spare;
     bool asked = false;   // The link's own GetStatus has no answer yet.
     Duration asked_at{};  // A boot time. A spare may have asked later.
     std::string state;
@@ -80,7 +83,7 @@ class LeaderLink {
   void tick();
   void learn_of(NodeId holder);
   void ask(std::size_t copy);
-  std::unique_ptr<Connection> dial(std::size_t copy);
+  std::unique_ptr<Call> dial(std::size_t copy);
   void keep_spare(std::size_t copy);
   void on_frame(std::size_t copy, ByteView frame);
   void on_status(std::size_t copy, const protocol::ShardStatus& status);

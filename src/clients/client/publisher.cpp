@@ -863,7 +863,7 @@ class SessionPublisher final : public Relay {
     const std::optional<std::uint64_t> oldest = lane.outbox.oldest();
     lane.outbox.settle(receipts_);
     const bool moved = !receipts_.empty() || oldest != lane.outbox.oldest();
-    Connection* const connection = lane.open && !closing_ && !lane.broken ? lane.link->leader() : nullptr;
+    Call* const connection = lane.open && !closing_ && !lane.broken ? lane.link->leader() : nullptr;
     const bool held = !lane.vouched || (replaying_ && holds_news());
     while (connection != nullptr && !held && lane.outbox.take_frame(connection->outgoing())) {
     }

@@ -1,1 +1,1 @@
-tagwarden_library(net USES tw_framing tw_os tw_protocol tw_shard)
+tagwarden_library(net USES tw_courier tw_os tw_protocol tw_shard)

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "tagwarden/time.hpp"
+#include "net/event_loop.hpp"
 
 namespace tw::net {
 
@@ -33,7 +33,14 @@ struct Ration {
   static Ration for_client() { return {Allowance{4}, Allowance{12}, Allowance{8}}; }
 
   /// Gathering what a client is sent is the shard's work and cannot be timed here, so it is charged by size.
-  static constexpr Duration gathering_a_byte = std::chrono::nanoseconds{2};
+  void charge_gathering(std::size_t bytes) {
+    constexpr Duration a_byte = std::chrono::nanoseconds{2};
+    if (!gathering) return;
+    const Duration now = monotonic();
+    gathering->charge(now, now + a_byte * static_cast<Duration::rep>(bytes));
+  }
+  /// Whether nothing more may be gathered for it just now.
+  [[nodiscard]] bool is_throttled() const { return gathering && gathering->is_spent(monotonic()); }
 
   Allowance requests;
   std::optional<Allowance> writes;

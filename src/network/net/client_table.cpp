@@ -8,10 +8,25 @@ namespace tw::net {
 namespace {
 
 constexpr std::size_t max_clients = 4096;
-constexpr std::size_t more_for_operators = max_clients / 8;
 constexpr long max_of_one_client = 256;
 
 }  // namespace
+
+std::shared_ptr<Ration> Rations::of(const std::string& holder, bool trusted) {
+  if (holder.empty()) return std::make_shared<Ration>(Ration::for_operator());
+  std::weak_ptr<Ration>& known = known_[holder];
+  std::shared_ptr<Ration> ration = known.lock();
+  if (!ration) known = ration = std::make_shared<Ration>(trusted ? Ration::for_operator() : Ration::for_client());
+  return ration;
+}
+
+std::optional<std::string> objection_to_client(std::size_t clients, std::size_t most, const std::string& holder,
+                                               bool trusted, const std::shared_ptr<Ration>& ration) {
+  if (clients >= most + (trusted ? most / 8 : 0))
+    return fmt::format("this thread of the node has {} clients already", clients);
+  if (trusted || ration.use_count() <= max_of_one_client) return std::nullopt;
+  return fmt::format("{} has {} connections to this thread of the node already", holder, max_of_one_client);
+}
 
 ClientTable::~ClientTable() {
   for (const auto& [id, connection] : connections_) connection->close();
@@ -21,16 +36,10 @@ void ClientTable::add(Stream stream, std::function<void(Id, ByteView)> on_frame,
                       std::function<void(Id)> on_closed) {
   const trust::Peer* peer = stream.peer();
   const bool trusted = peer == nullptr || peer->operates();
-  if (connections_.size() >= max_clients + (trusted ? more_for_operators : 0)) {
-    return reject(std::move(stream),
-                  fmt::format("this thread of the node has {} clients already", connections_.size()));
-  }
   const std::string who = peer != nullptr ? peer->label() : "a client";
-  std::shared_ptr<Ration> ration = ration_of(peer);
-  if (!trusted && ration.use_count() > max_of_one_client) {
-    return reject(std::move(stream), fmt::format("{} has {} connections to this thread of the node already",
-                                                 who, max_of_one_client));
-  }
+  std::shared_ptr<Ration> ration = rations_.of(peer != nullptr ? who : "", trusted);
+  if (const auto objection = objection_to_client(connections_.size(), max_clients, who, trusted, ration))
+    return reject(std::move(stream), *objection);
   const Id id = ++last_id_;
   stream.reader.set_limit(trusted ? protocol::max_request_bytes : protocol::max_untrusted_request_bytes);
   Connection::Handlers handlers{
@@ -44,16 +53,6 @@ void ClientTable::add(Stream stream, std::function<void(Id, ByteView)> on_frame,
   connections_[id] = Connection::open(loop_, std::move(stream), std::move(handlers));
   connections_[id]->ration(std::move(ration));
   send(id, to_bytes(protocol::HelloReply{station_.welcome()}));
-}
-
-std::shared_ptr<Ration> ClientTable::ration_of(const trust::Peer* peer) {
-  if (peer == nullptr) return std::make_shared<Ration>(Ration::for_operator());
-  std::weak_ptr<Ration>& known = rations_[peer->label()];
-  std::shared_ptr<Ration> ration = known.lock();
-  if (!ration)
-    known = ration =
-        std::make_shared<Ration>(peer->operates() ? Ration::for_operator() : Ration::for_client());
-  return ration;
 }
 
 void ClientTable::send(Id client, ByteView frame) {

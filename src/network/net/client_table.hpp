@@ -7,6 +7,20 @@
 
 namespace tw::net {
 
+/// The rations of one thread, by certificate's holder. Its connections and calls own each.
+class Rations {
+ public:
+  /// Callers without a certificate have no `holder`, and get one each.
+  std::shared_ptr<Ration> of(const std::string& holder, bool trusted);
+
+ private:
+  std::unordered_map<std::string, std::weak_ptr<Ration>> known_;
+};
+
+/// Why a thread that has `clients` of `most` takes no other, if it does not. Operators have a little more room.
+std::optional<std::string> objection_to_client(std::size_t clients, std::size_t most, const std::string& holder,
+                                               bool trusted, const std::shared_ptr<Ration>& ration);
+
 /// The client connections that one thread serves.
 class ClientTable {
  public:
@@ -29,15 +43,14 @@ class ClientTable {
   void hold_until_exit(Id client) { connections_.at(client)->outlive_owner(); }
   /// A client that has had its share of the thread counts as one that has taken nothing.
   [[nodiscard]] std::size_t unsent(Id client) const;
+  Rations& rations() { return rations_; }
 
  private:
-  std::shared_ptr<Ration> ration_of(const trust::Peer* peer);
-
   EventLoop& loop_;
   const Station& station_;
   Id last_id_ = 0;
   std::unordered_map<Id, std::shared_ptr<Connection>> connections_;
-  std::unordered_map<std::string, std::weak_ptr<Ration>> rations_;  // By holder; its connections own it.
+  Rations rations_;
 };
 
 }  // namespace tw::net

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "net/courier.hpp"
+#include "courier/courier.hpp"
 #include "net/datagram_socket.hpp"
 #include "trust/local_user.hpp"
 #include "trust/packet_cipher.hpp"

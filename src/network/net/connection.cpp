@@ -62,10 +62,7 @@ std::shared_ptr<Connection> Connection::open(EventLoop& loop, Stream stream, Han
 bool Connection::send(ByteView head, const SharedBytes& body) {
   if (queue_.size() > max_unsent_bytes) return false;
   queue_.push(head, body);
-  if (ration_ && ration_->gathering) {
-    const Duration now = monotonic();
-    ration_->gathering->charge(now, now + Ration::gathering_a_byte * std::ssize(head));
-  }
+  if (ration_) ration_->charge_gathering(head.size());
   flush_later();
   return true;
 }

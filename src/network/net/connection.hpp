@@ -73,7 +73,7 @@ class Connection : public EventLoop::Member, public std::enable_shared_from_this
   void ration(std::shared_ptr<Ration> ration) { ration_ = std::move(ration); }
   /// Whether the ration allows nothing more to be gathered for it just now.
   [[nodiscard]] bool is_throttled() const {
-    return ration_ && ration_->gathering && ration_->gathering->is_spent(monotonic());
+    return ration_ && ration_->is_throttled();
   }
 
   /// The other side will see it close only when this process ends.

@@ -34,39 +34,22 @@ Duration unread_for(msghdr& message, Duration wall_time) {
   return std::max(Duration{}, wall_time - std::chrono::seconds{came->tv_sec} - Duration{came->tv_nsec});
 }
 
-/// The sockets of one node share its address. SO_REUSEADDR would let any user's join them, and this only
-/// ours.
-void open_shared(asio::ip::udp::socket& socket, const asio::ip::address& address) {
-  socket.open(address.is_v6() ? asio::ip::udp::v6() : asio::ip::udp::v4());
+}  // namespace
+
+void open_shared(Udp::socket& socket, const asio::ip::address& address) {
+  socket.open(address.is_v6() ? Udp::v6() : Udp::v4());
   const int yes = 1;
   ::setsockopt(socket.native_handle(), SOL_SOCKET, SO_REUSEPORT, &yes, sizeof yes);
 }
 
-}  // namespace
-
-void DatagramPort::claim(const Tcp::endpoint& address) {
-  if (socket_.is_open()) return;
-  try {
-    open_shared(socket_, address.address());
-    socket_.set_option(asio::socket_base::receive_buffer_size{0});
-    socket_.bind({address.address(), address.port()});
-  } catch (const boost::system::system_error&) {
-    ErrorCode ignored;
-    socket_.close(ignored);
-  }
-}
-
-DatagramSocket::DatagramSocket(EventLoop& loop, const Tcp::socket& twin) : socket_(loop.io()) {
+DatagramSocket::DatagramSocket(EventLoop& loop, const Tcp::socket& twin)
+    : socket_(loop.io()), capacity_(wanted_buffer_bytes) {
   try {
     const Tcp::endpoint local = twin.local_endpoint();
     const Tcp::endpoint remote = twin.remote_endpoint();
     v6_ = local.address().is_v6();
     open_shared(socket_, local.address());
-    // Past the system's limit only with privilege.
-    if (!set(SOL_SOCKET, SO_RCVBUFFORCE, wanted_buffer_bytes))
-      set(SOL_SOCKET, SO_RCVBUF, wanted_buffer_bytes);
-    if (!set(SOL_SOCKET, SO_SNDBUFFORCE, wanted_buffer_bytes))
-      set(SOL_SOCKET, SO_SNDBUF, wanted_buffer_bytes);
+    capacity_ = widen_buffers(socket_, wanted_buffer_bytes);
     set(SOL_UDP, UDP_GRO, 1);
     set(SOL_SOCKET, SO_TIMESTAMPNS, 1);
     set(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
@@ -103,14 +86,6 @@ void DatagramSocket::refresh_route() {
   ErrorCode error;
   const Udp::endpoint peer = socket_.remote_endpoint(error);
   if (!error) socket_.connect(peer, error);
-}
-
-/// Asio reports half of the kernel's figure, which leaves the other half for its bookkeeping.
-std::size_t DatagramSocket::capacity() const {
-  Udp::socket::receive_buffer_size size{wanted_buffer_bytes};
-  ErrorCode ignored;
-  socket_.get_option(size, ignored);
-  return size.value();
 }
 
 DatagramSocket::Outcome DatagramSocket::send(ByteView burst, std::size_t each) {

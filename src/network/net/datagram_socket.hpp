@@ -1,22 +1,12 @@
 #pragma once
 
-#include <boost/asio/ip/udp.hpp>
-
+#include "courier/datagram_batches.hpp"
 #include "net/connection.hpp"
 
 namespace tw::net {
 
-/// Holds a node's UDP address between its links, so that no other user can take it. It reads nothing.
-class DatagramPort {
- public:
-  explicit DatagramPort(EventLoop& loop) : socket_(loop.io()) {}
-
-  /// Does nothing if it has the address already, or if another program has.
-  void claim(const Tcp::endpoint& address);
-
- private:
-  asio::ip::udp::socket socket_;
-};
+/// The sockets of one node share its address. SO_REUSEADDR would let any user's join them, and this only ours.
+void open_shared(Udp::socket& socket, const asio::ip::address& address);
 
 /// The UDP twin of a TCP connection, with the same addresses and ports at both ends. So a node still has one
 /// port number, each peer has a buffer of its own, and the kernel drops what comes from anywhere else.
@@ -38,7 +28,7 @@ class DatagramSocket {
   /// The kernel otherwise looks the route up again only when something is sent.
   void refresh_route();
   /// How many bytes of datagrams it holds while nobody reads.
-  [[nodiscard]] std::size_t capacity() const;
+  [[nodiscard]] std::size_t capacity() const { return capacity_; }
 
   /// Sends `burst` as datagrams of `each` bytes, in one call. The last may be shorter.
   Outcome send(ByteView burst, std::size_t each);
@@ -52,12 +42,11 @@ class DatagramSocket {
   void close();
 
  private:
-  using Udp = asio::ip::udp;
-
   bool set(int level, int option, int value);
   int send_once(ByteView burst, std::size_t each);
 
   Udp::socket socket_;
+  std::size_t capacity_ = 0;
   bool v6_ = false;
   bool kernel_splits_ = true;
 };

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/outbox.hpp"
+#include "courier/outbox.hpp"
 #include "shard/worker/envelope.hpp"
 
 namespace tw::net {

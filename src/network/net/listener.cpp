@@ -236,7 +236,6 @@ void Listener::each_second() {
                       from, failures));
   }
   reports_ = 0;
-  datagram_port_.claim(acceptor_.local_endpoint());
   if (station_.credentials) refresh_credentials();
   sweep_.expires_after(1s);
   sweep_.async_wait([this](ErrorCode cancelled) {

@@ -3,7 +3,7 @@
 #include <list>
 #include <map>
 
-#include "net/datagram_socket.hpp"
+#include "net/connection.hpp"
 #include "net/seats.hpp"
 #include "net/station.hpp"
 
@@ -23,7 +23,8 @@ class Listener {
   Listener(const Listener&) = delete;
   Listener& operator=(const Listener&) = delete;
 
-  [[nodiscard]] std::uint16_t port() const { return acceptor_.local_endpoint().port(); }
+  [[nodiscard]] Tcp::endpoint address() const { return acceptor_.local_endpoint(); }
+  [[nodiscard]] std::uint16_t port() const { return address().port(); }
 
  private:
   struct Call {
@@ -52,7 +53,6 @@ class Listener {
   std::size_t max_calls_;
   Seats seats_;
   Tcp::acceptor acceptor_;
-  DatagramPort datagram_port_{loop_};
   asio::steady_timer retry_;
   asio::steady_timer sweep_;
   Calls calls_;                                    // Oldest first.

@@ -58,6 +58,7 @@ void Transport::send(WorkerAddress to, ByteView head, const SharedBytes& body) {
 
 void Transport::send(shard::ClientId to, ByteView frame) {
   const auto lock = deputy_.hold_off();
+  if ((to & tunnelled) != 0) return desk_.send(to, frame);
   clients_.send(to, frame);
 }
 
@@ -72,6 +73,7 @@ void Transport::send_sign(const shard::Sign& sign) {
 }
 
 Duration Transport::flush() {
+  desk_.flush();
   for (auto& [worker, neighbour] : neighbours_) {
     if (!neighbour.frames.empty())
       neighbour.transport->post_frames(self_, std::exchange(neighbour.frames, {}));

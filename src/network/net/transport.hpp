@@ -5,6 +5,7 @@
 #include "net/client_table.hpp"
 #include "net/deputy.hpp"
 #include "net/detours.hpp"
+#include "net/tunnel_desk.hpp"
 #include "shard/worker/environment.hpp"
 
 namespace tw::net {
@@ -27,10 +28,13 @@ class Transport final : public shard::Network {
   /// These two take a call whose Hello has been checked. Any thread may call them.
   void answer_peer(const protocol::PeerPurpose& caller, Stream stream);
   void answer_client(ShardId shard, Stream stream, std::shared_ptr<const protocol::Permit> permit);
+  BatchTaker& tunnel_desk() { return desk_; }
 
   void send(WorkerAddress to, ByteView head, const SharedBytes& body) override;
   void send(shard::ClientId to, ByteView frame) override;
-  [[nodiscard]] std::size_t unsent(shard::ClientId to) const override { return clients_.unsent(to); }
+  [[nodiscard]] std::size_t unsent(shard::ClientId to) const override {
+    return (to & tunnelled) != 0 ? desk_.unsent(to) : clients_.unsent(to);
+  }
 
   void send_signs(const std::vector<shard::Sign>& signs) override;
   void repeat_signs(const std::vector<shard::Sign>& signs) override { deputy_.begin(signs); }
@@ -58,6 +62,7 @@ class Transport final : public shard::Network {
   FlowOf flow_of_;
   Exchange exchange_;
   ClientTable clients_;
+  TunnelDesk desk_{loop_, receiver_, clients_.rations()};
   std::map<WorkerAddress, PeerLink> links_;
   Detours detours_;
   std::map<std::uint32_t, Neighbour> neighbours_;

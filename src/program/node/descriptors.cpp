@@ -10,7 +10,7 @@ namespace tw::node {
 namespace {
 
 // The most descriptors that each of these has open at once, with some to spare.
-constexpr std::size_t for_process = 64;
+constexpr std::size_t for_process = 80;  // With the edge's threads.
 constexpr std::size_t for_worker = 8;
 constexpr std::size_t for_copy = 24;   // Its log and its incident log, with their readers.
 constexpr std::size_t for_link = 4;    // TCP and UDP, twice while one connection replaces another.

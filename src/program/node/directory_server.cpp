@@ -39,19 +39,21 @@ void DirectoryServer::answer(net::Stream stream) {
   });
 }
 
-void DirectoryServer::pass_on(net::Stream stream, ShardId shard, net::Transport& worker) {
-  if (SharedPermit permit = simple_permit(stream.peer()))
-    return worker.answer_client(shard, std::move(stream), std::move(permit));
-  loop_.post([this, stream = std::move(stream), shard, &worker]() mutable {
-    SharedPermit permit;
+void DirectoryServer::pass_on(net::Stream stream, std::vector<ShardId> shards, TakeCall take) {
+  const SharedPermit simple = simple_permit(stream.peer());
+  auto job = [this, simple, stream = std::move(stream), shards = std::move(shards),
+              take = std::move(take)]() mutable {
+    std::map<ShardId, SharedPermit> permits;
     try {
-      if (!permits_) permits_.emplace(directory(), station_.warn);
-      permit = permits_->find(*stream.peer(), shard);
+      if (!simple && !permits_) permits_.emplace(directory(), station_.warn);
+      for (const ShardId shard : shards) permits[shard] = simple ? simple : permits_->find(*stream.peer(), shard);
     } catch (const std::exception& error) {
       return net::reject(std::move(stream), error.what());
     }
-    worker.answer_client(shard, std::move(stream), std::move(permit));
-  });
+    take(std::move(stream), std::move(permits));
+  };
+  if (simple) return job();
+  loop_.post(std::move(job));
 }
 
 void DirectoryServer::note_address(NodeId node, std::string host, std::uint16_t port) {

@@ -15,6 +15,7 @@ namespace tw::node {
 class DirectoryServer {
  public:
   using OnExit = std::function<void(const protocol::StopOutcome&)>;
+  using TakeCall = std::function<void(net::Stream, std::map<ShardId, SharedPermit>)>;
 
   /// `on_exit` is called on the server's thread.
   DirectoryServer(const Setup& setup, Controls& controls, Monitor& monitor, OnExit on_exit);
@@ -24,8 +25,9 @@ class DirectoryServer {
 
   /// Takes a call whose Hello has been checked. Any thread may call it.
   void answer(net::Stream stream);
-  /// Gives a client's call to a shard's worker, with what the client may do there. Any thread may call it.
-  void pass_on(net::Stream stream, ShardId shard, net::Transport& worker);
+  /// Works out what a caller may do on each of those shards, and then hands its call to `take`, which may be on
+  /// the server's thread. Any thread may call it.
+  void pass_on(net::Stream stream, std::vector<ShardId> shards, TakeCall take);
   /// Clients are told of that node's address from now on. Any thread may call it.
   void note_address(NodeId node, std::string host, std::uint16_t port);
   /// The node leads the shard that keeps the table of names, or has ceased to. Any thread may call it.

@@ -14,6 +14,7 @@
 #include "client/stop.hpp"
 #include "containment/dismissal.hpp"
 #include "model/spares.hpp"
+#include "net/edge.hpp"
 #include "net/listener.hpp"
 #include "node/address_announcer.hpp"
 #include "node/arithmetic.hpp"
@@ -43,10 +44,18 @@ constexpr Duration time_to_quit = 10s;
 /// A service manager that restarted the node would start the whole federation again.
 constexpr int failed_after_stop = 3;
 
+/// One for each four processors.
+std::size_t edge_threads() {
+  return std::clamp<std::size_t>(std::thread::hardware_concurrency() / 4, 1, net::Edge::max_threads);
+}
+
 /// The main thread: it takes calls and signals, and decides when the process ends.
 class Node final : Overseer {
  public:
   Node(const Options& options, containment::Legacy& legacy, Logging& logging);
+  ~Node() override { edge_.finish(); }
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
   /// Returns the exit code, or nothing if the process is to start again.
   std::optional<int> run();
   [[nodiscard]] int failure_code() const { return stopped_ ? failed_after_stop : 1; }
@@ -54,6 +63,7 @@ class Node final : Overseer {
  private:
   void open_shards();
   std::optional<std::string> route(const protocol::Hello& hello, net::Stream& stream);
+  void pass_to_edge(net::Stream stream);
   void await_signal();
   void tick();
   void review_names();
@@ -89,6 +99,8 @@ class Node final : Overseer {
   FailSafes fail_safes_;
   net::Listener listener_;
   Holdings holdings_{setup_.folder, setup_.shards};
+  net::Edge edge_{setup_.station, edge_threads(),
+                  options_.realtime && std::ranges::any_of(setup_.shards, &ShardSpec::realtime)};
   std::map<std::uint32_t, WorkerThread> workers_;
   std::map<ShardId, WorkerThread*> worker_of_;  // For the shards whose logs are open, and the spares.
   Controls controls_{setup_.folder, workers_, worker_of_, holdings_, [this] {
@@ -147,6 +159,7 @@ Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging
 std::optional<int> Node::run() {
   if (options_.measure) meter_.emplace(setup_.folder.path(), setup_.station, began_);
   setup_.station.linked = std::bind_front(&DirectoryServer::note_address, &directory_);
+  edge_.claim(listener_.address());
   open_shards();
   monitor_.serve(options_);
   for (auto& [number, worker] : workers_) {
@@ -165,6 +178,7 @@ std::optional<int> Node::run() {
 
   while (!leaving_ || running_workers_ > 0) loop_.turn(forever);
 
+  edge_.finish();
   review_names();
   tell_counters();
   drivers_->request_stop();
@@ -232,14 +246,35 @@ std::optional<std::string> Node::route(const protocol::Hello& hello, net::Stream
                    const auto worker = worker_of_.find(client.shard);
                    if (worker == worker_of_.end())
                      return fmt::format("{} runs no copy of shard {}", self_.name, client.shard);
-                   directory_.pass_on(std::move(stream), client.shard, worker->second->transport());
+                   directory_.pass_on(std::move(stream), {client.shard},
+ [to = worker->second, shard = client.shard](net::Stream call, const auto& permits) {
+   to->transport().answer_client(shard, std::move(call), permits.at(shard));
+ });
                    return std::nullopt;
                  },
-                 [&](protocol::DirectoryPurpose) -> Objection {
+[&](protocol::TunnelPurpose) -> Objection {
+ pass_to_edge(std::move(stream));
+ return std::nullopt;
+ },
+ [&](protocol::DirectoryPurpose) -> Objection {
                    directory_.answer(std::move(stream));
                    return std::nullopt;
                  }},
       hello.purpose);
+}
+
+void Node::pass_to_edge(net::Stream stream) {
+  std::vector<ShardId> shards;
+  net::Destinations destinations;
+  for (const auto& [shard, worker] : worker_of_) {
+    shards.push_back(shard);
+    destinations[shard].desk = &worker->transport().tunnel_desk();
+  }
+  directory_.pass_on(std::move(stream), std::move(shards),
+                     [this, destinations = std::move(destinations)](net::Stream call, const auto& permits) mutable {
+                       for (auto& [shard, destination] : destinations) destination.permit = permits.at(shard);
+                       edge_.answer(std::move(call), std::move(destinations));
+                     });
 }
 
 void Node::await_signal() {
@@ -282,6 +317,7 @@ void Node::memory_suspect(Duration delay) {
 
 void Node::tick() {
   containment_.still_alive();
+  edge_.claim(listener_.address());
   fail_safes_.tend_process();
   drivers_->heed_lost_threads();
   const bool recovered =

@@ -44,12 +44,15 @@ struct ShardPurpose {
 /// A client calls the node itself. The frames are those of directory.hpp.
 struct DirectoryPurpose {};
 
+/// A publisher or subscriber calls the node's edge, for all its shards. See courier/tunnel.hpp.
+struct TunnelPurpose {};
+
 struct Hello {
   // These two stay first in every version.
   std::array<char, 8> magic = protocol::magic;
   std::uint32_t version = protocol::version;
   std::optional<std::uint64_t> federation;  // A client that has not learnt it yet leaves it out.
-  std::variant<PeerPurpose, ShardPurpose, DirectoryPurpose> purpose;
+  std::variant<PeerPurpose, ShardPurpose, DirectoryPurpose, TunnelPurpose> purpose;
 };
 
 struct Welcome {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/packet.hpp"
+#include "courier/packet.hpp"
 
 namespace tw::net {
 

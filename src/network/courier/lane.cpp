@@ -1,6 +1,12 @@
-#include "net/lane.hpp"
+#include "courier/lane.hpp"
 
 namespace tw::net {
+namespace {
+
+/// Each takes memory, however few bytes lie between them.
+constexpr std::size_t most_gaps = 32'768;
+
+}  // namespace
 
 void OutboundLane::push(ByteView head, const SharedBytes& body) {
   const auto size = static_cast<std::uint32_t>(head.size() + (body ? body->size() : 0));
@@ -46,10 +52,17 @@ std::optional<Range> OutboundLane::unsettled(Range range) const {
 
 void InboundLane::add(std::uint64_t offset, ByteView bytes) {
   if (offset > end_ + lane_span) throw DecodeError("a packet is too far ahead of those before it");
+  if (early_.size() > most_gaps) throw DecodeError("its packets leave too many gaps");
   if (offset > end_) return keep(offset, bytes);
   extend(offset, bytes);
   for (; !early_.empty() && early_.begin()->first <= end_; early_.erase(early_.begin()))
     extend(early_.begin()->first, early_.begin()->second);
+}
+
+std::optional<ByteView> InboundLane::next() {
+  const std::optional<ByteView> frame = reader_.next();
+  if (frame) delivered_ += framing::frame_prefix_bytes + frame->size();
+  return frame;
 }
 
 void InboundLane::extend(std::uint64_t offset, ByteView bytes) {

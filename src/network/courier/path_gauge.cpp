@@ -1,4 +1,4 @@
-#include "net/path_gauge.hpp"
+#include "courier/path_gauge.hpp"
 
 #include <algorithm>
 #include <utility>

@@ -7,7 +7,7 @@
 #include <map>
 
 #include "framing/frame.hpp"
-#include "net/packet.hpp"
+#include "courier/packet.hpp"
 
 namespace tw::net {
 
@@ -51,7 +51,8 @@ class InboundLane {
   /// Throws DecodeError for a chunk that is too far ahead. Views from `next` end here.
   void add(std::uint64_t offset, ByteView bytes);
   /// The next whole frame. Throws DecodeError for one that is over the limit.
-  std::optional<ByteView> next() { return reader_.next(); }
+  std::optional<ByteView> next();
+  [[nodiscard]] bool is_in_mid_frame() const { return delivered_ < end_; }
 
  private:
   void extend(std::uint64_t offset, ByteView bytes);
@@ -59,6 +60,7 @@ class InboundLane {
 
   framing::FrameReader reader_;
   std::uint64_t end_ = 0;                 // The reader has had all before this.
+  std::uint64_t delivered_ = 0;
   std::map<std::uint64_t, Bytes> early_;  // By offset. None overlap.
 };
 

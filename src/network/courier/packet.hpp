@@ -1,11 +1,11 @@
 #pragma once
 
-// The packets that two workers exchange. docs/formats.md has the layout.
+// The packets that two couriers exchange. docs/formats.md has the layout.
 
 #include <boost/container/static_vector.hpp>
 #include <optional>
 
-#include "net/ranges.hpp"
+#include "courier/ranges.hpp"
 #include "tagwarden/codec.hpp"
 #include "tagwarden/time.hpp"
 

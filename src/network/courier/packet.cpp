@@ -1,4 +1,4 @@
-#include "net/packet.hpp"
+#include "courier/packet.hpp"
 
 #include "history/varint.hpp"
 

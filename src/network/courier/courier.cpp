@@ -1,4 +1,4 @@
-#include "net/courier.hpp"
+#include "courier/courier.hpp"
 
 namespace tw::net {
 namespace {
@@ -39,6 +39,7 @@ void Courier::receive(ByteView packet, Route route, Duration now, const Deliver&
   if (route == Route::stream && head.urgency != AckUrgency::never && route_.route() == Route::datagram)
     answer_by_stream_ = true;
   while (const std::optional<Chunk> chunk = unpack_chunk(packet)) {
+    if (chunk->lane >= lanes_) throw DecodeError("a packet has too many lanes");
     InboundLane& lane = inbound_.try_emplace(chunk->lane, max_frame_bytes_).first->second;
     lane.add(chunk->offset, chunk->bytes);
     while (const std::optional<ByteView> frame = lane.next()) deliver(*frame);

@@ -3,14 +3,14 @@
 #include <boost/circular_buffer.hpp>
 #include <functional>
 
-#include "net/arrivals.hpp"
-#include "net/outbox.hpp"
-#include "net/path_gauge.hpp"
-#include "net/route_finder.hpp"
+#include "courier/arrivals.hpp"
+#include "courier/outbox.hpp"
+#include "courier/path_gauge.hpp"
+#include "courier/route_finder.hpp"
 
 namespace tw::net {
 
-/// One end of the protocol between two workers: it carries frames in packets that may be lost, doubled or
+/// One end of the protocol between two workers, or in a tunnel: it carries frames in packets that may be lost, doubled or
 /// reordered, and delivers each once, in the order of its flow. It does no I/O and reads no clock.
 ///
 /// A packet is resent as soon as a later one is acknowledged, or when its own acknowledgement is overdue.
@@ -25,8 +25,9 @@ class Courier {
   using Deliver = std::function<void(ByteView frame)>;
 
   /// `buffer_bytes` is what our socket holds while nobody reads it. The peer sends no more than that ahead.
-  Courier(std::size_t max_frame_bytes, std::size_t buffer_bytes)
-      : max_frame_bytes_(max_frame_bytes), buffer_bytes_(buffer_bytes) {}
+  /// Each end has `lanes` flows at most, if that is below `max_lanes`.
+  Courier(std::size_t max_frame_bytes, std::size_t buffer_bytes, std::size_t lanes = max_lanes)
+      : max_frame_bytes_(max_frame_bytes), buffer_bytes_(buffer_bytes), lanes_(lanes) {}
 
   /// The largest packet that may go as a datagram, from `small_packet_bytes` to 65,535. At first none may.
   void set_datagram_limit(std::size_t bytes, Duration now) { route_.set_limit(bytes, now); }
@@ -49,6 +50,10 @@ class Courier {
   [[nodiscard]] std::uint64_t held() const { return outbox_.held(); }
   /// Since when packets have been on their way and none acknowledged, or `forever`.
   [[nodiscard]] Duration unanswered_since() const { return flights_.empty() ? forever : answered_at_; }
+  /// Whether part of a frame has come.
+  [[nodiscard]] bool is_in_mid_frame() const {
+    return std::ranges::any_of(inbound_, [](const auto& lane) { return lane.second.is_in_mid_frame(); });
+  }
   [[nodiscard]] const RouteFinder& route() const { return route_; }
 
  private:
@@ -82,6 +87,7 @@ class Courier {
 
   std::size_t max_frame_bytes_;
   std::size_t buffer_bytes_;
+  std::size_t lanes_;
   RouteFinder route_;
   PathGauge gauge_;
 

@@ -1,4 +1,4 @@
-#include "net/courier.hpp"
+#include "courier/courier.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "net/outbox.hpp"
+#include "courier/outbox.hpp"
 
 namespace tw::net {
 namespace {

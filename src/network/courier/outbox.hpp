@@ -2,7 +2,7 @@
 
 #include <boost/container/flat_map.hpp>
 
-#include "net/lane.hpp"
+#include "courier/lane.hpp"
 
 namespace tw::net {
 

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "framing/frame.hpp"
+#include "tagwarden/time.hpp"
+
+namespace tw::client {
+
+/// Frames each way between a client and one part of a node. Use it on its io_context's thread.
+/// No handler runs inside a call to it or after its destruction, and a handler may destroy it.
+class Call {
+ public:
+  struct Handlers {
+    /// A DecodeError from here closes it.
+    std::function<void(ByteView frame)> frame;
+    std::function<void(const std::string& cause)> closed;
+  };
+
+  Call() = default;
+  virtual ~Call() = default;
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+
+  template <class Message>
+  void send(const Message& message) {
+    framing::append_frame(outgoing(), message);
+    flush();
+  }
+
+  /// Whole frames may be appended here, and then flushed.
+  virtual Bytes& outgoing() = 0;
+  virtual void flush() = 0;
+
+  /// While it is paused the node is held back. What is under way may still come.
+  virtual void pause(bool paused) = 0;
+
+  /// How long nothing has arrived. Time spent paused does not count.
+  [[nodiscard]] virtual Duration silence() const = 0;
+  /// The same, but acknowledgements count too. Those come from a node that is paused or busy.
+  [[nodiscard]] virtual Duration dead_air() const = 0;
+  /// Whether the node's host has answered at all.
+  [[nodiscard]] virtual bool reached() const = 0;
+};
+
+/// By then TCP has resent once in vain.
+inline constexpr Duration dead_line = std::chrono::milliseconds{500};
+/// A host that has not answered by then is dialled again.
+inline constexpr Duration redial = std::chrono::milliseconds{150};
+
+}  // namespace tw::client

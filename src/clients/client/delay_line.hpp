@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <random>
+
+#include "base/random.hpp"
+#include "courier/packet.hpp"
+#include "tagwarden/client_rehearsal.hpp"
+
+namespace tw::client {
+
+/// One direction of a BadRadio. Packets keep their order.
+class DelayLine {
+ public:
+  struct Packet {
+    Duration due{};
+    net::Route route = net::Route::datagram;
+    Bytes bytes;
+  };
+
+  explicit DelayLine(BadRadio radio) : radio_(radio) {}
+
+  /// Returns false if the packet passes at once.
+  bool takes(ByteView packet, net::Route route, Duration now) {
+    if (radio_.loss > 0 && route == net::Route::datagram && std::bernoulli_distribution{radio_.loss}(random_))
+      return true;
+    if (radio_.delay + radio_.jitter == Duration{}) return false;
+    const Duration jitter{std::uniform_int_distribution<Duration::rep>{0, radio_.jitter.count()}(random_)};
+    packets_.push_back({now + radio_.delay + jitter, route, copy_of(packet)});
+    return true;
+  }
+
+  [[nodiscard]] Duration due() const { return packets_.empty() ? forever : packets_.front().due; }
+  Packet pop() {
+    Packet packet = std::move(packets_.front());
+    packets_.pop_front();
+    return packet;
+  }
+
+ private:
+  BadRadio radio_;
+  std::minstd_rand random_{static_cast<std::uint32_t>(random_number())};
+  std::deque<Packet> packets_;
+};
+
+}  // namespace tw::client

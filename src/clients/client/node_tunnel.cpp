@@ -1,0 +1,279 @@
+#include "client/node_tunnel.hpp"
+
+#include <boost/asio/post.hpp>
+
+#include "protocol/client_frames.hpp"
+
+namespace tw::client {
+namespace {
+
+using namespace std::chrono_literals;
+using net::CallWord;
+using net::Route;
+
+constexpr int client_buffer_bytes = 2 << 20;
+/// More than the socket holds.
+constexpr int most_last_reads = 4096;
+constexpr Duration between_reopenings = 20ms;
+
+Duration steady_time() { return steady_now().time_since_epoch(); }
+
+}  // namespace
+
+class NodeTunnel::TunnelledCall final : public Call {
+ public:
+  TunnelledCall(std::shared_ptr<NodeTunnel> tunnel, ShardId shard, Handlers handlers)
+      : tunnel_(std::move(tunnel)),
+        number_(++tunnel_->last_call_),
+        state_(std::make_shared<CallState>(std::move(handlers))) {
+    tunnel_->calls_[number_] = state_;
+    tunnel_->send({number_, CallWord::open}, to_bytes(shard));
+  }
+
+  ~TunnelledCall() override {
+    if (tunnel_->calls_.erase(number_) > 0) tunnel_->send({number_, CallWord::close});
+  }
+
+  Bytes& outgoing() override { return outgoing_; }
+
+  void flush() override {
+    for (ByteView rest = outgoing_; !rest.empty();) tunnel_->send({number_}, protocol::take_sized(rest));
+    outgoing_.clear();
+  }
+
+  void pause(bool paused) override {
+    if (std::exchange(paused_, paused) == paused) return;
+    state_->heard_at = steady_now();
+    tunnel_->send({number_, paused ? CallWord::pause : CallWord::resume});
+  }
+
+  [[nodiscard]] Duration silence() const override {
+    return paused_ ? Duration{} : steady_now() - std::max(state_->heard_at, tunnel_->progress_at_);
+  }
+  [[nodiscard]] Duration dead_air() const override { return std::min(silence(), tunnel_->dead_air()); }
+  [[nodiscard]] bool reached() const override {
+    return tunnel_->connection_ && tunnel_->connection_->reached();
+  }
+
+ private:
+  std::shared_ptr<NodeTunnel> tunnel_;
+  std::uint32_t number_;
+  std::shared_ptr<CallState> state_;
+  Bytes outgoing_;
+  bool paused_ = false;
+};
+
+NodeTunnel::NodeTunnel(IoThread& thread, const Topology& topology, Address address, BadRadio radio, Duration wait)
+    : thread_(thread),
+      topology_(topology),
+      address_(std::move(address)),
+      leaving_(radio),
+      arriving_(radio) {
+  alarm_.set(wait);
+}
+
+NodeTunnel::~NodeTunnel() {
+  const auto no_fork = hold_off_forks();
+  tunnel_.reset();
+}
+
+std::unique_ptr<Call> NodeTunnel::call(ShardId shard, Call::Handlers handlers) {
+  return std::make_unique<TunnelledCall>(shared_from_this(), shard, std::move(handlers));
+}
+
+Duration NodeTunnel::dead_air() const {
+  return connection_ ? std::min<Duration>(steady_now() - heard_at_, connection_->dead_air()) : Duration{};
+}
+
+bool NodeTunnel::is_stuck() const {
+  if (tunnel_ && tunnel_->courier().unanswered_since() > steady_time() - redial) return false;
+  return connection_ && dead_air() >= (connection_->reached() ? dead_line : redial);
+}
+
+void NodeTunnel::send(net::CallHead head, ByteView body) {
+  if (!tunnel_) {
+    early_.emplace_back(head, copy_of(body));
+    return;
+  }
+  tunnel_->send(head, body);
+  pump_soon();
+}
+
+void NodeTunnel::on_alarm() {
+  alarm_at_ = forever;
+  if (connection_) return pump_soon();
+  connection_.emplace(
+      thread_.io, address_, protocol::TunnelPurpose{}, topology_.credentials, &topology_,
+      Call::Handlers{[this](ByteView frame) { shared_from_this()->on_connection_frame(frame); },
+                     [this](const std::string& cause) { shared_from_this()->on_connection_closed(cause); }});
+}
+
+void NodeTunnel::on_connection_frame(ByteView frame) {
+  if (!tunnel_) return set_up(from_bytes<net::TunnelOffer>(frame));
+  Bytes packet = copy_of(frame);
+  on_packet(packet, Route::stream);
+}
+
+void NodeTunnel::set_up(const net::TunnelOffer& offer) {
+  // To where the connection went, which may be a forwarded port.
+  boost::system::error_code ignored;
+  const auto remote = connection_->socket().remote_endpoint(ignored);
+  node_address_ = {remote.address(), remote.port()};
+  open_socket();
+  {
+    const auto no_fork = hold_off_forks();
+    tunnel_.emplace(offer, trust::Session::Side::caller, max_reply_bytes, buffer_bytes_);
+  }
+  tunnel_->try_datagrams(net::largest_datagram_beside(connection_->socket()), steady_time());
+  heard_at_ = progress_at_ = steady_now();
+  for (const auto& [head, body] : std::exchange(early_, {})) tunnel_->send(head, body);
+  pump_soon();
+}
+
+/// Without one, all goes over TCP.
+void NodeTunnel::open_socket() {
+  reopen_after_ = instant_in(between_reopenings);
+  boost::system::error_code error;
+  socket_.close(error);
+  socket_.connect(node_address_, error);
+  buffer_bytes_ = net::widen_buffers(socket_, client_buffer_bytes);
+  if (!error) return await_datagrams();
+  socket_.close(error);
+}
+
+void NodeTunnel::await_datagrams() {
+  socket_.async_wait(net::Udp::socket::wait_read, [weak = weak_from_this()](boost::system::error_code error) {
+    const std::shared_ptr<NodeTunnel> self = weak.lock();
+    if (error || !self || self->ended_) return;
+    self->read_datagrams();
+    if (!self->ended_) self->await_datagrams();
+  });
+}
+
+bool NodeTunnel::read_datagrams() {
+  return thread_.reader.read(socket_, [this](std::span<std::uint8_t> datagram, const auto& /*from*/) {
+    on_packet(datagram, Route::datagram);
+  });
+}
+
+void NodeTunnel::on_packet(std::span<std::uint8_t> packet, Route route) {
+  if (!arriving_.takes(packet, route, steady_time())) receive(packet, route);
+  pump_soon();
+}
+
+void NodeTunnel::receive(std::span<std::uint8_t> packet, Route route) {
+  if (ended_) return;
+  if (connection_->has_lapsed()) return end(lapsed_node);
+  const Instant now = steady_now();
+  // Handlers run the user's code, which may fork, so they wait until the cipher is done with.
+  const auto keep = [this](net::CallHead head, ByteView body) { arrived_.emplace_back(head, copy_of(body)); };
+  try {
+    const auto no_fork = hold_off_forks();
+    if (route == Route::stream) {
+      tunnel_->on_stream_packet(packet, now.time_since_epoch(), keep);
+    } else if (tunnel_->on_datagram(packet, now.time_since_epoch(), keep) == net::Tunnel::Arrival::refused) {
+      return;
+    }
+  } catch (const DecodeError& error) {
+    return end(std::string(foreign_protocol) + error.what());
+  }
+  heard_at_ = now;
+  if (tunnel_->courier().is_in_mid_frame()) progress_at_ = now;
+  for (const auto& [head, body] : arrived_) on_word(head, body);
+  arrived_.clear();
+}
+
+void NodeTunnel::on_word(net::CallHead head, ByteView body) {
+  const auto found = calls_.find(head.call);
+  if (found == calls_.end()) return;
+  const std::shared_ptr<CallState> call = found->second;
+  call->heard_at = heard_at_;
+  try {
+    if (head.word == CallWord::close) return close_call(head.call, from_bytes<std::string>(body));
+    call->handlers.frame(body);
+  } catch (const DecodeError& error) {
+    send({head.call, CallWord::close});
+    close_call(head.call, std::string(foreign_protocol) + error.what());
+  }
+}
+
+void NodeTunnel::close_call(std::uint32_t number, const std::string& cause) {
+  if (const auto call = calls_.extract(number)) call.mapped()->handlers.closed(cause);
+}
+
+/// After whatever else the thread has to do, so that one packet takes it all.
+void NodeTunnel::pump_soon() {
+  if (std::exchange(pump_posted_, true)) return;
+  boost::asio::post(thread_.io, [weak = weak_from_this()] {
+    if (const std::shared_ptr<NodeTunnel> self = weak.lock()) self->pump();
+  });
+}
+
+void NodeTunnel::pump() {
+  const Duration now = steady_time();
+  while (arriving_.due() <= now) {
+    DelayLine::Packet packet = arriving_.pop();
+    receive(packet.bytes, packet.route);
+  }
+  pump_posted_ = false;
+  if (ended_) return;
+  if (connection_->has_lapsed()) return end(lapsed_node);
+  Bytes& out = thread_.writer.bytes();
+  while (leaving_.due() <= now) {
+    const DelayLine::Packet packet = leaving_.pop();
+    append(out, packet.bytes);
+    transmit(out.size() - packet.bytes.size(), packet.route);
+  }
+  tunnel_->expire(now);
+  for (auto no_fork = hold_off_forks();;) {
+    const std::size_t start = out.size();
+    const std::optional<Route> route = tunnel_->write(out, now);
+    if (!route) break;
+    if (leaving_.takes(ByteView{out}.subspan(start), *route, now)) {
+      out.resize(start);
+    } else {
+      transmit(start, *route);
+    }
+  }
+  connection_->flush();
+  // A socket keeps the address that this host had when it was opened.
+  const int error = thread_.writer.send(socket_);
+  if ((error == ENETUNREACH || error == EINVAL || error == EBADF) && steady_now() >= reopen_after_)
+    open_socket();
+  const Duration due = std::min({tunnel_->courier().due(), leaving_.due(), arriving_.due()});
+  if (due < alarm_at_) alarm_.set((alarm_at_ = due) - now);
+}
+
+/// The packet is at the end of the writer's bytes.
+void NodeTunnel::transmit(std::size_t start, Route route) {
+  Bytes& out = thread_.writer.bytes();
+  if (route == Route::datagram) {
+    thread_.writer.address(node_address_);
+    if (thread_.writer.is_full()) thread_.writer.send(socket_);
+    return;
+  }
+  encode(connection_->outgoing(), static_cast<std::uint32_t>(out.size() - start));
+  append(connection_->outgoing(), ByteView{out}.subspan(start));
+  out.resize(start);
+}
+
+/// The node's last words may still lie in the socket.
+void NodeTunnel::on_connection_closed(const std::string& cause) {
+  for (int reads = 0; tunnel_ && reads < most_last_reads && read_datagrams();) ++reads;
+  while (arriving_.due() != forever) {
+    DelayLine::Packet packet = arriving_.pop();
+    receive(packet.bytes, packet.route);
+  }
+  end(cause);
+}
+
+void NodeTunnel::end(const std::string& cause) {
+  if (std::exchange(ended_, true)) return;
+  alarm_.cancel();
+  connection_.reset();
+  boost::system::error_code ignored;
+  socket_.close(ignored);
+  while (!calls_.empty()) close_call(calls_.begin()->first, cause);
+}
+
+}  // namespace tw::client

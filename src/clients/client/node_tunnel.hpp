@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+
+#include "client/connection.hpp"
+#include "client/delay_line.hpp"
+#include "client/io_thread.hpp"
+
+namespace tw::client {
+
+/// A client's end of its tunnel to one node, with the sockets. Use it on its thread.
+class NodeTunnel : public std::enable_shared_from_this<NodeTunnel> {
+ public:
+  /// It dials after `wait`. The thread and the topology outlive it and its calls.
+  NodeTunnel(IoThread& thread, const Topology& topology, Address address, BadRadio radio, Duration wait);
+  ~NodeTunnel();
+  NodeTunnel(const NodeTunnel&) = delete;
+  NodeTunnel& operator=(const NodeTunnel&) = delete;
+
+  /// Only if it has not ended. The call keeps it alive.
+  std::unique_ptr<Call> call(ShardId shard, Call::Handlers handlers);
+
+  [[nodiscard]] const Address& address() const { return address_; }
+  [[nodiscard]] bool has_ended() const { return ended_; }
+  [[nodiscard]] bool was_set_up() const { return tunnel_.has_value(); }
+  /// It has waited so long for any sign of the node's host that a new one may get through sooner.
+  [[nodiscard]] bool is_stuck() const;
+
+ private:
+  class TunnelledCall;
+
+  struct CallState {
+    Call::Handlers handlers;
+    Instant heard_at = steady_now();
+  };
+
+  void send(net::CallHead head, ByteView body = {});
+  [[nodiscard]] Duration dead_air() const;
+
+  void on_alarm();
+  void on_connection_frame(ByteView frame);
+  void set_up(const net::TunnelOffer& offer);
+  void open_socket();
+  void await_datagrams();
+  bool read_datagrams();
+  void on_packet(std::span<std::uint8_t> packet, net::Route route);
+  void receive(std::span<std::uint8_t> packet, net::Route route);
+  void on_word(net::CallHead head, ByteView body);
+  void close_call(std::uint32_t number, const std::string& cause);
+
+  void pump_soon();
+  void pump();
+  void transmit(std::size_t start, net::Route route);
+  void on_connection_closed(const std::string& cause);
+  void end(const std::string& cause);
+
+  IoThread& thread_;
+  const Topology& topology_;
+  Address address_;
+  std::optional<Connection> connection_;
+  net::Udp::socket socket_{thread_.io};
+  net::Udp::endpoint node_address_;
+  std::size_t buffer_bytes_ = 0;
+  Instant reopen_after_{};
+  std::optional<net::Tunnel> tunnel_;
+  std::vector<std::pair<net::CallHead, Bytes>> early_;  // Until there is a tunnel.
+  std::vector<std::pair<net::CallHead, Bytes>> arrived_;
+  DelayLine leaving_;
+  DelayLine arriving_;
+  std::map<std::uint32_t, std::shared_ptr<CallState>> calls_;
+  std::uint32_t last_call_ = 0;
+  Instant heard_at_ = steady_now();
+  Instant progress_at_ = steady_now();  // Of the handshake, or of a frame that takes many packets.
+  Alarm alarm_{thread_.io, [this] { on_alarm(); }};
+  Duration alarm_at_ = forever;
+  bool pump_posted_ = false;
+  bool ended_ = false;
+};
+
+}  // namespace tw::client

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "client/directory_link.hpp"
+#include "client/node_tunnel.hpp"
+
+namespace tw::client {
+
+/// A client's tunnels, one to each node that it has called or may have to. Use it on its thread.
+///
+/// A node that does not answer where the directory says is tried at the seed where it does, if there is one.
+/// That is how a client works through forwarded ports.
+class Tunnels {
+ public:
+  Tunnels(IoThread& thread, const DirectoryLink& directory, BadRadio radio)
+      : thread_(thread), directory_(directory), radio_(radio) {}
+
+  std::unique_ptr<Call> call(NodeId node, ShardId shard, Call::Handlers handlers) {
+    return to(node).call(shard, std::move(handlers));
+  }
+  /// From a little later on it keeps one to each of the shard's copies, so a takeover needs no handshake.
+  void keep_ready(ShardId shard);
+
+ private:
+  struct Node {
+    std::shared_ptr<NodeTunnel> tunnel;
+    unsigned failures = 0;  // In a row.
+    std::optional<Address> seed;  // Where it has answered, other than where the directory says.
+    bool is_kept_ready = false;
+  };
+
+  NodeTunnel& to(NodeId node);
+  /// Asks the seeds that the directory does not list who they are.
+  void identify_seeds();
+  void review();
+
+  IoThread& thread_;
+  const DirectoryLink& directory_;
+  const Topology& topology_ = directory_.topology();
+  BadRadio radio_;
+  std::map<NodeId, Node> nodes_;
+  std::map<Address, std::unique_ptr<Connection>> seed_calls_;
+  Instant identify_at_{};
+  Alarm alarm_{thread_.io, [this] { review(); }};
+};
+
+}  // namespace tw::client

@@ -1,0 +1,1 @@
+tagwarden_library(courier USES tw_framing tw_history)

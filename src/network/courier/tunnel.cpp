@@ -1,0 +1,89 @@
+#include "courier/tunnel.hpp"
+
+namespace tw::net {
+namespace {
+
+constexpr std::size_t id_bytes = sizeof(TunnelOffer::id);
+constexpr std::size_t datagram_overhead = id_bytes + trust::PacketCipher::tag_bytes;
+constexpr std::size_t call_head_bytes = sizeof(CallHead::call) + sizeof(CallWord);
+/// A loss holds up only the calls that share its lane.
+constexpr std::size_t tunnel_lanes = 8;
+/// Most clients never have this much to send, and trying large datagrams would be all of their traffic.
+constexpr std::uint64_t bulk_bytes = std::uint64_t{8} << 10U;
+
+}  // namespace
+
+Tunnel::Tunnel(const TunnelOffer& offer, trust::Session::Side side, std::size_t max_body_bytes,
+               std::size_t buffer_bytes)
+    : id_(offer.id),
+      cipher_(offer.secret, side),
+      courier_(call_head_bytes + max_body_bytes, buffer_bytes, tunnel_lanes) {}
+
+std::uint64_t Tunnel::id_in(ByteView datagram) {
+  return datagram.size() < id_bytes ? 0 : from_bytes<std::uint64_t>(datagram.first(id_bytes));
+}
+
+void Tunnel::try_datagrams(std::size_t largest, Duration now) {
+  untried_limit_ =
+      std::clamp(largest, small_packet_bytes + datagram_overhead, max_datagram_bytes) - datagram_overhead;
+  courier_.set_datagram_limit(small_packet_bytes, now);
+}
+
+void Tunnel::send(CallHead head, ByteView body) {
+  boost::container::small_vector<std::uint8_t, 1024> frame(call_head_bytes);
+  std::memcpy(frame.data(), &head.call, sizeof head.call);
+  frame.back() = static_cast<std::uint8_t>(head.word);
+  SharedBytes shared;
+  if (call_head_bytes + body.size() <= frame.capacity()) {
+    frame.insert(frame.end(), body.begin(), body.end());
+  } else {
+    shared = std::make_shared<const Bytes>(copy_of(body));
+  }
+  courier_.send(head.call % tunnel_lanes, {frame.data(), frame.size()}, shared);
+}
+
+/// A replayed datagram costs a look-up, and a forged one its decryption.
+Tunnel::Arrival Tunnel::on_datagram(std::span<std::uint8_t> datagram, Duration now, const Deliver& deliver) {
+  if (datagram.size() < id_bytes + sizeof(PacketNumber) || id_in(datagram) != id_) return Arrival::refused;
+  datagram = datagram.subspan(id_bytes);
+  const auto number = from_bytes<PacketNumber>(datagram.first(sizeof(PacketNumber)));
+  if (!courier_.is_fresh(number)) return Arrival::refused;
+  const std::optional<ByteView> packet = cipher_.open(datagram);
+  if (!packet) return Arrival::refused;
+  receive(*packet, Route::datagram, now, deliver);
+  newest_ = std::max(newest_, number);
+  return number == newest_ ? Arrival::newest : Arrival::overtaken;
+}
+
+void Tunnel::on_stream_packet(ByteView packet, Duration now, const Deliver& deliver) {
+  receive(packet, Route::stream, now, deliver);
+}
+
+void Tunnel::receive(ByteView packet, Route route, Duration now, const Deliver& deliver) {
+  courier_.receive(packet, route, now, [&deliver](ByteView frame) {
+    std::uint32_t call = 0;
+    std::uint8_t word = 0;
+    decode(frame, call);
+    decode(frame, word);
+    if (word > static_cast<std::uint8_t>(CallWord::resume)) throw DecodeError("a frame is of no known kind");
+    deliver({call, static_cast<CallWord>(word)}, frame);
+  });
+}
+
+std::optional<Route> Tunnel::write(Bytes& out, Duration now) {
+  if (untried_limit_ > 0 && courier_.held() > bulk_bytes)
+    courier_.set_datagram_limit(std::exchange(untried_limit_, 0), now);
+  const std::size_t start = out.size();
+  encode(out, id_);
+  const std::optional<Route> route = courier_.write(out, now);
+  if (route == Route::datagram) {
+    grow(out, trust::PacketCipher::tag_bytes);
+    cipher_.seal(std::span{out}.subspan(start + id_bytes));
+  } else {
+    const auto id = out.begin() + static_cast<std::ptrdiff_t>(start);
+    out.erase(id, id + id_bytes);
+  }
+  return route;
+}
+
+}  // namespace tw::net

@@ -1,0 +1,77 @@
+#pragma once
+
+// A tunnel carries all of one client's calls to the shards of one node. TCP and TLS set it up and give it a
+// secret. A Courier then carries the frames, in datagrams where those get through. docs/formats.md has the
+// layout.
+
+#include "courier/courier.hpp"
+#include "trust/packet_cipher.hpp"
+
+namespace tw::net {
+
+/// The node's first frame after its Welcome. Each later frame on the connection is a packet.
+struct TunnelOffer {
+  std::uint64_t id = 0;  // Starts each datagram, so that the client's address may change.
+  Bytes secret;
+};
+
+/// What one end says about a call.
+enum class CallWord : std::uint8_t {
+  open,    // From the client, with a ShardId.
+  frame,   // With a Request or a Reply.
+  close,   // From the node, it comes with the reason as text.
+  pause,   // The client wants no more messages for now.
+  resume,
+};
+
+struct CallHead {
+  std::uint32_t call = 0;  // The client numbers them, and uses no number twice.
+  CallWord word = CallWord::frame;
+};
+
+/// One end of a tunnel. It does no I/O and reads no clock.
+class Tunnel {
+ public:
+  using Deliver = std::function<void(CallHead head, ByteView body)>;
+
+  static constexpr std::size_t max_datagram_bytes = std::size_t{32} << 10U;
+  static constexpr std::size_t max_stream_packet_bytes = 65'535;
+
+  enum class Arrival : std::uint8_t {
+    refused,  // Forged, damaged or replayed. Nothing has changed.
+    overtaken,
+    newest,  // So it shows where the other end is now.
+  };
+
+  Tunnel(const TunnelOffer& offer, trust::Session::Side side, std::size_t max_body_bytes,
+         std::size_t buffer_bytes);
+
+  /// Zero for one that is too short to have an id.
+  static std::uint64_t id_in(ByteView datagram);
+
+  /// Until this is called, all goes over TCP. The route to the other end may take that many bytes whole.
+  void try_datagrams(std::size_t largest, Duration now);
+
+  void send(CallHead head, ByteView body = {});
+
+  /// These two throw DecodeError if the other end has broken the protocol, and the tunnel is then of no more
+  /// use. `deliver` may call `send`.
+  Arrival on_datagram(std::span<std::uint8_t> datagram, Duration now, const Deliver& deliver);
+  void on_stream_packet(ByteView packet, Duration now, const Deliver& deliver);
+
+  /// As for a Courier. A datagram comes out sealed.
+  void expire(Duration heard) { courier_.expire(heard); }
+  std::optional<Route> write(Bytes& out, Duration now);
+  [[nodiscard]] const Courier& courier() const { return courier_; }
+
+ private:
+  void receive(ByteView packet, Route route, Duration now, const Deliver& deliver);
+
+  std::uint64_t id_;
+  trust::PacketCipher cipher_;
+  Courier courier_;
+  PacketNumber newest_ = 0;
+  std::size_t untried_limit_ = 0;
+};
+
+}  // namespace tw::net

@@ -1,0 +1,134 @@
+#pragma once
+
+#include <queue>
+#include <thread>
+#include <unordered_map>
+
+#include "courier/datagram_batches.hpp"
+#include "net/connection.hpp"
+#include "net/shared_ping.hpp"
+#include "net/station.hpp"
+
+namespace tw::net {
+
+/// A shard of this node, as one client may use it.
+struct Destination {
+  BatchTaker* desk = nullptr;
+  std::shared_ptr<const protocol::Permit> permit;
+};
+using Destinations = std::map<ShardId, Destination>;
+
+/// Each tunnel of one certificate's holder has this.
+struct HolderShare {
+  SharedCount unhandled = std::make_shared<std::atomic<std::size_t>>();
+};
+
+/// Serves some of a node's tunnels. In each turn it reads all their datagrams, hands each worker one batch,
+/// and writes to those that have something due. A tunnel with nothing to do costs it nothing.
+class EdgeThread final : public BatchTaker {
+ public:
+  static constexpr std::size_t max_calls_in_tunnel = 4096;
+
+  EdgeThread(const Station& station, std::size_t number, bool realtime);
+  ~EdgeThread() override;
+  EdgeThread(const EdgeThread&) = delete;
+  EdgeThread& operator=(const EdgeThread&) = delete;
+
+  // Any thread may call these.
+  void listen_on(Udp::socket socket);
+  void answer(Stream stream, Destinations destinations, std::shared_ptr<HolderShare> share);
+  void take(CallBatch batch) override;
+  [[nodiscard]] std::size_t tunnels() const { return tunnels_; }
+  void begin_to_finish();
+  void join();
+
+ private:
+  struct Client {
+    Client(const TunnelOffer& offer, std::size_t max_request_bytes, std::size_t buffer_bytes)
+        : id(offer.id), tunnel(offer, trust::Session::Side::node, max_request_bytes, buffer_bytes) {}
+
+    std::uint64_t id;
+    Tunnel tunnel;
+    std::shared_ptr<Connection> connection;
+    std::string holder;
+    Destinations destinations;
+    std::shared_ptr<HolderShare> share;
+    SharedCount unacknowledged = std::make_shared<std::atomic<std::size_t>>();
+    boost::container::flat_map<std::uint32_t, shard::ClientId> calls;
+    std::size_t largest_datagram = 0;
+    std::optional<Udp::endpoint> address;
+    Duration heard_at{};
+    Duration alarm_at = forever;
+    bool has_moved = false;
+    bool lost_connection = false;
+    bool is_stirred = false;
+    bool is_ending = false;
+  };
+
+  struct Call {
+    Client* client = nullptr;
+    std::uint32_t number = 0;
+    BatchTaker* desk = nullptr;
+    std::shared_ptr<SharedCall> shared;
+    bool has_pinged = false;  // And has no answer yet.
+  };
+
+  /// This thread's own call to a shard, for the pings of operators or for those of others.
+  struct Pinger {
+    shard::ClientId call = 0;
+    BatchTaker* desk = nullptr;
+    SharedPing ping;
+  };
+
+  using Alarm = std::pair<Duration, std::uint64_t>;
+
+  void run(bool realtime);
+  /// Returns when the next is due.
+  Duration turn();
+  [[nodiscard]] bool has_delivered_all(Duration now) const;
+
+  void admit(Stream stream, Destinations destinations, std::shared_ptr<HolderShare> share);
+  void on_connection_closed(Client& client, const std::string& reason, bool fault);
+  bool read_datagrams(Duration now);
+  void on_datagram(std::span<std::uint8_t> datagram, const Udp::endpoint& from, Duration now);
+  /// `open` gives the packet to the client's tunnel.
+  template <class Open>
+  void receive(Client& client, Open open);
+  void on_client_word(Client& client, CallHead head, ByteView body);
+  void open_call(Client& client, std::uint32_t number, ShardId shard);
+  void close_call(shard::ClientId id);
+  void pass_on(shard::ClientId id, const Call& call, CallWord word, ByteView body);
+  void on_ping(shard::ClientId id, Call& call);
+  Duration ask_pings(Duration now);
+  void on_worker_word(shard::ClientId id, CallWord word, ByteView body);
+  void send(Client& client, CallHead head, ByteView body);
+
+  /// It is looked at before the turn ends.
+  void stir(Client& client);
+  void pump(Client& client, Duration now);
+  void disconnect(Client& client, const std::string& reason);
+  void remove(Client& client);
+
+  const Station& station_;
+  std::uint64_t number_;
+  EventLoop loop_;
+  Udp::socket socket_{loop_.io()};
+  std::size_t buffer_bytes_ = 0;
+  bool awaits_datagram_ = false;
+  DatagramReader reader_{64, Tunnel::max_datagram_bytes};
+  DatagramWriter writer_;
+
+  std::atomic<std::size_t> tunnels_ = 0;
+  std::unordered_map<std::uint64_t, Client> clients_;
+  std::vector<Client*> stirred_;
+  std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;  // Some have been replaced.
+  shard::ClientId last_call_;
+  std::unordered_map<shard::ClientId, Call> calls_;
+  std::map<std::pair<ShardId, bool>, Pinger> pingers_;
+  SharedCount own_bytes_ = std::make_shared<std::atomic<std::size_t>>();  // Nobody reads it.
+  OpenBatches for_workers_;
+  Duration finish_by_ = forever;
+  std::thread thread_;
+};
+
+}  // namespace tw::net

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+#include <unordered_map>
+
+#include "net/call_batch.hpp"
+#include "net/client_table.hpp"
+
+namespace tw::net {
+
+/// A worker's side of the calls that come through tunnels. It makes no system call for any one of them, and
+/// keeps each certificate's holder to its ration of the thread.
+class TunnelDesk final : public BatchTaker {
+ public:
+  TunnelDesk(EventLoop& loop, Receiver& receiver, Rations& rations)
+      : loop_(loop), receiver_(receiver), rations_(rations), retry_(loop.io()) {}
+
+  void take(CallBatch batch) override;
+
+  /// As for a ClientTable.
+  void send(shard::ClientId client, ByteView frame);
+  [[nodiscard]] std::size_t unsent(shard::ClientId client) const;
+  /// Ends the round.
+  void flush() { leaving_.hand_over(); }
+
+ private:
+  struct Waiting {
+    CallWord word = CallWord::frame;
+    Bytes body;
+  };
+
+  struct Call {
+    std::shared_ptr<SharedCall> shared;
+    std::shared_ptr<Ration> ration;
+    std::deque<Waiting> waiting;  // For its ration.
+  };
+
+  void on_word(const CallBatch::Word& word, ByteView body, Duration& now);
+  void open(shard::ClientId client, const std::shared_ptr<SharedCall>& shared);
+  /// Charges the time since `now`, and moves that on. The call is gone after a `close`.
+  void handle(shard::ClientId client, Call& call, CallWord word, ByteView body, Duration& now);
+  void put_off(shard::ClientId client, const Call& call);
+  void retry();
+
+  EventLoop& loop_;
+  Receiver& receiver_;
+  Rations& rations_;
+  std::unordered_map<shard::ClientId, Call> calls_;
+  std::vector<shard::ClientId> put_off_;
+  asio::steady_timer retry_;
+  Duration retry_at_ = forever;
+  OpenBatches leaving_;
+};
+
+}  // namespace tw::net
