@@ -1,6 +1,10 @@
 tagwarden_module(port module.cpp)
-add_executable(port_gateway gateway/main.cpp gateway/uplink.cpp)
-target_link_libraries(port_gateway PRIVATE Tagwarden::client nlohmann_json::nlohmann_json)
+add_library(port_uplink OBJECT gateway/uplink.cpp)
+target_link_libraries(port_uplink PUBLIC Tagwarden::client nlohmann_json::nlohmann_json)
+add_executable(port_gateway gateway/main.cpp)
+add_executable(port_vehicles vehicle/main.cpp)
+target_link_libraries(port_gateway PRIVATE port_uplink)
+target_link_libraries(port_vehicles PRIVATE port_uplink)
 tagwarden_tests(port Tagwarden::sdk)
 
 if(TAGWARDEN_TESTS)

@@ -23,10 +23,10 @@ class Drives {
         wanted_{.ports = {orders.own("guard")}, .timed_for = orders.data},
         commands_(client.subscribe<Brake>(wanted_)) {}
 
-  /// Waits a moment for one command, and obeys it if it is fresh.
-  void obey_next() {
-    const std::optional<tw::Received> command = next();
-    if (!command) return;
+  /// Waits for one command, and obeys it if it is fresh. Returns whether one came.
+  bool obey_next(tw::Duration wait) {
+    const std::optional<tw::Received> command = next(wait);
+    if (!command) return false;
     const std::size_t position = command->source->index;
     const auto act = [&](bool fresh) {
       Drive& drive = drives_[position];
@@ -36,6 +36,7 @@ class Drives {
       drive.force_permille = fresh ? command->as<Brake>().force_permille : full_force;
     };
     watchdog_.supervise(command->tag, client_.age(command->tag), act, position);
+    return true;
   }
 
   [[nodiscard]] std::uint64_t fresh() const { return fresh_; }
@@ -52,9 +53,9 @@ class Drives {
     bool has_run = false;
   };
 
-  std::optional<tw::Received> next() {
+  std::optional<tw::Received> next(tw::Duration wait) {
     try {
-      return commands_->next(100ms);
+      return commands_->next(wait);
     } catch (const tw::ClientError& error) {
       // After a long outage its place may have left the replay window. Those commands are stale anyway.
       std::cerr << "subscribing afresh: " << error.what() << '\n';

@@ -5,8 +5,7 @@
 #include <future>
 #include <iostream>
 
-#include "drives.hpp"
-#include "uplink.hpp"
+#include "figures.hpp"
 
 namespace port::gateway {
 namespace {
@@ -30,20 +29,16 @@ nlohmann::ordered_json run(const Orders& orders) {
       }
     });
   };
-  auto driving = until_the_end([&] { drives.obey_next(); });
+  auto driving = until_the_end([&] { drives.obey_next(100ms); });
   until_the_end([&] {
     const tw::Time wake = uplink.send_due(client.now());
     std::this_thread::sleep_for(wake - client.now());
   }).get();
   driving.get();
 
-  const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - began;
-  return {{"readings", uplink.sent()},
-          {"dropped_readings", uplink.dropped()},
-          {"fresh_commands", drives.fresh()},
-          {"stale_commands", drives.stale()},
-          {"fail_safe_stops", drives.fail_safe_stops()},
-          {"cores", static_cast<double>(std::clock()) / CLOCKS_PER_SEC / elapsed.count()}};
+  Figures figures;
+  figures.add(uplink, drives);
+  return figures.as_json(std::chrono::steady_clock::now() - began);
 }
 
 }  // namespace

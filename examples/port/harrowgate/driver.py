@@ -13,7 +13,7 @@ from typing import Any
 
 from .changes import Changes
 from .files import write_federation
-from .gateways import Gateways, summary
+from .gateways import Gateways, Vehicles
 from .home import Home, Refusal, Settings
 from .layout import Layout, lay_out
 from .processes import BUILD, EXIT_SUSPENDED, TAGWARDEN, Clients, run_cluster
@@ -51,6 +51,11 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     add("--pinned", action="store_true", default=None, help="pin sensors and drives to their nodes")
     add("--gateways", type=number_from(int, 0, 1000), metavar="N",
         help="move sensors and drives out into N client processes [0]")
+    add("--vehicles", type=number_from(int, 0, 1000), metavar="N",
+        help="make each machine a client with its own certificate and session, hosted by N processes; "
+             "none parks or leaves its zone [0]")
+    add("--radio", action="store_true",
+        help="vehicles' packets take 2-3 ms each way, and 1%% are lost in each direction")
     add("--data", type=Path, metavar="DIR", help="keep the nodes' data here [deleted afterwards]")
     add("--fault", action="append", default=[], metavar="SPEC",
         help="such as at=5s,node=1,kill=2s or at=5s,federates=lidar[0..299],delay=60ms,for=5s; repeatable")
@@ -61,8 +66,9 @@ def parse(arguments: list[str]) -> argparse.Namespace:
         help="keep the page open in Chromium, Prometheus scraping, and a subscriber to 100 brakes")
     add("--report", type=Path, metavar="FILE", help="write the run's figures as JSON")
     options = parser.parse_args(arguments)
-    if options.gateways and options.pinned:
-        parser.error("--pinned keeps sensors and drives on their nodes, and --gateways moves them out")
+    for flag in ("gateways", "vehicles"):
+        if getattr(options, flag) and options.pinned:
+            parser.error(f"--pinned keeps sensors and drives on their nodes, and --{flag} moves them out")
     return options
 
 
@@ -70,7 +76,7 @@ def check_ledger(home: Home, layout: Layout, clients: Clients, report: dict[str,
                  suspended: bool, changes: Changes) -> list[str]:
     verdict = check_statements(layout, home.spans(), home.statement_lines(),
                                functools.partial(clients.gate_events_by, report["started_ns"]), suspended,
-                               works_while_stopped="gateways" in report,
+                               works_while_stopped="gateways" in report or "vehicles" in report,
                                logged=clients.statements_left_behind(), surcharges=changes.edits.surcharges)
     report["ledger"] = dataclasses.asdict(verdict)
     report["verify"]["violations"] += len(verdict.problems)
@@ -86,12 +92,16 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
     """Returns the exit code and the report, which is empty if the run did not get that far."""
     asked = {field.name: getattr(options, field.name) for field in dataclasses.fields(Settings)}
     settings = home.settle({name: value for name, value in asked.items() if value is not None})
+    if options.radio and not settings.vehicles:
+        raise Refusal("--radio needs --vehicles")
+    outside = bool(settings.gateways or settings.vehicles)
     layout = lay_out(settings.scale, settings.seed, settings.unaligned, settings.free_running,
                      settings.surge or 1)
     federation = write_federation(layout, home.folder, settings.nodes if settings.pinned else None,
-                                  settings.gateways > 0)
+                                  outside)
     changes = Changes(home, federation)
-    gateways = Gateways(home, layout, settings.gateways, options.fault)
+    gateways = (Vehicles(home, layout, settings.vehicles, options.fault, options.radio) if settings.vehicles
+                else Gateways(home, layout, settings.gateways, options.fault))
     gateways.certify()
     watchers = Watchers(home, layout)
 
@@ -122,9 +132,9 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
         report.update(changes_applied=len(changes.applied), changes=changes.applied)
     for change in changes.applied:
         print(f"changes: the {change['setting']} was applied in {change['seconds']} s")
-    if report and settings.gateways:
-        report["gateways"] = at_gateways
-        print(summary(at_gateways))
+    if report and outside:
+        report[f"{gateways.kind}s"] = at_gateways
+        print(gateways.summary(at_gateways))
         if report["budgets"]["avoid"]["timed_by_clients"] != report["budgets"]["avoid"]["owed"]:
             failures.append("some drives never got a command, so their figures are the nodes'")
     if report and clients and options.verify:

@@ -153,6 +153,13 @@ class DriverTest(unittest.TestCase):
                          report["budgets"]["avoid"]["owed"] * len(quiet.machines))
         self.run_until_the_subscriber_has(report["ledger"]["checked"])
 
+    def test_vehicles_on_a_bad_radio_keep_the_ledger_exact_across_a_kill(self) -> None:
+        report = self.run_until_gateways_have_worked("--scale", "0.004", "--nodes", "3", "--vehicles", "2",
+                                                     "--radio", "--fault", "at=1s,node=1,kill=500ms")
+        self.assertEqual(len(list(self.data.glob("keys/client-vehicle*.pem"))), 12)
+        self.assertLessEqual({"cores", "fail_safe_stops"}, report["vehicles"].keys())
+        self.assertGreater(report["ledger"]["moves"], 0)
+
     def test_gateways_are_refused_with_other_sensors(self) -> None:
         for flag in ("--free-running", "--surge"):
             code, errors, _ = self.run_port("--gateways", "2", flag)

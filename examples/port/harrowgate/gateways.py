@@ -1,18 +1,22 @@
 """Runs the machines' sensors and drives in client processes."""
 
 import json
+import os
 import re
 import signal
 import subprocess
 import tomllib
 from collections import Counter
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .files import machine_rows
 from .home import Home, Refusal
 from .layout import Layout
-from .processes import ENDS_WITH_US, GATEWAY, TAGWARDEN
+from .processes import ENDS_WITH_US, GATEWAY, TAGWARDEN, VEHICLES
+
+Machines = list[dict[str, object]]
 
 SENSOR_FAULT = re.compile(r"federates\s*=\s*((?:lidar|radar|pose|move)\b(?:\[[^\]]*\])?)")
 UNITS_NS = {"ns": 1, "us": 10**3, "ms": 10**6, "s": 10**9, "min": 60 * 10**9, "h": 3600 * 10**9,
@@ -42,51 +46,70 @@ def machines(layout: Layout) -> Iterator[dict[str, object]]:
 
 
 class Gateways:
-    """Each serves a run of neighbouring machines."""
+    """Each process is one client, which serves a run of neighbouring machines."""
+    kind = "gateway"
+    program = GATEWAY
 
     def __init__(self, home: Home, layout: Layout, count: int, faults: list[str]) -> None:
         if count > len(layout.ahead):
-            raise Refusal(f"{count} gateways are more than the {len(layout.ahead)} machines at this scale")
+            raise Refusal(f"{count} {self.kind}s are more than the {len(layout.ahead)} machines "
+                          "at this scale")
         self._home = home
         self._seed = layout.seed
         self._faults = faults
         rows = list(machines(layout))
-        self._shares = [rows[number * len(rows) // count:(number + 1) * len(rows) // count]
-                        for number in range(count)]
+        self._clients = [
+            self._clients_in(number, rows[number * len(rows) // count:(number + 1) * len(rows) // count])
+            for number in range(count)]
         self._processes: list[subprocess.Popen[str]] = []
 
-    def _identity(self, number: int) -> Path:
-        return self._home.data / "keys" / f"client-gateway{number}.pem"
+    def _clients_in(self, process: int, share: Machines) -> dict[str, Machines]:
+        return {f"gateway{process}": share}
+
+    def _input_for(self, orders: list[dict[str, object]]) -> dict[str, object]:
+        return orders[0]
+
+    def _identity(self, name: str) -> Path:
+        return self._home.data / "keys" / f"client-{name}.pem"
 
     def certify(self) -> None:
         """Call it before the run, whose clock does not wait. A node rations its time by certificate, so
-        gateways that shared one would share one ration."""
+        clients that shared one would share one ration."""
         # `up` has yet to write the real cluster file, and certifies the other nodes when it does.
         cluster = self._home.folder / "first-node.toml"
-        for number, share in enumerate(self._shares):
-            if self._identity(number).exists():
-                continue
-            cluster.write_text('[[node]]\nname = "node0"\nhost = "127.0.0.1"\nport = 7400\n')
+
+        def certify_one(client: tuple[str, Machines]) -> None:
+            name, share = client
             own = f"[{share[0]['number']}..{share[-1]['number']}]"
             subprocess.run([TAGWARDEN, "certify", "--cluster", cluster, "--keys", self._home.data / "keys",
-                            f"--client=gateway{number}", f"--session=gateway{number}",
+                            f"--client={name}", f"--session={name}",
                             *(f"--publish={bank}{own}" for bank in ("lidar", "radar", "pose", "move")),
                             f"--subscribe=guard{own}"], check=True, capture_output=True)
-        cluster.unlink(missing_ok=True)
+
+        lacking = [client for clients in self._clients for client in clients.items()
+                   if not self._identity(client[0]).exists()]
+        if not lacking:
+            return
+        cluster.write_text('[[node]]\nname = "node0"\nhost = "127.0.0.1"\nport = 7400\n')
+        certify_one(lacking[0])  # The first may have to make the authority.
+        with ThreadPoolExecutor(os.cpu_count()) as pool:
+            list(pool.map(certify_one, lacking[1:]))
+        cluster.unlink()
 
     def start(self) -> None:
         data = self._home.data
-        nodes = tomllib.loads((data / "cluster.toml").read_text())["node"] if self._shares else []
-        for number, share in enumerate(self._shares):
-            orders = self._home.folder / f"gateway{number}.json"
-            orders.write_text(json.dumps({
-                "session": f"gateway{number}",
+        nodes = tomllib.loads((data / "cluster.toml").read_text())["node"] if self._clients else []
+        for number, clients in enumerate(self._clients):
+            orders = self._home.folder / f"{self.kind}{number}.json"
+            orders.write_text(json.dumps(self._input_for([{
+                "session": name,
                 "addresses": [f"{node['host']}:{node['port']}" for node in nodes],
-                "identity": str(self._identity(number)), "data": str(data), "seed": self._seed,
-                "machines": share, "late": list(late_feeds(self._faults))}))
+                "identity": str(self._identity(name)), "data": str(data), "seed": self._seed,
+                "machines": share, "late": list(late_feeds(self._faults))}
+                for name, share in clients.items()])))
             with orders.open() as file:
                 self._processes.append(subprocess.Popen(
-                    [*ENDS_WITH_US, GATEWAY], stdin=file, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                    [*ENDS_WITH_US, self.program], stdin=file, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                     text=True, start_new_session=True))
 
     def finish(self) -> tuple[dict[str, float], list[str]]:
@@ -100,14 +123,29 @@ class Gateways:
             if process.returncode == 0:
                 totals.update(json.loads(figures))
             elif process.returncode == -signal.SIGTERM:
-                failures.append(f"gateway {number} never got to work")
+                failures.append(f"{self.kind} process {number} never got to work")
             else:
-                failures.append(f"gateway {number} failed with {process.returncode}: {errors.strip()}")
+                failures.append(f"{self.kind} process {number} failed with {process.returncode}: {errors.strip()}")
         return dict(totals), failures
 
-
-def summary(totals: dict[str, float]) -> str:
-    return ("{processes} gateways on {cores:.2f} cores: "
-            "{readings:,} readings sent and {dropped_readings:,} dropped; "
+    def summary(self, totals: dict[str, float]) -> str:
+        return f"{sum(map(len, self._clients)):,} {self.kind}s " + (
+            "on {cores:.2f} cores: {readings:,} readings sent and {dropped_readings:,} dropped; "
             "{fresh_commands:,} fresh commands, {stale_commands:,} stale, "
             "{fail_safe_stops:,} fail-safe stops").format_map(Counter(totals))
+
+
+class Vehicles(Gateways):
+    """Each machine is a client of its own, and each process hosts a run of them."""
+    kind = "vehicle"
+    program = VEHICLES
+
+    def __init__(self, home: Home, layout: Layout, count: int, faults: list[str], radio: bool) -> None:
+        super().__init__(home, layout, count, faults)
+        self._radio = radio
+
+    def _clients_in(self, process: int, share: Machines) -> dict[str, Machines]:
+        return {f"vehicle{machine['number']}": [machine] for machine in share}
+
+    def _input_for(self, orders: list[dict[str, object]]) -> dict[str, object]:
+        return {"vehicles": orders, "radio": self._radio}

@@ -26,13 +26,17 @@ class Settings:
     unaligned: bool = False
     pinned: bool = False
     gateways: int = 0
+    vehicles: int = 0
     free_running: bool = False
     surge: int = 0  # Its factor.
 
     def __post_init__(self) -> None:
+        if self.gateways and self.vehicles:
+            raise Refusal("the machines are behind --gateways or are --vehicles, and cannot be both")
+        outside = "--gateways" if self.gateways else "--vehicles" if self.vehicles else None
         for flag, given in (("--free-running", self.free_running), ("--surge", self.surge)):
-            if given and self.gateways:
-                raise Refusal(f"{flag} changes the sensors in the nodes, and --gateways moves them out")
+            if given and outside:
+                raise Refusal(f"{flag} changes the sensors in the nodes, and {outside} moves them out")
 
 
 class Home:

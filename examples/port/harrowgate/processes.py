@@ -21,6 +21,7 @@ from .layout import Layout
 BUILD = Path(os.environ.get("TAGWARDEN_BUILD") or Path(__file__).resolve().parents[3] / "build")
 TAGWARDEN = BUILD / "bin" / "tagwarden"
 GATEWAY = BUILD / "bin" / "port_gateway"
+VEHICLES = BUILD / "bin" / "port_vehicles"
 ENDS_WITH_US = ["setpriv", "--pdeathsig=TERM"]
 EXIT_SUSPENDED = 2
 GATE_PERIOD_NS = SECOND_NS // 10
