@@ -25,6 +25,8 @@ std::span<const Target> targets();
 // These run the code behind the decoder as well.
 void take_packets(ByteView input);
 std::vector<Bytes> sample_packets();
+void take_tunnel_packets(ByteView input);
+std::vector<Bytes> sample_tunnel_packets();
 void serve_requests(ByteView input);
 std::vector<Bytes> sample_requests();
 void answer_question(ByteView input);

@@ -18,6 +18,8 @@ constexpr std::size_t shared_bytes_per_poll = std::size_t{4} << 20U;
 constexpr std::size_t least_shared_channels = 1024;
 constexpr std::size_t max_unsent_bytes = std::size_t{1} << 20U;
 constexpr Duration heartbeat = 100ms;
+/// Heartbeats fall on this grid, so that many clients do not wake the thread one by one.
+constexpr Duration heartbeat_grid = 20ms;
 constexpr Duration congestion_retry = 2ms;
 
 }  // namespace
@@ -52,7 +54,7 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   place.cursor = request.cursor.value_or(place.cursor);
   place.seeking = durable == none && place.cursor == protocol::earliest_cursor;
   if (place.seeking) place.cursor = {trimmer_.holds_whole_window() ? parts_.log.first() : 1};
-  Feed feed{.reading = {std::move(channels), parts_.spec}, .place = place, .durable = durable};
+  Feed feed{.client = client, .reading = {std::move(channels), parts_.spec}, .place = place, .durable = durable};
   if (seat != nullptr) {
     feed.tenure = &state_.tenures.at(seat->ports.front());
     feed.since = feed.tenure->first;
@@ -62,6 +64,7 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   feed.answered = !asks_its_place;
   forget(client);
   Feed& kept = feeds_.emplace(client, std::move(feed)).first->second;
+  out_of_step_[client] = &kept;
   for (const Channel channel : kept.reading.channels()) state_.channels[channel].subscribed = true;
   readers_.resize(parts_.spec.own_channels());
   for (const Channel channel : kept.reading.channels()) {
@@ -84,6 +87,8 @@ void Subscriptions::forget(ClientId client) {
   if (found == feeds_.end()) return;
   for (const Channel channel : found->second.reading.channels())
     std::erase(readers_[channel], &found->second);
+  fall_out_of_step(found->second);
+  out_of_step_.erase(client);
   feeds_.erase(found);
 }
 
@@ -138,7 +143,7 @@ void Subscriptions::on_recalled(WorkerAddress from, Recalled answer, Duration no
   const auto found = feeds_.find(question.client);
   if (found == feeds_.end()) return;
   Feed& feed = found->second;
-  if (!feed.lenders || feed.place != question.from || feed.reading.channels() != question.channels) return;
+  if (feed.in_step || !feed.lenders || feed.place != question.from || feed.reading.channels() != question.channels) return;
   feed.lenders->on_answer(from, answer, now);
   std::erase_if(answer.messages, [&](const protocol::Message& each) { return each.tag < feed.since; });
   feed.place = answer.after;
@@ -173,26 +178,67 @@ Reading::Progress Subscriptions::catch_up(Feed& feed, Index least_entries, std::
   return progress;
 }
 
+/// A pass cannot stop midway, so it serves each output about twice at most. Other feeds wait for their turn.
+std::size_t Subscriptions::most_shared_channels() const {
+  return std::max<std::size_t>(2 * readers_.size(), least_shared_channels);
+}
+
+/// A durable subscriber's place also moves by other rules, and there are few of those.
+void Subscriptions::try_to_get_in_step(Feed& feed) {
+  if (feed.durable != none || feed.place != Bookmark{{head_}} || channels_in_step_ >= most_shared_channels())
+    return;
+  feed.in_step = true;
+  channels_in_step_ += feed.reading.channels().size();
+  out_of_step_.erase(feed.client);
+  if (!std::exchange(feed.awaits_heartbeat, true)) heartbeats_.emplace(feed.speak_at, feed.client);
+}
+
+void Subscriptions::fall_out_of_step(Feed& feed) {
+  if (!std::exchange(feed.in_step, false)) return;
+  feed.place.cursor = {head_};
+  channels_in_step_ -= feed.reading.channels().size();
+  out_of_step_[feed.client] = &feed;
+}
+
+void Subscriptions::all_fall_out_of_step() {
+  if (out_of_step_.size() == feeds_.size()) return;
+  for (auto& [client, feed] : feeds_) fall_out_of_step(feed);
+}
+
+bool Subscriptions::takes_part(Feed& feed, Index index) {
+  if (feed.pass == pass_) return true;
+  if (!feed.in_step || index != head_) return false;
+  if (is_congested(feed.client)) {
+    fall_out_of_step(feed);
+    return false;
+  }
+  feed.pass = pass_;
+  feed.taken = 0;
+  return true;
+}
+
 void Subscriptions::advance_head() {
   const Index end = parts_.gate.released() + 1;
   for (std::size_t bytes = 0; head_ < end && bytes < shared_bytes_per_poll;) {
     const std::optional<std::size_t> size = share(head_);
     bytes += size.value_or(0);
+    if (!size) all_fall_out_of_step();
     head_ = size ? head_ + 1 : end;
   }
 }
 
 std::optional<std::size_t> Subscriptions::share(Index index) {
-  // A pass cannot stop midway, so it serves each output about twice at most. Other feeds wait for their turn.
-  const std::size_t most_channels = std::max<std::size_t>(2 * readers_.size(), least_shared_channels);
-  std::size_t channels = 0;
-  bool wanted = false;
-  for (auto& [client, feed] : feeds_) {
-    feed.sharing = channels < most_channels && feed.place.cursor.index == index && feed.answered &&
-                   !feed.place.seeking && !is_congested(client);
-    feed.taken = 0;
-    wanted = wanted || feed.sharing;
-    if (feed.sharing) channels += feed.reading.channels().size();
+  ++pass_;
+  std::size_t channels = index == head_ ? channels_in_step_ : 0;
+  bool wanted = index == head_ && out_of_step_.size() < feeds_.size();
+  for (const auto& [client, feed] : out_of_step_) {
+    if (channels >= most_shared_channels()) break;
+    if (feed->place.cursor.index != index || !feed->answered || feed->place.seeking || is_congested(client))
+      continue;
+    feed->pass = pass_;
+    feed->taken = 0;
+    wanted = true;
+    channels += feed->reading.channels().size();
   }
   const auto entry = wanted && index >= parts_.log.first() ? parts_.log.read(index) : std::nullopt;
   if (!entry || entry->thin) return std::nullopt;
@@ -200,27 +246,44 @@ std::optional<std::size_t> Subscriptions::share(Index index) {
   std::size_t bytes = entry->payload->size();
   history::scan_batch(*entry->payload, [&](const history::Emit& emit) {
     for (Feed* const feed : readers_[emit.channel]) {
-      if (!feed->sharing || ++feed->taken <= feed->place.cursor.taken || emit.tag < feed->since) continue;
+      if (!takes_part(*feed, index) || ++feed->taken <= feed->place.cursor.taken || emit.tag < feed->since) continue;
+      if (feed->unsent.empty()) gathering_.push_back(feed->client);
       feed->unsent.add(emit.channel, emit.tag, emit.payload, {index, feed->taken});
       bytes += emit.payload.size();
     }
   });
-  for (auto& [client, feed] : feeds_) {
-    if (feed.sharing) feed.place.cursor = {index + 1};
+  for (const auto& [client, feed] : out_of_step_) {
+    if (feed->pass == pass_) feed->place.cursor = {index + 1};
   }
   return bytes;
 }
 
-void Subscriptions::speak(ClientId client, Feed& feed, Duration now, std::optional<Index> stopped_after) {
+void Subscriptions::speak(Feed& feed, Duration now, std::optional<Index> stopped_after) {
   const std::optional<Tag> at_stop =
       stopped_after && feed.place.cursor.index > *stopped_after ? state_.stop : std::nullopt;
   const bool news = std::exchange(feed.told_of_stop, at_stop) != at_stop;
   if (!news && feed.unsent.empty() && now < feed.speak_at) return;
-  parts_.network.send(client, feed.unsent.finish(resume_at(feed), at_stop));
-  feed.speak_at = now + heartbeat;
+  parts_.network.send(feed.client, feed.unsent.finish(resume_at(feed), at_stop));
+  feed.speak_at = (now + heartbeat) / heartbeat_grid * heartbeat_grid;
+}
+
+Duration Subscriptions::send_heartbeats(Duration now) {
+  while (!heartbeats_.empty() && heartbeats_.top().first <= now) {
+    const auto found = feeds_.find(heartbeats_.top().second);
+    heartbeats_.pop();
+    if (found == feeds_.end()) continue;
+    Feed& feed = found->second;
+    if (is_congested(feed.client)) fall_out_of_step(feed);
+    feed.awaits_heartbeat = feed.in_step;
+    if (!feed.in_step) continue;
+    speak(feed, now, std::nullopt);
+    heartbeats_.emplace(feed.speak_at, feed.client);
+  }
+  return heartbeats_.empty() ? forever : heartbeats_.top().first;
 }
 
 history::Cursor Subscriptions::resume_at(const Feed& feed) const {
+  if (feed.in_step) return {head_};
   return feed.place.seeking && borrows(feed) ? protocol::earliest_cursor : feed.place.cursor;
 }
 
@@ -230,26 +293,29 @@ bool Subscriptions::is_congested(ClientId client) const {
 
 Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
   end_feeds_of_past_holders();
+  if (stopped_after) all_fall_out_of_step();  // Each is to be told when it has had everything.
   const Index old_head = head_;
   advance_head();
   Duration wake = take_turns(now, stopped_after, 2 * (head_ - old_head));
   if (durable_places_.advance()) wake = now;
-  for (auto& [client, feed] : feeds_) {
-    if (!feed.unsent.empty()) speak(client, feed, now, stopped_after);
+  for (const ClientId client : gathering_) {
+    const auto found = feeds_.find(client);
+    if (found != feeds_.end() && !found->second.unsent.empty()) speak(found->second, now, stopped_after);
   }
-  return wake;
+  gathering_.clear();
+  return std::min(wake, send_heartbeats(now));
 }
 
 Duration Subscriptions::take_turns(Duration now, std::optional<Index> stopped_after, Index least_entries) {
   Duration wake = next_turn_ == 0 && head_ > parts_.gate.released() ? forever : now;
   std::uint64_t scanned = 0;
-  for (auto next = feeds_.lower_bound(std::exchange(next_turn_, 0)); next != feeds_.end();) {
+  for (auto next = out_of_step_.lower_bound(std::exchange(next_turn_, 0)); next != out_of_step_.end();) {
     if (scanned >= scanned_bytes_per_poll) {
       next_turn_ = next->first;
       return now;
     }
-    const auto current = next++;
-    auto& [client, feed] = *current;
+    Feed& feed = *next++->second;
+    const ClientId client = feed.client;
     if (!feed.answered) continue;
     if (is_congested(client)) {
       wake = std::min(wake, now + congestion_retry);
@@ -262,11 +328,14 @@ Duration Subscriptions::take_turns(Duration now, std::optional<Index> stopped_af
     } else {
       progress = catch_up(feed, least_entries, scanned);
     }
-    speak(client, feed, now, stopped_after);
+    speak(feed, now, stopped_after);
     wake = std::min(wake, progress == Reading::Progress::more ? now : feed.speak_at);
-    if (progress != Reading::Progress::lost) continue;
-    refuse_lost(client, feed);
-    forget(client);
+    if (progress == Reading::Progress::lost) {
+      refuse_lost(client, feed);
+      forget(client);
+    } else if (!stopped_after) {
+      try_to_get_in_step(feed);
+    }
   }
   return wake;
 }
@@ -302,9 +371,11 @@ void Subscriptions::refuse_lost(ClientId client, const Feed& feed) {
 }
 
 bool Subscriptions::sent(Index index) const {
-  return std::ranges::all_of(feeds_, [&](const auto& feed) {
-    return feed.second.place.cursor.index > index || is_congested(feed.first) ||
-           (borrows(feed.second) && feed.second.lenders && feed.second.lenders->is_stuck());
+  if (head_ <= index && out_of_step_.size() < feeds_.size()) return false;
+  return std::ranges::all_of(out_of_step_, [&](const auto& each) {
+    const Feed& feed = *each.second;
+    return feed.place.cursor.index > index || is_congested(feed.client) ||
+           (borrows(feed) && feed.lenders && feed.lenders->is_stuck());
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <queue>
 
 #include "protocol/client_frames.hpp"
 #include "shard/lead/leader_parts.hpp"
@@ -10,8 +11,9 @@
 
 namespace tw::shard {
 
-/// Sends committed outputs to clients. Those that keep up share one pass over each entry. The others read
-/// the log at their own pace, so a slow one costs no memory.
+/// Sends committed outputs to clients. Those that keep up are *in step*: they share one pass over each entry, and
+/// cost nothing while it has nothing for them. The others read the log at their own pace, so a slow one costs no
+/// memory.
 class Subscriptions {
  public:
   Subscriptions(const LeaderParts& parts, order::State& state, Tables& tables, const Trimmer& trimmer)
@@ -31,20 +33,35 @@ class Subscriptions {
 
  private:
   struct Feed {
+    ClientId client = 0;
     Reading reading;
-    Bookmark place;
+    Bookmark place;  // While it is in step, its cursor is `head_` instead.
     std::uint32_t durable = none;
     std::optional<Lenders> lenders;
     Duration speak_at = Duration::min();
     std::optional<Tag> told_of_stop;
     bool answered = true;  // It has been told where it starts.
     protocol::MessagesWriter unsent;
-    bool sharing = false;     // It takes the entry that the shared pass is on,
-    std::uint32_t taken = 0;  // and has had this many messages from it.
+    bool in_step = false;
+    bool awaits_heartbeat = false;  // It is in `heartbeats_`.
+    std::uint64_t pass = 0;         // The last pass that it took part in,
+    std::uint32_t taken = 0;        // and how many messages it had from that.
     // A seat's holder gets nothing from before its tenure, and its feed ends when another's begins.
     const history::Tenure* tenure = nullptr;  // The seat's latest.
     Tag since{Time::min()};
   };
+
+  using Heartbeat = std::pair<Duration, ClientId>;
+
+  [[nodiscard]] std::size_t most_shared_channels() const;
+  void try_to_get_in_step(Feed& feed);
+  /// It has had every entry before `head_`.
+  void fall_out_of_step(Feed& feed);
+  void all_fall_out_of_step();
+  /// Whether it takes the messages of this pass.
+  bool takes_part(Feed& feed, Index index);
+  /// For those in step. Returns when the next is due.
+  Duration send_heartbeats(Duration now);
 
   /// Moves `head_` on, with every feed that is there.
   void advance_head();
@@ -54,7 +71,7 @@ class Subscriptions {
   /// Lets the feeds that are behind read, and returns when to call it again.
   Duration take_turns(Duration now, std::optional<Index> stopped_after, Index least_entries);
   /// Sends what the feed has gathered, or a heartbeat if one is due.
-  void speak(ClientId client, Feed& feed, Duration now, std::optional<Index> stopped_after);
+  void speak(Feed& feed, Duration now, std::optional<Index> stopped_after);
 
   /// Call before any feed is given an entry that it has not had.
   void end_feeds_of_past_holders();
@@ -80,6 +97,11 @@ class Subscriptions {
   const Trimmer& trimmer_;
   DurablePlaces durable_places_{parts_, tables_.subscribers};
   std::map<ClientId, Feed> feeds_;
+  std::map<ClientId, Feed*> out_of_step_;
+  std::size_t channels_in_step_ = 0;
+  std::vector<ClientId> gathering_;  // Those that a pass has given messages in this poll.
+  std::priority_queue<Heartbeat, std::vector<Heartbeat>, std::greater<>> heartbeats_;
+  std::uint64_t pass_ = 0;
   std::vector<std::vector<Feed*>> readers_;  // By channel.
   Index head_ = 1;                           // The next entry of the shared pass.
   std::uint64_t sign_ons_seen_ = 0;

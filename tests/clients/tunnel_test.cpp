@@ -1,0 +1,106 @@
+#include "clients/fixture.hpp"
+#include "clients/forwarder.hpp"
+
+namespace tw::test {
+namespace {
+
+/// One client, which reaches one node only through a forwarded port.
+class Forwarded : public BooksTest {
+ protected:
+  void SetUp() override {
+    copies_ = 1;
+    create(1);
+    start({"node", "books.toml", "--cluster=cluster.toml", "--name=node0", "--no-realtime",
+           fmt::format("--listen={}", Forwarder::node_host)});
+    forwarder_.emplace(ports_.front().number());
+  }
+
+  void begin() {
+    // With this patience, a busy host does not make the client call again.
+    client_.emplace(std::vector{fmt::format("127.0.0.1:{}", forwarder_->port())},
+                    ClientOptions{.timeout = long_enough, .patience = 10s});
+    publisher_ = client_->publisher();
+    balances_ = client_->subscribe<Balance>({.ports = {"ledger.balance"}});
+    charge_some();
+  }
+
+  void charge_some() {
+    for (const std::int64_t last = charged_ + 20; charged_ < last; ++charged_) {
+      charge(*publisher_, charged_ + 1, charged_ + 1);
+      expect_balances(*balances_, charged_ + 1, charged_ + 1);
+    }
+  }
+
+  std::optional<Forwarder> forwarder_;
+  std::optional<Client> client_;
+  std::unique_ptr<Publisher> publisher_;
+  std::unique_ptr<Subscription> balances_;
+  std::int64_t charged_ = 0;
+};
+
+TEST_F(Forwarded, AClientNeedsOnlyDatagramsOnceItIsSetUpAndMayChangeItsAddress) {
+  begin();
+  forwarder_->passes_tcp = false;
+  charge_some();
+  forwarder_->moves = true;
+  await("the move", [&] { return !forwarder_->moves; });
+  charge_some();
+  forwarder_->passes_tcp = true;
+}
+
+TEST_F(Forwarded, WhereDatagramsAreBlockedFromTheStartOrLaterAllGoesOverTcp) {
+  forwarder_->passes_udp = false;
+  begin();
+  forwarder_->passes_udp = true;
+  forwarder_->passes_tcp = false;
+  charge_some();
+  forwarder_->passes_tcp = true;
+  forwarder_->passes_udp = false;
+  charge_some();
+}
+
+TEST_F(Forwarded, DamagedAndReplayedDatagramsChangeNothingAndGetNoAnswer) {
+  begin();
+  forwarder_->passes_tcp = false;
+  forwarder_->meddles = true;
+  charge_some();
+  EXPECT_EQ(forwarder_->answers_to_stranger, 0U);
+  forwarder_->passes_tcp = true;
+}
+
+using Tunnels = BooksTest;
+
+std::size_t threads_in_this_process() {
+  return std::distance(std::filesystem::directory_iterator{"/proc/self/task"}, {});
+}
+
+TEST_F(Tunnels, ClientsOnOneThreadAndABadRadioGetEveryMessageOnceAcrossTakeovers) {
+  launch(3);
+  const ClientOptions options{.timeout = long_enough,
+                              .thread = ClientThread{},
+                              .rehearse = {.delay = 1ms, .jitter = 1ms, .loss = 0.1}};
+  const std::size_t threads = threads_in_this_process();
+  const auto publisher = Client{addresses_, options}.publisher();
+  std::vector<std::unique_ptr<Subscription>> readers(8);
+  for (auto& reader : readers) reader = Client{addresses_, options}.subscribe<Balance>({.ports = {"ledger.balance"}});
+  EXPECT_EQ(threads_in_this_process(), threads);
+  for (NodeId node = 0; node < 3; ++node) {
+    kill_node(node);
+    readers.pop_back();
+    charge(*publisher, node * 500 + 1, (node + 1) * 500);
+    for (const auto& reader : readers) expect_balances(*reader, node * 500 + 1, (node + 1) * 500);
+    run_node(node);
+    await("every copy", [&] {
+      Program& status = command({"status", "--json"});
+      return status.exit_code() != 1 && json::parse(status.out()).value("copies_current", false);
+    });
+  }
+}
+
+TEST_F(Tunnels, ARehearsalThatMakesNoSenseIsRefused) {
+  for (const BadRadio radio : {BadRadio{.delay = -1ms}, BadRadio{.jitter = 1h}, BadRadio{.loss = 2}})
+    expect_throw<ClientError>([&] { Client({"127.0.0.1:1"}, {.rehearse = radio}); }, "a rehearsed delay");
+}
+
+}  // namespace
+}  // namespace tw::test
