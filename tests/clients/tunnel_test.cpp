@@ -20,13 +20,14 @@ class Forwarded : public BooksTest {
     client_.emplace(std::vector{fmt::format("127.0.0.1:{}", forwarder_->port())},
                     ClientOptions{.timeout = long_enough, .patience = 10s});
     publisher_ = client_->publisher();
+    gate_ = publisher_->port<Charge>("gate");
     balances_ = client_->subscribe<Balance>({.ports = {"ledger.balance"}});
     charge_some();
   }
 
   void charge_some() {
     for (const std::int64_t last = charged_ + 20; charged_ < last; ++charged_) {
-      charge(*publisher_, charged_ + 1, charged_ + 1);
+      publisher_->wait_saved(publisher_->publish(gate_, {charged_ + 1}));
       expect_balances(*balances_, charged_ + 1, charged_ + 1);
     }
   }
@@ -34,6 +35,7 @@ class Forwarded : public BooksTest {
   std::optional<Forwarder> forwarder_;
   std::optional<Client> client_;
   std::unique_ptr<Publisher> publisher_;
+  Port<Charge> gate_;
   std::unique_ptr<Subscription> balances_;
   std::int64_t charged_ = 0;
 };

@@ -48,7 +48,7 @@ void LeaderLink::reconnect(Duration wait) {
 }
 
 Duration LeaderLink::leader_silence() const {
-  if (options_.pings) return leader()->silence();
+  if (options_.pings) return std::min<Duration>(leader()->silence(), steady_now() - idle_at_);
   return owing_since_ ? steady_now() - *owing_since_ : Duration{};
 }
 
@@ -80,12 +80,13 @@ void LeaderLink::tick() {
     protocol::Reply refusal = protocol::Refused{.reason = outdated_client};
     handlers_.reply(refusal);
   }
+  if (leader_ && !copies_[*leader_].asked && handlers_.is_idle && handlers_.is_idle()) idle_at_ = steady_now();
   note_silence();
   // On a slow line the pings wait behind a large message, and only TCP shows that it is getting through.
   const Duration too_long = stuck_leader + options_.patience;
   if (leader_ && leader_silence() > too_long && leader()->dead_air() > too_long) drop(*leader_, "");
   if (leader_ && options_.pings &&
-      (leader()->silence() >= options_.patience / 2 || steady_now() >= clock_due_))
+      (leader_silence() >= options_.patience / 2 || steady_now() >= clock_due_))
     ask(*leader_);
   if (!searching()) {
     content_at_ = steady_now();

@@ -45,6 +45,8 @@ class LeaderLink {
     std::function<void(const std::string&)> troubled;
     /// With pings, it hears the leader's clock a few times a second.
     std::function<void(const ClockSample&)> clock;
+    /// While it says so the owner awaits nothing, so the leader's silence does not count and needs no ping.
+    std::function<bool()> is_idle;
   };
 
   LeaderLink(boost::asio::io_context& io, const Topology& topology, ShardId shard, Options options,
@@ -105,6 +107,7 @@ class LeaderLink {
   Instant answered_at_ = steady_now();  // By any copy.
   std::atomic<Instant> silent_since_ = Instant::max();
   Instant clock_due_{};
+  Instant idle_at_{};  // When neither the owner nor the link last awaited anything.
   std::optional<Instant> owing_since_;  // The leader has not answered what the owner sent then.
   Alarm alarm_;
 };

@@ -669,8 +669,14 @@ class SessionPublisher final : public Relay {
                                     greet(lane);
                                   },
                               .reply = [this, &lane](protocol::Reply& reply) { on_reply(lane, reply); },
-                              .lost = [&lane] { lane.open = lane.asked = lane.close_asked = false; }});
+                              .lost = [&lane] { lane.open = lane.asked = lane.close_asked = false; },
+.is_idle = [this, &lane] { return awaits_nothing(lane); }});
     return lane;
+  }
+
+  bool awaits_nothing(const SessionLane& lane) const {
+    const std::scoped_lock lock(mutex_);
+    return lane.open && !lane.outbox.oldest() && !lane.question && awaiting_home_.empty() && !closing_;
   }
 
   void greet(SessionLane& lane) {

@@ -50,6 +50,8 @@ class Courier {
   [[nodiscard]] std::uint64_t held() const { return outbox_.held(); }
   /// Since when packets have been on their way and none acknowledged, or `forever`.
   [[nodiscard]] Duration unanswered_since() const { return flights_.empty() ? forever : answered_at_; }
+  /// How often it has resent a packet since one was last acknowledged.
+  [[nodiscard]] unsigned probes() const { return probes_; }
   /// Whether part of a frame has come.
   [[nodiscard]] bool is_in_mid_frame() const {
     return std::ranges::any_of(inbound_, [](const auto& lane) { return lane.second.is_in_mid_frame(); });

@@ -70,7 +70,18 @@ void Tunnel::receive(ByteView packet, Route route, Duration now, const Deliver& 
   });
 }
 
+/// A deadline leaves time for one repair and seldom for two, so the first goes twice.
+void Tunnel::expire(Duration heard) {
+  const bool was_answered = courier_.probes() == 0;
+  courier_.expire(heard);
+  doubles_next_ = was_answered && courier_.probes() > 0;
+}
+
 std::optional<Route> Tunnel::write(Bytes& out, Duration now) {
+  if (!double_.empty()) {
+    append(out, std::exchange(double_, {}));
+    return Route::datagram;
+  }
   if (untried_limit_ > 0 && courier_.held() > bulk_bytes)
     courier_.set_datagram_limit(std::exchange(untried_limit_, 0), now);
   const std::size_t start = out.size();
@@ -79,6 +90,7 @@ std::optional<Route> Tunnel::write(Bytes& out, Duration now) {
   if (route == Route::datagram) {
     grow(out, trust::PacketCipher::tag_bytes);
     cipher_.seal(std::span{out}.subspan(start + id_bytes));
+    if (std::exchange(doubles_next_, false)) double_ = copy_of(ByteView{out}.subspan(start));
   } else {
     const auto id = out.begin() + static_cast<std::ptrdiff_t>(start);
     out.erase(id, id + id_bytes);

@@ -60,7 +60,7 @@ class Tunnel {
   void on_stream_packet(ByteView packet, Duration now, const Deliver& deliver);
 
   /// As for a Courier. A datagram comes out sealed.
-  void expire(Duration heard) { courier_.expire(heard); }
+  void expire(Duration heard);
   std::optional<Route> write(Bytes& out, Duration now);
   [[nodiscard]] const Courier& courier() const { return courier_; }
 
@@ -72,6 +72,8 @@ class Tunnel {
   Courier courier_;
   PacketNumber newest_ = 0;
   std::size_t untried_limit_ = 0;
+  bool doubles_next_ = false;
+  Bytes double_;  // The last datagram, if it is to go again.
 };
 
 }  // namespace tw::net

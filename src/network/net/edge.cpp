@@ -7,6 +7,12 @@
 #include "net/listener.hpp"
 
 namespace tw::net {
+namespace {
+
+/// A thread's turn costs as much as several packets, so the next thread is used only once one has this many.
+constexpr std::size_t tunnels_to_fill_thread = 256;
+
+}  // namespace
 
 Edge::Edge(const Station& station, std::size_t threads, bool realtime) {
   while (threads_.size() < threads) threads_.emplace_back(station, threads_.size(), realtime);
@@ -55,8 +61,9 @@ void Edge::answer(Stream stream, Destinations destinations) {
     if (std::shared_ptr<HolderShare> held = known.lock()) share = std::move(held);
     known = share;
   }
-  std::ranges::min_element(threads_, {}, &EdgeThread::tunnels)
-      ->answer(std::move(stream), std::move(destinations), std::move(share));
+  auto thread = std::ranges::find_if(threads_, [](const EdgeThread& it) { return it.tunnels() < tunnels_to_fill_thread; });
+  if (thread == threads_.end()) thread = std::ranges::min_element(threads_, {}, &EdgeThread::tunnels);
+  thread->answer(std::move(stream), std::move(destinations), std::move(share));
 }
 
 void Edge::finish() {

@@ -17,9 +17,10 @@ constexpr int most_reads_in_turn = 32;
 constexpr std::size_t max_unhandled_bytes = std::size_t{32} << 20U;
 
 /// A wake-up costs more than a packet, so the more clients there are, the longer their packets gather.
-constexpr Duration gathering_for_client = 2us;
-constexpr Duration longest_gathering = 500us;
-constexpr int pings_gather_longer = 10;
+constexpr Duration gathering_for_client = 10us;
+constexpr Duration shortest_gathering = 100us;
+constexpr Duration longest_gathering = 1ms;
+constexpr int pings_gather_longer = 4;
 
 /// A client that has moved has no TCP connection to show that it is gone.
 constexpr Duration silence_without_connection = 10s;
@@ -86,9 +87,13 @@ void EdgeThread::run(bool realtime) {
       if (now >= finish_by_ || has_delivered_all(now)) break;
       due = std::min(due, now + 10ms);
     }
-    const Duration gathering = woke + gathering_for(clients_.size()) - now;
-    if (due > now && gathering > 50us) std::this_thread::sleep_for(gathering);
-    loop_.sleep(due == forever ? forever : due - monotonic());
+    // After a turn with work another is likely, and a plain sleep is the cheapest way to wait for it.
+    const Duration gathering = gathering_for(clients_.size());
+    if (!had_work_ || gathering < shortest_gathering) {
+      loop_.sleep(due == forever ? forever : due - now);
+    } else if (due > now) {
+      std::this_thread::sleep_for(woke + gathering - now);
+    }
     const Duration worked = now - std::exchange(woke, monotonic());
     if (realtime && governor.account(worked, woke - now) != raised) {
       raised = !raised;
@@ -118,6 +123,7 @@ Duration EdgeThread::turn() {
     found->second.alarm_at = forever;
     stir(found->second);
   }
+  had_work_ = !stirred_.empty();
   for (Client* const client : stirred_) pump(*client, now);
   stirred_.clear();
   writer_.send(socket_);

@@ -127,6 +127,7 @@ class EdgeThread final : public BatchTaker {
   std::map<std::pair<ShardId, bool>, Pinger> pingers_;
   SharedCount own_bytes_ = std::make_shared<std::atomic<std::size_t>>();  // Nobody reads it.
   OpenBatches for_workers_;
+  bool had_work_ = false;  // In the last turn.
   Duration finish_by_ = forever;
   std::thread thread_;
 };
