@@ -33,7 +33,7 @@ class Call {
   virtual Bytes& outgoing() = 0;
   virtual void flush() = 0;
 
-  /// While it is paused the node is held back. What is under way may still come.
+  /// While it is paused the node is held back, once a megabyte or so more has come.
   virtual void pause(bool paused) = 0;
 
   /// How long nothing has arrived. Time spent paused does not count.

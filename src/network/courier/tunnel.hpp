@@ -20,7 +20,7 @@ enum class CallWord : std::uint8_t {
   open,    // From the client, with a ShardId.
   frame,   // With a Request or a Reply.
   close,   // From the node, it comes with the reason as text.
-  pause,   // The client wants no more messages for now.
+  pause,   // What the client is sent from now on counts as unread.
   resume,
 };
 

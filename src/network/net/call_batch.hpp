@@ -29,8 +29,8 @@ struct SharedCall {
   std::string holder;     // Of its certificate. Empty if there is none.
   SharedCount unhandled;  // What that holder has sent and no worker has handled, by `cost_of`.
   SharedCount unacknowledged;  // The bytes that its tunnel holds for the client.
-  std::atomic<std::size_t> handed_over = 0;  // Those that are on their way from the worker to the tunnel.
-  std::atomic<bool> paused = false;
+  /// Those that are on their way from the worker to the tunnel, or have been sent since the client paused.
+  std::atomic<std::size_t> handed_over = 0;
 };
 
 /// The memory that a word takes while it waits.

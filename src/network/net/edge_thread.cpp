@@ -214,7 +214,8 @@ void EdgeThread::on_client_word(Client& client, CallHead head, ByteView body) {
   Call& call = calls_.at(id);
   if (head.word == CallWord::close) return close_call(id);
   if (head.word != CallWord::frame) {
-    call.shared->paused = head.word == CallWord::pause;
+    call.shared->handed_over -= call.sent_in_pause.value_or(0);
+    call.sent_in_pause = head.word == CallWord::pause ? std::optional<std::size_t>{0} : std::nullopt;
   } else if (!call.has_pinged && std::ranges::equal(body, SharedPing::request())) {
     on_ping(id, call);
   } else {
@@ -282,9 +283,13 @@ Duration EdgeThread::ask_pings(Duration now) {
 
 void EdgeThread::on_worker_word(shard::ClientId id, CallWord word, ByteView body) {
   if (const auto found = calls_.find(id); found != calls_.end()) {
-    const Call& call = found->second;
+    Call& call = found->second;
     send(*call.client, {call.number, word}, body);
-    call.shared->handed_over -= body.size();
+    if (call.sent_in_pause) {
+      *call.sent_in_pause += body.size();
+    } else {
+      call.shared->handed_over -= body.size();
+    }
     if (word == CallWord::close) close_call(id);
     return;
   }

@@ -70,6 +70,7 @@ class EdgeThread final : public BatchTaker {
     std::uint32_t number = 0;
     BatchTaker* desk = nullptr;
     std::shared_ptr<SharedCall> shared;
+    std::optional<std::size_t> sent_in_pause;  // Set while it is paused.
     bool has_pinged = false;  // And has no answer yet.
   };
 

@@ -96,7 +96,7 @@ std::size_t TunnelDesk::unsent(shard::ClientId client) const {
   const auto found = calls_.find(client);
   if (found == calls_.end()) return 0;
   const Call& call = found->second;
-  if (call.shared->paused || call.ration->is_throttled()) return max_unsent_bytes;
+  if (call.ration->is_throttled()) return max_unsent_bytes;
   return call.shared->handed_over + *call.shared->unacknowledged;
 }
 
