@@ -20,6 +20,8 @@ void add_up(CLI::App& app) {
       .add_option("--threads", options->threads,
                   "Threads of each node for shards with deadlines [as the work needs, or as before]")
       ->check(CLI::Range(1, 16));
+  add_duration_option(command, "--start-in", options->start_in,
+                      "Leave clients this long to connect before the run begins [0s]");
   add_duration_option(command, "--for", options->run_for, "Stop after this long [at Ctrl-C]");
   command
       .add_option("--fault", options->faults,

@@ -99,7 +99,8 @@ LocalCluster::LocalCluster(const Options& options) : options_(options) {
   const Duration loading = os::wall_time() - began;
   certify();
 
-  const Duration ready = os::wall_time() + time_to_get_ready(loading, plan_.cluster.nodes.size());
+  const Duration ready =
+      os::wall_time() + time_to_get_ready(loading, plan_.cluster.nodes.size()) + options.start_in;
   if (is_new_) identity_ = folder::new_identity(folder::fingerprint(plan_), ready.count());
   if (!is_new_)
     start_ = std::max<Time>(Time{}, std::chrono::ceil<std::chrono::milliseconds>(ready - origin()));

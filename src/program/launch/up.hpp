@@ -18,6 +18,7 @@ struct Options {
   std::optional<std::uint32_t> copies;
   std::optional<std::uint32_t> threads;
   std::optional<Duration> run_for;
+  Duration start_in{};  // After the nodes should be ready.
   Duration stop_timeout = std::chrono::seconds{20};
   std::vector<std::string> faults;
   std::vector<CodeId> stands_in_for;
