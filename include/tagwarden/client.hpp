@@ -23,8 +23,8 @@ class IoThread;
 class Piecemeal;
 }  // namespace client
 
-/// One thread for the I/O and the callbacks of many clients. Its copies are the same thread, which lasts as long
-/// as any of them or of those clients.
+/// One thread for the I/O and the callbacks of many clients. Its copies are the same thread, which lasts as
+/// long as any of them or of those clients.
 class ClientThread {
  public:
   ClientThread();

@@ -4,7 +4,8 @@
 
 namespace tw {
 
-/// A bad link to rehearse. It acts on each packet of a client's publishers and subscribers, in each direction.
+/// A bad link to rehearse. It acts on each packet of a client's publishers and subscribers, in each
+/// direction.
 struct BadRadio {
   Duration delay{};
   Duration jitter{};  // Up to this much more.

@@ -44,7 +44,9 @@ class Forwarder {
       auto& ends = streams_.emplace_back(std::array{std::move(call), Tcp::socket{io_}});
       ends[1].connect({node_host_, target_}, error);
     }
-    if (passes_tcp) std::erase_if(streams_, [this](auto& ends) { return !pass(ends[0], ends[1]) || !pass(ends[1], ends[0]); });
+    if (passes_tcp)
+      std::erase_if(streams_,
+                    [this](auto& ends) { return !pass(ends[0], ends[1]) || !pass(ends[1], ends[0]); });
     if (moves) {
       outward_.clear();
       moves = false;
@@ -53,7 +55,8 @@ class Forwarder {
     while (const std::optional<Bytes> datagram = read(inward_, from)) {
       if (meddles && !earlier_.empty()) send(stranger_, earlier_, {node_host_, target_});
       earlier_ = *datagram;
-      send(outward_.try_emplace(from, io_, Udp::endpoint{loopback_, 0}).first->second, *datagram, {node_host_, target_});
+      send(outward_.try_emplace(from, io_, Udp::endpoint{loopback_, 0}).first->second, *datagram,
+           {node_host_, target_});
     }
     for (auto& [client, socket] : outward_) {
       while (const std::optional<Bytes> datagram = read(socket, from)) send(inward_, *datagram, client);

@@ -84,7 +84,8 @@ TEST_F(Tunnels, ClientsOnOneThreadAndABadRadioGetEveryMessageOnceAcrossTakeovers
   const std::size_t threads = threads_in_this_process();
   const auto publisher = Client{addresses_, options}.publisher();
   std::vector<std::unique_ptr<Subscription>> readers(8);
-  for (auto& reader : readers) reader = Client{addresses_, options}.subscribe<Balance>({.ports = {"ledger.balance"}});
+  for (auto& reader : readers)
+    reader = Client{addresses_, options}.subscribe<Balance>({.ports = {"ledger.balance"}});
   EXPECT_EQ(threads_in_this_process(), threads);
   for (NodeId node = 0; node < 3; ++node) {
     kill_node(node);
@@ -97,6 +98,17 @@ TEST_F(Tunnels, ClientsOnOneThreadAndABadRadioGetEveryMessageOnceAcrossTakeovers
       return status.exit_code() != 1 && json::parse(status.out()).value("copies_current", false);
     });
   }
+}
+
+TEST_F(Tunnels, ReceiptsThatNobodyWaitsForStillCome) {
+  launch(1);
+  const auto publisher = connect().publisher();
+  const auto gate = publisher->port<Charge>("gate");
+  charge(*publisher, 1, 1);
+  std::this_thread::sleep_for(1100ms);
+  publisher->publish(gate, {2});
+  await("the receipt", [&] { return publisher->saved() == 2; });
+  publisher->wait_saved(publisher->publish(gate, {3}));
 }
 
 TEST_F(Tunnels, ARehearsalThatMakesNoSenseIsRefused) {

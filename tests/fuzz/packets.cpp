@@ -1,8 +1,8 @@
 // Packets from a peer, fed to a courier that has packets of its own on their way.
 
 #include "base/error.hpp"
-#include "fuzz/targets.hpp"
 #include "courier/courier.hpp"
+#include "fuzz/targets.hpp"
 
 namespace tw::fuzz {
 namespace {

@@ -31,8 +31,9 @@ void take_tunnel_packets(ByteView input) {
     append(datagram, packet);
     Bytes forged = datagram;
     const Duration due = node.courier().due();
-    invariant(node.on_datagram(forged, now, echo) == net::Tunnel::Arrival::refused && node.courier().due() == due,
-              "a datagram without its seal changes nothing");
+    invariant(
+        node.on_datagram(forged, now, echo) == net::Tunnel::Arrival::refused && node.courier().due() == due,
+        "a datagram without its seal changes nothing");
     if (packet.size() < trust::PacketCipher::number_bytes) throw DecodeError("the packet has no number");
     datagram.resize(datagram.size() + trust::PacketCipher::tag_bytes, 0);
     client.seal(std::span{datagram}.subspan(sizeof offer().id));

@@ -1,5 +1,5 @@
-// Hosts many vehicles in one process. Each has its own certificate, sockets and session, and they share threads.
-// It reads their orders from standard input, runs until SIGTERM, and then prints what they did.
+// Hosts many vehicles in one process. Each has its own certificate, sockets and session, and they share
+// threads. It reads their orders from standard input, runs until SIGTERM, and then prints what they did.
 
 #include <sys/resource.h>
 
@@ -17,7 +17,7 @@ namespace {
 using gateway::Orders;
 using Vehicles = std::vector<std::unique_ptr<Vehicle>>;
 
-constexpr std::size_t vehicles_on_thread = 128;
+constexpr std::size_t vehicles_on_thread = 64;
 constexpr tw::BadRadio port_radio{.delay = 2ms, .jitter = 1ms, .loss = 0.01};
 
 std::atomic<bool> ending = false;

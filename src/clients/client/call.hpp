@@ -35,6 +35,8 @@ class Call {
 
   /// While it is paused the node is held back, once a megabyte or so more has come.
   virtual void pause(bool paused) = 0;
+  /// While it is relaxed, receipts may come a little later, to save packets.
+  virtual void relax(bool /*relaxed*/) {}
 
   /// How long nothing has arrived. Time spent paused does not count.
   [[nodiscard]] virtual Duration silence() const = 0;

@@ -77,19 +77,22 @@ Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, const
 Hub::~Hub() { finish(); }
 
 void Hub::begin(const std::vector<Address>& seeds) {
-  directory_.emplace(io_, seeds, credentials_,
-                 DirectoryLink::Handlers{.ready = [this](const ClockSample& sample) { take_first_sample(sample); },
-                  .exiting =
-                      [this](protocol::StopOutcome outcome) {
-                        for (const auto& [owner, listener] : exit_listeners_) listener(outcome);
-                      },
-                  .troubled = [this](const std::string& trouble) { report(trouble); },
-                  .shut_out = [this] { shut_out_ = true; }});
+  ++thread_->clients;
+  directory_.emplace(
+      io_, seeds, credentials_,
+      DirectoryLink::Handlers{.ready = [this](const ClockSample& sample) { take_first_sample(sample); },
+                              .exiting =
+                                  [this](protocol::StopOutcome outcome) {
+                                    for (const auto& [owner, listener] : exit_listeners_) listener(outcome);
+                                  },
+                              .troubled = [this](const std::string& trouble) { report(trouble); },
+                              .shut_out = [this] { shut_out_ = true; }});
   if (credentials_) refresh_.emplace(io_, [this] { refresh_credentials(); }).set(1s);
 }
 
 void Hub::finish() {
   run([&] {
+    --thread_->clients;
     clock_poll_.reset();
     refresh_.reset();
     tunnels_.reset();
@@ -156,7 +159,7 @@ Expected Hub::ask(protocol::Question question) {
   if (run([&] { return topology().outdated; })) throw ClientError(outdated_client);
   run([&] {
     directory_->ask(std::move(question),
-                   [promise](protocol::Answer answer) { promise->set_value(std::move(answer)); });
+                    [promise](protocol::Answer answer) { promise->set_value(std::move(answer)); });
   });
   if (!within_timeout([&](Instant until) { return future.wait_until(until) == std::future_status::ready; })) {
     throw Unavailable(run([&] { return directory_->trouble(); }));
@@ -194,8 +197,9 @@ std::unique_ptr<LeaderLink> Hub::link_to(ShardId shard, LeaderLink::Handlers han
   handlers.clock = [this](const ClockSample& sample) { compare_clocks(sample); };
   if (!tunnels_) tunnels_.emplace(*thread_, *directory_, options_.rehearse);
   tunnels_->keep_ready(shard);
-  return std::make_unique<LeaderLink>(io_, topology(), shard, LeaderLink::Options{.patience = options_.patience, .tunnels = &*tunnels_},
-                                      std::move(handlers));
+  return std::make_unique<LeaderLink>(
+      io_, topology(), shard, LeaderLink::Options{.patience = options_.patience, .tunnels = &*tunnels_},
+      std::move(handlers));
 }
 
 void Hub::report(const std::string& trouble) {

@@ -6,6 +6,7 @@
 
 #include "client/fork_guard.hpp"
 #include "courier/datagram_batches.hpp"
+#include "courier/gathering.hpp"
 #include "courier/tunnel.hpp"
 #include "tagwarden/client_process.hpp"
 #include "trust/thread_state.hpp"
@@ -33,13 +34,20 @@ class IoThread {
   boost::asio::io_context io{1};
   net::DatagramReader reader{8, net::Tunnel::max_datagram_bytes};
   net::DatagramWriter writer;
+  std::size_t clients = 0;
 
  private:
   IoThread() = default;
 
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> keep_running_{io.get_executor()};
   std::thread thread_{[this] {
-    io.run();
+    while (io.run_one() > 0) {
+      // Half of a node's, since a reading and its command each pass here.
+      const Duration gathering = net::gathering_for(clients) / 2;
+      if (gathering == Duration{}) continue;
+      io.poll();
+      std::this_thread::sleep_for(gathering);
+    }
     const auto no_fork = hold_off_forks();
     trust::release_thread();
   }};

@@ -80,13 +80,13 @@ void LeaderLink::tick() {
     protocol::Reply refusal = protocol::Refused{.reason = outdated_client};
     handlers_.reply(refusal);
   }
-  if (leader_ && !copies_[*leader_].asked && handlers_.is_idle && handlers_.is_idle()) idle_at_ = steady_now();
+  if (leader_ && !copies_[*leader_].asked && handlers_.is_idle && handlers_.is_idle())
+    idle_at_ = steady_now();
   note_silence();
   // On a slow line the pings wait behind a large message, and only TCP shows that it is getting through.
   const Duration too_long = stuck_leader + options_.patience;
   if (leader_ && leader_silence() > too_long && leader()->dead_air() > too_long) drop(*leader_, "");
-  if (leader_ && options_.pings &&
-      (leader_silence() >= options_.patience / 2 || steady_now() >= clock_due_))
+  if (leader_ && options_.pings && (leader_silence() >= options_.patience / 2 || steady_now() >= clock_due_))
     ask(*leader_);
   if (!searching()) {
     content_at_ = steady_now();
@@ -136,7 +136,8 @@ std::unique_ptr<Call> LeaderLink::dial(std::size_t copy) {
       options_.tunnels != nullptr
           ? options_.tunnels->call(node, shard_, {on_frame, on_closed})
           : std::make_unique<Connection>(io_, topology_.address_of(node), protocol::ShardPurpose{shard_},
-                                         topology_.credentials, &topology_, Call::Handlers{on_frame, on_closed});
+                                         topology_.credentials, &topology_,
+                                         Call::Handlers{on_frame, on_closed});
   *self = connection.get();
   return connection;
 }

@@ -30,7 +30,8 @@ class LeaderLink {
     /// Without pings, every ShardStatus answers a request of the owner's, and the first is a full one.
     /// A leader is then silent only while it owes an answer.
     bool pings = true;
-    Tunnels* tunnels = nullptr;  // Without them each call is a TCP connection, as suits one that is soon over.
+    Tunnels* tunnels =
+        nullptr;  // Without them each call is a TCP connection, as suits one that is soon over.
   };
 
   /// A handler may call the link, but not destroy it. Only the first two must be given.
@@ -107,7 +108,7 @@ class LeaderLink {
   Instant answered_at_ = steady_now();  // By any copy.
   std::atomic<Instant> silent_since_ = Instant::max();
   Instant clock_due_{};
-  Instant idle_at_{};  // When neither the owner nor the link last awaited anything.
+  Instant idle_at_{};                   // When neither the owner nor the link last awaited anything.
   std::optional<Instant> owing_since_;  // The leader has not answered what the owner sent then.
   Alarm alarm_;
 };

@@ -47,6 +47,11 @@ class NodeTunnel::TunnelledCall final : public Call {
     tunnel_->send({number_, paused ? CallWord::pause : CallWord::resume});
   }
 
+  void relax(bool relaxed) override {
+    if (std::exchange(relaxed_, relaxed) != relaxed)
+      tunnel_->send({number_, relaxed ? CallWord::relax : CallWord::hurry});
+  }
+
   [[nodiscard]] Duration silence() const override {
     return paused_ ? Duration{} : steady_now() - std::max(state_->heard_at, tunnel_->progress_at_);
   }
@@ -61,14 +66,12 @@ class NodeTunnel::TunnelledCall final : public Call {
   std::shared_ptr<CallState> state_;
   Bytes outgoing_;
   bool paused_ = false;
+  bool relaxed_ = false;
 };
 
-NodeTunnel::NodeTunnel(IoThread& thread, const Topology& topology, Address address, BadRadio radio, Duration wait)
-    : thread_(thread),
-      topology_(topology),
-      address_(std::move(address)),
-      leaving_(radio),
-      arriving_(radio) {
+NodeTunnel::NodeTunnel(IoThread& thread, const Topology& topology, Address address, BadRadio radio,
+                       Duration wait)
+    : thread_(thread), topology_(topology), address_(std::move(address)), leaving_(radio), arriving_(radio) {
   alarm_.set(wait);
 }
 

@@ -568,6 +568,19 @@ class SessionPublisher final : public Relay {
     if (!std::exchange(lane.pump_posted, true)) post([this, &lane] { pump(lane); });
   }
 
+  /// Whether it has lately only sent, with nobody waiting for a receipt.
+  [[nodiscard]] bool is_relaxed() const {
+    return !options_.on_saved && steady_now() > hurried_at_ + 1s &&
+           hub_->options().patience >= 4 * net::longest_wait_of_receipt;
+  }
+
+  void hurry() {
+    const bool was_relaxed = is_relaxed();
+    hurried_at_ = steady_now();
+    if (!was_relaxed) return;
+    for (auto& [shard, lane] : lanes_) post_pump(lane);
+  }
+
   void send_gathered() {
     for (SessionLane* const lane : gathered_) {
       lane->gathered = false;
@@ -620,6 +633,7 @@ class SessionPublisher final : public Relay {
   void wait(std::unique_lock<std::mutex>& lock, Blocker blocker) {
     while (SessionLane* const lane = blocker()) {
       send_gathered();
+      hurry();
       if (lane->dead()) std::rethrow_exception(lane->failure);
       const std::uint64_t before = lane->progress;
       if (hub_->within_timeout(changed_, lock, [&] { return lane->progress != before || blocker() != lane; }))
@@ -670,7 +684,7 @@ class SessionPublisher final : public Relay {
                                   },
                               .reply = [this, &lane](protocol::Reply& reply) { on_reply(lane, reply); },
                               .lost = [&lane] { lane.open = lane.asked = lane.close_asked = false; },
-.is_idle = [this, &lane] { return awaits_nothing(lane); }});
+                              .is_idle = [this, &lane] { return awaits_nothing(lane); }});
     return lane;
   }
 
@@ -870,6 +884,7 @@ class SessionPublisher final : public Relay {
     lane.outbox.settle(receipts_);
     const bool moved = !receipts_.empty() || oldest != lane.outbox.oldest();
     Call* const connection = lane.open && !closing_ && !lane.broken ? lane.link->leader() : nullptr;
+    if (connection != nullptr) connection->relax(is_relaxed());
     const bool held = !lane.vouched || (replaying_ && holds_news());
     while (connection != nullptr && !held && lane.outbox.take_frame(connection->outgoing())) {
     }
@@ -920,6 +935,7 @@ class SessionPublisher final : public Relay {
   std::uint64_t numbered_ = 0;
   int gathering_ = 0;  // Calls of `together` that are under way.
   std::vector<SessionLane*> gathered_;
+  Instant hurried_at_ = steady_now();
   std::exception_ptr failure_;
   bool closing_ = false;
   bool replaying_ = false;  // `holds_news` may be true.

@@ -22,7 +22,8 @@ NodeTunnel& Tunnels::to(NodeId node) {
   Duration wait{};
   if (tunnel) {
     const bool at_seed = tunnel->address() == seed;
-    if (!tunnel->has_ended() && !tunnel->is_stuck() && (at_seed || tunnel->address() == address)) return *tunnel;
+    if (!tunnel->has_ended() && !tunnel->is_stuck() && (at_seed || tunnel->address() == address))
+      return *tunnel;
     const bool worked = tunnel->was_set_up();
     if (seed && at_seed == worked) address = *seed;
     if (!worked) identify_seeds();
@@ -42,8 +43,9 @@ void Tunnels::identify_seeds() {
       const std::unique_ptr<Connection> call = std::move(seed_calls_[seed]);
       if (call->welcome().node < topology_.nodes.size()) nodes_[call->welcome().node].seed = seed;
     };
-    seed_calls_[seed] = std::make_unique<Connection>(thread_.io, seed, protocol::DirectoryPurpose{},
-                                                     topology_.credentials, &topology_, Call::Handlers{answered, hang_up});
+    seed_calls_[seed] =
+        std::make_unique<Connection>(thread_.io, seed, protocol::DirectoryPurpose{}, topology_.credentials,
+                                     &topology_, Call::Handlers{answered, hang_up});
     seed_calls_[seed]->send(protocol::Question{protocol::FindPorts{}});
   }
 }

@@ -23,7 +23,7 @@ class Tunnels {
  private:
   struct Node {
     std::shared_ptr<NodeTunnel> tunnel;
-    unsigned failures = 0;  // In a row.
+    unsigned failures = 0;        // In a row.
     std::optional<Address> seed;  // Where it has answered, other than where the directory says.
     bool is_kept_ready = false;
   };

@@ -10,8 +10,9 @@
 
 namespace tw::net {
 
-/// One end of the protocol between two workers, or in a tunnel: it carries frames in packets that may be lost, doubled or
-/// reordered, and delivers each once, in the order of its flow. It does no I/O and reads no clock.
+/// One end of the protocol between two workers, or in a tunnel: it carries frames in packets that may be
+/// lost, doubled or reordered, and delivers each once, in the order of its flow. It does no I/O and reads no
+/// clock.
 ///
 /// A packet is resent as soon as a later one is acknowledged, or when its own acknowledgement is overdue.
 /// Acknowledgements wait for a packet that goes back anyway, unless there has lately been loss or the link

@@ -6,8 +6,8 @@
 #include <deque>
 #include <map>
 
-#include "framing/frame.hpp"
 #include "courier/packet.hpp"
+#include "framing/frame.hpp"
 
 namespace tw::net {
 
@@ -59,7 +59,7 @@ class InboundLane {
   void keep(std::uint64_t offset, ByteView bytes);
 
   framing::FrameReader reader_;
-  std::uint64_t end_ = 0;                 // The reader has had all before this.
+  std::uint64_t end_ = 0;  // The reader has had all before this.
   std::uint64_t delivered_ = 0;
   std::map<std::uint64_t, Bytes> early_;  // By offset. None overlap.
 };

@@ -65,7 +65,7 @@ void Tunnel::receive(ByteView packet, Route route, Duration now, const Deliver& 
     std::uint8_t word = 0;
     decode(frame, call);
     decode(frame, word);
-    if (word > static_cast<std::uint8_t>(CallWord::resume)) throw DecodeError("a frame is of no known kind");
+    if (word > static_cast<std::uint8_t>(CallWord::hurry)) throw DecodeError("a frame is of no known kind");
     deliver({call, static_cast<CallWord>(word)}, frame);
   });
 }

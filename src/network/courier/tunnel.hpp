@@ -17,12 +17,16 @@ struct TunnelOffer {
 
 /// What one end says about a call.
 enum class CallWord : std::uint8_t {
-  open,    // From the client, with a ShardId.
-  frame,   // With a Request or a Reply.
-  close,   // From the node, it comes with the reason as text.
-  pause,   // What the client is sent from now on counts as unread.
+  open,   // From the client, with a ShardId.
+  frame,  // With a Request or a Reply.
+  close,  // From the node, it comes with the reason as text.
+  pause,  // What the client is sent from now on counts as unread.
   resume,
+  relax,  // Nobody is waiting for the receipts, so each may wait for a packet that goes anyway.
+  hurry,
 };
+
+inline constexpr Duration longest_wait_of_receipt = std::chrono::milliseconds{10};
 
 struct CallHead {
   std::uint32_t call = 0;  // The client numbers them, and uses no number twice.

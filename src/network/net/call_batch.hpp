@@ -26,8 +26,8 @@ struct SharedCall {
   BatchTaker* edge = nullptr;
   ShardId shard = 0;
   std::shared_ptr<const protocol::Permit> permit;
-  std::string holder;     // Of its certificate. Empty if there is none.
-  SharedCount unhandled;  // What that holder has sent and no worker has handled, by `cost_of`.
+  std::string holder;          // Of its certificate. Empty if there is none.
+  SharedCount unhandled;       // What that holder has sent and no worker has handled, by `cost_of`.
   SharedCount unacknowledged;  // The bytes that its tunnel holds for the client.
   /// Those that are on their way from the worker to the tunnel, or have been sent since the client paused.
   std::atomic<std::size_t> handed_over = 0;

@@ -16,12 +16,14 @@ std::shared_ptr<Ration> Rations::of(const std::string& holder, bool trusted) {
   if (holder.empty()) return std::make_shared<Ration>(Ration::for_operator());
   std::weak_ptr<Ration>& known = known_[holder];
   std::shared_ptr<Ration> ration = known.lock();
-  if (!ration) known = ration = std::make_shared<Ration>(trusted ? Ration::for_operator() : Ration::for_client());
+  if (!ration)
+    known = ration = std::make_shared<Ration>(trusted ? Ration::for_operator() : Ration::for_client());
   return ration;
 }
 
-std::optional<std::string> objection_to_client(std::size_t clients, std::size_t most, const std::string& holder,
-                                               bool trusted, const std::shared_ptr<Ration>& ration) {
+std::optional<std::string> objection_to_client(std::size_t clients, std::size_t most,
+                                               const std::string& holder, bool trusted,
+                                               const std::shared_ptr<Ration>& ration) {
   if (clients >= most + (trusted ? most / 8 : 0))
     return fmt::format("this thread of the node has {} clients already", clients);
   if (trusted || ration.use_count() <= max_of_one_client) return std::nullopt;

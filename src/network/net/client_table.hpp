@@ -17,9 +17,11 @@ class Rations {
   std::unordered_map<std::string, std::weak_ptr<Ration>> known_;
 };
 
-/// Why a thread that has `clients` of `most` takes no other, if it does not. Operators have a little more room.
-std::optional<std::string> objection_to_client(std::size_t clients, std::size_t most, const std::string& holder,
-                                               bool trusted, const std::shared_ptr<Ration>& ration);
+/// Why a thread that has `clients` of `most` takes no other, if it does not. Operators have a little more
+/// room.
+std::optional<std::string> objection_to_client(std::size_t clients, std::size_t most,
+                                               const std::string& holder, bool trusted,
+                                               const std::shared_ptr<Ration>& ration);
 
 /// The client connections that one thread serves.
 class ClientTable {

@@ -72,9 +72,7 @@ class Connection : public EventLoop::Member, public std::enable_shared_from_this
   /// From now on it works only within the ration, and handles frames only while its answers are being read.
   void ration(std::shared_ptr<Ration> ration) { ration_ = std::move(ration); }
   /// Whether the ration allows nothing more to be gathered for it just now.
-  [[nodiscard]] bool is_throttled() const {
-    return ration_ && ration_->is_throttled();
-  }
+  [[nodiscard]] bool is_throttled() const { return ration_ && ration_->is_throttled(); }
 
   /// The other side will see it close only when this process ends.
   void outlive_owner();

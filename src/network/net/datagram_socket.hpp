@@ -5,7 +5,8 @@
 
 namespace tw::net {
 
-/// The sockets of one node share its address. SO_REUSEADDR would let any user's join them, and this only ours.
+/// The sockets of one node share its address. SO_REUSEADDR would let any user's join them, and this only
+/// ours.
 void open_shared(Udp::socket& socket, const asio::ip::address& address);
 
 /// The UDP twin of a TCP connection, with the same addresses and ports at both ends. So a node still has one

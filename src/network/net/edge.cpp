@@ -61,7 +61,8 @@ void Edge::answer(Stream stream, Destinations destinations) {
     if (std::shared_ptr<HolderShare> held = known.lock()) share = std::move(held);
     known = share;
   }
-  auto thread = std::ranges::find_if(threads_, [](const EdgeThread& it) { return it.tunnels() < tunnels_to_fill_thread; });
+  auto thread = std::ranges::find_if(
+      threads_, [](const EdgeThread& it) { return it.tunnels() < tunnels_to_fill_thread; });
   if (thread == threads_.end()) thread = std::ranges::min_element(threads_, {}, &EdgeThread::tunnels);
   thread->answer(std::move(stream), std::move(destinations), std::move(share));
 }

@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include "base/random.hpp"
+#include "courier/gathering.hpp"
 #include "os/priority.hpp"
+#include "protocol/client_frames.hpp"
 
 namespace tw::net {
 namespace {
@@ -16,10 +18,6 @@ constexpr int most_reads_in_turn = 32;
 /// Past this, a holder's packets are dropped unread, and its clients send them again.
 constexpr std::size_t max_unhandled_bytes = std::size_t{32} << 20U;
 
-/// A wake-up costs more than a packet, so the more clients there are, the longer their packets gather.
-constexpr Duration gathering_for_client = 10us;
-constexpr Duration shortest_gathering = 100us;
-constexpr Duration longest_gathering = 1ms;
 constexpr int pings_gather_longer = 4;
 
 /// A client that has moved has no TCP connection to show that it is gone.
@@ -27,9 +25,7 @@ constexpr Duration silence_without_connection = 10s;
 constexpr Duration longest_finish = 2s;
 constexpr Duration silence_at_finish = 300ms;
 
-Duration gathering_for(std::size_t clients) {
-  return std::min(gathering_for_client * static_cast<Duration::rep>(clients), longest_gathering);
-}
+constexpr std::uint8_t receipt_kind = boost::mp11::mp_find<protocol::Reply, protocol::Saved>::value;
 
 }  // namespace
 
@@ -89,7 +85,7 @@ void EdgeThread::run(bool realtime) {
     }
     // After a turn with work another is likely, and a plain sleep is the cheapest way to wait for it.
     const Duration gathering = gathering_for(clients_.size());
-    if (!had_work_ || gathering < shortest_gathering) {
+    if (!had_work_ || gathering == Duration{}) {
       loop_.sleep(due == forever ? forever : due - now);
     } else if (due > now) {
       std::this_thread::sleep_for(woke + gathering - now);
@@ -106,7 +102,8 @@ void EdgeThread::run(bool realtime) {
 bool EdgeThread::has_delivered_all(Duration now) const {
   return std::ranges::all_of(clients_, [&](const auto& each) {
     const Courier& courier = each.second.tunnel.courier();
-    return courier.held() == 0 || courier.unanswered_since() < now - silence_at_finish;
+    return (courier.held() == 0 && each.second.receipts.empty()) ||
+           courier.unanswered_since() < now - silence_at_finish;
   });
 }
 
@@ -213,7 +210,10 @@ void EdgeThread::on_client_word(Client& client, CallHead head, ByteView body) {
   const shard::ClientId id = found->second;
   Call& call = calls_.at(id);
   if (head.word == CallWord::close) return close_call(id);
-  if (head.word != CallWord::frame) {
+  if (head.word == CallWord::relax || head.word == CallWord::hurry) {
+    call.is_relaxed = head.word == CallWord::relax;
+    release_receipts(client);
+  } else if (head.word != CallWord::frame) {
     call.shared->handed_over -= call.sent_in_pause.value_or(0);
     call.sent_in_pause = head.word == CallWord::pause ? std::optional<std::size_t>{0} : std::nullopt;
   } else if (!call.has_pinged && std::ranges::equal(body, SharedPing::request())) {
@@ -234,8 +234,8 @@ void EdgeThread::open_call(Client& client, std::uint32_t number, ShardId shard) 
   if (client.calls.size() >= max_calls_in_tunnel)
     return refuse(fmt::format("this client has {} calls to the node already", max_calls_in_tunnel));
   const auto& [desk, permit] = found->second;
-  const auto shared =
-      std::make_shared<SharedCall>(this, shard, permit, client.holder, client.share->unhandled, client.unacknowledged);
+  const auto shared = std::make_shared<SharedCall>(this, shard, permit, client.holder,
+                                                   client.share->unhandled, client.unacknowledged);
   const shard::ClientId id = client.calls[number] = ++last_call_;
   calls_[id] = {&client, number, desk, shared};
   *shared->unhandled += cost_of({});
@@ -261,8 +261,9 @@ void EdgeThread::on_ping(shard::ClientId id, Call& call) {
   if (added) {
     pinger = {++last_call_, call.desk};
     const auto permit = std::make_shared<protocol::Permit>(protocol::Permit{.operates = operates});
-    for_workers_.to(call.desk).add(pinger.call, CallWord::open, {},
-                                   std::make_shared<SharedCall>(this, shard, permit, "", own_bytes_, own_bytes_));
+    for_workers_.to(call.desk).add(
+        pinger.call, CallWord::open, {},
+        std::make_shared<SharedCall>(this, shard, permit, "", own_bytes_, own_bytes_));
   }
   call.has_pinged = true;
   pinger.ping.add(id);
@@ -284,7 +285,11 @@ Duration EdgeThread::ask_pings(Duration now) {
 void EdgeThread::on_worker_word(shard::ClientId id, CallWord word, ByteView body) {
   if (const auto found = calls_.find(id); found != calls_.end()) {
     Call& call = found->second;
-    send(*call.client, {call.number, word}, body);
+    if (call.is_relaxed && word == CallWord::frame && body.front() == receipt_kind) {
+      hold_receipt(*call.client, call.number, body);
+    } else {
+      send(*call.client, {call.number, word}, body);
+    }
     if (call.sent_in_pause) {
       *call.sent_in_pause += body.size();
     } else {
@@ -303,9 +308,34 @@ void EdgeThread::on_worker_word(shard::ClientId id, CallWord word, ByteView body
   }
 }
 
+void EdgeThread::hold_receipt(Client& client, std::uint32_t call, ByteView receipt) {
+  if (client.receipts.empty()) {
+    client.receipts_due = loop_.round_began() + longest_wait_of_receipt;
+    set_alarm(client, client.receipts_due);
+  }
+  encode(client.receipts, call);
+  encode(client.receipts, static_cast<std::uint32_t>(receipt.size()));
+  append(client.receipts, receipt);
+}
+
+void EdgeThread::release_receipts(Client& client) {
+  for (ByteView rest = client.receipts; !rest.empty();) {
+    CallHead head;
+    decode(rest, head.call);
+    client.tunnel.send(head, protocol::take_sized(rest));
+  }
+  client.receipts.clear();
+  client.receipts_due = forever;
+}
+
+void EdgeThread::set_alarm(Client& client, Duration due) {
+  if (due < client.alarm_at) alarms_.emplace(client.alarm_at = due, client.id);
+}
+
 void EdgeThread::send(Client& client, CallHead head, ByteView body) {
   if (client.tunnel.courier().held() + client.connection->unsent() > max_unsent_bytes)
     return disconnect(client, "it does not read what it is sent");
+  release_receipts(client);
   client.tunnel.send(head, body);
   client.unacknowledged->store(client.tunnel.courier().held(), std::memory_order_relaxed);
   stir(client);
@@ -322,6 +352,7 @@ void EdgeThread::pump(Client& client, Duration now) {
   if (client.connection->has_lapsed()) disconnect(client, Connection::lapsed);
   if (client.is_ending || now >= gone_at) return remove(client);
   client.is_stirred = false;
+  if (now >= std::min(client.receipts_due, client.tunnel.courier().due())) release_receipts(client);
   client.tunnel.expire(now);
   for (Bytes& out = writer_.bytes();;) {
     const std::size_t start = out.size();
@@ -332,17 +363,18 @@ void EdgeThread::pump(Client& client, Duration now) {
       if (writer_.is_full()) writer_.send(socket_);
       continue;
     }
-    if (route == Route::stream && !client.lost_connection) client.connection->send(ByteView{out}.subspan(start));
+    if (route == Route::stream && !client.lost_connection)
+      client.connection->send(ByteView{out}.subspan(start));
     out.resize(start);
   }
   client.unacknowledged->store(client.tunnel.courier().held(), std::memory_order_relaxed);
-  const Duration due = std::min(client.tunnel.courier().due(), gone_at);
-  if (due < client.alarm_at) alarms_.emplace(client.alarm_at = due, client.id);
+  set_alarm(client, std::min({client.tunnel.courier().due(), client.receipts_due, gone_at}));
 }
 
 void EdgeThread::disconnect(Client& client, const std::string& reason) {
   if (std::exchange(client.is_ending, true)) return;
-  station_.warn(fmt::format("disconnected {}: {}", client.holder.empty() ? "a client" : client.holder, reason));
+  station_.warn(
+      fmt::format("disconnected {}: {}", client.holder.empty() ? "a client" : client.holder, reason));
   stir(client);
 }
 

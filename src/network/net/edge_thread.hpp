@@ -57,6 +57,8 @@ class EdgeThread final : public BatchTaker {
     boost::container::flat_map<std::uint32_t, shard::ClientId> calls;
     std::size_t largest_datagram = 0;
     std::optional<Udp::endpoint> address;
+    Bytes receipts;  // Those that wait for a packet that goes anyway, each after its call and its size.
+    Duration receipts_due = forever;
     Duration heard_at{};
     Duration alarm_at = forever;
     bool has_moved = false;
@@ -71,6 +73,7 @@ class EdgeThread final : public BatchTaker {
     BatchTaker* desk = nullptr;
     std::shared_ptr<SharedCall> shared;
     std::optional<std::size_t> sent_in_pause;  // Set while it is paused.
+    bool is_relaxed = false;
     bool has_pinged = false;  // And has no answer yet.
   };
 
@@ -102,6 +105,9 @@ class EdgeThread final : public BatchTaker {
   void on_ping(shard::ClientId id, Call& call);
   Duration ask_pings(Duration now);
   void on_worker_word(shard::ClientId id, CallWord word, ByteView body);
+  void hold_receipt(Client& client, std::uint32_t call, ByteView receipt);
+  static void release_receipts(Client& client);
+  void set_alarm(Client& client, Duration due);
   void send(Client& client, CallHead head, ByteView body);
 
   /// It is looked at before the turn ends.

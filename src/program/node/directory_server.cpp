@@ -46,7 +46,8 @@ void DirectoryServer::pass_on(net::Stream stream, std::vector<ShardId> shards, T
     std::map<ShardId, SharedPermit> permits;
     try {
       if (!simple && !permits_) permits_.emplace(directory(), station_.warn);
-      for (const ShardId shard : shards) permits[shard] = simple ? simple : permits_->find(*stream.peer(), shard);
+      for (const ShardId shard : shards)
+        permits[shard] = simple ? simple : permits_->find(*stream.peer(), shard);
     } catch (const std::exception& error) {
       return net::reject(std::move(stream), error.what());
     }

@@ -25,8 +25,8 @@ class DirectoryServer {
 
   /// Takes a call whose Hello has been checked. Any thread may call it.
   void answer(net::Stream stream);
-  /// Works out what a caller may do on each of those shards, and then hands its call to `take`, which may be on
-  /// the server's thread. Any thread may call it.
+  /// Works out what a caller may do on each of those shards, and then hands its call to `take`, which may be
+  /// on the server's thread. Any thread may call it.
   void pass_on(net::Stream stream, std::vector<ShardId> shards, TakeCall take);
   /// Clients are told of that node's address from now on. Any thread may call it.
   void note_address(NodeId node, std::string host, std::uint16_t port);

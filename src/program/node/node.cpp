@@ -100,7 +100,7 @@ class Node final : Overseer {
   net::Listener listener_;
   Holdings holdings_{setup_.folder, setup_.shards};
   net::Edge edge_{setup_.station, edge_threads(),
-                  options_.realtime && std::ranges::any_of(setup_.shards, &ShardSpec::realtime)};
+                  options_.realtime&& std::ranges::any_of(setup_.shards, &ShardSpec::realtime)};
   std::map<std::uint32_t, WorkerThread> workers_;
   std::map<ShardId, WorkerThread*> worker_of_;  // For the shards whose logs are open, and the spares.
   Controls controls_{setup_.folder, workers_, worker_of_, holdings_, [this] {
@@ -246,17 +246,18 @@ std::optional<std::string> Node::route(const protocol::Hello& hello, net::Stream
                    const auto worker = worker_of_.find(client.shard);
                    if (worker == worker_of_.end())
                      return fmt::format("{} runs no copy of shard {}", self_.name, client.shard);
-                   directory_.pass_on(std::move(stream), {client.shard},
- [to = worker->second, shard = client.shard](net::Stream call, const auto& permits) {
-   to->transport().answer_client(shard, std::move(call), permits.at(shard));
- });
+                   directory_.pass_on(
+                       std::move(stream), {client.shard},
+                       [to = worker->second, shard = client.shard](net::Stream call, const auto& permits) {
+                         to->transport().answer_client(shard, std::move(call), permits.at(shard));
+                       });
                    return std::nullopt;
                  },
-[&](protocol::TunnelPurpose) -> Objection {
- pass_to_edge(std::move(stream));
- return std::nullopt;
- },
- [&](protocol::DirectoryPurpose) -> Objection {
+                 [&](protocol::TunnelPurpose) -> Objection {
+                   pass_to_edge(std::move(stream));
+                   return std::nullopt;
+                 },
+                 [&](protocol::DirectoryPurpose) -> Objection {
                    directory_.answer(std::move(stream));
                    return std::nullopt;
                  }},
@@ -270,11 +271,12 @@ void Node::pass_to_edge(net::Stream stream) {
     shards.push_back(shard);
     destinations[shard].desk = &worker->transport().tunnel_desk();
   }
-  directory_.pass_on(std::move(stream), std::move(shards),
-                     [this, destinations = std::move(destinations)](net::Stream call, const auto& permits) mutable {
-                       for (auto& [shard, destination] : destinations) destination.permit = permits.at(shard);
-                       edge_.answer(std::move(call), std::move(destinations));
-                     });
+  directory_.pass_on(
+      std::move(stream), std::move(shards),
+      [this, destinations = std::move(destinations)](net::Stream call, const auto& permits) mutable {
+        for (auto& [shard, destination] : destinations) destination.permit = permits.at(shard);
+        edge_.answer(std::move(call), std::move(destinations));
+      });
 }
 
 void Node::await_signal() {

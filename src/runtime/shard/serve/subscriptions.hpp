@@ -11,9 +11,9 @@
 
 namespace tw::shard {
 
-/// Sends committed outputs to clients. Those that keep up are *in step*: they share one pass over each entry, and
-/// cost nothing while it has nothing for them. The others read the log at their own pace, so a slow one costs no
-/// memory.
+/// Sends committed outputs to clients. Those that keep up are *in step*: they share one pass over each entry,
+/// and cost nothing while it has nothing for them. The others read the log at their own pace, so a slow one
+/// costs no memory.
 class Subscriptions {
  public:
   Subscriptions(const LeaderParts& parts, order::State& state, Tables& tables, const Trimmer& trimmer)

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <algorithm>
+
+#include "tagwarden/time.hpp"
+
+namespace tw::net {
+
+/// How long a busy thread that serves so many clients lets their packets gather between its turns. A wake-up
+/// costs more than several packets, and costs their sender too. A few clients are answered at once.
+constexpr Duration gathering_for(std::size_t clients) {
+  using namespace std::chrono_literals;
+  return clients < 8 ? Duration{} : std::min<Duration>(60us * static_cast<Duration::rep>(clients), 1ms);
+}
+
+}  // namespace tw::net
