@@ -125,7 +125,8 @@ class Gateways:
             elif process.returncode == -signal.SIGTERM:
                 failures.append(f"{self.kind} process {number} never got to work")
             else:
-                failures.append(f"{self.kind} process {number} failed with {process.returncode}: {errors.strip()}")
+                failures.append(f"{self.kind} process {number} failed with {process.returncode}: "
+                                f"{errors.strip()}")
         return dict(totals), failures
 
     def summary(self, totals: dict[str, float]) -> str:
