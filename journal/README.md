@@ -54,6 +54,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | The network | The question |
 |---|---|
 | [Transport](transport.md) | What holds a 40 ms budget under packet loss? |
+| [The edge](edge.md) | How do thousands of clients on bad radios keep their deadlines, and cost a shard little? |
 | [Security](security.md) | Who may call, and what does TLS or a flood cost? |
 | [Threads](threads.md) | Which threads are there, and how do they sleep? |
 

@@ -21,6 +21,7 @@ from .statements import check_statements
 from .watchers import Watchers
 
 # A whole fleet does its handshakes on this one host. The run begins only after that.
+CONNECT_MS = 4000
 CONNECT_MS_A_VEHICLE = 3
 
 
@@ -120,7 +121,8 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
         federation, f"--data={home.data}", f"--nodes={settings.nodes}", f"--copies={settings.copies}",
         f"--report={report_file}", *(f"--fault={fault}" for fault in options.fault),
         *([] if options.run_for == "forever" else [f"--for={options.run_for}"]),
-        *([f"--start-in={CONNECT_MS_A_VEHICLE * len(layout.ahead)}ms"] if settings.vehicles else []),
+        *([f"--start-in={CONNECT_MS + CONNECT_MS_A_VEHICLE * len(layout.ahead)}ms"]
+          if settings.vehicles else []),
         *([f"--threads={options.threads}"] if options.threads else []),
         *(["--verify"] if options.verify else [])], on_ready)
 

@@ -17,7 +17,7 @@ namespace {
 using gateway::Orders;
 using Vehicles = std::vector<std::unique_ptr<Vehicle>>;
 
-constexpr std::size_t vehicles_on_thread = 64;
+constexpr std::size_t vehicles_on_thread = 32;
 constexpr tw::BadRadio port_radio{.delay = 2ms, .jitter = 1ms, .loss = 0.01};
 
 std::atomic<bool> ending = false;

@@ -3,7 +3,6 @@
 #include <deque>
 #include <random>
 
-#include "base/random.hpp"
 #include "courier/packet.hpp"
 #include "tagwarden/client_rehearsal.hpp"
 
@@ -18,7 +17,7 @@ class DelayLine {
     Bytes bytes;
   };
 
-  explicit DelayLine(BadRadio radio) : radio_(radio) {}
+  DelayLine(BadRadio radio, std::mt19937_64& random) : radio_(radio), random_(random) {}
 
   /// Returns false if the packet passes at once.
   bool takes(ByteView packet, net::Route route, Duration now) {
@@ -39,7 +38,7 @@ class DelayLine {
 
  private:
   BadRadio radio_;
-  std::minstd_rand random_{static_cast<std::uint32_t>(random_number())};
+  std::mt19937_64& random_;
   std::deque<Packet> packets_;
 };
 

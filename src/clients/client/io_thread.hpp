@@ -4,6 +4,7 @@
 #include <boost/asio/io_context.hpp>
 #include <thread>
 
+#include "base/random.hpp"
 #include "client/fork_guard.hpp"
 #include "courier/datagram_batches.hpp"
 #include "courier/gathering.hpp"
@@ -35,6 +36,7 @@ class IoThread {
   net::DatagramReader reader{8, net::Tunnel::max_datagram_bytes};
   net::DatagramWriter writer;
   std::size_t clients = 0;
+  std::mt19937_64 random{random_number()};  // For jitter.
 
  private:
   IoThread() = default;

@@ -9,12 +9,12 @@ constexpr Duration first_backoff = 10ms;
 constexpr unsigned most_doublings = 4;
 constexpr Duration between_tunnel_reviews = 4s;
 
-/// From half of it to all of it, so that a fleet does not call all at once.
-Duration jittered(Duration wait) {
-  return wait / 2 + Duration{random_number() % static_cast<std::uint64_t>(wait.count() / 2)};
-}
-
 }  // namespace
+
+/// From half of it to all of it, so that a fleet does not call all at once.
+Duration Tunnels::jittered(Duration wait) {
+  return Duration{std::uniform_int_distribution{wait.count() / 2, wait.count()}(thread_.random)};
+}
 
 NodeTunnel& Tunnels::to(NodeId node) {
   auto& [tunnel, failures, seed, is_kept_ready] = nodes_[node];

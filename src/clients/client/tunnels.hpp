@@ -32,6 +32,7 @@ class Tunnels {
   /// Asks the seeds that the directory does not list who they are.
   void identify_seeds();
   void review();
+  Duration jittered(Duration wait);
 
   IoThread& thread_;
   const DirectoryLink& directory_;
