@@ -71,7 +71,11 @@ class NodeTunnel::TunnelledCall final : public Call {
 
 NodeTunnel::NodeTunnel(IoThread& thread, const Topology& topology, Address address, BadRadio radio,
                        Duration wait)
-    : thread_(thread), topology_(topology), address_(std::move(address)), leaving_(radio, thread.random), arriving_(radio, thread.random) {
+    : thread_(thread),
+      topology_(topology),
+      address_(std::move(address)),
+      leaving_(radio, thread.random),
+      arriving_(radio, thread.random) {
   alarm_.set(wait);
 }
 

@@ -54,7 +54,8 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   place.cursor = request.cursor.value_or(place.cursor);
   place.seeking = durable == none && place.cursor == protocol::earliest_cursor;
   if (place.seeking) place.cursor = {trimmer_.holds_whole_window() ? parts_.log.first() : 1};
-  Feed feed{.client = client, .reading = {std::move(channels), parts_.spec}, .place = place, .durable = durable};
+  Feed feed{
+      .client = client, .reading = {std::move(channels), parts_.spec}, .place = place, .durable = durable};
   if (seat != nullptr) {
     feed.tenure = &state_.tenures.at(seat->ports.front());
     feed.since = feed.tenure->first;
@@ -143,7 +144,9 @@ void Subscriptions::on_recalled(WorkerAddress from, Recalled answer, Duration no
   const auto found = feeds_.find(question.client);
   if (found == feeds_.end()) return;
   Feed& feed = found->second;
-  if (feed.in_step || !feed.lenders || feed.place != question.from || feed.reading.channels() != question.channels) return;
+  if (feed.in_step || !feed.lenders || feed.place != question.from ||
+      feed.reading.channels() != question.channels)
+    return;
   feed.lenders->on_answer(from, answer, now);
   std::erase_if(answer.messages, [&](const protocol::Message& each) { return each.tag < feed.since; });
   feed.place = answer.after;
@@ -246,7 +249,8 @@ std::optional<std::size_t> Subscriptions::share(Index index) {
   std::size_t bytes = entry->payload->size();
   history::scan_batch(*entry->payload, [&](const history::Emit& emit) {
     for (Feed* const feed : readers_[emit.channel]) {
-      if (!takes_part(*feed, index) || ++feed->taken <= feed->place.cursor.taken || emit.tag < feed->since) continue;
+      if (!takes_part(*feed, index) || ++feed->taken <= feed->place.cursor.taken || emit.tag < feed->since)
+        continue;
       if (feed->unsent.empty()) gathering_.push_back(feed->client);
       feed->unsent.add(emit.channel, emit.tag, emit.payload, {index, feed->taken});
       bytes += emit.payload.size();
