@@ -23,7 +23,7 @@ The alternatives were judged on paper, and not built.
 
 ## What it gained
 
-On 32 idle cores, with logs in memory and syncs of 1 ms. These are from before cycles, and before the last three rows of the next table.
+On 32 idle cores, with logs in memory and syncs of 1 ms. These are from before cycles, and before the last four rows of the next table.
 
 | Load | Before | After |
 |---|---|---|
@@ -46,6 +46,7 @@ These are single runs on a host with a load of 60 to 110, so only their counts m
 | Filling one edge thread before using the next, gathering for longer, and no pings from an idle publisher, together | 150 vehicles: the edge fell from 4.3 to 0.8 cores, and datagrams from 123,000 to 73,000 a second. Sixteen threads that each woke for every packet had been the wrong guess. |
 | Sending the first repair twice | The worst of 20,000 ticks at 1% loss, on a simulated clock, had been 21 ms. It is now within the test's 20 ms. |
 | Receipts ride on the next packet, unless somebody waits for them | With `--radio`, from 5.7 datagrams for a vehicle's tick to 4.6, counting the nodes' own. The floor has 2. |
+| Gathering from eight clients on, with riding receipts and cycles | 16 gateways at half size took 3.0 to 3.5 cores in four runs, and 3.4 in one run without tunnels. All were 100% on time. Full size has not been run again. |
 | A thread that many clients share lets packets gather | No gain that these runs could show. |
 | 32 vehicles on a thread, and a run that begins once the standing tunnels are up | With 128, a vehicle's I/O took its whole thread. Handshakes on that thread then made readings late in the first seconds. |
 
