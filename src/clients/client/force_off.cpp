@@ -2,24 +2,18 @@
 
 #include <thread>
 
-#include "client/canvass.hpp"
+#include "client/hub.hpp"
 #include "client/operator.hpp"
 
 namespace tw::client {
 
 protocol::Tenures Operator::force_off(ShardId shard, const protocol::ForceOff& order) {
   constexpr Duration between_tries = std::chrono::milliseconds{100};
+  constexpr Duration patience_with_one = std::chrono::seconds{2};
   const Duration timeout = hub_->options().timeout;
   for (const Instant since = steady_now(); steady_now() - since <= timeout;
        std::this_thread::sleep_for(between_tries)) {
-    std::vector<Errand> errands;
-    const Survey state = outline();
-    for (const CopyState& copy : state.shards.at(shard).copies)
-      errands.push_back(make_errand(copy.node, protocol::ShardPurpose{shard}, protocol::Request{order}));
-    canvass(*hub_, errands, timeout);
-    for (const Errand& errand : errands) {
-      if (!errand.answer) continue;
-      auto reply = from_bytes<protocol::Reply>(*errand.answer);
+    for (auto& [leading, reply] : ask_leaders({{shard, order}}, std::min(timeout / 2, patience_with_one))) {
       if (auto* tenures = std::get_if<protocol::Tenures>(&reply)) return std::move(*tenures);
       const auto* refused = std::get_if<protocol::Refused>(&reply);
       if (refused != nullptr && !refused->temporary) throw ClientError(refused->reason);
