@@ -12,7 +12,7 @@ FOLDERS = {path.parent.name: path.parent for path in SOURCE.glob("*/*/CMakeLists
 
 
 def documented_order() -> list[str]:
-    cells = re.findall(r"^\|[^|]*\| (`.*?`) \|", (ROOT / "docs/architecture.md").read_text(), re.MULTILINE)
+    cells = re.findall(r"^\|[^|]*\| (`.*?`) \|", (ROOT / "docs/internals.md").read_text(), re.MULTILINE)
     return [name for cell in cells for name in re.findall(r"`(.*?)`", cell) if name in FOLDERS]
 
 
@@ -23,7 +23,7 @@ def used_by(folder: str) -> set[str]:
 
 def problems() -> Iterator[str]:
     order = documented_order()
-    yield from (f"docs/architecture.md does not list {folder}" for folder in set(FOLDERS) - set(order))
+    yield from (f"docs/internals.md does not list {folder}" for folder in set(FOLDERS) - set(order))
     reach: dict[str, set[str]] = {}
     for folder in order:
         used = used_by(folder)
