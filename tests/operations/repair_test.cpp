@@ -88,7 +88,10 @@ TEST_F(LostNode, AShardOutlivesAllItsPlannedNodes) {
   const std::vector<NodeId> spares = holders();
   for (const NodeId node : spares) kill_node(node);
   for (const NodeId node : spares) run_node(node);
-  charge(*connect().publisher(), 6, 6);
+  EXPECT_EQ(command({"force-off", "gate", "--timeout=90s"}).exit_code(), 0);
+  const auto returned = connect().publisher();
+  returned->sign_on(std::vector<RawPort>{returned->port<Charge>("gate")});
+  charge(*returned, 6, 6);
   EXPECT_EQ(command({"stop"}).exit_code(), 0);
   for (const NodeId node : spares) EXPECT_EQ(nodes_[node]->exit_code(), 0);
 
