@@ -212,6 +212,19 @@ TEST(Apply, DerivesMaxwaitsFromANewBudget) {
   terminal.stop_and_read_prices();
 }
 
+TEST(Apply, HurriesTheSendersOfAFederateThatWaitsLess) {
+  Terminal terminal;
+  const Placement lidar = terminal.find("lidar");
+  terminal.apply({.maxwait = "10ms"});
+  restart_all(terminal);
+  const Duration planned = terminal.plan().shards[lidar.shard].federates[lidar.federate].latest_start;
+  history::Snapshot last;
+  for (const history::Snapshot& snapshot : terminal.records<history::Snapshot>(lidar.shard)) {
+    if (snapshot.federate == lidar.federate) last = snapshot;
+  }
+  EXPECT_LT(last.settings.value().latest_start, planned);
+}
+
 TEST(Apply, TellsLiveEditsFromOthers) {
   const Terminal terminal;
   const auto fixed = [&](const std::string& old, const std::string& now) {

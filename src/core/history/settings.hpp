@@ -23,6 +23,7 @@ struct NewSettings {
   Maxwait maxwait;
   Bytes params;
   Time from = at_once;
+  Duration latest_start{};  // As in its FederateSpec. It follows the budgets and maxwaits after it.
 };
 
 struct NextParams {
@@ -35,6 +36,7 @@ struct OwnSettings {
   Maxwait maxwait;
   Bytes params;
   std::vector<NextParams> next;  // Earliest first. One that is behind may have several ahead of it.
+  Duration latest_start{};
 };
 
 /// One try at deciding a version. They rise, also from leader to leader.

@@ -31,6 +31,7 @@ std::vector<history::NewSettings> unpack_settings(const ShardSpec& shard, ByteVi
 }
 
 bool may_replace_live(const Maxwait& planned, const Maxwait& wanted) {
+  if (to_bytes(planned) == to_bytes(wanted)) return true;
   return (planned.initial == forever) == (wanted.initial == forever) &&
          (planned.least == forever) == (wanted.least == forever) && Duration{} <= wanted.least &&
          wanted.least <= wanted.initial && wanted.initial <= wanted.most && wanted.leeway >= Duration{};
@@ -52,6 +53,7 @@ void take_edition(Plan& plan, const history::Edition& edition) {
     ShardSpec& shard = plan.shards.at(part.shard);
     for (history::NewSettings& settings : unpack_settings(shard, part.packed)) {
       shard.federates[settings.federate].maxwait = settings.maxwait;
+      shard.federates[settings.federate].latest_start = settings.latest_start;
       shard.federates[settings.federate].params = std::move(settings.params);
     }
   }
@@ -75,12 +77,19 @@ void adopt(State& state, const history::NewSettings& note) {
   if (std::optional<Duration>& chosen = member.open_tag.maxwait)
     chosen = std::clamp(*chosen, note.maxwait.least, note.maxwait.most);
   own->maxwait = note.maxwait;
+  set_latest_start(member, own->latest_start = note.latest_start);
   state.has_leeway |= note.maxwait.leeway > Duration{};
 
   std::erase_if(own->next, [&](const history::NextParams& next) { return next.from >= note.from; });
   if (note.params != (own->next.empty() ? own->params : own->next.back().params))
     own->next.push_back({note.from, note.params});
   member.has_next_params = !own->next.empty();
+}
+
+void set_latest_start(Member& member, Duration planned) {
+  member.latest_start = planned;
+  for (const Input& input : member.inputs)
+    member.latest_start = std::min(member.latest_start, input.absent_after);
 }
 
 bool has_due_params(const State& state, std::uint32_t federate, Time tag) {

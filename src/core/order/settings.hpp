@@ -22,6 +22,7 @@ history::SharedSettings shared_settings_of(const Plan& plan);
 void take_edition(Plan& plan, const history::Edition& edition);
 
 void adopt(State& state, const history::NewSettings& note);
+void set_latest_start(Member& member, Duration planned);
 
 /// Whether new params are for the step at `tag`, which is the federate's next.
 bool has_due_params(const State& state, std::uint32_t federate, Time tag);

@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "order/code.hpp"
 #include "order/delta.hpp"
+#include "order/settings.hpp"
 #include "order/tenure.hpp"
 
 namespace tw::order {
@@ -117,6 +118,7 @@ void restore(State& state, const history::Snapshot& snapshot) {
     state.own_settings[snapshot.federate] = std::make_unique<history::OwnSettings>(*own);
     state.has_leeway |= own->maxwait.leeway > Duration{};
     member.has_next_params = !own->next.empty();
+    set_latest_start(member, own->latest_start);
   }
   member.open = snapshot.open_tag.has_value();
   if (member.open) member.open_tag = *snapshot.open_tag;

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "order/code.hpp"
+#include "order/settings.hpp"
 #include "order/tenure.hpp"
 #include "tagwarden/codec.hpp"
 
@@ -102,12 +103,10 @@ void State::add_member(const FederateSpec& federate) {
   member.type = &types_[federate.type];
   member.maxwait = federate.maxwait.initial;
   has_leeway |= federate.maxwait.leeway > Duration{};
-  member.latest_start = federate.latest_start;
   member.gives_results = member.type->kind == abi::Kind::sink || federate.budget != none;
 
   const std::size_t first_input = inputs_.size();
   for (const InputSpec& input : federate.inputs) {
-    member.latest_start = std::min(member.latest_start, input.absent_after);
     inputs_.push_back({.known = input.delay.apply({}),
                        .slot = input.slot,
                        .port = input.port,
@@ -117,6 +116,7 @@ void State::add_member(const FederateSpec& federate) {
                        .rhythm = &input.rhythm});
   }
   member.inputs = added_since(inputs_, first_input);
+  set_latest_start(member, federate.latest_start);
   if (member.inputs.size() > few_inputs) member.fan_in = std::make_unique<FanIn>(member.inputs);
 
   const std::size_t first_timer = timers_.size();

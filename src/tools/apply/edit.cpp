@@ -71,11 +71,12 @@ Edit::Edit(const Plan& stored, const history::Edition& in_force, const Plan& wan
     const FederateSpec& planned = stored.shards[shard].federates[federate];
     const auto part = settings_.find(shard);
     const bool has_own = part != settings_.end() && part->second.contains(federate);
-    compare(
-        stored.shards[shard],
-        has_own ? part->second[federate] : history::NewSettings{federate, 0, planned.maxwait, planned.params},
-        wanted.shards[shard].federates[federate], complete_readers[planned.id] != nullptr,
-        takes_backlog[planned.id]);
+    compare(stored.shards[shard],
+            has_own ? part->second[federate]
+                    : history::NewSettings{federate, 0, planned.maxwait, planned.params, history::at_once,
+                                           planned.latest_start},
+            wanted.shards[shard].federates[federate], complete_readers[planned.id] != nullptr,
+            takes_backlog[planned.id]);
   }
   for (const ShardSpec& shard : stored.shards) {
     if (concerns_all || settings_.contains(shard.id)) shards_.push_back(shard.id);
@@ -105,7 +106,10 @@ void Edit::compare(const ShardSpec& shard, history::NewSettings now, const Feder
     differences_.push_back({wanted.name, "maxwait", maxwait_text(now.maxwait), maxwait_text(wanted.maxwait)});
     now.maxwait = wanted.maxwait;
   }
-  if (differences_.size() == earlier) return;
+  // The planner's own figure, by which a shard paces itself. It goes along with other edits, unlisted.
+  if (std::exchange(now.latest_start, wanted.latest_start) == wanted.latest_start &&
+      differences_.size() == earlier)
+    return;
   now.version = based_on_ + 1;
   settings_[shard.id][now.federate] = now;
 }

@@ -11,6 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int settings_per_portion = 1'024;
+constexpr int reviews_before_search = 8;
 
 /// Only a shard that `apply` could not reach depends on this. It grows with the shard's number, so that the
 /// decider gets under 400 questions a second from 5,000 shards.
@@ -29,7 +30,8 @@ SettingsKeeper::SettingsKeeper(const LeaderParts& parts, order::Engine& engine, 
 }
 
 void SettingsKeeper::serve(ClientId client, const protocol::GetSettings& asked) {
-  if (settings_.hold || settings_.version < asked.wanted) ask();
+  wanted_ = std::max(wanted_, asked.wanted);
+  if (needs_answer()) ask();
   protocol::SettingsInForce answer{settings_.version};
   if (asked.with_edition) answer.edition = parts_.tables.edition;
   parts_.reply_after_commit(client, std::move(answer));
@@ -73,7 +75,10 @@ void SettingsKeeper::serve(ClientId client, const protocol::HoldForSettings& ask
 }
 
 void SettingsKeeper::review() {
-  if (settings_.hold || parts_.copy.monotonic() >= ask_at_) ask();
+  if (needs_answer() || parts_.copy.monotonic() >= ask_at_) ask();
+  // The decider's copies may have moved. The line looks for them until it gets an answer.
+  unanswered_ = needs_answer() ? unanswered_ + 1 : 0;
+  if (unanswered_ == reviews_before_search) parts_.copy.stop_line.ask();
 }
 
 void SettingsKeeper::ask() {

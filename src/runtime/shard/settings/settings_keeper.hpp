@@ -45,6 +45,7 @@ class SettingsKeeper {
   };
 
   void ask();
+  [[nodiscard]] bool needs_answer() const { return settings_.hold || settings_.version < wanted_; }
   [[nodiscard]] std::optional<std::string> objection_to(const protocol::HoldForSettings& asked) const;
   /// Refuses the request unless this shard decides.
   bool decides_for(ClientId client);
@@ -57,6 +58,8 @@ class SettingsKeeper {
   std::optional<Incoming> incoming_;
   history::Proposal ended_before_;  // As in the answers so far, whose versions are logged or incoming.
   Duration ask_at_ = Duration::min();
+  std::uint64_t wanted_ = 0;  // An `apply` has said that this version is decided.
+  int unanswered_ = 0;        // In reviews.
 };
 
 }  // namespace tw::shard
