@@ -89,7 +89,7 @@ TEST_F(LostNode, AShardOutlivesAllItsPlannedNodes) {
   for (const NodeId node : spares) kill_node(node);
   for (const NodeId node : spares) run_node(node);
   EXPECT_EQ(command({"force-off", "gate", "--timeout=90s"}).exit_code(), 0);
-  const auto returned = connect().publisher();
+  const auto returned = before.publisher();
   returned->sign_on(std::vector<RawPort>{returned->port<Charge>("gate")});
   charge(*returned, 6, 6);
   EXPECT_EQ(command({"stop"}).exit_code(), 0);
