@@ -85,6 +85,11 @@ TEST_F(LostNode, AShardOutlivesAllItsPlannedNodes) {
   EXPECT_THAT(status.out(),
               HasSubstr(fmt::format("the copy of node{} is on node{}", planned[0], holders()[0])));
 
+  Program& why = command({"why", "ledger"});
+  why.exit_code();
+  EXPECT_THAT(why.out(),
+              testing::AllOf(HasSubstr("ledger (shard 0 on node"), testing::Not(HasSubstr("no leader"))));
+
   const std::vector<NodeId> spares = holders();
   for (const NodeId node : spares) kill_node(node);
   for (const NodeId node : spares) run_node(node);

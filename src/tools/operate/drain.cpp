@@ -29,6 +29,7 @@ Neighbourhood::Neighbourhood(client::Operator& federation, const std::string& na
   while (node_ < survey_.nodes.size() && node().entry.name != name) ++node_;
   if (node_ == survey_.nodes.size())
     throw Error("there is no node \"{}\"; `tagwarden status --all` lists them", name);
+  federation_.update(survey_, {node_}, true);  // It knows which copies have moved to it, or beside it.
   std::set<NodeId> nodes{node_};
   for (ShardId shard = 0; shard < survey_.shards.size(); ++shard) {
     if (survey_.shards[shard].copy_on(node_) == nullptr) continue;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
 #include <set>
 #include <variant>
 
@@ -215,11 +216,14 @@ class LiveInformant final : public Informant {
       : federation_(federation), survey_(federation.outline()) {}
 
   const client::Survey& look_at(ShardId shard) override {
-    std::vector<NodeId> nodes;
-    for (const client::CopyState& copy : survey_.shards.at(shard).copies) {
-      if (asked_.insert(copy.node).second) nodes.push_back(copy.node);
+    const client::ShardState& state = survey_.shards.at(shard);
+    // A copy may say that another has moved. If none answers, all of them may have.
+    while (ask(holders_of(state))) continue;
+    if (std::ranges::none_of(state.copies, [](const auto& copy) { return copy.status.has_value(); })) {
+      std::vector<NodeId> all(survey_.nodes.size());
+      std::iota(all.begin(), all.end(), 0);
+      ask(all);
     }
-    federation_.update(survey_, nodes, true);
     return survey_;
   }
 
@@ -229,6 +233,19 @@ class LiveInformant final : public Informant {
   }
 
  private:
+  static std::vector<NodeId> holders_of(const client::ShardState& shard) {
+    std::vector<NodeId> nodes(shard.copies.size());
+    std::ranges::transform(shard.copies, nodes.begin(), &client::CopyState::node);
+    return nodes;
+  }
+
+  /// Returns whether any had not been asked before.
+  bool ask(std::vector<NodeId> nodes) {
+    std::erase_if(nodes, [this](NodeId node) { return !asked_.insert(node).second; });
+    if (!nodes.empty()) federation_.update(survey_, nodes, true);
+    return !nodes.empty();
+  }
+
   client::Operator& federation_;
   client::Survey survey_;
   std::set<NodeId> asked_;
