@@ -63,3 +63,18 @@ A longer `hop` than that used to be refused, so one slow budget kept the user fr
 Its maxwaits are derived as if it were longer, by as much as restores the slack that it had at 4 ms.
 
 `hop` is not set from measurements. Every host must make the same plan, an idle disk says little about a loaded one, and a maxwait that differs from run to run changes what a program computes. `doctor` and `status` measure, and the user states it.
+
+## In runs
+
+The same build with no bundles and one thread, against the planner as it is: the port with seed 7, logs in memory, three alternating runs each on an idle 32-core machine.
+Only the bundles differ in the first three rows, and [the threads](threads.md#how-many-threads) too in the last two.
+
+| Setting | Before | After |
+|---|---|---|
+| 4 nodes, syncs of 5 ms | 35-71 missed, 88-89% informed | 0-6 missed, 89.85% informed |
+| 4 nodes, syncs of 1 ms | p99.9 12-14 ms, 3.9 cores | 10-11 ms, 3.5-3.8 cores |
+| 8 nodes, pinned | 19-21 ms, 10.2-10.6 cores | 16-22 ms, 9.7-10.2 cores |
+| Scale 3 on 4 nodes | None on time | 3.9%, 100% and 100% on time; 0.7%, 100% and 99.1% informed |
+| 1 node | 18-24 ms, 0.8-0.9 cores | 9-10 ms, 1.3-1.5 cores |
+
+One node pays half a core for leaving a thread that was nearly full. Three threads are marginal at scale 3. We did not find why a tenth of the decisions stay uninformed with syncs of 5 ms.
