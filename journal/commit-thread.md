@@ -49,7 +49,7 @@ These are brake decisions missed, of 5.4 million with four nodes and 3 million w
 | | Before | After |
 |---|---|---|
 | Four nodes, 20 s, window of 15 s | 406,662\*, 1,366, 34,474 | 39, 10, 293,146\* |
-| The same, each build's default window | 371, 28, 6 | 439,429, 86, 0\* |
+| The same, each build's default window | 371\*, 28, 6 | 439,429, 86, 0\* |
 | Eight nodes, 12 s | 10,539\*, 136, 2,298 | 767, 2, 100,814\* |
 | The probe's p99.9 on new space, ms | 2.0\*, 1.5, 2.6 | 1.8, 7.2, 4.7\* |
 | The probe's p99.9 on reused space, ms | 1.4\*, 1.3, 1.4 | 1.5, 1.3, 5.8\* |
