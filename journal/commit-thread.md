@@ -31,7 +31,7 @@ A segment now grows past its size, by at most one largest segment, while its suc
 | **Three slots: write two with one sync, while the third keeps the state before** | One sync, also for cuts. A torn write and one damaged slot are survived as before. |
 
 The third slot is written straight after, and synced in the tidy lane. Two damaged slots used to lose the log, and are now survived.
-There is one new outcome: a power loss before that second sync, together with damage to both other slots, brings back the state before.
+There are two new outcomes, of which a second reader found the latter. A power loss before that second sync, together with damage to both other slots, brings back the state before. So does a power loss that tears the next save before that sync, together with damage to the one slot that it leaves alone. Both need blocks to decay just after they were synced.
 
 ## What each gains
 
