@@ -35,3 +35,7 @@ Keeping step also held back shards that stored a few kilobytes on a cramped disk
 | By the sources' ticks | 171 MiB | 66 MiB | 12 s |
 
 So logs still pass their quota for a moment. A second of these messages is 6 MB for each shard, and space comes back only at a trim.
+
+## A store that was small again
+
+Once the cycle had come in, the test of a slow reader held 24.7 MB against its bound of 20 MiB. A trace of the fence showed why. The quick shard's store fell under 8 MiB at each trim, since the slow one had taken its messages, so it ran another 160 s of ticks ahead of a reader that was already 170 s behind. A shard whose store has been large now keeps step until it is on time. The same test holds 16.2 MB.

@@ -51,7 +51,9 @@ TEST_F(Racks, CopiesShareNoneInThePlanOrAfterAMove) {
     EXPECT_EQ(racks_of(planned).size(), 3);
     const auto status = std::get<protocol::ShardStatus>(cluster.ask(shard.id, protocol::GetStatus{}).value());
     EXPECT_EQ(status.current_copies, 3);
-    if (std::ranges::count(planned, lost) > 0) EXPECT_EQ(racks_of(status.holders).size(), 3);
+    if (std::ranges::count(planned, lost) > 0) {
+      EXPECT_EQ(racks_of(status.holders).size(), 3);
+    }
   }
 }
 

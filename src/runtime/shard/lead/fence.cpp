@@ -117,13 +117,15 @@ bool Fence::review(Duration now) {
   Time position = for_receivers_ = later_by(oldest_in(Receivers::binding, now), lead_);
   awaited_ = forever;
   keeps_step_ = !pauses && outruns_room(reached);
+  // A store shrinks again once its receiver has taken the messages, but they then wait there.
+  has_piled_up_ = room_.used() >= pace_bytes || (has_piled_up_ && reached < engine_.now() - between_reviews);
   if (room_.at_quota() || keeps_step_) {
     if (!untaken_) untaken_.emplace(parts_, links_.exports());
     const bool stands = untaken_->most(now) > std::min(most_untaken_bytes, room_.used() / untaken_share);
     const Time oldest = std::min(start_of_backlog(parts_, room_.used()), oldest_in(Receivers::all, now));
     if (!stands) awaited_ = oldest;
     // A small store is not what fills a disk, and is not worth a slower return to the deadlines.
-    const bool awaits_readers = pauses || room_.used() >= pace_bytes;
+    const bool awaits_readers = pauses || has_piled_up_;
     const Time fence =
         std::min(awaits_readers ? later_by(oldest, lead_) : forever, past_pace_ ? reached : forever);
     if (pauses) position = stands ? Time::min() : fence;

@@ -60,9 +60,10 @@ class Fence {
   std::uint64_t reviewed_activity_ = 0;
   Duration pace_ends_at_ = Duration::min();
   Time paced_from_ = Time::min();
-  std::uint64_t logged_ = 0;  // Toward the pace.
-  bool past_pace_ = false;    // At the last review.
-  bool keeps_step_ = false;   // It makes up overdue ticks no faster than they are read.
+  std::uint64_t logged_ = 0;   // Toward the pace.
+  bool past_pace_ = false;     // At the last review.
+  bool keeps_step_ = false;    // It makes up overdue ticks no faster than they are read.
+  bool has_piled_up_ = false;  // Its store has been large since it was last on time.
 };
 
 }  // namespace tw::shard
