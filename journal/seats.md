@@ -69,3 +69,7 @@ Ten bugs were then planted, one at a time, and each was caught within its first 
 | A holder that asks again is not given its seat | A stop that never ends |
 | An item's tenure is not checked | The holder, which is refused for a stranger's progress |
 | A holder's subscription reaches back | That holder's record of what it read |
+
+## A holder missed its last messages
+
+A tester's record showed that 21 of 536 tenures ended with an error before their last one to seven outputs, with no fault. A feed was ended as soon as the next holder signed on, which is before the last holder's outputs are committed. It now gets a last tag at that moment, and ends once it has passed the entry that was open then. A subscription still cannot resume after that sign-on, since a shard keeps only the latest tenure of a seat.

@@ -148,6 +148,29 @@ TEST_F(Seats, EachHolderStartsAfreshAndBillingIsExactAcrossTheLossOfEachNode) {
     EXPECT_THAT(step.at("federate"), testing::AnyOf("office", "moves[C]", "shift[C]"));
 }
 
+TEST_F(Seats, AHolderGetsItsLastMessageHoweverSoonTheNextComes) {
+  launch(1, terminal());
+  Client client = connect();
+  const auto gateway = client.publisher();
+  const auto take = [&](int holder) {
+    while (true) {
+      try {
+        return gateway->take_seat("near[1]", fmt::format("AGV-{}", holder));
+      } catch (const PoolFull&) {  // NOLINT(bugprone-empty-catch): the last holder's step is yet to run.
+      }
+    }
+  };
+  Seat seat = take(0);
+  for (int holder = 1; holder <= 20; ++holder) {
+    const auto sums = client.subscribe<Charge>({.ports = {"shift.sum"}, .from_start = true, .seat = seat});
+    const auto moves = gateway->port<Charge>(seat.name_of("moves"));
+    gateway->publish(moves, {holder}, seat.first_tag);
+    gateway->sign_off(moves, Sign::left);
+    seat = take(holder);
+    EXPECT_EQ(sums->next(long_enough).value().as<Charge>().amount, holder);
+  }
+}
+
 TEST_F(Seats, ARebootedHolderGetsItsSeatAgainAndAPastHolderReachesNothing) {
   launch(1, terminal("", billed));
   Client client = connect();

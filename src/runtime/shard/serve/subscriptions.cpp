@@ -90,6 +90,7 @@ void Subscriptions::forget(ClientId client) {
     std::erase(readers_[channel], &found->second);
   fall_out_of_step(found->second);
   out_of_step_.erase(client);
+  past_holders_.erase(client);
   feeds_.erase(found);
 }
 
@@ -148,7 +149,7 @@ void Subscriptions::on_recalled(WorkerAddress from, Recalled answer, Duration no
       feed.reading.channels() != question.channels)
     return;
   feed.lenders->on_answer(from, answer, now);
-  std::erase_if(answer.messages, [&](const protocol::Message& each) { return each.tag < feed.since; });
+  std::erase_if(answer.messages, [&](const protocol::Message& each) { return !feed.covers(each.tag); });
   feed.place = answer.after;
   seek_earliest_lender(feed);
   if (!answer.messages.empty())
@@ -176,7 +177,7 @@ Reading::Progress Subscriptions::catch_up(Feed& feed, Index least_entries, std::
       feed.reading.collect(parts_.log, head_ - 1, kept_from, feed.place, messages);
   scanned += feed.reading.scanned_bytes() - before;
   for (const protocol::Message& each : messages) {
-    if (each.tag >= feed.since) feed.unsent.add(each.channel, each.tag, each.payload, each.after);
+    if (feed.covers(each.tag)) feed.unsent.add(each.channel, each.tag, each.payload, each.after);
   }
   return progress;
 }
@@ -249,7 +250,7 @@ std::optional<std::size_t> Subscriptions::share(Index index) {
   std::size_t bytes = entry->payload->size();
   history::scan_batch(*entry->payload, [&](const history::Emit& emit) {
     for (Feed* const feed : readers_[emit.channel]) {
-      if (!takes_part(*feed, index) || ++feed->taken <= feed->place.cursor.taken || emit.tag < feed->since)
+      if (!takes_part(*feed, index) || ++feed->taken <= feed->place.cursor.taken || !feed->covers(emit.tag))
         continue;
       if (feed->unsent.empty()) gathering_.push_back(feed->client);
       feed->unsent.add(emit.channel, emit.tag, emit.payload, {index, feed->taken});
@@ -296,7 +297,7 @@ bool Subscriptions::is_congested(ClientId client) const {
 }
 
 Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
-  end_feeds_of_past_holders();
+  bound_feeds_of_past_holders();
   if (stopped_after) all_fall_out_of_step();  // Each is to be told when it has had everything.
   const Index old_head = head_;
   advance_head();
@@ -307,6 +308,7 @@ Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
     if (found != feeds_.end() && !found->second.unsent.empty()) speak(found->second, now, stopped_after);
   }
   gathering_.clear();
+  end_feeds_of_past_holders();
   return std::min(wake, send_heartbeats(now));
 }
 
@@ -344,11 +346,19 @@ Duration Subscriptions::take_turns(Duration now, std::optional<Index> stopped_af
   return wake;
 }
 
-void Subscriptions::end_feeds_of_past_holders() {
+void Subscriptions::bound_feeds_of_past_holders() {
   if (std::exchange(sign_ons_seen_, state_.sign_ons) == state_.sign_ons) return;
-  for (auto next = feeds_.begin(); next != feeds_.end();) {
-    const auto& [client, feed] = *next++;
+  for (auto& [client, feed] : feeds_) {
     if (feed.tenure == nullptr || feed.tenure->first == feed.since) continue;
+    feed.until = std::exchange(feed.tenure, nullptr)->first;
+    past_holders_[client] = parts_.gate.sealed() + (parts_.gate.has_unsealed() ? 1 : 0);
+  }
+}
+
+void Subscriptions::end_feeds_of_past_holders() {
+  for (auto next = past_holders_.begin(); next != past_holders_.end();) {
+    const auto [client, last] = *next++;
+    if (resume_at(feeds_.at(client)).index <= last) continue;
     refuse_past_holder(client);
     forget(client);
   }

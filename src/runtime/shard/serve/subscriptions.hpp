@@ -46,9 +46,12 @@ class Subscriptions {
     bool awaits_heartbeat = false;  // It is in `heartbeats_`.
     std::uint64_t pass = 0;         // The last pass that it took part in,
     std::uint32_t taken = 0;        // and how many messages it had from that.
-    // A seat's holder gets nothing from before its tenure, and its feed ends when another's begins.
+    // A seat's holder gets only its own tenure. Its feed ends once it has had that, and another has begun.
     const history::Tenure* tenure = nullptr;  // The seat's latest.
     Tag since{Time::min()};
+    Tag until = Tag::never();
+
+    [[nodiscard]] bool covers(Tag tag) const { return tag >= since && tag < until; }
   };
 
   using Heartbeat = std::pair<Duration, ClientId>;
@@ -74,6 +77,7 @@ class Subscriptions {
   void speak(Feed& feed, Duration now, std::optional<Index> stopped_after);
 
   /// Call before any feed is given an entry that it has not had.
+  void bound_feeds_of_past_holders();
   void end_feeds_of_past_holders();
   void refuse_past_holder(ClientId client);
   void refuse_lost(ClientId client, const Feed& feed);
@@ -105,6 +109,7 @@ class Subscriptions {
   std::vector<std::vector<Feed*>> readers_;  // By channel.
   Index head_ = 1;                           // The next entry of the shared pass.
   std::uint64_t sign_ons_seen_ = 0;
+  std::map<ClientId, Index> past_holders_;  // With the last entry that may have a message for each.
   ClientId next_turn_ = 0;  // Where the last poll left off, if it did not get through them all.
 };
 
