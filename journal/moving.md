@@ -42,3 +42,7 @@ Four of five copies went to one spare, since their leaders all chose from the sa
 776 of 11.1 million brake decisions were missed, in the three failovers and in small stalls, so "no decision missed" is not met. In a run at scale 0.1, every shard had three current copies 18.3 s after the loss.
 
 About 1,650 simulator seeds with lost nodes were run. Two early ones failed, since the harness called a shard whole too early. The 1,000 run since that was mended all passed.
+
+## Tools that still went by the plan
+
+A tester lost a node under load, and then tried each operator's command. Four went by the planned copies. `force-off` never reached a leader on a spare, `why` called that leader unreachable and advised replacing it, `restart` crashed on a node whose copy was away, and a typed client asked only the planned nodes for new names. Each now follows the holders that the copies report. A status that was cut down for a client with a certificate had also lost them.

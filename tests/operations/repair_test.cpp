@@ -115,6 +115,19 @@ TEST_F(LostNode, AShardOutlivesAllItsPlannedNodes) {
   expect_books(7);
 }
 
+TEST_F(LostNode, ThatHasReturnedCanBeRestartedWhileItsCopyIsAway) {
+  launch(4, one_ledger);
+  const NodeId lost = holders()[0];
+  charge(*connect().publisher(), 1, 3);
+  lose(lost);
+  run_node(lost);
+  await_health();
+  Program& restart = command({"restart", "--trial=200ms", "--wait=90s"});
+  EXPECT_EQ(restart.exit_code(), 0) << restart.out() << restart.err();
+  charge(*connect().publisher(), 4, 6);
+  expect_books(6);
+}
+
 TEST_F(LostNode, ThatReturnsDropsItsOldLogAndGetsItsCopyBack) {
   launch(4, one_ledger);
   const std::vector<NodeId> planned = holders();

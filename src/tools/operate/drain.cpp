@@ -29,18 +29,28 @@ Neighbourhood::Neighbourhood(client::Operator& federation, const std::string& na
   while (node_ < survey_.nodes.size() && node().entry.name != name) ++node_;
   if (node_ == survey_.nodes.size())
     throw Error("there is no node \"{}\"; `tagwarden status --all` lists them", name);
-  federation_.update(survey_, {node_}, true);  // It knows which copies have moved to it, or beside it.
-  std::set<NodeId> nodes{node_};
+  find_neighbours();
+}
+
+bool Neighbourhood::find_neighbours() {
+  std::set<NodeId> nodes{nodes_.begin(), nodes_.end()};
+  nodes.insert(node_);
+  shards_.clear();
   for (ShardId shard = 0; shard < survey_.shards.size(); ++shard) {
     if (survey_.shards[shard].copy_on(node_) == nullptr) continue;
     shards_.push_back(shard);
     for (const client::CopyState& copy : survey_.shards[shard].copies) nodes.insert(copy.node);
   }
+  const bool grew = nodes.size() > nodes_.size();
   nodes_.assign(nodes.begin(), nodes.end());
+  return grew;
 }
 
 const client::NodeState& Neighbourhood::look() {
-  federation_.update(survey_, nodes_, true);
+  // The answers may show that copies have moved.
+  do {
+    federation_.update(survey_, nodes_, true);
+  } while (find_neighbours());
   return node();
 }
 

@@ -40,6 +40,8 @@ class Neighbourhood {
   std::vector<std::string> await_handback(Duration limit, bool bulk_too);
 
  private:
+  /// By the copies as they were last seen. Returns whether there are more nodes to ask.
+  bool find_neighbours();
   std::vector<std::string> await(Duration limit, const std::function<std::vector<std::string>()>& obstacles);
   [[nodiscard]] std::vector<std::string> risks() const;
   [[nodiscard]] bool leads(ShardId shard) const;
