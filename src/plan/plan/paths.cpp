@@ -47,7 +47,7 @@ Path Paths::extend(PhaseId phase, Path path) const {
     path.crossings = later_by(path.crossings, slack_.precedence().plan.cluster.hop);
   }
   path.costs = later_by(path.costs, topology_.federate(topology_.owner(phase)).cost);
-  path.margins = later_by(path.margins, slack_.margin(input, bound.next));
+  path.margins = bounded(path.margins + slack_.margin(input, bound.next));  // A margin may be negative.
   path.delays = later_by(path.delays, input.delay);
   return path;
 }
