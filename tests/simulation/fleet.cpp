@@ -8,6 +8,10 @@
 namespace tw::simulation {
 namespace {
 
+std::uint16_t outputs_of(const Federation& federation, FederateId id) {
+  return static_cast<std::uint16_t>(federation.federates[id].output_widths.size());
+}
+
 FederateId add_port(Federation& federation, random_federation::Dice& dice) {
   const auto id = static_cast<FederateId>(federation.federates.size());
   abi::TypeInfo& type = federation.types.emplace_back(abi::TypeInfo{
@@ -42,7 +46,7 @@ void wire_port(Federation& federation, FederateId port, random_federation::Dice&
   const auto is_inward = [&](const Connection& wire) {
     return federation.federates[wire.to].seat.value_or(SeatSpec{}).name == seat;
   };
-  for (std::uint16_t output = 0; output < federation.federates[port].output_widths.size(); ++output) {
+  for (std::uint16_t output = 0; output < outputs_of(federation, port); ++output) {
     for (int tries = 0; tries < 6 && !federation.connections.empty(); ++tries) {
       Connection& wire = federation.connections[dice.below(federation.connections.size())];
       if (!is_inward(wire) && !dice.one_in(6)) continue;
@@ -86,7 +90,7 @@ void add_pool(Federation& federation, random_federation::Dice& dice) {
 void add_fleet(Federation& federation, random_federation::Dice& dice) {
   for (std::uint32_t left = 1 + dice.below(3); left > 0; --left) {
     const FederateId port = add_port(federation, dice);
-    for (std::uint16_t output = 0; output < federation.federates[port].output_widths.size(); ++output) {
+    for (std::uint16_t output = 0; output < outputs_of(federation, port); ++output) {
       if (federation.connections.empty()) continue;
       Connection& wire = federation.connections[dice.below(federation.connections.size())];
       wire.from = port;

@@ -168,13 +168,14 @@ class LostNodes {
         return std::ranges::count(world_.shards()[volume.first].copies, node, &WorkerAddress::node) > 0;
       });
     };
-    return await("not every copy went home", [&] { return std::ranges::all_of(world_.shards(), is_home); }) &&
-           await("a spare kept its log", [&] {
-             for (NodeId node = 0; node < world_.nodes(); ++node) {
-               if (!has_only_its_own(node)) return false;
-             }
-             return true;
-           });
+    if (!await("not every copy went home", [&] { return std::ranges::all_of(world_.shards(), is_home); }))
+      return false;
+    return await("a spare kept its log", [&] {
+      for (NodeId node = 0; node < world_.nodes(); ++node) {
+        if (!has_only_its_own(node)) return false;
+      }
+      return true;
+    });
   }
 
   bool finish() {

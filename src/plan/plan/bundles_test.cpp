@@ -63,6 +63,7 @@ Plan placed_by_traffic(const Sketch& sketch, std::uint32_t nodes) {
   for (auto& federate : plain.federates) federate.deadline = 10ms;
   const Plan plan = make_plan(plain, Sketch::cluster_of(nodes)).plan.value();
   std::vector<WorkerAddress> homes;
+  homes.reserve(plain.federates.size());
   for (FederateId id = 0; id < plain.federates.size(); ++id)
     homes.push_back(shard_of(plan, id).copies.front());
   return make_plan(sketch, Sketch::cluster_of(nodes), homes).plan.value();

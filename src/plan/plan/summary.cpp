@@ -118,6 +118,7 @@ void add_budgets(const Topology& topology, const Slack& slack, Summary& summary)
 
 void add_commits(const Topology& topology, const Plan& plan, const Stakes& stakes, Summary& summary) {
   std::vector<bool> crosses;
+  crosses.reserve(topology.federation.connections.size());
   for (const Connection& wire : topology.federation.connections)
     crosses.push_back(plan.placements[wire.from].shard != plan.placements[wire.to].shard);
   const std::vector<std::uint32_t> crossings = stakes.crossings_before(crosses);

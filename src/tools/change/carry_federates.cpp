@@ -49,10 +49,9 @@ class Forfeits {
     const SavedShard& shard = crossing_.still.shards[place.shard];
     const history::Snapshot& saved = shard.federates[place.federate];
     const Tag stop = crossing_.still.stop;
+    if (!sessions_[was] && spec.seat && saved.is_vacant()) return;
     if (sessions_[was]) {
       reason += ", and without its sessions' counts a publisher that replays would save its messages again";
-    } else if (spec.seat && saved.is_vacant()) {
-      return;
     } else if (saved.ended) {
       reason += ", and its end of stream would be forgotten";
     } else if (spec.ingress.client_tags && saved.floor > stop.next()) {

@@ -52,8 +52,8 @@ class LeaderParts {
   void note(const Note& record) const {
     engine_.note(record);
   }
-  void quarantine(std::uint32_t federate, Tag tag, order::Failure failure) const {
-    engine_.quarantine(federate, tag, std::move(failure));
+  void quarantine(std::uint32_t federate, Tag tag, const order::Failure& failure) const {
+    engine_.quarantine(federate, tag, failure);
   }
   void after_commit(std::function<void()> action) const { gate_.after_commit(std::move(action)); }
 
