@@ -71,3 +71,15 @@ Counted in the engine's sweep, the runner, the sealing rules and the worker's pr
 | Reasons for a batch's time | 7: full, saving states, unawaited, close call, crowded, busy, behind others | 6: full, saving states, unawaited, short of slack, the cycle, behind others |
 | Lengths of a slice | 2, chosen by three timers | 2: live, and overdue |
 | Constants | 18 | 17 |
+
+## All the changes together, against 0.2.0
+
+[Performance](../docs/performance.md#this-version) has the runs of 2177ad8c, which also has the planner's bundles and threads, the commit thread and the edge. Free-running went from 5-46% on time to 100%, on a third less processor time, and the calm port is no dearer. Three figures are worse than 0.2.0's range, and none was traced.
+
+| Figure | 0.2.0 | Now | Why it was kept |
+|---|---|---|---|
+| The `yard` with syncs of 5 ms | 52-57% | 48-52% | Twelve commits cannot fit that budget either way, and the brakes miss fewer. |
+| All nodes killed for 3 s | 43, 50, 51% | 37, 44, 50% | Overdue ticks now keep step with their readers, which stops disks from filling. That is the likely cause. |
+| Four nodes on one disk | 98.3, 99.2, 99.96% | 91.1, 99.9998, 100% | The first run on a fresh disk was bad here and in the commit thread's own trial, and the others are far better. |
+
+The chain of twelve hops, whose median rose from 3.5-4.2 ms to 4.1-4.8 with the first version of the cycle, was not timed again.
