@@ -47,6 +47,7 @@ TEST_F(Racks, CopiesShareNoneInThePlanOrAfterAMove) {
   cluster.run_for(20s);
   for (const ShardSpec& shard : cluster.plan().shards) {
     std::vector<NodeId> planned;
+    planned.reserve(shard.copies.size());
     for (const WorkerAddress copy : shard.copies) planned.push_back(copy.node);
     EXPECT_EQ(racks_of(planned).size(), 3);
     const auto status = std::get<protocol::ShardStatus>(cluster.ask(shard.id, protocol::GetStatus{}).value());
