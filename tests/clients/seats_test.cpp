@@ -139,7 +139,7 @@ TEST_F(Seats, EachHolderStartsAfreshAndBillingIsExactAcrossTheLossOfEachNode) {
     rider.leave();
     signs += "o2 l2 ";
     EXPECT_EQ(to_bytes(statement_after(client, rider.seat.first_tag.time + 1ms)),
-              to_bytes(Statement{11 * (node + 1), signs}));
+              to_bytes(Statement{std::int64_t{11} * (node + 1), signs}));
     run_node(node);
     await_health();
   }

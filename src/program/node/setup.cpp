@@ -221,6 +221,7 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
 
 std::vector<const ShardSpec*> Setup::possible_shards() const {
   std::vector<const ShardSpec*> all;
+  all.reserve(shards.size() + spares.size());
   for (const ShardSpec& shard : shards) all.push_back(&shard);
   for (const ShardSpec& spare : spares) all.push_back(&spare);
   return all;

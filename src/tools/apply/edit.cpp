@@ -38,6 +38,7 @@ std::vector<Difference> params_differences(const Schema& schema, const Bytes& be
 
 std::vector<bool> select_federates(const Plan& plan, const std::vector<std::string>& patterns) {
   std::vector<std::string> names;
+  names.reserve(plan.placements.size());
   for (const Placement place : plan.placements)
     names.push_back(plan.shards[place.shard].federates[place.federate].name);
   std::vector<bool> named(names.size());
@@ -47,7 +48,7 @@ std::vector<bool> select_federates(const Plan& plan, const std::vector<std::stri
   return named;
 }
 
-std::string shortened(std::string text) {
+std::string shortened(const std::string& text) {
   constexpr std::size_t most = 60;
   return text.size() <= most ? text : text.substr(0, most) + "...";
 }
@@ -181,6 +182,7 @@ std::vector<std::string> summarize(const std::vector<Difference>& differences) {
     ++groups[place->second].second;
   }
   std::vector<std::string> lines;
+  lines.reserve(groups.size());
   for (const auto& [first, count] : groups) {
     lines.push_back(fmt::format("{}{}: {} {} -> {}{}", first->name,
                                 count == 1 ? "" : fmt::format(" and {} more", count - 1), first->setting,
