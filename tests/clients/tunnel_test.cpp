@@ -90,8 +90,9 @@ TEST_F(Tunnels, ClientsOnOneThreadAndABadRadioGetEveryMessageOnceAcrossTakeovers
   for (NodeId node = 0; node < 3; ++node) {
     kill_node(node);
     readers.pop_back();
-    charge(*publisher, node * 500 + 1, (node + 1) * 500);
-    for (const auto& reader : readers) expect_balances(*reader, node * 500 + 1, (node + 1) * 500);
+    const std::int64_t before = std::int64_t{500} * node;
+    charge(*publisher, before + 1, before + 500);
+    for (const auto& reader : readers) expect_balances(*reader, before + 1, before + 500);
     run_node(node);
     await("every copy", [&] {
       Program& status = command({"status", "--json"});

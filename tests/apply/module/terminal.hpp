@@ -58,6 +58,7 @@ struct Ledger : Federate {
   void declare(Reactions<State>& react) const {
     react.on_any(bills).writes(statement).run([](WideReading<Bill> all, Writer<std::vector<Bill>> out) {
       std::vector<Bill> lines;
+      lines.reserve(all.size());
       for (std::size_t slot = 0; slot < all.size(); ++slot) lines.push_back(all[slot].value());
       out.set(lines);
     });
