@@ -28,6 +28,7 @@ class StoredPlacement : public DepotFixture, public testing::WithParamInterface<
 
   static std::vector<WorkerAddress> homes_in(const Plan& plan) {
     std::vector<WorkerAddress> homes;
+    homes.reserve(plan.placements.size());
     for (const Placement& placement : plan.placements)
       homes.push_back(plan.shards[placement.shard].copies.front());
     return homes;
