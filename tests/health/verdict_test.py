@@ -220,6 +220,9 @@ class VerdictTest(Rig):
 
     def test_what_no_timer_drives_is_held_up_upstream(self):
         self.launch(GATE, "--nodes=2", "--fault=at=0s,federates=relay,delay=1h")
+        # An earlier message gets tag 0, and would race with the start of the fault.
+        eventually("tag 0", lambda: all((shard.get("now_ns") or 0) > 0
+                                        for shard in self.status().get("shards", [{}])))
         self.assertEqual(self.command("publish", "gate", "--timeout=90s", text="true").returncode, 0)
         self.await_trouble("overdue", "drive is .* behind, waiting for relay.out")
         self.await_trouble("budget_missed", "open of 400ms")
