@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from .changes import Changes
+from .chaos import draw_faults
 from .files import write_federation
 from .gateways import Gateways, Vehicles
 from .home import Home, Refusal, Settings
@@ -63,6 +64,8 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     add("--data", type=Path, metavar="DIR", help="keep the nodes' data here [deleted afterwards]")
     add("--fault", action="append", default=[], metavar="SPEC",
         help="such as at=5s,node=1,kill=2s or at=5s,federates=lidar[0..299],delay=60ms,for=5s; repeatable")
+    add("--chaos", type=number_from(int, 0, 2**63 - 1), metavar="SEED",
+        help="one fault after another, every 2-4 s, of any kind and on any node")
     add("--changes", action="store_true",
         help="change a braking margin, a maxwait and the tariff during the run")
     add("--verify", action="store_true", help="check every message, and every ledger statement")
@@ -98,6 +101,9 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
     settings = home.settle({name: value for name, value in asked.items() if value is not None})
     if options.radio and not settings.vehicles:
         raise Refusal("--radio needs --vehicles")
+    if options.chaos is not None:
+        for fault in draw_faults(options.chaos, settings.nodes, options.run_for):
+            options.fault += fault.specs
     outside = bool(settings.gateways or settings.vehicles)
     layout = lay_out(settings.scale, settings.seed, settings.unaligned, settings.free_running,
                      settings.surge or 1)

@@ -205,7 +205,10 @@ void Supervisor::schedule(const node::Fault& fault, NodeId node, Duration put_of
 
 void Supervisor::begin_fault(Kind kind, NodeId node) {
   Member& member = members_[node];
-  if (kind == Kind::cut) return say(name(node) + " is cut off");  // The node does that itself.
+  // The node does these three itself.
+  if (kind == Kind::cut) return say(name(node) + " is cut off");
+  if (kind == Kind::mute) return say(name(node) + " is heard by no other node");
+  if (kind == Kind::deaf) return say(name(node) + " hears no other node");
   if (kind == Kind::pause) {
     ++member.pauses;
     member.silent_since_pause = true;
@@ -223,7 +226,7 @@ void Supervisor::begin_fault(Kind kind, NodeId node) {
 void Supervisor::end_fault(Kind kind, NodeId node) {
   Member& member = members_[node];
   if (phase_ == Phase::dismissing) return;
-  if (kind == Kind::cut) return say(name(node) + " is connected again");
+  if (kind > Kind::wipe) return say(name(node) + " is connected again");
   if (kind == Kind::pause) {
     if (--member.pauses == 0) member.process.signal(SIGCONT);
     return say(name(node) + " resumes");

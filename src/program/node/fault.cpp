@@ -16,10 +16,12 @@ namespace {
 
 using Kind = Fault::Kind;
 
-constexpr std::array<std::pair<const char*, Kind>, 10> kinds{{{"pause", Kind::pause},
+constexpr std::array<std::pair<const char*, Kind>, 12> kinds{{{"pause", Kind::pause},
                                                               {"kill", Kind::kill},
                                                               {"wipe", Kind::wipe},
                                                               {"cut", Kind::cut},
+                                                              {"mute", Kind::mute},
+                                                              {"deaf", Kind::deaf},
                                                               {"delay", Kind::delay},
                                                               {"loss", Kind::loss},
                                                               {"skew", Kind::skew},
@@ -136,8 +138,8 @@ Fault read_fault(Fields fields, Time start, const Plan& plan) {
         std::ranges::find_if(kinds, [&](const auto& kind) { return fields.has(kind.first); });
     if (named == kinds.end())
       throw Error(
-          "it needs one of pause=, kill=, wipe=, cut=, delay=, loss=, skew=, drift=, sync=, starve= and "
-          "lose");
+          "it needs one of pause=, kill=, wipe=, cut=, mute=, deaf=, delay=, loss=, skew=, drift=, sync=, "
+          "starve= and lose");
     fault.kind = named->second;
     if (fault.kind == Kind::loss) {
       fault.loss = parse_percentage(fields.take("loss"));
@@ -177,7 +179,8 @@ Conditions conditions_at(std::span<const Fault> faults, NodeId node, Time time) 
     if (fault.until <= time) continue;
     conditions.until = std::min(conditions.until, time < fault.from ? fault.from : fault.until);
     if (!fault.active_at(time)) continue;
-    if (fault.kind == Kind::cut) conditions.cut = true;
+    if (fault.kind == Kind::cut || fault.kind == Kind::mute) conditions.cut.outgoing = true;
+    if (fault.kind == Kind::cut || fault.kind == Kind::deaf) conditions.cut.incoming = true;
     if (fault.kind == Kind::delay) conditions.delay += fault.amount;
     if (fault.kind == Kind::sync) conditions.sync += fault.amount;
     if (fault.kind == Kind::skew) conditions.skew.step += fault.amount;

@@ -14,8 +14,29 @@ namespace tw::node {
 
 inline constexpr Duration starve_period = std::chrono::milliseconds{20};
 
+/// Which of a node's frames to and from other nodes are dropped.
+struct Cut {
+  bool outgoing = false;
+  bool incoming = false;
+  friend bool operator==(Cut, Cut) = default;
+};
+
 struct Fault {
-  enum class Kind : std::uint8_t { pause, starve, kill, wipe, cut, delay, loss, skew, drift, sync, lag };
+  enum class Kind : std::uint8_t {
+    pause,
+    starve,
+    kill,
+    wipe,
+    mute,
+    deaf,
+    cut,
+    delay,
+    loss,
+    skew,
+    drift,
+    sync,
+    lag
+  };
 
   Kind kind = Kind::pause;
   Time from{};
@@ -38,7 +59,7 @@ Fault parse_fault(std::string_view spec, Time start, const Plan& plan);
 
 /// What the faults add up to on one node at one time.
 struct Conditions {
-  bool cut = false;
+  Cut cut;
   Duration delay{};
   double loss = 0;
   os::Skew skew;

@@ -4,20 +4,20 @@
 
 namespace tw::node {
 
-std::set<WorkerAddress> FaultShim::set_cut(bool cut) {
+std::set<WorkerAddress> FaultShim::set_cut(Cut cut) {
   cut_ = cut;
-  if (cut) return {};
+  if (cut != Cut{}) return {};
   return std::exchange(cut_off_, {});
 }
 
-bool FaultShim::admits(WorkerAddress from) {
-  if (!cut_ || from.node == node_) return true;
-  cut_off_.insert(from);
+bool FaultShim::passes(WorkerAddress peer, bool is_cut) {
+  if (!is_cut || peer.node == node_) return true;
+  cut_off_.insert(peer);
   return false;
 }
 
 void FaultShim::send(WorkerAddress to, ByteView head, const SharedBytes& body) {
-  if (admits(to)) transport_.send(to, head, body);
+  if (passes(to, cut_.outgoing)) transport_.send(to, head, body);
 }
 
 }  // namespace tw::node

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "node/fault.hpp"
 #include "shard/worker/environment.hpp"
 
 namespace tw::node {
@@ -13,25 +14,27 @@ class FaultShim final : public shard::Network {
   FaultShim(shard::Network& transport, NodeId node) : transport_(transport), node_(node) {}
 
   /// Returns the peers whose frames were dropped, if this ends a cut.
-  std::set<WorkerAddress> set_cut(bool cut);
+  std::set<WorkerAddress> set_cut(Cut cut);
   /// Whether a frame that has arrived gets through.
-  bool admits(WorkerAddress from);
+  bool admits(WorkerAddress from) { return passes(from, cut_.incoming); }
 
   void send(WorkerAddress to, ByteView head, const SharedBytes& body) override;
   void send(shard::ClientId to, ByteView frame) override { transport_.send(to, frame); }
   [[nodiscard]] std::size_t unsent(shard::ClientId to) const override { return transport_.unsent(to); }
   void send_signs(const std::vector<shard::Sign>& signs) override {
-    if (!cut_) transport_.send_signs(signs);
+    if (!cut_.outgoing) transport_.send_signs(signs);
   }
   void repeat_signs(const std::vector<shard::Sign>& signs) override {
-    if (!cut_) transport_.repeat_signs(signs);
+    if (!cut_.outgoing) transport_.repeat_signs(signs);
   }
   void stop_repeating() override { transport_.stop_repeating(); }
 
  private:
+  bool passes(WorkerAddress peer, bool is_cut);
+
   shard::Network& transport_;
   NodeId node_;
-  bool cut_ = false;
+  Cut cut_;
   std::set<WorkerAddress> cut_off_;
 };
 

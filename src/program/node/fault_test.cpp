@@ -77,7 +77,7 @@ TEST(Fault, OverlappingOnesAddUp) {
   const Conditions busiest = conditions_at(faults, 1, 3s);
   EXPECT_EQ(busiest.delay, 3ms);
   EXPECT_EQ(busiest.skew.step, -2ms);
-  EXPECT_FALSE(busiest.cut);
+  EXPECT_EQ(busiest.cut, Cut{});
   EXPECT_EQ(busiest.until, 4s);
   EXPECT_EQ(conditions_at(faults, 1, 5s).delay, 1ms);
   EXPECT_EQ(conditions_at(faults, 1, 5s).until, forever);
@@ -118,12 +118,23 @@ class Shim : public testing::Test, public shard::Network {
 };
 
 TEST_F(Shim, ACutSparesTheNodeItselfAndSaysWhomItCutOff) {
-  shim_.set_cut(true);
+  shim_.set_cut({true, true});
   shim_.send(remote, Bytes{1}, nullptr);
   shim_.send(neighbour, Bytes{2}, nullptr);
   EXPECT_FALSE(shim_.admits({2, 0}));
   EXPECT_THAT(sent_, ElementsAre(2));
-  EXPECT_THAT(shim_.set_cut(false), ElementsAre(remote, WorkerAddress{2, 0}));
+  EXPECT_THAT(shim_.set_cut({}), ElementsAre(remote, WorkerAddress{2, 0}));
+}
+
+TEST_F(Shim, AMuteNodeStillHearsAndADeafOneStillSends) {
+  const std::vector<Fault> faults{parse("at=1s,node=0,mute=1s"), parse("at=2s,node=0,deaf=1s")};
+  shim_.set_cut(conditions_at(faults, 0, 1s).cut);
+  shim_.send(remote, Bytes{1}, nullptr);
+  EXPECT_TRUE(shim_.admits(remote));
+  shim_.set_cut(conditions_at(faults, 0, 2s).cut);
+  shim_.send(remote, Bytes{2}, nullptr);
+  EXPECT_FALSE(shim_.admits(remote));
+  EXPECT_THAT(sent_, ElementsAre(2));
 }
 
 }  // namespace

@@ -88,6 +88,7 @@ Json build(const Plan& plan, const audit::Graph& graph, const std::vector<Tally>
   std::size_t copies = 0;
   for (const ShardSpec& shard : plan.shards) copies = std::max(copies, shard.copies.size());
   const Json moves = list_moves(plan, tallies);
+  const Json takeovers = list_takeovers(plan, tallies, run.started);
 
   Json json{
       {"federates", federates},
@@ -117,6 +118,8 @@ Json build(const Plan& plan, const audit::Graph& graph, const std::vector<Tally>
       {"history_complete",
        std::ranges::all_of(tallies, [&](const Tally& tally) { return tally.unbroken_since < run.started; })},
       {"budgets", past.budgets.to_json()},
+      {"takeovers", takeovers.size()},
+      {"new_leaders", takeovers},
       {"copies_moved", moves.size()},
       {"moves", moves},
       {"incidents", to_json(plan, incidents)}};

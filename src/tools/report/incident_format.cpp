@@ -8,6 +8,16 @@ namespace tw::report {
 
 using Json = nlohmann::ordered_json;
 
+namespace {
+
+Json in_order(std::multimap<Time, Json> by_time) {
+  Json events = Json::array();
+  for (auto& [time, event] : by_time) events.push_back(std::move(event));
+  return events;
+}
+
+}  // namespace
+
 Json to_json(const Plan& plan, const Incident& incident) {
   const Lateness& lateness = incident.lateness;
   Json verdicts = Json::object();
@@ -40,9 +50,23 @@ Json list_moves(const Plan& plan, const std::vector<Tally>& tallies) {
                                  {"cause", move.cause_text()}});
     }
   }
-  Json moves = Json::array();
-  for (auto& [time, move] : by_time) moves.push_back(std::move(move));
-  return moves;
+  return in_order(std::move(by_time));
+}
+
+Json list_takeovers(const Plan& plan, const std::vector<Tally>& tallies, Time since) {
+  std::multimap<Time, Json> by_time;
+  for (ShardId shard = 0; shard < tallies.size(); ++shard) {
+    NodeId leader = plan.shards[shard].copies.front().node;
+    for (const Takeover& takeover : tallies[shard].takeovers) {
+      const NodeId before = std::exchange(leader, takeover.node);
+      if (before == leader || takeover.first || takeover.time < since) continue;
+      by_time.emplace(takeover.time, Json{{"at_s", in_seconds(takeover.time)},
+                                          {"shard", shard},
+                                          {"from", plan.cluster.nodes.at(before).name},
+                                          {"to", plan.cluster.nodes.at(leader).name}});
+    }
+  }
+  return in_order(std::move(by_time));
 }
 
 std::string describe_move(const Json& move) {

@@ -35,4 +35,7 @@ nlohmann::ordered_json list_moves(const Plan& plan, const std::vector<Tally>& ta
 /// One line, from an element of that list.
 std::string describe_move(const nlohmann::ordered_json& move);
 
+/// Each time from `since` on that a shard's lead went to another node, in order.
+nlohmann::ordered_json list_takeovers(const Plan& plan, const std::vector<Tally>& tallies, Time since);
+
 }  // namespace tw::report

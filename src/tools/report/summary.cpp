@@ -68,6 +68,8 @@ std::string lateness_lines(const Json& report) {
   }
   if (incidents.size() > incidents_shown)
     text += fmt::format("  and {} smaller incidents\n", incidents.size() - incidents_shown);
+  if (count(report, "takeovers") > 0)
+    text += fmt::format("{} takeovers of a shard by another node\n", count(report, "takeovers"));
   if (count(report, "copies_moved") > 0)
     text += fmt::format("{} moves of a copy to another node\n", count(report, "copies_moved"));
   return text;
