@@ -193,6 +193,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [The page's figures misled](bug-page-figures-misled.md)
 - [A subscriber's place moved past messages that its program never had](bug-place-past-unread-messages.md)
 - [A restart or a replay changed a Python federate's answers](bug-python-answers-change-on-restart.md)
+- [A recovery revived a maxwait that a Python federate had taken back](bug-python-maxwait-revived.md)
 - [A Python publisher could not tell that it may go on with a replay](bug-python-lacks-replay-incomplete.md)
 - [A Python dict dropped the earlier of two equal keys](bug-python-repeated-key-dropped.md)
 - [Python ran other code than the log names](bug-python-runs-other-code.md)

@@ -131,7 +131,3 @@ The leads in the sections above have none either.
 ## A second test that overloaded its own node
 
 `Surroundings.AProgramThatASinkStartsInheritsNoSocket` ran a shell every 10 ms too, and once never became healthy under the address sanitizer on a busy machine. Its sink now does so for its first 50 beats, which is more than the test reads. The assertion is unchanged.
-
-## A replay that differs after new code
-
-Of seeds 700,001 to 720,000 at 76c66461, one failed: 712863, by P1. Its federate `f2` ran the first phase of the tag 28 ms + 2, and every node then lost power and came back with other code. The federate moved to that code, took a run of tardy messages, and ran the second phase. A replay of the whole log writes other bytes at its next step. It was not traced, so it is not known whether the recovery, the move or the check is wrong, or whether 0.2.0 has the same fault.

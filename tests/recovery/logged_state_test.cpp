@@ -355,5 +355,45 @@ TEST(LoggedState, SavingTakesAQuarterOfTheTimeAtMostAndLogsOnlyWhatChanged) {
   EXPECT_THAT(shop.versions(), ElementsAre(from(1)));
 }
 
+/// It lowers its maxwait as it asks, and takes that back once it has the answer.
+struct Haggler : Federate {
+  using State = Counter::State;
+  Timer tick{this, "tick", {.period = 500ms}};
+  Output<std::uint64_t> offer{this, "offer"};
+  ReplyInput<std::uint64_t> answer{this, "answer"};
+
+  static inline std::map<Time, Duration> maxwaits;
+
+  void declare(Reactions<State>& react) const {
+    react.on(tick).writes(offer).run([](State& state, Tag now, Context self, Writer<std::uint64_t> out) {
+      maxwaits[now.time] = self.maxwait();
+      self.set_maxwait(1ms);
+      out.set(++state.ticks);
+    });
+    react.after_replies(tick, answer).run([](Context self) { self.set_maxwait(400ms); });
+  }
+};
+
+TEST(LoggedState, AMaxwaitThatTheSecondPhaseTookBackStaysSoAfterARestart) {
+  abi::Catalog catalog = catalog_of<Haggler, Adder>();
+  catalog.types[0] = std::make_shared<AsPython>(catalog.types[0]);
+  sim::Cluster cluster{R"(
+federate.haggler = { type = "Haggler", maxwait = "400ms", maxwait_range = ["1ms", "400ms"], pin = 0 }
+federate.adder = { type = "Adder", pin = 1 }
+connect = [{ from = "haggler.offer", to = "adder.count" }, { from = "adder.sum", to = "haggler.answer" }]
+)",
+                       catalog, 2, 1};
+  outside = {};
+  Haggler::maxwaits.clear();
+  cluster.options.snapshot_interval = 1h;
+  cluster.start_all();
+  cluster.run_until(700ms);
+  cluster.kill(0);
+  cluster.start(0);
+  cluster.run_until(1700ms);
+  EXPECT_EQ(Haggler::maxwaits.size(), 4U);
+  for (const auto& [tag, maxwait] : Haggler::maxwaits) EXPECT_EQ(maxwait / 1ms, 400) << tag / 1ms;
+}
+
 }  // namespace
 }  // namespace tw::recovery::logged_state

@@ -111,6 +111,8 @@ bool Replay::pass_over(const history::Step& step) {
   destroy(member.id, member.instance);
   if (stepper_.gather(step.federate, step.tag) != step.consumed)
     state_.mark_broken(step.federate, step.tag, {"it does not have the events that the log gives it"});
+  // The second phase may have set another. If a new one took effect, a MaxwaitChange follows.
+  member.open_tag.maxwait.reset();
   stepper_.finish(now_);
   return true;
 }
