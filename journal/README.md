@@ -111,6 +111,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A replaced host that came back still counted](bug-a-replaced-host-still-counted.md)
 - [A rollback stopped at the refusal that it was to cure](bug-a-rollback-stopped-at-the-refusal.md)
 - [An only copy took a damaged last write for a torn one](bug-an-only-copy-took-damage-for-a-torn-write.md)
+- [A power loss and damage brought back an old ballot](bug-old-ballot-came-back.md)
 - [Legal use outgrew a log entry, and nodes aborted at every start](bug-batch-outgrows-entry.md)
 - [The bridge aborted when its log's disk was full](bug-bridge-aborts-when-log-fails.md)
 - [Leaders were deposed for their own work, again and again](bug-busy-leaders-deposed.md)

@@ -28,10 +28,8 @@ A segment now grows past its size, by at most one largest segment, while its suc
 |---|---|
 | Save them on another thread | No gain. Entries of a new term must not reach the disk before that term, so they would wait all the same. |
 | Count a vote after the first of two slots | One sync. But a power loss and one damaged slot could then leave an old ballot beside newer entries, which is not a state that any backup has. |
-| **Three slots: write two with one sync, while the third keeps the state before** | One sync, also for cuts. A torn write and one damaged slot are survived as before. |
-
-The third slot is written straight after, and synced in the tidy lane. Two damaged slots used to lose the log, and are now survived.
-There are two new outcomes, of which a second reader found the latter. A power loss before that second sync, together with damage to both other slots, brings back the state before. So does a power loss that tears the next save before that sync, together with damage to the one slot that it leaves alone. Both need blocks to decay just after they were synced.
+| Three slots: write two with one sync, while the third keeps the state before | Built in 54240c0b, and taken out again, since it [could bring back an old ballot](bug-old-ballot-came-back.md). |
+| **Two slots, one after the other** | Two syncs, as before. Ballots and cuts are rare. |
 
 ## What each gains
 
@@ -41,7 +39,6 @@ Syncs that a commit can wait for, as the tests count them on the simulated disk:
 |---|---|---|
 | With a trim before it | 3 | 1 |
 | With a late spare | 2 | 1 |
-| A ballot | 2 | 1 |
 
 On an idle machine with one virtual disk, three rounds ran each build in turn, with one seed and the planner's short paths but no cycle. The later build also has the new default window and the smaller tags.
 These are brake decisions missed, of 5.4 million with four nodes and 3 million with eight. A star marks a round in which the host held up the machine's processors.
@@ -64,5 +61,5 @@ Overlapping a log's syncs helps where a disk is slow by delay, as an emulation s
 
 ## Testing
 
-The simulated disk can now run commits in the middle of another lane's sync, with a power loss after each operation. Seven bugs were planted one at a time, and each was caught:
-files retired before their trim was saved, a late trim over a later ballot, an emptying trim in the background, all three slots written at once, the unsynced slot taken for the safe one, and a trim or a new file back on the commit thread.
+The simulated disk can now run commits in the middle of another lane's sync, with a power loss after each operation. Five bugs were planted one at a time, and each was caught:
+files retired before their trim was saved, a late trim over a later ballot, an emptying trim in the background, and a trim or a new file back on the commit thread.

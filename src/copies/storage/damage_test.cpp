@@ -37,7 +37,7 @@ class DamagedLog : public testing::Test, public LogRig {
   }
 
   /// As a power loss may.
-  void lose_the_mark() { disk.corrupt(StateFile::name, content(StateFile::name).size() / 2); }
+  void lose_the_mark() { disk.corrupt(StateFile::name, content(StateFile::name).size() / 3 * 2); }
 
   /// Returns whether the damage was noticed. If it was not, all must be as it was written.
   bool noticed_or_harmless(SimDisk spoiled, Index last, Index thin_before) {

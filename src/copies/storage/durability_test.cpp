@@ -8,6 +8,55 @@
 namespace tw::storage {
 namespace {
 
+constexpr std::uint64_t state_slot_bytes = 4096;
+
+std::uint64_t count_state_slots(Disk& disk) {
+  return disk.open(StateFile::name, Access::read, Caching::cached)->size() / state_slot_bytes;
+}
+
+/// Damages the slots of the state file whose bits are set.
+SimDisk with_damaged_slots(const SimDisk& disk, std::uint64_t slots) {
+  SimDisk damaged = disk.clone();
+  for (std::uint64_t slot = 0; slot < count_state_slots(damaged); ++slot) {
+    if ((slots >> slot & 1U) != 0) damaged.make_unreadable(StateFile::name, slot * state_slot_bytes);
+  }
+  return damaged;
+}
+
+/// Saves 1, 2, 3 and so on until the power fails, and then damages each set of slots in turn. `saved` tells
+/// which of those a log shows.
+void expect_no_earlier_state(const std::function<void(Log&, std::uint64_t)>& save,
+                             const std::function<std::uint64_t(const Log&)>& saved) {
+  for (std::uint64_t trial = 0; trial < 400; ++trial) {
+    LogRig rig;
+    Ballot spans_sectors;
+    spans_sectors.starts[1].assign(20, 1);
+    rig.log->save_ballot(spans_sectors);
+    rig.settle();
+    rig.disk.stop_after(trial % 16);
+    std::uint64_t settled = 0;
+    while (!rig.disk.stopped()) {
+      save(*rig.log, settled + 1);
+      while (!rig.log->settled() && (rig.runner.step(JobLane::sync) || rig.runner.step(JobLane::tidy)))
+        rig.log->poll();
+      if (rig.log->settled()) ++settled;
+    }
+    rig.log.reset();
+    rig.disk.lose_power(trial);
+    for (std::uint64_t slots = 0; slots < 1U << count_state_slots(rig.disk); ++slots) {
+      SimDisk damaged = with_damaged_slots(rig.disk, slots);
+      SimRunner unused;
+      try {
+        const std::uint64_t found = saved(*open_log(damaged, unused, rig.options));
+        ASSERT_TRUE(found == settled || found == settled + 1)
+            << found << " after " << settled << " in trial " << trial << " with slots " << slots;
+      } catch (const Damaged&) {
+        ASSERT_NE(slots, 0U) << "a power loss alone is no damage, in trial " << trial;
+      }
+    }
+  }
+}
+
 class Durability : public testing::Test, public LogRig {
  protected:
   void fail_to_sync() {
@@ -15,16 +64,6 @@ class Durability : public testing::Test, public LogRig {
     settle();
     ASSERT_TRUE(log->failure());
     disk.fail_syncs(false);
-  }
-
-  void expect_term_despite_damage(const std::vector<std::uint64_t>& slots, Term term) {
-    for (std::uint64_t seed = 0; seed <= 20; ++seed) {
-      SimDisk after = disk.clone();
-      after.lose_power(seed);
-      for (const std::uint64_t slot : slots) after.corrupt(StateFile::name, slot * 4096);
-      SimRunner unused;
-      EXPECT_EQ(open_log(after, unused, options)->ballot().term, term);
-    }
   }
 };
 
@@ -58,23 +97,60 @@ TEST_F(Durability, AnOnlyCopyNeverTakesItsDamagedLastWriteForATornOne) {
   }
 }
 
-TEST_F(Durability, ABallotTakesOneSyncAndThenNoDamagedSlotBringsBackAnEarlierOne) {
+TEST_F(Durability, ASavedBallotSurvivesAnyOneDamagedSlot) {
   for (const Term term : {7, 8, 9}) {
-    const std::uint64_t syncs = disk.syncs();
     log->save_ballot({.term = term});
     runner.step(JobLane::sync);
     log->poll();
     ASSERT_TRUE(log->settled());
-    EXPECT_EQ(disk.syncs(), syncs + 1);
-    for (const std::uint64_t slot : {0, 1, 2, 3}) expect_term_despite_damage({slot}, term);
+    const std::uint64_t slots = count_state_slots(disk);
+    for (std::uint64_t trial = 0; trial < 21 * slots; ++trial) {
+      SimDisk after = disk.clone();
+      after.lose_power(trial / slots);
+      after.corrupt(StateFile::name, trial % slots * state_slot_bytes);
+      SimRunner unused;
+      EXPECT_EQ(open_log(after, unused, options)->ballot().term, term);
+    }
   }
 }
 
-TEST_F(Durability, AMomentLaterNotEvenTwoDamagedSlotsDo) {
+TEST_F(Durability, NoPowerLossAndDamageBringBackAnEarlierVoteOrStart) {
+  expect_no_earlier_state(
+      [](Log& saving, std::uint64_t number) {
+        Ballot ballot = saving.ballot();
+        ballot.term = ballot.wrote_as = number;
+        saving.save_ballot(ballot);
+      },
+      [](const Log& found) { return std::min(found.ballot().term, found.ballot().wrote_as); });
+}
+
+TEST_F(Durability, NoPowerLossAndDamageBringBackEarlierPlaces) {
+  expect_no_earlier_state(
+      [](Log& saving, std::uint64_t number) {
+        Ballot ballot = saving.ballot();
+        ballot.places[2] = {.start = number, .stage = tw::Place::Stage::vacant};
+        saving.save_ballot(ballot);
+      },
+      [](const Log& found) { return found.ballot().places[2].start; });
+}
+
+TEST_F(Durability, NoPowerLossAndDamageUndoACut) {
+  expect_no_earlier_state([](Log& saving, std::uint64_t number) { saving.restart_after(number, 1); },
+                          [](const Log& found) { return found.last(); });
+}
+
+TEST_F(Durability, AStateFileOfFormat3NeedsNoMoreRoomOnAFullDisk) {
+  commit_through(10);
+  log.reset();
+  Bytes content = read_whole(*disk.open(StateFile::name, Access::read, Caching::cached));
+  content.resize(3 * state_slot_bytes);
+  write_atomically(disk, StateFile::name, content);
+  disk.set_capacity(0);
+  reopen();
   log->save_ballot({.term = 7});
   settle();
-  for (const auto& slots : {std::vector<std::uint64_t>{0, 1}, {0, 3}, {1, 3}})
-    expect_term_despite_damage(slots, 7);
+  EXPECT_TRUE(log->settled());
+  EXPECT_EQ(log->last(), 10U);
 }
 
 TEST_F(Durability, APowerLossInASaveLeavesThatBallotOrTheOneBefore) {

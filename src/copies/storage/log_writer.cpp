@@ -53,7 +53,6 @@ LogWriter::LogWriter(Disk& disk, Background& background, const LogOptions& optio
   // Nothing is ever written after a torn tail, so no part of one can come back.
   close_segment();
   state_file_.save(next_state());
-  state_file_.sync();
   state_changed_ = false;
   progress_ = {.first = state_.first,
                .synced = state_.tail.last,
@@ -236,7 +235,6 @@ void LogWriter::save_state() {
       on_disk_full();
       return report();
     }
-    background_.post(JobLane::tidy, [this] { state_file_.sync(); });
     state_changed_ = false;
     progress_.ballots = ballots_;
     progress_.cuts = cuts_;
@@ -253,7 +251,6 @@ void LogWriter::save_aside() {
                                    is_awaited = ballots_ > progress_.ballots] {
     try {
       state_file_.save(state);
-      state_file_.sync();
       for (const SegmentFile file : files) janitor_.retire(file, keep);
       if (!is_awaited) return;
       background_.post(JobLane::sync, [this, ballots] {

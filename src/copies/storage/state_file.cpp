@@ -5,8 +5,7 @@
 namespace tw::storage {
 namespace {
 
-constexpr std::size_t slot_count = 4;
-constexpr std::array<std::size_t, 3> state_slots{0, 1, 3};  // The file of format 3 ends before the last.
+constexpr std::size_t slot_count = 3;
 constexpr std::size_t mark_slot = 2;
 constexpr std::size_t min_slot_bytes = 4096;
 constexpr std::size_t bytes_for_each_copy = starts_kept * sizeof(StartNumber) + vouches_kept * sizeof(Vouch);
@@ -26,7 +25,7 @@ void StateFile::create(Disk& disk, std::uint64_t log_id) {
   const std::size_t slot_bytes = round_up(min_slot_bytes, disk.block_bytes());
   const Bytes sealed = seal(to_bytes(State{.log_id = log_id}));
   Bytes content(slot_count * slot_bytes, 0);
-  for (const std::size_t slot : state_slots) std::ranges::copy(sealed, &content[slot * slot_bytes]);
+  for (const std::size_t slot : {0, 1}) std::ranges::copy(sealed, &content[slot * slot_bytes]);
   write_atomically(disk, name, content);
 }
 
@@ -42,24 +41,21 @@ StateFile::StateFile(Disk& disk, Access access, bool only_copy)
   const auto slot = [&](std::size_t which) {
     return std::span{content}.subspan(which * slot_bytes_, slot_bytes_);
   };
-  std::optional<State> latest;
-  for (const std::size_t which : state_slots) {
+  for (const std::size_t which : {0, 1})
     salvage(*file_, which * slot_bytes_, slot(which), disk.block_bytes());
-    auto found = unseal<State>(slot(which), 0, path);
-    if (!found || (latest && latest->serial >= found->serial)) continue;
-    latest = std::move(found);
-    durable_slot_ = which;
-  }
-  if (!latest) throw Damaged("{} is damaged: no copy of the ballot can be read", path);
-  state_ = std::move(*latest);
-
   mark_was_readable_ = salvage(*file_, mark_slot * slot_bytes_, slot(mark_slot), disk.block_bytes()).whole;
+  const auto first = unseal<State>(slot(0), 0, path);
+  const auto second = unseal<State>(slot(1), 0, path);
+  if (!first && !second) throw Damaged("{} is damaged: neither copy of the ballot can be read", path);
+  durable_slot_ = !first || (second && second->serial > first->serial) ? 1 : 0;
+  state_ = durable_slot_ == 0 ? *first : *second;
+
   const auto mark = unseal<Tail>(slot(mark_slot), state_.log_id, path);
   const bool further = mark && mark->segment >= state_.open_from && mark->last > state_.tail.last;
   synced_ = further ? *mark : state_.tail;
 
   // The last save may be in a cache only, even one that takes it for clean after a failed sync. The next must
-  // not tear the other slots too.
+  // not tear the other slot too.
   if (access != Access::write) return;
   mark_file_ = disk.open(name, access, Caching::cached);
   if (!mark_file_) throw Damaged("{} is missing", path);
@@ -71,18 +67,12 @@ void StateFile::save(const State& state) {
   const std::lock_guard lock{saving_};
   if (state.serial <= saved_serial_) return;
   const Bytes sealed = seal(to_bytes(state));
-  for (const std::size_t slot : state_slots) {
-    if (slot != durable_slot_) write_slot(*file_, slot, sealed);
+  for (const std::size_t slot : {1 - durable_slot_, durable_slot_}) {
+    write_slot(*file_, slot, sealed);
+    file_->sync();
+    durable_slot_ = slot;
   }
-  file_->sync();
-  const std::size_t third = std::exchange(durable_slot_, durable_slot_ == 0 ? 1 : 0);
-  write_slot(*file_, third, sealed);
   saved_serial_ = state.serial;
-}
-
-void StateFile::sync() {
-  const std::lock_guard lock{saving_};
-  file_->sync();
 }
 
 void StateFile::mark(const Tail& tail) {

@@ -39,9 +39,8 @@ struct State {
 /// Throws Error, naming `log`, unless either owner is zero or they are the same.
 void require_owner(std::uint64_t found, std::uint64_t expected, const std::string& log);
 
-/// A small file of fixed size, overwritten in place. It holds the mark, and the State three times. A save
-/// writes two of them with one sync while the third keeps the last, so that neither a torn write nor damage
-/// to one copy brings back an old ballot.
+/// A small file of fixed size, overwritten in place. It holds the State twice, so that neither a torn write
+/// nor damage to one copy brings back an old ballot, and the mark.
 ///
 /// The mark is the Tail after each sync. Any mark that reaches the disk is true, and it tells damage in the
 /// very last write from a torn tail. Only an only copy syncs it: others can be told what they have lost.
@@ -61,10 +60,8 @@ class StateFile {
   [[nodiscard]] bool mark_was_readable() const { return mark_was_readable_; }
 
   /// Waits until this state, or one with a higher serial, is durable. After DiskFull it may be called again.
-  /// Any thread may call this and the next.
+  /// Any thread may call it.
   void save(const State& state);
-  /// Makes the third copy durable too.
-  void sync();
   /// It does not wait for a save in another thread.
   void mark(const Tail& tail);
 
