@@ -91,4 +91,12 @@ A queue's name follows from its routes, so undoing an edit gave the old queue it
 | Drain the old queue, then its heir, and then use the name again | The list must be saved between the two drains, from another thread, on a shard that may be down. |
 | Start the legs again with other names for all queues | Taken. The saved list is oldest first, so a name in use that has a later, overlapping queue is a former one. The next start drains back to the usual names. |
 
-The test may also fire for a wildcard's queue that was only a neighbour, which costs one needless drain. A bridge goes by the first list that it can read. If the only shard that saved the edit's list is down at the undo, and the queue's own shard was down during the edit, the old order can still be broken; that was reasoned and not run.
+The test may also fire for a wildcard's queue that was only a neighbour, which costs one needless drain.
+
+That left one hole, since a bridge goes by the first list that it can read. If the queue's own shard was down during the edit, and the only shard that saved the edit's list is down at the undo, the old queue is read as a current one while its heir holds older messages. A test showed it: messages 11 to 15 were booked before 6 to 10.
+
+| Option | Verdict |
+|---|---|
+| Read no queue until every shard's list is known | One dead shard would hold up all others at each start, which the queues were made to end. |
+| Mark a former queue at the broker, by a subscription or the lack of one | MQTT can ask about a subscription only by ending it. A missing mark also means that the broker forgot the session, and those two cases want opposite things: to subscribe at once, and not to. |
+| **Hand no topic over until every shard has saved the new list** | Chosen. Any list that a later bridge finds then names the heir. Meanwhile the old queue keeps its subscriptions and is read. The price is that topics which an edit adds wait for a dead shard. |

@@ -182,6 +182,45 @@ TEST_F(BridgeQueues, AnEditThatIsUndoneDuringItsDrainKeepsTheOrder) {
   expect_booked(0, 20);
 }
 
+TEST_F(BridgeQueues, AnEditThatOneShardMissesAndAnUndoThatTheOtherMissesKeepTheOrder) {
+  launch(3, two_pinned_ledgers);
+  start_broker();
+  counts_at_exit(start_bridge(gates_in));
+  kill_node(0);
+  send(0, 1, 5);
+  Program& edited =
+      try_bridge(std::string{gates_in} + "[[in]]\ntopic = 'side'\nport = 'gate[0]'\nid = 'amount'\n");
+  edited.await_text("which an earlier bridge has left");
+  send(1, 1, 5);
+  expect_booked(1, 5);
+  crash(edited);
+  send(0, 6, 10);
+  run_node(0);
+  connect().subscribe<Balance>({.ports = {"ledger[0]"}});  // Waits for its leader.
+  kill_node(1);
+  try_bridge(gates_in);
+  expect_booked(0, 5);
+  send(0, 11, 15);
+  run_node(1);
+  expect_booked(0, 15);
+}
+
+TEST_F(BridgeQueues, AnEditWaitsForADeadShardWhileTheOldQueueServesTheOther) {
+  launch(3, two_pinned_ledgers);
+  start_broker();
+  counts_at_exit(start_bridge("[[in]]\ntopic = 'gates/0'\nport = 'gate[0]'\nid = 'amount'\n"));
+  kill_node(1);
+  Program& edited = try_bridge(gates_in);
+  send(0, 1, 5);
+  expect_booked(0, 5);
+  run_node(1);
+  edited.await_text("the bridge is ready");
+  send(0, 6, 10);
+  send(1, 1, 5);
+  expect_booked(0, 10);
+  expect_booked(1, 5);
+}
+
 TEST_F(BridgeQueues, AnEndMarkIsNoMessageForARouteThatTakesEveryTopic) {
   launch(3, two_pinned_ledgers);
   start_broker();

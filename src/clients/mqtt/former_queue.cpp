@@ -8,6 +8,8 @@ namespace {
 /// Between end marks, of which a full queue may drop any. Each round takes 100 ms. The first mark waits too,
 /// since RabbitMQ would let it pass the resends.
 constexpr int idle_rounds_before_mark = 10;
+/// For shards that are up to save the list. It only spares a second connection.
+constexpr Duration time_to_list = std::chrono::seconds{1};
 
 /// MQTT cannot ask whether a queue is empty, and silence proves nothing. So the bridge sends an *end mark*
 /// through it, behind all that its ended subscriptions have brought.
@@ -36,11 +38,18 @@ class FormerQueue final : public QueueReader {
     if (was_found_ && !link.resumed_session()) note_gap(shared(), name());
     ended_ = queues_.filters_of_former(name());
     idle_rounds_ = 0;
+    keeps_topics_ = false;
     mark_ = std::to_string(random_number());
     has_ended_ = !link.resumed_session();
     if (has_ended_) return false;
     if (!std::exchange(was_found_, true))
       shared().say(fmt::format("draining {}, which an earlier bridge has left", name()));
+    const Duration listed_by = boot_time() + time_to_list;
+    while (!queues_.is_listed_everywhere() && boot_time() < listed_by &&
+           os::rest(std::chrono::milliseconds{5}, stop))
+      continue;
+    keeps_topics_ = !queues_.is_listed_everywhere();
+    if (keeps_topics_) return true;
     queues_.subscribe_heirs(name(), stop);
     for (const std::string& filter : ended_)
       expect_accepted(link.unsubscribe(filter), "to end the subscription to " + filter);
@@ -50,6 +59,11 @@ class FormerQueue final : public QueueReader {
   }
 
   bool after_round(Inbox& inbox, const Turn& turn) override {
+    if (keeps_topics_) {
+      if (queues_.is_listed_everywhere() && inbox.settled(time_to_list))
+        throw Redial("every shard has the new routes, so {} hands its topics over", name());
+      return true;
+    }
     if (queues_.filters_of_former(name()) != ended_)
       throw Redial("another shard knows of more subscriptions of {}", name());
     has_ended_ = has_ended_ || std::ranges::any_of(turn.round, [&](const Message& message) {
@@ -65,6 +79,7 @@ class FormerQueue final : public QueueReader {
   std::vector<std::string> ended_;
   std::string mark_;  // Of this connection, since an earlier one may have ended fewer subscriptions.
   std::uint64_t idle_rounds_ = 0;
+  bool keeps_topics_ = false;
   bool has_ended_ = false;
   bool was_found_ = false;
   bool is_empty_ = false;

@@ -4,6 +4,7 @@
 // sessions or subscriptions, so every shard saves the list of them. One that is on it and that this bridge
 // does not use is a *former* queue. Its *heirs* are the queues that have taken over any of its topics.
 
+#include <atomic>
 #include <list>
 #include <mutex>
 
@@ -37,6 +38,10 @@ class Queues {
   void learn(const std::vector<BrokerQueue>& saved);
   /// The list for a shard to save, oldest first. Whether each exists is as that shard `knew` it.
   std::vector<BrokerQueue> list(const std::vector<BrokerQueue>& knew);
+  void note_list_saved() { ++lists_saved_; }
+  /// Until then no topic may change queues, since the next bridge might reach only a shard that does not
+  /// know.
+  [[nodiscard]] bool is_listed_everywhere() const { return lists_saved_ == current_.size(); }
 
   /// Whether no earlier queue may still hold messages of its topics.
   bool may_be_read(const std::string& name);
@@ -73,6 +78,7 @@ class Queues {
   const std::string stem_;
   const std::function<void(const std::string&)> drain_;
   std::map<ShardId, Current> current_;
+  std::atomic<std::size_t> lists_saved_ = 0;
   std::mutex checking_;
   bool is_checked_ = false;
   std::mutex mutex_;

@@ -33,6 +33,7 @@ class ShardQueue final : public QueueReader {
     if (saved_.empty()) {
       queues_.check_broker(stop);
       save_list();  // Or a later bridge might not know of the subscriptions.
+      queues_.note_list_saved();
       while (!queues_.may_be_read(name())) {
         if (!os::rest(20ms, stop)) return;
       }
