@@ -72,4 +72,21 @@ Ten bugs were then planted, one at a time, and each was caught within its first 
 
 ## A holder missed its last messages
 
-A tester's record showed that 21 of 536 tenures ended with an error before their last one to seven outputs, with no fault. A feed was ended as soon as the next holder signed on, which is before the last holder's outputs are committed. It now gets a last tag at that moment, and ends once it has passed the entry that was open then. A subscription still cannot resume after that sign-on, since a shard keeps only the latest tenure of a seat.
+A tester's record showed that 21 of 536 tenures ended with an error before their last one to seven outputs, with no fault. A feed was ended as soon as the next holder signed on, which is before the last holder's outputs are committed. It now gets a last tag at that moment, and ends once it has passed the entry that was open then.
+
+That left a subscription which had to resume after that sign-on, as in a failover, since a shard kept only a seat's latest tenure. The feed could find the tenure's bounds in the log, but a ticket must be checked before the first message goes out, and the sign-on may be trimmed while the sign-off is still ahead of the cursor.
+So the record of a sign-on lists the seat's holders within the replay window, at about 40 bytes each. The leader prunes the list as it writes the record, so replays, snapshots and changes needed nothing new.
+
+## A message that was late for a holder who had gone
+
+A seat's federate may time an input out and make its last step. The message that then came was dropped like any other to a vacant seat, with no record, and so were tardy messages that still waited for their handler.
+
+| Option | Why not, or why |
+|---|---|
+| Keep the seat until every input has passed the sign-off | One dead sender would fill the pool. |
+| Run the handler on the old state | The state must be kept beside the next holder's, and all that a handler can do is to schedule actions, which would be dropped. |
+| **An ordinary tardy record, with no handler** | Chosen. It takes the path of all tardy messages, so it is rationed, snapshotted, counted and kept among the incidents as they are. |
+
+A federate needs only the tag of its latest last step: whatever is due by then is a past holder's. After several handovers that also reports a message that was sent between two tenures, which errs on the safe side.
+Actions and delayed messages that are due after the last step are not late, and get a `Dropped` record. `verify` derives both kinds by itself.
+In 401 fleet seeds, 417 messages came too late for a past holder, and 982 actions and 306 delayed messages were dropped. With the old drop put back, the eighth seed failed.

@@ -171,6 +171,75 @@ TEST_F(Seats, AHolderGetsItsLastMessageHoweverSoonTheNextComes) {
   }
 }
 
+TEST_F(Seats, AHoldersSubscriptionResumesToItsEndAfterHandoversAndTheLossOfEachNode) {
+  launch(3, terminal());
+  Client client = connect();
+  Rider first{client, "near[1]", "AGV-1"};
+  const SubscriptionOptions sum{.ports = {"shift.sum"}, .seat = first.seat};
+  SubscriptionOptions resumed = sum;
+  resumed.cursor = client.subscribe<Charge>(sum)->cursor();
+  first.move(5);
+  first.leave();
+  for (const char* name : {"AGV-2", "AGV-1", "AGV-3"}) {
+    await_free("near[1]", 1);
+    Rider next{client, "near[1]", name};
+    next.move(100);
+    next.leave();
+  }
+  for (NodeId node = 0; node < 3; ++node) {
+    kill_node(node);
+    const auto sums = client.subscribe<Charge>(resumed);
+    EXPECT_EQ(sums->next(long_enough).value().as<Charge>().amount, 5);
+    expect_throw<ClientError>([&] { sums->next(long_enough); }, "that tenure is over");
+    run_node(node);
+    await_health();
+  }
+  resumed.seat.value().holder = "AGV-2";
+  expect_throw<ClientError>([&] { client.subscribe<Charge>(resumed); }, "no such tenure");
+}
+
+TEST_F(Seats, WhatComesAfterASignOffIsOnRecordOnceAndNeverReachesTheNextHolder) {
+  std::string tipped = terminal("maxwait = \"300ms\"", R"(
+[ingress.tips]
+tags = "client"
+[[connect]]
+from = "tips"
+to = "shift.tips"
+[[connect]]
+from = "tips"
+to = "shift.tips"
+after = "1h")");
+  tipped.replace(tipped.find("Shift"), 5, "Tipped");
+  launch(1, tipped);
+  Client client = connect();
+  const auto tipper = client.publisher();
+  const auto tips = tipper->port<Charge>("tips");
+  const Rider first{client, "near[1]", "AGV-1"};
+  first.publisher->advance(first.moves, Tag{first.seat.since.time + 10ms});
+  first.leave();
+  await_free("near[1]", 1);
+  tipper->wait_saved(tipper->publish(tips, {100}, first.seat.since));
+  Rider next{client, "near[1]", "AGV-2"};
+  tipper->wait_saved(tipper->publish(tips, {100}, Tag{first.seat.since.time + 1ms}));
+  next.seat.first_tag = std::max(next.seat.first_tag, Tag{client.now() + 20ms});
+  EXPECT_EQ(next.move(0).total, 0);
+  stop_and_check();
+
+  const auto time_of = [](const json& tag) { return Time{tag.at("time_ns").get<std::int64_t>()}; };
+  std::vector<json> tardy = records("tardy");
+  std::erase_if(tardy, [](const json& record) { return record.at("sender") != "tips"; });
+  const std::vector<json> dropped = records("dropped");
+  ASSERT_EQ(tardy.size(), 2U);
+  ASSERT_EQ(dropped.size(), 3U);
+  EXPECT_EQ(dropped[0].at("input"), nullptr);
+  EXPECT_EQ(dropped[0].at("count"), 2);
+  for (int tip = 0; tip < 2; ++tip) {
+    EXPECT_EQ(time_of(tardy[tip].at("intended")), first.seat.since.time + tip * 1ms);
+    EXPECT_EQ(tardy[tip].at("delivered"), dropped[0].at("signed_off"));
+    EXPECT_EQ(time_of(dropped[tip + 1].at("first")), first.seat.since.time + tip * 1ms + 1h);
+  }
+}
+
 TEST_F(Seats, ARebootedHolderGetsItsSeatAgainAndAPastHolderReachesNothing) {
   launch(1, terminal("", billed));
   Client client = connect();

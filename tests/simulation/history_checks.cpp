@@ -146,7 +146,9 @@ void check_histories(World& world, const std::vector<History>& histories, bool s
   for (const ShardSpec& shard : world.shards()) {
     replay(world, shard, histories[shard.id]);
     check_notes(world, shard, histories[shard.id]);
-    if (world.scenario.fleet) check_fresh_starts(world, shard, histories[shard.id]);
+    if (!world.scenario.fleet) continue;
+    check_fresh_starts(world, shard, histories[shard.id]);
+    check_late_for_past_holders(world, shard, histories[shard.id], stopped);
   }
 }
 

@@ -1,8 +1,11 @@
 #include "simulation/rider.hpp"
 
+#include <set>
+
 #include "base/overloaded.hpp"
 #include "history/batch.hpp"
 #include "order/user_code.hpp"
+#include "protocol/client_frames.hpp"
 
 namespace tw::simulation {
 namespace {
@@ -172,8 +175,10 @@ void Rider::check(const History& history) {
 
 void check_fresh_starts(World& world, const ShardSpec& shard, const History& history) {
   std::map<std::uint32_t, Tag> untouched;  // Those that have had no step since they signed on at that tag.
+  std::vector<Tag> signed_off(shard.federates.size(), Tag{Time::min()});
   const Overloaded visit{
       [&](const history::Tenure& tenure) {
+        if (!tenure.is_on()) signed_off[tenure.federate] = tenure.last;
         if (shard.types[shard.federates[tenure.federate].type].kind == abi::Kind::federate && tenure.is_on())
           untouched[tenure.federate] = tenure.first;
         if (tenure.sign == Sign::expired) world.count("fleet: members of seats that expired");
@@ -184,9 +189,12 @@ void check_fresh_starts(World& world, const ShardSpec& shard, const History& his
         const auto found = untouched.find(snapshot.federate);
         if (found == untouched.end()) return;
         const FederateSpec& federate = shard.federates[snapshot.federate];
+        // A past holder's tardy message may wait for its record. `check_late_for_past_holders` follows it.
         const auto holds_earlier = [&](const history::InputSnapshot& input) {
-          return !input.queue.empty() &&
-                 input.queue.front().tag < federate.inputs[input.input].delay.apply(found->second);
+          return std::ranges::any_of(input.queue, [&](const history::QueuedMessage& message) {
+            return message.tag > signed_off[snapshot.federate] &&
+                   message.tag < federate.inputs[input.input].delay.apply(found->second);
+          });
         };
         Bytes initial;
         order::instantiate(shard, snapshot.federate,
@@ -200,6 +208,50 @@ void check_fresh_starts(World& world, const ShardSpec& shard, const History& his
         world.count("fleet: fresh starts checked");
       }};
   for (const Written& written : history.entries) history::scan_batch(*written.entry.payload, visit);
+}
+
+void check_late_for_past_holders(World& world, const ShardSpec& shard, const History& history, bool stopped) {
+  std::vector<Tag> signed_off(shard.federates.size(), Tag::never());
+  std::map<std::uint32_t, Tag> vacated;
+  std::set<std::tuple<std::uint32_t, std::uint32_t, Tag>> unreported;  // By federate, input and tag.
+  bool was_past_holders = false;                                       // The last tardy message.
+  const auto send = [&](Channel channel, Tag sent) {
+    for (const auto& [federate, last] : vacated) {
+      const std::vector<InputSpec>& inputs = shard.federates[federate].inputs;
+      for (std::uint32_t input = 0; input < inputs.size(); ++input) {
+        const Tag due = inputs[input].delay.apply(sent);
+        if (inputs[input].channel == channel && due <= last) unreported.emplace(federate, input, due);
+      }
+    }
+  };
+  const Overloaded visit{
+      [&](const history::Tenure& tenure) { signed_off[tenure.federate] = tenure.last; },
+      [&](const history::Step& step) {
+        const abi::TypeInfo& type = shard.types[shard.federates[step.federate].type];
+        if (step.tag == signed_off[step.federate] &&
+            step.second_phase == std::ranges::any_of(type.inputs, &abi::PortInfo::reply))
+          vacated[step.federate] = step.tag;
+      },
+      [&](const history::Emit& emit) { send(emit.channel, emit.tag); },
+      [&](const history::Arrive& arrive) { send(arrive.channel, arrive.tag); },
+      [&](const history::Tardy& tardy) {
+        was_past_holders = unreported.erase({tardy.federate, tardy.input, tardy.intended}) > 0;
+        if (was_past_holders) world.count("fleet: messages too late for a past holder");
+      },
+      [&](const history::Stamp& stamp) {
+        if (was_past_holders)
+          world.outcome.fail("seats", "{} handled a past holder's message",
+                             shard.federates[stamp.federate].name);
+      },
+      [&](const history::Dropped& dropped) {
+        world.count(dropped.input == none ? "fleet: actions dropped" : "fleet: delayed messages dropped",
+                    dropped.count);
+      }};
+  for (const Written& written : history.entries) history::scan_batch(*written.entry.payload, visit);
+  if (!stopped || unreported.empty()) return;
+  const auto& [federate, input, tag] = *unreported.begin();
+  world.outcome.fail("seats", "a message for {} at {} came after its sign-off, and is not on record",
+                     shard.federates[federate].name, to_text(tag));
 }
 
 }  // namespace tw::simulation

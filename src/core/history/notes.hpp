@@ -51,7 +51,8 @@ struct Timeout {
 };
 
 /// A message came too late for this input, and went to the tardy handler instead. This follows the message at
-/// once, unless that had to wait for its turn or for the end of a quarantine.
+/// once, unless that had to wait for its turn or for the end of a quarantine. If it was for a seat's past
+/// holder, no handler runs.
 struct Tardy {
   std::uint32_t federate = 0;
   std::uint32_t input = 0;
@@ -518,11 +519,23 @@ struct Move {
   }
 };
 
+// Seats.
+
+/// A holder's messages on one input, or its actions, were due after its last step, and nobody gets them.
+struct Dropped {
+  std::uint32_t federate = 0;
+  std::uint32_t input = none;  // None for actions.
+  Tag signed_off;
+  std::uint64_t count = 0;
+  Tag first;  // These two are when they were due.
+  Tag last;
+};
+
 /// A note is stored under its position here.
 using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress,
                           Ceiling, Skip, StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session,
                           SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage,
                           Stall, Overtaken, Lease, Holding, NewCode, Remake, Stops, FarFrontier, Lead, Saved,
-                          Anchor, Claim, Tenure, NewSettings, ShardSettings, Edition, Move>;
+                          Anchor, Claim, Tenure, NewSettings, ShardSettings, Edition, Move, Dropped>;
 
 }  // namespace tw::history

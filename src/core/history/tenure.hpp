@@ -2,11 +2,19 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "tagwarden/presence.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw::history {
+
+/// What a seat remembers of a past holder, who may yet come back for its last messages.
+struct PastHolder {
+  std::string holder;
+  Tag first;
+  Tag until;  // The next holder's first.
+};
 
 /// An ingress port, or a member of a seat, from one sign-on to its sign-off. Each record replaces the
 /// federate's last, and a seat's members get theirs in one batch. A port outside any seat that has none has
@@ -17,8 +25,10 @@ struct Tenure {
   Tag first;
   Tag last = Tag::never();  // A seat's federates make a step here, and are vacant after it.
   std::string holder;
-  std::string forced_by;  // The operator's certificate.
-  std::string session;    // Of a seat's port: the only one that may publish.
+  std::string forced_by;                 // The operator's certificate.
+  std::string session;                   // Of a seat's port: the only one that may publish.
+  Tag last_before{Time{-1}};             // Of a seat's federate: the last tag of the tenure before this one.
+  std::vector<PastHolder> past_holders;  // Of a seat's first port: those of the replay window.
 
   /// A seat starts so.
   static Tenure never_held(std::uint32_t federate) {

@@ -56,8 +56,13 @@ void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
   Shipment kept_waiting{state_.pool, recorder_.logged_time() - unheard.length(), payload};
   for (const Reader& reader : state.readers) {
     const Tag due = reader.delay.apply(tag);
-    if (due < reader.input->known && state_.members[reader.federate].passes_by(tag)) [[unlikely]]
+    if (due < reader.input->known && state_.members[reader.federate].passes_by(tag, due)) [[unlikely]] {
+      const Member& member = state_.members[reader.federate];
+      if (due <= reader.delay.apply(member.vacated_at))
+        recorder_.note(history::Dropped{reader.federate, member.position_of(*reader.input), member.vacated_at,
+                                        1, due, due});
       continue;
+    }
     // One that misses both the aftermath of an outage and its grace is late for a reason of its own.
     const bool was_held =
         unheard.length() > Duration{} && ((unheard.in_aftermath && due.time < unheard.until) ||
@@ -89,17 +94,10 @@ void Dispatch::route_tardy(std::uint32_t federate, const Input& input, Tag tag, 
 
 bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload) {
   Member& member = state_.members[federate];
-  const Tag closed_until = member.closed_until(input);
-  const abi::TardyEvent event{input.port, input.slot, tag, closing_event(closed_until), payload};
-  auto failure = take_due_params(state_, federate, history::at_once);
-  const Duration began = stopwatch_();
-  if (!failure) failure = state_.attempt(federate, [&] { handlers_.handle_tardy(federate, event); });
-  spent_in_sweep_ += stopwatch_() - began;
-  if (state_.voids(federate, failure)) return false;
-  if (failure) {
-    quarantine(federate, tag, {"its tardy handler failed: " + failure->reason});
-    return false;
-  }
+  const bool has_reader = !member.is_past_holders(tag);
+  const Tag delivered = has_reader ? closing_event(member.closed_until(input)) : member.vacated_at;
+  const abi::TardyEvent event{input.port, input.slot, tag, delivered, payload};
+  if (has_reader && !run_handler(federate, event)) return false;
   const std::size_t logged = recorder_.batch().size();
   const auto position = member.position_of(input);
   const Duration wait = std::min(member.maxwait, input.absent_after);
@@ -107,6 +105,23 @@ bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, Tag tag
                        std::min(member.patience(), input.absent_after) - wait,
                        state_.maxwait_of(federate).leeway);
   if (member.type->kind == abi::Kind::sink) recorder_.timed().effect(federate, position, true, tag, payload);
+  if (has_reader) stamp_actions(federate);
+  unclaimed_bytes_ += recorder_.batch().size() - logged;
+  return true;
+}
+
+bool Dispatch::run_handler(std::uint32_t federate, const abi::TardyEvent& event) {
+  auto failure = take_due_params(state_, federate, history::at_once);
+  const Duration began = stopwatch_();
+  if (!failure) failure = state_.attempt(federate, [&] { handlers_.handle_tardy(federate, event); });
+  spent_in_sweep_ += stopwatch_() - began;
+  if (state_.voids(federate, failure)) return false;
+  if (failure) quarantine(federate, event.intended, {"its tardy handler failed: " + failure->reason});
+  return !failure;
+}
+
+void Dispatch::stamp_actions(std::uint32_t federate) {
+  Member& member = state_.members[federate];
   // Nor does another federate of the shard get the same tag, since one may pass its message on to the other.
   free_stamp_ = std::max(free_stamp_, Tag{recorder_.now()});
   const Tag stamp = past_actions(member, std::max(free_stamp_, member.first_stamp()));
@@ -116,8 +131,6 @@ bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, Tag tag
     recorder_.note(history::Stamp{federate, write.port, stamp, value});
     member.schedule(stamp, {write.port, recorder_.now(), std::move(value), true});
   }
-  unclaimed_bytes_ += recorder_.batch().size() - logged;
-  return true;
 }
 
 std::size_t Dispatch::claim_logged() {

@@ -53,6 +53,8 @@ class Dispatch {
   void route_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload);
   /// Returns false if the handler fails, which quarantines the federate.
   bool deliver_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload);
+  bool run_handler(std::uint32_t federate, const abi::TardyEvent& event);
+  void stamp_actions(std::uint32_t federate);
   void cover_last_stamp(const Member& member);
   [[nodiscard]] bool has_room(const Member& member) const {
     return !member.quarantined && member.stamped_actions.is_under(state_.pace.most_stamped);

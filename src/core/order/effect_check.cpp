@@ -60,6 +60,7 @@ void EffectCheck::operator()(const history::Tardy& tardy) {
   finish_handler();
   Member* member = rerun(tardy.federate);
   if (member == nullptr || !member->latecomers.holds(tardy.input)) return;
+  if (member->is_past_holders(tardy.intended)) return;
   if (!member->instance) require_instance(state_, tardy.federate);
   const Input& input = member->inputs[tardy.input];
   const auto& message = member->latecomers.front(tardy.input);

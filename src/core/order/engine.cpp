@@ -237,6 +237,9 @@ void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwai
   Member& member = state_.members[federate];
   const abi::Effects& effects = stepper_.effects();
   results_ += member.gives_results ? 1 : 0;
+  if (member.vacant) [[unlikely]] {
+    for (const history::Dropped& dropped : stepper_.dropped()) note(dropped);
+  }
   for (const abi::Effects::Write& write : effects.writes) {
     if (write.action) continue;
     const Channel channel = stepper_.channel_of(write);

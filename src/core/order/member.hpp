@@ -150,15 +150,19 @@ struct alignas(cache_line_bytes) Member {
   history::Beat beat;  // If it gives results.
   Tag last_stamp;
   Tag timed_out_until;  // The furthest of its inputs.
-  // These three are for a federate in a seat.
+  // These four are for a federate in a seat.
+  Tag vacated_at{Time::min()};  // The last step of the latest tenure that is over.
   Tag first_tag;                // Of its tenure.
   Tag last_tag = Tag::never();  // From its sign-off until it has made a step there.
   Time signed_off_at{};
 
-  /// Whether a message that was sent at that tag is none of this holder's, and so has no reader here. The
-  /// next sign-on then comes after it.
-  bool passes_by(Tag sent) {
-    if (!seated) [[likely]]
+  /// A message for that tag came too late for a past holder. It is tardy, but no handler may see it.
+  [[nodiscard]] bool is_past_holders(Tag due) const { return due <= vacated_at; }
+
+  /// Whether a message is neither this holder's nor tardy, and so has no reader here. The next sign-on then
+  /// comes after it.
+  bool passes_by(Tag sent, Tag due) {
+    if (!seated || is_past_holders(due)) [[likely]]
       return false;
     if (vacant) floor = std::max(floor, Tag{sent.time + Duration{1}});
     return vacant || sent < first_tag;

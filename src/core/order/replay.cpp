@@ -160,7 +160,7 @@ void Replay::route(Channel channel, Tag tag, ByteView payload) {
   Shipment shipment{state_.pool, now_, payload};
   for (const Reader& reader : state.readers) {
     Member& member = state_.members[reader.federate];
-    if (member.health == Health::dormant || member.passes_by(tag)) continue;
+    if (member.health == Health::dormant || member.passes_by(tag, reader.delay.apply(tag))) continue;
     Input& input = *reader.input;
     const Tag due = reader.delay.apply(tag);
     if (due < member.closed_until(input)) [[unlikely]] {

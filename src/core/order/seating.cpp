@@ -53,7 +53,7 @@ Tag Seating::first_free_tag(const SeatMembers& seat) const {
 }
 
 const SeatMembers* Seating::take(std::span<const SeatMembers> pool, const std::string& holder,
-                                 const std::string& session) {
+                                 const std::string& session, Duration replay_window) {
   if (const SeatMembers* held = seat_held_by(state_, pool, holder)) {
     for (const std::uint32_t port : held->ports) {
       history::Tenure& tenure = state_.tenures.at(port);
@@ -70,18 +70,29 @@ const SeatMembers* Seating::take(std::span<const SeatMembers> pool, const std::s
   for (const SeatMembers& seat : pool) {
     if (is_free(state_, seat) && (best == nullptr || rank(seat) < rank(*best))) best = &seat;
   }
-  if (best != nullptr) sign_on(*best, {.first = first_free_tag(*best), .holder = holder, .session = session});
+  if (best != nullptr)
+    sign_on(*best, {.first = first_free_tag(*best), .holder = holder, .session = session}, replay_window);
   return best;
 }
 
-void Seating::sign_on(const SeatMembers& seat, history::Tenure tenure) {
+void Seating::sign_on(const SeatMembers& seat, history::Tenure tenure, Duration replay_window) {
   ++state_.sign_ons;
   // The federates go first, since they may read the ports' presence.
+  const history::Tenure& before = state_.tenures.at(seat.ports.front());
   for (const std::uint32_t federate : seat.federates)
-    start({.federate = federate, .first = tenure.first, .holder = tenure.holder});
+    start({.federate = federate,
+           .first = tenure.first,
+           .holder = tenure.holder,
+           .last_before = state_.members[federate].vacated_at});
+  tenure.past_holders = before.past_holders;
+  std::erase_if(tenure.past_holders, [&](const history::PastHolder& past) {
+    return later_by(past.until.time, replay_window) < recorder_.now();
+  });
+  if (before.was_ever_held()) tenure.past_holders.push_back({before.holder, before.first, tenure.first});
   for (const std::uint32_t port : seat.ports) {
     tenure.federate = port;
     ports_.announce(tenure);
+    tenure.past_holders.clear();
   }
 }
 

@@ -19,9 +19,9 @@ class Seating {
           StateLog& states);
 
   /// The holder's seat, which it is given if it has none. From now on only that session may publish to it.
-  /// Null if the pool is full.
+  /// Null if the pool is full. The seat remembers who has held it within `replay_window`.
   const SeatMembers* take(std::span<const SeatMembers> pool, const std::string& holder,
-                          const std::string& session);
+                          const std::string& session, Duration replay_window);
   /// Does nothing to a seat that is signed off.
   void sign_off(const SeatMembers& seat, Sign why, const std::string& forced_by = {});
   /// Call it at least as often as the ceiling is raised.
@@ -33,7 +33,7 @@ class Seating {
  private:
   /// The first tag that no member has started, closed or promised away.
   [[nodiscard]] Tag first_free_tag(const SeatMembers& seat) const;
-  void sign_on(const SeatMembers& seat, history::Tenure tenure);
+  void sign_on(const SeatMembers& seat, history::Tenure tenure, Duration replay_window);
   void start(const history::Tenure& tenure);
   void look_for_silent_seats();
 

@@ -211,7 +211,7 @@ void Stepper::finish(Time now) {
   if (maxwait) member.maxwait = *maxwait;
   if (ends_stream) state_.end_stream(member);
   if (member.seated && tag == member.last_tag && !member.open) [[unlikely]]
-    vacate(state_, federate_);
+    dropped_ = vacate(state_, federate_);
 }
 
 void Stepper::handle_tardy(std::uint32_t federate, const abi::TardyEvent& event) {

@@ -34,6 +34,8 @@ class Stepper {
 
   [[nodiscard]] const abi::Turn& turn() const { return turn_; }
   [[nodiscard]] const abi::Effects& effects() const { return effects_; }
+  /// After the last step of a tenure.
+  [[nodiscard]] std::span<const history::Dropped> dropped() const { return dropped_; }
   /// The inputs with a message at this tag, in source order.
   [[nodiscard]] std::span<Input* const> present() const { return present_; }
   [[nodiscard]] Channel channel_of(const abi::Effects::Write& write) const {
@@ -68,6 +70,7 @@ class Stepper {
   std::vector<abi::InputEvent> inputs_;
   std::vector<abi::ActionEvent> actions_;
   std::vector<Input*> present_;
+  std::vector<history::Dropped> dropped_;
   std::uint32_t spin_ = 0;  // What the step takes from the allowance for microsteps.
   bool schedules_ = false;
   std::uint64_t turns_ = 0;

@@ -81,24 +81,43 @@ void restore_tenure(State& state, const history::Snapshot& snapshot) {
   if (!snapshot.tenure) return;
   Member& member = state.members[snapshot.federate];
   const history::Tenure& tenure = state.tenures[snapshot.federate] = *snapshot.tenure;
-  if (snapshot.is_vacant()) return vacate(state, snapshot.federate);
+  if (snapshot.is_vacant()) {
+    vacate(state, snapshot.federate);
+    return;
+  }
+  member.vacated_at = tenure.last_before;
   open_inputs(state, snapshot.federate, tenure.first);
   if (member.type->kind != abi::Kind::ingress) member.last_tag = tenure.last;
 }
 
-void vacate(State& state, std::uint32_t federate) {
+std::vector<history::Dropped> vacate(State& state, std::uint32_t federate) {
   Member& member = state.members[federate];
   member.vacant = true;
+  member.vacated_at = state.tenures.at(federate).last;
   member.last_tag = Tag::never();
   for (Timer& timer : member.timers) timer.next = forever;
-  member.drop_actions_through(Tag::never());
   member.timeouts.clear();
-  member.latecomers = {};
+
+  std::vector<history::Dropped> dropped;
+  const auto count = [&](std::uint32_t input, Tag due) {
+    if (dropped.empty() || dropped.back().input != input)
+      dropped.push_back(
+          {.federate = federate, .input = input, .signed_off = member.vacated_at, .first = due});
+    ++dropped.back().count;
+    dropped.back().last = due;
+  };
+  for (const auto& [due, action] : member.actions) count(none, due);
+  member.drop_actions_through(Tag::never());
   for (Input& input : member.inputs) {
-    const Duration delay = state.spec.federates[federate].inputs[member.position_of(input)].delay.after;
-    for (; !input.queue.empty(); input.queue.pop()) member.passes_by({input.queue.next_tag().time - delay});
+    const Delay delay = state.spec.federates[federate].inputs[member.position_of(input)].delay;
+    for (; !input.queue.empty(); input.queue.pop()) {
+      const Tag due = input.queue.next_tag();
+      member.passes_by({due.time - delay.after}, due);
+      if (due <= delay.apply(member.vacated_at)) count(member.position_of(input), due);
+    }
     input.known = Tag::never();
   }
+  return dropped;
 }
 
 }  // namespace tw::order

@@ -17,7 +17,8 @@ void begin_or_end(State& state, const history::Tenure& tenure, Time now);
 /// For a member that has been given the rest of its snapshot, but not yet its inputs.
 void restore_tenure(State& state, const history::Snapshot& snapshot);
 
-/// After a federate's last step: drops all that it still holds.
-void vacate(State& state, std::uint32_t federate);
+/// After a federate's last step: drops what is due later, and returns the part that was its holder's.
+/// Tardy messages stay until they are recorded.
+std::vector<history::Dropped> vacate(State& state, std::uint32_t federate);
 
 }  // namespace tw::order

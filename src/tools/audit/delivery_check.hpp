@@ -34,10 +34,11 @@ class DeliveryCheck {
     if (!owed_.empty() || !given_.empty()) compare_effects();
   }
 
-  /// After the last step of a tenure, what still waits has no reader.
-  void vacate(std::uint32_t federate) {
-    inboxes_[federate] = {};
-    postponed_[federate].clear();
+  /// After the last step of a tenure, takes the messages that are due later. Tardy ones still need a verdict.
+  std::vector<Delivery> vacate(std::uint32_t federate) {
+    auto [messages, replies] = std::exchange(inboxes_[federate], {});
+    messages.insert(messages.end(), replies.begin(), replies.end());
+    return messages;
   }
   /// The federate should have done everything through `tag`.
   void expect_done(std::uint32_t federate, Tag tag);

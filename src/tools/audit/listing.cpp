@@ -31,7 +31,7 @@ const std::set<std::string>& record_kinds() {
   static const std::set<std::string> kinds{
       "step",  "message",    "effect",  "timeout", "tardy",    "overrun", "maxwait", "end",
       "skip",  "quarantine", "release", "leader",  "stop",     "gap",     "shift",   "stall",
-      "lease", "code",       "holding", "tenure",  "settings", "move"};
+      "lease", "code",       "holding", "tenure",  "settings", "move",    "dropped"};
   return kinds;
 }
 
@@ -183,6 +183,17 @@ void Listing::on(const history::MaxwaitChange& change) {
 void Listing::on(const history::EndOfStream& end) { list("end", end.federate, Json::object()); }
 
 void Listing::on(const history::Tenure& tenure) { list("tenure", tenure.federate, history::to_json(tenure)); }
+
+void Listing::on(const history::Dropped& dropped) {
+  if (!wanted("dropped", dropped.federate)) return;
+  Json details =
+      dropped.input == none ? Json{{"input", nullptr}} : connection(dropped.federate, dropped.input);
+  details.update({{"count", dropped.count},
+                  {"first", tag_json(dropped.first)},
+                  {"last", tag_json(dropped.last)},
+                  {"signed_off", tag_json(dropped.signed_off)}});
+  list("dropped", dropped.federate, details);
+}
 
 void Listing::on(const history::Skip& skip) {
   const std::vector<abi::TimerInfo>& timers = wiring_.type(skip.federate).timers;

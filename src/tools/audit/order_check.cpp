@@ -227,12 +227,14 @@ void OrderCheck::on(const history::Tenure& tenure) {
   }
 }
 
-void OrderCheck::vacate(std::uint32_t federate) {
+std::size_t OrderCheck::vacate(std::uint32_t federate) {
   Progress& progress = federates_[federate];
   std::ranges::fill(progress.next_ticks, forever);
-  progress.stamps.clear();
   progress.at_end_of_stream = {};
   progress.last = Tag::never();
+  const std::size_t actions = stamped_load(federate).count;
+  progress.stamps.clear();
+  return actions;
 }
 
 void OrderCheck::on(const history::Gap& gap) {

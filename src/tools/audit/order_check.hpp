@@ -27,8 +27,8 @@ class OrderCheck {
   void on(const history::Skip& skip);
   void on(const history::EndOfStream& end);
   void on(const history::Tenure& tenure);
-  /// After the last step of a tenure.
-  void vacate(std::uint32_t federate);
+  /// After the last step of a tenure. Returns how many stamped actions it still had.
+  std::size_t vacate(std::uint32_t federate);
   void on(const history::StopAt& stop) { stop_ = stop.tag; }
   void on(const history::Gap& gap);
 

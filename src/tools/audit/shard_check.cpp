@@ -102,6 +102,7 @@ void ShardCheck::settle() {
                 scene_.wiring.input_name(verdict.federate, verdict.input), to_text(verdict.intended));
   }
   verdicts_.clear();
+  tenure_.settle_drops();
   delivery_.settle_effects();
 }
 
@@ -134,8 +135,10 @@ void ShardCheck::on(const history::Step& step) {
   hold_.on(step, order_.on(step, waiting),
            std::min(delivery_.first_arrival(step, waiting), tenure_.ends_at(step.federate, step.tag)));
   if (!tenure_.on(step)) return;
-  order_.vacate(step.federate);
-  delivery_.vacate(step.federate);
+  tenure_.drop_actions(step.federate, order_.vacate(step.federate));
+  for (const Delivery& message : delivery_.vacate(step.federate))
+    tenure_.drop_message(scene_.wiring.receiver(step.federate, message.input), message.tag);
+  tardy_.vacate(step);
 }
 
 void ShardCheck::on(const history::Emit& emit) {
@@ -185,6 +188,7 @@ void ShardCheck::on(const history::Tardy& verdict) {
 
 void ShardCheck::on(const history::Stamp& stamp) {
   if (!judged(stamp.federate)) return;
+  if (!verdicts_.empty()) tenure_.on_handled(verdicts_.back());
   order_.on(stamp);
   hold_.on(stamp);
 }
@@ -211,6 +215,10 @@ void ShardCheck::on(const history::Tenure& tenure) {
   order_.on(tenure);
   hold_.on(tenure);
   content_.on(tenure);
+}
+
+void ShardCheck::on(const history::Dropped& dropped) {
+  if (judged(dropped.federate)) tenure_.on(dropped);
 }
 
 void ShardCheck::on(const history::Progress& progress) {

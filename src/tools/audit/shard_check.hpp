@@ -64,6 +64,7 @@ class ShardCheck {
   void on(const history::EndOfStream& end);
   void on(const history::Ceiling& ceiling) { tenure_.on(ceiling); }
   void on(const history::Tenure& tenure);
+  void on(const history::Dropped& dropped);
   void on(const history::Progress& progress);
   void on(const history::Skip& skip);
   void on(const history::StopAt& stop);

@@ -28,6 +28,14 @@ void TardyCheck::on(const history::Timeout& timeout) {
   input.guessed = false;
 }
 
+void TardyCheck::vacate(const history::Step& last) {
+  for (std::uint32_t position = 0; position < scene_.wiring.federate(last.federate).inputs.size();
+       ++position) {
+    Input& input = inputs_[scene_.wiring.receiver(last.federate, position).id];
+    input.closed_until = std::max(input.closed_until, last.tag.next());
+  }
+}
+
 void TardyCheck::on(const Receiver& to, Tag tag, bool tardy, bool overtaken) {
   Input& input = inputs_[to.id];
   if (overtaken && !tardy) {

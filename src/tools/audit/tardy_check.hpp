@@ -13,6 +13,8 @@ class TardyCheck {
 
   void restore(const history::Snapshot& snapshot);
   void on(const history::Timeout& timeout);
+  /// The last step of a tenure closes all its inputs.
+  void vacate(const history::Step& last);
   /// An overtaken message comes after later ones. LinkCheck shows that it is no duplicate.
   void on(const Receiver& to, Tag tag, bool tardy, bool overtaken);
 

@@ -11,8 +11,9 @@ TenureCheck::TenureCheck(Scene& scene)
 }
 
 void TenureCheck::restore(const history::Snapshot& snapshot) {
-  members_[snapshot.federate] = {snapshot.tenure.value_or(history::Tenure{}), snapshot.floor,
-                                 snapshot.is_vacant(), scene_.clock};
+  const history::Tenure tenure = snapshot.tenure.value_or(history::Tenure{});
+  members_[snapshot.federate] = {tenure, snapshot.floor, snapshot.is_vacant(), scene_.clock,
+                                 snapshot.is_vacant() ? tenure.last : tenure.last_before};
 }
 
 void TenureCheck::on(const history::Tenure& tenure) {
@@ -64,12 +65,43 @@ bool TenureCheck::on(const history::Step& step) {
   if (step.tag != member.tenure.last) return false;
   const bool has_replies =
       std::ranges::any_of(scene_.wiring.type(step.federate).inputs, &abi::PortInfo::reply);
-  return member.vacant = step.second_phase || !has_replies;
+  if (has_replies && !step.second_phase) return false;
+  member.vacated_at = step.tag;
+  return member.vacant = true;
 }
 
 void TenureCheck::pass_by(const Receiver& to, Tag sent) {
   Member& member = members_[to.federate];
   if (member.vacant) member.floor = std::max(member.floor, sent.next());
+  drop_message(to, to.delay.apply(sent));
+}
+
+void TenureCheck::drop_message(const Receiver& to, Tag due) {
+  if (due <= to.delay.apply(members_[to.federate].vacated_at)) ++drops_[{to.federate, to.input}].made;
+}
+
+void TenureCheck::drop_actions(std::uint32_t federate, std::size_t at_least) {
+  drops_[{federate, none}].made = at_least;
+}
+
+void TenureCheck::on(const history::Dropped& dropped) {
+  drops_[{dropped.federate, dropped.input}].recorded += dropped.count;
+}
+
+void TenureCheck::compare_drops() {
+  for (const auto& [place, drops] : std::exchange(drops_, {})) {
+    // The log has only the actions that were stamped.
+    const bool are_actions = place.second == none;
+    if (are_actions ? drops.recorded >= drops.made : drops.recorded == drops.made) continue;
+    scene_.flag(Promise::delivery, "{} dropped {} {} after a sign-off, and recorded {}",
+                scene_.name(place.first), drops.made, are_actions ? "actions" : "messages", drops.recorded);
+  }
+}
+
+void TenureCheck::on_handled(const history::Tardy& verdict) {
+  if (!is_seated(verdict.federate) || verdict.intended > members_[verdict.federate].vacated_at) return;
+  scene_.flag(Promise::content, "{} handled a past holder's tardy message for {}",
+              scene_.name(verdict.federate), to_text(verdict.intended));
 }
 
 void TenureCheck::end_entry(std::span<const std::uint8_t> known) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -9,7 +10,7 @@
 namespace tw::audit {
 
 /// Nothing happens outside a tenure, and none begins where silence may have been promised. A seat has one
-/// holder at a tag, and a holder one seat of a pool.
+/// holder at a tag, and a holder one seat of a pool. What a sign-off drops is on record.
 class TenureCheck {
  public:
   explicit TenureCheck(Scene& scene);
@@ -26,13 +27,23 @@ class TenureCheck {
   /// Compares the members of the seats that have changed hands. `known` has a flag for each federate.
   void end_entry(std::span<const std::uint8_t> known);
 
-  /// Whether a message that was sent at that tag has a reader there.
+  /// Whether a message that was sent at that tag has a reader there, or is too late for a past one.
   [[nodiscard]] bool reaches(const Receiver& to, Tag sent) const {
-    return !members_[to.federate].vacant &&
-           (!is_seated(to.federate) || sent >= members_[to.federate].tenure.first);
+    const Member& member = members_[to.federate];
+    return !is_seated(to.federate) || (!member.vacant && sent >= member.tenure.first) ||
+           to.delay.apply(sent) <= member.vacated_at;
   }
   /// One that has none must come before the next tenure.
   void pass_by(const Receiver& to, Tag sent);
+  /// These two say what a record must own up to.
+  void drop_message(const Receiver& to, Tag due);
+  void drop_actions(std::uint32_t federate, std::size_t at_least);
+  void on(const history::Dropped& dropped);
+  void settle_drops() {
+    if (!drops_.empty()) compare_drops();
+  }
+  /// That message's handler has run.
+  void on_handled(const history::Tardy& verdict);
   [[nodiscard]] bool is_seated(std::uint32_t federate) const { return pools_.seat_of(federate) != nullptr; }
   /// When it was signed off, if its last step is at that tag. Otherwise `forever`.
   [[nodiscard]] Time ends_at(std::uint32_t federate, Tag tag) const {
@@ -48,7 +59,14 @@ class TenureCheck {
     Tag floor = earliest_tag;  // It is past all that it has done, promised or passed by.
     bool vacant = false;
     Time signed_off_at{};
+    Tag vacated_at{Time{-1}};
   };
+  struct Drops {
+    std::uint64_t made = 0;
+    std::uint64_t recorded = 0;
+  };
+
+  void compare_drops();
 
   [[nodiscard]] bool is_port(std::uint32_t federate) const {
     return scene_.wiring.kind(federate) == abi::Kind::ingress;
@@ -57,7 +75,8 @@ class TenureCheck {
   Scene& scene_;
   Pools pools_;
   std::vector<Member> members_;
-  std::set<std::uint32_t> changed_;  // In this entry.
+  std::set<std::uint32_t> changed_;                                 // In this entry.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Drops> drops_;  // By federate and input.
   Time ceiling_{};
 };
 

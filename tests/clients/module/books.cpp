@@ -88,6 +88,23 @@ struct Shift : tw::Federate {
   }
 };
 
+/// A shift that also takes tips from outside its seat, however late, and always has a break ahead.
+struct Tipped : Shift {
+  tw::WideInput<Charge> tips{this, "tips"};
+  tw::Action<Charge> later{this, "later"};
+
+  void declare(tw::Reactions<Statement>& react) const {
+    const auto add = [](Statement& state, const tw::Event<Charge>& got) { state.total += got->amount; };
+    react.on(tips).run(add);
+    react.on(later).run(add);
+    react.on_tardy(tips).writes(later).run([](const Statement&, const tw::Tardy<Charge>& tip,
+                                              tw::Writer<Charge> out) { out.set({tip->amount}); });
+    react.on(presence).writes(later).run(
+        [](const tw::Event<tw::Presence>&, tw::Scheduler<Charge> out) { out.after(1h); });
+    Shift::declare(react);
+  }
+};
+
 /// Charges 1, 2, 3... and goes on from where earlier runs got to.
 struct Till : tw::Driver<Charge> {
   struct Params {
@@ -142,4 +159,4 @@ struct Valve : tw::Sink {
   void fail_safe() { say("fail-safe"); }
 };
 
-TAGWARDEN_MODULE(Ledger, Clerk, Office, Shift, Till, SlippedMeter, Burster, Valve)
+TAGWARDEN_MODULE(Ledger, Clerk, Office, Shift, Tipped, Till, SlippedMeter, Burster, Valve)

@@ -381,8 +381,10 @@ void IngressDesk::force_off(ClientId client, const protocol::ForceOff& request,
 }
 
 void IngressDesk::take_seat(ClientId client, const protocol::TakeSeat& request) {
+  const std::optional<history::SharedSettings>& applied = tables_.settings.shared;
+  const Duration window = applied ? applied->replay_window : parts_.spec.retention.replay_window;
   if (const Connection* connection = connection_of(client))
-    reply_if_leading(client, give_seat(engine_, request, connection->session));
+    reply_if_leading(client, give_seat(engine_, request, connection->session, window));
 }
 
 void IngressDesk::reply_if_leading(ClientId client, protocol::Reply answer) const {

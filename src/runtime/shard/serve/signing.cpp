@@ -62,20 +62,27 @@ bool must_put_off_sign_off(const order::State& state, std::uint32_t port) {
          std::ranges::any_of(seat->federates, has_latecomers);
 }
 
-bool is_ticket_for(const order::State& state, const SeatMembers& seat, const protocol::Ticket& ticket) {
+std::optional<Tag> next_tenure(const order::State& state, const SeatMembers& seat,
+                               const protocol::Ticket& ticket) {
   const history::Tenure& tenure = state.tenures.at(seat.ports.front());
-  return state.spec.federates[tenure.federate].seat.value().pool == ticket.pool && tenure.was_ever_held() &&
-         tenure.first == ticket.since && tenure.holder == ticket.holder;
+  if (state.spec.federates[tenure.federate].seat.value().pool != ticket.pool || !tenure.was_ever_held())
+    return std::nullopt;
+  const auto is_it = [&](const auto& each) {
+    return each.first == ticket.since && each.holder == ticket.holder;
+  };
+  if (is_it(tenure)) return Tag::never();
+  const auto past = std::ranges::find_if(tenure.past_holders, is_it);
+  return past == tenure.past_holders.end() ? std::nullopt : std::optional{past->until};
 }
 
 protocol::SeatTaken give_seat(order::Engine& engine, const protocol::TakeSeat& request,
-                              const std::string& session) {
+                              const std::string& session, Duration replay_window) {
   const order::State& state = engine.state();
   const auto pool = state.pools.by_name().find(request.pool);
   if (pool == state.pools.by_name().end()) return {.refusal = "the shard has no such pool"};
   if (request.holder.empty() || request.holder.size() > max_holder_bytes)
     return {.refusal = fmt::format("a holder's name has 1 to {} bytes", max_holder_bytes)};
-  const SeatMembers* members = engine.seating().take(pool->second, request.holder, session);
+  const SeatMembers* members = engine.seating().take(pool->second, request.holder, session, replay_window);
   if (members == nullptr) {
     const auto is_held = [&](const SeatMembers& seat) { return !state.members[seat.ports.front()].vacant; };
     const auto held = std::ranges::count_if(pool->second, is_held);

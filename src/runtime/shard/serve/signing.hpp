@@ -13,13 +13,15 @@ std::optional<std::string> fault_in_signing(const order::State& state, const pro
 /// For any item to a seat's port: why it is not the holder's, if it is not.
 std::optional<std::string> fault_in_holder(const order::State& state, const protocol::ItemView& item,
                                            const std::string& session);
-/// The port's seat has tardy messages that wait for their handlers, and a sign-off would drop them.
+/// The port's seat has tardy messages that wait for their handlers, which would not run after a sign-off.
 bool must_put_off_sign_off(const order::State& state, std::uint32_t port);
 
-/// Whether that is the seat's latest tenure. A holder may have had two seats of a pool at one tag.
-bool is_ticket_for(const order::State& state, const SeatMembers& seat, const protocol::Ticket& ticket);
+/// The first tag of the tenure after that one, or Tag::never() if it is the latest. Nothing if the seat knows
+/// no such tenure. A holder may have had two seats of a pool at one tag.
+std::optional<Tag> next_tenure(const order::State& state, const SeatMembers& seat,
+                               const protocol::Ticket& ticket);
 protocol::SeatTaken give_seat(order::Engine& engine, const protocol::TakeSeat& request,
-                              const std::string& session);
+                              const std::string& session, Duration replay_window);
 
 void list_pools(const order::State& state, protocol::ShardStatus& status);
 void list_signed_off(const order::State& state, protocol::ShardStatus& status);

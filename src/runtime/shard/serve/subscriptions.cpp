@@ -46,19 +46,25 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   }
   const auto seat_of = [&](Channel channel) { return state_.pools.seat_of(state_.channels[channel].writer); };
   const SeatMembers* seat = request.ticket && !channels.empty() ? seat_of(channels.front()) : nullptr;
+  Tag until = Tag::never();
   if (request.ticket) {
     if (seat == nullptr || std::ranges::count(channels, seat, seat_of) != std::ssize(channels))
       return refuse("those are not the outputs of one seat");
-    if (!is_ticket_for(state_, *seat, *request.ticket)) return refuse_past_holder(client);
+    const std::optional<Tag> next = next_tenure(state_, *seat, *request.ticket);
+    if (!next)
+      return refuse_holder(client,
+                           "that seat has had another holder, and no such tenure within the replay window");
+    until = *next;
   }
   place.cursor = request.cursor.value_or(place.cursor);
   place.seeking = durable == none && place.cursor == protocol::earliest_cursor;
   if (place.seeking) place.cursor = {trimmer_.holds_whole_window() ? parts_.log.first() : 1};
   Feed feed{
       .client = client, .reading = {std::move(channels), parts_.spec}, .place = place, .durable = durable};
-  if (seat != nullptr) {
-    feed.tenure = &state_.tenures.at(seat->ports.front());
-    feed.since = feed.tenure->first;
+  if (request.ticket) {
+    if (until == Tag::never()) feed.tenure = &state_.tenures.at(seat->ports.front());
+    feed.since = request.ticket->since;
+    feed.until = until;
   }
   const protocol::Subscribed answer{request.cursor.value_or(resume_at(feed))};
   const bool asks_its_place = durable != none && !request.cursor;
@@ -66,6 +72,7 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   forget(client);
   Feed& kept = feeds_.emplace(client, std::move(feed)).first->second;
   out_of_step_[client] = &kept;
+  if (until != Tag::never()) end_after_open_entry(client);
   for (const Channel channel : kept.reading.channels()) state_.channels[channel].subscribed = true;
   readers_.resize(parts_.spec.own_channels());
   for (const Channel channel : kept.reading.channels()) {
@@ -351,24 +358,27 @@ void Subscriptions::bound_feeds_of_past_holders() {
   for (auto& [client, feed] : feeds_) {
     if (feed.tenure == nullptr || feed.tenure->first == feed.since) continue;
     feed.until = std::exchange(feed.tenure, nullptr)->first;
-    past_holders_[client] = parts_.gate.sealed() + (parts_.gate.has_unsealed() ? 1 : 0);
+    end_after_open_entry(client);
   }
+}
+
+void Subscriptions::end_after_open_entry(ClientId client) {
+  past_holders_[client] = parts_.gate.sealed() + (parts_.gate.has_unsealed() ? 1 : 0);
 }
 
 void Subscriptions::end_feeds_of_past_holders() {
   for (auto next = past_holders_.begin(); next != past_holders_.end();) {
     const auto [client, last] = *next++;
     if (resume_at(feeds_.at(client)).index <= last) continue;
-    refuse_past_holder(client);
+    refuse_holder(client, "that tenure is over, and that seat has had another holder");
     forget(client);
   }
 }
 
-void Subscriptions::refuse_past_holder(ClientId client) {
+void Subscriptions::refuse_holder(ClientId client, const char* reason) {
   // A deposed leader may not know of the tenure.
-  parts_.after_fresh_commit([&network = parts_.network, client] {
-    reply(network, client,
-          protocol::Refused{.reason = "that tenure is over, and that seat has had another holder"});
+  parts_.after_fresh_commit([&network = parts_.network, client, reason] {
+    reply(network, client, protocol::Refused{.reason = reason});
   });
 }
 

@@ -79,7 +79,8 @@ class Subscriptions {
   /// Call before any feed is given an entry that it has not had.
   void bound_feeds_of_past_holders();
   void end_feeds_of_past_holders();
-  void refuse_past_holder(ClientId client);
+  void end_after_open_entry(ClientId client);
+  void refuse_holder(ClientId client, const char* reason);
   void refuse_lost(ClientId client, const Feed& feed);
   /// The log may have let go of what lies between a durable subscriber's acknowledgement and its place.
   void skip_quiet_stretch(Feed& feed) const;
