@@ -11,6 +11,7 @@ from .publisher import Port, Publisher
 from .reactions import after_replies, on, on_any, on_tardy
 from .seat import Seat
 from .sink import Delivery, Sink
+from .spool import Spool
 from .subscription import Message, Subscription
 from .time import Tag, forever, ms, never, second, us
 from .values import Duration, Length, f32, f64, i8, i16, i32, i64, u8, u16, u32, u64
@@ -19,7 +20,7 @@ from .watchdog import Device, Watchdog
 __all__ = [
     "__version__",
     "Client", "ClockCheck", "StopResult", "Port", "Publisher", "Message", "Subscription",
-    "Device", "Watchdog", "Presence", "Sign", "Seat", "PoolFull",
+    "Device", "Watchdog", "Presence", "Sign", "Seat", "PoolFull", "Spool",
     "ClientError", "DeclarationError", "DecodeError", "Error", "MessageRefused", "ReactionError",
     "ReplayIncomplete", "Unavailable",
     "Federate", "Saved", "Tardy", "Sink", "Delivery", "after_replies", "on", "on_any", "on_tardy",

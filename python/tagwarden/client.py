@@ -37,6 +37,14 @@ class ClockCheck:
     wrong: bool  # Then the client does not go by it.
 
 
+def nodes_and_identity(addresses: tuple[str, ...], cluster: File | None,
+                       identity: File | None) -> tuple[list[str], str]:
+    if bool(addresses) == (cluster is not None):
+        raise TypeError("say where the federation is, with either addresses or cluster=FILE")
+    nodes, usual = (list(addresses), "") if cluster is None else _core.read_cluster(os.fspath(cluster))
+    return nodes, usual if identity is None else os.fspath(identity)
+
+
 class Client(Scoped):
     """A connection to a federation. Any thread may call it, and what it makes may outlive it.
 
@@ -50,10 +58,7 @@ class Client(Scoped):
         `identity` is a file from `tagwarden certify`. With `cluster`, it is by default the first operator's.
         A call raises Unavailable after `timeout` without progress.
         """
-        if bool(addresses) == (cluster is not None):
-            raise TypeError("say where the federation is, with either addresses or cluster=FILE")
-        nodes, usual = (list(addresses), "") if cluster is None else _core.read_cluster(os.fspath(cluster))
-        self._where = nodes, usual if identity is None else os.fspath(identity)
+        self._where = nodes_and_identity(addresses, cluster, identity)
         self._core = _core.Client(*self._where, wait_of(timeout), wait_of(patience))
         self.federation = self._core.name()
         self.origin = self._core.origin()  # As time.time_ns() gives it.

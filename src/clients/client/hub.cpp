@@ -4,6 +4,7 @@
 #include "base/facts.hpp"
 #include "base/text.hpp"
 #include "client/fork_guard.hpp"
+#include "client/give_up.hpp"
 #include "client/known_names.hpp"
 #include "trust/thread_state.hpp"
 
@@ -66,7 +67,8 @@ Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, const
   run([&] { begin(seeds); });
   const Instant deadline = instant_in(options_.timeout);
   while (ready.wait_for(10ms) != std::future_status::ready) {
-    if (steady_now() < deadline && !give_up.stop_requested() && !shut_out_) continue;
+    const bool gives_up = give_up.stop_requested() || thread_gives_up.stop_requested();
+    if (steady_now() < deadline && !gives_up && !shut_out_) continue;
     const std::string trouble = run([&] { return directory_->trouble(); });
     finish();
     if (shut_out_) throw ClientError(trouble);
@@ -144,8 +146,13 @@ void Hub::require_operator() const {
 
 bool Hub::within_timeout(const std::function<bool(Instant)>& came_by) {
   constexpr int parts = 8;
+  const Duration between_looks = thread_gives_up.stop_possible() ? 50ms : forever;
   for (int part = 0; part < parts; ++part) {
-    if (came_by(instant_in(options_.timeout / parts))) return true;
+    const Instant end = instant_in(options_.timeout / parts);
+    do {
+      if (came_by(std::min(end, instant_in(between_looks)))) return true;
+      if (thread_gives_up.stop_requested()) return false;
+    } while (steady_now() < end);
     run([] {});
   }
   return came_by(steady_now());

@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 /// A first tag that is further ahead than this follows from a promise, and is not waited for.
 constexpr Duration longest_sign_on = 1s;
 
+}  // namespace
+
 ShardId shard_of_pool(const std::vector<protocol::ShardEntry>& shards, const std::string& pool) {
   std::string_view example;
   for (ShardId shard = 0; shard < shards.size(); ++shard) {
@@ -22,8 +24,6 @@ ShardId shard_of_pool(const std::vector<protocol::ShardEntry>& shards, const std
   throw ClientError(
       fmt::format("there is no pool \"{}\"{}{}", pool, example.empty() ? "" : "; one is ", example));
 }
-
-}  // namespace
 
 Tag SessionPublisher::sign_on(std::span<const RawPort> ports) {
   std::uint64_t last = 0;

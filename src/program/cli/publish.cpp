@@ -6,20 +6,12 @@
 #include "cli/connect.hpp"
 #include "cli/output.hpp"
 #include "cli/publish_input.hpp"
+#include "cli/publish_spooled.hpp"
 #include "module/json.hpp"
 #include "tagwarden/client.hpp"
 
 namespace tw::cli {
 namespace {
-
-struct PublishOptions {
-  ConnectOptions connect;
-  std::string port;
-  std::string input;
-  std::string session;
-  std::string pool;
-  std::string holder;
-};
 
 /// Knows the line of each message that is not yet saved, and prints the receipts.
 class Receipts {
@@ -198,7 +190,7 @@ class Publication {
 void publish(const PublishOptions& options) {
   WatchfulInput input{options.input};
   begin_on_a_new_line();
-  Publication(options).run(input);
+  options.spool.empty() ? Publication(options).run(input) : publish_spooled(options, input);
 }
 
 }  // namespace
@@ -207,7 +199,8 @@ void add_publish(CLI::App& app) {
   const auto options = std::make_shared<PublishOptions>();
   CLI::App& command =
       *app.add_subcommand("publish", "Send JSON lines to ingress ports, and print each one's receipt");
-  command.add_option("port", options->port, "The port that all lines go to; each line is then a bare value");
+  CLI::Option* const port = command.add_option(
+      "port", options->port, "The port that all lines go to; each line is then a bare value");
   command.add_option("--input", options->input, "Read this file instead of standard input")
       ->type_name("FILE");
   command
@@ -221,6 +214,25 @@ void add_publish(CLI::App& app) {
           ->type_name("POOL");
   pool->needs(
       command.add_option("--holder", options->holder, "Who takes it")->type_name("NAME")->needs(pool));
+  CLI::Option* const spool =
+      command
+          .add_option("--spool", options->spool,
+                      "Keep each line in this file until it is saved, through outages and reboots. The spool "
+                      "tags the lines, and signs on")
+          ->type_name("FILE")
+          ->needs(port)
+          ->excludes("--session");
+  command.add_option("--then", options->then, "Have the spool sign off at the end of the input")
+      ->check(CLI::IsMember({"parked", "left"}))
+      ->needs(spool);
+  command
+      .add_option("--keep", options->keep, "How long the spool keeps saved lines, for a restored federation")
+      ->type_name("DURATION")
+      ->capture_default_str()
+      ->needs(spool);
+  command.add_option("--discard", options->discard, "Drop this message, which the spool has set aside")
+      ->type_name("NUMBER")
+      ->needs(spool);
   options->connect.add_to(command, "10s", "Give up after this long without progress");
   command.footer(R"(Without a port, each line names its own:
   {"port": "gate", "value": {"truck": 7}}
@@ -233,7 +245,8 @@ void add_publish(CLI::App& app) {
 Example: echo '{"truck": 7}' | tagwarden publish gate --cluster cluster.toml
 
 Exit codes: 0 every line is saved; 1 a line is wrong or refused, and those before it are saved;
-2 the federation is unavailable, and lines without a receipt may or may not be saved.)");
+2 the federation is unavailable, and lines without a receipt may or may not be saved. A spool keeps
+those that it has taken, and sends them when it is next run.)");
   set_client_callback(command, [options] { publish(*options); });
 }
 

@@ -50,6 +50,12 @@ struct ListShards {
 /// Such a name is made up by a publisher, and nobody opens the session once that is gone.
 inline bool is_nameless(std::string_view session) { return session.size() == 33 && session.front() == '~'; }
 
+/// A spool makes up such names too. Their sessions have no home, and last until the spool closes them.
+inline constexpr std::string_view spool_prefix = "spool~";
+inline bool is_of_spool(std::string_view session) {
+  return session.size() == spool_prefix.size() + 32 && session.starts_with(spool_prefix);
+}
+
 /// What an item adds to its port's digest, if a later publisher may send it again.
 struct Mark {
   std::uint64_t hash = 0;

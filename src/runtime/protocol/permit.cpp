@@ -25,8 +25,8 @@ bool matches(const std::vector<std::string>& patterns, const std::string& name) 
 
 /// A publisher with no session of its own makes one up: a tilde and 128 random bits, which nobody can guess.
 bool is_made_up(const std::string& session) {
-  return session.size() == 33 && session.front() == '~' &&
-         session.find_first_not_of("0123456789abcdef", 1) == std::string::npos;
+  return (is_nameless(session) || is_of_spool(session)) &&
+         session.find_first_not_of("0123456789abcdef", session.find('~') + 1) == std::string::npos;
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "change/crossing.hpp"
 #include "model/session_homes.hpp"
+#include "protocol/client_messages.hpp"
 #include "shard/recover/tables.hpp"
 
 namespace tw::change {
@@ -26,7 +27,7 @@ void list_at_homes(SessionsByShard& by_shard, const Plan& plan) {
   for (ShardId shard = 0; shard < by_shard.size(); ++shard) {
     for (const auto& [name, session] : by_shard[shard]) {
       const ShardId home = home_of_session(name, homes).value_or(shard);
-      if (home == shard) continue;
+      if (home == shard || protocol::is_of_spool(name)) continue;
       by_shard[home][name].name = name;
       by_shard[home][name].owner = session.owner;
       by_shard[home][name].shards.push_back(shard);
@@ -77,8 +78,9 @@ void carry_sessions(const Crossing& crossing) {
   carry_queues(crossing, by_shard);
   for (const SavedShard& shard : crossing.still.shards) {
     for (const history::Session& session : shard.tables.sessions) {
-      // A bridge's session is at home on each of its shards.
-      if (session.queues.empty() && session.birth != 0 && session.birth != births[session.name]) continue;
+      // The session of a bridge or a spool is at home on each of its shards.
+      const bool has_home = session.queues.empty() && !protocol::is_of_spool(session.name);
+      if (has_home && session.birth != 0 && session.birth != births[session.name]) continue;
       for (history::PortCount port : session.ports) {
         const FederateSpec& old = crossing.before.plan().shards[shard.id].federates.at(port.federate);
         const FederateId is = crossing.successor(old.id);

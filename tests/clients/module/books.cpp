@@ -68,6 +68,16 @@ struct Office : tw::Federate {
   }
 };
 
+struct Meter : tw::Federate {
+  tw::Input<Move> move{this, "move"};
+  tw::Output<Charge> charge{this, "charge"};
+
+  void declare(tw::Reactions<Balance>& react) const {
+    react.on(move).writes(charge).run(
+        [](const Balance&, const tw::Event<Move>& got, tw::Writer<Charge> out) { out.set({got->amount}); });
+  }
+};
+
 /// Sums up one holder's charges, and passes the sum on as that leaves.
 struct Shift : tw::Federate {
   tw::Input<Charge> charge{this, "charge"};
@@ -159,4 +169,4 @@ struct Valve : tw::Sink {
   void fail_safe() { say("fail-safe"); }
 };
 
-TAGWARDEN_MODULE(Ledger, Clerk, Office, Shift, Tipped, Till, SlippedMeter, Burster, Valve)
+TAGWARDEN_MODULE(Ledger, Clerk, Office, Meter, Shift, Tipped, Till, SlippedMeter, Burster, Valve)

@@ -4,9 +4,16 @@
 #include <optional>
 #include <string>
 
+#include "tagwarden/time.hpp"
+
 struct Charge {
   std::int64_t amount = 0;
   std::optional<std::string> note;
+};
+
+struct Move {
+  std::int64_t amount = 0;
+  std::optional<tw::Time> first_tag;
 };
 
 struct Balance {

@@ -1,0 +1,107 @@
+#include "client/spool/destination.hpp"
+
+#include <fmt/core.h>
+
+#include "client/publisher.hpp"
+#include "client/spool/first_tag.hpp"
+
+namespace tw::client {
+namespace {
+
+class PortOfSpool final : public SpoolDestination {
+ public:
+  PortOfSpool(std::shared_ptr<Hub> hub, const SpoolOptions& options, const protocol::Ports& found)
+      : hub_(std::move(hub)),
+        options_(options),
+        shard_(options.pool.empty() ? found.ports.at(0).shard
+                                    : shard_of_pool(hub_->topology().shards, options.pool)),
+        identity_{hub_->topology().federation, hub_->topology().origin,
+                  found.schemas.at(found.ports.at(0).schema),
+                  found.ports.at(0).ingress == protocol::Ingress::client_tags} {
+    for (const protocol::PortEntry& port : found.ports) shards_[port.name] = port.shard;
+  }
+
+  [[nodiscard]] const Identity& identity() const override { return identity_; }
+  [[nodiscard]] Time now() const override { return hub_->clock().now(); }
+
+  [[nodiscard]] bool has_port(const std::string& port) const override { return shards_.contains(port); }
+
+  std::optional<std::uint64_t> final_count(const std::string& session, const std::string& port) override {
+    // A change may have moved the port, or removed it.
+    const auto shard = shards_.find(port);
+    if (shard == shards_.end()) return std::nullopt;
+    const std::unique_ptr<Relay> relay = make_relay(hub_, shard->second, {.session = session});
+    const RawPort opened = relay->raw_ports(port).at(0);
+    return relay->used_earlier(opened) ? std::optional{relay->saved_earlier(opened)} : std::nullopt;
+  }
+
+  void forget(const std::string& session) override {
+    make_relay(hub_, shard_, {.session = session})->close_session();
+  }
+
+  void begin(const std::string& session) override {
+    relay_ = make_relay(hub_, shard_, {.session = session});
+    port_.reset();
+  }
+
+  Tenure sign_on() override {
+    const RawPort& port = open_port();
+    if (options_.pool.empty()) {
+      relay_->sign_on({&port, 1});
+    } else {
+      relay_->wait_saved(relay_->advance(port, Tag{}));
+    }
+    PortRange range = relay_->ranges_of({&port, 1}).at(0);
+    return {port.name, range.first, std::move(range.dicts)};
+  }
+
+  void send(std::span<const Outgoing> items) override {
+    relay_->wait_saved(relay_->send_all(open_port(), items));
+  }
+
+  void sign_off(Sign why) override {
+    relay_->wait_saved(relay_->sign_off(open_port(), why));
+    relay_.reset();
+  }
+
+ private:
+  const RawPort& open_port() {
+    if (port_) return *port_;
+    const std::string name = options_.pool.empty()
+                                 ? options_.port
+                                 : relay_->take_seat(options_.pool, options_.holder).name_of(options_.port);
+    return port_.emplace(relay_->raw_ports(name).at(0));
+  }
+
+  std::shared_ptr<Hub> hub_;
+  SpoolOptions options_;
+  ShardId shard_;
+  Identity identity_;
+  std::map<std::string, ShardId> shards_;  // Of the port, or of each in its bank.
+  std::unique_ptr<Relay> relay_;
+  std::optional<RawPort> port_;
+};
+
+}  // namespace
+
+std::unique_ptr<SpoolDestination> find_destination(const std::shared_ptr<Hub>& hub,
+                                                   const SpoolOptions& options,
+                                                   const std::optional<RawSpool::Type>& type) {
+  const protocol::Ports found = hub->find_ports(protocol::FindPorts{{options.port}},
+                                                type ? &type->schema : nullptr, type ? type->facts : Facts{});
+  if (options.pool.empty() && found.ports.size() != 1)
+    throw ClientError(fmt::format("{} names {} ports, not one", options.port, found.ports.size()));
+  if (found.ports.at(0).ingress == protocol::Ingress::no)
+    throw ClientError(options.port + " is not an ingress port");
+  auto destination = std::make_unique<PortOfSpool>(hub, options, found);
+  const SpoolDestination::Identity& port = destination->identity();
+  if (port.client_tags && !has_first_tag(port.schema)) {
+    throw ClientError(fmt::format(
+        "{} carries {}, which cannot say that it is a correction. A spool needs its last field to "
+        "be first_tag, an optional duration",
+        options.port, port.schema.name));
+  }
+  return destination;
+}
+
+}  // namespace tw::client

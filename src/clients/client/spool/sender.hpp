@@ -1,0 +1,78 @@
+#pragma once
+
+// A message that was sent may be saved or not, and only its shard knows. So the spool binds each message to
+// one session, on its disk, before it sends it. After any failure it shuts that session out and reads its
+// final count. Only the messages above that count are sent again, in a new session and perhaps at another
+// seat. The shard keeps the count until the spool no longer has any of the session's messages.
+
+#include <condition_variable>
+#include <mutex>
+#include <stop_token>
+
+#include "client/spool/destination.hpp"
+#include "client/spool/file.hpp"
+
+namespace tw::client {
+
+/// A spool without its thread. One thread calls `attach`, `work`, `rest` and `fail`, and any the others.
+class SpoolSender {
+ public:
+  SpoolSender(SpoolOptions options, const std::optional<Schema>& schema);
+
+  std::uint64_t add(std::span<const Bytes> payloads);
+  void want(Sign sign);
+  void flush(Duration timeout);
+  Bytes discard(std::uint64_t number);
+  std::uint64_t taken();
+  std::uint64_t unsaved();
+  Schema schema(Duration timeout);
+
+  /// Begins anew, as it must at first and once either of these has thrown.
+  void attach(std::shared_ptr<SpoolDestination> destination);
+  /// Does some of what is due, and returns whether there is more.
+  bool work();
+  /// Waits until there may be work.
+  void rest(const std::stop_token& stop);
+  /// Tells of the trouble, and waits a little longer each time.
+  void fail(const std::string& trouble, const std::stop_token& stop);
+
+ private:
+  struct Shift {
+    SpoolFile::Session session;
+    SpoolDestination::Tenure tenure;
+  };
+
+  template <class Call, class... Arguments>
+  auto locked(Call call, Arguments&&... arguments) {
+    const std::scoped_lock lock(mutex_);
+    return (file_.*call)(std::forward<Arguments>(arguments)...);
+  }
+
+  /// Since the Unix epoch, and by the federation's clock once there has been a connection.
+  [[nodiscard]] Duration wall_time() const;
+  void report(const std::string& trouble) const;
+  void settle(const SpoolFile::Session& session);
+  SpoolFile::Session begin_session();
+  void sign_off(Sign why);
+  void send(Shift& shift, std::vector<SpoolFile::Message> messages, Time now);
+  [[nodiscard]] std::optional<std::string> fault_in(const SpoolFile::Message& message,
+                                                    const Shift& shift) const;
+  void prune();
+  void wait_until(std::unique_lock<std::mutex>& lock, Duration timeout, const std::function<bool()>& done);
+
+  const SpoolOptions options_;
+  std::optional<Shift> shift_;  // While it is signed on.
+  Duration pause_{};
+  Duration prune_at_{};
+
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  SpoolFile file_;
+  std::shared_ptr<SpoolDestination> destination_;
+  std::uint64_t asked_ = 1;  // Counts the calls that make work.
+  std::uint64_t done_ = 0;   // All their work is done through this one.
+  std::uint64_t progress_ = 0;
+  std::string trouble_;
+};
+
+}  // namespace tw::client

@@ -1,0 +1,66 @@
+#include <thread>
+
+#include "client/give_up.hpp"
+#include "client/spool/sender.hpp"
+#include "tagwarden/client_process.hpp"
+
+namespace tw {
+
+class RawSpool::Running {
+ public:
+  Running(SpoolOptions options, Connect connect, std::optional<Type> type)
+      : sender(options, type ? std::optional{type->schema} : std::nullopt),
+        thread_([this, options = std::move(options), connect = std::move(connect),
+                 type = std::move(type)](const std::stop_token& stop) {
+          client::thread_gives_up = stop;
+          while (!stop.stop_requested()) {
+            try {
+              sender.attach(client::find_destination(connect().hub_, options, type));
+              serve(stop);
+            } catch (const std::exception& error) {
+              if (!stop.stop_requested()) sender.fail(error.what(), stop);
+            }
+          }
+        }) {}
+
+  detail::HomeProcess home;
+  client::SpoolSender sender;
+
+ private:
+  void serve(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      if (!sender.work()) sender.rest(stop);
+    }
+  }
+
+  std::jthread thread_;
+};
+
+RawSpool::RawSpool(SpoolOptions options, Connect connect, std::optional<Type> type)
+    : running_(new Running(std::move(options), std::move(connect), std::move(type)),
+               [](const Running* running) {
+                 if (running->home.is_this_one()) delete running;
+               }) {}
+
+RawSpool::Running& RawSpool::running() const {
+  running_->home.require("spool");
+  return *running_;
+}
+
+std::uint64_t RawSpool::send(std::span<const Bytes> payloads) { return running().sender.add(payloads); }
+
+void RawSpool::sign_on() { running().sender.want(Sign::on); }
+
+void RawSpool::sign_off(Sign why) {
+  if (why != Sign::parked && why != Sign::left)
+    throw ClientError("a client signs off as parked, or as having left");
+  running().sender.want(why);
+}
+
+void RawSpool::flush(Duration timeout) { running().sender.flush(timeout); }
+Bytes RawSpool::discard(std::uint64_t number) { return running().sender.discard(number); }
+std::uint64_t RawSpool::taken() const { return running().sender.taken(); }
+std::uint64_t RawSpool::unsaved() const { return running().sender.unsaved(); }
+Schema RawSpool::schema(Duration timeout) const { return running().sender.schema(timeout); }
+
+}  // namespace tw

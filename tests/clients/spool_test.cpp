@@ -1,0 +1,163 @@
+// Spools, on real processes.
+
+#include "clients/fixture.hpp"
+#include "tagwarden/client_spool.hpp"
+
+namespace tw::test {
+namespace {
+
+constexpr std::string_view metered_seats = R"(
+[ingress.moves]
+tags = "client"
+count = 2
+[federate.meter]
+type = "Meter"
+count = 2
+[federate.office]
+type = "Office"
+complete = true
+[[connect]]
+from = "moves"
+to = "meter"
+[[connect]]
+from = "meter"
+to = "office.charges"
+[[connect]]
+from = "moves.presence"
+to = "office.presence"
+[pool.tally]
+federates = ["moves", "meter"]
+)";
+
+class Spools : public BooksTest {
+ protected:
+  Spool<Move> open_spool() {
+    return {{.file = folder_ / "spool", .port = "moves", .pool = "tally", .holder = "AGV-1"},
+            [this] { return connect(); }};
+  }
+
+  /// By the first statement from now on.
+  std::int64_t billed() {
+    Client client = connect();
+    const Time now = client.now() + 100ms;
+    const auto statements = client.subscribe<Statement>({.ports = {"office"}});
+    while (true) {
+      if (const Received next = statements->next(long_enough).value(); next.tag.time > now)
+        return next.as<Statement>().total;
+    }
+  }
+
+  Program& publish_spooled(const std::string& lines, const std::string& timeout = "90s") {
+    write("lines", lines);
+    return command({"publish", "moves", "--spool=spool", "--pool=tally", "--holder=AGV-1", "--input=lines",
+                    "--then=parked", "--timeout=" + timeout});
+  }
+};
+
+TEST_F(Spools, MovesOutlastAnOutageARebootAndAChange) {
+  launch(1, metered_seats);
+  {
+    Spool<Move> spool = open_spool();
+    spool.publish({1});
+    spool.flush(long_enough);
+    EXPECT_EQ(billed(), 1);
+    expect_throw<ClientError>([&] { open_spool(); }, "in use");
+    // Its answer never comes, so this one is in doubt.
+    nodes_[0]->signal(SIGSTOP);
+    spool.publish({10});
+    expect_throw<Unavailable>([&] { spool.flush(300ms); }, "1 unsaved");
+  }
+  EXPECT_EQ(open_spool().publish({100}), 3);
+  nodes_[0]->signal(SIGCONT);
+  output_of({"force-off", "--holder=AGV-1", "--json"});
+  ASSERT_EQ(command({"stop"}).exit_code(), 0);
+  nodes_[0]->exit_code();
+  write("books.toml", fmt::format("module = \"{}\"\n{}{}", module_, R"(
+[ingress.gate]
+[federate.ledger]
+type = "Ledger"
+[[connect]]
+from = "gate"
+to = "ledger"
+)",
+                                  metered_seats));
+  Program& change = command({"change", "books.toml"});
+  ASSERT_EQ(change.exit_code(), 0) << change.out() << change.err();
+  run_all();
+
+  Spool<Move> spool = open_spool();
+  spool.sign_off();
+  spool.flush(long_enough);
+  EXPECT_EQ(billed(), 111);
+}
+
+TEST_F(Spools, AMoveThatTurnsUpAfterAForceOffIsACorrection) {
+  launch(3, metered_seats);
+  Client client = connect();
+  const auto moves = client.subscribe<Move>({.ports = {"moves.out"}});
+  {
+    Spool<Move> spool = open_spool();
+    spool.flush(long_enough);
+    spool.publish({1});
+    EXPECT_EQ(moves->next(long_enough).value().as<Move>().first_tag, std::nullopt);
+  }
+  const Time before = client.now();
+  Spool<Move>{{.file = folder_ / "spool", .port = "moves", .pool = "tally", .holder = "AGV-1"},
+              []() -> Client { throw Unavailable("no radio"); }}
+      .publish({10});
+  const Time after = client.now();
+  output_of({"force-off", "--holder=AGV-1", "--json"});
+  EXPECT_EQ(billed(), 1);
+  kill_node(0);
+
+  const Spool<Move> spool = open_spool();
+  const Received correction = moves->next(long_enough).value();
+  EXPECT_GT(correction.tag.time, after);
+  EXPECT_GE(correction.as<Move>().first_tag, before);
+  EXPECT_LE(correction.as<Move>().first_tag, after);
+  EXPECT_EQ(billed(), 11);
+}
+
+TEST_F(Spools, TheCommandBillsEachLineOnceHoweverOftenItAndTheNodesAreKilled) {
+  launch(3, metered_seats);
+  std::string lines;
+  for (int line = 0; line < 300; ++line) lines += "{\"amount\": 1}\n";
+  for (int round = 0; round < 12; ++round) {
+    Program& doomed = publish_spooled(lines);
+    await("a line in the spool", [&] { return doomed.out().find("spooled") != std::string::npos; });
+    std::this_thread::sleep_for(round * 15ms);
+    if (round % 4 == 3) kill_node(round / 4);
+    doomed.signal(SIGKILL);
+    doomed.exit_code();
+    if (round % 4 == 3) run_node(round / 4);
+  }
+  Program& last = publish_spooled("{\"amount\": 1}\n{\"amount\": true}\n");
+  EXPECT_EQ(last.exit_code(), 1);
+  EXPECT_THAT(last.err(), HasSubstr("line 2"));
+  ASSERT_EQ(publish_spooled("").exit_code(), 0);
+  EXPECT_EQ(billed(), json_lines(last.out()).back().at("spooled"));
+
+  for (NodeId node = 0; node < 3; ++node) kill_node(node);
+  Program& offline = publish_spooled("{\"amount\": 1}\n", "200ms");
+  EXPECT_EQ(offline.exit_code(), 2);
+  EXPECT_THAT(offline.err(), HasSubstr("1 unsaved"));
+}
+
+TEST_F(Spools, RefusesAFileOrATypeThatDoesNotFit) {
+  launch(1, metered_clerk);
+  const auto open = [&](const char* file, const char* port) {
+    return Spool<Charge>{{.file = folder_ / file, .port = port}, [this] { return connect(); }};
+  };
+  expect_throw<ClientError>([&] { open("books.toml", "meter"); }, "not a database");
+  {
+    Spool<Charge> spool = open("spool", "meter");
+    await("the refusal", [&] {
+      return testing::Value([&] { spool.flush(10ms); },
+                            testing::ThrowsMessage<Unavailable>(HasSubstr("first_tag")));
+    });
+  }
+  expect_throw<ClientError>([&] { open("spool", "gate"); }, "is the spool for meter");
+}
+
+}  // namespace
+}  // namespace tw::test
