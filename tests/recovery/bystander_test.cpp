@@ -34,6 +34,19 @@ struct Lookout : Federate {
   }
 };
 
+struct SlowPrinter : Sink {
+  Input<std::uint64_t> count{this, "count"};
+
+  static inline std::vector<std::uint64_t> printed;
+
+  void declare(Deliveries& deliver) const {
+    deliver.on(count, [](const Delivery<std::uint64_t>& value) {
+      printed.push_back(*value);
+      sim::Host::spend(2ms);
+    });
+  }
+};
+
 class Bystander : public testing::Test {
  protected:
   /// A guard on node 0 reads a lidar that is always on time. The gateway's node is away for 10 s.
@@ -46,7 +59,8 @@ class Bystander : public testing::Test {
       budget.brake = {{ federates = ["guard", "reader"], within = "40ms" }}
       connect = [{{ from = "gateway.count", to = "reader.count" }}, {{ from = "lidar.count", to = "guard.count" }}])",
                                          readers_of_gateway);
-    sim::Cluster& cluster = cluster_.emplace(file, catalog_of<Counter, SlowTracker, Lookout>(), 3, 1);
+    sim::Cluster& cluster =
+        cluster_.emplace(file, catalog_of<Counter, SlowTracker, Lookout, SlowPrinter>(), 3, 1);
     ASSERT_EQ(cluster.find("guard").shard, cluster.find("reader[0]").shard);
     cluster.start_all();
     cluster.run_until(1s);
@@ -75,6 +89,16 @@ TEST_F(Bystander, IsOnTimeWhileASlowHandlerTakesABacklogOfTardyMessages) {
   run_beside(R"(type = "Lookout", count = 1)");
   EXPECT_GT(count_of<history::Tardy>("reader[0]"), 990);
   EXPECT_EQ(count_of<history::Overrun>("guard"), 0);
+}
+
+TEST_F(Bystander, IsOnTimeWhileASlowSinkTakesABacklog) {
+  SlowPrinter::printed.clear();
+  run_beside(R"(type = "SlowPrinter", count = 1)");
+  ASSERT_EQ(SlowPrinter::printed.size(), 1501U);
+  for (std::uint64_t count = 0; const std::uint64_t printed : SlowPrinter::printed)
+    ASSERT_EQ(printed, ++count);
+  EXPECT_EQ(count_of<history::Overrun>("guard"), 0);
+  EXPECT_EQ(count_of<history::Timeout>("guard"), 0);
 }
 
 }  // namespace

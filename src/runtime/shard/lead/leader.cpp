@@ -87,7 +87,9 @@ void Leader::work(Time heard) {
 
 bool Leader::catch_up(Time heard) {
   const bool ran = may_log() && runner_.run_overdue(heard);
-  return (serving() && !failure_ && links_.catch_up(copy_.monotonic())) || ran;
+  if (!serving() || failure_) return ran;
+  const bool delivered = !sinks_closed_ && sinks_.catch_up(copy_.monotonic());
+  return links_.catch_up(copy_.monotonic()) || delivered || ran;
 }
 
 void Leader::close_sinks() {

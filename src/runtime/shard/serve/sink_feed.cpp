@@ -11,6 +11,8 @@ namespace tw::shard {
 namespace {
 
 constexpr std::size_t bytes_per_poll = std::size_t{1} << 20U;
+/// A sink that has taken this long in one call gets its other messages later.
+constexpr Duration time_per_sink = std::chrono::milliseconds{1};
 constexpr Duration retry_delay = std::chrono::milliseconds{100};
 /// For a batch that is logged anyway, before places and totals get one of their own.
 constexpr Duration wait_for_batch = std::chrono::milliseconds{250};
@@ -24,11 +26,11 @@ SinkFeed::SinkFeed(const LeaderParts& parts, order::State& state, Tables& tables
       clock_(parts.copy.clock),
       clock_log_(clock_log),
       sinks_(parts.spec.federates.size()),
+      shares_(sinks_.size()),
       next_(std::max(tables.sinks_done, tables.sink_places.through) + 1) {
   for (const history::SinkPlace& place : tables.sink_places.behind) {
     const history::Cursor cursor = std::max(place.cursor, {tables.sinks_done + 1});
-    if (cursor.index < next_)
-      retries_[place.sink] = {.cursor = cursor, .failed_tag = place.failed_tag, .inherited = true};
+    if (cursor.index < next_) retries_[place.sink] = {.cursor = cursor, .failed_tag = place.failed_tag};
   }
   for (const FederateSpec& federate : parts.spec.federates) {
     reports_steps_.push_back(federate.budget != none &&
@@ -53,6 +55,17 @@ void SinkFeed::prefetch_after(std::size_t sink) const {
   prefetch<3>(sinks_[sink + lead].get());
 }
 
+std::optional<SinkFeed::Retry> SinkFeed::offer(const history::Effect& effect, history::Cursor cursor,
+                                               Duration now) {
+  const Time before = std::exchange(served_at_, clock_.local());
+  if (last_served_ != none) shares_[last_served_].spent += served_at_ - before;
+  Share& share = shares_[last_served_ = effect.federate];
+  if (share.call != calls_) share = {calls_};
+  if (share.spent >= time_per_sink) return Retry{cursor, now};
+  if (deliver(effect)) return std::nullopt;
+  return Retry{.cursor = cursor, .at = now + retry_delay, .failed_tag = effect.tag.time, .explained = true};
+}
+
 bool SinkFeed::deliver(const history::Effect& effect) {
   if (state_.members[effect.federate].quarantined) return false;
   prefetch_after(effect.federate);
@@ -62,10 +75,12 @@ bool SinkFeed::deliver(const history::Effect& effect) {
   const bool timed = spec.budget != none && !effect.tardy;
   const Time began = timed ? parts_.observer.release_time() : Time{};
   const auto failure = state_.attempt(effect.federate, sink, [&] {
-    if (!sink)
+    if (!sink) {
       sink = order::instantiate(parts_.spec, effect.federate, *state_.members[effect.federate].type->code);
+      served_at_ = clock_.local();
+    }
     const Lag lag =
-        clock_log_.ages().lag_of(input, effect.tag.time, std::max(clock_.local(), parts_.engine.now()));
+        clock_log_.ages().lag_of(input, effect.tag.time, std::max(served_at_, parts_.engine.now()));
     const bool stale = (lag.may_be_more ? forever : lag.known) > spec.deadline;
     sink->deliver(
         {input.port, input.slot, effect.tag, lag.known, stale, effect.tardy, effect.payload, spec.deadline});
@@ -75,7 +90,7 @@ bool SinkFeed::deliver(const history::Effect& effect) {
   unrecorded_ |= !failure;
   if (failure && (failure->abandoned || failure->interrupted)) {
     parts_.quarantine(effect.federate, effect.tag, *failure);
-  } else if (failure && (!retries_.contains(effect.federate) || retries_[effect.federate].inherited)) {
+  } else if (failure && !(retries_.contains(effect.federate) && retries_[effect.federate].explained)) {
     parts_.observer.warn(parts_.spec,
                          fmt::format("sink {} failed, and gets the message again until it succeeds: {}",
                                      spec.name, failure->reason));
@@ -98,8 +113,9 @@ void SinkFeed::report(const history::Overrun& overrun, bool goes_on) {
 void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
   history::Cursor cursor{entry.index};
   const auto give = [&](const history::Effect& effect) {
-    if (!retries_.contains(effect.federate) && !deliver(effect))
-      retries_[effect.federate] = {cursor, now + retry_delay, effect.tag.time};
+    if (!retries_.contains(effect.federate)) {
+      if (const std::optional<Retry> retry = offer(effect, cursor, now)) retries_[effect.federate] = *retry;
+    }
     ++cursor.taken;
   };
   Observer& observer = parts_.observer;
@@ -128,17 +144,19 @@ void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
 }
 
 std::size_t SinkFeed::feed_again(const storage::Entry& entry, Duration now) {
-  std::size_t failed = 0;
+  std::size_t left = 0;
   std::uint32_t seen = 0;
   history::scan_batch(*entry.payload, [&](const history::Effect& effect) {
     const history::Cursor cursor{entry.index, seen++};
     const auto found = retries_.find(effect.federate);
     if (found == retries_.end() || !found->second.in_pass || cursor < found->second.cursor) return;
-    if (deliver(effect)) return found->second.failed_tag.reset();
-    found->second = {cursor, now + retry_delay, effect.tag.time};
-    ++failed;
+    const std::optional<Retry> retry = offer(effect, cursor, now);
+    if (!retry) return found->second.failed_tag.reset();
+    const bool was_explained = std::exchange(found->second, *retry).explained;
+    found->second.explained |= was_explained;
+    ++left;
   });
-  return failed;
+  return left;
 }
 
 bool SinkFeed::pass_over_log(std::span<Retry* const> due, Duration now) {
@@ -160,10 +178,12 @@ bool SinkFeed::pass_over_log(std::span<Retry* const> due, Duration now) {
       if (std::exchange(retry->in_pass, false)) retry->cursor = std::max(retry->cursor, {index});
     }
   }
-  return bytes < bytes_per_poll;
+  return bytes > 0;
 }
 
-Duration SinkFeed::feed_retries(Duration now) {
+bool SinkFeed::catch_up(Duration now) {
+  if (retries_.empty()) return false;
+  begin_call();
   std::vector<Retry*> due;
   for (auto& [sink, retry] : retries_) {
     if (!state_.members[sink].quarantined && retry.at <= now) due.push_back(&retry);
@@ -174,12 +194,10 @@ Duration SinkFeed::feed_retries(Duration now) {
   auto first = due.begin();
   if (!due.empty() && nearest_share_.takes_turn(true))
     first = std::ranges::lower_bound(due, index_of(due.back()), {}, index_of);
-  Duration wake = pass_over_log({first, due.end()}, now) && first == due.begin() ? forever : now;
+  const bool has_read = pass_over_log({first, due.end()}, now);
   std::erase_if(retries_, [&](const auto& retry) { return retry.second.cursor.index == next_; });
-  for (const auto& [sink, retry] : retries_) {
-    if (!state_.members[sink].quarantined && retry.at > now) wake = std::min(wake, retry.at);
-  }
-  return wake;
+  update_places();
+  return has_read || first != due.begin();
 }
 
 Duration SinkFeed::poll(Duration now) {
@@ -187,6 +205,7 @@ Duration SinkFeed::poll(Duration now) {
     parts_.observer.counted(parts_.spec, uncommitted_totals_.front().second);
     uncommitted_totals_.pop_front();
   }
+  begin_call();
   Duration wake = forever;
   for (std::size_t bytes = 0; next_ <= parts_.gate.released(); ++next_) {
     if (bytes >= bytes_per_poll) {
@@ -198,7 +217,9 @@ Duration SinkFeed::poll(Duration now) {
     bytes += entry->payload->size();
     feed_all(*entry, now);
   }
-  if (!retries_.empty()) wake = std::min(wake, feed_retries(now));
+  for (const auto& [sink, retry] : retries_) {
+    if (!state_.members[sink].quarantined && retry.at > now) wake = std::min(wake, retry.at);
+  }
   update_places();
   // Nodes exit at a stop without a last word. Totals alone can wait for the entries that are on their way.
   const bool past_stop = state_.stop && state_.stop->time < parts_.engine.now();

@@ -14,8 +14,8 @@ namespace tw::shard {
 
 /// Gives committed messages to the shard's sinks, and tells the observer of other committed events.
 /// A sink that throws is tried again from the same message, in a second pass over the log that all such sinks
-/// share, so that it holds up no other. One that crashes or hangs is quarantined, and its messages wait in
-/// the log until it is released.
+/// share, so that it holds up no other. A slow sink is left to that pass too, which runs in spare time. One
+/// that crashes or hangs is quarantined, and its messages wait in the log until it is released.
 class SinkFeed {
  public:
   SinkFeed(const LeaderParts& parts, order::State& state, Tables& tables, const ClockLog& clock_log);
@@ -25,6 +25,8 @@ class SinkFeed {
 
   /// Returns when to call it again.
   Duration poll(Duration now);
+  /// Gives a portion to the sinks that are behind. Returns whether `poll` is due again.
+  bool catch_up(Duration now);
   /// Logs how far each sink has got, and the totals up to there, unless the log says so. The next leader goes
   /// on from the last such record.
   void record_places();
@@ -41,18 +43,25 @@ class SinkFeed {
     Duration at{};
     std::optional<Time> failed_tag;
     bool in_pass = false;
-    bool inherited = false;  // This leader has not said yet why it fails.
+    bool explained = false;  // This leader has said why it fails.
+  };
+
+  /// A sink's time in one call of `poll` or `catch_up`.
+  struct Share {
+    std::uint64_t call = 0;
+    Duration spent{};
   };
 
   void report(const history::Overrun& overrun, bool goes_on);
   void feed_all(const storage::Entry& entry, Duration now);
-  /// Returns when to try again.
-  Duration feed_retries(Duration now);
-  /// `due` is in the order of the cursors. Returns false if it ran out of time.
+  /// `due` is in the order of the cursors. Returns whether it has read an entry.
   bool pass_over_log(std::span<Retry* const> due, Duration now);
-  /// Returns how many sinks have failed, and so left the pass.
+  /// Returns how many sinks have left the pass.
   std::size_t feed_again(const storage::Entry& entry, Duration now);
   void prefetch_after(std::size_t sink) const;
+  void begin_call() { ++calls_, last_served_ = none; }
+  /// Returns how the sink is to go on, unless it has taken the message.
+  std::optional<Retry> offer(const history::Effect& effect, history::Cursor cursor, Duration now);
   bool deliver(const history::Effect& effect);
   void update_places();
   [[nodiscard]] bool has_news() const { return unrecorded_ || parts_.tables.totals.has_changes(); }
@@ -63,6 +72,10 @@ class SinkFeed {
   HostClock& clock_;
   const ClockLog& clock_log_;
   std::vector<std::unique_ptr<abi::Instance>> sinks_;
+  std::vector<Share> shares_;
+  std::uint64_t calls_ = 0;
+  std::uint32_t last_served_ = none;  // In this call.
+  Time served_at_{};
   std::vector<bool> reports_steps_;
   std::map<std::uint32_t, Tag> overrunning_;  // By federate.
   std::set<std::uint32_t> askers_;            // Of a stop. One may ask at each step until it comes.
