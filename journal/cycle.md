@@ -55,7 +55,17 @@ A chain that runs through busy shards does pay for their cycles, within its budg
 A swamped shard held back every parcel that was over 50 ms ahead of its backlog, so a guard timed out a punctual sensor for seconds. It now holds back only the links that feed a queue of that age. Memory stays bounded, since any other link is held as soon as its own queue grows that old.
 
 Tardy handlers ran as their messages arrived, or 256 at a time, however long each took. They now share 1 ms in each sweep. The first version still left five overruns, because one call of the engine made many sweeps without reading the clock.
-In the simulator, the first change took a guard from 110 timeouts to none, and the second from 47 overruns to none. A slow sink has no such limit yet.
+In the simulator, the first change took a guard from 110 timeouts to none, and the second from 47 overruns to none.
+
+A sink was given up to 1 MiB of the log in one go, however long it took. At 2 ms a message, a backlog of 30 s stopped its thread, deposed its leader, and was then delivered again. At 100 ms a message its node did not answer `stop`.
+
+| Option | Verdict |
+|---|---|
+| End the pass over the log after 1 ms | A quick sink would wait behind the slow one, and the totals of half an entry have no place to be logged with. |
+| A thread for sinks | Their state, their order against a quarantine, and Python would all have to cross threads. |
+| Treat a sink that has had 1 ms as one that has failed | Built. Such a sink has a place of its own in the log already, and a second pass. That pass now runs in spare time. |
+
+On real nodes the backlog of 30 s then took 10 s, with no election and no repeat, in one run. That alone did not mend the stop: the node answered, but nothing in its answer moved, so the stop gave up after 10 s. A sink's backlog is now in the status.
 
 ## The calendar
 

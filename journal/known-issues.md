@@ -86,7 +86,7 @@ Four of 50,000 failed in the simulator, and five of 180,000 runs of the sequenti
 
 ## A test that overloaded its own node
 
-`Surroundings.WhatSinksPrintedOutlastsAnExitWithoutADriver` failed once under TSan, in a whole run: its node did not answer `stop` for 10 s. To say that a beat had come, its sink ran `touch` through `system` every 10 ms, which probably takes longer than that under TSan on a busy machine; it was not timed. The sink would then hold its thread, as in `tardy-backlog-blocks-the-thread`. A sink that is slower than its input does make `stop` exit with 2, since its node gives no answer: `slow-sink-suspends-stop` shows it, and no fix was tried. That load is no part of what the test checks, so the sink now makes the file itself. The assertions are unchanged.
+`Surroundings.WhatSinksPrintedOutlastsAnExitWithoutADriver` failed once under TSan, in a whole run: its node did not answer `stop` for 10 s. To say that a beat had come, its sink ran `touch` through `system` every 10 ms, which probably takes longer than that under TSan on a busy machine; it was not timed. The sink would then hold its thread, as in `tardy-backlog-blocks-the-thread`. A sink that was slower than its input made `stop` exit with 2 then, which is [now fixed](cycle.md#bystanders-of-a-backlog). That load is no part of what the test checks, so the sink now makes the file itself. The assertions are unchanged.
 
 ## A check that took a stop for a standstill
 

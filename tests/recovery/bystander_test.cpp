@@ -101,5 +101,27 @@ TEST_F(Bystander, IsOnTimeWhileASlowSinkTakesABacklog) {
   EXPECT_EQ(count_of<history::Timeout>("guard"), 0);
 }
 
+TEST(SlowSink, ItsBacklogIsInTheStatusAndAHandoverRepeatsNothing) {
+  SlowPrinter::printed.clear();
+  sim::Cluster cluster{R"(
+    federate.meter = { type = "Counter", timers.tick.period = "1ms" }
+    federate.printer.type = "SlowPrinter"
+    connect = [{ from = "meter.count", to = "printer.count", together = true }])",
+                       catalog_of<Counter, SlowPrinter>(), 3, 3};
+  const ShardId shard = cluster.find("printer").shard;
+  cluster.start_all();
+  cluster.run_until(1s);
+  const auto status = std::get<protocol::ShardStatus>(cluster.ask(shard, protocol::GetStatus{}).value());
+  ASSERT_EQ(status.backlogs.size(), 1U);
+  EXPECT_EQ(status.backlogs[0].sink, "printer");
+  EXPECT_TRUE(status.failing_sinks.empty());
+  cluster.host(status.leader).post_to_all([](shard::Worker& worker) { worker.set_drained(true); });
+  ASSERT_TRUE(cluster.stop_at({3s}, 20s));
+  EXPECT_EQ(cluster.records<history::Resume>(shard).size(), 2U);
+  ASSERT_EQ(SlowPrinter::printed.size(), 3001U);
+  for (std::uint64_t count = 0; const std::uint64_t printed : SlowPrinter::printed)
+    ASSERT_EQ(printed, ++count);
+}
+
 }  // namespace
 }  // namespace tw::recovery

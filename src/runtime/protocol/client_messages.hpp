@@ -322,10 +322,15 @@ enum class Hold : std::uint8_t { free, quota, uncommitted, handover, catching_up
 
 /// Committed entries that a reader has yet to take.
 struct Backlog {
-  std::string subscriber;  // A durable subscriber's name, or empty for the shard `receiver`.
-  ShardId receiver = 0;
+  std::string subscriber;  // A durable subscriber's name, or empty for a sink or the shard `receiver`.
+  std::string sink;
+  ShardId receiver = none;
   Index entries = 0;
   bool absent = false;  // A receiver that does not answer.
+
+  [[nodiscard]] std::string kind() const {
+    return !subscriber.empty() ? "subscriber" : !sink.empty() ? "sink" : "shard";
+  }
 };
 
 struct CodeStatus {

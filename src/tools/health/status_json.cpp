@@ -114,8 +114,8 @@ class StatusJson {
     report["overruns"] = status.overruns;
     report["backlogs"] = Json::array();
     for (const protocol::Backlog& backlog : status.backlogs) {
-      Json reader = backlog.subscriber.empty() ? Json{{"shard", backlog.receiver}, {"absent", backlog.absent}}
-                                               : Json{{"subscriber", backlog.subscriber}};
+      Json reader = backlog.receiver != none ? Json{{"shard", backlog.receiver}, {"absent", backlog.absent}}
+                                             : Json{{backlog.kind(), backlog.subscriber + backlog.sink}};
       reader["entries"] = backlog.entries;
       report["backlogs"].push_back(std::move(reader));
     }

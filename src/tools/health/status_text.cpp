@@ -63,9 +63,9 @@ class Table {
 std::string backlog_text(const protocol::ShardStatus& status) {
   if (status.backlogs.empty()) return "0";
   const protocol::Backlog& longest = status.backlogs.front();
-  return fmt::format(
-      "{} for {}", longest.entries,
-      longest.subscriber.empty() ? fmt::format("shard {}", longest.receiver) : longest.subscriber);
+  return fmt::format("{} for {}", longest.entries,
+                     longest.receiver != none ? fmt::format("shard {}", longest.receiver)
+                                              : longest.subscriber + longest.sink);
 }
 
 /// Troubles in a row that call for the same thing share its line.

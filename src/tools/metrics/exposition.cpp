@@ -89,13 +89,13 @@ void expose_leader(Exposition& out, const Labels& shard, const protocol::ShardSt
   out.gauge("shard_held_by_quota", "1 while the quota holds the shard's work back.", shard,
             status.hold == protocol::Hold::quota);
   out.gauge("shard_unheard_senders", "Sending shards that are out of touch.", shard, status.unheard.size());
-  for (const bool subscriber : {false, true}) {
+  for (const char* kind : {"shard", "sink", "subscriber"}) {
     Index longest = 0;
     for (const protocol::Backlog& backlog : status.backlogs) {
-      if (backlog.subscriber.empty() != subscriber) longest = std::max(longest, backlog.entries);
+      if (backlog.kind() == kind) longest = std::max(longest, backlog.entries);
     }
     out.gauge("shard_backlog_entries", "Log entries that the slowest reader has yet to take.",
-              {shard.front(), {"reader", subscriber ? "subscriber" : "shard"}}, longest);
+              {shard.front(), {"reader", kind}}, longest);
   }
 }
 

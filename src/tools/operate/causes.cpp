@@ -41,8 +41,9 @@ Cause at_quota(const Sighting& seen) {
   std::string reader = "a reader";
   if (!seen.shard.backlogs.empty()) {
     const protocol::Backlog& longest = seen.shard.backlogs.front();
-    reader = longest.subscriber.empty() ? fmt::format("shard {}", longest.receiver)
-                                        : "the durable subscriber " + longest.subscriber;
+    reader = !longest.sink.empty()        ? "the sink " + longest.sink
+             : longest.subscriber.empty() ? fmt::format("shard {}", longest.receiver)
+                                          : "the durable subscriber " + longest.subscriber;
   }
   return {"quota",
           fmt::format("shard {} is held at its quota of {}, because {} is far behind", seen.shard_id,

@@ -9,7 +9,8 @@ namespace {
 
 constexpr std::size_t backlogs_in_status = 8;
 
-std::vector<protocol::Backlog> longest_backlogs(const LeaderParts& parts, const Links& links) {
+std::vector<protocol::Backlog> longest_backlogs(const LeaderParts& parts, const Links& links,
+                                                Index last_active) {
   std::vector<protocol::Backlog> all;
   const Duration now = parts.copy.monotonic();
   for (const link::Outbound& link : links.exports().links()) {
@@ -22,6 +23,12 @@ std::vector<protocol::Backlog> longest_backlogs(const LeaderParts& parts, const 
     const Index next = parts.tables.subscribers[subscriber].index;
     if (next <= released)
       all.push_back({.subscriber = parts.spec.subscribers[subscriber].name, .entries = released + 1 - next});
+  }
+  for (const history::SinkPlace& place : parts.tables.sink_places.behind) {
+    // Later entries only say how far it has got.
+    if (place.cursor.index <= last_active)
+      all.push_back(
+          {.sink = parts.spec.federates[place.sink].name, .entries = last_active + 1 - place.cursor.index});
   }
   std::ranges::stable_sort(all, std::greater{}, &protocol::Backlog::entries);
   all.resize(std::min(all.size(), backlogs_in_status));
@@ -51,7 +58,7 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.code.running = code_keeper_.running(false);
   if (!code_keeper_.refusal().empty()) status.code.refusal = code_keeper_.refusal();
   status.code.moving = code_keeper_.moving();
-  status.backlogs = longest_backlogs(parts_, links_);
+  status.backlogs = longest_backlogs(parts_, links_, sealer_.last_active());
   status.window_cut = context_.trimmer.window_cut();
   for (const InboundLinkSpec& link : copy_.spec.inbound) {
     if (!links_.hears(link.from)) status.unheard.push_back(link.from);
