@@ -1,10 +1,8 @@
 tagwarden_module(port module.cpp)
-add_library(port_uplink OBJECT gateway/uplink.cpp)
-target_link_libraries(port_uplink PUBLIC Tagwarden::client nlohmann_json::nlohmann_json)
-add_executable(port_gateway gateway/main.cpp)
+add_executable(port_gateway gateway/main.cpp gateway/uplink.cpp)
 add_executable(port_vehicles vehicle/main.cpp)
-target_link_libraries(port_gateway PRIVATE port_uplink)
-target_link_libraries(port_vehicles PRIVATE port_uplink)
+target_link_libraries(port_gateway PRIVATE Tagwarden::client nlohmann_json::nlohmann_json)
+target_link_libraries(port_vehicles PRIVATE Tagwarden::client nlohmann_json::nlohmann_json)
 tagwarden_tests(port Tagwarden::sdk)
 
 if(TAGWARDEN_TESTS)

@@ -106,6 +106,15 @@ struct Guard : tw::Federate {
     std::int32_t ahead_offset = 0;
     tw::Time pictured_at = long_ago;
     std::int32_t speed_limit = 0;
+
+    void follow(const Track& track) {
+      ahead_fixed_at = track.fixed_at;
+      ahead_offset = track.offset;
+    }
+    void heed(const Picture& picture) {
+      pictured_at = picture.at;
+      speed_limit = picture.speed_limit;
+    }
   };
 
   static constexpr std::int32_t deceleration = 2'500;
@@ -119,14 +128,8 @@ struct Guard : tw::Federate {
 
   void declare(tw::Reactions<State, Params>& react) const {
     react.on(own).run([](State& state, const tw::Event<Track>& track) { state.own = *track; });
-    react.on(ahead).run([](State& state, const tw::Event<Track>& track) {
-      state.ahead_fixed_at = track->fixed_at;
-      state.ahead_offset = track->offset;
-    });
-    react.on(zone).run([](State& state, const tw::Event<Picture>& picture) {
-      state.pictured_at = picture->at;
-      state.speed_limit = picture->speed_limit;
-    });
+    react.on(ahead).run([](State& state, const tw::Event<Track>& track) { state.follow(*track); });
+    react.on(zone).run([](State& state, const tw::Event<Picture>& picture) { state.heed(*picture); });
     react.on(check).writes(brake).run(
         [](const State& state, const Params& params, tw::Tag now, tw::Writer<Brake> out) {
           out.set(decide(state, params.clearance, now.time));

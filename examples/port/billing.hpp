@@ -14,8 +14,12 @@ constexpr std::uint32_t tariff_cents(const Move& move) {
   return 150U * move.feet + move.weight_kg / 20 + 2'500U * move.plugs;
 }
 
+constexpr const Move& move_in(const tw::Event<Move>& event) { return event.value; }
+constexpr const Move& move_in(const tw::Event<SpooledMove>& event) { return event.value.move; }
+
 /// Prices the moves of 200 machines, and sends each account one batch for a tag.
-struct Tally : tw::Federate {
+template <class Sent>
+struct TallyOf : tw::Federate {
   struct Params {
     /// The last booking number of each slot's account, rising. The last slot takes all that are left.
     std::vector<std::uint32_t> last_bookings;
@@ -29,15 +33,16 @@ struct Tally : tw::Federate {
     std::vector<Line> priced;
   };
 
-  tw::WideInput<Move> moves{this, "moves"};
+  tw::WideInput<Sent> moves{this, "moves"};
   tw::WideOutput<Charges> charges{this, "charges"};
 
   void declare(tw::Reactions<State, Params>& react) const {
-    react.on(moves).run([](State& state, const Params& params, const tw::Event<Move>& move) {
+    react.on(moves).run([](State& state, const Params& params, const tw::Event<Sent>& sent) {
+      const Move& move = move_in(sent);
       const auto slot =
-          std::ranges::lower_bound(params.last_bookings, move->booking) - params.last_bookings.begin();
-      state.priced.push_back({static_cast<std::uint32_t>(slot),
-                              {move->container, tariff_cents(*move) + params.surcharge_cents}});
+          std::ranges::lower_bound(params.last_bookings, move.booking) - params.last_bookings.begin();
+      state.priced.push_back(
+          {static_cast<std::uint32_t>(slot), {move.container, tariff_cents(move) + params.surcharge_cents}});
     });
     react.on_any(moves).writes(charges).run([](State& state, tw::WideWriter<Charges> out) {
       std::map<std::uint32_t, Charges> batches;
@@ -47,6 +52,8 @@ struct Tally : tw::Federate {
     });
   }
 };
+
+struct Tally : TallyOf<Move> {};
 
 /// Joins one customer's batches from up to three tallies.
 struct Account : tw::Federate {
@@ -78,16 +85,19 @@ struct Ledger : tw::Federate {
     return {.balances = std::vector<std::uint64_t>(self.width(accounts))};
   }
 
+  static void book(State& books, const tw::Event<Charges>& batch) {
+    books.moves += batch->lines.size();
+    for (const Charge& charge : batch->lines) books.balances.at(batch.slot) += charge.cents;
+  }
+  static void book(State& books, const tw::Event<GateEvent>& event) {
+    ++books.gate_events;
+    const bool known = event->account < books.balances.size();
+    (known ? books.balances[event->account] : books.unassigned_cents) += event->cents;
+  }
+
   void declare(tw::Reactions<State>& react) const {
-    react.on(accounts).run([](State& books, const tw::Event<Charges>& batch) {
-      books.moves += batch->lines.size();
-      for (const Charge& charge : batch->lines) books.balances.at(batch.slot) += charge.cents;
-    });
-    react.on(gate).run([](State& books, const tw::Event<GateEvent>& event) {
-      ++books.gate_events;
-      const bool known = event->account < books.balances.size();
-      (known ? books.balances[event->account] : books.unassigned_cents) += event->cents;
-    });
+    react.on(accounts).run([](State& books, const tw::Event<Charges>& batch) { book(books, batch); });
+    react.on(gate).run([](State& books, const tw::Event<GateEvent>& event) { book(books, event); });
     react.on(close).writes(statement).run([](State& books, tw::Writer<Statement> out) {
       ++books.number;
       out.set(books);

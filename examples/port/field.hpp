@@ -41,16 +41,21 @@ struct FieldSensor : tw::Federate {
 
   tw::Action<> read{this, "read"};
 
+  /// From the start of a period. Each reading stays in its own part of that, so no two share a tag.
+  static tw::Duration delay_of(std::uint32_t nth, tw::Duration part, tw::Duration jitter, std::uint64_t key,
+                               tw::Time start) {
+    const auto spread = static_cast<std::uint64_t>(std::clamp(jitter, tw::Duration{1}, part).count());
+    return nth * part + tw::Duration{mix(key + nth, start.count()) % spread};
+  }
+
   /// Schedules the readings of the period that starts now. Returns true if the first is to be taken at once.
-  /// Each stays in its own part of the period, so no two share a tag.
   static bool schedule(const Params& params, tw::Time now, std::uint64_t key,
                        tw::Scheduler<tw::Nothing> later) {
     const std::uint32_t readings = params.surging(now) ? params.surge : 1;
     const tw::Duration part = params.period / readings;
-    const auto spread = static_cast<std::uint64_t>(std::clamp(params.jitter, tw::Duration{1}, part).count());
     bool at_once = false;
     for (std::uint32_t nth = 0; nth < readings; ++nth) {
-      const tw::Duration delay = nth * part + tw::Duration{mix(key + nth, now.count()) % spread};
+      const tw::Duration delay = delay_of(nth, part, params.jitter, key, now);
       if (delay == tw::Duration{}) {
         at_once = true;
       } else {

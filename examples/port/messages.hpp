@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <tagwarden/time.hpp>
 #include <vector>
 
@@ -114,6 +115,11 @@ struct Move {
   Point to;
 };
 
+struct SpooledMove {
+  Move move;
+  std::optional<tw::Time> first_tag;  // The spool sets it if the move has to go under a later one.
+};
+
 struct Charge {
   std::uint64_t container;
   std::uint32_t cents;
@@ -136,6 +142,16 @@ struct Statement {
   std::uint64_t gate_events = 0;
   std::uint64_t unassigned_cents = 0;  // From gate events that name no known account.
   std::vector<std::uint64_t> balances;
+};
+
+struct Item {
+  std::uint64_t container;
+  std::int64_t billed_ns;
+};
+
+struct ItemisedStatement {
+  Statement totals;
+  std::vector<Item> items;  // The moves since the statement before.
 };
 
 static_assert(sizeof(Scan) == 512 && sizeof(Echoes) == 96 && sizeof(Fix) == 48 && sizeof(Move) == 64);

@@ -36,29 +36,37 @@ struct Zone : tw::Federate {
   }
 
   void declare(tw::Reactions<State>& react) const {
-    react.on(tracks).run([](State& state, const tw::Event<Track>& track) {
-      Picture& next = state.picture;
-      ++next.heard;
-      next.recent_gaps[next.next_gap] = static_cast<std::int16_t>(track->gap);
-      if (++next.next_gap == next.recent_gaps.size()) next.next_gap = 0;
-      if (track->gap < next.tightest_gap) {
-        next.tightest_gap = track->gap;
-        next.tightest_machine = track->machine;
-      }
-      state.summary.crowded += track->gap < crowded_gap ? 1 : 0;
-    });
+    react.on(tracks).run([](State& state, const tw::Event<Track>& track) { hear(state, *track); });
     react.on(plan).run(
         [](State& state, const tw::Event<Plan>& latest) { state.picture.speed_limit = latest->speed_limit; });
-    react.on(draw).writes(picture).run([](State& state, tw::Tag now, tw::Writer<Picture> out) {
-      state.picture.at = now.time;
-      out.set(state.picture);
-      state.summary.tracks += std::exchange(state.picture.heard, 0);
-      state.summary.tightest_gap =
-          std::min(state.summary.tightest_gap, std::exchange(state.picture.tightest_gap, no_gap));
-    });
-    react.on(sum_up).writes(summary).run([](State& state, tw::Writer<Summary> out) {
-      out.set(std::exchange(state.summary, {.zone = state.summary.zone, .tightest_gap = no_gap}));
-    });
+    react.on(draw).writes(picture).run(
+        [](State& state, tw::Tag now, tw::Writer<Picture> out) { publish(state, now.time, out); });
+    react.on(sum_up).writes(summary).run(
+        [](State& state, tw::Writer<Summary> out) { out.set(take_summary(state)); });
+  }
+
+  static void hear(State& state, const Track& track) {
+    Picture& next = state.picture;
+    ++next.heard;
+    next.recent_gaps[next.next_gap] = static_cast<std::int16_t>(track.gap);
+    if (++next.next_gap == next.recent_gaps.size()) next.next_gap = 0;
+    if (track.gap < next.tightest_gap) {
+      next.tightest_gap = track.gap;
+      next.tightest_machine = track.machine;
+    }
+    state.summary.crowded += track.gap < crowded_gap ? 1 : 0;
+  }
+
+  static void publish(State& state, tw::Time now, tw::Writer<Picture> out) {
+    state.picture.at = now;
+    out.set(state.picture);
+    state.summary.tracks += std::exchange(state.picture.heard, 0);
+    state.summary.tightest_gap =
+        std::min(state.summary.tightest_gap, std::exchange(state.picture.tightest_gap, no_gap));
+  }
+
+  static Summary take_summary(State& state) {
+    return std::exchange(state.summary, {.zone = state.summary.zone, .tightest_gap = no_gap});
   }
 };
 

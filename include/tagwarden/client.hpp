@@ -92,6 +92,7 @@ class Client {
 
  private:
   friend class client::Piecemeal;
+  friend class RawRoamer;
   friend class RawSpool;
 
   std::shared_ptr<client::Hub> hub_;

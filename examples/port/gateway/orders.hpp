@@ -1,6 +1,6 @@
 #pragma once
 
-// What the driver tells one gateway or vehicle, as JSON.
+// What the driver tells one gateway, as JSON.
 
 #include <cstdint>
 #include <nlohmann/json.hpp>

@@ -5,7 +5,7 @@ It shares no code with the federates. It lists each machine's moves directly, wh
 
 import bisect
 import heapq
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from .layout import TALLY_FAN_IN, Layout, Zone
@@ -13,6 +13,8 @@ from .layout import TALLY_FAN_IN, Layout, Zone
 SECOND_NS = 1_000_000_000
 TICKS_PER_MOVE = 200
 WORD = 1 << 64
+
+Move = tuple[int, int, int, int]  # Its time, account, price and container.
 
 
 @dataclass(frozen=True)
@@ -48,10 +50,10 @@ def price_cents(container: int) -> int:
     return lift + power + (2200 + details % 28000) // 20
 
 
-def machine_moves(layout: Layout, zone: Zone, machine: int,
-                  spans: list[Span]) -> Iterator[tuple[int, int, int]]:
-    """The time, account and price of each move, in order."""
-    key = splitmix(layout.seed, machine)
+def machine_moves(layout: Layout, zone: Zone, machine: int, spans: list[Span],
+                  successor: int | None = None) -> Iterator[Move]:
+    """In order. A successor has that machine's place, and containers of its own."""
+    key = splitmix(layout.seed, machine if successor is None else successor)
     tally = layout.tallies[machine // TALLY_FAN_IN]
     pose = layout.machine(zone, machine).sensors["pose"]
     window_ns = TICKS_PER_MOVE * pose.period_ns
@@ -61,7 +63,7 @@ def machine_moves(layout: Layout, zone: Zone, machine: int,
             time_ns = window * window_ns + container % TICKS_PER_MOVE * pose.period_ns + pose.phase_ns
             if span.started_ns <= time_ns <= span.stopped_ns:
                 slot = bisect.bisect_left(tally.last_bookings, container >> 32)
-                yield time_ns, tally.accounts[slot], price_cents(container)
+                yield time_ns, tally.accounts[slot], price_cents(container), container
 
 
 def statement_times(spans: list[Span]) -> list[int]:
@@ -72,20 +74,24 @@ def statement_times(spans: list[Span]) -> list[int]:
 class Books:
     """Running totals, which only go forwards."""
 
-    def __init__(self, layout: Layout, spans: list[Span], surcharges: Sequence[tuple[int, int]] = ()) -> None:
-        """Each surcharge is a time, and the cents that a move costs extra from then on."""
+    def __init__(self, layout: Layout, spans: list[Span], surcharges: Sequence[tuple[int, int]] = (),
+                 moves: Iterable[Move] | None = None) -> None:
+        """Each surcharge is a time, and the cents that a move costs extra from then on. Without `moves`, each
+        is billed at the time that it was made."""
         self._surcharges = [(0, 0), *surcharges]
         self.moves = 0
         self.gate_events = 0
         self.balances = [0] * layout.accounts
         self._layout = layout
-        self._moves = iter(heapq.merge(*(machine_moves(layout, zone, machine, spans)
-                                         for zone in layout.zones for machine in zone.machines)))
+        if moves is None:
+            moves = heapq.merge(*(machine_moves(layout, zone, machine, spans)
+                                  for zone in layout.zones for machine in zone.machines))
+        self._moves = iter(moves)
         self._next_move = next(self._moves, None)
 
     def advance(self, time_ns: int, gate_events: int) -> None:
         while self._next_move and self._next_move[0] <= time_ns:
-            moved_ns, account, cents = self._next_move
+            moved_ns, account, cents, _ = self._next_move
             surcharge = next(extra for since, extra in reversed(self._surcharges) if since <= moved_ns)
             self.balances[account] += cents + surcharge
             self.moves += 1

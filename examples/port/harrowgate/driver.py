@@ -14,11 +14,13 @@ from typing import Any
 from .changes import Changes
 from .chaos import draw_faults
 from .files import write_federation
-from .gateways import Gateways, Vehicles
+from .gateways import Gateways
 from .home import Home, Refusal, Settings
+from .items import Billed, check_items
 from .layout import Layout, lay_out
 from .processes import BUILD, EXIT_SUSPENDED, TAGWARDEN, Clients, run_cluster
 from .statements import check_statements
+from .vehicles import RADIO_FAULT, Vehicles
 from .watchers import Watchers
 
 # A whole fleet does its handshakes on this one host. The run begins only after that.
@@ -57,10 +59,10 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     add("--gateways", type=number_from(int, 0, 1000), metavar="N",
         help="move sensors and drives out into N client processes [0]")
     add("--vehicles", type=number_from(int, 0, 1000), metavar="N",
-        help="make each machine a client with its own certificate and session, hosted by N processes; "
-             "none parks or leaves its zone [0]")
+        help="make each machine a client with its own certificate that roams and parks, in N processes [0]")
     add("--radio", action="store_true",
         help="vehicles' packets take 2-3 ms each way, and 1%% are lost in each direction")
+    add("--field", action="store_true", help="the same as --free-running --surge --vehicles 8 --radio")
     add("--data", type=Path, metavar="DIR", help="keep the nodes' data here [deleted afterwards]")
     add("--fault", action="append", default=[], metavar="SPEC",
         help="such as at=5s,node=1,kill=2s or at=5s,federates=lidar[0..299],delay=60ms,for=5s; repeatable")
@@ -73,6 +75,8 @@ def parse(arguments: list[str]) -> argparse.Namespace:
         help="keep the page open in Chromium, Prometheus scraping, and a subscriber to 100 brakes")
     add("--report", type=Path, metavar="FILE", help="write the run's figures as JSON")
     options = parser.parse_args(arguments)
+    if options.field:
+        options = parser.parse_args(["--free-running", "--surge", "--vehicles=8", "--radio", *arguments])
     for flag in ("gateways", "vehicles"):
         if getattr(options, flag) and options.pinned:
             parser.error(f"--pinned keeps sensors and drives on their nodes, and --{flag} moves them out")
@@ -80,11 +84,16 @@ def parse(arguments: list[str]) -> argparse.Namespace:
 
 
 def check_ledger(home: Home, layout: Layout, clients: Clients, report: dict[str, Any],
-                 suspended: bool, changes: Changes) -> list[str]:
+                 suspended: bool, changes: Changes, vehicles: Vehicles | None) -> list[str]:
+    logged = clients.statements_left_behind()
+    billed = Billed()
+    if vehicles:
+        billed = check_items(layout, vehicles.duties, home.spans(), [*home.statement_lines(), *logged])
     verdict = check_statements(layout, home.spans(), home.statement_lines(),
                                functools.partial(clients.gate_events_by, report["started_ns"]), suspended,
-                               works_while_stopped="gateways" in report or "vehicles" in report,
-                               logged=clients.statements_left_behind(), surcharges=changes.edits.surcharges)
+                               works_while_stopped="gateways" in report, logged=logged,
+                               surcharges=changes.edits.surcharges, moves=billed.moves if vehicles else None)
+    verdict.problems += billed.problems
     report["ledger"] = dataclasses.asdict(verdict)
     report["verify"]["violations"] += len(verdict.problems)
     if not verdict.problems:
@@ -104,28 +113,32 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
     if options.chaos is not None:
         for fault in draw_faults(options.chaos, settings.nodes, options.run_for):
             options.fault += fault.specs
-    outside = bool(settings.gateways or settings.vehicles)
     layout = lay_out(settings.scale, settings.seed, settings.unaligned, settings.free_running,
                      settings.surge or 1)
     federation = write_federation(layout, home.folder, settings.nodes if settings.pinned else None,
-                                  outside)
+                                  bool(settings.gateways), bool(settings.vehicles))
     changes = Changes(home, federation)
-    gateways = (Vehicles(home, layout, settings.vehicles, options.fault, options.radio) if settings.vehicles
-                else Gateways(home, layout, settings.gateways, options.fault))
-    gateways.certify()
+    gateways = Gateways(home, layout, settings.gateways, options.fault)
+    vehicles = None
+    if settings.vehicles:
+        vehicles = Vehicles(home, layout, settings.vehicles, options.fault, options.radio)
+    (vehicles or gateways).certify()
     watchers = Watchers(home, layout)
 
     def on_ready() -> None:
-        gateways.start()
+        (vehicles or gateways).start()
         if options.watched:
             watchers.start()
         if options.changes:
             changes.start(options.run_for)
+        if options.changes and vehicles:
+            vehicles.start_renewal(options.run_for)
 
     report_file = home.next_report()
     code, clients = run_cluster(home, layout, [
         federation, f"--data={home.data}", f"--nodes={settings.nodes}", f"--copies={settings.copies}",
-        f"--report={report_file}", *(f"--fault={fault}" for fault in options.fault),
+        f"--report={report_file}",
+        *(f"--fault={fault}" for fault in options.fault if not RADIO_FAULT.search(fault)),
         *([] if options.run_for == "forever" else [f"--for={options.run_for}"]),
         *([f"--start-in={CONNECT_MS + CONNECT_MS_A_VEHICLE * len(layout.ahead)}ms"]
           if settings.vehicles else []),
@@ -133,6 +146,7 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
         *(["--verify"] if options.verify else [])], on_ready)
 
     at_gateways, failures = gateways.finish()
+    failures += vehicles.finish() if vehicles else []
     failures += watchers.finish()
     failures += changes.finish()
     failures += clients.finish() if clients else []
@@ -144,13 +158,15 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
         report.update(changes_applied=len(changes.applied), changes=changes.applied)
     for change in changes.applied:
         print(f"changes: the {change['setting']} was applied in {change['seconds']} s")
-    if report and outside:
-        report[f"{gateways.kind}s"] = at_gateways
+    if report and vehicles:
+        failures += vehicles.add_to(report)
+    if report and settings.gateways:
+        report["gateways"] = at_gateways
         print(gateways.summary(at_gateways))
         if report["budgets"]["avoid"]["timed_by_clients"] != report["budgets"]["avoid"]["owed"]:
             failures.append("some drives never got a command, so their figures are the nodes'")
     if report and clients and options.verify:
-        failures += check_ledger(home, layout, clients, report, code == EXIT_SUSPENDED, changes)
+        failures += check_ledger(home, layout, clients, report, code == EXIT_SUSPENDED, changes, vehicles)
     if code < 0 or (code != 0 and failures):  # The exit code below would not show it.
         failures.insert(0, f"tagwarden up ended with {code}")
     for failure in failures[:10]:

@@ -1,12 +1,15 @@
 """Writes a layout as a federation file and its tables."""
 
 import csv
+import itertools
 import json
+import random
 import string
 from collections.abc import Iterator
 from pathlib import Path
 
 from .layout import CHAIN_LENGTH, JITTER_NS, TALLY_FAN_IN, TICK_NS, Layout
+from .roster import SPARE_SEATS, seats_by_zone
 
 TEMPLATE = Path(__file__).resolve().parent.parent / "federation.toml.in"
 
@@ -15,10 +18,10 @@ Row = dict[str, object]
 SENSOR_TIMERS = {"lidar": "sweep", "radar": "ping", "pose": "sample"}
 
 
-def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, gateways: bool = False) -> Path:
+def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, gateways: bool = False,
+                     seats: bool = False) -> Path:
     """With `pinned_nodes`, sensors and drives are pinned across that many nodes."""
     folder.mkdir(parents=True, exist_ok=True)
-    write_table(folder / "machines.csv", list(machine_rows(layout, pinned_nodes)))
     write_table(folder / "zones.csv", [
         {"phase": f"{zone.phase_ns}ns",
          "first_stage": number // 2 * CHAIN_LENGTH,
@@ -29,20 +32,39 @@ def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, gat
     write_table(folder / "customers.csv", [
         {"tally": number, "slot": slot, "account": account}
         for number, tally in enumerate(layout.tallies) for slot, account in enumerate(tally.accounts)])
-    parts = ["in_gateways.toml" if gateways else "in_nodes.toml"]
+    if seats:
+        parts, members = ["in_seats.toml"], write_seats(layout, folder)
+    else:
+        write_table(folder / "machines.csv", list(machine_rows(layout, pinned_nodes)))
+        parts = ["in_gateways.toml" if gateways else "in_nodes.toml", "in_one_zone.toml"]
+        members = [zone.machines for zone in layout.zones]
     if layout.surges:
         parts.append("surge.toml")
     vehicles = string.Template("\n".join((TEMPLATE.parent / "vehicles" / part).read_text() for part in parts))
-    outside = ", ".join(f"{zone.machines[0]}..{zone.machines[-1]}"
-                        for zone in layout.zones if zone.surge == 1)
+    outside = ", ".join(f"{own[0]}..{own[-1]}" for zone, own in zip(layout.zones, members) if zone.surge == 1)
     path = folder / "federation.toml"
     path.write_text(string.Template(TEMPLATE.read_text()).substitute(
         seed=layout.seed, yard_stages=len(layout.zones) // 2 * CHAIN_LENGTH, accounts=layout.accounts,
-        fusion=fusion_keys(layout),
+        tally="SpoolTally" if seats else "Tally", ledger="ItemisedLedger" if seats else "Ledger",
+        yard='type = "Yard"' + ("\ntimers.step.skip = true" if seats else ""),
         vehicles=vehicles.substitute(
             {sensor: sensor_keys(layout, sensor, timer) for sensor, timer in SENSOR_TIMERS.items()},
-            outside=outside)))
+            fusion=fusion_keys(layout, seats), brakes="guard" if seats else "drive", outside=outside)))
     return path
+
+
+def write_seats(layout: Layout, folder: Path) -> list[range]:
+    """Returns the seats of each zone."""
+    counts = seats_by_zone(layout)
+    chance = random.Random(f"seats {layout.seed}")
+    write_table(folder / "seats.csv", [
+        {"seat": seat, "zone": number, "phase": f"{zone.phase_ns}ns",
+         "guard_phase": f"{chance.randrange(TICK_NS) if layout.free_running else zone.phase_ns}ns"}
+        for number, zone in enumerate(layout.zones) for seat in range(counts[number])])
+    write_table(folder / "shifts.csv", [
+        {"seat": seat, "tally": tally} for tally in range(len(layout.tallies))
+        for seat in range(min(TALLY_FAN_IN, len(layout.ahead) - tally * TALLY_FAN_IN) + SPARE_SEATS)])
+    return [range(end - count, end) for count, end in zip(counts, itertools.accumulate(counts))]
 
 
 def sensor_keys(layout: Layout, sensor: str, timer: str) -> str:
@@ -55,11 +77,12 @@ def sensor_keys(layout: Layout, sensor: str, timer: str) -> str:
                       f'params.jitter = "{JITTER_NS if layout.free_running else 0}ns"'])
 
 
-def fusion_keys(layout: Layout) -> str:
-    kind = "SurgeFusion" if layout.surges else "Fusion"
+def fusion_keys(layout: Layout, seats: bool) -> str:
+    kind = "SurgeFusion" if layout.surges or seats else "Fusion"
     if layout.free_running:
         return f'type = "Free{kind}"'
-    return f'type = "{kind}"\ntimers.fuse.offset = {{ column = "phase" }}'
+    skip = "\ntimers.fuse.skip = true" if seats else ""
+    return f'type = "{kind}"\ntimers.fuse.offset = {{ column = "phase" }}{skip}'
 
 
 def machine_rows(layout: Layout, pinned_nodes: int | None) -> Iterator[Row]:

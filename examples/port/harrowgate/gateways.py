@@ -14,7 +14,7 @@ from pathlib import Path
 from .files import machine_rows
 from .home import Home, Refusal
 from .layout import Layout
-from .processes import ENDS_WITH_US, GATEWAY, TAGWARDEN, VEHICLES
+from .processes import ENDS_WITH_US, GATEWAY, TAGWARDEN
 
 Machines = list[dict[str, object]]
 
@@ -47,27 +47,18 @@ def machines(layout: Layout) -> Iterator[dict[str, object]]:
 
 class Gateways:
     """Each process is one client, which serves a run of neighbouring machines."""
-    kind = "gateway"
-    program = GATEWAY
 
     def __init__(self, home: Home, layout: Layout, count: int, faults: list[str]) -> None:
         if count > len(layout.ahead):
-            raise Refusal(f"{count} {self.kind}s are more than the {len(layout.ahead)} machines "
-                          "at this scale")
+            raise Refusal(f"{count} gateways are more than the {len(layout.ahead)} machines at this scale")
         self._home = home
         self._seed = layout.seed
         self._faults = faults
         rows = list(machines(layout))
-        self._clients = [
-            self._clients_in(number, rows[number * len(rows) // count:(number + 1) * len(rows) // count])
-            for number in range(count)]
+        self._clients = {
+            f"gateway{number}": rows[number * len(rows) // count:(number + 1) * len(rows) // count]
+            for number in range(count)}
         self._processes: list[subprocess.Popen[str]] = []
-
-    def _clients_in(self, process: int, share: Machines) -> dict[str, Machines]:
-        return {f"gateway{process}": share}
-
-    def _input_for(self, orders: list[dict[str, object]]) -> dict[str, object]:
-        return orders[0]
 
     def _identity(self, name: str) -> Path:
         return self._home.data / "keys" / f"client-{name}.pem"
@@ -86,8 +77,7 @@ class Gateways:
                             *(f"--publish={bank}{own}" for bank in ("lidar", "radar", "pose", "move")),
                             f"--subscribe=guard{own}"], check=True, capture_output=True)
 
-        lacking = [client for clients in self._clients for client in clients.items()
-                   if not self._identity(client[0]).exists()]
+        lacking = [client for client in self._clients.items() if not self._identity(client[0]).exists()]
         if not lacking:
             return
         cluster.write_text('[[node]]\nname = "node0"\nhost = "127.0.0.1"\nport = 7400\n')
@@ -99,17 +89,16 @@ class Gateways:
     def start(self) -> None:
         data = self._home.data
         nodes = tomllib.loads((data / "cluster.toml").read_text())["node"] if self._clients else []
-        for number, clients in enumerate(self._clients):
-            orders = self._home.folder / f"{self.kind}{number}.json"
-            orders.write_text(json.dumps(self._input_for([{
+        for name, share in self._clients.items():
+            orders = self._home.folder / f"{name}.json"
+            orders.write_text(json.dumps({
                 "session": name,
                 "addresses": [f"{node['host']}:{node['port']}" for node in nodes],
                 "identity": str(self._identity(name)), "data": str(data), "seed": self._seed,
-                "machines": share, "late": list(late_feeds(self._faults))}
-                for name, share in clients.items()])))
+                "machines": share, "late": list(late_feeds(self._faults))}))
             with orders.open() as file:
                 self._processes.append(subprocess.Popen(
-                    [*ENDS_WITH_US, self.program], stdin=file, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                    [*ENDS_WITH_US, GATEWAY], stdin=file, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                     text=True, start_new_session=True))
 
     def finish(self) -> tuple[dict[str, float], list[str]]:
@@ -123,30 +112,14 @@ class Gateways:
             if process.returncode == 0:
                 totals.update(json.loads(figures))
             elif process.returncode == -signal.SIGTERM:
-                failures.append(f"{self.kind} process {number} never got to work")
+                failures.append(f"gateway process {number} never got to work")
             else:
-                failures.append(f"{self.kind} process {number} failed with {process.returncode}: "
+                failures.append(f"gateway process {number} failed with {process.returncode}: "
                                 f"{errors.strip()}")
         return dict(totals), failures
 
     def summary(self, totals: dict[str, float]) -> str:
-        return f"{sum(map(len, self._clients)):,} {self.kind}s " + (
+        return f"{len(self._clients):,} gateways " + (
             "on {cores:.2f} cores: {readings:,} readings sent and {dropped_readings:,} dropped; "
             "{fresh_commands:,} fresh commands, {stale_commands:,} stale, "
             "{fail_safe_stops:,} fail-safe stops").format_map(Counter(totals))
-
-
-class Vehicles(Gateways):
-    """Each machine is a client of its own, and each process hosts a run of them."""
-    kind = "vehicle"
-    program = VEHICLES
-
-    def __init__(self, home: Home, layout: Layout, count: int, faults: list[str], radio: bool) -> None:
-        super().__init__(home, layout, count, faults)
-        self._radio = radio
-
-    def _clients_in(self, process: int, share: Machines) -> dict[str, Machines]:
-        return {f"vehicle{machine['number']}": [machine] for machine in share}
-
-    def _input_for(self, orders: list[dict[str, object]]) -> dict[str, object]:
-        return {"vehicles": orders, "radio": self._radio}

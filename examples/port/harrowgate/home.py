@@ -33,10 +33,9 @@ class Settings:
     def __post_init__(self) -> None:
         if self.gateways and self.vehicles:
             raise Refusal("the machines are behind --gateways or are --vehicles, and cannot be both")
-        outside = "--gateways" if self.gateways else "--vehicles" if self.vehicles else None
         for flag, given in (("--free-running", self.free_running), ("--surge", self.surge)):
-            if given and outside:
-                raise Refusal(f"{flag} changes the sensors in the nodes, and {outside} moves them out")
+            if given and self.gateways:
+                raise Refusal(f"{flag} changes the sensors in the nodes, and --gateways moves them out")
 
 
 class Home:
@@ -45,6 +44,7 @@ class Home:
         self.folder = data / "port"
         self.statements = self.folder / "statements.jsonl"
         self.gate_marks = self.folder / "gate-marks"  # A byte for each gate event that was ever sent.
+        self.terms = self.folder / "terms.json"  # When each vehicle was commissioned and retired.
         self._settings = self.folder / "settings.json"
         self._reports = self.folder / "reports"
         self._reports.mkdir(parents=True, exist_ok=True)
@@ -58,6 +58,7 @@ class Home:
         if not (self._settings.exists() and (self.data / "cluster.toml").exists()):
             settings = Settings(**asked)
             self.gate_marks.write_bytes(b"")
+            self.terms.unlink(missing_ok=True)
             self._settings.write_text(json.dumps(dataclasses.asdict(settings)))
             return settings
         stored = dataclasses.asdict(Settings(**json.loads(self._settings.read_text())))
@@ -70,6 +71,10 @@ class Home:
 
     def next_report(self) -> Path:
         return self._reports / f"{len(list(self._reports.iterdir())):06}.json"
+
+    def last_stop_ns(self) -> int:
+        texts = [path.read_text() for path in sorted(self._reports.iterdir())]
+        return next((int(json.loads(text)["stopped_ns"]) for text in reversed(texts) if text), 0)
 
     def spans(self) -> list[Span]:
         """When the timers ticked, over all runs. No gap follows a run that ended as an outage, or one that

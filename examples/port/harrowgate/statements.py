@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-from .books import SECOND_NS, Books, Span, statement_times
+from .books import SECOND_NS, Books, Move, Span, statement_times
 from .layout import Layout
 
 # A stop does not wait for a subscriber that is still looking for its leader, which on a busy host can take a
@@ -27,22 +27,23 @@ class Verdict:
 def check_statements(layout: Layout, spans: list[Span], lines: Iterable[str],
                      gate_events_by: Callable[[int], range], suspended: bool = False,
                      works_while_stopped: bool = False, logged: Iterable[str] = (),
-                     surcharges: Sequence[tuple[int, int]] = ()) -> Verdict:
+                     surcharges: Sequence[tuple[int, int]] = (), moves: list[Move] | None = None) -> Verdict:
     """`lines` are all that `tagwarden tail` ever printed. If the stop left it behind, those that are not
     overdue may be in `logged` instead. The node stamps gate events, so only a range is known for how many
     came by a given time. A run that was suspended may still owe statements. Machines with gateways go on
     moving containers between runs."""
     verdict = Verdict()
-    books = Books(layout, [Span(0, spans[-1].stopped_ns)] if works_while_stopped else spans, surcharges)
+    worked = [Span(0, spans[-1].stopped_ns)] if works_while_stopped else spans
+    books = Books(layout, worked, surcharges, moves)
     due = statement_times(spans)
     seen: dict[int, int] = {}
     received = 0
     for line, was_printed in itertools.chain(((line, True) for line in lines),
                                              ((line, False) for line in logged)):
         message = json.loads(line)
-        time_ns, statement = message["tag"]["time_ns"], message["value"]
+        time_ns, statement = message["tag"]["time_ns"], message["value"].get("totals", message["value"])
         label = f"statement {statement['number']} at {time_ns / SECOND_NS:g} s"
-        digest = hash(json.dumps(statement, sort_keys=True))
+        digest = hash(json.dumps(message["value"], sort_keys=True))
         if time_ns in seen:
             if seen[time_ns] != digest:
                 verdict.problems.append(f"{label} came twice with different contents")

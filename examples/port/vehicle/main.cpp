@@ -1,70 +1,127 @@
-// Hosts many vehicles in one process. Each has its own certificate, sockets and session, and they share
-// threads. It reads their orders from standard input, runs until SIGTERM, and then prints what they did.
+// Hosts many vehicles in one process. Each has its own certificate, sockets and sessions, and they share
+// threads. Standard input has lines of JSON: first the terminal, and then vehicles to commission or retire.
+// It prints the origin of the tags, the name of each that has left, and when the input ends, what they all
+// did.
 
 #include <sys/resource.h>
 
-#include <csignal>
-#include <future>
 #include <list>
-#include <span>
 
-#include "../gateway/figures.hpp"
-#include "vehicle.hpp"
+#include "hosted.hpp"
 
 namespace port {
 namespace {
 
-using gateway::Orders;
-using Vehicles = std::vector<std::unique_ptr<Vehicle>>;
+void tell_driver(const nlohmann::json& news) { std::cout << news.dump() + '\n' << std::flush; }
 
-constexpr std::size_t vehicles_on_thread = 32;
-constexpr tw::BadRadio port_radio{.delay = 2ms, .jitter = 1ms, .loss = 0.01};
+/// Vehicles that share their threads. Each gets to work as soon as it has connected.
+class Squad {
+ public:
+  [[nodiscard]] bool is_full() const { return connecting_.size() == 32; }
 
-std::atomic<bool> ending = false;
-
-/// Each vehicle gets to work as soon as it has connected.
-Vehicles drive(std::span<const Orders> fleet, tw::BadRadio radio) try {
-  const tw::ClientThread thread;
-  std::list<std::future<std::unique_ptr<Vehicle>>> connecting;
-  for (const Orders& orders : fleet)
-    connecting.push_back(
-        std::async(std::launch::async, [&] { return std::make_unique<Vehicle>(orders, thread, radio); }));
-  Vehicles vehicles;
-  while (!ending) {
-    std::erase_if(connecting, [&](auto& vehicle) {
-      if (vehicle.wait_for(0s) != std::future_status::ready) return false;
-      vehicles.push_back(vehicle.get());
-      return true;
+  void commission(const Terminal& terminal, const Duty& duty) {
+    connecting_.emplace_back([this, &terminal, duty] {
+      auto vehicle = std::make_unique<Hosted>(terminal, duty, thread_, decisions_);
+      const std::scoped_lock lock(billing_, driving_);
+      if (connected_++ == 0) tell_driver({{"origin", vehicle->origin()}});
+      vehicles_.push_back(std::move(vehicle));
+      vehicles_.back()->retire(retirements_);
     });
-    const tw::Duration now = tw::boot_time();
-    for (const auto& vehicle : vehicles) vehicle->step(now);
-    std::this_thread::sleep_for(now + 1ms - tw::boot_time());
   }
-  if (connecting.empty()) return vehicles;
-  // They would wait for good, now that the nodes are gone.
-  std::cerr << connecting.size() << " vehicles never got to work\n";
-  std::_Exit(1);
-} catch (...) {
-  ending = true;
-  throw;
+
+  void retire(const std::map<std::string, tw::Time>& times) {
+    const std::scoped_lock lock(billing_, driving_);
+    retirements_.insert(times.begin(), times.end());
+    for (const auto& vehicle : vehicles_) vehicle->retire(times);
+  }
+
+  void stop() {
+    driver_.request_stop();
+    clerk_.request_stop();
+  }
+
+  void sum_up(Figures& figures, DecisionCounts& all) {
+    driver_.join();
+    clerk_.join();
+    const std::scoped_lock lock(driving_);
+    for (const auto& vehicle : vehicles_) vehicle->sum_up(figures_);
+    for (const auto& [name, count] : figures_) figures[name] += count;
+    figures["never_connected"] += connecting_.size() - connected_;
+    for (const auto& [number, own] : decisions_) {
+      Decisions& sum = all[number];
+      sum = {sum.on_time + own.on_time, sum.received + own.received, sum.commands + own.commands};
+    }
+  }
+
+ private:
+  std::jthread every(tw::Duration period, void (Squad::*step)()) {
+    return std::jthread{[this, period, step](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        const tw::Duration began = tw::boot_time();
+        (this->*step)();
+        std::this_thread::sleep_for(began + period - tw::boot_time());
+      }
+    }};
+  }
+
+  void drive() {
+    const std::scoped_lock lock(driving_);
+    if (vehicles_.empty()) return;
+    const tw::Time now = vehicles_.front()->now();
+    for (const auto& vehicle : vehicles_) vehicle->drive(now);
+  }
+
+  void bill() {
+    const std::scoped_lock lock(billing_);
+    for (auto next = vehicles_.begin(); next != vehicles_.end();) {
+      if (!(*next)->bill((*next)->now())) {
+        ++next;
+        continue;
+      }
+      std::unique_lock pause(driving_);
+      const std::unique_ptr<Hosted> retired = std::move(*next);
+      next = vehicles_.erase(next);
+      retired->sum_up(figures_);
+      pause.unlock();
+      tell_driver({{"left", retired->name()}});
+    }
+  }
+
+  tw::ClientThread thread_;
+  DecisionCounts decisions_;
+  Figures figures_;
+  std::size_t connected_ = 0;
+  // A change of the vehicles or their duties takes both.
+  std::mutex driving_;
+  std::mutex billing_;
+  std::vector<std::unique_ptr<Hosted>> vehicles_;
+  std::map<std::string, tw::Time> retirements_;
+  std::vector<std::jthread> connecting_;
+  std::jthread driver_ = every(1ms, &Squad::drive);
+  std::jthread clerk_ = every(100ms, &Squad::bill);
+};
+
+void serve(const Terminal& terminal, std::list<Squad>& squads) {
+  for (std::string line; std::getline(std::cin, line);) {
+    const auto order = nlohmann::json::parse(line);
+    if (order.contains("retire")) {
+      for (Squad& squad : squads) squad.retire(order.at("retire"));
+    } else {
+      (squads.empty() || squads.back().is_full() ? squads.emplace_back() : squads.back())
+          .commission(terminal, order.at("commission"));
+    }
+  }
 }
 
-nlohmann::ordered_json run(const nlohmann::json& given) {
-  const std::vector<Orders> fleet = given.at("vehicles");
-  const tw::BadRadio radio = given.at("radio") ? port_radio : tw::BadRadio{};
-  const auto began = std::chrono::steady_clock::now();
-  std::vector<std::future<Vehicles>> threads;
-  for (std::span rest = fleet; !rest.empty();) {
-    const std::size_t count = std::min(rest.size(), vehicles_on_thread);
-    threads.push_back(std::async(std::launch::async, drive, rest.first(count), radio));
-    rest = rest.subspan(count);
-  }
-  Vehicles vehicles;
-  for (auto& thread : threads) std::ranges::move(thread.get(), std::back_inserter(vehicles));
-
-  gateway::Figures figures;
-  for (const auto& vehicle : vehicles) figures.add(vehicle->uplink(), vehicle->drive());
-  return figures.as_json(std::chrono::steady_clock::now() - began);
+nlohmann::json sum_up(std::list<Squad>& squads) {
+  Figures figures;
+  DecisionCounts decisions;
+  for (Squad& squad : squads) squad.stop();
+  for (Squad& squad : squads) squad.sum_up(figures, decisions);
+  nlohmann::json all{{"figures", figures}, {"decisions", nlohmann::json::array()}};
+  for (const auto& [number, got] : decisions)
+    all["decisions"].push_back({number, got.on_time, got.received, got.commands});
+  return all;
 }
 
 }  // namespace
@@ -75,8 +132,13 @@ int main() try {
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
-  std::signal(SIGTERM, [](int) { port::ending = true; });
-  std::cout << port::run(nlohmann::json::parse(std::cin)) << '\n';
+  std::string line;
+  std::getline(std::cin, line);
+  const port::Terminal terminal = nlohmann::json::parse(line);
+  std::list<port::Squad> squads;
+  port::serve(terminal, squads);
+  port::tell_driver(port::sum_up(squads));
+  std::_Exit(0);  // The nodes are gone, and each vehicle would wait to take its leave of them.
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';
   return 1;

@@ -1,39 +1,118 @@
 #pragma once
 
-// The program on one machine: it sends its readings, and obeys its brake commands or stops.
+// The whole program of one machine. It sends its readings to each zone that it touches, obeys their brake
+// commands or stops, and spools its moves for billing.
 
-#include "../gateway/drives.hpp"
-#include "../gateway/uplink.hpp"
+#include <tagwarden/client_roamer.hpp>
+#include <tagwarden/client_spool.hpp>
+
+#include "machine.hpp"
 
 namespace port {
 
 class Vehicle {
  public:
-  /// Waits until the federation has taken it on. Alone in its process, it would need no `thread`.
-  Vehicle(const gateway::Orders& orders, const tw::ClientThread& thread, tw::BadRadio radio)
-      : client_(orders.addresses,
-                {.timeout = tw::forever, .identity = orders.identity, .thread = thread, .rehearse = radio}),
-        uplink_(client_, orders),
-        drive_(client_, orders) {}
+  /// It stands in its zone `here`. `watching` has only what watches the roamer.
+  Vehicle(const tw::Client& client, Hardware& machine, std::size_t here, tw::RoamerOptions watching)
+      : machine_(machine),
+        here_(here),
+        roamer_(client, complete(std::move(watching)), stricter,
+                [this](const Brake& brake) { machine_.brakes.apply(brake); }),
+        moves_(
+            {.file = duty_.spool, .port = "move", .pool = pool("shift", duty_.tally), .holder = duty_.name},
+            [client] { return client; }) {
+    machine_.spreader.pass_over(moves_.taken());
+  }
 
   /// Call it every millisecond. It waits for nothing.
-  void step(tw::Duration boot_time) {
-    if (boot_time >= next_reading_) {
-      const tw::Time now = client_.now();
-      next_reading_ = boot_time + (uplink_.send_due(now) - now);
+  void drive(tw::Time now) {
+    if (machine_.pose.next() <= now) {
+      steer(now);
+      // A track waits only for its pose, so the other readings go in the same packet.
+      roamer_.together([&] {
+        send(lidar_, machine_.lidar, machine_.reached("lidar", now),
+             [&](tw::Time at) { return machine_.scan(at, surge()); });
+        send(radar_, machine_.radar, machine_.reached("radar", now),
+             [&](tw::Time at) { return machine_.echoes(at); });
+        send(pose_, machine_.pose, machine_.reached("pose", now),
+             [&](tw::Time at) { return machine_.fix(at); });
+      });
     }
-    while (drive_.obey_next(0ms)) {
+    roamer_.poll();
+  }
+
+  /// Call it a few times a second, from another thread, since it waits for the disk.
+  void bill(tw::Time now) {
+    while (const auto move = machine_.spreader.take(machine_.reached("move", now))) {
+      moves_.publish({*move});
+      shift_ = tw::Sign::on;
+    }
+    const tw::Sign sign = sign_at(now);
+    if (std::exchange(shift_, sign) != sign) sign == tw::Sign::on ? moves_.sign_on() : moves_.sign_off(sign);
+  }
+
+  [[nodiscard]] const tw::RawRoamer& roamer() const { return roamer_; }
+  tw::RawSpool& spool() { return moves_; }
+  [[nodiscard]] std::uint64_t readings() const { return readings_; }
+  [[nodiscard]] std::uint64_t crossings() const { return crossings_; }
+
+ private:
+  static std::string pool(const std::string& name, std::uint32_t number) {
+    return name + '[' + std::to_string(number) + ']';
+  }
+  static Brake stricter(const Brake& one, const Brake& other) {
+    return one.force_permille < other.force_permille ? other : one;
+  }
+
+  tw::RoamerOptions complete(tw::RoamerOptions options) {
+    options.holder = duty_.name;
+    options.commands = "guard.brake";
+    options.schedule = {.period = tick, .deadline = 40ms};
+    options.fail_safe = [this] { machine_.brakes.stop(); };
+    return options;
+  }
+
+  [[nodiscard]] std::uint32_t surge() const { return duty_.surges.at(here_); }
+  [[nodiscard]] tw::Sign sign_at(tw::Time now) const {
+    return duty_.is_switched_on(now) ? tw::Sign::on
+           : now >= duty_.retired    ? tw::Sign::left
+                                     : tw::Sign::parked;
+  }
+
+  /// It gives up a zone only once it is across the border, which it enters only once the next zone counts.
+  void steer(tw::Time now) {
+    if (const tw::Sign why = sign_at(now); why != tw::Sign::on) {
+      machine_.brakes.park();
+      return roamer_.stay_in({}, why);
+    }
+    const std::size_t goal = duty_.goal(now);
+    if (goal != here_ && roamer_.counts(zones_.at(goal)) && !duty_.crossing.is_on(now)) {
+      here_ = goal;
+      ++crossings_;
+    }
+    roamer_.stay_in(goal == here_ ? std::span{zones_}.subspan(here_, 1) : zones_);
+  }
+
+  template <class T>
+  void send(tw::RoamingPort<T> port, Sensor& sensor, tw::Time until, const auto& read) {
+    for (sensor.skip_to(until - 1s); sensor.next() <= until; readings_ += roamer_.is_signed_off() ? 0 : 1) {
+      const tw::Time taken = sensor.take(surge());
+      roamer_.publish(port, read(taken), tw::Tag{taken}, tw::Tag{sensor.next()});
     }
   }
 
-  [[nodiscard]] const gateway::Uplink& uplink() const { return uplink_; }
-  [[nodiscard]] const gateway::Drives& drive() const { return drive_; }
-
- private:
-  tw::Client client_;
-  gateway::Uplink uplink_;
-  gateway::Drives drive_;
-  tw::Duration next_reading_{};
+  Hardware& machine_;
+  const Duty& duty_ = machine_.duty;
+  const std::array<std::string, 2> zones_{pool("near", duty_.zones[0]), pool("near", duty_.zones[1])};
+  std::size_t here_;
+  tw::Roamer<Brake> roamer_;
+  tw::RoamingPort<LayeredScan> lidar_ = roamer_.port<LayeredScan>("lidar");
+  tw::RoamingPort<Echoes> radar_ = roamer_.port<Echoes>("radar");
+  tw::RoamingPort<Fix> pose_ = roamer_.port<Fix>("pose");
+  tw::Spool<SpooledMove> moves_;
+  std::optional<tw::Sign> shift_;  // What the spool was last asked for.
+  std::uint64_t readings_ = 0;
+  std::uint64_t crossings_ = 0;
 };
 
 }  // namespace port

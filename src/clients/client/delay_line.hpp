@@ -4,6 +4,7 @@
 #include <random>
 
 #include "courier/packet.hpp"
+#include "tagwarden/client_age.hpp"
 #include "tagwarden/client_rehearsal.hpp"
 
 namespace tw::client {
@@ -17,15 +18,17 @@ class DelayLine {
     Bytes bytes;
   };
 
-  DelayLine(BadRadio radio, std::mt19937_64& random) : radio_(radio), random_(random) {}
+  DelayLine(BadRadio radio, std::mt19937_64& random) : radio_(std::move(radio)), random_(random) {}
 
   /// Returns false if the packet passes at once.
   bool takes(ByteView packet, net::Route route, Duration now) {
     if (radio_.loss > 0 && route == net::Route::datagram && std::bernoulli_distribution{radio_.loss}(random_))
       return true;
-    if (radio_.delay + radio_.jitter == Duration{}) return false;
+    const Duration works_at = radio_.cut_until ? now + radio_.cut_until(boot_time()) - boot_time() : now;
+    if (works_at > now && route == net::Route::datagram) return true;
+    if (works_at <= now && packets_.empty() && radio_.delay + radio_.jitter == Duration{}) return false;
     const Duration jitter{std::uniform_int_distribution<Duration::rep>{0, radio_.jitter.count()}(random_)};
-    packets_.push_back({now + radio_.delay + jitter, route, copy_of(packet)});
+    packets_.push_back({std::max(now, works_at) + radio_.delay + jitter, route, copy_of(packet)});
     return true;
   }
 

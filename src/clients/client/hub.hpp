@@ -25,6 +25,7 @@ class Hub {
   Hub& operator=(const Hub&) = delete;
 
   [[nodiscard]] const ClientOptions& options() const { return options_; }
+  IoThread& thread() { return *thread_; }
   boost::asio::io_context& io() { return io_; }
   /// Its nodes are for the hub's thread alone.
   [[nodiscard]] const Topology& topology() const { return directory_->topology(); }

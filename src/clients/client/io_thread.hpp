@@ -2,6 +2,8 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
+#include <filesystem>
+#include <map>
 #include <thread>
 
 #include "base/random.hpp"
@@ -13,6 +15,8 @@
 #include "trust/thread_state.hpp"
 
 namespace tw::client {
+
+class SharedReleases;
 
 /// The thread that does the I/O of one client, or of many.
 class IoThread {
@@ -36,6 +40,7 @@ class IoThread {
   net::DatagramReader reader{8, net::Tunnel::max_datagram_bytes};
   net::DatagramWriter writer;
   std::size_t clients = 0;
+  std::map<std::filesystem::path, std::weak_ptr<SharedReleases>> releases;
   std::mt19937_64 random{random_number()};  // For jitter.
 
  private:

@@ -38,6 +38,12 @@ Tag SessionPublisher::sign_on(std::span<const RawPort> ports) {
 }
 
 Seat SessionPublisher::take_seat(const std::string& pool, const std::string& holder) {
+  Seat seat = ask_for_seat(pool, holder);
+  await_clock(seat.first_tag);
+  return seat;
+}
+
+Seat SessionPublisher::ask_for_seat(const std::string& pool, const std::string& holder) {
   const ShardId shard = shard_of_pool(hub_->topology().shards, pool);
   SessionLane& lane = *hub_->run([&] {
     const std::scoped_lock held(mutex_);
@@ -58,8 +64,6 @@ Seat SessionPublisher::take_seat(const std::string& pool, const std::string& hol
   if (answer.is_full) throw PoolFull(answer.refusal);
   if (!answer.seat) throw ClientError(answer.refusal);
   for (const std::string& member : answer.seat->members) tenures_[member] = answer.seat->since.time;
-  lock.unlock();
-  await_clock(answer.seat->first_tag);
   return *answer.seat;
 }
 

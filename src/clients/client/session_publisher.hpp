@@ -74,6 +74,8 @@ class SessionPublisher final : public Relay {
   std::uint64_t send_sign(const RawPort& port, Sign sign) override;
   Tag sign_on(std::span<const RawPort> ports) override;
   Seat take_seat(const std::string& pool, const std::string& holder) override;
+  /// The same, but it does not wait for the clock to reach the first tag.
+  Seat ask_for_seat(const std::string& pool, const std::string& holder);
   void keep_to(ShardId shard) { only_shard_ = shard; }
   void add_port(const std::string& name, std::uint32_t federate) override;
   std::vector<PortRange> ranges_of(std::span<const RawPort> ports) override;

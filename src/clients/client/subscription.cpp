@@ -11,7 +11,7 @@
 #include "base/overloaded.hpp"
 #include "client/cursor_text.hpp"
 #include "client/piecemeal.hpp"
-#include "history/releases.hpp"
+#include "client/shared_releases.hpp"
 #include "protocol/client_frames.hpp"
 
 namespace tw::client {
@@ -66,7 +66,7 @@ class ShardSubscription final : public PiecemealSubscription {
   ShardSubscription(std::shared_ptr<Hub> hub, SubscriptionOptions options, protocol::Ports ports)
       : hub_(std::move(hub)), options_(std::move(options)) {
     lay_out(std::move(ports));
-    if (!options_.timed_for.empty()) releases_.emplace(options_.timed_for / "releases" / "clients");
+    if (!options_.timed_for.empty()) releases_ = SharedReleases::of(*hub_, options_.timed_for);
     if (!options_.cursor.empty()) {
       taken_ = parse_cursor(options_.cursor, fingerprint_, lanes_.size());
       for (std::size_t lane = 0; lane < lanes_.size(); ++lane) lanes_[lane].received = taken_[lane];
@@ -405,7 +405,7 @@ class ShardSubscription final : public PiecemealSubscription {
   const SubscriptionOptions options_;
   std::vector<Source> sources_;
   std::vector<std::pair<ShardId, std::uint32_t>> writers_;  // By source: its shard and federate.
-  std::optional<history::ReleaseWriter> releases_;
+  std::shared_ptr<SharedReleases> releases_;
   std::uint64_t fingerprint_ = 0;
   Tag stop_;                         // At which the nodes exit.
   std::optional<Alarm> exit_alarm_;  // Set once the nodes are exiting.

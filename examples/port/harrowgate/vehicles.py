@@ -1,0 +1,272 @@
+"""Runs each machine as a client of its own, and counts the decisions that they were owed."""
+
+import contextlib
+import dataclasses
+import json
+import os
+import queue
+import re
+import subprocess
+import threading
+import time
+import tomllib
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from .changes import SPREAD_OF_AN_ENDLESS_RUN_S, seconds_of
+from .gateways import TEN_YEARS_NS, field_ns
+from .home import Home, Refusal
+from .layout import JITTER_NS, TALLY_FAN_IN, TICK_NS, Layout
+from .processes import ENDS_WITH_US, TAGWARDEN, VEHICLES
+from .roster import NEVER_NS, SECOND_NS, Duty, draw_duties, is_carrier
+
+RADIO_FAULT = re.compile(r"\bvehicles?\s*=\s*([0-9.]+)")
+SENSOR_FAULT = re.compile(r"federates\s*=\s*(lidar|radar|pose|move)\b(?:\[([^\]]*)\])?")
+WARM_UP_NS = 2 * SECOND_NS
+NOTICE_NS = SECOND_NS  # From an order until the vehicle begins or ends its work.
+LONGEST_LEAVE_S = 30
+
+
+def numbers_in(pattern: str, count: int) -> Iterator[int]:
+    for part in pattern.split(","):
+        found = re.fullmatch(r"\s*(\d+)(\.\.(\d+)?(?:\s+by\s+([1-9]\d*))?)?\s*", part)
+        if not found or int(found[3] or found[1]) >= count:
+            raise Refusal(f"{pattern!r} does not name some of the {count} vehicles")
+        yield from range(int(found[1]), int(found[3] or (count - 1 if found[2] else found[1])) + 1,
+                         int(found[4] or 1))
+
+
+def spells(faults: list[str], count: int) -> dict[int, list[dict[str, object]]]:
+    """By machine, the faults that the vehicles act on."""
+    by_machine: dict[int, list[dict[str, object]]] = {}
+    for fault in faults:
+        if radio := RADIO_FAULT.search(fault):
+            part, pattern, length_ns = "radio", radio[1], field_ns(fault, "cut")
+            if not length_ns:
+                raise Refusal(f"expected a fault such as at=5s,vehicle=7,cut=300ms, not {fault!r}")
+        elif sensor := SENSOR_FAULT.search(fault):
+            part, pattern, length_ns = sensor[1], sensor[2] or "0..", field_ns(fault, "for", TEN_YEARS_NS)
+        else:
+            continue
+        at_ns = field_ns(fault, "at")
+        for machine in numbers_in(pattern, count):
+            by_machine.setdefault(machine, []).append(
+                {"part": part, "from": at_ns, "until": at_ns + length_ns, "delay": field_ns(fault, "delay")})
+    return by_machine
+
+
+def cpu_seconds(process: "subprocess.Popen[str]") -> float:
+    user, system = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
+
+
+class Vehicles:
+    def __init__(self, home: Home, layout: Layout, processes: int, faults: list[str], radio: bool) -> None:
+        self._home = home
+        self._layout = layout
+        self._count = min(processes, len(layout.ahead))
+        self._radio = radio
+        self._spells = spells(faults, len(layout.ahead))
+        self._processes: list[subprocess.Popen[str]] = []
+        self._threads: list[threading.Thread] = []
+        self._left: queue.SimpleQueue[str] = queue.SimpleQueue()
+        self._results: list[dict[str, Any]] = []
+        self._cpu: list[tuple[int, float]] = []  # Tags, and the seconds used by then.
+        self._ended = threading.Event()
+        self._origin_ns = 0
+        self._renewed: dict[str, int] = {}
+        self._failures: list[str] = []
+        self._log = home.folder / "vehicles.log"
+        self._terms = home.terms
+        self.duties = draw_duties(layout)
+        if self._terms.exists():
+            self.duties = [
+                dataclasses.replace(self.duties[post], machine=machine, commissioned=first, retired=last)
+                for machine, (post, first, last) in enumerate(json.loads(self._terms.read_text()))]
+
+    def _in_service(self) -> list[Duty]:
+        """One that was to retire may not have left yet."""
+        return [duty for duty in self.duties
+                if duty.retired == NEVER_NS or self._identity(duty.name).exists()]
+
+    def _identity(self, name: str) -> Path:
+        return self._home.data / "keys" / f"client-{name}.pem"
+
+    def _certify(self, *arguments: str) -> None:
+        # `up` may have yet to write the real cluster file, and certifies the other nodes when it does.
+        cluster = self._home.folder / "first-node.toml"
+        if not cluster.exists():
+            cluster.write_text('[[node]]\nname = "node0"\nhost = "127.0.0.1"\nport = 7400\n')
+        subprocess.run([TAGWARDEN, "certify", "--cluster", cluster, "--keys", self._home.data / "keys",
+                        *arguments], check=True, stdout=subprocess.DEVNULL)
+
+    def _certify_one(self, duty: Duty) -> None:
+        self._certify(f"--client={duty.name}", "--pool=near", "--pool=shift")
+
+    def certify(self) -> None:
+        """Call it before the run, whose clock does not wait."""
+        lacking = [duty for duty in self._in_service() if not self._identity(duty.name).exists()]
+        if lacking:
+            self._certify_one(lacking[0])  # The first may have to make the authority.
+        with ThreadPoolExecutor(os.cpu_count()) as pool:
+            list(pool.map(self._certify_one, lacking[1:]))
+
+    def _now_ns(self) -> int:
+        return time.time_ns() - self._origin_ns
+
+    def _tell(self, duty: Duty, order: dict[str, object]) -> None:
+        process = self._processes[duty.post * self._count // len(self._layout.ahead)]
+        print(json.dumps(order), file=process.stdin, flush=True)
+
+    def _switch_on(self, duty: Duty) -> None:
+        layout = self._layout
+        beats = layout.machine(layout.zones[duty.zones[0]], duty.post).sensors
+        self._tell(duty, {"commission": {
+            **dataclasses.asdict(duty), "name": duty.name, "identity": str(self._identity(duty.name)),
+            "spool": str(self._home.folder / "spools" / duty.name), "ahead": layout.ahead[duty.post],
+            "tally": duty.post // TALLY_FAN_IN, "surges": [layout.zones[zone].surge for zone in duty.zones],
+            "faults": self._spells.get(duty.machine, []),
+            **{sensor: {"first": beat.phase_ns, "period": beat.period_ns,
+                        "length": JITTER_NS if layout.free_running else 0}
+               for sensor, beat in beats.items()}}})
+
+    def _read(self, process: "subprocess.Popen[str]") -> None:
+        for news in map(json.loads, process.stdout or []):
+            if "left" in news:
+                self._left.put(news["left"])
+            elif "origin" in news:
+                self._origin_ns = news["origin"]
+            else:
+                self._results.append(news)
+
+    def _watch_cpu(self) -> None:
+        while not self._ended.wait(0.25):
+            if self._origin_ns:
+                self._cpu.append((self._now_ns(), sum(map(cpu_seconds, self._processes))))
+
+    def start(self) -> None:
+        nodes = tomllib.loads((self._home.data / "cluster.toml").read_text())["node"]
+        terminal = {"addresses": [f"{node['host']}:{node['port']}" for node in nodes],
+                    "data": str(self._home.data), "seed": self._layout.seed, "radio": self._radio,
+                    "last_stop": self._home.last_stop_ns()}
+        (self._home.folder / "spools").mkdir(exist_ok=True)
+        with self._log.open("w") as log:
+            for _ in range(self._count):
+                process = subprocess.Popen([*ENDS_WITH_US, VEHICLES], stdin=subprocess.PIPE, text=True,
+                                           stdout=subprocess.PIPE, stderr=log, start_new_session=True)
+                print(json.dumps(terminal), file=process.stdin)
+                self._processes.append(process)
+        self._threads = [threading.Thread(target=self._read, args=(process,), daemon=True)
+                         for process in self._processes]
+        self._threads.append(threading.Thread(target=self._watch_cpu, daemon=True))
+        for thread in self._threads:
+            thread.start()
+        # In turn, so that all the processes connect theirs side by side.
+        share = -(-len(self._layout.ahead) // self._count)
+        for duty in sorted(self._in_service(), key=lambda duty: duty.post % share):
+            self._switch_on(duty)
+
+    def _keep_terms(self) -> None:
+        terms = [(duty.post, duty.commissioned, duty.retired) for duty in self.duties]
+        self._terms.write_text(json.dumps(terms))
+
+    def _retire_some(self) -> int:
+        """One machine in thirty signs off and is switched off. Then one command retires each."""
+        carriers = [duty for duty in self.duties if is_carrier(duty.post) and duty.retired == NEVER_NS]
+        count = max(1, len(self._layout.ahead) // 30)
+        for duty in carriers[::len(carriers) // count][:count]:
+            self.duties[duty.machine] = duty = dataclasses.replace(duty, retired=self._now_ns() + NOTICE_NS)
+            self._tell(duty, {"retire": {duty.name: duty.retired}})
+        self._keep_terms()
+        for _ in [duty for duty in self._in_service() if duty.retired != NEVER_NS]:
+            try:
+                name = self._left.get(timeout=LONGEST_LEAVE_S)
+            except queue.Empty:
+                raise Refusal("a vehicle did not sign off") from None
+            self._certify(f"--withdraw=client-{name}")
+            self._identity(name).unlink(missing_ok=True)
+        return count
+
+    def _commission_some(self) -> int:
+        """A new carrier takes each vacant post, with one command."""
+        held = {duty.post for duty in self.duties if duty.retired == NEVER_NS}
+        vacant = [post for post in range(len(self._layout.ahead)) if post not in held]
+        for post in vacant:
+            duty = dataclasses.replace(self.duties[post], machine=len(self.duties), retired=NEVER_NS)
+            self._certify_one(duty)
+            self.duties.append(dataclasses.replace(duty, commissioned=self._now_ns() + NOTICE_NS))
+            self._keep_terms()
+            self._switch_on(self.duties[-1])
+        return len(vacant)
+
+    def _renew(self, spread_s: float) -> None:
+        try:
+            while not self._ended.wait(0.1) and not (self._origin_ns and self._now_ns() > 0):
+                pass
+            for deed, do in (("retired", self._retire_some), ("commissioned", self._commission_some)):
+                if self._ended.wait(spread_s / 8):
+                    raise Refusal("the run ended first")
+                self._renewed[deed] = do()
+        except (Refusal, ValueError, OSError) as error:  # The last two, if a process has ended.
+            self._failures.append(f"the carriers were not renewed: {error}")
+
+    def start_renewal(self, run_for: str) -> None:
+        spread_s = SPREAD_OF_AN_ENDLESS_RUN_S if run_for == "forever" else seconds_of(run_for)
+        self._threads.append(threading.Thread(target=self._renew, args=(spread_s,), daemon=True))
+        self._threads[-1].start()
+
+    def finish(self) -> list[str]:
+        """Ends them all, and returns their failures."""
+        self._ended.set()
+        for process in self._processes:
+            with contextlib.suppress(BrokenPipeError):
+                assert process.stdin
+                process.stdin.close()
+        for thread in self._threads:
+            thread.join()
+        return self._failures + [
+            f"vehicle process {number} failed with {code}: {self._log.read_text().strip()[-500:]}"
+            for number, process in enumerate(self._processes) if (code := process.wait()) != 0]
+
+    def _cores(self, ticks: range) -> float:
+        samples = [sample for sample in self._cpu if sample[0] // TICK_NS in ticks]
+        if len(samples) < 2:
+            return 0
+        return (samples[-1][1] - samples[0][1]) * SECOND_NS / (samples[-1][0] - samples[0][0])
+
+    def add_to(self, report: dict[str, Any]) -> list[str]:
+        """`up` counts by seat, so it misses a vehicle that has none, and counts one on a border twice.
+        Returns the failures."""
+        first_ns, last_ns = report["started_ns"], report["stopped_ns"]
+        first_ns += WARM_UP_NS if last_ns - first_ns >= 2 * WARM_UP_NS else 0
+        ticks = range(-(-first_ns // TICK_NS), last_ns // TICK_NS)
+        figures: Counter[str] = Counter(processes=self._count)
+        got: Counter[str] = Counter()
+        for result in self._results:
+            figures.update(result["figures"])
+            for tick, on_time, received, commands in result["decisions"]:
+                if tick in ticks:
+                    got.update(on_time=on_time, received=received, commands=commands)
+        report["vehicles"] = {**figures, **self._renewed, "cores": self._cores(ticks)}
+        report["changes_applied"] += sum(self._renewed.values())
+        for deed, count in self._renewed.items():
+            print(f"changes: {count} carriers were {deed}")
+        report["messages_per_second"] += got["commands"] * SECOND_NS / (max(1, len(ticks)) * TICK_NS)
+        avoid = report["budgets"]["avoid"]
+        avoid["by_seat"] = {key: avoid[key] for key in ("owed", "on_time", "informed", "missing")}
+        blind = avoid["owed"] - avoid["missing"] - avoid["informed"]
+        owed = sum(duty.owed(ticks) for duty in self.duties)
+        avoid.update(owed=owed, on_time=got["on_time"], informed=max(0, got["received"] - blind),
+                     missing=owed - got["received"], timed_by_clients=owed)
+        print(f"{len(self._layout.ahead):,} vehicles " + (
+            "on {cores:.2f} cores: {readings:,} readings sent and {dropped_readings:,} dropped; "
+            "{crossings:,} crossings, {fail_safe_stops:,} fail-safe stops"
+        ).format_map(Counter(report["vehicles"])))
+        print(f"at the vehicles: {owed:,} decisions owed, {avoid['on_time'] / max(1, owed):.3%} on time, "
+              f"{avoid['informed'] / max(1, owed):.3%} informed; "
+              f"{report['messages_per_second']:,.0f} messages a second with the commands")
+        idle = figures["never_connected"]
+        return [f"{idle} vehicles never got to work"] if idle else []

@@ -1,0 +1,83 @@
+#pragma once
+
+// Counts the decisions that reach the vehicles. A machine that works is owed one in each 10 ms, whether or
+// not it has a seat. The driver works out how many that makes.
+
+#include <bitset>
+#include <deque>
+#include <map>
+
+#include "../messages.hpp"
+#include "duty.hpp"
+
+namespace port {
+
+/// What some vehicles got for one tick's tags.
+struct Decisions {
+  std::uint32_t on_time = 0;
+  std::uint32_t received = 0;  // However late.
+  std::uint32_t commands = 0;  // A vehicle on a border gets two for one decision.
+};
+
+/// By the tick's number.
+using DecisionCounts = std::map<std::int64_t, Decisions>;
+
+class Logbook {
+ public:
+  static constexpr tw::Duration deadline = 40ms;
+
+  /// Both outlive it.
+  Logbook(const Duty& duty, DecisionCounts& counts) : duty_(duty), counts_(counts) {}
+
+  /// For each command from a seat that counts.
+  void add(const std::string& pool, tw::Time tag, tw::Time now) {
+    const std::int64_t number = tag / tick;
+    Seat& seat = seats_.try_emplace(pool, number).first->second;
+    if (now - tag <= deadline) seat.on_time.push_back(number);
+    Decisions& decisions = counts_[number];
+    ++decisions.commands;
+    if (is_first_for(number) && duty_.works_at(number * tick)) ++decisions.received;
+  }
+
+  /// A decision is on time if the command of every seat that counted was, and there was such a seat.
+  void settle(tw::Time now, const auto& still_counts) {
+    std::erase_if(seats_, [&](const auto& seat) { return !still_counts(seat.first); });
+    while (true) {
+      std::int64_t number = std::numeric_limits<std::int64_t>::max();
+      for (const auto& [pool, seat] : seats_) {
+        if (!seat.on_time.empty()) number = std::min(number, seat.on_time.front());
+      }
+      if (number >= (now - deadline) / tick) return;
+      bool has_all = true;
+      for (auto& [pool, seat] : seats_) {
+        const bool has_it = !seat.on_time.empty() && seat.on_time.front() == number;
+        if (has_it) seat.on_time.pop_front();
+        has_all = has_all && (has_it || seat.counts_from > number);
+      }
+      if (has_all && duty_.works_at(number * tick)) ++counts_[number].on_time;
+    }
+  }
+
+ private:
+  struct Seat {
+    explicit Seat(std::int64_t first) : counts_from(first) {}
+
+    std::int64_t counts_from;
+    std::deque<std::int64_t> on_time;  // Not yet settled.
+  };
+
+  bool is_first_for(std::int64_t number) {
+    if (number > newest_) received_ <<= number - std::exchange(newest_, number);
+    const auto age = static_cast<std::size_t>(newest_ - number);
+    if (age >= received_.size() || received_[age]) return false;
+    return received_[age] = true;
+  }
+
+  const Duty& duty_;
+  DecisionCounts& counts_;
+  std::map<std::string, Seat> seats_;
+  std::int64_t newest_ = -1;
+  std::bitset<256> received_;  // That tick, and those before it.
+};
+
+}  // namespace port

@@ -1,0 +1,238 @@
+#include <fmt/core.h>
+
+#include <list>
+
+#include "client/give_up.hpp"
+#include "client/held_seat.hpp"
+
+namespace tw {
+
+using client::HeldSeat;
+
+class RawRoamer::Journey {
+ public:
+  Journey(Client client, RoamerOptions options, client::TypedBank commands,
+          std::function<void(std::span<const ByteView>)> obey)
+      : client_(std::move(client)),
+        options_(checked(std::move(options))),
+        commands_(std::move(commands)),
+        obey_(std::move(obey)) {}
+
+  ~Journey() {
+    closing_.request_stop();
+    watchdog_.fire(whole_vehicle);
+  }
+  Journey(const Journey&) = delete;
+  Journey& operator=(const Journey&) = delete;
+
+  std::size_t add_port(client::TypedBank bank) {
+    if (!stays_.empty()) throw ClientError("a roamer's ports must be named before it takes a seat");
+    ports_.push_back(std::move(bank));
+    return ports_.size() - 1;
+  }
+
+  void stay_in(std::span<const std::string> pools, Sign why) {
+    if (why != Sign::left && why != Sign::parked)
+      throw ClientError("a client signs off as parked, or as having left");
+    if (pools.size() > most_pools || ports_.empty())
+      throw ClientError(fmt::format("a roamer needs a port, and stays in {} pools at most", most_pools));
+    const bool was_commanded = std::ranges::any_of(watches_, &Watch::is_counting);
+    for (Stay& stay : stays_) {
+      if (stay.watch == nullptr || std::ranges::count(pools, stay.pool) > 0) continue;
+      stay.watch->counts = stay.watch->is_taken = false;
+      stay.watch = nullptr;
+      stay.why = why;
+    }
+    if (was_commanded && std::ranges::none_of(watches_, &Watch::is_counting)) watchdog_.fire(whole_vehicle);
+    for (const std::string& pool : pools) {
+      auto stay = std::ranges::find(stays_, pool, &Stay::pool);
+      if (stay == stays_.end()) stay = stays_.insert(stay, {.pool = pool});
+      if (stay->watch != nullptr) continue;
+      stay->watch = std::ranges::find(watches_, false, &Watch::is_taken);
+      stay->watch->is_taken = true;
+    }
+  }
+
+  [[nodiscard]] bool counts(std::string_view pool) const {
+    const auto stay = std::ranges::find(stays_, pool, &Stay::pool);
+    return stay != stays_.end() && stay->counts();
+  }
+  [[nodiscard]] bool is_signed_off() const { return stays_.empty(); }
+  [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
+
+  void send(std::size_t port, ByteView payload, Tag tag, Tag next) {
+    for (Stay& stay : stays_) {
+      bool is_taken = false;
+      if (stay.seat) attempt(stay, [&] { is_taken = stay.seat->try_send(port, payload, tag, next); });
+      if (!is_taken && stay.counts()) ++dropped_;
+    }
+  }
+
+  void together(const std::function<void()>& sends) { hold_back(stays_.begin(), sends); }
+
+  void poll() {
+    for (Stay& stay : stays_) {
+      if (stay.errand.valid() && stay.errand.wait_for(Duration{}) == std::future_status::ready)
+        attempt(stay, [&] { stay.may_hold = (stay.seat = stay.errand.get()) != nullptr; });
+      if (!stay.errand.valid()) stay.seat&& stay.watch != nullptr ? read_commands(stay) : begin_errand(stay);
+    }
+    stays_.remove_if([](const Stay& stay) { return stay.watch == nullptr && !stay.may_hold; });
+  }
+
+ private:
+  static constexpr std::size_t whole_vehicle = most_pools;  // The watchdog's device after the watches.
+  static constexpr Duration between_tries = std::chrono::milliseconds{100};
+
+  /// One of the watchdog's devices.
+  struct Watch {
+    bool is_taken = false;
+    std::atomic<bool> counts = false;
+    std::atomic<bool> has_lapsed = false;
+    Bytes latest;
+
+    [[nodiscard]] bool is_counting() const { return counts; }
+  };
+
+  /// The vehicle in one pool, from asking for a seat until it has signed off.
+  struct Stay {
+    std::string pool;
+    Watch* watch = nullptr;  // Null once it is to sign off.
+    Sign why = Sign::left;
+    bool may_hold = false;  // The shard may have a seat for it, even if `seat` is null.
+    std::unique_ptr<HeldSeat> seat;
+    std::unique_ptr<HeldSeat> failed;  // Destroying it waits, so that is left to the next errand.
+    std::future<std::unique_ptr<HeldSeat>> errand;  // Gives null once it has signed off.
+    Duration try_at{};
+
+    [[nodiscard]] bool counts() const { return watch != nullptr && watch->counts; }
+  };
+
+  static RoamerOptions checked(RoamerOptions options) {
+    if (!options.fail_safe || std::min(options.schedule.period, options.schedule.deadline) <= Duration{})
+      throw ClientError("a roamer needs a fail_safe, and a schedule with a period and a deadline");
+    return options;
+  }
+
+  void attempt(Stay& stay, const auto& call) {
+    try {
+      call();
+    } catch (const ClientError& error) {
+      stay.may_hold =
+          dynamic_cast<const PoolFull*>(&error) == nullptr &&
+          (stay.seat || stay.watch != nullptr || dynamic_cast<const Unavailable*>(&error) != nullptr);
+      stay.failed = std::move(stay.seat);
+      stay.try_at = boot_time() + between_tries;
+      if (options_.on_trouble) options_.on_trouble(fmt::format("{}: {}", stay.pool, error.what()));
+    }
+  }
+
+  /// Takes the seat or gives it up, on a thread of its own, so that a shard which is down holds up no other.
+  void begin_errand(Stay& stay) {
+    const bool leaves = stay.watch == nullptr;
+    if ((leaves && !stay.may_hold) || boot_time() < stay.try_at) return;
+    stay.may_hold = true;
+    stay.errand = std::async(
+        std::launch::async,
+        [this, leaves, pool = stay.pool, why = stay.why](std::unique_ptr<HeldSeat> seat,
+                                                         std::unique_ptr<HeldSeat> failed) {
+          client::thread_gives_up = closing_.get_token();
+          failed.reset();
+          if (!seat) seat = std::make_unique<HeldSeat>(client_.hub_, options_, pool, ports_, commands_);
+          if (leaves) std::exchange(seat, nullptr)->sign_off(why, options_.schedule.deadline);
+          return seat;
+        },
+        std::move(stay.seat), std::move(stay.failed));
+  }
+
+  void read_commands(Stay& stay) {
+    while (stay.seat && stay.watch != nullptr) {
+      std::optional<Received> command;
+      attempt(stay, [&] { command = stay.seat->next_command(); });
+      if (!command) return;
+      Watch& watch = *stay.watch;
+      bool was_fresh = false;
+      const auto act = [&](bool fresh) {
+        was_fresh = fresh;
+        if (!fresh) return;
+        watch.latest = command->payload;
+        watch.has_lapsed = false;
+        watch.counts = true;
+        obey_all();
+      };
+      watchdog_.supervise(command->tag, client_.age(command->tag), act, &watch - watches_.data());
+      if (options_.on_command && stay.counts()) options_.on_command(stay.pool, *command, was_fresh);
+    }
+  }
+
+  void obey_all() {
+    const std::uint64_t stops = stops_;
+    std::array<ByteView, most_pools> latest;
+    std::size_t seats = 0;
+    for (const Watch& watch : watches_) {
+      if (!watch.counts) continue;
+      if (watch.has_lapsed) return;
+      latest.at(seats++) = watch.latest;
+    }
+    // Another seat may lapse meanwhile, and the command must not undo its fail-safe, even if it throws.
+    const auto stop_again = [&](Watchdog* watchdog) {
+      if (stops_ != stops) watchdog->fire(whole_vehicle);
+    };
+    const std::unique_ptr<Watchdog, decltype(stop_again)> guard(&watchdog_, stop_again);
+    obey_(std::span{latest}.first(seats));
+  }
+
+  /// It runs on the watchdog's threads.
+  void lapse(std::size_t device) {
+    if (device != whole_vehicle) {
+      watches_.at(device).has_lapsed = true;
+      if (!watches_.at(device).counts) return;
+    }
+    ++stops_;
+    options_.fail_safe();
+  }
+
+  void hold_back(std::list<Stay>::iterator stay, const std::function<void()>& sends) {
+    while (stay != stays_.end() && !stay->seat) ++stay;
+    if (stay == stays_.end()) return sends();
+    const auto rest = [&] { hold_back(std::next(stay), sends); };
+    stay->seat->together(std::ref(rest));
+  }
+
+  Client client_;
+  const RoamerOptions options_;
+  const client::TypedBank commands_;
+  std::vector<client::TypedBank> ports_;
+  std::function<void(std::span<const ByteView>)> obey_;
+  std::stop_source closing_;
+  std::array<Watch, most_pools> watches_;
+  std::atomic<std::uint64_t> stops_ = 0;
+  Watchdog watchdog_{std::vector(most_pools + 1, options_.schedule),
+                     [this](std::size_t device) { lapse(device); }};
+  std::list<Stay> stays_;
+  std::uint64_t dropped_ = 0;
+};
+
+RawRoamer::RawRoamer(Client client, RoamerOptions options, Schema command, Facts facts,
+                     std::function<void(std::span<const ByteView>)> obey) {
+  client::TypedBank commands{options.commands, std::move(command), std::move(facts)};
+  journey_ =
+      std::make_unique<Journey>(std::move(client), std::move(options), std::move(commands), std::move(obey));
+}
+
+RawRoamer::~RawRoamer() = default;
+
+std::size_t RawRoamer::raw_port(const std::string& bank, Schema schema, Facts facts) {
+  return journey_->add_port({bank, std::move(schema), std::move(facts)});
+}
+
+void RawRoamer::stay_in(std::span<const std::string> pools, Sign why) { journey_->stay_in(pools, why); }
+bool RawRoamer::counts(std::string_view pool) const { return journey_->counts(pool); }
+bool RawRoamer::is_signed_off() const { return journey_->is_signed_off(); }
+void RawRoamer::send(std::size_t port, ByteView payload, Tag tag, Tag next) {
+  journey_->send(port, payload, tag, next);
+}
+void RawRoamer::together(const std::function<void()>& sends) { journey_->together(sends); }
+std::uint64_t RawRoamer::dropped() const { return journey_->dropped(); }
+void RawRoamer::poll() { journey_->poll(); }
+
+}  // namespace tw
