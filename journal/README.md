@@ -192,6 +192,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [Python code that was accepted, and never ran](bug-python-code-never-run.md)
 - [A reaction that slept passed for a paused host](bug-sleep-passed-for-a-pause.md)
 - [`up --verify` called a sound history a violation](bug-overtaken-called-a-violation.md)
+- [A start with new code priced moves from before it](bug-start-reprices-backlog.md)
 - [The page's figures misled](bug-page-figures-misled.md)
 - [A subscriber's place moved past messages that its program never had](bug-place-past-unread-messages.md)
 - [A restart or a replay changed a Python federate's answers](bug-python-answers-change-on-restart.md)

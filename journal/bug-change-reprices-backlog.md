@@ -16,6 +16,6 @@ It is altered if its params, its type's declaration or the fingerprint of its co
 
 **Cost.** The fingerprint is of a whole module, so a rebuild asks for every waiting federate of that module. It also asks where the log names no code, as after format 1 or a change with no start since. Delays on the way downstream are not counted.
 
-**Limits.** What a client sends only after the change gets the new params whatever its tag, since nothing was saved at the stop. New code that a plain start brings, with no change, takes over between any two steps by design, and so also in a backlog.
+**Limits.** What a client sends only after the change gets the new params whatever its tag, since nothing was saved at the stop. A plain start with new code [had the same fault](bug-start-reprices-backlog.md).
 
 **Tests.** `Backlogs.*`, and `OldCode.KeepsTheWorkFromBeforeTheStopUnlessItsFederateIsNamed`.

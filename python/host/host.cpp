@@ -109,6 +109,17 @@ extern "C" [[gnu::visibility("default")]] void tagwarden_python_catalog(const ch
   tw::python::add_types(file, copies, catalog);
 }
 
+/// `kept` is another version of the file that is `loaded`.
+extern "C" [[gnu::visibility("default")]] void tagwarden_python_beside(const char* kept, const char* loaded,
+                                                                       tw::abi::Catalog& catalog) {
+  namespace py = pybind11;
+  const py::gil_scoped_acquire gil;
+  const py::object refusal =
+      py::module_::import("tagwarden._hosting")
+          .attr("load_beside")(py::bytes{kept}, py::bytes{loaded}, py::capsule{&catalog});
+  if (!refusal.is_none()) throw std::runtime_error(refusal.cast<std::string>());
+}
+
 extern "C" [[gnu::visibility("default")]] void tagwarden_python_forget() {
   if (Py_IsInitialized() == 0) return;
   const pybind11::gil_scoped_acquire gil;

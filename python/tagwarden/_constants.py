@@ -125,8 +125,9 @@ class ModuleConstants:
     def __init__(self, module: Module, kinds: frozenset[type]) -> None:
         self.module = module
         self.kinds = kinds
-        self.files: dict[str, object] = {f"<{name}>": each for name, each in list(sys.modules.items())
-                                         if name in module.own_files} | {"": module.top_level}
+        names = {module.prefix + name: name for name in module.own_files}
+        self.files: dict[str, object] = {f"<{names[name]}>": each for name, each in list(sys.modules.items())
+                                         if name in names} | {"": module.top_level}
         self.at_start = constants_from(self.files, kinds.__contains__)
         self.later: dict[str, object] = {}
 

@@ -11,6 +11,7 @@ from types import TracebackType
 from typing import Any
 
 from . import _contexts, _import_hook, _sources
+from ._beside import Version
 from ._constants import constants_for
 from ._core import Cause, Declaration, Role
 from ._facts import PARAMS, facts_of
@@ -66,16 +67,41 @@ def load(file: bytes, copies: dict[bytes, bytes], catalog: object) -> str | None
     try:
         module = load_module(path)
     except BaseException as error:
-        trace = error.__traceback__
-        while trace and trace.tb_frame.f_code.co_filename != str(path):
-            trace = trace.tb_next
-        return "\n" + describe(error, trace)
-    classes = {name: value for name, value in vars(module.top_level).items()
-               if isinstance(value, type) and issubclass(value, (Federate, Sink))
-               and value not in (Federate, Sink) and not name.startswith("_")}
-    for given in dict.fromkeys(classes.values()):
+        return describe_load(error, path)
+    return add_types(module, public_classes(module), catalog, is_kept=bool(copies))
+
+
+def load_beside(kept: bytes, loaded: bytes, catalog: object) -> str | None:
+    """The same for a kept version of a file that is loaded."""
+    try:
+        version = Version(as_path(kept), load_module(as_path(loaded)))
+        version.run()
+    except BaseException as error:
+        return describe_load(error, as_path(kept))
+    # A declaration writes to its class, which the two versions may share.
+    classes = [each if each.__module__.startswith(version.top_level.__name__) else
+               type(each.__name__, (each,), {"type_name": vars(each).get("type_name", each.__name__)})
+               for each in public_classes(version)]
+    return add_types(version, classes, catalog, is_kept=True)
+
+
+def describe_load(error: BaseException, path: Path) -> str:
+    trace = error.__traceback__
+    while trace and trace.tb_frame.f_code.co_filename != str(path):
+        trace = trace.tb_next
+    return "\n" + describe(error, trace)
+
+
+def public_classes(module: Module) -> list[type]:
+    return list(dict.fromkeys(value for name, value in vars(module.top_level).items()
+                              if isinstance(value, type) and issubclass(value, (Federate, Sink))
+                              and value not in (Federate, Sink) and not name.startswith("_")))
+
+
+def add_types(module: Module, classes: list[type], catalog: object, is_kept: bool) -> str | None:
+    for given in classes:
         try:
-            if not copies:  # Earlier code must make its steps as it did.
+            if not is_kept:  # Earlier code must make its steps as it did.
                 refuse_hidden_reactions(given)
             declare(given, module).add_to(catalog)
         except Exception as error:

@@ -49,6 +49,7 @@ class Module:
         self.imported: frozenset[str] = frozenset()  # While its top level ran.
         self.names: set[str] = set()  # All that it or its own files may import.
         self.own_files: dict[str, Path] = {}  # Of those that are not installed.
+        self.prefix = ""  # Of their names in `sys.modules`.
 
     def run(self) -> None:
         home, before = self.file.parent, Counter(sys.path)

@@ -35,7 +35,8 @@ sim::Module version() {
 
 class Deployment : public Relay {
  public:
-  explicit Deployment(std::uint32_t copies = 3) : Relay(relay_file(), version<1>().catalog, copies) {}
+  explicit Deployment(std::uint32_t copies = 3, const std::string& file = relay_file())
+      : Relay(file, version<1>().catalog, copies) {}
 
   void put_everywhere(const sim::Module& module) {
     for (NodeId node = 0; node < 3; ++node) host(node).module = module;
@@ -146,6 +147,64 @@ TEST(Code, AnyNodeMayCrashAtAnyStageOfARollingRestart) {
       EXPECT_EQ(relay.quarantines(), 0U);
     }
   }
+}
+
+/// The adder's shard has heard nothing from 505 ms on, and every node has got version 2 at 2 s.
+void deploy_during_a_backlog(Deployment& relay) {
+  relay.run_until(505ms);
+  relay.out_of_reach = relay.find("adder").shard;
+  relay.run_until(2s);
+  relay.put_everywhere(version<2>());
+  for (NodeId node = 0; node < 3; ++node) relay.kill(node);
+  relay.start_all();
+  relay.run_until(5s);
+  ASSERT_THAT(relay.status_of("adder").code.running, testing::ElementsAre(2U));
+}
+
+std::uint64_t version_at(Time time) {
+  return (outside.sums.at({time}) - outside.sums.at({time - 10ms})) / (time / 10ms + 1);
+}
+
+TEST(Code, ABacklogKeepsTheCodeOfItsTagsThroughRestartsAndMoreVersions) {
+  Deployment relay;
+  deploy_during_a_backlog(relay);
+  relay.restart_all_with(version<2>());
+  relay.run_until(30s);
+  relay.restart_all_with(version<3>());
+  relay.out_of_reach.reset();
+  relay.run_until(40s);
+  relay.expect_versions({1, 2, 3});
+  EXPECT_EQ(version_at(1990ms), 1U);
+  EXPECT_EQ(version_at(5s), 2U);
+  EXPECT_EQ(version_at(30s), 2U);
+}
+
+TEST(Code, ACompleteFederatesBacklogWaitsForItsCodeUntilAnyCopyIsBroughtIt) {
+  for (NodeId brought = 0; brought < 3; ++brought) {
+    std::string file = relay_file();
+    Deployment relay{3, file.insert(file.find("type = \"Adder\""), "complete = true\n")};
+    deploy_during_a_backlog(relay);
+    for (NodeId node = 0; node < 3; ++node) relay.host(node).kept_code.erase(1);
+    relay.out_of_reach.reset();
+    relay.run_for(3s);
+    EXPECT_EQ(outside.sums.size(), 51U);
+    EXPECT_EQ(relay.copy_status(brought).code.lacking, 1U);
+    relay.host(brought).kept_code[1] = version<1>().catalog;
+    relay.run_for(5s);
+    relay.expect_versions({1, 2});
+    EXPECT_EQ(version_at(1990ms), 1U);
+  }
+}
+
+TEST(Code, AStandInTakesTheBacklog) {
+  Deployment relay;
+  deploy_during_a_backlog(relay);
+  for (NodeId node = 0; node < 3; ++node) relay.host(node).stands_in_for = {1};
+  relay.restart_all_with(version<2>());
+  relay.out_of_reach.reset();
+  relay.run_for(3s);
+  relay.expect_versions({1, 2});
+  EXPECT_EQ(version_at(510ms), 2U);
 }
 
 TEST(Code, AFixMayChangeWhatEarlierStepsWouldHaveSent) {

@@ -250,8 +250,10 @@ TEST(LoggedState, NoStateIsSavedFromSuspectMemory) {
     tills.on_save = [] { EXPECT_FALSE(order::memory_suspect); };
     shop.run_burst();
     tills.spoils_memory_at = 0;
+    tills.booked.clear();
     shop.restart_all_with(version<2>());
-    EXPECT_THAT(shop.versions(), ElementsAre(from(1), from(2, testing::Lt(70))));
+    EXPECT_LT(tills.booked.at(0), 70U);
+    EXPECT_THAT(shop.versions(), ElementsAre(from(1), from(2, 301)));
   }
 }
 

@@ -1,6 +1,7 @@
 #include "sim/host.hpp"
 
 #include "base/error.hpp"
+#include "model/complete_readers.hpp"
 #include "model/spares.hpp"
 #include "shard/incidents/incident_store.hpp"
 
@@ -180,6 +181,7 @@ void Host::start(const shard::ReplicaOptions& options) {
   process_ = std::make_unique<Process>(Code{module, kept_code, stands_in_for});
   options_ = options;
   options_.stop_plan = plan_stops(plan_);
+  options_.feeds_complete = [this](FederateId id) { return find_complete_readers(plan_)[id] != nullptr; };
   if (module.id != unknown_code) options_.codes = &process_->code;
   try {
     for (const auto& [shard, volume] : volumes_) open(shard);

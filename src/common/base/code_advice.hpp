@@ -15,7 +15,7 @@ inline std::string how_to_supply(CodeId code, std::string_view node) {
   return fmt::format(
       "Copy code/{0} into the data folder of {1} from a node that has it, or start it with that module. "
       "If the folder is there, the node's log says why it does not load. "
-      "Python is never run from there: put the module's earlier files back for one start, or pass "
+      "For Python, put the module's earlier files back until that work is done, or pass "
       "`--stand-in-for {0}`.",
       code_name(code), node);
 }

@@ -19,6 +19,8 @@ class CodeStore {
   [[nodiscard]] virtual std::vector<CodeId> stood_in_for() const = 0;
   /// Null if it has no such code. The first call for one loads it, and the result lasts as long as the store.
   virtual const abi::Catalog* find(CodeId code) = 0;
+  /// This also finds Python that can run beside the own. That is not trusted to make a step again.
+  virtual const abi::Catalog* find_for_new_steps(CodeId code) { return find(code); }
 };
 
 }  // namespace tw

@@ -193,6 +193,14 @@ abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded
                       nullptr);
 }
 
+abi::Catalog load_python_beside(const Source& kept, const Source& loaded) {
+  const auto fill =
+      python_entry<void(const char*, const char*, abi::Catalog&)>("tagwarden_python_beside", kept.main());
+  abi::Catalog catalog;
+  ask(kept.main(), [&] { fill(fs::absolute(kept.main()).c_str(), loaded.main().c_str(), catalog); });
+  return with_details(std::move(catalog), nullptr, kept.main(), nullptr);
+}
+
 abi::Catalog load_in_place_of(Files files, const Source& kept) {
   const auto source = std::make_shared<Source>(kept);
   source->files = std::move(files);

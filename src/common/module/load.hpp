@@ -26,6 +26,10 @@ const std::vector<std::string>* meanings_of(const abi::Type& type, const std::st
 /// differs. One in Python must be the only Python that the process loads. Throws Error.
 abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded);
 
+/// The types of another version of a Python module that is loaded. Throws Error, also if the two could not be
+/// kept apart.
+abi::Catalog load_python_beside(const Source& kept, const Source& loaded);
+
 /// What `load` gave while those `files` were the same as the `kept` copy of them. Throws Error.
 abi::Catalog load_in_place_of(Files files, const Source& kept);
 

@@ -101,6 +101,37 @@ const abi::Catalog* KeptCode::find(CodeId code) {
   return nullptr;
 }
 
+const abi::Catalog* KeptCode::find_for_new_steps(CodeId code) {
+  if (const abi::Catalog* catalog = find(code)) return catalog;
+  const std::lock_guard lock{mutex_};
+  if (const auto kept = untried_python_.extract(code)) {
+    try {
+      python_beside_.emplace(code, load_python(kept.mapped()));
+    } catch (const std::exception& error) {
+      options_.warn(fmt::format("the code in {} cannot be used: {}", kept.mapped().string(), error.what()));
+    }
+  }
+  const auto found = python_beside_.find(code);
+  return found == python_beside_.end() ? nullptr : &found->second;
+}
+
+// Only its types tell which of the own modules it is a version of.
+abi::Catalog KeptCode::load_python(const fs::path& kept) const {
+  const module::Source source = module::read_kept(kept);
+  std::string failure = "this node has no Python module with its types";
+  for (const module::Source* present : sources_) {
+    if (!present->is_python()) continue;
+    try {
+      abi::Catalog catalog = module::load_python_beside(source, *present);
+      const auto is_its = [&](const auto& type) { return own(type->info().name) == present->id; };
+      if (std::ranges::any_of(catalog.types, is_its)) return catalog;
+    } catch (const Error& error) {
+      failure = error.what();
+    }
+  }
+  throw Error("{}", failure);
+}
+
 const abi::Catalog* KeptCode::load(CodeId code, const fs::path& kept) {
   try {
     if (refused_.contains(code) || !fs::exists(kept)) return nullptr;
@@ -111,7 +142,9 @@ const abi::Catalog* KeptCode::load(CodeId code, const fs::path& kept) {
     if (source.is_python() && code != options_.python) {
       // An earlier release gave the same files another name.
       const auto is_same = [&](const module::Source* own) { return module::has_same_files(source, *own); };
-      return std::ranges::any_of(sources_, is_same) ? &loaded_.emplace(code, own_).first->second : nullptr;
+      if (std::ranges::any_of(sources_, is_same)) return &loaded_.emplace(code, own_).first->second;
+      untried_python_[code] = kept;
+      return nullptr;
     }
     return &loaded_.emplace(code, module::load_kept(source, sources_)).first->second;
   } catch (const std::exception& error) {

@@ -30,8 +30,10 @@ class KeptCode final : public CodeStore {
   [[nodiscard]] CodeId own(std::string_view type) const override;
   [[nodiscard]] std::vector<CodeId> stood_in_for() const override { return options_.stood_in_for; }
   const abi::Catalog* find(CodeId code) override;
+  const abi::Catalog* find_for_new_steps(CodeId code) override;
 
  private:
+  [[nodiscard]] abi::Catalog load_python(const std::filesystem::path& kept) const;
   const abi::Catalog* load(CodeId code, const std::filesystem::path& kept);
 
   abi::Catalog own_;
@@ -40,6 +42,8 @@ class KeptCode final : public CodeStore {
   std::vector<const module::Source*> sources_;
   std::mutex mutex_;
   std::map<CodeId, abi::Catalog> loaded_;
+  std::map<CodeId, std::filesystem::path> untried_python_;  // Where `find` has come across it.
+  std::map<CodeId, abi::Catalog> python_beside_;
   std::set<CodeId> refused_;  // The files were right, so another try would fail too.
   std::set<CodeId> warned_;
 };

@@ -348,6 +348,12 @@ struct OpenTag {
   static constexpr std::size_t format_2_fields = 5;
 };
 
+/// This code makes a federate's steps from the end of the span before it.
+struct CodeSpan {
+  CodeId code = unknown_code;
+  Time until = forever;
+};
+
 /// One federate, whole, as it stands at this place in the log.
 struct Snapshot {
   std::uint32_t federate = 0;
@@ -365,6 +371,7 @@ struct Snapshot {
   std::optional<Beat> beat;    // If it has a budget.
   std::optional<Tenure> tenure;
   std::optional<OwnSettings> settings;
+  std::vector<CodeSpan> code_spans;
 
   [[nodiscard]] bool is_signed_off() const { return tenure && !tenure->is_on(); }
   /// It has made the last step of its tenure, if it makes steps.
@@ -476,6 +483,13 @@ struct NewCode {
   static constexpr std::size_t format_3_fields = 3;
 };
 
+/// Which code the federate's tags belong to, however late it runs them. It replaces the record before it, and
+/// a Release ends it. Each move that follows from it has its own NewCode.
+struct CodeSpans {
+  std::uint32_t federate = 0;
+  std::vector<CodeSpan> spans;  // The last has no end. None: all belong to the code that it has.
+};
+
 /// Makes some bytes from earlier ones.
 struct Delta {
   std::uint32_t front = 0;  // So many stay at each end.
@@ -532,10 +546,11 @@ struct Dropped {
 };
 
 /// A note is stored under its position here.
-using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress,
-                          Ceiling, Skip, StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session,
-                          SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage,
-                          Stall, Overtaken, Lease, Holding, NewCode, Remake, Stops, FarFrontier, Lead, Saved,
-                          Anchor, Claim, Tenure, NewSettings, ShardSettings, Edition, Move, Dropped>;
+using Note =
+    std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress, Ceiling, Skip,
+                 StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session, SubscriberPosition,
+                 Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage, Stall, Overtaken, Lease,
+                 Holding, NewCode, Remake, Stops, FarFrontier, Lead, Saved, Anchor, Claim, Tenure,
+                 NewSettings, ShardSettings, Edition, Move, Dropped, CodeSpans>;
 
 }  // namespace tw::history

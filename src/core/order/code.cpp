@@ -178,17 +178,21 @@ void require_instance(State& state, std::uint32_t federate) {
                                  failure ? failure->describe() : "this node lacks that")});
 }
 
-std::optional<Failure> renew_instance(State& state, std::uint32_t federate) {
-  Member& member = state.members[federate];
+const abi::Type& running_type(const State& state, std::uint32_t federate) {
+  const MemberType& type = *state.members[federate].type;
   const CodeId code = state.made_by[federate];
   const bool is_own =
       state.codes == nullptr || code == own_code(state, federate) || is_stood_in_for(state, federate);
-  const abi::Catalog* earlier = is_own ? nullptr : state.codes->find(code);
-  const abi::Type* type = earlier == nullptr ? member.type->code : earlier->find(member.type->info->name);
+  const abi::Catalog* kept = is_own ? nullptr : state.codes->find_for_new_steps(code);
+  return kept == nullptr ? *type.code : *kept->find(type.info->name);
+}
+
+std::optional<Failure> renew_instance(State& state, std::uint32_t federate) {
+  Member& member = state.members[federate];
   try {
     const SavedState saved = save_instance(state, federate);
     destroy(member.id, member.instance);
-    return start(state, federate, *type, saved, member.instance);
+    return start(state, federate, running_type(state, federate), saved, member.instance);
   } catch (const SaveFailed& failure) {
     return failure.failure();
   }
@@ -230,6 +234,22 @@ Handover hand_to_own_code(State& state, std::uint32_t federate) {
   return handover;
 }
 
+Handover hand_to_kept_code(State& state, std::uint32_t federate, CodeId code) {
+  Member& member = state.members[federate];
+  const abi::Type* type = state.codes->find_for_new_steps(code)->find(member.type->info->name);
+  if (type == nullptr || !same_interface(type->info(), *member.type->info))
+    return {{federate, code}, Failure{"it has no such type"}};
+  Handover handover{.note = {federate, code}, .state = state_of(state, federate)};
+  std::unique_ptr<abi::Instance> instance;
+  handover.refusal = start(state, federate, *type, handover.state, instance);
+  if (!handover.refusal) {
+    instance.swap(member.instance);
+    state.made_by[federate] = code;
+  }
+  destroy(member.id, instance);
+  return handover;
+}
+
 bool runs_with_other_code(const State& state, std::uint32_t federate) {
   const CodeId code = state.made_by[federate];
   return state.logged[federate] && state.codes != nullptr && code != unknown_code &&
@@ -260,6 +280,15 @@ std::optional<std::string> load_logged_state(State& state, std::uint32_t federat
     state.mark_broken(federate, member.floor, failure.failure());
   }
   return std::nullopt;
+}
+
+void start_logged_afresh(State& state, std::uint32_t federate) {
+  Member& member = state.members[federate];
+  if (member.health == Health::sound && !member.quarantined && !member.instance) {
+    if (auto failure = start(state, federate, running_type(state, federate), {}, member.instance))
+      state.mark_broken(federate, member.floor, *failure);
+  }
+  load_logged_state(state, federate);
 }
 
 std::optional<history::NewCode> name_own_code(State& state, std::uint32_t federate) {

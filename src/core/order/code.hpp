@@ -2,7 +2,8 @@
 
 // Which code a federate runs. The log names it in each snapshot and at each change, and no other code makes a
 // step that the log has, or that may have left the shard. A federate that logs its state needs none of its
-// steps made again, so it runs the own code of whichever process leads.
+// steps made again, so it runs the own code of whichever process leads, but for tags that belong to other
+// code (see code_spans.hpp).
 
 #include "order/occasion.hpp"
 #include "order/state.hpp"
@@ -30,6 +31,9 @@ void require_instance(State& state, std::uint32_t federate);
 /// failed, if it did.
 std::optional<Failure> renew_instance(State& state, std::uint32_t federate);
 
+/// In the code that makes the next step of a federate that has an instance.
+const abi::Type& running_type(const State& state, std::uint32_t federate);
+
 /// Whether this process can run the code that makes the federate's next step.
 bool has_code_of(const State& state, std::uint32_t federate);
 
@@ -49,12 +53,16 @@ std::optional<std::string> why_condemned(CodeId code);
 
 struct Handover {
   history::NewCode note;
-  std::optional<Failure> refusal;   // By the own code. Nothing has changed then.
-  std::optional<SavedState> state;  // What the own code was given, unless it was a stand-in already.
+  std::optional<Failure> refusal;   // By the code that it was for. Nothing has changed then.
+  std::optional<SavedState> state;  // What that code was given, unless it was a stand-in already.
 };
 
 /// Gives the federate to the own code. Throws SaveFailed.
 Handover hand_to_own_code(State& state, std::uint32_t federate);
+
+/// Gives a federate that has an instance to other code than the own, which `find_for_new_steps` has found.
+/// Throws SaveFailed.
+Handover hand_to_kept_code(State& state, std::uint32_t federate, CodeId code);
 
 /// Whether the federate logs its state, and the log shows that other code than the own can run with that.
 bool runs_with_other_code(const State& state, std::uint32_t federate);
@@ -62,6 +70,9 @@ bool runs_with_other_code(const State& state, std::uint32_t federate);
 /// Gives a federate that logs its state an instance of the own code, unless it is not to run. If that fails
 /// and it `runs_with_other_code`, this returns why, and nothing has changed. Otherwise a failure breaks it.
 std::optional<std::string> load_logged_state(State& state, std::uint32_t federate);
+
+/// The same for a seat's new holder, with the code that the log names.
+void start_logged_afresh(State& state, std::uint32_t federate);
 
 /// For a federate that was loaded so. Gives the note that names its code, unless the log has that.
 std::optional<history::NewCode> name_own_code(State& state, std::uint32_t federate);

@@ -166,8 +166,8 @@ bool Engine::visit(std::uint32_t federate, bool goes_on) {
 
 bool Engine::is_due(std::uint32_t federate, Tag event) {
   const Member& member = state_.members[federate];
-  bool held =
-      member.quarantined || is_past_stop(event) || (member.awaits_settings && event.time >= settings_hold_);
+  bool held = member.quarantined || member.awaits_code || is_past_stop(event) ||
+              (member.awaits_settings && event.time >= settings_hold_);
   if (event.time > paused_after_ && !held) [[unlikely]] {
     held = true;
     paused_since_ = std::min(paused_since_, std::max(now(), event.time));
@@ -181,9 +181,9 @@ bool Engine::is_due(std::uint32_t federate, Tag event) {
 
 void Engine::step(std::uint32_t federate, Tag tag, bool goes_on) {
   Member& member = state_.members[federate];
-  if (prepare_) [[unlikely]] {
+  if (member.may_change_code) [[unlikely]] {
     prepare_(federate, tag);
-    if (member.quarantined) return;
+    if (member.quarantined || member.awaits_code) return;
   }
   if (member.has_next_params && !take_params(federate, tag)) [[unlikely]]
     return;

@@ -143,7 +143,12 @@ class Engine {
   void hold_for_settings(const history::SettingsHold& hold);
   void end_hold(const history::SettingsHold& hold);
 
-  /// Until it is set to null, `prepare` is called before each step. It may quarantine the federate.
+  void set_awaits_code(std::uint32_t federate, bool awaits) {
+    state_.members[federate].awaits_code = awaits;
+    agenda_[federate] = true;
+  }
+
+  /// `prepare` is called for a federate that `may_change_code`. It may quarantine it, or have it await code.
   void before_each_step(std::function<void(std::uint32_t federate, Tag tag)> prepare) {
     prepare_ = std::move(prepare);
   }

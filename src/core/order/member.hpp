@@ -133,6 +133,8 @@ struct alignas(cache_line_bytes) Member {
   bool gives_results = false;    // It is a sink, or has a budget.
   bool has_next_params = false;  // In its OwnSettings.
   bool awaits_settings = false;  // It is in the shard's SettingsHold.
+  bool may_change_code = false;  // Before its next step.
+  bool awaits_code = false;      // Its next tag belongs to code that this node cannot run.
   FederateId id = 0;
   std::uint32_t spun = 0;  // How much of the allowance for microsteps it has used at the time of `floor`.
   std::multimap<Tag, Action> actions;

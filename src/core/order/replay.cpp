@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "base/python_hooks.hpp"
 #include "order/code.hpp"
+#include "order/code_spans.hpp"
 #include "order/delta.hpp"
 #include "order/settings.hpp"
 #include "order/snapshot.hpp"
@@ -62,6 +63,8 @@ ChannelState& Replay::channel_at(Channel channel) { return item(std::span{state_
 void Replay::operator()(const history::Step& step) {
   expect_no_more_emits();
   Member* member = awake(step.federate);
+  if (!state_.released.empty()) [[unlikely]]
+    state_.released.erase(step.federate);
   if (member == nullptr) return;
   look_ahead(state_, step.federate);
   if (member->type->kind == abi::Kind::ingress) {
@@ -223,6 +226,10 @@ void Replay::operator()(const history::NewCode& note) {
   state_.released.erase(note.federate);
   if (!note.state_facts.empty())
     state_.state_facts[state_.spec.federates[note.federate].type] = note.state_facts;
+}
+
+void Replay::operator()(const history::CodeSpans& note) {
+  if (awake(note.federate) != nullptr) set_spans(state_, note);
 }
 
 void Replay::operator()(const history::NewSettings& settings) {

@@ -42,6 +42,7 @@ class Replay {
   void operator()(const history::Snapshot& snapshot);
   void operator()(const history::Saved& saved);
   void operator()(const history::NewCode& note);
+  void operator()(const history::CodeSpans& note);
   void operator()(const history::NewSettings& settings);
   void operator()(const history::Anchor& anchor) { state_.anchors.add(anchor); }
   void operator()(const history::Lead& lead) { state_.anchors.add(lead); }
@@ -55,6 +56,7 @@ class Replay {
   void operator()(const history::Release& release) {
     state_.release(release.federate);
     state_.released.insert(release.federate);
+    state_.code_spans.erase(release.federate);
   }
 
   /// Of the last step.

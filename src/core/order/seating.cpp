@@ -105,7 +105,7 @@ void Seating::start(const history::Tenure& tenure) {
   begin_or_end(state_, tenure, recorder_.logged_time());
   agenda_[federate] = true;
   if (member.type->logs_state) {
-    load_logged_state(state_, federate);
+    start_logged_afresh(state_, federate);
   } else if (!member.instance && member.health == Health::sound) {
     require_instance(state_, federate);
   }

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "order/code.hpp"
+#include "order/code_spans.hpp"
 #include "order/delta.hpp"
 #include "order/settings.hpp"
 #include "order/tenure.hpp"
@@ -79,6 +80,7 @@ history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::S
   if (const auto found = state.tenures.find(federate); found != state.tenures.end())
     snapshot.tenure = found->second;
   if (const auto& own = state.own_settings[federate]) snapshot.settings = *own;
+  if (drop_past_spans(state, federate)) snapshot.code_spans = state.code_spans[federate];
   if (member.open) snapshot.open_tag = member.open_tag;
   for (const Timer& timer : member.timers) snapshot.next_ticks.push_back(timer.next);
   snapshot.actions = actions_of(member);
@@ -145,6 +147,7 @@ void restore(State& state, const history::Snapshot& snapshot) {
     }
     if (member.fan_in) member.fan_in->queued.fell(input, input.queue.next_tag());
   }
+  set_spans(state, {snapshot.federate, snapshot.code_spans});
   take_up(state, snapshot.federate, snapshot.code, SavedState{snapshot.state, snapshot.state_version});
 }
 

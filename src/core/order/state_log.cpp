@@ -1,5 +1,6 @@
 #include "order/state_log.hpp"
 
+#include "order/code.hpp"
 #include "order/snapshot.hpp"
 
 namespace tw::order {
@@ -67,7 +68,8 @@ std::optional<SavedState> StateLog::state_before_failure(std::uint32_t federate,
   Member& member = state_.members[federate];
   destroy(member.id, member.instance);
   auto failure = state_.attempt(federate, [&] {
-    member.instance = instantiate(state_.spec, federate, *member.type->code, state_.params_of(federate));
+    member.instance =
+        instantiate(state_.spec, federate, running_type(state_, federate), state_.params_of(federate));
     if (const auto& logged = state_.logged[federate]) member.instance->load(logged->bytes, logged->version);
   });
   while (!failure && !turns.empty())

@@ -1,6 +1,7 @@
 #include "node/worker_thread.hpp"
 
 #include "base/random.hpp"
+#include "model/complete_readers.hpp"
 #include "model/spares.hpp"
 #include "net/flow.hpp"
 #include "node/logging.hpp"
@@ -181,6 +182,13 @@ void WorkerThread::add(const StoredCopy& copy) {
   replica.incidents = copy.incidents.get();
   replica.codes = &around_.codes;
   replica.claimant = &around_.claimant;
+  replica.feeds_complete = [&folder = around_.folder, feeds = std::vector<bool>{}](FederateId id) mutable {
+    if (feeds.empty()) {
+      const Plan plan = folder.load_plan();
+      for (const FederateSpec* reader : find_complete_readers(plan)) feeds.push_back(reader != nullptr);
+    }
+    return bool{feeds[id]};
+  };
   if (bookmarks_) replica.bookmarks = &*bookmarks_;
   if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
   replica.copy = copy.copy;

@@ -54,9 +54,11 @@ const char* alteration_of(const Crossing& crossing, const abi::Catalog& code, Fe
     return "other params";
   if (type.kind != abi::Kind::federate) return nullptr;  // The log names no other code.
   const module::Source* source = module::source_of(*code.find(type.name));
-  const CodeId ran = crossing.still.snapshot(crossing.before, was).code;
-  if (source == nullptr || source->id == ran) return nullptr;
-  return ran == unknown_code ? "code that is not known to be the same" : "other code";
+  const history::Snapshot& saved = crossing.still.snapshot(crossing.before, was);
+  const auto is_same = [&](const history::CodeSpan& span) { return span.code == source->id; };
+  if (source == nullptr || (source->id == saved.code && std::ranges::all_of(saved.code_spans, is_same)))
+    return nullptr;
+  return saved.code == unknown_code ? "code that is not known to be the same" : "other code";
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "shard/lead/code_keeper.hpp"
 
 #include "order/code.hpp"
+#include "order/code_spans.hpp"
 #include "order/snapshot.hpp"
 
 namespace tw::shard {
@@ -12,9 +13,16 @@ using namespace std::chrono_literals;
 constexpr int portion_federates = 256;
 constexpr Duration portion_time = 250us;
 constexpr Duration between_portions = 10ms;
+/// A federate that has gone back to earlier code keeps it until it has made no step for this long.
+constexpr Duration backlog_pause = 1s;
 
 bool runs_code(const order::Member& member) {
   return member.type->kind == abi::Kind::federate && member.health == order::Health::sound;
+}
+
+/// Code that a stopped federation is started with gets all tags after the stop.
+Time after_stop(const order::State& state, Time started) {
+  return state.stop && state.stop->time < started ? state.stop->time + 1ns : forever;
 }
 
 }  // namespace
@@ -39,14 +47,22 @@ std::optional<CodeId> lacking_code(const order::State& state, const Tables& tabl
   return std::nullopt;
 }
 
-void settle_code(order::State& state, Tables& tables, history::Writer& batch) {
+void settle_code(order::State& state, Tables& tables, Time started, history::Writer& batch) {
   if (state.codes == nullptr) return;
   const Time until = remake_until(tables, true);
   if (std::exchange(tables.remake.until, until) != until) batch.note(tables.remake);
+  const auto give_later_tags_to_own = [&](std::uint32_t federate) {
+    if (state.made_by[federate] == unknown_code) return;
+    const Time from = order::is_stood_in_for(state, federate) ? history::at_once
+                                                              : std::min(started, after_stop(state, started));
+    if (const auto note = order::give_tags_to(state, federate, order::own_code(state, federate), from))
+      batch.note(*note);
+  };
   for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
     const order::Member& member = state.members[federate];
     if (member.type->logs_state) {
       if (!runs_code(member) || member.quarantined) continue;
+      give_later_tags_to_own(federate);
       if (const auto note = order::name_own_code(state, federate)) batch.note(*note);
       continue;
     }
@@ -59,7 +75,10 @@ void settle_code(order::State& state, Tables& tables, history::Writer& batch) {
       state.mark_broken(
           federate, member.floor,
           {fmt::format("it has steps to make again that only the code {} may make", code_name(code))});
-    } else if (const order::Handover handover = order::hand_to_own_code(state, federate); handover.refusal) {
+      continue;
+    }
+    give_later_tags_to_own(federate);
+    if (const order::Handover handover = order::hand_to_own_code(state, federate); handover.refusal) {
       state.mark_broken(federate, member.floor, *handover.refusal);
     } else {
       batch.note(handover.note);
@@ -77,64 +96,121 @@ CodeKeeper::CodeKeeper(const LeaderParts& parts, order::State& state, order::Eng
       moved_at_(moved_at),
       lease_(lease),
       roll_(roll),
+      after_stop_(after_stop(state, parts.copy.clock.started())),
       agreed_(roll.is_agreed(parts.copy.monotonic())) {
   if (state.codes == nullptr) return;
   for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
-    const order::Member& member = state.members[federate];
-    if (runs_code(member) && !member.type->logs_state &&
-        state.made_by[federate] != order::own_code(state, federate))
-      behind_.insert(behind_.end(), federate);
+    order::Member& member = state.members[federate];
+    if (!runs_code(member) || (member.type->logs_state && member.quarantined)) continue;
+    const CodeId own = order::own_code(state, federate);
+    if (state.made_by[federate] != own || order::latest_code(state, federate) != own) behind_[federate];
+    member.may_change_code = order::drop_past_spans(state, federate) || behind_.contains(federate);
   }
-  if (!agreed_ || behind_.empty()) return;
-  // The earlier code may be what failed, so it makes no more steps than it must.
-  engine.before_each_step([this](std::uint32_t federate, Tag tag) {
-    if (agreed_ && tag.time >= parts_.tables.remake.until && behind_.erase(federate) > 0) move_on(federate);
-  });
+  engine.before_each_step(std::bind_front(&CodeKeeper::prepare, this));
+}
+
+void CodeKeeper::give_tags_to(std::uint32_t federate, CodeId code, Time from) {
+  if (const auto note = order::give_tags_to(state_, federate, code, from)) parts_.note(*note);
+}
+
+void CodeKeeper::give_later_tags_to_own(std::uint32_t federate) {
+  own_from_ = std::min(own_from_, engine_.now());
+  const bool has_run_since = state_.members[federate].floor.time > after_stop_;
+  give_tags_to(federate, order::own_code(state_, federate),
+               has_run_since ? own_from_ : std::min(own_from_, after_stop_));
+}
+
+void CodeKeeper::prepare(std::uint32_t federate, Tag tag) {
+  if (tag.time < parts_.tables.remake.until) return;
+  if (agreed_ && behind_.contains(federate)) give_later_tags_to_own(federate);
+  state_.released.erase(federate);
+  const CodeId code = order::code_at(state_, federate, tag.time);
+  if (code != state_.made_by[federate]) move(federate, code);
+  if (state_.made_by[federate] != order::latest_code(state_, federate))
+    behind_[federate] = parts_.copy.monotonic() + backlog_pause;
+  else if (state_.made_by[federate] == order::own_code(state_, federate))
+    behind_.erase(federate);
+  state_.members[federate].may_change_code =
+      order::drop_past_spans(state_, federate) || behind_.contains(federate);
 }
 
 Duration CodeKeeper::poll(Duration now) {
-  if (behind_.empty() && !lease_.is_remaking()) return forever;
+  if (behind_.empty() && awaited_.empty() && !lease_.is_remaking()) return forever;
   if (now < next_look_) return next_look_;
   if (lease_.is_remaking()) lease_.review_remake();
+  if (const auto code = awaited(); code && state_.codes->find_for_new_steps(*code) != nullptr) {
+    for (const auto& [federate, its] : std::exchange(awaited_, {})) engine_.set_awaits_code(federate, false);
+  }
   agreed_ = roll_.is_agreed(now);
   int left = agreed_ ? portion_federates : 0;
   for (auto next = behind_.begin(); left > 0 && next != behind_.end() && parts_.engine.has_room();) {
-    const std::uint32_t federate = *next++;
-    if (!lease_.has_remade(federate)) continue;
+    const std::uint32_t federate = next->first;
+    if (now < next++->second || !lease_.has_remade(federate)) continue;
     behind_.erase(federate);
-    parts_.long_work.save([&] { move_on(federate); });
+    if (!runs_code(state_.members[federate])) continue;
+    give_later_tags_to_own(federate);
+    // That shows whether the own code can take it over, and a replaced disk then needs no other.
+    if (const CodeId own = order::own_code(state_, federate); own != state_.made_by[federate])
+      parts_.long_work.save([&] { move(federate, own); });
     left = parts_.copy.monotonic() - now < portion_time ? left - 1 : 0;
   }
-  if (behind_.empty()) engine_.before_each_step(nullptr);
   return next_look_ = now + between_portions;
 }
 
-void CodeKeeper::move_on(std::uint32_t federate) {
+void CodeKeeper::move(std::uint32_t federate, CodeId code) {
   const order::Member& member = state_.members[federate];
+  const bool is_own = code == order::own_code(state_, federate);
+  if (!is_own && state_.codes->find_for_new_steps(code) == nullptr) return do_without(federate, code);
+  engine_.states().save(federate);
   if (!runs_code(member)) return;
   try {
-    const order::Handover handover = order::hand_to_own_code(state_, federate);
-    if (!handover.refusal) {
-      moved_at_[federate] = parts_.gate.open_index();
-      parts_.after_commit([this, federate] { moved_at_.erase(federate); });
-      if (handover.state) parts_.note(order::saved_whole(state_, federate, *handover.state));
-      return parts_.note(handover.note);
-    }
+    const order::Handover handover =
+        is_own ? order::hand_to_own_code(state_, federate) : order::hand_to_kept_code(state_, federate, code);
+    if (!handover.refusal) return log_move(handover);
+    if (!is_own) return parts_.quarantine(federate, member.floor, *handover.refusal);
+    behind_.erase(federate);
+    give_tags_to(federate, state_.made_by[federate], history::at_once);
     if (!refusal_.empty()) return;
-    refusal_ = fmt::format("{} keeps the code {}, since with the code {} {}",
-                           parts_.spec.federates[federate].name, code_name(state_.made_by[federate]),
-                           code_name(handover.note.code), handover.refusal->describe());
+    refusal_ =
+        fmt::format("{} keeps the code {}, since with the code {} {}", parts_.spec.federates[federate].name,
+                    code_name(state_.made_by[federate]), code_name(code), handover.refusal->describe());
     parts_.observer.warn(parts_.spec, refusal_);
   } catch (const order::SaveFailed& failure) {
     parts_.quarantine(federate, member.floor, failure.failure());
   }
 }
 
+void CodeKeeper::log_move(const order::Handover& handover) {
+  const std::uint32_t federate = handover.note.federate;
+  if (!state_.members[federate].type->logs_state) {
+    moved_at_[federate] = parts_.gate.open_index();
+    parts_.after_commit([this, federate] { moved_at_.erase(federate); });
+    if (handover.state) parts_.note(order::saved_whole(state_, federate, *handover.state));
+  }
+  parts_.note(handover.note);
+}
+
+// Only for a `complete` federate is a standstill known to be better than other code.
+void CodeKeeper::do_without(std::uint32_t federate, CodeId code) {
+  const FederateSpec& spec = parts_.spec.federates[federate];
+  const bool may_time_out = state_.maxwait_of(federate).least != forever && !spec.inputs.empty();
+  if (!may_time_out && parts_.copy.options.feeds_complete(spec.id)) {
+    awaited_[federate] = code;
+    return engine_.set_awaits_code(federate, true);
+  }
+  give_tags_to(federate, state_.made_by[federate], history::at_once);
+}
+
+std::optional<CodeId> CodeKeeper::awaited() const {
+  return awaited_.empty() ? std::nullopt : std::optional{awaited_.begin()->second};
+}
+
 std::optional<std::uint32_t> CodeKeeper::moving() const {
   const auto is_sound = [this](std::uint32_t federate) { return runs_code(state_.members[federate]); };
   // Without agreement nothing moves, and each other copy says itself if it lacks the code that runs.
-  if (const auto next = std::ranges::find_if(behind_, is_sound); agreed_ && next != behind_.end())
-    return *next;
+  for (const auto& [federate, not_before] : behind_) {
+    if (agreed_ && is_sound(federate)) return federate;
+  }
   for (const auto& [federate, index] : moved_at_) {
     if (is_sound(federate)) return federate;
   }
@@ -144,11 +220,16 @@ std::optional<std::uint32_t> CodeKeeper::moving() const {
 std::vector<CodeId> CodeKeeper::running(bool only_needed) const {
   const order::State& state = state_;
   std::vector<CodeId> codes;
+  const auto add = [&codes](CodeId code) {
+    if (code != unknown_code && std::ranges::count(codes, code) == 0) codes.push_back(code);
+  };
   for (std::uint32_t federate = 0; federate < state.made_by.size(); ++federate) {
-    if (only_needed && state.members[federate].type->logs_state) continue;
-    const CodeId code = state.made_by[federate];
-    if (code != unknown_code && std::ranges::count(codes, code) == 0 && !state.members[federate].quarantined)
-      codes.push_back(code);
+    const order::Member& member = state.members[federate];
+    if (!member.quarantined && !(only_needed && member.type->logs_state && !behind_.contains(federate)))
+      add(state.made_by[federate]);
+  }
+  for (const auto& [federate, code] : awaited_) {
+    if (only_needed) add(code);
   }
   return codes;
 }

@@ -1,7 +1,8 @@
 #pragma once
 
-#include <set>
+#include <map>
 
+#include "order/code.hpp"
 #include "shard/lead/lease_bound.hpp"
 #include "shard/recover/code_roll.hpp"
 
@@ -12,11 +13,13 @@ namespace tw::shard {
 std::optional<CodeId> lacking_code(const order::State& state, const Tables& tables, bool at_end);
 
 /// For a leader's first batch, before any federate makes a step. Afterwards each has an instance of code that
-/// the log names, or is broken or in quarantine.
-void settle_code(order::State& state, Tables& tables, history::Writer& batch);
+/// the log names, or is broken or in quarantine. Those that get the own code here get it for their tags since
+/// the process `started`.
+void settle_code(order::State& state, Tables& tables, Time started, history::Writer& batch);
 
 /// Moves a leader's C++ federates from the code that the log names to this process's own. That waits until
 /// the other copies have it too, and until the federate is past any step that may have been let out and lost.
+/// Any federate goes back to earlier code for the tags that belong to that.
 class CodeKeeper {
  public:
   CodeKeeper(const LeaderParts& parts, order::State& state, order::Engine& engine,
@@ -31,9 +34,16 @@ class CodeKeeper {
   [[nodiscard]] std::optional<std::uint32_t> moving() const;
   /// Why the own code could not take some federate over. It keeps the code that it has.
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
+  /// Code that a federate waits for, since its next tag belongs to that.
+  [[nodiscard]] std::optional<CodeId> awaited() const;
 
  private:
-  void move_on(std::uint32_t federate);
+  void give_tags_to(std::uint32_t federate, CodeId code, Time from);
+  void give_later_tags_to_own(std::uint32_t federate);
+  void prepare(std::uint32_t federate, Tag tag);
+  void move(std::uint32_t federate, CodeId code);
+  void log_move(const order::Handover& handover);
+  void do_without(std::uint32_t federate, CodeId code);
 
   LeaderParts parts_;
   order::State& state_;
@@ -41,7 +51,10 @@ class CodeKeeper {
   std::map<std::uint32_t, Index>& moved_at_;
   LeaseBound& lease_;
   const CodeRoll& roll_;
-  std::set<std::uint32_t> behind_;  // Federates with other code than the own.
+  std::map<std::uint32_t, Duration> behind_;  // Those with other code than the own, and when they may move.
+  std::map<std::uint32_t, CodeId> awaited_;
+  Time after_stop_;
+  Time own_from_ = forever;  // When the copies were first seen to agree.
   bool agreed_;
   Duration next_look_ = Duration::min();
   std::string refusal_;

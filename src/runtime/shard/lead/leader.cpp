@@ -15,7 +15,7 @@ history::Writer& first_batch(CommitGate& gate, const LeaderContext& context, Rep
   gate.batch().clock(now);
   gate.batch().note(history::Resume{copy.self.node, context.consensus.term(), copy.clock.started(), true});
   if (copy.decides_stops()) log_claim(claim, replayed.tables(), gate, copy.options.claimant);
-  settle_code(replayed.state(), replayed.tables(), gate.batch());
+  settle_code(replayed.state(), replayed.tables(), copy.clock.started(), gate.batch());
   return gate.batch();
 }
 

@@ -82,6 +82,7 @@ class Leader {
   [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
 
   [[nodiscard]] std::vector<CodeId> needed_code() const { return code_keeper_.running(true); }
+  [[nodiscard]] std::optional<CodeId> awaited_code() const { return code_keeper_.awaited(); }
   // These two are in leader_status.cpp. `brief` leaves out what costs a pass over the federates.
   void describe(protocol::ShardStatus& status, bool brief) const;
   [[nodiscard]] std::optional<protocol::FederateStatus> explain(const protocol::Explain& asked);

@@ -86,8 +86,8 @@ void CodeRoll::send(WorkerAddress to, bool asks) {
 
 // That loads it too, so a takeover does not have to.
 void CodeRoll::look_for_needed() {
-  const auto absent =
-      std::ranges::find_if(needed_, [this](CodeId code) { return codes_->find(code) == nullptr; });
+  const auto absent = std::ranges::find_if(
+      needed_, [this](CodeId code) { return codes_->find_for_new_steps(code) == nullptr; });
   lacking_ = absent == needed_.end() ? std::nullopt : std::optional{*absent};
 }
 

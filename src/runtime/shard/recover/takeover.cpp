@@ -6,8 +6,8 @@ namespace tw::shard {
 namespace {
 
 std::string describe_lack(CodeId code) {
-  return fmt::format("it cannot lead without the code {}, which the shard's last steps need. {}",
-                     code_name(code), how_to_supply(code, "this node"));
+  return fmt::format("it cannot lead without the code {}, which the shard's steps need. {}", code_name(code),
+                     how_to_supply(code, "this node"));
 }
 
 }  // namespace
@@ -97,7 +97,7 @@ void Takeover::on_step_down() {
 }
 
 std::optional<CodeId> Takeover::lacking_code() const {
-  if (leader_ != nullptr) return std::nullopt;
+  if (leader_ != nullptr) return leader_->awaited_code();
   return roll_.lacking() ? roll_.lacking() : rebuilder_.lacking_code();
 }
 

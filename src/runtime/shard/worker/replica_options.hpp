@@ -42,6 +42,8 @@ struct ReplicaOptions {
   CodeStore* codes = nullptr;
   /// It outlives the worker. With none, the code has no names but the plan's.
   Claimant* claimant = nullptr;
+  /// Whether a federate is `complete`, or feeds one that is. It may be slow.
+  std::function<bool(FederateId)> feeds_complete = [](FederateId) { return false; };
 };
 
 }  // namespace tw::shard

@@ -1,0 +1,88 @@
+"""Runs another version of a loaded module, for the tags that belong to that version.
+
+If its other files are the loaded ones, the two share them. Otherwise it runs its own copies under private
+names. Only an import statement can be led to those, so a version that may reach them otherwise is refused.
+"""
+
+import ast
+import sys
+from collections.abc import Sequence
+from importlib.machinery import ModuleSpec, PathFinder
+from pathlib import Path
+from types import ModuleType
+
+from ._contexts import run_top_level
+from ._import_hook import private_names
+from ._modules import Module, names_imported
+from ._sources import OUTSIDE, Loader, file_of, found, normal, read
+from .errors import DeclarationError
+
+IMPORTERS = {"importlib", "pickle", "pkgutil", "runpy"}
+
+
+def may_import_by_value(source: bytes) -> bool:
+    names = set(names_imported(source, ""))
+    return bool(names & {*IMPORTERS, "sys.modules"}) or any(
+        ast.unparse(node) in ("sys.modules", "__import__")
+        for node in ast.walk(ast.parse(source)) if isinstance(node, (ast.Attribute, ast.Name)))
+
+
+class Version(Module):
+    def __init__(self, kept: Path, present: Module) -> None:
+        super().__init__(kept)
+        self.home = present.file.parent
+        self.folder = kept.with_name("with")
+        self.top_level = ModuleType(f"<{kept.parent.name}>")
+        self.top_level.__file__ = str(present.file)  # Files that it reads as data are not kept.
+        self.unrun = {file for file in self.folder.rglob("*") if file.is_file()}
+        shared = {self.folder / name: read(file) for name, file in present.kept_files().items()}
+        if all(shared.get(file) == read(file) for file in self.unrun):
+            self.names, self.own_files, self.unrun = present.names, present.own_files, set()
+        else:
+            self.prefix = f"{self.top_level.__name__}."
+
+    def run(self) -> None:
+        root, path = self.top_level.__name__, list(sys.path)
+        for name in [each for each in list(sys.modules) if each.startswith(root)]:
+            del sys.modules[name]
+        sys.modules[root] = self.top_level
+        if self.prefix:
+            for file in self.file, *self.unrun:
+                if file.suffix != ".py" or may_import_by_value(read(file)):
+                    raise DeclarationError(f"it cannot run beside other files, since {file.name} is an "
+                                           "extension or may import files without an import statement")
+            self.top_level.__path__ = []
+            private_names[root] = self.is_private
+        loader = self.top_level.__loader__ = Loader(root, str(self.file))
+        sys.meta_path.insert(0, self)
+        try:
+            self.imported = self.context.run(run_top_level, lambda: loader.exec_module(self.top_level))
+        finally:
+            sys.meta_path.remove(self)
+            sys.path[:] = path
+        if self.unrun:
+            raise DeclarationError("it cannot run beside other files, since no top level imports "
+                                   + min(self.unrun).name)
+
+    def folders(self) -> list[str]:
+        """What stands for `sys.path` among the kept files."""
+        inside = [each.relative_to(self.home) for each in map(normal, sys.path)
+                  if each.is_relative_to(self.home)]
+        return [str(self.folder / each) for each in (*inside, Path(OUTSIDE, "path"))]
+
+    def is_private(self, name: str) -> bool:
+        return self.prefix + name in sys.modules or bool(
+            self.unrun and PathFinder.find_spec(name, self.folders()))
+
+    def find_spec(self, name: str, path: Sequence[str] | None,
+                  target: ModuleType | None = None) -> ModuleSpec | None:
+        if not self.prefix or not name.startswith(self.prefix):
+            return None
+        spec = PathFinder.find_spec(name, path or self.folders())
+        if spec and (file := file_of(spec)):
+            plain = name.removeprefix(self.prefix)
+            self.unrun.discard(file)
+            self.own_files[plain] = file
+            spec.loader = Loader(name, str(file))
+            spec.origin = str(found.get(plain, self.home / file.relative_to(self.folder)))
+        return spec

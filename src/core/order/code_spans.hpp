@@ -1,0 +1,22 @@
+#pragma once
+
+// New code is for the tags from a logged time on. Earlier tags belong to the earlier code however late they
+// run, so that a bill does not depend on who was silent at a deployment.
+
+#include "order/state.hpp"
+
+namespace tw::order {
+
+void set_spans(State& state, const history::CodeSpans& note);
+
+/// The code that the federate's tags at that time belong to.
+CodeId code_at(const State& state, std::uint32_t federate, Time time);
+CodeId latest_code(const State& state, std::uint32_t federate);
+
+/// Gives the federate's tags from that time on to `code`. Returns the note to log, if one is needed.
+std::optional<history::CodeSpans> give_tags_to(State& state, std::uint32_t federate, CodeId code, Time from);
+
+/// Forgets the spans that the federate is past. Returns whether it may yet need other code than it has.
+bool drop_past_spans(State& state, std::uint32_t federate);
+
+}  // namespace tw::order
