@@ -70,6 +70,13 @@ TEST_F(Forwarded, DamagedAndReplayedDatagramsChangeNothingAndGetNoAnswer) {
   forwarder_->passes_tcp = true;
 }
 
+TEST_F(Forwarded, StatusFindsTheNode) {
+  begin();
+  Program& status = start({"status", fmt::format("--connect=127.0.0.1:{}", forwarder_->port()), "--json"});
+  EXPECT_NE(status.exit_code(), 1);
+  EXPECT_TRUE(json::parse(status.out()).value("copies_current", false)) << status.out();
+}
+
 using Tunnels = BooksTest;
 
 std::size_t threads_in_this_process() {
@@ -98,6 +105,20 @@ TEST_F(Tunnels, ClientsOnOneThreadAndABadRadioGetEveryMessageOnceAcrossTakeovers
       Program& status = command({"status", "--json"});
       return status.exit_code() != 1 && json::parse(status.out()).value("copies_current", false);
     });
+  }
+}
+
+TEST_F(Tunnels, AClientFollowsATakeoverWithoutWaitingForSilence) {
+  launch(3);
+  Client client{addresses_, {.timeout = long_enough, .patience = 1h}};
+  const auto publisher = client.publisher();
+  const auto reader = client.subscribe<Balance>({.ports = {"ledger.balance"}});
+  charge(*publisher, 1, 10);
+  for (NodeId node = 0; node < 3; ++node) {
+    nodes_[node]->signal(SIGSTOP);
+    charge(*publisher, 11 + node, 11 + node);
+    expect_balances(*reader, node == 0 ? 1 : 11 + node, 11 + node);
+    nodes_[node]->signal(SIGCONT);
   }
 }
 

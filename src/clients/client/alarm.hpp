@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/random.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw::client {
@@ -15,6 +16,11 @@ inline Instant steady_now() { return std::chrono::steady_clock::now(); }
 
 /// The moment `wait` from now, without overflow.
 inline Instant instant_in(Duration wait) { return Instant{later_by(steady_now().time_since_epoch(), wait)}; }
+
+/// From half of it to all of it, so that a fleet does not call all at once.
+inline Duration jittered(Duration wait) {
+  return wait / 2 + Duration{random_number() % static_cast<std::uint64_t>(wait.count() / 2 + 1)};
+}
 
 /// A timer that never rings once it is set again or destroyed, even if it had already expired.
 class Alarm {

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr Duration between_calls = 50ms;
 constexpr Duration overdue = 1s;
 constexpr Duration between_probes = 1s;
+constexpr Duration between_idle_probes = 15s;
+constexpr Duration between_idle_calls = 4s;
 constexpr std::size_t failures_shown = 3;
 
 void check(const protocol::Overview& overview) {
@@ -46,6 +48,10 @@ void DirectoryLink::ask(protocol::Question question, std::function<void(protocol
   if (pending_.size() > 1) return;
   waiting_since_ = steady_now();
   alarm_.set(between_calls);
+}
+
+void DirectoryLink::await_exit(bool awaited) {
+  if (!std::exchange(awaits_exit_, awaited) && awaited) alarm_.set({});
 }
 
 std::vector<Address> DirectoryLink::unlisted_seeds() const {
@@ -83,8 +89,8 @@ void DirectoryLink::tick() {
   const Duration waited = steady_now() - waiting_since_;
   if (chosen_ && pending_.empty()) {
     // Only this node would tell of a stop, so it must not freeze unnoticed. Any answer will do.
-    return waited < between_probes ? alarm_.set(between_probes - waited)
-                                   : ask(protocol::FindPorts{}, nullptr);
+    const Duration spacing = awaits_exit_ ? between_probes : between_idle_probes;
+    return waited < spacing ? alarm_.set(spacing - waited) : ask(protocol::FindPorts{}, nullptr);
   }
   if (chosen_) {
     Candidate& asked = candidates_[*chosen_];
@@ -95,6 +101,7 @@ void DirectoryLink::tick() {
   const auto is_awaited = [](const Pending& pending) { return pending.answered != nullptr; };
   if (waited > overdue && (!topology_ || std::ranges::any_of(pending_, is_awaited)))
     handlers_.troubled(trouble());
+  if (is_idle()) return alarm_.set(jittered(between_idle_calls));
   // A node that has taken the call may be loading a large plan, and each further call sets another doing so.
   const auto is_busy = [](const Candidate& other) { return other.connection && other.connection->reached(); };
   const auto busy = chosen_ ? 0 : std::ranges::count_if(candidates_, is_busy);
@@ -167,7 +174,7 @@ void DirectoryLink::drop(std::size_t candidate, const std::string& failure) {
     std::erase_if(pending_, [](const Pending& pending) { return !pending.answered; });
     first_ = candidate + 1;
     calls_ = 0;
-    alarm_.set(between_calls);
+    alarm_.set(is_idle() ? jittered(between_idle_calls) : between_calls);
   } else if (calls_ < candidates_.size()) {
     alarm_.set({});  // The first round hurries past nodes that are plainly down.
   }

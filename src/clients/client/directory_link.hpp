@@ -33,6 +33,9 @@ class DirectoryLink {
   /// The question is asked again of other nodes until one answers.
   void ask(protocol::Question question, std::function<void(protocol::Answer)> answered);
 
+  /// While somebody awaits word of an exit, it makes sure each second that its node is awake.
+  void await_exit(bool awaited);
+
   /// The seeds that the topology has for no node.
   [[nodiscard]] std::vector<Address> unlisted_seeds() const;
   /// The node has answered there. A directory that gives its earlier address does not undo that.
@@ -62,6 +65,8 @@ class DirectoryLink {
     Address right;
   };
 
+  /// Nobody is waiting, so a fleet need not crowd the nodes that have just come back.
+  [[nodiscard]] bool is_idle() const { return topology_ && pending_.empty() && !awaits_exit_; }
   void tick();
   void call(std::size_t candidate);
   void on_answer(std::size_t candidate, protocol::Answer answer);
@@ -81,6 +86,7 @@ class DirectoryLink {
   std::map<NodeId, Correction> corrections_;
   std::deque<Pending> pending_;
   Instant waiting_since_ = steady_now();
+  bool awaits_exit_ = false;
   Alarm alarm_;
 };
 

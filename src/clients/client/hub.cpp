@@ -203,7 +203,6 @@ std::unique_ptr<LeaderLink> Hub::link_to(ShardId shard, LeaderLink::Handlers han
   handlers.troubled = [this](const std::string& trouble) { report(trouble); };
   handlers.clock = [this](const ClockSample& sample) { compare_clocks(sample); };
   if (!tunnels_) tunnels_.emplace(*thread_, *directory_, options_.rehearse);
-  tunnels_->keep_ready(shard);
   return std::make_unique<LeaderLink>(
       io_, topology(), shard, LeaderLink::Options{.patience = options_.patience, .tunnels = &*tunnels_},
       std::move(handlers));
@@ -221,6 +220,7 @@ void Hub::listen_for_exit(const void* owner, std::function<void(protocol::StopOu
   } else {
     exit_listeners_.erase(owner);
   }
+  directory_->await_exit(!exit_listeners_.empty());
 }
 
 }  // namespace tw::client

@@ -31,8 +31,16 @@ LeaderLink::LeaderLink(boost::asio::io_context& io, const Topology& topology, Sh
   for (const NodeId node : topology.shards.at(shard).copies) copies_.push_back({.node = node});
   for (const NodeId node : topology.shards.at(shard).spares)
     copies_.push_back({.node = node, .is_guess = true});
+  if (options_.tunnels != nullptr) {
+    watch_ = options_.tunnels->watch(shard);
+    watch_->listen(this, std::bind_front(&LeaderLink::on_takeover, this));
+  }
   ask(0);
   alarm_.set(std::min(slow_retry, options_.patience / 5));
+}
+
+LeaderLink::~LeaderLink() {
+  if (watch_) watch_->forget(this);
 }
 
 void LeaderLink::send(const protocol::Request& request) {
@@ -97,16 +105,18 @@ void LeaderLink::tick() {
     return alarm_.set(period - content_at_.time_since_epoch() % period);
   }
   searched_at_ = steady_now();
+  const bool outage = steady_now() - content_at_ > long_search;
   const bool guesses = steady_now() - std::max(answered_at_, content_at_) > long_search;
   for (std::size_t copy = 0; copy < copies_.size(); ++copy) {
     if (copies_[copy].is_guess && !guesses) continue;
     keep_spare(copy);
-    if (copy == leader_) continue;
+    // If a whole fleet asked round whenever its leader or its own host was busy, they would be busier still.
+    const bool would_tell = leader_ && !outage && watch_ && watch_->covers(copies_[copy].node);
+    if (copy == leader_ || would_tell) continue;
     const Call* const probe = copies_[copy].connection.get();
     if (probe != nullptr && copies_[copy].limit.gives_up_on(*probe, probe->silence())) drop(copy, "");
     ask(copy);
   }
-  const bool outage = steady_now() - content_at_ > long_search;
   alarm_.set(outage ? slow_retry : std::min(slow_retry, options_.patience / 5));
   if (outage && handlers_.troubled) handlers_.troubled(trouble());
 }
@@ -190,6 +200,7 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
   if (copy == leader_) {
     if (!status.serving) return drop(copy, state);
     clock_due_ = instant_in(between_clock_samples);
+    watch_followers(status);
     return tell_clock(copy, status);
   }
   copies_[copy].state = state;
@@ -205,7 +216,23 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
   hang_up_on_others();
   tell_clock(copy, status);
   clock_due_ = {};  // That sample took as long as the handshake.
+  watch_followers(status);
   handlers_.connected(status);
+}
+
+void LeaderLink::on_takeover(NodeId node, const protocol::ShardStatus& status, Duration asked_at) {
+  const std::size_t copy = std::ranges::find(copies_, node, &Copy::node) - copies_.begin();
+  if (copy == copies_.size() || status.term <= term_) return;
+  drop(copy, "");
+  copies_[copy].connection = dial(copy);
+  copies_[copy].asked_at = asked_at;
+  on_status(copy, status);
+}
+
+void LeaderLink::watch_followers(const protocol::ShardStatus& status) {
+  if (!watch_) return;
+  watch_->follow(copies_[leader_.value()].node,
+                 status.holders.empty() ? topology_.shards[shard_].copies : status.holders);
 }
 
 void LeaderLink::learn_of(NodeId holder) {

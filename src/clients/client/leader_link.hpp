@@ -20,6 +20,7 @@
 
 namespace tw::client {
 
+class TakeoverWatch;
 class Tunnels;
 
 /// Stays connected to whichever copy leads a shard. Use it on its io_context's thread.
@@ -52,6 +53,9 @@ class LeaderLink {
 
   LeaderLink(boost::asio::io_context& io, const Topology& topology, ShardId shard, Options options,
              Handlers handlers);
+  ~LeaderLink();
+  LeaderLink(const LeaderLink&) = delete;
+  LeaderLink& operator=(const LeaderLink&) = delete;
 
   /// The connection to the leader, or null.
   [[nodiscard]] Call* leader() const { return leader_ ? copies_[*leader_].connection.get() : nullptr; }
@@ -90,6 +94,8 @@ class LeaderLink {
   void keep_spare(std::size_t copy);
   void on_frame(std::size_t copy, ByteView frame);
   void on_status(std::size_t copy, const protocol::ShardStatus& status);
+  void on_takeover(NodeId node, const protocol::ShardStatus& status, Duration asked_at);
+  void watch_followers(const protocol::ShardStatus& status);
   void tell_clock(std::size_t copy, const protocol::ShardStatus& status) const;
   void drop(std::size_t copy, const std::string& state);
   void hang_up_on_others();
@@ -99,6 +105,7 @@ class LeaderLink {
   ShardId shard_;
   Options options_;
   Handlers handlers_;
+  std::shared_ptr<TakeoverWatch> watch_;  // Only with tunnels.
   std::vector<Copy> copies_;
   std::optional<std::size_t> leader_;
   Term term_ = 0;

@@ -58,6 +58,8 @@ std::vector<Errand> leads_from(const std::vector<Errand>& inquiries, const std::
   for (const Errand& inquiry : inquiries) {
     const std::optional<protocol::Whereabouts> told = whereabouts_in(inquiry);
     if (!told || told->nodes.size() != failed.size()) continue;
+    // Behind a forwarded port, a node does not know the address at which it has answered.
+    if (failed.contains(told->told_by)) leads.emplace(told->told_by, inquiry.address.value());
     auto entry = told->nodes.begin();
     for (const auto& [node, called] : failed) {
       const Address address{entry->host, entry->port};

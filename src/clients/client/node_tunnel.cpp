@@ -16,6 +16,10 @@ constexpr int client_buffer_bytes = 2 << 20;
 constexpr int most_last_reads = 4096;
 constexpr Duration between_reopenings = 20ms;
 
+/// A node that is slow to shake hands or to answer is most likely busy, and a new call would make it busier.
+/// Datagrams find their way again by themselves.
+constexpr Duration silence_of_busy_node = 4s;
+
 Duration steady_time() { return steady_now().time_since_epoch(); }
 
 }  // namespace
@@ -74,6 +78,7 @@ NodeTunnel::NodeTunnel(IoThread& thread, const Topology& topology, Address addre
     : thread_(thread),
       topology_(topology),
       address_(std::move(address)),
+      longest_silence_(jittered(silence_of_busy_node)),
       leaving_(radio, thread.random),
       arriving_(radio, thread.random) {
   alarm_.set(wait);
@@ -94,7 +99,9 @@ Duration NodeTunnel::dead_air() const {
 
 bool NodeTunnel::is_stuck() const {
   if (tunnel_ && tunnel_->courier().unanswered_since() > steady_time() - redial) return false;
-  return connection_ && dead_air() >= (connection_->reached() ? dead_line : redial);
+  if (!connection_) return false;
+  if (!connection_->reached()) return dead_air() >= redial;
+  return dead_air() >= (tunnel_ && !has_had_datagram_ ? dead_line : longest_silence_);
 }
 
 void NodeTunnel::send(net::CallHead head, ByteView body) {
@@ -185,6 +192,7 @@ void NodeTunnel::receive(std::span<std::uint8_t> packet, Route route) {
     return end(std::string(foreign_protocol) + error.what());
   }
   heard_at_ = now;
+  has_had_datagram_ = has_had_datagram_ || route == Route::datagram;
   if (tunnel_->courier().is_in_mid_frame()) progress_at_ = now;
   for (const auto& [head, body] : arrived_) on_word(head, body);
   arrived_.clear();

@@ -57,6 +57,7 @@ class NodeTunnel : public std::enable_shared_from_this<NodeTunnel> {
   IoThread& thread_;
   const Topology& topology_;
   Address address_;
+  Duration longest_silence_;
   std::optional<Connection> connection_;
   net::Udp::socket socket_{thread_.io};
   net::Udp::endpoint node_address_;
@@ -74,6 +75,7 @@ class NodeTunnel : public std::enable_shared_from_this<NodeTunnel> {
   Alarm alarm_{thread_.io, [this] { on_alarm(); }};
   Duration alarm_at_ = forever;
   bool pump_posted_ = false;
+  bool has_had_datagram_ = false;
   bool ended_ = false;
 };
 

@@ -6,18 +6,13 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration first_backoff = 10ms;
-constexpr unsigned most_doublings = 4;
-constexpr Duration between_tunnel_reviews = 4s;
+constexpr unsigned most_doublings = 5;
+constexpr Duration between_seed_calls = 4s;
 
 }  // namespace
 
-/// From half of it to all of it, so that a fleet does not call all at once.
-Duration Tunnels::jittered(Duration wait) {
-  return Duration{std::uniform_int_distribution{wait.count() / 2, wait.count()}(thread_.random)};
-}
-
 NodeTunnel& Tunnels::to(NodeId node) {
-  auto& [tunnel, failures, seed, is_kept_ready] = nodes_[node];
+  auto& [tunnel, failures, seed] = nodes_[node];
   Address address = topology_.address_of(node);
   Duration wait{};
   if (tunnel) {
@@ -36,7 +31,7 @@ NodeTunnel& Tunnels::to(NodeId node) {
 
 void Tunnels::identify_seeds() {
   if (steady_now() < identify_at_) return;
-  identify_at_ = instant_in(jittered(between_tunnel_reviews));
+  identify_at_ = instant_in(jittered(between_seed_calls));
   for (const Address& seed : directory_.unlisted_seeds()) {
     const auto hang_up = [this, seed](const auto& /*cause*/) { seed_calls_[seed].reset(); };
     const auto answered = [this, seed](ByteView /*answer*/) {
@@ -50,16 +45,16 @@ void Tunnels::identify_seeds() {
   }
 }
 
-void Tunnels::keep_ready(ShardId shard) {
-  if (nodes_.empty()) alarm_.set(jittered(between_tunnel_reviews));
-  for (const NodeId node : topology_.shards.at(shard).copies) nodes_[node].is_kept_ready = true;
+bool Tunnels::is_ready(NodeId node) const {
+  const auto known = nodes_.find(node);
+  const NodeTunnel* tunnel = known == nodes_.end() ? nullptr : known->second.tunnel.get();
+  return tunnel != nullptr && tunnel->was_set_up() && !tunnel->has_ended();
 }
 
-void Tunnels::review() {
-  for (const auto& [node, known] : nodes_) {
-    if (known.is_kept_ready && (!known.tunnel || known.tunnel->has_ended())) to(node);
-  }
-  alarm_.set(jittered(between_tunnel_reviews));
+std::shared_ptr<TakeoverWatch> Tunnels::watch(ShardId shard) {
+  std::shared_ptr<TakeoverWatch> shared = watches_[shard].lock();
+  if (!shared) watches_[shard] = shared = std::make_shared<TakeoverWatch>(thread_.io, *this, shard);
+  return shared;
 }
 
 }  // namespace tw::client

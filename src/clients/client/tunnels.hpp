@@ -2,6 +2,7 @@
 
 #include "client/directory_link.hpp"
 #include "client/node_tunnel.hpp"
+#include "client/takeover_watch.hpp"
 
 namespace tw::client {
 
@@ -17,22 +18,20 @@ class Tunnels {
   std::unique_ptr<Call> call(NodeId node, ShardId shard, Call::Handlers handlers) {
     return to(node).call(shard, std::move(handlers));
   }
-  /// From a little later on it keeps one to each of the shard's copies, so a takeover needs no handshake.
-  void keep_ready(ShardId shard);
+  /// Whether a call to that node would need no handshake.
+  [[nodiscard]] bool is_ready(NodeId node) const;
+  std::shared_ptr<TakeoverWatch> watch(ShardId shard);
 
  private:
   struct Node {
     std::shared_ptr<NodeTunnel> tunnel;
     unsigned failures = 0;        // In a row.
     std::optional<Address> seed;  // Where it has answered, other than where the directory says.
-    bool is_kept_ready = false;
   };
 
   NodeTunnel& to(NodeId node);
   /// Asks the seeds that the directory does not list who they are.
   void identify_seeds();
-  void review();
-  Duration jittered(Duration wait);
 
   IoThread& thread_;
   const DirectoryLink& directory_;
@@ -41,7 +40,7 @@ class Tunnels {
   std::map<NodeId, Node> nodes_;
   std::map<Address, std::unique_ptr<Connection>> seed_calls_;
   Instant identify_at_{};
-  Alarm alarm_{thread_.io, [this] { review(); }};
+  std::map<ShardId, std::weak_ptr<TakeoverWatch>> watches_;
 };
 
 }  // namespace tw::client

@@ -188,10 +188,13 @@ struct TakeSeat {
   std::string holder;
 };
 
+/// The answer is a brief ShardStatus, as soon as this copy serves.
+struct AwaitServing {};
+
 using Request =
     std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt, Release,
                  GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards, ForceOff,
-                 GetSettings, ProposeSettings, HoldForSettings, DecideSettings, TakeSeat>;
+                 GetSettings, ProposeSettings, HoldForSettings, DecideSettings, TakeSeat, AwaitServing>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {

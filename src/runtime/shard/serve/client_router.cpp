@@ -18,6 +18,11 @@ void ClientRouter::on_frame(ClientId client, ByteView frame, const protocol::Per
     if (asked->stopping && permit.operates && leader != nullptr) leader->attend_stop();
     return send(permit.censor(status_(asked->brief || !permit.operates)));
   }
+  if (std::holds_alternative<protocol::AwaitServing>(request)) {
+    if (serving_) return send(permit.censor(status_(true)));
+    awaiting_.insert(client);
+    return;
+  }
   if (!serving_) return send(protocol::NotLeader{status_(true).leader});
   if (const auto* asked = std::get_if<protocol::Explain>(&request)) {
     std::optional<protocol::FederateStatus> found = leader->explain(*asked);
@@ -30,7 +35,15 @@ void ClientRouter::on_frame(ClientId client, ByteView frame, const protocol::Per
 }
 
 void ClientRouter::on_closed(ClientId client, Leader* leader) {
+  awaiting_.erase(client);
   if (served_.erase(client) > 0) leader->on_client_closed(client);
+}
+
+void ClientRouter::start_serving() {
+  copy_.observer.serving(copy_.spec, serving_ = true);
+  if (awaiting_.empty()) return;
+  const Bytes news = to_bytes(protocol::Reply{protocol::Permit{}.censor(status_(true))});
+  for (const ClientId client : std::exchange(awaiting_, {})) copy_.network.send(client, news);
 }
 
 void ClientRouter::stop_serving() {

@@ -20,7 +20,8 @@ class ClientRouter {
   void on_closed(ClientId client, Leader* leader);
 
   [[nodiscard]] bool is_serving() const { return serving_; }
-  void start_serving() { copy_.observer.serving(copy_.spec, serving_ = true); }
+  /// Tells the clients that await that.
+  void start_serving();
   /// Sends the leader's clients elsewhere.
   void stop_serving();
 
@@ -29,6 +30,7 @@ class ClientRouter {
   GetStatus status_;
   bool serving_ = false;
   std::set<ClientId> served_;  // By the leader.
+  std::set<ClientId> awaiting_;
 };
 
 }  // namespace tw::shard

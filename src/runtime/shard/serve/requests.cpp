@@ -18,6 +18,7 @@ void Requests::serve(ClientId client, const protocol::Request& request, const pr
                  [&](const protocol::Subscribe& subscribe) { subscriptions_.subscribe(client, subscribe); },
                  [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
                  [&](const protocol::GetStatus&) { answer(); }, [&](const protocol::Explain&) { answer(); },
+                 [&](const protocol::AwaitServing&) { answer(); },
                  [&](const protocol::StopAt& stop) {
                    stops_.propose(stop);
                    parts_.after_commit(std::move(answer));

@@ -1,0 +1,45 @@
+#include "client/takeover_watch.hpp"
+
+#include "client/tunnels.hpp"
+
+namespace tw::client {
+namespace {
+
+/// Tunnels to followers are dialled this late, so that a fleet's handshakes with its leaders come first.
+constexpr Duration between_watch_reviews = std::chrono::seconds{4};
+
+}  // namespace
+
+void TakeoverWatch::follow(NodeId leader, const std::vector<NodeId>& holders) {
+  if (leader == leader_ && holders == holders_) return;
+  if (holders_.empty()) alarm_.set(jittered(between_watch_reviews));
+  leader_ = leader;
+  holders_ = holders;
+  std::erase_if(questions_, [&](const auto& asked) {
+    return asked.first == leader || std::ranges::count(holders, asked.first) == 0;
+  });
+  for (const NodeId node : holders_) {
+    if (tunnels_.is_ready(node)) ask(node);
+  }
+}
+
+void TakeoverWatch::review() {
+  for (const NodeId node : holders_) ask(node);
+  alarm_.set(jittered(between_watch_reviews));
+}
+
+void TakeoverWatch::ask(NodeId node) {
+  if (node == leader_ || covers(node)) return;
+  const auto answered = [this, node, asked_at = boot_time()](ByteView frame) {
+    const auto question = questions_.extract(node);
+    const auto reply = from_bytes<protocol::Reply>(frame);
+    const auto* status = std::get_if<protocol::ShardStatus>(&reply);
+    if (status == nullptr) return;
+    for (const auto& [owner, listener] : listeners_) listener(node, *status, asked_at);
+  };
+  const auto closed = [this, node](const std::string& /*cause*/) { questions_.erase(node); };
+  questions_[node] = tunnels_.call(node, shard_, {answered, closed});
+  questions_[node]->send(protocol::Request{protocol::AwaitServing{}});
+}
+
+}  // namespace tw::client
