@@ -120,7 +120,7 @@ class Publisher {
     return send_sign(port, why);
   }
 
-  /// Every number up to this one is saved, or was skipped because there is an `on_refused`.
+  /// Every number up to this one is saved, was `dropped`, or was skipped because there is an `on_refused`.
   [[nodiscard]] virtual std::uint64_t saved() const = 0;
   /// Throws ReplayIncomplete if that needs more of a replay than has been sent. Of several refusals, it
   /// throws the first.
@@ -169,6 +169,9 @@ class Publisher {
   /// again, and its earlier publisher loses it. It waits as `sign_on` does. Open the seat's ports after this;
   /// a sign-off on any of them gives the whole seat up.
   virtual Seat take_seat(const std::string& pool, const std::string& holder) = 0;
+
+  /// How many messages it has dropped, because they could not be sent within their port's `stale_after`.
+  [[nodiscard]] virtual std::uint64_t dropped() const = 0;
 };
 
 }  // namespace tw

@@ -68,7 +68,7 @@ class RawRoamer {
   void send(std::size_t port, ByteView payload, Tag tag, Tag next);
   /// As Publisher::together. `sends` may only publish.
   void together(const std::function<void()>& sends);
-  /// Readings for which a seat's window had no room, or whose seat was lost just then.
+  /// Readings for which a seat's window had no room, that went stale, or whose seat was lost just then.
   [[nodiscard]] std::uint64_t dropped() const;
 
   /// Handles the commands and seats that have come. Call it about every millisecond.

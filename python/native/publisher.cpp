@@ -100,6 +100,7 @@ class PythonPublisher {
     std::shared_ptr { publisher_.get() } -> together(sends);
   }
   [[nodiscard]] std::uint64_t saved() const { return publisher_.get()->saved(); }
+  [[nodiscard]] std::uint64_t dropped() const { return publisher_.get()->dropped(); }
   [[nodiscard]] bool replay_confirmed() const { return publisher_.get()->replay_confirmed(); }
   Refusals take_refusals() {
     home_.require("client");
@@ -136,6 +137,7 @@ void bind_publisher(py::module_& core) {
       .def("publish_many", &PythonPublisher::publish_many)
       .def("together", [](Self self, const py::function& sends) { self.together([&] { sends(); }); })
       .def("saved", &PythonPublisher::saved)
+      .def("dropped", &PythonPublisher::dropped)
       .def("replay_confirmed", &PythonPublisher::replay_confirmed)
       .def("take_refusals", &PythonPublisher::take_refusals)
       .def("usable", &PythonPublisher::usable)

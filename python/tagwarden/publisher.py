@@ -95,6 +95,11 @@ class Publisher(Scoped):
         return self._core.saved()
 
     @property
+    def dropped(self) -> int:
+        """How many messages could not be sent within their port's `stale_after`."""
+        return self._core.dropped()
+
+    @property
     def replay_confirmed(self) -> bool:
         """With `replays`: all that the session had saved has come again and been found equal."""
         return self._core.replay_confirmed()

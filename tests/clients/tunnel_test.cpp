@@ -122,6 +122,26 @@ TEST_F(Tunnels, AClientFollowsATakeoverWithoutWaitingForSilence) {
   }
 }
 
+TEST_F(Tunnels, MessagesThatGoStaleInAnOutageAreDroppedAndCounted) {
+  std::string federation{two_ledgers};
+  launch(1, federation.insert(federation.find("[federate.ledger]"), "stale_after = \"2s\"\n"));
+  const auto publisher = connect().publisher();
+  const auto gate = publisher->port<Charge>("gate");
+  const auto reader = connect().subscribe<Balance>({.ports = {"ledger.balance"}});
+  kill_node(0);
+  std::uint64_t sent = 0;
+  await("a drop", [&] {
+    sent = publisher->publish(gate, {1});
+    return publisher->dropped() > 0;
+  });
+  run_node(0);
+  publisher->flush();
+  const auto saved = static_cast<std::int64_t>(sent - publisher->dropped());
+  publisher->wait_saved(publisher->publish(gate, {1'000'000}));
+  for (std::int64_t passed = 0; passed < saved; ++passed) ASSERT_TRUE(reader->next(long_enough));
+  EXPECT_EQ(reader->next(long_enough).value().as<Balance>().total, saved + 1'000'000);
+}
+
 TEST_F(Tunnels, ReceiptsThatNobodyWaitsForStillCome) {
   launch(1);
   const auto publisher = connect().publisher();

@@ -22,6 +22,7 @@ class HeldSeat {
   /// Returns false if there was no room. A reading from before the seat's first tag is passed over.
   bool try_send(std::size_t port, ByteView payload, Tag tag, Tag next);
   void together(const std::function<void()>& sends) { publisher_->together(sends); }
+  [[nodiscard]] std::uint64_t dropped() const { return publisher_->dropped(); }
   std::optional<Received> next_command();
   /// Waits until that is saved, and then for the tenure's last commands, each for `deadline` at most.
   void sign_off(Sign why, Duration deadline);

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t frame_target_bytes = std::size_t{128} << 10U;
 /// Past this many, items gather into larger frames, which spares the node packets.
 constexpr std::size_t max_frames_under_way = 16;
+constexpr Duration between_looks_for_stale = std::chrono::seconds{1};
 constexpr std::size_t replayed_receipts_at_once = 4096;
 
 /// An encoded Request that holds a Publish, up to its first item.
@@ -24,7 +25,7 @@ struct PublishHead {
 
 }  // namespace
 
-void Outbox::add(std::uint64_t number, protocol::ItemView item) {
+void Outbox::add(std::uint64_t number, protocol::ItemView item, Duration stale_at) {
   if (differing_port_) return;
   if (replays_) {
     Earlier& port = earlier_[item.federate];
@@ -36,7 +37,47 @@ void Outbox::add(std::uint64_t number, protocol::ItemView item) {
   has_news_ = ever_opened_;
   const std::size_t before = bytes_.size();
   protocol::put_item(bytes_, item);
-  entries_.push_back({number, static_cast<std::uint32_t>(bytes_.size() - before)});
+  entries_.push_back(
+      {.number = number, .size = static_cast<std::uint32_t>(bytes_.size() - before), .stale_at = stale_at});
+  first_stale_at_ = std::min(first_stale_at_, stale_at);
+}
+
+// Later items move up into their places. That is safe even if an earlier connection carried them, since the
+// shard takes nothing from one once the session has been opened again.
+std::uint64_t Outbox::drop_stale(Duration now, bool is_connected) {
+  const bool could_send = is_connected && frame_ends_.size() < max_frames_under_way;
+  if (now < first_stale_at_ || (!could_send && now < looked_for_stale_at_ + between_looks_for_stale))
+    return 0;
+  looked_for_stale_at_ = now;
+  first_stale_at_ = forever;
+  const Bytes bytes = copy_of(ByteView{bytes_}.subspan(head_ + sent_bytes_));
+  std::vector<std::pair<Entry, protocol::ItemView>> unsent;
+  std::map<std::pair<std::uint32_t, std::optional<Time>>, std::size_t> last_dropped;
+  std::uint64_t messages = 0;
+  for (ByteView rest = bytes; !rest.empty();) {
+    auto& [entry, item] =
+        unsent.emplace_back(entries_[sent_entries_ + unsent.size()], protocol::take_item(rest));
+    if (entry.skipped || now < entry.stale_at) continue;
+    if (item.payload) ++messages;
+    entry.dropped = true;
+    std::optional<Tag> progress =
+        std::max(item.progress, item.tag ? std::optional{item.tag->next()} : std::nullopt);
+    const auto [last, is_first] = last_dropped.try_emplace({item.federate, item.tenure});
+    if (!is_first) progress = std::max(progress, std::exchange(unsent[last->second].second.progress, {}));
+    last->second = unsent.size() - 1;
+    item = {.federate = item.federate, .progress = progress, .tenure = item.tenure};
+  }
+  entries_.resize(sent_entries_);
+  bytes_.resize(head_ + sent_bytes_);
+  for (auto& [entry, item] : unsent) {
+    if (entry.dropped && !item.progress) continue;
+    const std::size_t before = bytes_.size();
+    protocol::put_item(bytes_, item);
+    entry.size = static_cast<std::uint32_t>(bytes_.size() - before);
+    entries_.push_back(entry);
+    if (!entry.dropped && !entry.skipped) first_stale_at_ = std::min(first_stale_at_, entry.stale_at);
+  }
+  return messages;
 }
 
 void Outbox::pass_over(std::uint64_t number, const protocol::ItemView& item, Earlier& earlier) {
@@ -156,6 +197,7 @@ void Outbox::opened(std::uint64_t saved, const std::vector<history::PortCount>& 
   saved_ = saved;
   sent_entries_ = sent_bytes_ = 0;
   frame_ends_.clear();
+  for (const Entry& entry : entries_) first_stale_at_ = std::min(first_stale_at_, entry.stale_at);
 }
 
 void Outbox::saved(std::uint64_t through) { saved_ = std::max(saved_, std::min(through, ever_sent_)); }
@@ -168,7 +210,7 @@ void Outbox::settle(std::vector<Receipt>& receipts) {
   for (; !entries_.empty() && first_ <= saved_; ++first_) {
     const Entry entry = entries_.front();
     entries_.pop_front();
-    if (!entry.skipped) receipts.push_back({entry.number});
+    if (!entry.skipped && !entry.dropped) receipts.push_back({entry.number});
     head_ += entry.size;
     if (sent_entries_ > 0) {
       --sent_entries_;
@@ -209,6 +251,7 @@ bool Outbox::take_frame(Bytes& out) {
     std::memcpy(&out[from - sizeof size], &size, sizeof size);
   }
 
+  if (end == entries_.size()) first_stale_at_ = forever;
   frame_ends_.push_back(first_ + end - 1);
   ever_sent_ = std::max(ever_sent_, frame_ends_.back());
   return true;

@@ -27,7 +27,10 @@ class Outbox {
     std::uint64_t passed = 0;
   };
 
-  void add(std::uint64_t number, protocol::ItemView item);
+  void add(std::uint64_t number, protocol::ItemView item, Duration stale_at = forever);
+  /// Drops the unsent items that are stale, keeps each port's progress, and returns how many were messages.
+  /// Unless a frame could leave, it looks only once a second. Settle first.
+  std::uint64_t drop_stale(Duration now, bool is_connected);
 
   /// The session was opened, perhaps again, so all that is not saved will be sent. Throws ClientError if the
   /// shard's count cannot be squared with this publisher's.
@@ -88,6 +91,8 @@ class Outbox {
     std::uint64_t number = 0;
     std::uint32_t size = 0;
     bool skipped = false;
+    bool dropped = false;  // Only its progress is left.
+    Duration stale_at = forever;
   };
 
   struct Earlier {
@@ -125,6 +130,8 @@ class Outbox {
   std::uint64_t ever_sent_ = 0;  // The highest place, on any connection.
   std::size_t sent_entries_ = 0;
   std::size_t sent_bytes_ = 0;
+  Duration first_stale_at_ = forever;  // No unsent item is stale before this.
+  Duration looked_for_stale_at_{};
   std::deque<std::uint64_t> frame_ends_;  // The last place of each frame under way.
 };
 

@@ -70,6 +70,38 @@ TEST(Outbox, NamesTheLastUnsavedPlaceOfEachPort) {
   EXPECT_THAT(outbox.unsaved(), ElementsAre(testing::FieldsAre(3, 14), testing::FieldsAre(4, 13)));
 }
 
+TEST(Outbox, EachStaleReadingIsSavedOrCountedAndThePortKeepsItsProgress) {
+  using namespace std::chrono_literals;
+  Outbox outbox{false};
+  outbox.opened(0);
+  const auto read = [&](std::uint64_t number, Duration stale_at) {
+    protocol::ItemView reading = item(number);
+    reading.tag = Tag{Time{number}};
+    outbox.add(number, reading, stale_at);
+  };
+  read(1, 10s);
+  read(2, 10s);
+  next_frame(outbox);
+  read(3, 10s);
+  outbox.add(4, {.federate = 9, .progress = Tag::never()});
+  read(5, 10s);
+  read(6, 30s);
+  EXPECT_EQ(outbox.drop_stale(9s, false), 0U);
+  EXPECT_EQ(outbox.drop_stale(20s, false), 2U);  // Nobody knows yet what became of the first two.
+  outbox.opened(1);
+  EXPECT_THAT(settle(outbox), ElementsAre(1));
+  EXPECT_EQ(outbox.drop_stale(20s, true), 1U);
+  const Frame frame = next_frame(outbox).value();
+  EXPECT_EQ(frame.first_number, 2U);
+  ASSERT_EQ(frame.items.size(), 3U);
+  EXPECT_EQ(frame.items[0].federate, 9U);
+  EXPECT_FALSE(frame.items[1].payload || frame.items[1].tag);
+  EXPECT_EQ(frame.items[1].progress, Tag{Time{5}}.next());
+  EXPECT_EQ(frame.items[2].tag, Tag{Time{6}});
+  outbox.saved(4);
+  EXPECT_THAT(settle(outbox), ElementsAre(4, 6));
+}
+
 TEST(Outbox, AReplayIsPassedOverPortByPort) {
   Outbox outbox{true};
   outbox.add(1, {.federate = 7, .progress = Tag{}});

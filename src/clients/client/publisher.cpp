@@ -86,7 +86,9 @@ std::vector<RawPort> SessionPublisher::take_on(protocol::Ports found) {
       const auto seated = tenures_.find(entry.name);
       const auto tenure = seated == tenures_.end() ? std::nullopt : std::optional{seated->second};
       const auto [known, added] = handles_.try_emplace({entry.name, tenure}, routes_.size());
-      if (added) routes_.push_back({&lane_of(entry.shard), entry.federate, entry.name, tenure});
+      // A later publisher would count on the place of each message.
+      const Duration stale_after = replays_ || protocol::is_of_spool(session_) ? forever : entry.stale_after;
+      if (added) routes_.push_back({&lane_of(entry.shard), entry.federate, entry.name, tenure, stale_after});
       ports.push_back({.handle = known->second,
                        .name = std::move(entry.name),
                        .client_tags = entry.ingress == protocol::Ingress::client_tags,
@@ -149,6 +151,11 @@ std::optional<std::uint64_t> SessionPublisher::try_send(const RawPort& port, con
 std::uint64_t SessionPublisher::saved() const {
   const std::unique_lock lock = enter();
   return std::min(numbered_, first_unsaved() - 1);
+}
+
+std::uint64_t SessionPublisher::dropped() const {
+  const std::unique_lock lock = enter();
+  return dropped_;
 }
 
 void SessionPublisher::wait_saved(std::uint64_t number) {
@@ -220,8 +227,11 @@ std::uint64_t SessionPublisher::add(const RawPort& port, const Outgoing& message
                                     std::optional<Sign> sign) {
   if (failure_) std::rethrow_exception(failure_);
   const Route& route = route_of(port);
-  route.lane->outbox.add(++numbered_, {route.federate, message.payload, message.tag, message.progress,
-                                       std::nullopt, relayed, sign, route.tenure});
+  route.lane->outbox.add(
+      ++numbered_,
+      {route.federate, message.payload, message.tag, message.progress, std::nullopt, relayed, sign,
+       route.tenure},
+      route.stale_after == forever || relayed || sign ? forever : later_by(boot_time(), route.stale_after));
   check_replay(*route.lane);
   if (replaying_) check_turns();
   if (gathering_ == 0) {
@@ -268,8 +278,9 @@ void SessionPublisher::pump(SessionLane& lane) {
   receipts_.clear();
   const std::optional<std::uint64_t> oldest = lane.outbox.oldest();
   lane.outbox.settle(receipts_);
-  const bool moved = !receipts_.empty() || oldest != lane.outbox.oldest();
   Call* const connection = lane.open && !closing_ && !lane.broken ? lane.link->leader() : nullptr;
+  dropped_ += lane.outbox.drop_stale(boot_time(), connection != nullptr);
+  const bool moved = !receipts_.empty() || oldest != lane.outbox.oldest();
   if (connection != nullptr) connection->relax(is_relaxed());
   const bool held = !lane.vouched || (replaying_ && holds_news());
   while (connection != nullptr && !held && lane.outbox.take_frame(connection->outgoing())) {

@@ -58,7 +58,11 @@ class RawRoamer::Journey {
     return stay != stays_.end() && stay->counts();
   }
   [[nodiscard]] bool is_signed_off() const { return stays_.empty(); }
-  [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
+  [[nodiscard]] std::uint64_t dropped() const {
+    std::uint64_t all = dropped_;
+    for (const Stay& stay : stays_) all += stay.dropped();
+    return all;
+  }
 
   void send(std::size_t port, ByteView payload, Tag tag, Tag next) {
     for (Stay& stay : stays_) {
@@ -105,6 +109,9 @@ class RawRoamer::Journey {
     Duration try_at{};
 
     [[nodiscard]] bool counts() const { return watch != nullptr && watch->counts; }
+    [[nodiscard]] std::uint64_t dropped() const {
+      return (seat ? seat->dropped() : 0) + (failed ? failed->dropped() : 0);
+    }
   };
 
   static RoamerOptions checked(RoamerOptions options) {
@@ -131,6 +138,7 @@ class RawRoamer::Journey {
     const bool leaves = stay.watch == nullptr;
     if ((leaves && !stay.may_hold) || boot_time() < stay.try_at) return;
     stay.may_hold = true;
+    dropped_ += stay.dropped();
     stay.errand = std::async(
         std::launch::async,
         [this, leaves, pool = stay.pool, why = stay.why](std::unique_ptr<HeldSeat> seat,

@@ -87,6 +87,7 @@ class SessionPublisher final : public Relay {
   std::uint64_t send_all(const RawPort& port, std::span<const Outgoing> messages) override;
   std::optional<std::uint64_t> try_send(const RawPort& port, const Outgoing& message) override;
   [[nodiscard]] std::uint64_t saved() const override;
+  [[nodiscard]] std::uint64_t dropped() const override;
   void wait_saved(std::uint64_t number) override;
   void flush() override;
   std::uint64_t saved_earlier(const RawPort& port) override;
@@ -103,6 +104,7 @@ class SessionPublisher final : public Relay {
     std::uint32_t federate = 0;
     std::string name;
     std::optional<Time> tenure;
+    Duration stale_after = forever;
   };
 
   // Ports, sending, and waiting for receipts (publisher.cpp).
@@ -247,6 +249,7 @@ class SessionPublisher final : public Relay {
   LeftOut left_out_;
   std::vector<history::BrokerQueue> earlier_queues_;
   std::uint64_t numbered_ = 0;
+  std::uint64_t dropped_ = 0;
   int gathering_ = 0;  // Calls of `together` that are under way.
   std::vector<SessionLane*> gathered_;
   Instant hurried_at_ = steady_now();

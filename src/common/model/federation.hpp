@@ -91,6 +91,9 @@ struct Budget {
   Duration within{};
   std::vector<FederateId> federates;
   Location location;
+  Duration delivery{};  // The part of `within` that is kept for the way to a subscriber.
+
+  static constexpr std::size_t format_3_fields = 4;
 };
 
 struct Grouping {

@@ -71,6 +71,8 @@ struct IngressSpec {
   /// Its `presence` output keeps to the client's progress, and not to the clock. So a `complete` descendant
   /// hears of a forced sign-off at the very tag from which messages may be missing.
   bool presence_waits = false;
+  /// A client drops a message that it has been unable to send for this long.
+  Duration stale_after = forever;
 };
 
 /// Where a federate or a port sits in a pool.

@@ -108,6 +108,7 @@ class PortList {
     entry.schema = schema_number(type.name, type.outputs[port]);
     if (type.kind == abi::Kind::ingress && port != presence_output) {
       entry.name = spec.name;
+      entry.stale_after = spec.ingress.stale_after;
       entry.ingress = spec.ingress.client_tags ? protocol::Ingress::client_tags : protocol::Ingress::stamped;
     } else {
       entry.name = shard.channel_name(channel);

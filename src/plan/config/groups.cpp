@@ -34,15 +34,18 @@ std::vector<FederateId> union_of(Draft& draft, const Value& patterns) {
 }
 
 void read_budget(Draft& draft, const Section& section) {
-  section.allow({"federates", "within"});
+  section.allow({"federates", "within", "delivery"});
   const auto within = section.require("within", as_duration);
   auto federates = section.require("federates", [&](const Value& patterns) {
     auto named = union_of(draft, patterns);
     count_mentions(draft, named.size());
     return named;
   });
+  Duration delivery{};
+  section.read("delivery", delivery, as_duration);
   if (!within || !federates) return;
-  draft.federation.budgets.push_back({section.name(), *within, std::move(*federates), section.location()});
+  draft.federation.budgets.push_back(
+      {section.name(), *within, std::move(*federates), section.location(), delivery});
 }
 
 void read_each_group(Draft& draft, const Section& section, std::vector<Grouping>& groups) {

@@ -16,6 +16,7 @@ namespace {
 std::optional<std::string> gap_in(const Topology& topology, FederateId id) {
   const auto& federate = topology.federate(id);
   if (std::ranges::any_of(federate.timers, &TimerSpec::skips)) return "skips ticks after an outage";
+  if (federate.ingress.stale_after != forever) return "drops stale messages";
   if (topology.incoming(id).empty()) return std::nullopt;
   if (federate.auto_maxwait) return "can time out (its maxwait is auto)";
   if (federate.maxwait.initial != forever)

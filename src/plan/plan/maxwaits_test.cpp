@@ -37,6 +37,14 @@ TEST(Maxwaits, SlackIsSharedAndHopsBetweenShardsCostMost) {
   EXPECT_THAT(maxwaits(sketch.plan(1)), ElementsAre(85ms, 87ms, 89ms, 91ms));
 }
 
+TEST(Maxwaits, ABudgetKeepsTimeForItsDelivery) {
+  Sketch sketch = chain(2, 100ms);
+  sketch.budgets[0].delivery = 8ms;
+  EXPECT_THAT(maxwaits(sketch.plan(2)), ElementsAre(77ms, 83ms));
+  sketch.budgets[0].delivery = 99ms;
+  EXPECT_THAT(sketch.problems(2), testing::Contains(HasSubstr("+ delivery 99ms")));
+}
+
 TEST(Maxwaits, OneThatCancelsAnAbsentAfterIsPointedOut) {
   Sketch sketch;
   const FederateId sender = sketch.add("sender", Sketch::ticker);

@@ -80,6 +80,9 @@ std::string Paths::sum(const Path& path) const {
   if (path.budget != none) {
     total += bounded(cluster.hop) + bounded(cluster.reserve);
     text += fmt::format(" + final commit {} + reserve {}", to_text(cluster.hop), to_text(cluster.reserve));
+    const Duration delivery = topology_.federation.budgets[path.budget].delivery;
+    total += bounded(delivery);
+    if (delivery != Duration{}) text += fmt::format(" + delivery {}", to_text(delivery));
   }
   if (path.delays != Duration{}) text += fmt::format(" - delays {}", to_text(path.delays));
   return fmt::format("{} = {}", text, to_text(total));

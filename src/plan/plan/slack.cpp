@@ -25,7 +25,8 @@ Slack::Slack(const Precedence& precedence, Limits limits, std::vector<Margin> ma
   for (std::uint32_t budget = 0; budget < budgets.size(); ++budget) {
     const Duration within = margins_[budget].within.value_or(precedence.within(budget));
     if (within == forever) continue;
-    const Duration usable = within - bounded(cluster.reserve) - bounded(cluster.hop);
+    const Duration usable =
+        within - bounded(cluster.reserve) - bounded(cluster.hop) - bounded(budgets[budget].delivery);
     for (const FederateId id : budgets[budget].federates) {
       const Duration latest = usable - bounded(topology_.federate(id).cost);
       Bound& bound = bounds_[topology_.last_phase(id)];

@@ -134,6 +134,7 @@ struct PortEntry {
   std::uint32_t schema = 0;  // In Ports::schemas.
   Ingress ingress = Ingress::no;
   std::string complete_reader;  // Of an ingress port: a `complete` federate that it feeds, if there is one.
+  Duration stale_after = forever;
 };
 
 struct Ports {
