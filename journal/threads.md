@@ -62,3 +62,15 @@ Nor would they change much: work that needs three threads overloads one core eit
 For that reason a node is also not cut into spare shards for nodes that may be added later. A new node can take whole shards only, and `change` cuts them again.
 
 METIS gives two heavy federates one thread however many there are, since it needs twice as many vertices as parts. A greedy pass after it moves units off any thread that is overloaded.
+
+## Threads for followers
+A trace of the calm port on four nodes showed each worker 55 to 65% busy on a loaded host, and a fifth of that was for the two shards that it follows. So a thread that took over a second shard was full, and stayed so.
+Worse, a leader that is silent for 20 ms makes its followers replay. That took a fifth of their threads, whose own leaders then fell silent too. In a collapsed run at three times the port, replay was at the top of the profile.
+
+| Option | Verdict |
+|---|---|
+| Replay on a helper thread, and hand the state over at a takeover | It needs locks round the log and the code, and the shard that is taken over still shares the leader's thread. |
+| Half the load on each thread | Twice the shards, so twice the entries and four times the links. |
+| The planner gives followers other thread numbers than leaders | Built. No code of the runtime changes, and a takeover runs where the follower was. |
+
+It costs wake-ups, since a follower's frames no longer find their thread awake, and packets, since they share none with the leader's links. So it is done only where a thread could not lead all three shards of which it would have a copy. Small machines, which are short of both, never carry that much.

@@ -58,7 +58,7 @@ std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluste
   Plan plan{.name = federation.name, .cluster = cluster, .budgets = federation.budgets, .plain_math = true};
   const std::vector<WorkerAddress> workers =
       homes.empty() ? place(topology, units, cluster, findings) : stay_at(homes, federation);
-  plan.auto_threaded = settle_threads(workers, lanes, plan.cluster);
+  plan.auto_threaded = settle_threads(topology, units, workers, lanes, plan.cluster);
   form_shards(topology, traffic, lanes, workers, ranks, plan);
   const std::vector<Maxwait> maxwaits = derive_maxwaits(topology, plan, ranks, findings);
   if (findings.failed()) return std::nullopt;

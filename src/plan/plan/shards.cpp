@@ -46,9 +46,10 @@ std::vector<NodeId> ring_of(const Cluster& cluster) {
 }
 
 /// Copies go to the leader's two neighbours in that ring, which costs each node only two peers.
-/// `forward` says which of them comes first, and so is the first choice in a failover.
+/// `forward` says which of them comes first, and so is the first choice in a failover. Followers take
+/// the threads after the `leading` ones, as far as their node has any.
 std::vector<WorkerAddress> copies_of(const ShardKey& key, const Cluster& cluster,
-                                     std::span<const NodeId> ring, bool forward) {
+                                     std::span<const NodeId> ring, bool forward, std::uint32_t leading) {
   const std::size_t place = std::ranges::find(ring, key.node) - ring.begin();
   const auto nearest = [&](std::size_t stride, NodeId taken) {
     for (std::size_t steps = 1; steps < ring.size(); ++steps) {
@@ -62,7 +63,8 @@ std::vector<WorkerAddress> copies_of(const ShardKey& key, const Cluster& cluster
   std::vector<WorkerAddress> copies;
   for (const NodeId node : {key.node, forward ? after : before, forward ? before : after}) {
     const std::uint32_t threads = std::max(1U, cluster.nodes[node].threads);
-    const std::uint32_t worker = key.worker == 0 ? 0 : 1 + (key.worker - 1) % threads;
+    const std::uint32_t skipped = copies.empty() ? 0 : leading;
+    const std::uint32_t worker = key.worker == 0 ? 0 : 1 + (skipped + key.worker - 1) % threads;
     copies.push_back({node, key.lane == ShardLane::python ? cluster.nodes[node].python_worker() : worker});
   }
   copies.resize(key.copies);
@@ -100,6 +102,9 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
   for (FederateId id = 0; id < topology.size(); ++id)
     members[key_of(topology.federate(id), lanes[id], homes[id], cluster)].push_back(id);
 
+  std::uint32_t leading = 0;
+  for (const auto& [key, federates] : members) leading = std::max(leading, key.worker);
+
   plan.placements.resize(topology.size());
   const std::vector<NodeId> ring = ring_of(cluster);
   std::vector<double> forward_excess(cluster.nodes.size());  // Of the load that each node would hand over.
@@ -116,7 +121,7 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
     plan.shards.push_back({.id = shard,
                            .realtime = key.lane == ShardLane::realtime,
                            .pinned = key.pinned,
-                           .copies = copies_of(key, cluster, ring, forward),
+                           .copies = copies_of(key, cluster, ring, forward, leading),
                            .federates = std::vector<FederateSpec>(federates.size()),
                            .retention = topology.federation.retention});
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
+#include <map>
 
 #include "base/units.hpp"
 
@@ -52,6 +53,22 @@ void relieve_overloaded(std::vector<UnitId> members, std::span<const double> wor
   }
 }
 
+/// After failovers, a thread may lead each shard of which it has a copy.
+bool lacks_room_for_followers(const Topology& topology, const Units& units,
+                              std::span<const WorkerAddress> homes, std::span<const ShardLane> lanes) {
+  std::vector<NodeId> node_of(units.all.size());
+  std::vector<std::uint32_t> thread_of(units.all.size());
+  for (FederateId id = 0; id < homes.size(); ++id) {
+    if (lanes[id] != ShardLane::realtime) continue;
+    node_of[units.of[id]] = homes[id].node;
+    thread_of[units.of[id]] = homes[id].worker;
+  }
+  const std::vector<double> work = estimate_work(topology, units, node_of);
+  std::map<WorkerAddress, double> totals;
+  for (UnitId unit = 0; unit < work.size(); ++unit) totals[{node_of[unit], thread_of[unit]}] += work[unit];
+  return std::ranges::any_of(totals, [](const auto& total) { return 3 * total.second > thread_load; });
+}
+
 }  // namespace
 
 std::vector<WorkerAddress> assign_threads(const Topology& topology, const Units& units,
@@ -84,12 +101,16 @@ std::vector<WorkerAddress> assign_threads(const Topology& topology, const Units&
   return addresses;
 }
 
-std::vector<NodeId> settle_threads(std::span<const WorkerAddress> homes, std::span<const ShardLane> lanes,
+std::vector<NodeId> settle_threads(const Topology& topology, const Units& units,
+                                   std::span<const WorkerAddress> homes, std::span<const ShardLane> lanes,
                                    Cluster& cluster) {
   std::uint32_t most = 1;
   for (FederateId id = 0; id < homes.size(); ++id) {
     if (lanes[id] == ShardLane::realtime) most = std::max(most, homes[id].worker);
   }
+  if (cluster.copies > 1 && cluster.nodes.size() > 1 &&
+      lacks_room_for_followers(topology, units, homes, lanes))
+    most = std::max(most, std::min(2 * most, static_cast<std::uint32_t>(most_chosen_threads)));
   std::vector<NodeId> settled;
   for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
     if (cluster.nodes[node].threads != auto_threads) continue;

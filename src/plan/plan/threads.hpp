@@ -11,8 +11,10 @@ std::vector<WorkerAddress> assign_threads(const Topology& topology, const Units&
                                           std::span<const NodeId> node_of, const Cluster& cluster);
 
 /// Gives each node that does not state its `threads` as many as any node uses, so that it can take over any
-/// node's shards. Returns those nodes. `homes` and `lanes` are by FederateId.
-std::vector<NodeId> settle_threads(std::span<const WorkerAddress> homes, std::span<const ShardLane> lanes,
+/// node's shards. It gets as many again for its followers if some thread could not lead three shards.
+/// Returns those nodes. `homes` and `lanes` are by FederateId.
+std::vector<NodeId> settle_threads(const Topology& topology, const Units& units,
+                                   std::span<const WorkerAddress> homes, std::span<const ShardLane> lanes,
                                    Cluster& cluster);
 
 }  // namespace tw::plan

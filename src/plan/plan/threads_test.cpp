@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "plan/fixtures/sketch.hpp"
 #include "plan/lookup.hpp"
 #include "plan/summary.hpp"
@@ -72,8 +74,23 @@ TEST(Threads, ALightNodeCanTakeOverEachShardOfAHeavyOneOnAThreadOfItsOwn) {
   for (FederateId id = 0; id < 1000; ++id) pairs.federates[1000 + id].pin = 0;
   const Plan plan = pairs.plan(with_auto_threads(3));
   ASSERT_GT(plan.cluster.nodes[0].threads, 1);
-  for (const ShardSpec& shard : plan.shards)
-    EXPECT_THAT(shard.copies, Each(Field(&WorkerAddress::worker, shard.copies.front().worker)));
+  std::set<WorkerAddress> taken;
+  for (const ShardSpec& shard : plan.shards) {
+    for (const WorkerAddress copy : shard.copies) EXPECT_TRUE(!shard.pinned || taken.insert(copy).second);
+  }
+}
+
+TEST(Threads, ABusyLeaderSharesNoneWithAFollower) {
+  const Plan plan = Pairs{1000, 10us}.plan(with_auto_threads(3));
+  std::set<WorkerAddress> leaders;
+  for (const ShardSpec& shard : plan.shards) leaders.insert(shard.copies.front());
+  for (const ShardSpec& shard : plan.shards) {
+    ASSERT_EQ(shard.copies.size(), 3);
+    for (const WorkerAddress follower : std::span{shard.copies}.subspan(1)) {
+      EXPECT_FALSE(leaders.contains(follower));
+      EXPECT_LE(follower.worker, plan.cluster.nodes[follower.node].threads);
+    }
+  }
 }
 
 TEST(Threads, ThoseThatAreStatedStandAndThePlanKnowsWhich) {
