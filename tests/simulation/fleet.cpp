@@ -70,7 +70,7 @@ void add_pool(Federation& federation, random_federation::Dice& dice) {
     std::vector<FederateId> ports{add_port(federation, dice)};
     if (dice.one_in(2)) ports.push_back(add_port(federation, dice));
     if (expire_after != forever) federation.federates[ports.front()].ingress.client_tags = true;
-    const SeatSpec seat{"pool", federation.federates[ports.front()].name, expire_after, dice.one_in(2)};
+    const SeatSpec seat{"pool", federation.federates[ports.front()].name, expire_after};
     for (const FederateId port : ports) federation.federates[pool.emplace_back(port)].seat = seat;
     for (int tries = 0; tries < 3; ++tries) {
       const FederateId id = dice.below(earlier_federates);

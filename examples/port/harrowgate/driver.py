@@ -60,7 +60,7 @@ def parse(arguments: list[str]) -> argparse.Namespace:
         help="move sensors and drives out into N client processes [0]")
     add("--vehicles", type=number_from(int, 0, 1000), metavar="N",
         help="make each machine a client with its own certificate that roams and parks, in N processes [0]")
-    add("--radio", action="store_true",
+    add("--radio", action="store_true", default=None,
         help="vehicles' packets take 2-3 ms each way, and 1%% are lost in each direction")
     add("--field", action="store_true", help="the same as --free-running --surge --vehicles 8 --radio")
     add("--data", type=Path, metavar="DIR", help="keep the nodes' data here [deleted afterwards]")
@@ -108,20 +108,18 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
     """Returns the exit code and the report, which is empty if the run did not get that far."""
     asked = {field.name: getattr(options, field.name) for field in dataclasses.fields(Settings)}
     settings = home.settle({name: value for name, value in asked.items() if value is not None})
-    if options.radio and not settings.vehicles:
-        raise Refusal("--radio needs --vehicles")
     if options.chaos is not None:
         for fault in draw_faults(options.chaos, settings.nodes, options.run_for):
             options.fault += fault.specs
     layout = lay_out(settings.scale, settings.seed, settings.unaligned, settings.free_running,
                      settings.surge or 1)
     federation = write_federation(layout, home.folder, settings.nodes if settings.pinned else None,
-                                  bool(settings.gateways), bool(settings.vehicles))
+                                  bool(settings.gateways), bool(settings.vehicles), settings.radio)
     changes = Changes(home, federation)
     gateways = Gateways(home, layout, settings.gateways, options.fault)
     vehicles = None
     if settings.vehicles:
-        vehicles = Vehicles(home, layout, settings.vehicles, options.fault, options.radio)
+        vehicles = Vehicles(home, layout, settings.vehicles, options.fault, settings.radio)
     (vehicles or gateways).certify()
     watchers = Watchers(home, layout)
 

@@ -1,5 +1,7 @@
 """Runs a small port on real processes."""
 
+import csv
+import itertools
 import json
 import math
 import signal
@@ -18,6 +20,7 @@ RUN = Path(__file__).resolve().parent.parent / "run"
 GATEWAYS_AND_A_KILL = ("--scale", "0.004", "--nodes", "3", "--gateways", "2", "--unaligned",
                        "--fault", "at=1s,node=1,kill=500ms",
                        "--fault", "at=0s,federates=lidar[0..1],delay=1s")
+SMALL_FIELD = ("--field", "--scale", "0.004", "--nodes", "3", "--vehicles", "1")
 
 
 class DriverTest(unittest.TestCase):
@@ -159,6 +162,66 @@ class DriverTest(unittest.TestCase):
         self.assertEqual(len(list(self.data.glob("keys/client-vehicle*.pem"))), 12)
         self.assertLessEqual({"cores", "fail_safe_stops"}, report["vehicles"].keys())
         self.assertGreater(report["ledger"]["moves"], 0)
+
+    def records(self, *arguments: str) -> list[dict[str, Any]]:
+        return [json.loads(line) for line in subprocess.run(
+            [TAGWARDEN, "history", self.data, *arguments], capture_output=True, text=True, check=False
+        ).stdout.splitlines()]
+
+    def test_a_carrier_that_crosses_is_always_in_a_picture_and_always_commanded(self) -> None:
+        report = self.run_until(lambda: '"number":10,' in self.printed(), *SMALL_FIELD, "--seed", "19")
+        self.assertGreater(report["vehicles"]["crossings"], 0)
+        self.assertEqual(report["verify"]["violations"], 0)
+        sent: dict[str, list[int]] = {}
+        for bank in ("zone", "guard"):
+            for line in self.emitted(bank):
+                sent.setdefault(line["output"], []).append(line["tag"]["time_ns"])
+        with (self.data / "port" / "seats.csv").open() as table:
+            seats = list(csv.DictReader(table))
+        tenures = {(line["federate"], line["first"]["time_ns"]): line
+                   for line in self.records("--kind=tenure", "--federate=guard")}
+        self.assertIn("parked", [tenure["sign"] for tenure in tenures.values()])
+        stays: dict[str, list[tuple[list[int], list[int], str]]] = {}
+        for (guard, first), tenure in sorted(tenures.items(), key=lambda item: item[0][1]):
+            seat = seats[int(guard.removeprefix("guard[")[:-1])]
+            last = tenure["last"]["time_ns"] if tenure["last"] else math.inf
+            ticks, pictured, commands = (
+                [tag for tag in sent.get(output, []) if first <= tag < last]
+                for output in (f"zone[{seat['zone']}].picture",
+                               f"zone[{seat['zone']}].neighbours[{seat['seat']}]", f"{guard}.brake"))
+            self.assertEqual(pictured, ticks[len(ticks) - len(pictured):])
+            stays.setdefault(tenure["holder"], []).append((pictured, commands, tenure["sign"]))
+        handovers = [(old, new) for own in stays.values() for old, new in itertools.pairwise(own)
+                     if old[2] == "left"]
+        self.assertTrue(handovers)
+        for (pictured, commands, _), (next_pictured, next_commands, _) in handovers:
+            self.assertLessEqual(next_pictured[0], next_commands[0])
+            self.assertLess(next_commands[0], min(pictured[-1], commands[-1]))
+
+    def test_a_vehicle_in_a_dead_spot_stops_and_is_owed_its_decisions_and_bills_exactly(self) -> None:
+        report = self.run_until(lambda: '"number":5,' in self.printed(), *SMALL_FIELD,
+                                "--fault", "at=3s,vehicle=7,cut=300ms")
+        avoid = report["budgets"]["avoid"]
+        self.assertGreaterEqual(avoid["owed"] - avoid["on_time"], 25)
+        self.assertGreater(report["vehicles"]["fail_safe_stops"], 0)
+        self.assertEqual(report["verify"]["violations"], 0)
+        own = {line["federate"] for line in self.records("--kind=tenure") if line["holder"] == "vehicle7"}
+        late = [(line["input"], line["intended"]["time_ns"]) for line in self.records("--kind=tardy")
+                if line["sender"] in own]
+        self.assertTrue(late)
+        self.assertEqual(len(late), len(set(late)))
+
+    def test_a_carrier_is_retired_and_another_commissioned_among_the_live_changes(self) -> None:
+        edits = self.data / "port" / "edits.json"
+
+        def has_made_them() -> bool:
+            return edits.exists() and "[[" in edits.read_text() and '"number":9,' in self.printed()
+
+        report = self.run_until(has_made_them, *SMALL_FIELD, "--changes")
+        self.assertEqual((report["vehicles"]["retired"], report["vehicles"]["commissioned"]), (1, 1))
+        self.assertEqual(report["verify"]["violations"], 0)
+        signs = {line["holder"]: line["sign"] for line in self.records("--kind=tenure", "--federate=move")}
+        self.assertEqual((signs["vehicle0"], signs["vehicle12"]), ("left", "on"))
 
     def test_gateways_are_refused_with_other_sensors(self) -> None:
         for flag in ("--free-running", "--surge"):

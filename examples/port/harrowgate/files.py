@@ -15,11 +15,12 @@ TEMPLATE = Path(__file__).resolve().parent.parent / "federation.toml.in"
 
 Row = dict[str, object]
 
+THREE_TRIES_ON_THE_RADIO = "12ms"
 SENSOR_TIMERS = {"lidar": "sweep", "radar": "ping", "pose": "sample"}
 
 
 def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, gateways: bool = False,
-                     seats: bool = False) -> Path:
+                     seats: bool = False, radio: bool = False) -> Path:
     """With `pinned_nodes`, sensors and drives are pinned across that many nodes."""
     folder.mkdir(parents=True, exist_ok=True)
     write_table(folder / "zones.csv", [
@@ -49,7 +50,8 @@ def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, gat
         yard='type = "Yard"' + ("\ntimers.step.skip = true" if seats else ""),
         vehicles=vehicles.substitute(
             {sensor: sensor_keys(layout, sensor, timer) for sensor, timer in SENSOR_TIMERS.items()},
-            fusion=fusion_keys(layout, seats), brakes="guard" if seats else "drive", outside=outside)))
+            fusion=fusion_keys(layout, seats), brakes="guard" if seats else "drive", outside=outside,
+            delivery=THREE_TRIES_ON_THE_RADIO if radio else "0ms")))
     return path
 
 

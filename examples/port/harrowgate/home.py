@@ -27,10 +27,13 @@ class Settings:
     pinned: bool = False
     gateways: int = 0
     vehicles: int = 0
+    radio: bool = False
     free_running: bool = False
     surge: int = 0  # Its factor.
 
     def __post_init__(self) -> None:
+        if self.radio and not self.vehicles:
+            raise Refusal("--radio needs --vehicles")
         if self.gateways and self.vehicles:
             raise Refusal("the machines are behind --gateways or are --vehicles, and cannot be both")
         for flag, given in (("--free-running", self.free_running), ("--surge", self.surge)):

@@ -63,8 +63,10 @@ def draw_duties(layout: Layout) -> list[Duty]:
     chance = random.Random(f"duties {layout.seed}")
     home = [number for number, zone in enumerate(layout.zones) for _ in zone.machines]
     turns = chance.sample(range(len(home)), len(home))
+    between_turns = BETWEEN_PARKINGS_S * SECOND_NS // len(home)
+    first_turn = min(between_turns - PARKING_S * SECOND_NS, 2 * SECOND_NS)  # Even a small port sees one.
     duties = [Duty(machine, machine, (zone, zone), Recurring(NEVER_NS, NEVER_NS, 0),
-                   Recurring((BETWEEN_PARKINGS_S * SECOND_NS * turn) // len(home) - PARKING_S * SECOND_NS,
+                   Recurring(first_turn + turn * between_turns,
                              BETWEEN_PARKINGS_S * SECOND_NS, PARKING_S * SECOND_NS))
               for machine, (zone, turn) in enumerate(zip(home, turns))]
 

@@ -6,6 +6,7 @@ import json
 import os
 import queue
 import re
+import shutil
 import subprocess
 import threading
 import time
@@ -80,6 +81,8 @@ class Vehicles:
         self._renewed: dict[str, int] = {}
         self._failures: list[str] = []
         self._log = home.folder / "vehicles.log"
+        self._aboard = home.folder / "vehicles"  # What they have on their own disks.
+        self._aboard.mkdir(exist_ok=True)
         self._terms = home.terms
         self.duties = draw_duties(layout)
         if self._terms.exists():
@@ -93,7 +96,7 @@ class Vehicles:
                 if duty.retired == NEVER_NS or self._identity(duty.name).exists()]
 
     def _identity(self, name: str) -> Path:
-        return self._home.data / "keys" / f"client-{name}.pem"
+        return self._aboard / f"client-{name}.pem"
 
     def _certify(self, *arguments: str) -> None:
         # `up` may have yet to write the real cluster file, and certifies the other nodes when it does.
@@ -105,12 +108,14 @@ class Vehicles:
 
     def _certify_one(self, duty: Duty) -> None:
         self._certify(f"--client={duty.name}", "--pool=near", "--pool=shift")
+        shutil.copy(self._home.data / "keys" / self._identity(duty.name).name, self._aboard)
 
     def certify(self) -> None:
         """Call it before the run, whose clock does not wait."""
         lacking = [duty for duty in self._in_service() if not self._identity(duty.name).exists()]
         if lacking:
             self._certify_one(lacking[0])  # The first may have to make the authority.
+            shutil.copy(self._home.data / "keys" / "trusted.pem", self._aboard)
         with ThreadPoolExecutor(os.cpu_count()) as pool:
             list(pool.map(self._certify_one, lacking[1:]))
 
@@ -126,7 +131,7 @@ class Vehicles:
         beats = layout.machine(layout.zones[duty.zones[0]], duty.post).sensors
         self._tell(duty, {"commission": {
             **dataclasses.asdict(duty), "name": duty.name, "identity": str(self._identity(duty.name)),
-            "spool": str(self._home.folder / "spools" / duty.name), "ahead": layout.ahead[duty.post],
+            "spool": str(self._aboard / f"{duty.name}.spool"), "ahead": layout.ahead[duty.post],
             "tally": duty.post // TALLY_FAN_IN, "surges": [layout.zones[zone].surge for zone in duty.zones],
             "faults": self._spells.get(duty.machine, []),
             **{sensor: {"first": beat.phase_ns, "period": beat.period_ns,
@@ -152,7 +157,6 @@ class Vehicles:
         terminal = {"addresses": [f"{node['host']}:{node['port']}" for node in nodes],
                     "data": str(self._home.data), "seed": self._layout.seed, "radio": self._radio,
                     "last_stop": self._home.last_stop_ns()}
-        (self._home.folder / "spools").mkdir(exist_ok=True)
         with self._log.open("w") as log:
             for _ in range(self._count):
                 process = subprocess.Popen([*ENDS_WITH_US, VEHICLES], stdin=subprocess.PIPE, text=True,

@@ -13,7 +13,7 @@ namespace tw::client {
 class Tunnels {
  public:
   Tunnels(IoThread& thread, const DirectoryLink& directory, BadRadio radio)
-      : thread_(thread), directory_(directory), radio_(radio) {}
+      : thread_(thread), directory_(directory), radio_(std::move(radio)) {}
 
   std::unique_ptr<Call> call(NodeId node, ShardId shard, Call::Handlers handlers) {
     return to(node).call(shard, std::move(handlers));

@@ -54,6 +54,7 @@ struct FederateDecl {
   Duration deadline = forever;  // Of a sink: later deliveries are marked stale.
   Duration command_period{};    // Of a pinned sink with a fail-safe: it is owed one command in each.
   Duration cost{};              // What one reaction takes, if the file says.
+  Duration delivery{};          // Of an ingress port: from a tag until its message is here, with repeats.
   Duration time_limit{};        // For one call of its code. Zero: the default.
   NodeId pin = none;
   std::uint32_t copies = 0;  // Zero: the cluster's default.

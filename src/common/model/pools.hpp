@@ -29,6 +29,17 @@ class Pools {
   [[nodiscard]] const SeatMembers* seat_of(std::uint32_t federate) const {
     return federate < seat_of_.size() ? seat_of_[federate] : nullptr;
   }
+  /// See `long_silence`. `progress_of` gives a port's.
+  [[nodiscard]] bool is_long_silent(const ShardSpec& shard, std::uint32_t sender, Time event,
+                                    const auto& progress_of) const {
+    const auto is_silent = [&](std::uint32_t port) {
+      return shard.federates[port].ingress.client_tags && later_by(progress_of(port), long_silence) < event;
+    };
+    const SeatMembers* seat = seat_of(sender);
+    if (seat == nullptr) return false;
+    return std::ranges::count(seat->ports, sender) > 0 ? is_silent(sender)
+                                                       : std::ranges::all_of(seat->ports, is_silent);
+  }
 
  private:
   std::map<std::string, std::vector<SeatMembers>> pools_;

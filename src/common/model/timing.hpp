@@ -24,6 +24,8 @@ struct Maxwait {
   Duration most = forever;
   Duration leeway{};  // How far the runtime may shift it for its host's clock. Only a derived one has any.
 
+  [[nodiscard]] constexpr bool is_derived() const { return leeway > Duration{}; }
+
   /// The part of a shard's shift that applies to it.
   [[nodiscard]] constexpr Duration share_of(Duration shift) const {
     return std::clamp(shift, -leeway, leeway);
@@ -80,13 +82,13 @@ struct SeatSpec {
   std::string pool;  // "near[3]"
   std::string name;  // That of the seat's first member.
   Duration expire_after = forever;
-  bool drops_wait = false;  // Its maxwait is derived, so it does not wait for a port that is long silent.
 
   friend bool operator==(const SeatSpec&, const SeatSpec&) = default;
 };
 
-/// A federate that `drops_wait` has no wait for a port of its seat whose progress is this far behind, and
-/// which it has timed out. Or a vehicle that has vanished would use up its neighbours' slack at every tick.
+/// A derived maxwait does not apply to a seat's port in the same shard, once that has been timed out and its
+/// progress is this far behind. Nor does it to a seat's federate, once that holds for all its ports. Or a
+/// vehicle that has vanished would use up its neighbours' slack at every tick.
 inline constexpr Duration long_silence = std::chrono::milliseconds{100};
 
 /// An ingress port has this second output only if the file uses it.

@@ -18,12 +18,10 @@ Waits::Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& w
       loop_seen_in_(state.spec.loops.size()) {}
 
 bool Waits::is_long_silent(std::uint32_t federate, const Input& input, Tag event) const {
-  const std::uint32_t sender = state_.channels[input.channel].writer;
-  if (state_.pools.seat_of(sender) != state_.pools.seat_of(federate)) return false;
-  return state_.spec.federates[federate].seat.value().drops_wait &&
-         state_.spec.federates[sender].ingress.client_tags &&
-         state_.members[sender].type->kind == abi::Kind::ingress &&
-         later_by(state_.members[sender].floor.time, long_silence) < event.time;
+  const auto progress_of = [&](std::uint32_t port) { return state_.members[port].floor.time; };
+  return state_.maxwait_of(federate).is_derived() &&
+         state_.pools.is_long_silent(state_.spec, state_.channels[input.channel].writer, event.time,
+                                     progress_of);
 }
 
 Time Waits::deadline(std::uint32_t federate, const Input& input, Tag event) {
@@ -33,8 +31,7 @@ Time Waits::deadline(std::uint32_t federate, const Input& input, Tag event) {
   const Duration wait = std::min(member.patience(), input.absent_after);
   // It would take all the time of the other repliers, who have not been asked yet.
   if (input.reply && !member.open && input.is_silent_since_timeout() && wait != forever) return event.time;
-  if (member.seated && wait != forever && input.is_silent_since_timeout() &&
-      is_long_silent(federate, input, event))
+  if (wait != forever && input.is_silent_since_timeout() && is_long_silent(federate, input, event))
     return event.time;
   return grace_.deadline(input, event.time, wait, recorder_.now());
 }

@@ -1,5 +1,6 @@
 #include "trust/credentials.hpp"
 
+#include <algorithm>
 #include <optional>
 
 #include "trust/certificate.hpp"
@@ -30,6 +31,13 @@ std::shared_ptr<SSL_CTX> new_context() {
 X509* decoded(const Certificate& certificate) {
   must(X509_check_purpose(certificate.get(), -1, 0));
   return certificate.get();
+}
+
+std::vector<std::string> authorities_in(const std::string& pem) {
+  std::vector<std::string> fingerprints;
+  for (const Certificate& authority : certificates_in(pem))
+    fingerprints.push_back(fingerprint_of(authority.get()));
+  return fingerprints;
 }
 
 void add_trust(SSL_CTX* context, const std::string& pem, const fs::path& file) {
@@ -67,10 +75,11 @@ Duration Credentials::time_left() const {
 }
 
 bool Credentials::refresh() {
-  mark_lapsed(false);
+  mark_lapsed([](X509* certificate) { return trust::time_left(certificate) < Duration{}; });
+  const std::string before = trusted_;
   // One after the other, so that a withdrawal counts even while our own file is broken.
   const bool trust_changed = load(own_, read_trusted());
-  if (trust_changed) mark_lapsed(true);
+  if (trust_changed) review_peers(before);
   return load(read_pem(identity_, Secrecy::secret), trusted_) || trust_changed;
 }
 
@@ -104,7 +113,20 @@ bool Credentials::load(std::string own, std::string trusted) {
   return true;
 }
 
-void Credentials::mark_lapsed(bool trust_changed) {
+void Credentials::review_peers(const std::string& trusted_before) {
+  if (authorities_in(trusted_before) != authorities_in(trusted_))
+    return mark_lapsed([&](X509* certificate) { return fault_in(certificate, context_.get()).has_value(); });
+  // Retiring one vehicle must not cost two signatures for each of the others.
+  const std::vector<Withdrawals> lists = withdrawals_in(trusted_);
+  mark_lapsed([&](X509* certificate) {
+    return std::ranges::any_of(lists, [&](const Withdrawals& list) {
+      X509_REVOKED* entry = nullptr;
+      return X509_CRL_get0_by_cert(list.get(), &entry, certificate) == 1;
+    });
+  });
+}
+
+void Credentials::mark_lapsed(const std::function<bool(X509*)>& has_lapsed) {
   std::vector<std::shared_ptr<Peer>> peers;
   {
     const std::scoped_lock lock{mutex_};
@@ -112,11 +134,7 @@ void Credentials::mark_lapsed(bool trust_changed) {
     for (const auto& [fingerprint, peer] : peers_) peers.push_back(peer.lock());
   }
   for (const std::shared_ptr<Peer>& peer : peers) {
-    if (!peer) continue;
-    X509* certificate = peer->certificate.get();
-    if (trust::time_left(certificate) < Duration{} ||
-        (trust_changed && fault_in(certificate, context_.get())))
-      peer->lapsed = true;
+    if (peer && has_lapsed(peer->certificate.get())) peer->lapsed = true;
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -42,7 +43,8 @@ class Credentials {
   std::shared_ptr<const Peer> admit(x509_st* certificate, const ssl_ctx_st* verified_by);
   [[nodiscard]] std::string read_trusted() const;
   bool load(std::string own, std::string trusted);
-  void mark_lapsed(bool trust_changed);
+  void review_peers(const std::string& trusted_before);
+  void mark_lapsed(const std::function<bool(x509_st*)>& has_lapsed);
 
   fs::path identity_;
   Holder holder_;

@@ -57,9 +57,9 @@ bool read_size(Draft& draft, Bank& bank) {
 }
 
 void declare(Draft& draft, Bank& bank, TypeNumbers& type_numbers) {
-  static const std::vector<std::string> ingress_keys{"count",  "rows",           "pin",       "copies",
-                                                     "tags",   "progress_every", "max_ahead", "driver",
-                                                     "params", "rate",           "key",       "stale_after"};
+  static const std::vector<std::string> ingress_keys{
+      "count",  "rows",   "pin",  "copies", "tags",        "progress_every", "max_ahead",
+      "driver", "params", "rate", "key",    "stale_after", "delivery"};
   static const std::vector<std::string> federate_keys{
       "type",          "count",    "rows",           "params",     "timers", "maxwait",
       "maxwait_range", "complete", "deadline",       "cost",       "pin",    "copies",

@@ -101,6 +101,7 @@ class Expander {
     set("max_ahead", ahead, as_period);
     const auto stale = [](FederateDecl& federate) -> Duration& { return federate.ingress.stale_after; };
     set("stale_after", stale, as_period);
+    set("delivery", &FederateDecl::delivery, as_duration);
     set("rate", &FederateDecl::rate, [](const Value& rate) { return as_whole(rate, 1, 10'000'000); });
     const auto floats = [](const FederateDecl& federate) { return federate.pin == none; };
     if (section_.has("driver") && std::ranges::any_of(members(), floats)) {

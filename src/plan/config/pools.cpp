@@ -46,7 +46,6 @@ void add_seat(Draft& draft, std::span<const End> banks, std::uint32_t item, Seat
     FederateDecl& member = federates[pool.emplace_back(end.at(item))];
     if (member.seat)
       throw Error("{} is already in a seat of {}, and can be in only one", member.name, member.seat->pool);
-    seat.drops_wait = member.auto_maxwait;
     member.seat = seat;
     if (end.bank->ingress && !end.bank->section.has("max_ahead"))
       member.ingress.max_ahead = max_ahead_in_a_seat;

@@ -170,8 +170,9 @@ void set_latest_starts(const Topology& topology, std::span<const std::uint32_t> 
   const Slack waits{precedence, Slack::Limits::all_waits};
   for (FederateId id = 0; id < topology.size(); ++id) {
     const auto [shard, position] = plan.placements[id];
-    plan.shards[shard].federates[position].latest_start =
-        std::max(Duration{}, std::min(with_margins.latest(id), waits.latest(id)));
+    plan.shards[shard].federates[position].latest_start = std::max(
+        Duration{},
+        later_by(std::min(with_margins.latest(id), waits.latest(id)), topology.federate(id).delivery));
   }
 }
 

@@ -45,6 +45,21 @@ TEST(Maxwaits, ABudgetKeepsTimeForItsDelivery) {
   EXPECT_THAT(sketch.problems(2), testing::Contains(HasSubstr("+ delivery 99ms")));
 }
 
+TEST(Maxwaits, APortsReadersWaitForItsDeliveryOrTheBudgetIsRefused) {
+  const auto over_radio = [](Duration within) {
+    Sketch sketch = chain(2, within);
+    const FederateId port = sketch.add("port", Sketch::relay);
+    sketch.types[Sketch::relay] = {.kind = abi::Kind::ingress, .outputs = {{.name = "out"}}};
+    sketch.connect(port, 0);
+    sketch.federates[port].delivery = 12ms;
+    return sketch;
+  };
+  EXPECT_THAT(maxwaits(over_radio(100ms).plan(1)), ElementsAre(89ms, 91ms, forever));
+  EXPECT_THAT(maxwaits(over_radio(21ms).plan(1)), ElementsAre(12ms, 12ms, forever));
+  EXPECT_THAT(over_radio(20ms).problems(1),
+              ElementsAre(HasSubstr("delivery to the port 12ms + final commit 4ms + reserve 5ms = 21ms")));
+}
+
 TEST(Maxwaits, OneThatCancelsAnAbsentAfterIsPointedOut) {
   Sketch sketch;
   const FederateId sender = sketch.add("sender", Sketch::ticker);

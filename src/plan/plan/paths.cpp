@@ -47,6 +47,7 @@ Path Paths::extend(PhaseId phase, Path path) const {
     path.crossings = later_by(path.crossings, slack_.precedence().plan.cluster.hop);
   }
   path.costs = later_by(path.costs, topology_.federate(topology_.owner(phase)).cost);
+  path.way_in = bounded(topology_.federate(topology_.owner(phase)).delivery);
   path.margins = bounded(path.margins + slack_.margin(input, bound.next));  // A margin may be negative.
   path.delays = later_by(path.delays, input.delay);
   return path;
@@ -71,12 +72,13 @@ std::string Paths::names(const Path& path) const {
 
 std::string Paths::sum(const Path& path) const {
   const Cluster& cluster = slack_.precedence().plan.cluster;
-  Duration total =
-      bounded(path.costs) + bounded(path.margins) + bounded(path.crossings) - bounded(path.delays);
+  Duration total = path.way_in + bounded(path.costs) + bounded(path.margins) + bounded(path.crossings) -
+                   bounded(path.delays);
   std::string text =
       fmt::format("{} hop{} of {}", path.hops, path.hops == 1 ? "" : "s", to_text(cluster.hop));
   if (path.margins != Duration{}) text += fmt::format(" + margins {}", to_text(path.margins));
   if (path.costs != Duration{}) text += fmt::format(" + costs {}", to_text(path.costs));
+  if (path.way_in != Duration{}) text += fmt::format(" + delivery to the port {}", to_text(path.way_in));
   if (path.budget != none) {
     total += bounded(cluster.hop) + bounded(cluster.reserve);
     text += fmt::format(" + final commit {} + reserve {}", to_text(cluster.hop), to_text(cluster.reserve));

@@ -18,6 +18,7 @@ struct Path {
   Duration crossings{};  // What the hops take.
   Duration margins{};
   Duration costs{};
+  Duration way_in{};  // From a client to its first federate.
   Duration delays{};
 };
 

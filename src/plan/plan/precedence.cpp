@@ -24,13 +24,14 @@ Precedence::Precedence(const Topology& graph, const Plan& placed, std::span<cons
 
 Precedence::Input Precedence::input(ConnectionId id) const {
   const Connection& wire = topology.connection(id);
+  const auto& sender = topology.federate(wire.from);
   const auto& receiver = topology.federate(wire.to);
   const bool crosses = plan.placements[wire.from].shard != plan.placements[wire.to].shard;
   return {.wire = id,
           .sender = topology.sending_phase(wire),
           .crosses_shards = crosses,
-          .transit =
-              bounded(topology.federate(wire.from).cost) + (crosses ? bounded(plan.cluster.hop) : Duration{}),
+          .transit = bounded(sender.cost) + bounded(sender.delivery) +
+                     (crosses ? bounded(plan.cluster.hop) : Duration{}),
           .delay = wire.delay.after,
           .explicit_wait =
               std::min(wire.absent_after, receiver.auto_maxwait ? forever : receiver.maxwait.initial)};

@@ -19,7 +19,8 @@ class Precedence {
     ConnectionId wire = 0;
     PhaseId sender = 0;
     bool crosses_shards = false;
-    Duration transit{};  // From the sender's start to the arrival: its cost, and a hop if it crosses.
+    Duration
+        transit{};  // From the sender's start to the arrival: its cost or delivery, and a hop if it crosses.
     Duration delay{};
     Duration explicit_wait{};  // The receiver's maxwait or absent_after, if the file gives one.
   };

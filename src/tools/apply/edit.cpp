@@ -18,7 +18,7 @@ namespace tw::apply {
 namespace {
 
 std::string maxwait_text(const Maxwait& maxwait) {
-  if (maxwait.leeway > Duration{}) return fmt::format("auto ({})", to_text(maxwait.initial));
+  if (maxwait.is_derived()) return fmt::format("auto ({})", to_text(maxwait.initial));
   if (maxwait.least == maxwait.most) return to_text(maxwait.initial);
   return fmt::format("{} ({} to {})", to_text(maxwait.initial), to_text(maxwait.least),
                      to_text(maxwait.most));

@@ -87,9 +87,10 @@ void HoldCheck::on(const history::Timeout& timeout, bool still_silent, bool long
   const Duration wait = std::min(maxwait_of(to.federate, shift_.value_or(-forever)),
                                  scene_.wiring.federate(to.federate).inputs[to.input].absent_after);
   const bool starts_tag = to.reply && timeout.until == timeout.event;
+  const bool is_dropped = long_silent && federates_[to.federate].range.is_derived();
   if (wait == forever ||
       scene_.latest() <
-          later_by(timeout.event.time, (starts_tag && still_silent) || long_silent ? Duration{} : wait)) {
+          later_by(timeout.event.time, (starts_tag && still_silent) || is_dropped ? Duration{} : wait)) {
     scene_.flag(Promise::hold, "{} timed out {} when its clock read {}, but it waits {}", scene_.name(to),
                 to_text(timeout.event), to_text(scene_.clock), to_text(wait));
   }

@@ -129,11 +129,11 @@ void TenureCheck::end_entry(std::span<const std::uint8_t> known) {
 
 bool TenureCheck::is_long_silent(const history::Timeout& timeout, std::span<const std::uint8_t> known) const {
   const FederateSpec& reader = scene_.wiring.federate(timeout.federate);
-  if (!reader.seat || !reader.seat->drops_wait) return false;
   const std::uint32_t sender = scene_.wiring.route(reader.inputs[timeout.input].channel).writer;
-  return pools_.seat_of(sender) == pools_.seat_of(timeout.federate) && is_port(sender) &&
-         scene_.wiring.federate(sender).ingress.client_tags &&
-         (known[sender] == 0 || later_by(members_[sender].floor.time, long_silence) < timeout.event.time);
+  const auto progress_of = [&](std::uint32_t port) {
+    return known[port] == 0 ? Time::min() : members_[port].floor.time;
+  };
+  return pools_.is_long_silent(scene_.wiring.spec(), sender, timeout.event.time, progress_of);
 }
 
 }  // namespace tw::audit

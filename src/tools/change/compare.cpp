@@ -26,7 +26,6 @@ void add(std::vector<T>& all, std::vector<T> more) {
 }
 
 /// The planner's, and no setting. Only a derived one has leeway.
-bool is_derived(const Maxwait& maxwait) { return maxwait.leeway != Duration{}; }
 
 bool same_widths(const Atlas& before, FederateId was, const Atlas& after, FederateId is) {
   const FederateSpec& old = before.federate(was);
@@ -79,7 +78,7 @@ void compare_settings(const Lineage& lineage, FederateId was, FederateId is, Pur
   if (has_edited_row(lineage, is)) words.emplace_back("row");
   if (!same_widths(lineage.before, was, lineage.after, is)) words.emplace_back("widths");
   add(words, compare_shards(lineage.before.shard(was), lineage.after.shard(is)));
-  const bool stands = purpose == Purpose::start && is_derived(before.maxwait) && is_derived(after.maxwait);
+  const bool stands = purpose == Purpose::start && before.maxwait.is_derived() && after.maxwait.is_derived();
   if (!stands && to_bytes(before.maxwait) != to_bytes(after.maxwait)) words.emplace_back("maxwait");
   report(edits, "settings changed", after.name, words);
 }

@@ -34,6 +34,16 @@ struct Ledger : tw::Federate {
   }
 };
 
+struct Passer : tw::Federate {
+  tw::Input<Charge> charge{this, "charge"};
+  tw::Output<Charge> passed{this, "passed"};
+
+  void declare(tw::Reactions<>& react) const {
+    react.on(charge).writes(passed).run(
+        [](const tw::Event<Charge>& got, tw::Writer<Charge> out) { out.set(*got); });
+  }
+};
+
 /// Has a tick to hold while its input is silent.
 struct Clerk : tw::Federate {
   struct State {
@@ -169,4 +179,4 @@ struct Valve : tw::Sink {
   void fail_safe() { say("fail-safe"); }
 };
 
-TAGWARDEN_MODULE(Ledger, Clerk, Office, Meter, Shift, Tipped, Till, SlippedMeter, Burster, Valve)
+TAGWARDEN_MODULE(Ledger, Passer, Clerk, Office, Meter, Shift, Tipped, Till, SlippedMeter, Burster, Valve)

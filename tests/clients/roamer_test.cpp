@@ -1,0 +1,138 @@
+#include "clients/seats_fixture.hpp"
+#include "tagwarden/client_roamer.hpp"
+
+namespace tw::test {
+namespace {
+
+using PoolNames = std::vector<std::string>;
+
+/// Its commands are the sums of what each seat was sent, and the larger is the stricter.
+struct Wanderer {
+  explicit Wanderer(const Client& its)
+      : client(its),
+        roamer(
+            client,
+            {.holder = "AGV-1",
+             .commands = "shift.so_far",
+             .schedule = {10ms, 1s},
+             .fail_safe = [this] { obeyed = stopped; },
+             .on_trouble = [this](const std::string& told) { trouble = told; },
+             .on_command = [this](const std::string& pool, const Received&,
+                                  bool is_fresh) { fresh[pool] += is_fresh ? 1 : 0; }},
+            [](const Statement& one, const Statement& other) {
+              return one.total < other.total ? other : one;
+            },
+            [this](const Statement& command) { obeyed = command.total; }) {}
+
+  void send(std::int64_t amount) {
+    const Tag tag = next;
+    roamer.publish(moves, {amount}, tag, next = Tag{std::max(tag.time + 1ns, client.now() + 150ms)});
+  }
+
+  template <class Done>
+  [[nodiscard]] bool drive_until(Done done) {
+    for (const Duration end = boot_time() + long_enough; boot_time() < end;
+         std::this_thread::sleep_for(5ms)) {
+      send(0);
+      roamer.poll();
+      if (done()) return true;
+    }
+    return false;
+  }
+  [[nodiscard]] bool enter(const std::string& pool) {
+    return drive_until([&] { return roamer.counts(pool); });
+  }
+  [[nodiscard]] bool comes_to_obey(std::int64_t total) {
+    return drive_until([&] { return obeyed == total; });
+  }
+  [[nodiscard]] bool hears_more_from(const std::string& pool) {
+    return drive_until([&, before = fresh[pool]] { return fresh[pool] > before + 5; });
+  }
+
+  static constexpr std::int64_t stopped = -1;
+
+  Client client;
+  std::atomic<std::int64_t> obeyed = 0;
+  std::string trouble;
+  std::map<std::string, int> fresh;
+  Tag next;
+  Roamer<Statement> roamer;
+  RoamingPort<Charge> moves = roamer.port<Charge>("moves");
+};
+
+class Roaming : public Seats {};
+
+TEST_F(Roaming, AVehicleOnABorderFeedsBothZonesAndObeysTheStricter) {
+  launch(1, terminal());
+  Wanderer vehicle{connect()};
+  ASSERT_TRUE(vehicle.comes_to_obey(Wanderer::stopped));
+  vehicle.roamer.stay_in(PoolNames{"near[0]"});
+  ASSERT_TRUE(vehicle.enter("near[0]"));
+  vehicle.send(5);
+  ASSERT_TRUE(vehicle.comes_to_obey(5));
+
+  vehicle.roamer.stay_in(PoolNames{"near[0]", "near[1]"});
+  EXPECT_FALSE(vehicle.roamer.counts("near[1]"));
+  ASSERT_TRUE(vehicle.enter("near[1]"));
+  vehicle.send(2);
+  ASSERT_TRUE(vehicle.comes_to_obey(7));
+  ASSERT_TRUE(vehicle.drive_until([&, before = vehicle.fresh["near[1]"]] {
+    EXPECT_NE(vehicle.obeyed, 2);
+    return vehicle.fresh["near[1]"] > before + 20;
+  }));
+  vehicle.roamer.stay_in(PoolNames{"near[1]"});
+  ASSERT_TRUE(vehicle.comes_to_obey(2));
+
+  vehicle.roamer.stay_in({}, Sign::parked);
+  ASSERT_TRUE(vehicle.drive_until(
+      [&] { return vehicle.roamer.is_signed_off() && vehicle.obeyed == Wanderer::stopped; }));
+  EXPECT_EQ(vehicle.trouble, "");
+  stop_and_check();
+  std::string signs;
+  for (const json& tenure : records("tenure")) {
+    if (tenure.at("federate").get<std::string>().starts_with("moves"))
+      signs += tenure.at("sign").get<std::string>() + ' ';
+  }
+  EXPECT_EQ(signs, "on on left parked ");
+}
+
+TEST_F(Roaming, AVehicleStandsWhileOneSeatThatCountsIsLostAndStaysOutOfAFullZone) {
+  launch(1, terminal());
+  Client client = connect();
+  Wanderer vehicle{client};
+  vehicle.roamer.stay_in(PoolNames{"near[0]", "near[1]"});
+  ASSERT_TRUE(vehicle.enter("near[0]") && vehicle.enter("near[1]"));
+  ASSERT_EQ(command({"force-off", "moves[C]"}).exit_code(), 0);
+  await_free("near[1]", 1);
+  const Rider other{client, "near[1]", "AGV-2"};
+  const Duration lapsed = boot_time() + 2s;
+  ASSERT_TRUE(vehicle.drive_until(
+      [&] { return boot_time() > lapsed && vehicle.trouble.find("is full") != std::string::npos; }));
+  ASSERT_TRUE(vehicle.hears_more_from("near[0]"));
+  EXPECT_EQ(vehicle.obeyed, Wanderer::stopped);
+  EXPECT_GT(vehicle.roamer.dropped(), 0U);
+
+  // Once it has backed out, that zone is only one that it may not enter.
+  vehicle.roamer.stay_in(PoolNames{"near[0]"});
+  vehicle.roamer.stay_in(PoolNames{"near[0]", "near[1]"});
+  ASSERT_TRUE(vehicle.comes_to_obey(0));
+  EXPECT_FALSE(vehicle.roamer.counts("near[1]"));
+  other.leave();
+  EXPECT_TRUE(vehicle.enter("near[1]"));
+}
+
+TEST_F(Roaming, NoCallWaitsForAFederationThatIsDown) {
+  launch(1, terminal());
+  Wanderer vehicle{connect(forever)};
+  vehicle.roamer.stay_in(PoolNames{"near[0]"});
+  ASSERT_TRUE(vehicle.enter("near[0]"));
+  kill_node(0);
+  vehicle.roamer.stay_in(PoolNames{"near[1]"});
+  ASSERT_TRUE(vehicle.comes_to_obey(Wanderer::stopped));
+  EXPECT_FALSE(vehicle.roamer.is_signed_off());
+  expect_throw<ClientError>([&] { vehicle.roamer.stay_in(PoolNames(5)); }, "4 pools at most");
+  expect_throw<ClientError>([&] { vehicle.roamer.port<Charge>("more"); }, "before it takes a seat");
+}
+
+}  // namespace
+}  // namespace tw::test
