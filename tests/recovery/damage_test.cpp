@@ -268,7 +268,7 @@ TEST_F(Decay, ThatKeepsALeaderFromRefillingACopyMakesItHandOver) {
 TEST_F(Decay, InTheOnlyLogThatHasAnEntryDoesNotKeepTheOthersFromRecovering) {
   start(3);
   const std::vector<WorkerAddress>& copies = relay->plan().shards[shard].copies;
-  relay->isolate(copies[0].node);
+  for (const WorkerAddress copy : copies) relay->isolate(copy.node);  // Or the heir would write a later log.
   const Index shared = relay->host(copies[0].node).log(shard)->last();
   relay->run_for(40ms);
   for (const WorkerAddress copy : copies) relay->kill(copy.node);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/takeover_cause.hpp"
 #include "storage/log.hpp"
 #include "tagwarden/time.hpp"
 
@@ -46,6 +47,12 @@ struct Settings {
   /// this is longer than a pause or a cut usually lasts.
   Duration vacate_after = std::chrono::seconds{3};
   Holder holder{};  // Where this copy is.
+  /// How late a leader may be before its heir takes over. With zero, the shard has no heir.
+  Duration heir_wait{};
+  /// How late it may be again and again. It is less than that wait.
+  Duration tolerance{};
+
+  [[nodiscard]] bool has_heir() const { return heir_wait > Duration{}; }
 };
 
 /// Sends `head` followed by `body`, which may be null, as one message. It may be lost, doubled or reordered.
@@ -69,6 +76,7 @@ struct Status {
   bool has_current_follower = false;
   bool wants_refill = false;  // The owner is to set the log aside, and start the copy again on an empty one.
   std::optional<Vacancy> vacancy{};  // As a leader sees it, once both other disks have it.
+  std::optional<CopyId> heir{};      // As a leader sees it, if that one is warm.
 };
 
 /// Agrees on one shard's log among its copies. It does no I/O and reads no clock; `now` is monotonic.
@@ -116,10 +124,14 @@ class Consensus {
 
   /// Whether this copy could start work at once if it led. Leadership is handed only to one that can.
   virtual void set_ready_to_lead(bool ready) = 0;
-  /// A cold copy could lead, but only after a replay. A leader that is in no hurry names it its heir, and
-  /// waits a moment for it to warm up.
+  /// A cold copy could lead, but only after a replay. A leader that is in no hurry calls it its successor,
+  /// and waits a moment for it to warm up.
   virtual void set_cold(bool /*cold*/) {}
+  [[nodiscard]] virtual bool is_successor() const { return false; }
+  /// It is to stay warm, and then takes over as soon as the leader is late.
   [[nodiscard]] virtual bool is_heir() const { return false; }
+  /// For a leader.
+  [[nodiscard]] virtual TakeoverCause cause() const { return TakeoverCause::no_leader; }
   /// For that long, neither stand nor help another copy to, unless the leader resigns or its connection
   /// breaks.
   virtual void be_patient(Duration duration) = 0;
@@ -128,6 +140,8 @@ class Consensus {
   /// The thread has urgent use for its time. A leader then feeds only one follower at full speed, and a
   /// follower that no commit waits for catches up slowly.
   virtual void set_hurried(bool /*hurried*/) {}
+  /// The thread leads a shard in another node's place. The other follower then makes a better heir.
+  virtual void set_has_guest(bool /*has_guest*/) {}
   /// The node is leaving: hand leadership to another copy if one can take it, and seek it no more.
   virtual void retire() = 0;
 };

@@ -41,6 +41,18 @@ void Election::follow(CopyId leader) {
   leader_ = leader;
   withdraw();
   back(leader);
+  cause_ = TakeoverCause::leader_silent;
+}
+
+void Election::follow(CopyId leader, const Append& append) {
+  follow(leader);
+  heir_ = append.heir;
+  lookout_.on_append(append);
+}
+
+void Election::excuse(CopyId leader) {
+  follow(leader);
+  lookout_.stop();
 }
 
 void Election::lose(CopyId copy) {
@@ -48,33 +60,54 @@ void Election::lose(CopyId copy) {
   if (leader_ != copy) return;
   leader_.reset();
   backed_until_ = suspended_until_ = long_ago;
+  cause_ = TakeoverCause::leader_lost;
+  lookout_.lose();
   canvass_at_ = local_.now() + rank() * local_.settings().heartbeat / 2;
+  if (heir_ != Heir::nobody) canvass_at_ += local_.settings().tolerance;
 }
 
 void Election::reset() {
   leader_.reset();
   canvass_.reset();
   owed_.reset();
+  heir_ = Heir::nobody;
+  accusation_.reset();
+  lookout_.stop();
   withdraw();
 }
 
-void Election::withdraw() { candidacy_.reset(); }
+void Election::withdraw() {
+  candidacy_.reset();
+  seconder_.reset();
+}
 
-void Election::on_request(CopyId from, const VoteRequest& request) {
+void Election::set_fetching(bool fetching) {
+  if (fetching) {
+    candidacy_.reset();
+  } else if (seconder_ && !candidacy_) {
+    candidacy_ = {local_.new_nonce()};
+    ask(*candidacy_, false);
+  }
+}
+
+void Election::on_request(CopyId from, const VoteRequest& request, bool began_term) {
   if (request.pre_vote) return on_pre_vote_request(from, request);
+  if (request.cause == TakeoverCause::leader_late && request.term == local_.term())
+    lookout_.count_takeover(request.term);
   const CopyId voted_for = local_.log().ballot().voted_for;
   if (request.term < local_.term() || request.end < end_of(local_.log()) ||
       (voted_for != none && voted_for != from)) {
     reply(from, request.nonce, false);
     return;
   }
-  const bool first = voted_for == none;
-  if (first) local_.save_vote(request.term, from);
+  const bool first = began_term || voted_for == none;
+  if (voted_for == none) local_.save_vote(request.term, from);
   owed_ = {from, request.nonce, first || (owed_ && owed_->first)};
 }
 
 void Election::on_pre_vote_request(CopyId from, const VoteRequest& request) {
   if (request.term <= local_.term()) return reply(from, request.nonce, false);
+  if (request.as_heir) return reply(from, request.nonce, seconds(request));
   const bool has_resigned = leader_ == from;
   if (has_resigned) lose(from);
   if (!is_open_to(from)) return reply(from, request.nonce, false);
@@ -84,6 +117,13 @@ void Election::on_pre_vote_request(CopyId from, const VoteRequest& request) {
   const bool granted = would_vote_for(from, request.end);
   if (granted && !has_resigned) postpone_canvass();
   reply(from, request.nonce, granted);
+}
+
+bool Election::seconds(const VoteRequest& request) const {
+  // The heir could commit nothing until this copy had caught up.
+  constexpr Index most_entries_behind = 64;
+  return local_.has_come(suspended_until_) && local_.has_room() && !candidacy_ &&
+         request.end.index <= local_.log().last() + most_entries_behind && (!leader_ || lookout_.doubts());
 }
 
 bool Election::is_open_to(CopyId candidate) const {
@@ -106,14 +146,37 @@ void Election::postpone_canvass() {
 }
 
 void Election::on_reply(CopyId from, const VoteReply& reply) {
+  if (accusation_ && accusation_->nonce == reply.nonce) {
+    // An heir that is as far from the third copy as from the leader would be late too.
+    const Duration tolerance = local_.settings().tolerance;
+    if (reply.granted && local_.now() - accusation_->asked_at <= tolerance) accusation_->supporter = from;
+    accuse_at_ = accusation_->asked_at + tolerance / 4;
+  }
   if (!reply.granted) return;
   if (canvass_ && canvass_->nonce == reply.nonce) canvass_->supporter = from;
   if (!candidacy_ || candidacy_->nonce != reply.nonce) return;
   candidacy_->supporter = from;
 }
 
-void Election::stand() {
+void Election::accuse(CopyId leader) {
+  if (const std::optional<CopyId> supporter = accusation_ ? accusation_->supporter : std::nullopt) {
+    stand(leader_ ? TakeoverCause::leader_late : cause_);
+    seconder_ = supporter;
+    if (cause_ == TakeoverCause::leader_late) lookout_.count_takeover(local_.term());
+    return;
+  }
+  if (local_.has_come(accuse_at_)) {
+    accusation_ = {.nonce = local_.new_nonce(), .asked_at = local_.now()};
+    accuse_at_ = local_.now() + local_.settings().tolerance;
+    local_.send(third_beside(local_.settings().self, leader),
+                VoteRequest{local_.term() + 1, true, accusation_->nonce, end_of(local_.log()), true});
+  }
+  local_.wake_at(accuse_at_);
+}
+
+void Election::stand(TakeoverCause cause) {
   reset();
+  cause_ = cause;
   local_.save_vote(local_.term() + 1, local_.settings().self);
   candidacy_ = {local_.new_nonce()};
   back(local_.settings().self);
@@ -122,7 +185,7 @@ void Election::stand() {
 
 bool Election::has_won() const { return candidacy_ && candidacy_->supporter && local_.log().settled(); }
 
-void Election::poll(bool eligible) {
+void Election::poll(bool eligible, bool warm) {
   const storage::Log& log = local_.log();
   if (owed_ && log.settled()) {
     reply(owed_->to, owed_->nonce, true);
@@ -135,10 +198,18 @@ void Election::poll(bool eligible) {
   local_.wake_at(timeout_at);
   if (local_.has_come(timeout_at)) {
     leader_.reset();
+    seconder_.reset();
+    lookout_.stop();
     if (eligible && !canvass_ && log.settled()) canvass_ = {local_.new_nonce()};
   }
   if (!eligible) canvass_.reset();
-  if (canvass_ && canvass_->supporter && holds_all_needed(log)) stand();
+  if (canvass_ && canvass_->supporter && holds_all_needed(log)) stand(cause_);
+  const bool may_accuse = is_heir() && eligible && warm && log.settled() && local_.has_come(suspended_until_);
+  if (may_accuse && lookout_.accuses()) {
+    accuse(backed_.value());
+  } else {
+    accusation_.reset();
+  }
   // The request does not wait for the ballot, so that the candidate's sync and the voter's overlap.
   if (candidacy_) ask(*candidacy_, false);
   if (canvass_) ask(*canvass_, true);
@@ -147,8 +218,12 @@ void Election::poll(bool eligible) {
 void Election::ask(Campaign& campaign, bool pre_vote) {
   const Duration interval = local_.settings().heartbeat / 2;
   if (!local_.has_come(campaign.asked_at + interval)) return local_.wake_at(campaign.asked_at + interval);
-  const VoteRequest request{local_.term() + (pre_vote ? 1 : 0), pre_vote, campaign.nonce,
-                            end_of(local_.log())};
+  const VoteRequest request{local_.term() + (pre_vote ? 1 : 0),
+                            pre_vote,
+                            campaign.nonce,
+                            end_of(local_.log()),
+                            seconder_.has_value(),
+                            cause_};
   for (const CopyId peer : local_.peers()) local_.send(peer, request);
   campaign.asked_at = local_.now();
   local_.wake_at(campaign.asked_at + interval);

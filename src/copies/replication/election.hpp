@@ -1,18 +1,23 @@
 #pragma once
 
-#include "replication/local.hpp"
+#include "replication/lookout.hpp"
 
 namespace tw::replication {
 
 /// Watches the leader, votes, and stands for election. A copy first canvasses (a pre-vote), so one that
 /// cannot win raises nobody's term. With two or three copies, one vote besides its own elects it.
+///
+/// A warm heir need not wait for silence. It stands once the third copy agrees that the leader is late. Votes
+/// follow the same rules for it, so it may first have to fetch the end of that copy's log.
 class Election {
  public:
-  explicit Election(Local& local) : local_(local) {}
+  Election(Local& local, Lookout& lookout) : local_(local), lookout_(lookout) {}
 
   /// The copy has begun to take part.
   void join();
-  void follow(CopyId leader);
+  void follow(CopyId leader, const Append& append);
+  /// It is at work that would take its heir as long.
+  void excuse(CopyId leader);
   /// That copy has restarted, or seems dead.
   void lose(CopyId copy);
   void suspend_for(Duration duration) { suspended_until_ = local_.now() + duration; }
@@ -21,14 +26,20 @@ class Election {
   /// Waits a whole timeout before canvassing.
   void hold_back();
 
-  void on_request(CopyId from, const VoteRequest& request);
+  void on_request(CopyId from, const VoteRequest& request, bool began_term);
   void on_reply(CopyId from, const VoteReply& reply);
-  void stand();
-  void withdraw();
-  void poll(bool eligible);
+  void stand(TakeoverCause cause);
+  /// Votes for a log that is changing do not count. An heir asks again once it has what it lacked.
+  void set_fetching(bool fetching);
+  void poll(bool eligible, bool warm);
 
   [[nodiscard]] bool has_won() const;
   [[nodiscard]] std::optional<CopyId> leader() const { return leader_; }
+  [[nodiscard]] bool is_heir() const { return heir_ == Heir::receiver; }
+  /// Of its last candidacy.
+  [[nodiscard]] TakeoverCause cause() const { return cause_; }
+  /// While it stands as the heir: the copy that agreed to that.
+  [[nodiscard]] std::optional<CopyId> seconder() const { return seconder_; }
   [[nodiscard]] bool canvassing() const { return canvass_.has_value(); }
   /// It stands in this term, canvasses for the next, or both.
   [[nodiscard]] bool is_campaigning() const { return canvass_ || candidacy_; }
@@ -45,6 +56,10 @@ class Election {
     bool first = false;
   };
 
+  void follow(CopyId leader);
+  void withdraw();
+  [[nodiscard]] bool seconds(const VoteRequest& request) const;
+  void accuse(CopyId leader);
   void on_pre_vote_request(CopyId from, const VoteRequest& request);
   [[nodiscard]] bool is_open_to(CopyId candidate) const;
   [[nodiscard]] bool would_vote_for(CopyId candidate, Position its_end) const;
@@ -55,6 +70,7 @@ class Election {
   [[nodiscard]] int rank() const;
 
   Local& local_;
+  Lookout& lookout_;
   std::optional<CopyId> leader_;
   std::optional<CopyId> backed_;         // The last leader, or the candidate that got this copy's vote.
   Duration backed_until_ = long_ago;     // Till then no other copy gets a pre-vote.
@@ -64,6 +80,11 @@ class Election {
   std::optional<Campaign> canvass_;
   std::optional<Campaign> candidacy_;  // It outlasts its timeout, in case the voter's disk is slow.
   std::optional<OwedVote> owed_;       // Given once it is on disk.
+  Heir heir_ = Heir::nobody;           // By the last leader's word.
+  std::optional<Campaign> accusation_;
+  Duration accuse_at_ = long_ago;
+  std::optional<CopyId> seconder_;
+  TakeoverCause cause_ = TakeoverCause::no_leader;
 };
 
 }  // namespace tw::replication

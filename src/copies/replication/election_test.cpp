@@ -312,20 +312,20 @@ TEST_F(Handover, ALeaderThatWritesNothingHandsOverToACopyWithALongerLog) {
   EXPECT_TRUE(group.run_until([&] { return group.leader() == 0; }));
 }
 
-TEST_F(Handover, WaitsForAColdHeirToWarmUp) {
+TEST_F(Handover, WaitsForAColdSuccessorToWarmUp) {
   found();
   group[1].set_cold(true);
   group.run(20ms);
   group[0].retire();
   group.run(200ms);
   EXPECT_EQ(group.leader(), 0);
-  EXPECT_TRUE(group[1].is_heir());
-  EXPECT_FALSE(group[2].is_heir());
+  EXPECT_TRUE(group[1].is_successor());
+  EXPECT_FALSE(group[2].is_successor());
   group[1].set_cold(false);
   EXPECT_TRUE(group.run_until([&] { return group.leader() == 1; }, 30ms));
 }
 
-TEST_F(Handover, GoesAheadIfTheHeirStaysCold) {
+TEST_F(Handover, GoesAheadIfTheSuccessorStaysCold) {
   found();
   group[1].set_cold(true);
   group.run(20ms);

@@ -32,9 +32,16 @@ Feeder::Feeder(Local& local, CopyId to, Nonce pull)
       credited_at_(local.now()),
       credited_bytes_(local.appended_bytes()) {}
 
+void Feeder::begin_after(Position end) {
+  const storage::Log& log = local_.log();
+  if (end.index >= log.first() && end.index <= log.last() && log.term_at(end.index) == end.term)
+    next_ = end.index + 1;
+}
+
 bool Feeder::on_ack(const Ack& ack) {
   if (ack.pass < first_valid_pass_ || ack.pass > pass_ || ack.received > local_.log().last()) return false;
   heard_at_ = local_.now();
+  echo_ = ack.stamp;
   peer_has_room_ = ack.has_room;
   peer_is_hurried_ = ack.hurried;
   in_flight_.drop_through(ack.synced);
@@ -60,7 +67,7 @@ void Feeder::go_to(Index next) {
   forget_sent_after(next - 1);
   skipped_to_.reset();
   ++pass_;
-  sent_at_ = long_ago;
+  beat_at_ = long_ago;
 }
 
 void Feeder::forget_sent_after(Index index) {
@@ -123,9 +130,8 @@ void Feeder::poll(Pacing pacing) {
     credit_ -= static_cast<std::int64_t>(cost);
     local_.allowance().bytes -= static_cast<std::int64_t>(cost);
   }
-  const Duration beat_at = sent_at_ + local_.settings().heartbeat;
-  local_.wake_at(beat_at);
-  if (local_.has_come(beat_at)) send_heartbeat(false);
+  if (local_.has_come(beat_at_)) send_heartbeat(false);
+  local_.wake_at(beat_at_);
   if (pull_ == from_leader) show_life_beside_entry();
 }
 
@@ -157,12 +163,19 @@ Append Feeder::next_head() const {
           .end = end_of(local_.log()),
           .committed = local_.committed(),
           .skip = skipped_to_ == next_,
-          .heir = heir_};
+          .successor = successor_,
+          .heir = heir_,
+          .echo = echo_};
 }
 
-void Feeder::send(const Append& append, const SharedBytes& body) {
+void Feeder::send(Append append, const SharedBytes& body) {
+  const Settings& settings = local_.settings();
+  if (append.entry) sent_entry_at_ = local_.now();
+  // The promise adds to the heir's wait. An idle shard is not worth the packets.
+  const bool is_watched = heir_ == Heir::receiver && local_.now() - sent_entry_at_ < settings.heartbeat;
+  append.next_within = is_watched ? settings.heartbeat / 2 : settings.heartbeat;
   local_.send(to_, append, body);
-  sent_at_ = local_.now();
+  beat_at_ = local_.now() + append.next_within;
 }
 
 }  // namespace tw::replication

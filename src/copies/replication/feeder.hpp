@@ -9,6 +9,8 @@ class Feeder {
  public:
   Feeder(Local& local, CopyId to, Nonce pull);
 
+  /// Saves a round trip if the peer's log is known to end there, and this one holds that entry.
+  void begin_after(Position end);
   /// Returns false for an acknowledgement that is void.
   bool on_ack(const Ack& ack);
   /// The peer has restarted. Whatever it has said is void, and so is what is still on its way.
@@ -23,7 +25,8 @@ class Feeder {
   };
   void poll(Pacing pacing);
   void send_heartbeat(bool take_over);
-  void set_heir(bool heir) { heir_ = heir; }
+  void set_successor(bool successor) { successor_ = successor; }
+  void set_heir(Heir heir) { heir_ = heir; }
 
   [[nodiscard]] Nonce pull() const { return pull_; }
   [[nodiscard]] bool responsive() const;
@@ -39,7 +42,7 @@ class Feeder {
   void earn_credit();
   [[nodiscard]] Hold hold_on_next(bool paced) const;
   [[nodiscard]] Append next_head() const;
-  void send(const Append& append, const SharedBytes& body);
+  void send(Append append, const SharedBytes& body);
 
   Local& local_;
   CopyId to_;
@@ -52,9 +55,12 @@ class Feeder {
   Backlog in_transit_;  // Sent, and not known to have arrived.
   bool peer_has_room_ = true;
   bool peer_is_hurried_ = false;
-  bool heir_ = false;
+  bool successor_ = false;
+  Heir heir_ = Heir::nobody;
+  Duration echo_{};
   Duration heard_at_;
-  Duration sent_at_ = long_ago;
+  Duration beat_at_ = long_ago;
+  Duration sent_entry_at_ = long_ago;
   Duration showed_life_at_ = long_ago;
 
   std::int64_t credit_ = 0;  // Bytes of catch-up that may be sent now.

@@ -9,7 +9,9 @@ constexpr std::size_t max_early_bytes = 8 * mebibyte;
 
 void Intake::on_append(const Append& append, ByteView body) {
   heard_since_ack_ = true;
-  if (!append.entry) acked_at_ = long_ago;  // A heartbeat is answered at once.
+  // A heartbeat is answered at once, but for the extra ones that an heir gets.
+  const bool is_extra = append.heir == Heir::receiver && append.next_within < local_.settings().heartbeat;
+  if (!append.entry && !is_extra) acked_at_ = long_ago;
   const Index through = append.previous.index + (append.entry ? 1 : 0);
   const bool had_gap = received_ < sent_through_;
   if (append.pass > pass_ || !had_gap) progress_at_ = local_.now();
@@ -113,7 +115,7 @@ std::optional<Position> Intake::resend_after() const {
   return position_at(log, std::clamp(before, log.first(), log.last() + 1) - 1);
 }
 
-void Intake::poll(Standing standing) {
+bool Intake::poll(Standing standing) {
   const storage::Log& log = local_.log();
   const Index received = received_.value_or(0);
   local_.wake_at(ask_again_at());
@@ -129,16 +131,23 @@ void Intake::poll(Standing standing) {
                 .ready = standing.ready,
                 .cold = standing.cold,
                 .hurried = standing.hurried,
-                .free_bytes = log.free_bytes()};
+                .has_guest = standing.has_guest,
+                .free_bytes = log.free_bytes(),
+                .stamp = standing.stamp,
+                .lapses = standing.lapses};
   const bool new_request = ack.resend_after && (!last_ack_.resend_after || ack.pass > last_ack_.pass);
   const bool news = ack.synced > last_ack_.synced || ack.counts != last_ack_.counts ||
                     ack.has_room != last_ack_.has_room || new_request;
   const Duration repeat_at = heard_since_ack_ ? acked_at_ + local_.settings().heartbeat : forever;
-  if (!news && !local_.has_come(repeat_at)) return local_.wake_at(repeat_at);
+  if (!news && !local_.has_come(repeat_at)) {
+    local_.wake_at(repeat_at);
+    return false;
+  }
   local_.send(from_, ack);
   last_ack_ = ack;
   acked_at_ = local_.now();
   heard_since_ack_ = false;
+  return true;
 }
 
 }  // namespace tw::replication

@@ -13,6 +13,9 @@ struct Standing {
   bool ready = false;
   bool cold = false;
   bool hurried = false;
+  bool has_guest = false;
+  Duration stamp{};
+  Lapses lapses{};
 };
 
 /// Takes one feeder's stream into the log, in whatever order it comes, and acknowledges it.
@@ -21,7 +24,8 @@ class Intake {
   Intake(Local& local, CopyId from, Nonce pull) : local_(local), from_(from), pull_(pull) {}
 
   void on_append(const Append& append, ByteView body);
-  void poll(Standing standing);
+  /// Returns whether it sent an Ack.
+  bool poll(Standing standing);
 
   [[nodiscard]] bool takes(CopyId from, Nonce pull) const { return from == from_ && pull == pull_; }
   [[nodiscard]] Nonce pull() const { return pull_; }

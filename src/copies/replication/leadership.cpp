@@ -14,13 +14,22 @@ constexpr int rest_after_failed_handover = 4;
 /// Half of the time that a node gives its shards to retire.
 constexpr Duration longest_warm_up = std::chrono::seconds{1};
 
+/// A new heir begins with a long replay. Until the backlog of a takeover is gone, commits cannot wait for
+/// that.
+constexpr Duration settling_time = std::chrono::milliseconds{100};
+/// One stall makes up to two lapses.
+constexpr int lapses_of_a_limp = 4;
+
 /// A leader whose disk stands still commits on the other two, until it holds this much in memory.
 constexpr std::size_t max_leader_unsynced_bytes = 64 * mebibyte;
 
 }  // namespace
 
 Leadership::Leadership(Local& local)
-    : local_(local), supported_at_(local.now()), own_goal_set_at_(local.now()) {
+    : local_(local),
+      supported_at_(local.now()),
+      own_goal_set_at_(local.now()),
+      name_heir_at_(local.now() + settling_time) {
   for (const CopyId peer : local.peers()) {
     followers_.push_back({.id = peer,
                           .feeder = {local, peer, from_leader},
@@ -85,7 +94,9 @@ Duration Leadership::cut_off_at() const {
   return supported_at_ + cut_off_after * local_.settings().election_timeout;
 }
 
-void Leadership::poll(bool retiring, bool hurried) {
+void Leadership::poll(bool retiring, bool hurried, Lapses own_lapses) {
+  own_lapses_ = own_lapses;
+  if (local_.settings().has_heir() && local_.has_come(name_heir_at_)) name_heir();
   local_.wake_at(cut_off_at());
   advance_commit();
   if (local_.log().synced() >= own_goal_) {
@@ -117,20 +128,54 @@ bool Leadership::is_fit_to_lead(const Follower& peer) const {
   return current(peer) && peer.latest.can_lead && (peer.latest.ready || overloaded());
 }
 
+// Where every host is late, none is worse than the others.
+Lapses Leadership::lapses_beside(const Follower& peer) const {
+  const Follower& other = followers_[&peer == &followers_.front() ? followers_.size() - 1 : 0];
+  if (!current(other)) return own_lapses_;
+  return {std::max(own_lapses_.recent, other.latest.lapses.recent),
+          std::max(own_lapses_.all, other.latest.lapses.all)};
+}
+
+bool Leadership::limps(const Follower& peer) const {
+  return peer.latest.lapses.all >= lapses_of_a_limp + 2 * lapses_beside(peer).all;
+}
+
+bool Leadership::is_punctual_now(const Follower& peer) const {
+  return peer.latest.lapses.recent <= 2 * lapses_beside(peer).recent;
+}
+
+bool Leadership::has_warm_heir() const {
+  return heir_ != nullptr && current(*heir_) && heir_->latest.can_lead && !heir_->latest.cold;
+}
+
+// Each change costs a replay, so an heir keeps its place through a stall, and unless the other is better.
+void Leadership::name_heir() {
+  const auto merit = [this](const Follower& peer) {
+    return std::tuple{current(peer) && peer.latest.can_lead, is_punctual_now(peer) || !limps(peer),
+                      !peer.latest.has_guest, !limps(peer), !peer.latest.cold};
+  };
+  for (const Follower& peer : followers_) {
+    if (heir_ == nullptr ? current(peer) : merit(peer) > merit(*heir_)) heir_ = &peer;
+  }
+  const Heir otherwise = has_warm_heir() ? Heir::other_follower : Heir::nobody;
+  for (Follower& peer : followers_) peer.feeder.set_heir(&peer == heir_ ? Heir::receiver : otherwise);
+}
+
 const Leadership::Follower* Leadership::successor(bool retiring) const {
   const Duration proven = healthy_before_handback * local_.usual_election_timeout();
+  if (retiring && has_warm_heir() && is_fit_to_lead(*heir_)) return heir_;
   for (const Follower& peer : followers_) {
     if (!is_fit_to_lead(peer)) continue;
     const bool planned = peer.id == 0 && !local_.places()[0].holder && local_.now() - peer.unfit_at >= proven;
     const bool disk_trouble = !local_.has_room() && peer.counted > local_.log().synced();
-    if (planned || retiring || disk_trouble) return &peer;
+    if ((planned && is_punctual_now(peer) && !limps(peer)) || retiring || disk_trouble) return &peer;
   }
   return nullptr;
 }
 
-void Leadership::name_heir(const Follower* heir) {
-  for (Follower& peer : followers_) peer.feeder.set_heir(&peer == heir);
-  if (heir != nullptr) warm_by_ = std::min(warm_by_, local_.now() + longest_warm_up);
+void Leadership::name_successor(const Follower* next) {
+  for (Follower& peer : followers_) peer.feeder.set_successor(&peer == next);
+  if (next != nullptr) warm_by_ = std::min(warm_by_, local_.now() + longest_warm_up);
 }
 
 // The shard stands still from now until its whole log is on the successor's disk, so nothing is paced.
@@ -145,10 +190,11 @@ void Leadership::hand_over(bool retiring) {
     if (!is_fit_to_lead(peer)) peer.unfit_at = local_.now();
   }
   const Follower* const next = successor(retiring);
-  const Follower* const heir = retiring && local_.has_room() ? next : nullptr;
-  if (!retiring) warm_by_ = forever;
-  name_heir(heir);
-  const Duration warm_at = heir != nullptr && heir->latest.cold ? warm_by_ : long_ago;
+  const bool can_wait = (retiring || local_.settings().has_heir()) && local_.has_room();
+  const Follower* const warming = can_wait ? next : nullptr;
+  if (!retiring && warming == nullptr) warm_by_ = forever;
+  name_successor(warming);
+  const Duration warm_at = warming != nullptr && warming->latest.cold ? warm_by_ : long_ago;
   local_.wake_at(warm_at);
   if (!handover_ && next != nullptr && local_.has_come(std::max(warm_at, next_handover_at_)))
     begin_handover(next->id);
@@ -200,6 +246,7 @@ Status Leadership::status() const {
       status.behind.push_back(peer.id);
     }
   }
+  if (has_warm_heir()) status.heir = heir_->id;
   status.vacancy = vacating_.vacancy();
   if (handover_) {
     status.detail = fmt::format("handing over to {}", local_.name_of(handover_->to));

@@ -19,7 +19,7 @@ class Leadership {
   void suspect(CopyId copy);
   Vacating& vacating() { return vacating_; }
   /// Not once it is cut off.
-  void poll(bool retiring, bool hurried);
+  void poll(bool retiring, bool hurried, Lapses own_lapses);
 
   /// It has heard no follower for so long that it must step down.
   [[nodiscard]] bool is_cut_off() const { return local_.has_come(cut_off_at()); }
@@ -54,7 +54,12 @@ class Leadership {
   [[nodiscard]] Duration cut_off_at() const;
   [[nodiscard]] bool is_fit_to_lead(const Follower& peer) const;
   [[nodiscard]] const Follower* successor(bool retiring) const;
-  void name_heir(const Follower* heir);
+  [[nodiscard]] Lapses lapses_beside(const Follower& peer) const;
+  [[nodiscard]] bool limps(const Follower& peer) const;
+  [[nodiscard]] bool is_punctual_now(const Follower& peer) const;
+  [[nodiscard]] bool has_warm_heir() const;
+  void name_heir();
+  void name_successor(const Follower* next);
   void begin_handover(CopyId to);
   void continue_handover();
   void hand_over(bool retiring);
@@ -68,6 +73,9 @@ class Leadership {
   std::optional<Handover> handover_;
   Duration next_handover_at_ = long_ago;
   Duration warm_by_ = forever;
+  const Follower* heir_ = nullptr;
+  Duration name_heir_at_;
+  Lapses own_lapses_;
   Vacating vacating_{local_};
 };
 

@@ -21,7 +21,9 @@ bool possible(const Append& append) {
       append.entry ? Position{append.entry->term, append.previous.index + 1} : append.previous;
   return possible(append.end, append.term) && possible(last, append.end.term) &&
          possible(append.previous, last.term) && last.index <= append.end.index &&
-         append.committed <= append.end.index && (!append.skip || append.previous.index <= append.committed);
+         append.committed <= append.end.index &&
+         (!append.skip || append.previous.index <= append.committed) && append.next_within >= Duration{} &&
+         append.next_within <= std::chrono::hours{1};
 }
 
 bool possible(const Message& message) {
@@ -42,7 +44,7 @@ bool possible(const Message& message) {
                      return each.size() <= storage::starts_kept;
                    }));
           },
-          [](const Pull& pull) { return pull.nonce != from_leader; },
+          [](const Pull& pull) { return pull.nonce != from_leader && possible(pull.end, pull.end.term); },
           [](const Superseded& superseded) { return superseded.by < largest_number; },
           [](const SignOfLife&) { return true; },
           [](const Vouched& vouched) { return vouched.mark < largest_number; },

@@ -6,6 +6,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/takeover_cause.hpp"
 #include "replication/disk_state.hpp"
 #include "replication/witness.hpp"
 
@@ -32,6 +33,14 @@ struct EntryHead {
   bool thin = false;
 };
 
+enum class Heir : std::uint8_t { nobody, receiver, other_follower };  // The other, only if it is warm.
+
+/// In how many twentieths of a second a copy was late, or found its leader so.
+struct Lapses {
+  std::uint16_t recent = 0;  // Of the last half second.
+  std::uint16_t all = 0;     // Of the last 20 s.
+};
+
 /// The entry after `previous`, or with no entry a heartbeat.
 struct Append {
   Term term = 0;
@@ -43,7 +52,10 @@ struct Append {
   bool skip = false;       // A receiver that lacks `previous` is to drop its log and go on from there.
   bool take_over = false;  // The leader asks the receiver to stand for election now.
   std::optional<EntryHead> entry;
-  bool heir = false;  // The leader wants to hand over to the receiver, once that is no longer cold.
+  bool successor = false;  // The leader wants to hand over to the receiver, once that is no longer cold.
+  Heir heir = Heir::nobody;
+  Duration next_within{};  // Another Append will follow.
+  Duration echo{};         // The stamp of the last Ack that was read.
   StartNumber start = 0;
 };
 
@@ -61,7 +73,10 @@ struct Ack {
   bool ready = false;
   bool cold = false;
   bool hurried = false;
+  bool has_guest = false;
   std::uint64_t free_bytes = 0;  // On its disk.
+  Duration stamp{};
+  Lapses lapses{};
   StartNumber start = 0;
 };
 
@@ -70,6 +85,8 @@ struct VoteRequest {
   bool pre_vote = false;  // Then `term` is the one that the sender would stand in.
   Nonce nonce = 0;
   Position end;
+  bool as_heir = false;  // It will fetch what it lacks, so a pre-vote asks only whether the leader is late.
+  TakeoverCause cause{};
   StartNumber start = 0;
 };
 
@@ -115,6 +132,7 @@ struct Report {
 /// Asks a copy that does not lead to stream its log.
 struct Pull {
   Nonce nonce = 0;
+  Position end{};  // Of the sender's log.
 };
 
 /// Answers a message from a process that a later start of the same copy has shut out.

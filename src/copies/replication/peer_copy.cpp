@@ -16,7 +16,9 @@ bool has_all_of(const storage::Log& log, const Append& leaders) {
 }  // namespace
 
 PeerCopy::PeerCopy(const Settings& settings, storage::Log& log, Send send, Duration now)
-    : local_(settings, log, std::move(send), now), disk_(disk_state_at_start(settings.origin, log)) {
+    : local_(settings, log, std::move(send), now),
+      disk_(disk_state_at_start(settings.origin, log)),
+      lookout_(local_, now) {
   if (disk_ == DiskState::vouched) {
     begin_on_vouch();
   } else if (disk_ == DiskState::used && settings.origin == Origin::kept) {
@@ -73,7 +75,7 @@ void PeerCopy::rejoin() {
   pulls_.stop_serving();
   marks_.withdraw();
   local_.leave();
-  heir_ = false;
+  successor_ = false;
   disk_ = DiskState::used;
   role_.emplace<Recovery>(local_, disk_);
 }
@@ -117,11 +119,12 @@ void PeerCopy::begin_step(Duration now) {
   if (is<Halted>()) return;
   if (local_.log().failure()) return halt({*local_.log().failure()});
   local_.begin_step(now);
+  lookout_.begin_step(now);
 }
 
-void PeerCopy::adopt(Term term) {
+void PeerCopy::adopt(Term term, CopyId vote) {
   if (term <= local_.term()) return;
-  local_.save_vote(term, none);
+  local_.save_vote(term, vote);
   election_.reset();
   if (leading()) {
     step_down();
@@ -214,8 +217,8 @@ void PeerCopy::on(CopyId from, const Append& append, ByteView body) {
   } else {
     adopt(append.term);
     if (leading()) return halt({"two copies lead in one term, so more than one disk was old at once"});
-    election_.follow(from);
-    heir_ = append.heir;
+    election_.follow(from, append);
+    successor_ = append.successor;
     pulls_.ask(false);
     if (disk_ == DiskState::vouched) disk_ = DiskState::used;
   }
@@ -229,7 +232,7 @@ void PeerCopy::on(CopyId from, const Append& append, ByteView body) {
     halt({"the leader's log contradicts committed entries, so more than one disk was old at once"});
   } else if (append.take_over && can_lead() && has_all_of(local_.log(), append)) {
     intake_.reset();
-    election_.stand();
+    election_.stand(TakeoverCause::handed_over);
   }
 }
 
@@ -245,7 +248,7 @@ void PeerCopy::on(CopyId from, const Ack& ack) {
 void PeerCopy::on(CopyId from, const SignOfLife& sign) {
   if (sign.term != term() || sign.leads == leading()) return;
   if (sign.leads) {
-    election_.follow(from);
+    election_.excuse(from);
     local_.send(from, SignOfLife{term()});
   } else if (sign.start != 0) {
     as<Leadership>().on_support();
@@ -262,13 +265,16 @@ void PeerCopy::write_signs_of_life(const Send& send) const {
 
 void PeerCopy::on(CopyId from, const VoteRequest& request) {
   if (!is<Voter>() && !leading()) return;
-  if (!request.pre_vote) adopt(request.term);
-  if (!leading()) election_.on_request(from, request);
+  // One save holds the term and the vote. An heir's is set aside for it, and given once its log is as good.
+  const bool is_new = !request.pre_vote && request.term > term();
+  if (is_new) adopt(request.term, request.as_heir || request.end >= end_of(local_.log()) ? from : none);
+  if (!leading()) election_.on_request(from, request, is_new);
 }
 
 void PeerCopy::on(CopyId from, const VoteReply& reply) {
   adopt(reply.term);
-  pulls_.saw(from, reply.end);
+  // An heir does not fetch from the late leader.
+  if (election_.seconder().value_or(from) == from) pulls_.saw(from, reply.end);
   election_.on_reply(from, reply);
 }
 
@@ -373,11 +379,14 @@ Duration PeerCopy::poll(Duration now) {
   if (!leading()) poll_as_follower();
   if (leading()) poll_as_leader();
   check_role();
-  return local_.end_poll();
+  const Duration wake = local_.end_poll();
+  lookout_.end_poll(wake);
+  return wake;
 }
 
 void PeerCopy::poll_as_leader() {
-  if (!as<Leadership>().is_cut_off()) return as<Leadership>().poll(retiring_ || reluctant_, hurried_);
+  if (!as<Leadership>().is_cut_off())
+    return as<Leadership>().poll(retiring_ || reluctant_, hurried_, lookout_.lapses());
   // If the others have only left first, all of them take this log when they start again.
   local_.settings().before_handover();
   step_down();
@@ -401,18 +410,25 @@ void PeerCopy::poll_as_follower() {
   } else {
     others_turn_until_ = std::min(others_turn_until_, local_.now() + 2 * local_.settings().election_timeout);
   }
-  election_.poll(eligible());
+  election_.poll(eligible(), !cold_);
   if (election_.has_won()) return take_lead();
   if (term() != term_before) intake_.reset();
-  // Nobody else can lead a pinned shard, so its leader fetches a better log instead of yielding to it.
+  // Nobody else can lead a pinned shard, or start as soon as an heir. So they fetch a better log.
   const bool short_of_entries =
-      is<Recovery>() ? as<Recovery>().needs_entries() : local_.settings().pinned && election_.canvassing();
+      is<Recovery>() ? as<Recovery>().needs_entries()
+                     : election_.seconder() || (local_.settings().pinned && election_.canvassing());
   pulls_.ask(short_of_entries && !election_.leader());
-  if (pulls_.asking()) election_.withdraw();
+  election_.set_fetching(pulls_.asking());
   pulls_.serve();
-  if (intake_)
-    intake_->poll(
-        {.counts = is<Voter>(), .can_lead = can_lead(), .ready = ready_, .cold = cold_, .hurried = hurried_});
+  if (intake_ && intake_->poll({.counts = is<Voter>(),
+                                .can_lead = can_lead(),
+                                .ready = ready_,
+                                .cold = cold_,
+                                .hurried = hurried_,
+                                .has_guest = has_guest_,
+                                .stamp = lookout_.stamp(),
+                                .lapses = lookout_.lapses()}))
+    lookout_.on_answered();
 }
 
 bool PeerCopy::eligible() const {

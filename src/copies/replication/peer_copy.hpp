@@ -44,9 +44,12 @@ class PeerCopy final : public Consensus {
 
   void set_ready_to_lead(bool ready) override { ready_ = ready; }
   void set_cold(bool cold) override { cold_ = cold; }
-  [[nodiscard]] bool is_heir() const override { return heir_; }
+  [[nodiscard]] bool is_successor() const override { return successor_; }
+  [[nodiscard]] bool is_heir() const override { return is<Voter>() && election_.is_heir(); }
+  [[nodiscard]] TakeoverCause cause() const override { return election_.cause(); }
   void be_patient(Duration duration) override { election_.suspend_for(duration); }
   void set_hurried(bool hurried) override { hurried_ = hurried; }
+  void set_has_guest(bool has_guest) override { has_guest_ = has_guest; }
   void set_reluctant(bool reluctant) override { reluctant_ = reluctant && !local_.settings().pinned; }
   void retire() override { retiring_ = true; }
 
@@ -110,7 +113,7 @@ class PeerCopy final : public Consensus {
 
   void join_as_before();
   void begin_step(Duration now);
-  void adopt(Term term);
+  void adopt(Term term, CopyId vote = none);
   void poll_as_follower();
   void poll_as_leader();
   [[nodiscard]] bool takes_entries() const;
@@ -121,7 +124,8 @@ class PeerCopy final : public Consensus {
 
   Local local_;
   DiskState disk_;
-  Election election_{local_};
+  Lookout lookout_;
+  Election election_{local_, lookout_};
   Pulls pulls_{local_};
   VouchMarks marks_{local_};
   CopyRole role_;
@@ -131,10 +135,11 @@ class PeerCopy final : public Consensus {
   StartTimes started_;
   bool ready_ = false;
   bool cold_ = false;
-  bool heir_ = false;
+  bool successor_ = false;
   bool retiring_ = false;
   bool reluctant_ = false;
   bool hurried_ = false;
+  bool has_guest_ = false;
   Duration others_turn_until_ = forever;  // For a reluctant copy that has no leader.
 };
 

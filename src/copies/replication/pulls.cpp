@@ -45,7 +45,7 @@ void Pulls::ask(bool wanted) {
   request_.reset();
   if (!source) return;
   request_ = {*source, local_.new_nonce(), local_.now()};
-  local_.send(*source, Pull{request_->nonce});
+  local_.send(*source, Pull{request_->nonce, end_of(local_.log())});
 }
 
 void Pulls::on_append(CopyId from, const Append& append) {
@@ -65,7 +65,8 @@ bool Pulls::is_asked_for(CopyId from, const Append& append) const {
 void Pulls::on_pull(CopyId from, const Pull& pull) {
   stop_serving_a_cut_log();
   std::optional<Feeder>& feeder = feeders_[from];
-  if (!feeder || feeder->pull() != pull.nonce) feeder.emplace(local_, from, pull.nonce);
+  if (feeder && feeder->pull() == pull.nonce) return;
+  feeder.emplace(local_, from, pull.nonce).begin_after(pull.end);
 }
 
 void Pulls::on_ack(CopyId from, const Ack& ack) {

@@ -17,13 +17,13 @@ std::uint64_t number_from_environment(const char* name, std::uint64_t otherwise)
 
 // TAGWARDEN_FIRST_SEED and TAGWARDEN_SEEDS repeat a failure, or make a longer run.
 sim::Tally run_seeds(sim::Backups backups, std::uint64_t usual_count,
-                     sim::Repairs repairs = sim::Repairs::usual) {
+                     sim::Repairs repairs = sim::Repairs::usual, sim::Heirs heirs = sim::Heirs::off) {
   const std::uint64_t first = number_from_environment("TAGWARDEN_FIRST_SEED", 1);
   const std::uint64_t count = number_from_environment("TAGWARDEN_SEEDS", usual_count);
   sim::Tally all;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
     try {
-      const sim::Tally one = sim::run_random_faults(seed, backups, repairs);
+      const sim::Tally one = sim::run_random_faults(seed, backups, repairs, heirs);
       all.committed_under_faults += one.committed_under_faults;
       all.restores_from_benches += one.restores_from_benches;
       all.refills += one.refills;
@@ -31,6 +31,7 @@ sim::Tally run_seeds(sim::Backups backups, std::uint64_t usual_count,
       all.vouches += one.vouches;
       all.vacancies += one.vacancies;
       all.moves += one.moves;
+      all.heirs_requests += one.heirs_requests;
     } catch (const Error& violation) {
       ADD_FAILURE() << "seed " << seed << ": " << violation.what();
     }
@@ -59,6 +60,11 @@ TEST(RandomFaults, NorWhilePlacesAreVacatedAndFilled) {
 
 TEST(RandomFaults, NorWhenABenchHasVacatedPlacesToo) {
   run_seeds(sim::Backups::tried_out, 500, sim::Repairs::quick);
+}
+
+TEST(RandomFaults, NorWhenHeirsTakeOverFromLateLeaders) {
+  EXPECT_GT(run_seeds(sim::Backups::untouched, 300, sim::Repairs::usual, sim::Heirs::on).heirs_requests, 0);
+  run_seeds(sim::Backups::untouched, 200, sim::Repairs::quick, sim::Heirs::on);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@
 #include "base/code_id.hpp"
 #include "base/facts.hpp"
 #include "base/ids.hpp"
+#include "base/takeover_cause.hpp"
 #include "history/beat.hpp"
 #include "history/clocks.hpp"
 #include "history/relayed.hpp"
@@ -32,11 +33,13 @@ inline constexpr Duration lasting_hold = std::chrono::milliseconds{100};
 /// A leader took over. Its first batch starts with this.
 struct Resume {
   static constexpr std::size_t format_2_fields = 3;
+  static constexpr std::size_t format_3_fields = 4;
 
   NodeId node = 0;
   Term term = 0;
   Time started{};               // When its process did.
   bool lists_sessions = false;  // At their homes, as every leader does from format 3 on.
+  TakeoverCause cause{};
 };
 
 /// While holding `event`, the federate stopped waiting for an input. Its tags in [from, until) count as timed

@@ -2,6 +2,7 @@
 
 #include "base/random.hpp"
 #include "model/complete_readers.hpp"
+#include "model/heir_timing.hpp"
 #include "model/spares.hpp"
 #include "net/flow.hpp"
 #include "node/logging.hpp"
@@ -226,13 +227,14 @@ void WorkerThread::heed_verdicts() {
   }
 }
 
-/// Only the pairs that talk when all is well. The rest connect when leadership moves.
+/// Only the pairs that talk when all is well, or once one heir has taken over. The rest connect when they
+/// must.
 void WorkerThread::connect_ahead(const ShardSpec& spec, const Places& places) {
   const auto connect = [&](WorkerAddress peer) {
     if (peer.node != self_.node) transport_.keep_connected(peer);
   };
   for (std::size_t copy = 0; copy < spec.copies.size(); ++copy) connect(holder_of(spec.copies, places, copy));
-  if (spec.copies.front() != self_) return;
+  if (spec.copies.front() != self_ && heir_timing(spec).wait == Duration{}) return;
   for (const OutboundLinkSpec& link : spec.outbound) connect(link.copies.front());
   for (const InboundLinkSpec& link : spec.inbound) connect(link.copies.front());
 }

@@ -60,10 +60,13 @@ Json list_takeovers(const Plan& plan, const std::vector<Tally>& tallies, Time si
     for (const Takeover& takeover : tallies[shard].takeovers) {
       const NodeId before = std::exchange(leader, takeover.node);
       if (before == leader || takeover.first || takeover.time < since) continue;
-      by_time.emplace(takeover.time, Json{{"at_s", in_seconds(takeover.time)},
-                                          {"shard", shard},
-                                          {"from", plan.cluster.nodes.at(before).name},
-                                          {"to", plan.cluster.nodes.at(leader).name}});
+      by_time.emplace(takeover.time,
+                      Json{{"at_s", in_seconds(takeover.time)},
+                           {"shard", shard},
+                           {"from", plan.cluster.nodes.at(before).name},
+                           {"to", plan.cluster.nodes.at(leader).name},
+                           {"cause", explain(takeover.cause)},
+                           {"break_ms", in_ms(std::max(takeover.time - takeover.last_entry, Duration{}))}});
     }
   }
   return in_order(std::move(by_time));

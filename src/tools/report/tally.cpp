@@ -109,8 +109,8 @@ void TallyReader::feed(const storage::Entry& entry) {
           [&](const history::Move& move) { tally_.moves.emplace_back(sealed, move); },
           [&](const history::Resume& resume) {
             holds_.set_shift({});
-            tally_.takeovers.push_back(
-                {sealed, resume.node, resume.started, follows ? sealed_before : sealed, entry.index == 1});
+            tally_.takeovers.push_back({sealed, resume.node, resume.started, follows ? sealed_before : sealed,
+                                        entry.index == 1, resume.cause});
           },
       });
 }

@@ -69,6 +69,7 @@ struct Takeover {
   Time started{};     // When the node's process did.
   Time last_entry{};  // Of the leader before.
   bool first = false;
+  TakeoverCause cause{};
 };
 
 /// The tags of what happened on the paths to budgets.

@@ -15,18 +15,21 @@ void Group::start(CopyId copy, Origin origin) {
   const Send send = [this, copy](CopyId to, ByteView head, const SharedBytes& body) {
     transmit(copy, to, head, body);
   };
-  member.consensus = make_consensus({.self = copy,
-                                     .copies = shape_.copies,
-                                     .pinned = shape_.pinned,
-                                     .origin = origin,
-                                     .heartbeat = heartbeat,
-                                     .election_timeout = election_timeout,
-                                     .seed = random_(),
-                                     .started = now_,
-                                     .fails_over_quickly = shape_.fails_over_quickly,
-                                     .vacate_after = shape_.vacate_after,
-                                     .holder = member.holder},
-                                    member.log, send, now_);
+  member.consensus =
+      make_consensus({.self = copy,
+                      .copies = shape_.copies,
+                      .pinned = shape_.pinned,
+                      .origin = origin,
+                      .heartbeat = heartbeat,
+                      .election_timeout = election_timeout,
+                      .seed = random_(),
+                      .started = now_,
+                      .fails_over_quickly = shape_.fails_over_quickly,
+                      .vacate_after = shape_.vacate_after,
+                      .holder = member.holder,
+                      .heir_wait = shape_.copies == 3 && !shape_.pinned ? shape_.heir_wait : 0ms,
+                      .tolerance = shape_.heir_wait / 2},
+                     member.log, send, now_);
   member.consensus->set_ready_to_lead(true);
   member.wake_at = now_;
   member.paused = false;
@@ -82,7 +85,7 @@ void Group::transmit(CopyId from, CopyId to, ByteView head, const SharedBytes& b
   sent = std::max(sent, now_) + weather.per_byte * (body ? std::ssize(*body) : 0);
   const auto arrival = [&] {
     const Duration most = chance(weather.straying) ? 6 * election_timeout : weather.most_delay;
-    return (is_sign_of_life(head) ? now_ : sent) +
+    return (is_sign_of_life(head) ? now_ : sent) + members_[from].delay +
            Duration{std::uniform_int_distribution(weather.least_delay.count(), most.count())(random_)};
   };
   if (chance(weather.doubling)) inboxes_[to].emplace(arrival(), packet);

@@ -21,6 +21,7 @@ struct Shape {
   bool fails_over_quickly = false;
   bool is_bench = false;  // It may run on any mix of disks, so nothing is checked.
   Duration vacate_after = Settings{}.vacate_after;
+  Duration heir_wait{};
 };
 
 struct Weather {
@@ -40,6 +41,7 @@ struct Member {
   bool paused = false;
   bool disk_stuck = false;
   bool is_from_bench = false;  // So what its log has trimmed need not have been committed here.
+  Duration delay{};            // Of all that it sends.
   Duration sync_time{};
   Duration next_sync{};
   Duration wake_at{};

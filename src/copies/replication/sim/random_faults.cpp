@@ -14,14 +14,15 @@ constexpr int bursts = 14;
 
 class RandomFaults {
  public:
-  RandomFaults(std::uint64_t seed, Backups backups, Repairs repairs)
+  RandomFaults(std::uint64_t seed, Backups backups, Repairs repairs, Heirs heirs)
       : has_benches_(backups == Backups::tried_out),
         repairs_quickly_(repairs == Repairs::quick),
         random_(~seed),
         group_({.copies = one_in(8) ? 2U : 3U,
                 .pinned = one_in(5),
                 .seed = seed,
-                .vacate_after = repairs_quickly_ ? pick({60ms, 100ms}) : Shape{}.vacate_after}) {
+                .vacate_after = repairs_quickly_ ? pick({60ms, 100ms}) : Shape{}.vacate_after,
+                .heir_wait = heirs == Heirs::on ? pick({8ms, 16ms}) : 0ms}) {
     if (!one_in(3)) group_.needed_entries = pick<Index>({0, 5, 40, 300});
     group_.trims = !one_in(4);
     group_.filter = [this](CopyId, CopyId to, const Message& message) {
@@ -32,6 +33,8 @@ class RandomFaults {
       if (const auto* census = std::get_if<Census>(&message))
         any_closure_ |= std::ranges::count(census->places, Place::Stage::closing, &Place::stage) > 0;
       if (const auto* vouched = std::get_if<Vouched>(&message)) marks_.insert(vouched->mark);
+      if (const auto* request = std::get_if<VoteRequest>(&message))
+        tally_.heirs_requests += request->as_heir && !request->pre_vote ? 1 : 0;
       return true;
     };
     group_.on_refill = [this](CopyId copy) {
@@ -44,10 +47,16 @@ class RandomFaults {
 
   Tally run() {
     group_.start_all(Origin::created);
+    const bool has_heir = group_.shape().heir_wait > 0ms;
+    if (has_heir) run_checked(1s);
     change_weather();
     for (int burst = 0; burst < bursts; ++burst) {
       if (repairs_quickly_ && one_in(2)) silence_a_copy();
       run_checked(pick({5ms, 30ms, 80ms, 150ms, 300ms}));
+      if (const auto leader = group_.leader(); has_heir && leader) {
+        group_.member(*leader).delay = pick({15ms, 40ms});
+        run_checked(pick({12ms, 15ms, 18ms, 21ms, 25ms}));
+      }
       // Faults come close together, so that they land in the middle of elections and recoveries.
       for (std::uint64_t left = 1 + below(5); left > 0; --left) {
         inject();
@@ -413,7 +422,7 @@ class RandomFaults {
       if (retired_[copy]) power_off(copy);
       Member& member = group_.member(copy);
       member.paused = member.disk_stuck = false;
-      member.sync_time = {};
+      member.sync_time = member.delay = {};
       member.log.set_full(false);
       if (member.consensus) member.consensus->set_reluctant(false);
       if (!member.consensus) start(copy);
@@ -478,8 +487,8 @@ class RandomFaults {
 
 }  // namespace
 
-Tally run_random_faults(std::uint64_t seed, Backups backups, Repairs repairs) {
-  return RandomFaults(seed, backups, repairs).run();
+Tally run_random_faults(std::uint64_t seed, Backups backups, Repairs repairs, Heirs heirs) {
+  return RandomFaults(seed, backups, repairs, heirs).run();
 }
 
 }  // namespace tw::replication::sim

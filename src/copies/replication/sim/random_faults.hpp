@@ -9,6 +9,8 @@ enum class Backups : std::uint8_t { untouched, tried_out };
 /// With `quick`, a place is given up within an ordinary fault, and often given to another machine.
 enum class Repairs : std::uint8_t { usual, quick };
 
+enum class Heirs : std::uint8_t { off, on };
+
 struct Tally {
   std::uint64_t committed_under_faults = 0;
   std::uint64_t restores_from_benches = 0;
@@ -17,10 +19,11 @@ struct Tally {
   std::uint64_t vouches = 0;
   std::uint64_t vacancies = 0;
   std::uint64_t moves = 0;
+  std::uint64_t heirs_requests = 0;  // For a vote.
 };
 
 /// Runs one shard through faults chosen by `seed`, then ends them and waits for it to recover. Throws Error
 /// at any violation.
-Tally run_random_faults(std::uint64_t seed, Backups backups, Repairs repairs);
+Tally run_random_faults(std::uint64_t seed, Backups backups, Repairs repairs, Heirs heirs);
 
 }  // namespace tw::replication::sim

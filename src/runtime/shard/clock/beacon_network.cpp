@@ -5,6 +5,7 @@
 namespace tw::shard {
 
 void BeaconNetwork::send(WorkerAddress to, ByteView head, const SharedBytes& body) {
+  has_sent_ = true;
   const std::optional<skew::Beacon> beacon = clock_.beacon_for(to);
   if (!beacon) {
     if (!head.empty()) network_.send(to, head, body);

@@ -13,7 +13,8 @@ history::Writer& first_batch(CommitGate& gate, const LeaderContext& context, Rep
                              const history::Claim& claim, Time now) {
   const CopyContext& copy = context.copy;
   gate.batch().clock(now);
-  gate.batch().note(history::Resume{copy.self.node, context.consensus.term(), copy.clock.started(), true});
+  gate.batch().note(history::Resume{copy.self.node, context.consensus.term(), copy.clock.started(), true,
+                                    context.consensus.cause()});
   if (copy.decides_stops()) log_claim(claim, replayed.tables(), gate, copy.options.claimant);
   settle_code(replayed.state(), replayed.tables(), copy.clock.started(), gate.batch());
   return gate.batch();

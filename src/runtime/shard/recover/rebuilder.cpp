@@ -10,15 +10,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A portion of replay ends at the first of these. The same thread sends other shards' heartbeats.
+/// A portion of replay ends here, if its time is not up first.
 constexpr std::size_t portion_bytes = 128 * std::size_t{1024};
-constexpr Duration portion_time = 2ms;
 /// After a refusal, whose cause may be outside the code.
 constexpr Duration between_loads = 1s;
 
 }  // namespace
 
-bool Rebuilder::replay_through(Index last) {
+bool Rebuilder::replay_through(Index last, Duration portion) {
   if (replayer_ && !fits_log()) abandon();
   // One with a barred federate must not pass over its release.
   const bool is_unfed = replayer_ && !has_read() && barred_.empty();
@@ -28,7 +27,7 @@ bool Rebuilder::replay_through(Index last) {
     if (round != nullptr && round->index != replayer_->round()) abandon();
   }
   try {
-    return (replayer_ || begin()) && replay_portion(last);
+    return (replayer_ || begin()) && replay_portion(last, portion);
   } catch (const std::exception& error) {
     failure_ =
         fmt::format("entry {} of its log cannot be replayed: {}", next().value_or(log_.last()), error.what());
@@ -72,6 +71,17 @@ std::optional<Index> Rebuilder::next() const {
   return replayer_ ? std::optional{replayer_->next()} : std::nullopt;
 }
 
+bool Rebuilder::differs() const {
+  return replayer_ && std::ranges::any_of(replayer_->state().broken, [&](const auto& each) {
+           return !replayer_->state().members[each.first].quarantined;
+         });
+}
+
+bool Rebuilder::is_overtaken() {
+  const Round* round = replayer_ ? rounds_.latest(log_) : nullptr;
+  return round != nullptr && round->replay_from() > replayer_->next();
+}
+
 std::optional<CodeId> Rebuilder::lacking_code() const {
   return replayer_ ? shard::lacking_code(replayer_->state(), replayer_->tables(), next() > log_.last())
                    : std::nullopt;
@@ -109,11 +119,10 @@ bool Rebuilder::begin() {
   return true;
 }
 
-bool Rebuilder::replay_portion(Index last) {
+bool Rebuilder::replay_portion(Index last, Duration portion) {
   const Duration began = clock_.monotonic();
   for (std::size_t bytes = 0; replayer_->next() <= last;) {
-    if (bytes >= portion_bytes || clock_.monotonic() - began >= portion_time || shelf_.is_behind())
-      return true;
+    if (bytes >= portion_bytes || clock_.monotonic() - began >= portion || shelf_.is_behind()) return true;
     const std::optional<storage::Entry> entry = log_.read(replayer_->next());
     if (!entry) return false;
     if (!replayer_->can_use(*entry)) {

@@ -28,8 +28,11 @@ class Rebuilder {
         clock_(clock),
         observer_(observer) {}
 
+  /// The same thread sends other shards' heartbeats.
+  static constexpr Duration portion_time = std::chrono::milliseconds{2};
+
   /// Returns whether it stopped only to let other work run.
-  bool replay_through(Index last);
+  bool replay_through(Index last, Duration portion = portion_time);
   /// The same for the whole log. It then has the own code load the states that were logged with steps.
   bool prepare_to_lead();
   /// Whether the own code has yet to be tried on such states. A follower does that once, so that a rolling
@@ -42,6 +45,10 @@ class Rebuilder {
   /// The entry that it wants next, if a replay is under way.
   [[nodiscard]] std::optional<Index> next() const;
   [[nodiscard]] bool has_read() const { return replayer_ && replayer_->last_term(); }
+  /// Some federate is broken here, and sound at the leader.
+  [[nodiscard]] bool differs() const;
+  /// A replay that began now would have less to read.
+  bool is_overtaken();
   /// Code that this copy does not have, and could not lead without as the replay stands.
   [[nodiscard]] std::optional<CodeId> lacking_code() const;
   /// Hands the state over, if `prepare_to_lead` has got through.
@@ -59,7 +66,7 @@ class Rebuilder {
  private:
   [[nodiscard]] bool fits_log() const;
   bool begin();
-  bool replay_portion(Index last);
+  bool replay_portion(Index last, Duration portion);
   /// Goes on from the federate `next`.
   bool load_portion(std::uint32_t& next, bool only_of_other_code);
   /// Returns whether the entry just replayed gives a broken federate another chance.

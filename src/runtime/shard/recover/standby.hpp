@@ -1,18 +1,24 @@
 #pragma once
 
+#include "model/heir_timing.hpp"
 #include "replication/consensus.hpp"
 #include "shard/recover/rebuilder.hpp"
 
 namespace tw::shard {
 
-/// Decides when a follower replays. It only stores the log, until it may have to lead: then it replays from
-/// the last snapshots, while the election is still to come.
+/// Decides when a follower replays. The heir does so all the time, whenever its thread would otherwise sleep.
+/// Any other only stores the log, until it may have to lead: then it replays from the last snapshots, while
+/// the election is still to come.
 class Standby {
  public:
+  /// An heir begins no entry after this long.
+  static constexpr Duration portion = std::chrono::microseconds{200};
+
   Standby(const ShardSpec& spec, WorkerAddress self, const storage::Log& log,
           replication::Consensus& consensus, Rebuilder& rebuilder, Duration now)
       : spec_(spec),
         planned_(self == spec.copies.front()),
+        heir_wait_(heir_timing(spec).wait),
         log_(log),
         consensus_(consensus),
         rebuilder_(rebuilder),
@@ -22,21 +28,37 @@ class Standby {
   void on_leader_suspected(Duration now);
   /// Whether this thread leads a shard that is far behind.
   void set_hurried(bool hurried) { hurried_ = hurried; }
-  [[nodiscard]] Duration suspects_leader_at() const { return heard_leader_at_ + 2 * spec_.heartbeat(); }
+  [[nodiscard]] Duration suspects_leader_at() const {
+    return std::min(heard_leader_at_, unserved_since_) + 2 * spec_.heartbeat() + heir_wait_;
+  }
 
   /// Replays a little if there is cause, and tells the consensus how ready this copy is. Returns whether
   /// there is more.
   bool poll(Duration now);
 
+  [[nodiscard]] bool has_entries_to_replay() const;
+  /// Replays a portion of those. Returns how long it can wait.
+  Duration keep_warm(Clock& clock);
+
  private:
+  [[nodiscard]] bool has_heir() const { return heir_wait_ > Duration{}; }
+  void review_warmth(Duration now);
+  void rest(Duration until);
+
   const ShardSpec& spec_;
   bool planned_;  // This is the planned leader.
+  Duration heir_wait_;
   const storage::Log& log_;
   replication::Consensus& consensus_;
   Rebuilder& rebuilder_;
   Duration heard_leader_at_;
+  Duration unserved_since_ = forever;
   Duration ready_until_ = Duration::min();
   bool hurried_ = false;
+  bool keeps_warm_ = false;
+  Duration rests_until_ = Duration::min();  // It does not replay as the heir.
+  Duration next_portion_at_ = Duration::min();
+  Duration warm_until_ = Duration::min();
 };
 
 }  // namespace tw::shard

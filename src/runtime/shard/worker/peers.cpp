@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "model/heir_timing.hpp"
 #include "model/spares.hpp"
 #include "replication/messages.hpp"
 #include "shard/move/lodging.hpp"
@@ -38,6 +39,7 @@ Peers::Peers(const CopyContext& copy, std::function<bool()> may_drop_log,
 
 replication::Settings Peers::settings() const {
   const ShardSpec& spec = copy_.spec;
+  const HeirTiming heir = heir_timing(spec);
   return {.self = self_,
           .copies = static_cast<std::uint32_t>(spec.copies.size()),
           .pinned = spec.pinned,
@@ -49,7 +51,9 @@ replication::Settings Peers::settings() const {
           .uses_spare_time = true,
           .fails_over_quickly = spec.realtime && !spec.pinned,
           .vacate_after = copy_.options.vacate_after,
-          .holder = copy_.self == copy_.planned.copies[self_] ? Holder{} : copy_.self};
+          .holder = copy_.self == copy_.planned.copies[self_] ? Holder{} : copy_.self,
+          .heir_wait = heir.wait,
+          .tolerance = heir.tolerance};
 }
 
 WorkerAddress Peers::address_of(replication::CopyId copy) const {

@@ -238,6 +238,15 @@ bool Replica::catch_up(Time heard) {
   return more;
 }
 
+Duration Replica::keep_warm(bool at_once) {
+  if (!takes_part() || !takeover_.standby().has_entries_to_replay()) return forever;
+  if (!at_once) return {};
+  Duration wait{};
+  long_work_.replay([&] { wait = takeover_.standby().keep_warm(copy_.clock.source()); });
+  halt_if_replay_failed();
+  return wait;
+}
+
 bool Replica::feed_lagging_copies() {
   const bool fed = takes_part() && consensus_.catch_up(copy_.monotonic());
   step_down_if_deposed();

@@ -42,6 +42,8 @@ class Replica {
   Duration poll(Time heard);
   /// A little of the work that can wait for that. Returns whether there may be more.
   bool catch_up(Time heard);
+  /// As the heir, it replays a little, `at_once` or in the next turn. Returns how long it can wait.
+  Duration keep_warm(bool at_once);
   /// For spare time too. Returns whether there is more.
   bool keep_incidents() { return takes_part() && upkeep_.keep_incidents(); }
   /// Sends some old entries to copies that no commit waits for. Returns whether it did.
@@ -52,6 +54,8 @@ class Replica {
   [[nodiscard]] bool is_far_behind() const { return leader_ && leader_->is_far_behind(); }
   /// Whether any shard that this thread leads is far behind.
   void set_hurried(bool hurried);
+  /// Whether any of them is a guest.
+  void set_has_guest(bool has_guest) { consensus_.set_has_guest(has_guest); }
 
   /// Adds its signs of life, to be repeated for at most that long.
   void add_signs(std::vector<Sign>& signs, Duration repeat_for) {

@@ -144,8 +144,11 @@ bool Worker::use_spare_time() {
   bool worked = false;
   const bool hurried =
       std::ranges::any_of(replicas_, [](const auto& each) { return each.second->is_far_behind(); });
+  const bool has_guest =
+      std::ranges::any_of(replicas_, [](const auto& each) { return each.second->is_guest(); });
   for (auto& [shard, replica] : replicas_) {
     replica->set_hurried(hurried);
+    replica->set_has_guest(has_guest);
     worked |= replica->catch_up(heard_);
     presence_.show_if_turn_is_long();
   }
@@ -165,6 +168,18 @@ bool Worker::use_spare_time() {
   }
   for (auto& [shard, replica] : replicas_) worked |= replica->feed_lagging_copies();
   return worked;
+}
+
+Duration Worker::keep_heirs_warm(Duration sleep) {
+  // Frames leave when the turn ends, and must not wait for a replay.
+  const bool at_once = !network_.take_has_sent();
+  for (auto& [shard, replica] : replicas_) {
+    if (sleep < Standby::portion) break;
+    const Duration start = clock_.source().monotonic();
+    const Duration wait = replica->keep_warm(at_once);
+    sleep = std::clamp(sleep - (clock_.source().monotonic() - start), Duration{}, wait);
+  }
+  return sleep;
 }
 
 Duration Worker::poll() {
@@ -191,6 +206,7 @@ Duration Worker::poll() {
     spare_time_.used(start, end);
     sleep = std::max(Duration{}, sleep - (end - start));
   }
+  sleep = keep_heirs_warm(sleep);
   // The owner reads its sockets after this, so the next poll has heard everything up to now.
   heard_ = clock_.will_sleep(sleep);
   return sleep;

@@ -82,6 +82,8 @@ class Worker {
   std::vector<Sign> gather_signs(Duration repeat_for);
   /// Returns whether there was anything to do.
   bool use_spare_time();
+  /// Takes how long the thread could sleep, and returns what is left of that.
+  Duration keep_heirs_warm(Duration sleep);
 
   WorkerAddress self_;
   const abi::Catalog& catalog_;

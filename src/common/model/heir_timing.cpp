@@ -1,0 +1,22 @@
+#include "model/heir_timing.hpp"
+
+namespace tw {
+
+HeirTiming heir_timing(const ShardSpec& shard) {
+  using namespace std::chrono_literals;
+  using Lack = HeirTiming::Lack;
+  constexpr Duration election_and_replay = 100ms;
+  constexpr Duration longest_wait = 30ms;  // An election follows soon after.
+
+  Duration slack = forever;
+  for (const FederateSpec& federate : shard.federates) slack = std::min(slack, federate.latest_start);
+  if (!shard.realtime || slack >= election_and_replay) return {Lack::not_needed, slack};
+  if (shard.pinned) return {Lack::pinned, slack};
+  if (shard.copies.size() < 3) return {Lack::too_few_copies, slack};
+  // A hop is a commit and a crossing at their worst. The vote and the first commit fit into one and a half.
+  const Duration wait = std::min(slack - shard.hop * 3 / 2, longest_wait);
+  if (wait < shortest_heir_wait) return {Lack::too_little_slack, slack};
+  return {Lack::none, slack, wait, std::min(wait / 2, shortest_heir_wait)};
+}
+
+}  // namespace tw
