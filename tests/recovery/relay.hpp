@@ -21,6 +21,8 @@ struct Outside {
   std::uint64_t contradictions = 0;
   std::uint64_t adder_throws_at = 0;
   std::uint64_t adder_bias = 0;
+  std::uint64_t biased_second_run_of = 0;  // That count is added wrongly, but only in its first replay.
+  int runs_of_that = 0;
   bool recorder_throws = false;
 };
 inline Outside outside;
@@ -53,6 +55,7 @@ struct Adder : Federate {
   void declare(Reactions<State>& react) const {
     react.on(count).writes(sum).run([](State& state, Event<std::uint64_t> value, Writer<std::uint64_t> out) {
       state.sum += *value + outside.adder_bias;
+      if (*value == outside.biased_second_run_of && ++outside.runs_of_that == 2) ++state.sum;
       if (*value == outside.adder_throws_at) throw std::runtime_error("unlucky number");
       out.set(state.sum);
     });

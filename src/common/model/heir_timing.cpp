@@ -13,8 +13,7 @@ HeirTiming heir_timing(const ShardSpec& shard) {
   if (!shard.realtime || slack >= election_and_replay) return {Lack::not_needed, slack};
   if (shard.pinned) return {Lack::pinned, slack};
   if (shard.copies.size() < 3) return {Lack::too_few_copies, slack};
-  // A hop is a commit and a crossing at their worst. The vote and the first commit fit into one and a half.
-  const Duration wait = std::min(slack - shard.hop * 3 / 2, longest_wait);
+  const Duration wait = std::min(slack - takeover_time(shard), longest_wait);
   if (wait < shortest_heir_wait) return {Lack::too_little_slack, slack};
   return {Lack::none, slack, wait, std::min(wait / 2, shortest_heir_wait)};
 }

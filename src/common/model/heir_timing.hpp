@@ -18,6 +18,10 @@ struct HeirTiming {
 /// Any host stalls for nearly this long now and then.
 inline constexpr Duration shortest_heir_wait = std::chrono::milliseconds{8};
 
+/// After that wait. A hop is a commit and a crossing at their worst, so this holds the vote and the first
+/// commit.
+inline Duration takeover_time(const ShardSpec& shard) { return shard.hop * 3 / 2; }
+
 HeirTiming heir_timing(const ShardSpec& shard);
 
 }  // namespace tw

@@ -8,6 +8,8 @@
 #include <set>
 
 #include "base/text.hpp"
+#include "base/units.hpp"
+#include "model/heir_timing.hpp"
 #include "plan/bearing.hpp"
 #include "plan/lookup.hpp"
 #include "plan/maxwaits.hpp"
@@ -15,6 +17,7 @@
 #include "plan/paths.hpp"
 #include "plan/stakes.hpp"
 #include "plan/traffic.hpp"
+#include "plan/units.hpp"
 
 namespace tw::plan {
 namespace {
@@ -52,6 +55,37 @@ void add_shards_and_nodes(const Plan& plan, const Traffic& traffic, Summary& sum
     summary.shards.push_back(std::move(row));
   }
   for (NodeId node = 0; node < peers.size(); ++node) summary.nodes[node].peers = peers[node].size();
+}
+
+std::string heir_trouble(const ShardSpec& shard, bool has_room) {
+  using Lack = HeirTiming::Lack;
+  const HeirTiming timing = heir_timing(shard);
+  switch (timing.lack) {
+    case Lack::pinned:
+      return "no heir: only one node may lead a pinned shard";
+    case Lack::too_few_copies:
+      return "no heir: that takes three copies";
+    case Lack::too_little_slack:
+      return fmt::format("no heir: a takeover needs {} of slack, and its budgets and maxwaits leave {}",
+                         to_text(shortest_heir_wait + takeover_time(shard)), to_text(timing.slack));
+    case Lack::none:
+      return has_room ? "" : "no follower's thread has room to lead it too; add threads or nodes";
+    case Lack::not_needed:
+      break;
+  }
+  return {};
+}
+
+void add_heirs(const Plan& plan, Summary& summary) {
+  std::map<WorkerAddress, double> loads;
+  for (const ShardSpec& shard : plan.shards) loads[shard.copies.front()] += summary.shards[shard.id].load;
+  for (const ShardSpec& shard : plan.shards) {
+    Summary::Shard& row = summary.shards[shard.id];
+    const auto has_room = [&](WorkerAddress follower) { return loads[follower] + row.load <= thread_load; };
+    row.heir_wait_ms = in_ms(heir_timing(shard).wait);
+    row.heir_trouble =
+        heir_trouble(shard, std::any_of(shard.copies.begin() + 1, shard.copies.end(), has_room));
+  }
 }
 
 void add_rates(const Topology& topology, const Plan& plan, const Traffic& traffic, Summary& summary) {
@@ -146,6 +180,7 @@ Summary summarize(const Federation& federation, const Plan& plan) {
   Summary summary{
       .name = plan.name, .federates = topology.size(), .connections = federation.connections.size()};
   add_shards_and_nodes(plan, traffic, summary);
+  add_heirs(plan, summary);
   const std::vector<double> packets = estimate_packets(topology, traffic, plan);
   for (NodeId node = 0; node < packets.size(); ++node) summary.nodes[node].packets = packets[node];
   add_rates(topology, plan, traffic, summary);

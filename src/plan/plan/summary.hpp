@@ -31,6 +31,8 @@ struct Summary {
     double load = 0;
     std::size_t links_in = 0;
     std::size_t links_out = 0;
+    double heir_wait_ms = 0;
+    std::string heir_trouble;  // Why it has no heir though it needs one, or one that may not be enough.
   };
 
   struct Rate {

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "base/json.hpp"
@@ -25,11 +26,25 @@ std::string commits_text(std::span<const std::size_t> federates_by_commits) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
+std::string heirs_text(std::span<const Summary::Shard> shards) {
+  std::map<std::string, std::vector<ShardId>> by_remark;
+  for (const Summary::Shard& shard : shards) {
+    if (shard.heir_wait_ms > 0)
+      by_remark[fmt::format("taken over once the leader is {:g}ms late", shard.heir_wait_ms)].push_back(
+          shard.id);
+    if (!shard.heir_trouble.empty()) by_remark[shard.heir_trouble].push_back(shard.id);
+  }
+  std::string text = by_remark.empty() ? "" : "\nHeirs\n";
+  for (const auto& [remark, ids] : by_remark)
+    text += fmt::format("  shard {}: {}\n", fmt::join(ids, ", "), remark);
+  return text;
+}
+
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Node, name, federates, load, peers, packets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Shard, id, realtime, python, pinned, worker, copies, federates,
-                                   load, links_in, links_out)
+                                   load, links_in, links_out, heir_wait_ms, heir_trouble)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary::Rate, messages, bytes)
 
 std::string summary_text(const Summary& summary) {
@@ -57,6 +72,8 @@ std::string summary_text(const Summary& summary) {
                         shard.worker, shard.federates, shard.load, shard.links_in, shard.links_out,
                         fmt::join(shard.copies, " "));
   }
+
+  text += heirs_text(summary.shards);
 
   if (!summary.maxwaits.empty()) text += "\nDerived maxwaits\n";
   for (const Summary::Wait& wait : summary.maxwaits) {

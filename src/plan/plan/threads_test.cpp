@@ -35,6 +35,22 @@ struct Pairs : Sketch {
   }
 };
 
+TEST(Heirs, ThePlanSaysHowLongTheyWaitAndWhereThereIsNoRoom) {
+  using testing::HasSubstr;
+  const auto text = [](const Pairs& pairs, std::uint32_t nodes) {
+    return summary_text(summarize(pairs, make_plan(pairs, Sketch::cluster_of(nodes)).plan.value()));
+  };
+  Pairs light{10, 0us};
+  EXPECT_THAT(text(light, 3),
+              testing::AllOf(HasSubstr("once the leader is 23ms late"), testing::Not(HasSubstr("room"))));
+  EXPECT_THAT(text(light, 2), HasSubstr("no heir: that takes three copies"));
+  light.budgets[0].within = 15ms;
+  EXPECT_THAT(text(light, 3), HasSubstr("no heir: a takeover needs 14ms of slack"));
+  light.budgets[0].within = 500ms;
+  EXPECT_THAT(text(light, 3), testing::Not(HasSubstr("Heirs")));
+  EXPECT_THAT(text({2400, 10us}, 3), HasSubstr("no follower's thread has room"));
+}
+
 TEST(Threads, ALightNodeHasOne) {
   const Plan plan = Pairs{1000, 0us}.plan(with_auto_threads(2));
   EXPECT_THAT(plan.cluster.nodes, Each(Field(&NodeSpec::threads, 1)));

@@ -66,10 +66,14 @@ void add_long_holds(Json& all, const Plan& plan, const audit::Graph& graph,
   }
 }
 
-void print_incidents(const Json& all, const Json& long_holds, const Json& moves, bool as_json) {
+void print_incidents(const Json& all, const Json& long_holds, const Json& moves, const Json& takeovers,
+                     bool as_json) {
   if (as_json)
-    return fmt::print("{}\n",
-                      json_line(Json{{"incidents", all}, {"overruns", long_holds}, {"moves", moves}}));
+    return fmt::print(
+        "{}\n",
+        json_line(
+            Json{{"incidents", all}, {"overruns", long_holds}, {"moves", moves}, {"takeovers", takeovers}}));
+  for (const Json& each : takeovers) fmt::print("takeover: {}\n", report::describe_takeover(each));
   for (const Json& move : moves) fmt::print("move: {}\n", report::describe_move(move));
   for (const Json& stretch : long_holds) fmt::print("overrun: {}\n", report::describe_long_hold(stretch));
   if (all.empty()) fmt::print("no timeouts and no tardy messages\n");
@@ -175,6 +179,7 @@ void show_incidents(const IncidentsCommandOptions& options) {
   Json all = Json::array();
   Json long_holds = Json::array();
   Json moves = Json::array();
+  Json takeovers = Json::array();
   for (const audit::Generation& generation : generations) {
     std::optional<Reading> earlier;
     const auto& [history, graph, tallies] =
@@ -189,9 +194,11 @@ void show_incidents(const IncidentsCommandOptions& options) {
     add_to(all, plan, Duration{first.identity().origin_ns}, incidents);
     add_long_holds(long_holds, plan, graph, tallies);
     for (Json& move : report::list_moves(plan, tallies)) moves.push_back(std::move(move));
+    for (Json& each : report::list_takeovers(plan, tallies, Time::min()))
+      takeovers.push_back(std::move(each));
   }
   if (number > 0) throw Error("there is no incident {}: this history has {}", number, all.size());
-  print_incidents(all, long_holds, moves, options.json);
+  print_incidents(all, long_holds, moves, takeovers, options.json);
   if (lost.are_within_retention()) throw CLI::RuntimeError(exit_incomplete);
 }
 

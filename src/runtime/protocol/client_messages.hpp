@@ -375,6 +375,7 @@ struct ShardStatus {
   std::vector<NodeId> behind;      // As a leader sees it: the copies that are not current.
   std::vector<NodeId> holders;     // Of its copies in order, if any is away from its planned node.
   NodeId vacant = none;            // As a leader sees it: the node whose copy has lost its place.
+  NodeId heir = none;              // As a leader sees it, if that copy is warm.
   bool lacks_spare = false;        // That copy is due to move, and no node has offered to take it.
   std::string damage;              // What is wrong with its log, until that is repaired.
   bool borrows_incidents = false;  // It lacks timeout or tardy records that other copies may have.
@@ -384,6 +385,8 @@ struct ShardStatus {
   // The rest is filled in by a leader that has finished recovering.
   bool serving = false;
   Time now{};
+  Time leads_since{};
+  TakeoverCause cause{};
   Tag furthest;  // The last tag that any federate has started.
   std::optional<Tag> stop;
   std::uint64_t stop_number = 1;

@@ -142,6 +142,8 @@ class StatusJson {
     report["leader"] = name_of(shard.leader()->node);
     report["current_copies"] = status.current_copies;
     report["vacant"] = status.vacant < survey_.nodes.size() ? Json(name_of(status.vacant)) : Json();
+    report["heir"] = status.heir < survey_.nodes.size() ? Json(name_of(status.heir)) : Json();
+    report["takeover"] = {{"at_ns", status.leads_since.count()}, {"cause", explain(status.cause)}};
     report["code"] = code_json(status.code.running);
     report["now_ns"] = status.now.count();
     report["stop"] = status.stop ? tag_json(*status.stop) : Json();

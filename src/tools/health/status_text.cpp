@@ -138,8 +138,8 @@ class Report {
                        count_of(survey_.nodes.size(), "node"), leaders_,
                        count_of(survey_.shards.size(), "shard"), count_of(federates_, "federate")) +
            settings_text(survey_) + troubles_text(verdict_, most) + budgets_text(verdict_, most) +
-           slow_hops_text(survey_) + nodes_.text(most) + shards_.text(most) + moves_.text(most) +
-           pools_.text(most) + waits_.text(most / 2) + signed_off_text(most / 2);
+           slow_hops_text(survey_) + nodes_.text(most) + shards_.text(most) + takeovers_.text(most / 2) +
+           moves_.text(most) + pools_.text(most) + waits_.text(most / 2) + signed_off_text(most / 2);
   }
 
  private:
@@ -175,7 +175,7 @@ class Report {
     add_moves(id);
     const client::CopyState* leader = shard.leader();
     if (leader == nullptr) {
-      cells.insert(cells.end(), {"NONE", "-", "-", "-", "-", "-"});
+      cells.insert(cells.end(), {"NONE", "-", "-", "-", "-", "-", "-"});
       return shards_.add(cells, forever);
     }
     ++leaders_;
@@ -183,8 +183,14 @@ class Report {
     const protocol::ShardStatus& status = *leader->status;
     cells.insert(cells.end(),
                  {name_of(leader->node), rough(status.lag), std::to_string(status.timeouts),
-                  std::to_string(status.tardy), rough_size(status.stored_bytes), backlog_text(status)});
+                  std::to_string(status.tardy), rough_size(status.stored_bytes),
+                  status.heir < survey_.nodes.size() ? name_of(status.heir) : "-", backlog_text(status)});
     shards_.add(cells, status.lag + (troubled_.contains(id) ? 24h : 0h));
+    if (status.cause > TakeoverCause::no_leader) {
+      takeovers_.add({fmt::format("shard {} went to {} {} ago: {}", id, name_of(leader->node),
+                                  rough(status.now - status.leads_since), explain(status.cause))},
+                     status.leads_since);
+    }
     add_holds(id, status);
     for (const protocol::PoolStanding& pool : status.pools) {
       pools_.add({pool.name, std::to_string(id), std::to_string(pool.seats), std::to_string(pool.held.size()),
@@ -243,8 +249,9 @@ class Report {
   std::size_t ports_signed_off_ = 0;
   std::vector<protocol::NamedTenure> signed_off_;
   Table nodes_{{"NODE", "ADDRESS", "STATE", "UP FOR", "LEADS", "CLOCK", "SAFE TO RESTART"}};
-  Table shards_{
-      {"SHARD", "KIND", "FEDERATES", "COPIES", "LEADER", "LAG", "TIMEOUTS", "TARDY", "LOG", "BACKLOG"}};
+  Table shards_{{"SHARD", "KIND", "FEDERATES", "COPIES", "LEADER", "LAG", "TIMEOUTS", "TARDY", "LOG", "HEIR",
+                 "BACKLOG"}};
+  Table takeovers_{{"LATEST TAKEOVERS"}};
   Table moves_{{"MOVES"}};
   Table pools_{{"POOL", "SHARD", "SEATS", "HELD", "FREE"}};
   Table waits_{{"WAITS, which `tagwarden why FEDERATE` follows to their cause"}};

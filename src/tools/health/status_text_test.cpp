@@ -30,6 +30,22 @@ TEST(StatusText, AThousandNodesFitAScreenOrTwoWithTheTroubleAmongThem) {
                     HasSubstr("shard 777 has NO LEADER"), HasSubstr("\n555 "), HasSubstr("and 980 more")));
 }
 
+TEST(StatusText, NamesTheHeirAndSaysWhyTheLeaderTookOver) {
+  const protocol::ShardStatus status{.role = "leader",
+                                     .quota_bytes = 1024,
+                                     .heir = 1,
+                                     .serving = true,
+                                     .now = 100s,
+                                     .leads_since = 70s,
+                                     .cause = TakeoverCause::leader_late};
+  client::Survey survey;
+  for (const char* name : {"quay", "yard"}) survey.nodes.push_back({.entry = {.name = name}});
+  survey.shards.push_back({.copies = {{0, status}}});
+  EXPECT_THAT(status_text(survey, judge(survey, {}), 20),
+              AllOf(HasSubstr("  yard  0\n"),
+                    testing::ContainsRegex("shard 0 went to quay 30.*s ago: the leader was late")));
+}
+
 TEST(StatusText, SaysWhenHopsAreLongerThanThePlansAndStaysHealthy) {
   const auto text_with = [](Duration took, bool realtime) {
     const protocol::ShardStatus status{.role = "leader",

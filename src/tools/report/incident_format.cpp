@@ -60,16 +60,23 @@ Json list_takeovers(const Plan& plan, const std::vector<Tally>& tallies, Time si
     for (const Takeover& takeover : tallies[shard].takeovers) {
       const NodeId before = std::exchange(leader, takeover.node);
       if (before == leader || takeover.first || takeover.time < since) continue;
-      by_time.emplace(takeover.time,
-                      Json{{"at_s", in_seconds(takeover.time)},
-                           {"shard", shard},
-                           {"from", plan.cluster.nodes.at(before).name},
-                           {"to", plan.cluster.nodes.at(leader).name},
-                           {"cause", explain(takeover.cause)},
-                           {"break_ms", in_ms(std::max(takeover.time - takeover.last_entry, Duration{}))}});
+      by_time.emplace(
+          takeover.time,
+          Json{{"at_s", in_seconds(takeover.time)},
+               {"shard", shard},
+               {"from", plan.cluster.nodes.at(before).name},
+               {"to", plan.cluster.nodes.at(leader).name},
+               {"cause", explain(takeover.cause)},
+               {"since_last_entry_ms", in_ms(std::max(takeover.time - takeover.last_entry, Duration{}))}});
     }
   }
   return in_order(std::move(by_time));
+}
+
+std::string describe_takeover(const Json& takeover) {
+  const auto text = [&](const char* key) { return takeover.at(key).get<std::string>(); };
+  return fmt::format("{:.3f} s, shard {} from {} to {}: {}", takeover.at("at_s").get<double>(),
+                     takeover.at("shard").get<ShardId>(), text("from"), text("to"), text("cause"));
 }
 
 std::string describe_move(const Json& move) {

@@ -37,5 +37,6 @@ std::string describe_move(const nlohmann::ordered_json& move);
 
 /// Each time from `since` on that a shard's lead went to another node, in order.
 nlohmann::ordered_json list_takeovers(const Plan& plan, const std::vector<Tally>& tallies, Time since);
+std::string describe_takeover(const nlohmann::ordered_json& takeover);
 
 }  // namespace tw::report

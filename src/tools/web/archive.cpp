@@ -9,6 +9,7 @@ namespace tw::web {
 namespace {
 
 constexpr std::size_t incidents_listed = 300;
+constexpr std::size_t takeovers_listed = 50;
 constexpr std::size_t records_listed = 200;
 constexpr std::size_t records_traced = 20'000;
 
@@ -76,6 +77,10 @@ void Archive::regroup(const report::Absences& absences) {
   listed_ = Json::array();
   for (std::size_t place = 0; place < std::min(incidents_.size(), incidents_listed); ++place)
     listed_.push_back(summary(incidents_[place]));
+  auto takeovers = report::list_takeovers(plan_, tallies_, Time::min()).get<std::vector<Json>>();
+  std::ranges::reverse(takeovers);
+  takeovers.resize(std::min(takeovers.size(), takeovers_listed));
+  takeovers_ = takeovers;
 }
 
 Json Archive::summary(const report::Incident& incident) const {

@@ -27,6 +27,8 @@ class Archive {
 
   /// The newest few hundred. Each has a `key` that goes on naming it as it grows.
   [[nodiscard]] const Json& incidents() const { return listed_; }
+  /// The latest few, newest first.
+  [[nodiscard]] const Json& takeovers() const { return takeovers_; }
   [[nodiscard]] std::size_t incident_count() const { return incidents_.size(); }
   [[nodiscard]] bool has_dropped() const { return dropped_; }
 
@@ -56,6 +58,7 @@ class Archive {
   report::Absences absences_;
   std::vector<report::Incident> incidents_;  // The newest first.
   Json listed_ = Json::array();
+  Json takeovers_ = Json::array();
 };
 
 }  // namespace tw::web

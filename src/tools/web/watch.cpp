@@ -165,6 +165,7 @@ Json Watch::live() {
           {"nodes", nodes_json(survey_, trend_, verdict)},
           {"elsewhere", elsewhere()},
           {"incidents", archive_.incidents()},
+          {"takeovers", archive_.takeovers()},
           {"incident_count", archive_.incident_count()},
           {"has_older", skipped_records_ || archive_.has_dropped()}};
 }

@@ -108,6 +108,7 @@ class Leader {
   order::State& state_ = replayed_->state();
   Tables& tables_ = replayed_->tables();
   link::Epoch epoch_;
+  Time began_ = copy_.clock.local();
   RecentCommits recent_commits_;
   CommitGate gate_;
   order::Engine engine_;

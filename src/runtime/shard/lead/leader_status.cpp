@@ -48,6 +48,8 @@ protocol::Hold Leader::hold() const {
 void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.serving = serving();
   status.now = copy_.clock.local();
+  status.leads_since = began_;
+  status.cause = context_.consensus.cause();
   status.earlier_leads = clock_log_.ages().earlier_leads();
   status.furthest = engine_.furthest();
   stops_.describe(status);

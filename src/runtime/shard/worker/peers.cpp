@@ -116,6 +116,7 @@ void Peers::describe(protocol::ShardStatus& status) const {
   status.term = consensus_->term();
   status.committed = consensus_->committed();
   status.current_copies = own.current_copies;
+  if (own.heir) status.heir = address_of(*own.heir).node;
   if (own.vacancy) status.vacant = address_of(own.vacancy->copy).node;
   if (copy_.spec.copies != copy_.planned.copies) {
     for (const WorkerAddress holder : copy_.spec.copies) status.holders.push_back(holder.node);

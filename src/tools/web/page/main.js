@@ -8,6 +8,7 @@ import { Graph } from "./graph.js";
 import { Incidents } from "./incidents.js";
 import { Nodes } from "./nodes.js";
 import { showSilence } from "./silence.js";
+import { showTakeovers } from "./takeovers.js";
 import { showTroubles } from "./troubles.js";
 import { closeWhy, explain, forgetWhy, refreshWhy } from "./why.js";
 
@@ -70,6 +71,7 @@ function show(live) {
   showBudgets(outline, live);
   graph.showLateness(live.classes, live.overdue);
   incidents.show(live);
+  showTakeovers(outline, live.takeovers);
   nodes.show(live);
   refreshWhy();
   performance.clearMeasures();

@@ -1,0 +1,56 @@
+#include <gmock/gmock.h>
+
+#include "recovery/relay.hpp"
+
+namespace tw::recovery {
+namespace {
+
+/// The relay under a budget that is shorter than an election.
+class HotHeir : public testing::Test {
+ protected:
+  HotHeir() { relay.run_until(3s + 3ms); }
+
+  static std::string tight_file() {
+    std::string file = relay_file();
+    return file.replace(file.find("100ms"), 5, "40ms");
+  }
+
+  void expect_every_tick_on_time() {
+    relay.run_until(6s);
+    relay.expect_exact(6100ms, 611);
+    std::map<Tag, Time> first_releases;
+    for (const sim::Happenings::Release& release : relay.happenings.releases)
+      first_releases.try_emplace(release.tag, release.time);
+    ASSERT_EQ(first_releases.size(), 611U);
+    for (const auto& [tag, time] : first_releases) ASSERT_LE(time - tag.time, 40ms) << tag.time.count();
+  }
+
+  Relay relay{tight_file(), catalog_of<Counter, Adder, Recorder>(), 3};
+  NodeId home = relay.home_of("adder");
+};
+
+TEST_F(HotHeir, MissesNoTickWhenANodeLosesPowerAndReturns) {
+  const NodeId heir = relay.status_of("adder").heir;
+  relay.lose_power(home);
+  relay.run_for(500ms);
+  EXPECT_EQ(relay.leader_of(relay.find("adder").shard), heir);
+  EXPECT_EQ(relay.status_of("adder").cause, TakeoverCause::leader_late);
+  relay.start(home);
+  relay.run_for(2s);
+  EXPECT_EQ(relay.leader_of(relay.find("adder").shard), home);
+  EXPECT_EQ(relay.status_of("adder").cause, TakeoverCause::handed_over);
+  expect_every_tick_on_time();
+}
+
+TEST_F(HotHeir, DoesNotQuarantineAFederateThatOnceReplayedDifferently) {
+  outside.biased_second_run_of = 350;
+  relay.run_until(5s);
+  ASSERT_EQ(outside.runs_of_that, 2) << "the heir has replayed it";
+  relay.lose_power(home);
+  relay.run_for(500ms);
+  EXPECT_THAT(relay.status_of("adder").quarantined, testing::IsEmpty());
+  relay.expect_exact(6s, 601);
+}
+
+}  // namespace
+}  // namespace tw::recovery
