@@ -11,7 +11,8 @@ namespace tw::cli {
 inline void compute_as_in(const std::filesystem::path& path) {
   bool plain = true;
   try {
-    plain = folder::find_folders({path}).front().load_node_plan().plain_math;
+    // A large plan is slow to load, and the process that has started again has no choice left.
+    if (os::math_library_fuses()) plain = folder::find_folders({path}).front().load_node_plan().plain_math;
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the command itself says what is wrong with them.
   }
   if (plain) os::use_plain_math();

@@ -31,13 +31,14 @@ bool holds_folders(const fs::path& data) {
                              [](const fs::directory_entry& entry) { return folder::is_data_folder(entry); });
 }
 
-/// Each node repeats the loading that took this process `loading`, and they share the processors.
+/// Each node repeats the loading that took this process `loading`, and they share the processors. Packing
+/// their folders takes as long again, and so does their comparing the file with the plan.
 Duration time_to_get_ready(Duration loading, std::size_t nodes) {
   cpu_set_t usable;
   ::sched_getaffinity(0, sizeof usable, &usable);
   const auto count = static_cast<std::int64_t>(nodes);
   const std::int64_t turns = (count - 1) / CPU_COUNT(&usable) + 1;
-  return 300ms + 30ms * count + loading * (1 + turns);
+  return 300ms + 30ms * count + loading * (2 + 2 * turns);
 }
 
 /// The nodes of a run that has just been killed hold their folders until their last writes end.
