@@ -25,6 +25,22 @@ within = "40ms"
   EXPECT_EQ(spacing(1000), std::pair(0ns, Duration{10ms}));
 }
 
+TEST(CommitSpacing, ABusyShardFeedsABulkOneTenTimesASecond) {
+  outside = {};
+  sim::Cluster cluster{R"(
+    federate.urgent = { type = "Counter", count = 600 }
+    federate.recorder.type = "Recorder"
+    connect = [{ from = "urgent[0].count", to = "recorder.sum" }]
+    budget.soon = { federates = "urgent", within = "40ms" })",
+                       catalog_of<Counter, Recorder>(), 1, 1};
+  cluster.start_all();
+  cluster.run_until(500ms);
+  EXPECT_GE(outside.sums.size(), 39U);
+  EXPECT_LT(cluster.history(cluster.find("recorder").shard).size(), 20U);
+  ASSERT_TRUE(cluster.stop_at({600ms}));
+  EXPECT_EQ(outside.sums.size(), 61U);
+}
+
 TEST(CommitSpacing, SpacedCommitsAreFewerAndLoseNothingInACrash) {
   outside = {};
   const abi::Catalog catalog = catalog_of<Counter, Adder, Recorder>();

@@ -64,7 +64,7 @@ std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluste
   if (findings.failed()) return std::nullopt;
   wire_shards(topology, loops, ranks, maxwaits, plan);
   set_latest_starts(topology, ranks, plan);
-  spare_hubs(lanes, plan);
+  space_bulk_links(lanes, plan);
   mark_awaited_presence(plan);
   check_pools(federation, plan, findings);
   if (findings.failed()) return std::nullopt;

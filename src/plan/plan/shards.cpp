@@ -9,6 +9,8 @@ namespace {
 constexpr std::uint32_t most_copies = 3;
 constexpr double busy_events_a_second = 50'000;
 constexpr Duration bulk_commit_spacing = std::chrono::milliseconds{10};
+/// Its senders have news at every tick, and each parcel costs it a wake-up, and mostly a commit too.
+constexpr Duration spacing_from_busy_shards = std::chrono::milliseconds{100};
 constexpr std::size_t few_links = 8;
 constexpr Duration spacing_per_link = std::chrono::milliseconds{2};  // So a hub gets 500 parcels a second.
 constexpr Duration longest_link_spacing = std::chrono::milliseconds{200};
@@ -128,21 +130,23 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
   space_bulk_commits(plan, traffic);
 }
 
-void spare_hubs(std::span<const ShardLane> lanes, Plan& plan) {
+void space_bulk_links(std::span<const ShardLane> lanes, Plan& plan) {
   std::vector<Duration> spacings(plan.shards.size());
+  std::vector<Duration> from_realtime(plan.shards.size());
   for (ShardSpec& shard : plan.shards) {
     // Each round of a loop would pay the spacing.
     const bool shares_loop =
         std::ranges::any_of(shard.loops, [](const LoopSpec& loop) { return !loop.other_shards.empty(); });
-    if (lanes[shard.federates.front().id] != ShardLane::bulk || shares_loop ||
-        shard.inbound.size() <= few_links)
-      continue;
+    if (lanes[shard.federates.front().id] != ShardLane::bulk || shares_loop) continue;
+    if (shard.commit_spacing > Duration{}) from_realtime[shard.id] = spacing_from_busy_shards;
+    if (shard.inbound.size() <= few_links) continue;
     spacings[shard.id] =
         std::min<Duration>(std::ssize(shard.inbound) * spacing_per_link, longest_link_spacing);
     shard.commit_spacing = std::max(shard.commit_spacing, spacings[shard.id] / 2);
   }
   for (ShardSpec& shard : plan.shards) {
-    for (OutboundLinkSpec& link : shard.outbound) link.spacing = spacings[link.to];
+    for (OutboundLinkSpec& link : shard.outbound)
+      link.spacing = std::max(spacings[link.to], shard.realtime ? from_realtime[link.to] : Duration{});
   }
 }
 

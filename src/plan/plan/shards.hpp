@@ -16,7 +16,7 @@ void form_shards(const Topology& topology, const Traffic& traffic, std::span<con
                  std::span<const WorkerAddress> homes, std::span<const std::uint32_t> ranks, Plan& plan);
 
 /// Spaces out the parcels to, and the commits of, each wired shard that has no deadline and many links, so
-/// that its node's packets do not grow with their number.
-void spare_hubs(std::span<const ShardLane> lanes, Plan& plan);
+/// that its node's packets do not grow with their number. So too the parcels that busy realtime shards send.
+void space_bulk_links(std::span<const ShardLane> lanes, Plan& plan);
 
 }  // namespace tw::plan
