@@ -77,6 +77,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [The SDK](sdk.md), [Python](python.md) | How is a federate called, and its state saved? |
 | [The federation file](federation-file.md) | How do 20,000 federates fit on two pages? |
 | [Clients](clients.md), [MQTT](mqtt.md), [SQLite](exactly-once-outside.md) | How does data get in and out exactly once? |
+| [VDA 5050](vda5050.md) | What did the fleets' protocol need of the bridge? |
 | [The bridge's ids and queues](mqtt-identity-and-queues.md) | Who can tell a repeat, and why did a dead shard hold up the others? |
 | [Sessions' homes](session-homes.md) | Which log orders a session's holders? |
 | [Operations](operations.md), [monitoring](monitoring.md) | How does an operator find the cause, and restart a node? |

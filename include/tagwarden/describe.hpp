@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "tagwarden/any_json.hpp"
 #include "tagwarden/codec.hpp"
 #include "tagwarden/schema.hpp"
 #include "tagwarden/time.hpp"
@@ -95,6 +96,8 @@ void describe(std::vector<Schema::Node>& nodes, const std::string& field) {
     nodes.push_back({Kind::duration, 0, field});
   } else if constexpr (std::is_same_v<T, std::string>) {
     nodes.push_back({Kind::string, 0, field});
+  } else if constexpr (std::is_same_v<T, AnyJson>) {
+    nodes.push_back({Kind::string, 1, field});
   } else if constexpr (is_a<T, std::chrono::duration>) {
     describe<typename T::rep>(nodes, field);
   } else if constexpr (std::is_enum_v<T>) {

@@ -23,7 +23,7 @@ struct Schema {
     f32,
     f64,
     duration,
-    string,
+    string,    // A `count` of 1 says that it is the text of a JSON value.
     list,      // One child.
     optional,  // One child.
     array,     // One child, repeated `count` times.

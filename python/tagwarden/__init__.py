@@ -14,7 +14,7 @@ from .sink import Delivery, Sink
 from .spool import Spool
 from .subscription import Message, Subscription
 from .time import Tag, forever, ms, never, second, us
-from .values import Duration, Length, f32, f64, i8, i16, i32, i64, u8, u16, u32, u64
+from .values import AnyJson, Duration, Length, f32, f64, i8, i16, i32, i64, u8, u16, u32, u64
 from .watchdog import Device, Watchdog
 
 __all__ = [
@@ -26,5 +26,5 @@ __all__ = [
     "Federate", "Saved", "Tardy", "Sink", "Delivery", "after_replies", "on", "on_any", "on_tardy",
     "Action", "Input", "Output", "ReplyInput", "Timer", "WideInput", "WideOutput", "WideReplyInput",
     "Tag", "forever", "ms", "never", "second", "us",
-    "Duration", "Length", "f32", "f64", "i8", "i16", "i32", "i64", "u8", "u16", "u32", "u64",
+    "AnyJson", "Duration", "Length", "f32", "f64", "i8", "i16", "i32", "i64", "u8", "u16", "u32", "u64",
 ]

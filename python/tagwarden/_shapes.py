@@ -10,7 +10,7 @@ from typing import Any
 from ._core import Codec, Form, Kind
 from ._flags import conforms, keep_bits_in_operators
 from .errors import DeclarationError
-from .values import Length
+from .values import JSON_TEXT, Length
 
 SCALARS = {bool: Kind.boolean, int: Kind.i64, float: Kind.f64, str: Kind.string}
 
@@ -54,6 +54,8 @@ def shape_of(hint: Any, place: str, within: tuple[type, ...]) -> Shape:
             if shape.kind != Kind.list:
                 raise DeclarationError(f"{place}: only a list, tuple, bytes or memoryview has a Length")
             shape = dataclasses.replace(shape, kind=Kind.array, count=mark.items)
+        if mark is JSON_TEXT:
+            shape = dataclasses.replace(shape, count=1)
     return shape
 
 

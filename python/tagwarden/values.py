@@ -18,6 +18,10 @@ f64 = Annotated[float, Kind.f64]
 Duration = Annotated[int, Kind.duration]
 """Nanoseconds. In JSON and in `params` it is text such as "40ms"."""
 
+JSON_TEXT = "the text of a JSON value"
+AnyJson = Annotated[str, JSON_TEXT]
+"""Any JSON value, as its text. Wherever a message is read or written as JSON, the value itself stands there."""
+
 
 @dataclass(frozen=True)
 class Length:

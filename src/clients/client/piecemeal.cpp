@@ -5,18 +5,29 @@
 namespace tw::client {
 namespace {
 
-std::vector<FoundPort> found_in(protocol::Ports answer) {
+std::vector<FoundPort> find_in_directory(const std::shared_ptr<Hub>& hub,
+                                         const protocol::Question& question) {
+  protocol::Ports answer = hub->find_ports(question, nullptr, {});
+  std::vector<std::shared_ptr<Enumerators>> enumerators(answer.schemas.size());
   const auto schemas = std::make_shared<const std::vector<Schema>>(std::move(answer.schemas));
   std::vector<FoundPort> ports;
   ports.reserve(answer.ports.size());
   for (protocol::PortEntry& entry : answer.ports) {
+    if (!enumerators[entry.schema]) {
+      enumerators[entry.schema] =
+          std::make_shared<Enumerators>(answer.facts[entry.schema], [hub, name = entry.name] {
+            protocol::Ports latest = hub->find_ports(protocol::FindPorts{{name}}, nullptr, {});
+            return std::move(latest.facts[latest.ports.at(0).schema]);
+          });
+    }
     ports.push_back({.port = {.name = std::move(entry.name),
                               .client_tags = entry.ingress == protocol::Ingress::client_tags,
                               .schema = {schemas, &(*schemas)[entry.schema]}},
                      .shard = entry.shard,
                      .federate = entry.federate,
                      .is_ingress = entry.ingress != protocol::Ingress::no,
-                     .complete_reader = std::move(entry.complete_reader)});
+                     .complete_reader = std::move(entry.complete_reader),
+                     .enumerators = enumerators[entry.schema]});
   }
   return ports;
 }
@@ -28,11 +39,11 @@ std::unique_ptr<Relay> Piecemeal::relay(Client& client, ShardId shard, Publisher
 }
 
 std::vector<FoundPort> Piecemeal::find_ports(Client& client, const std::string& pattern) {
-  return found_in(client.hub_->find_ports(protocol::FindPorts{{pattern}}, nullptr, {}));
+  return find_in_directory(client.hub_, protocol::FindPorts{{pattern}});
 }
 
 std::vector<FoundPort> Piecemeal::find_source(Client& client, const std::string& durable) {
-  return found_in(client.hub_->find_ports(protocol::FindSubscriber{durable}, nullptr, {}));
+  return find_in_directory(client.hub_, protocol::FindSubscriber{durable});
 }
 
 }  // namespace tw::client

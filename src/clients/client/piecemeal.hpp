@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/enumerators.hpp"
 #include "client/relay.hpp"
 #include "tagwarden/client.hpp"
 
@@ -19,6 +20,7 @@ struct FoundPort {
   std::uint32_t federate = 0;
   bool is_ingress = false;
   std::string complete_reader;  // As in protocol::PortEntry.
+  std::shared_ptr<Enumerators> enumerators;
 };
 
 /// For a client that serves each shard whether or not the others run.

@@ -55,6 +55,7 @@ BrokerLink::BrokerLink(const BrokerSettings& broker, const std::string& client_i
     : socket_(broker, stop),
       stop_(std::move(stop)),
       keepalive_(broker.keepalive),
+      takes_retained_(session.takes_retained),
       heard_at_(boot_time()),
       pinged_at_(heard_at_),
       awake_at_(heard_at_) {
@@ -102,7 +103,7 @@ Reason BrokerLink::unsubscribe(const std::string& filter) {
 }
 
 void BrokerLink::subscribe_later(std::span<const std::string> filters) {
-  socket_.send(subscribe_packet(request_ = next_packet(), filters));
+  socket_.send(subscribe_packet(request_ = next_packet(), filters, takes_retained_));
 }
 
 void BrokerLink::unsubscribe_later(const std::string& filter) {

@@ -80,6 +80,7 @@ class BrokerLink {
   BrokerSocket socket_;
   std::stop_token stop_;
   Duration keepalive_;
+  bool takes_retained_;
   Welcome terms_;
   bool welcomed_ = false;
   Bytes unread_;

@@ -47,7 +47,9 @@ void Lineup::sort_by_tag() {
     if (entry.target == nullptr || !entry.target->port.client_tags) continue;
     try {
       const RawPort& port = entry.target->port;
-      const Reading reading = read_payload(*entry.target->route, *port.schema, entry.message.payload);
+      const Reading reading = read_payload(
+          *entry.target->route, *port.schema, entry.message.payload, [](const std::string&) {},
+          entry.target->enumerators.get());
       ports[port.name].emplace_back(reading.tag.value_or(reading.progress.value_or(Tag{})), &entry);
     } catch (const Error&) {
       continue;  // It is rejected in its turn.

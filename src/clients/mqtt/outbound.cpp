@@ -16,6 +16,11 @@ using namespace std::chrono_literals;
 constexpr std::size_t most_in_burst = 256;
 constexpr std::size_t most_burst_bytes = std::size_t{1} << 20U;
 
+std::vector<client::FoundPort> sources_of(Client& client, const OutRoute& route) {
+  return route.durable.empty() ? client::Piecemeal::find_ports(client, route.port)
+                               : client::Piecemeal::find_source(client, route.durable);
+}
+
 class Outbound final : public Leg {
  public:
   Outbound(Client& client, const std::vector<OutRoute>& routes, std::string client_id, BridgeFence* fence,
@@ -26,10 +31,14 @@ class Outbound final : public Leg {
         fence_(fence),
         shared_(shared) {
     subscribe();
+    for (client::FoundPort& found : sources_of(client, route_))
+      enumerators_[found.port.name] = std::move(found.enumerators);
     for (const Source& source : subscription_->sources()) {
       std::vector<Target>& targets = targets_.emplace_back();
-      for (const OutRoute& route : routes)
-        targets.push_back({topic_for(route.topic, source.name), route.format});
+      for (const OutRoute& route : routes) {
+        Enumerators* names = route.names_enums ? enumerators_.at(source.name).get() : nullptr;
+        targets.push_back({topic_for(route.topic, source.name), route.format, {names, route.has_nulls}});
+      }
     }
   }
 
@@ -56,6 +65,7 @@ class Outbound final : public Leg {
   struct Target {
     std::string topic;
     Format format = Format::json;
+    module::JsonStyle style;
   };
 
   struct Event {
@@ -252,7 +262,7 @@ class Outbound final : public Leg {
       publication.properties.emplace_back("expires_unix_ms", std::to_string(unix_time->count()));
       publication.expiry = std::chrono::ceil<std::chrono::seconds>(left);
     }
-    publication.payload = write_payload(target.format, message, unix_time);
+    publication.payload = write_payload(target.format, message, unix_time, target.style);
     return publication;
   }
 
@@ -266,16 +276,16 @@ class Outbound final : public Leg {
   Time not_before_ = Time::min();
   std::uint64_t oversized_commands_ = 0;
   bool just_refused_ = false;
-  std::vector<std::vector<Target>> targets_;  // By source.
-  std::vector<Event> burst_;                  // Read, and not yet known to be at the broker.
+  std::map<std::string, std::shared_ptr<Enumerators>> enumerators_;  // By source.
+  std::vector<std::vector<Target>> targets_;                         // By source.
+  std::vector<Event> burst_;  // Read, and not yet known to be at the broker.
 };
 
 }  // namespace
 
 void check_outbound(Client& client, const OutRoute& route, const Routing& incoming) {
   const bool commands = route.durable.empty();
-  for (const client::FoundPort& found : commands ? client::Piecemeal::find_ports(client, route.port)
-                                                 : client::Piecemeal::find_source(client, route.durable)) {
+  for (const client::FoundPort& found : sources_of(client, route)) {
     const RawPort& source = found.port;
     check_format(route.format, *source.schema, source.name);
     const std::string topic = topic_for(route.topic, source.name);

@@ -110,7 +110,8 @@ Welcome read_welcome(ByteView body) {
 
 Message read_message(std::uint32_t flags, ByteView body) {
   const ByteView topic = take_text(body);
-  Message message{.topic = {topic.begin(), topic.end()}, .resent = (flags & 8U) != 0};
+  Message message{
+      .topic = {topic.begin(), topic.end()}, .resent = (flags & 8U) != 0, .is_retained = (flags & 1U) != 0};
   const std::uint32_t qos = flags >> 1U & 3U;
   if (qos > 1) throw DecodeError("a message is above QoS 1, which is all that was asked for");
   if (qos == 1) message.packet = static_cast<std::uint16_t>(take_number<2>(body));
@@ -239,13 +240,14 @@ Bytes acknowledge_packet(std::uint16_t packet) {
   return packet_of(CMD_PUBACK, body);
 }
 
-Bytes subscribe_packet(std::uint16_t packet, std::span<const std::string> filters) {
+Bytes subscribe_packet(std::uint16_t packet, std::span<const std::string> filters, bool takes_retained) {
   Bytes body;
   put_number<2>(body, packet);
   put_sized(body, {});
   for (const std::string& filter : filters) {
     put_text(body, filter);
-    put_number<1>(body, 1U | MQTT_SUB_OPT_SEND_RETAIN_NEVER);
+    put_number<1>(body,
+                  1U | (takes_retained ? MQTT_SUB_OPT_SEND_RETAIN_ALWAYS : MQTT_SUB_OPT_SEND_RETAIN_NEVER));
   }
   return packet_of(CMD_SUBSCRIBE | 2U, body);
 }

@@ -47,6 +47,7 @@ struct Message {
   bool waited_unread = false;      // It came at some time during a pause of the bridge.
   bool is_stray = false;           // An earlier connection brought it.
   bool went_ahead = false;         // It has been dealt with before its round.
+  bool is_retained = false;        // It comes because of a subscription, and not as news.
 };
 
 /// To a publication, a subscription or the end of one. For several filters it has the worst reason.
@@ -70,6 +71,7 @@ struct Session {
   bool resumes = false;
   std::uint32_t expiry = 0;  // Seconds from the end of the connection.
   std::uint16_t window = 0;  // Unacknowledged messages that it takes. Zero: unsaid.
+  bool takes_retained = false;
 };
 
 struct Greeting {
@@ -92,8 +94,8 @@ Bytes connect_packet(const Greeting& greeting);
 /// Nothing if it is more than MQTT can carry.
 std::optional<Bytes> publish_packet(const Publication& publication, std::uint16_t packet);
 Bytes acknowledge_packet(std::uint16_t packet);
-/// At QoS 1, without retained messages.
-Bytes subscribe_packet(std::uint16_t packet, std::span<const std::string> filters);
+/// At QoS 1.
+Bytes subscribe_packet(std::uint16_t packet, std::span<const std::string> filters, bool takes_retained);
 Bytes unsubscribe_packet(std::uint16_t packet, const std::string& filter);
 Bytes ping_packet();
 

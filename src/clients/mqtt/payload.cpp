@@ -4,7 +4,6 @@
 #include "base/json.hpp"
 #include "config/json_input.hpp"
 #include "module/conform.hpp"
-#include "module/json.hpp"
 
 namespace tw::mqtt {
 namespace {
@@ -38,7 +37,7 @@ void check_format(Format format, const Schema& schema, const std::string& port) 
 }
 
 Reading read_payload(const InRoute& route, const Schema& schema, ByteView payload,
-                     const UnknownField& unknown) {
+                     const UnknownField& unknown, Enumerators* names) {
   if (payload.size() > config::max_json_bytes)
     throw Error("it has {} bytes, and the limit is {}", payload.size(), config::max_json_bytes);
   const Format format = route.format;
@@ -55,9 +54,12 @@ Reading read_payload(const InRoute& route, const Schema& schema, ByteView payloa
   const std::string_view text = characters_of(payload);
   nlohmann::json json = config::parse_json(text.substr(0, text.find_last_not_of('\0') + 1));
   if (format == Format::json) {
-    Bytes value = module::from_wider_json(schema, json, [&](const std::string& field) {
-      if (field != route.id) unknown(field);
-    });
+    Bytes value = module::from_wider_json(
+        schema, json,
+        [&](const std::string& field) {
+          if (field != route.id) unknown(field);
+        },
+        names);
     if (!route.id.empty() && route.id != whole_payload && !has_field(json, route.id))
       throw Error("it lacks the field '{}', which is its route's id", route.id);
     return {std::move(value)};
@@ -65,16 +67,16 @@ Reading read_payload(const InRoute& route, const Schema& schema, ByteView payloa
   const config::Envelope envelope = config::open_envelope(std::move(json), unknown);
   if (!envelope.port.empty()) throw Error("the topic chooses the port, so the message names none");
   Reading reading{.tag = envelope.tag, .progress = envelope.progress};
-  if (envelope.value) reading.value = module::from_wider_json(schema, *envelope.value, unknown);
+  if (envelope.value) reading.value = module::from_wider_json(schema, *envelope.value, unknown, names);
   return reading;
 }
 
 std::string write_payload(Format format, const Received& message,
-                          std::optional<std::chrono::milliseconds> expires) {
+                          std::optional<std::chrono::milliseconds> expires, module::JsonStyle style) {
   const ByteView bytes = message.payload;
   if (format == Format::encoded) return std::string{characters_of(bytes)};
   if (format == Format::raw) return std::string{characters_of(bytes.subspan(sizeof(std::uint32_t)))};
-  nlohmann::json json = module::to_json(*message.source->schema, bytes);
+  nlohmann::json json = module::to_json(*message.source->schema, bytes, style);
   if (format == Format::envelope) {
     json = {{"id", message.id()}, {"tag", tag_json(message.tag)}, {"value", std::move(json)}};
     if (expires) json["expires_unix_ms"] = expires->count();

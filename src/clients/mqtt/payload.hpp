@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 
+#include "module/json.hpp"
 #include "mqtt/settings.hpp"
 #include "tagwarden/client_subscription.hpp"
 
@@ -24,10 +25,10 @@ using UnknownField = std::function<void(const std::string&)>;
 
 Reading read_payload(
     const InRoute& route, const Schema& schema, ByteView payload,
-    const UnknownField& unknown = [](const std::string&) {});
+    const UnknownField& unknown = [](const std::string&) {}, Enumerators* names = nullptr);
 
 /// `expires` is a command's deadline, since 1970.
 std::string write_payload(Format format, const Received& message,
-                          std::optional<std::chrono::milliseconds> expires);
+                          std::optional<std::chrono::milliseconds> expires, module::JsonStyle style = {});
 
 }  // namespace tw::mqtt

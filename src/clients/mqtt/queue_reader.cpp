@@ -37,8 +37,12 @@ std::string QueueReader::own_topic(std::string_view last_level) const {
 
 std::unique_ptr<BrokerLink> QueueReader::dial(const std::stop_token& stop) const {
   const std::uint16_t window = any_tagged_ ? window_if_tagged : window_if_stamped;
-  return std::make_unique<BrokerLink>(
-      shared().broker, name_, Session{.resumes = true, .expiry = never_expires, .window = window}, stop);
+  return std::make_unique<BrokerLink>(shared().broker, name_,
+                                      Session{.resumes = true,
+                                              .expiry = never_expires,
+                                              .window = window,
+                                              .takes_retained = inbound_.routing.takes_retained()},
+                                      stop);
 }
 
 void QueueReader::connect(const std::stop_token& stop) {
@@ -173,8 +177,8 @@ void QueueReader::finish() {
   flush(nullptr);
 }
 
-bool QueueReader::is_for_another_queue(const Routing::Target& target) const {
-  return shard_ && target.shard != shard_;
+bool QueueReader::is_unwanted(const Message& message, const Routing::Target& target) const {
+  return (shard_ && target.shard != shard_) || (message.is_retained && !target.route->takes_retained);
 }
 
 ShardFeed& QueueReader::feed_of(ShardId shard) {
@@ -191,8 +195,8 @@ void QueueReader::send(std::span<const Message> messages) {
     if (message.topic == ends) continue;
     const Routing::Target* target = inbound_.routing.target_of(message.topic);
     if (target == nullptr) {
-      unrouted.push_back({&message, "no route takes that topic"});
-    } else if (!message.went_ahead && !is_for_another_queue(*target)) {
+      if (!message.is_retained) unrouted.push_back({&message, "no route takes that topic"});
+    } else if (!message.went_ahead && !is_unwanted(message, *target)) {
       // What a former queue has may be in its heir too.
       by_shard[target->shard].push_back({&message, target, message.is_stray || !shard_});
     }
@@ -232,7 +236,7 @@ void QueueReader::send_ahead(Inbox& inbox) {
   std::vector<Message> chosen;
   const auto choose = [&](Message& message) {
     const Routing::Target* target = message.went_ahead ? nullptr : inbound_.routing.target_of(message.topic);
-    if (target == nullptr || !target->port.client_tags || is_for_another_queue(*target)) return;
+    if (target == nullptr || !target->port.client_tags || is_unwanted(message, *target)) return;
     const auto [port, is_first] = bytes.try_emplace(target->port.name);
     if (is_first && !inbound_.feeds.at(target->shard).is_saved(target->port)) port->second = bytes_ahead;
     if (port->second >= bytes_ahead) return;

@@ -52,7 +52,7 @@ class QueueReader : public Leg {
   /// Returns whether the last that it took is a resend.
   bool line_up(Inbox& inbox, Duration wait);
   std::vector<Message> take_round();
-  [[nodiscard]] bool is_for_another_queue(const Routing::Target& target) const;
+  [[nodiscard]] bool is_unwanted(const Message& message, const Routing::Target& target) const;
   ShardFeed& feed_of(ShardId shard);
   void send(std::span<const Message> messages);
   void flush(Inbox* inbox);

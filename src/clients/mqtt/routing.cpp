@@ -15,12 +15,25 @@ namespace {
 /// A shard saves them with those of the queues before, in one request.
 constexpr std::size_t most_topic_bytes = 800'000;
 
+/// The level of `topic` at which the route has its mark. Empty if it has none.
+std::string_view key_in(std::string_view topic, const InRoute& route) {
+  const std::size_t mark = route.topic.find(index_mark);
+  if (mark == std::string::npos) return {};
+  for (auto levels = std::ranges::count(std::string_view{route.topic}.substr(0, mark), '/'); levels > 0;
+       --levels)
+    topic.remove_prefix(topic.find('/') + 1);
+  return topic.substr(0, topic.find('/'));
+}
+
 void check_identity(const Routing::Target& target) {
   const InRoute& route = *target.route;
   const std::string& port = target.port.name;
   if (target.port.client_tags && (!route.id.empty() || route.at_least_once))
     throw Error("the route from {} takes no id or at_least_once, since the tags of {} tell a repeat",
                 route.topic, port);
+  if (route.takes_retained && !target.port.client_tags && !target.complete_reader.empty())
+    throw Error("the route from {} could save a retained message twice, but {} feeds {}, which is complete",
+                route.topic, port, target.complete_reader);
   if (target.has_identity()) return;
   constexpr std::string_view name_an_id =
       "id = \"FIELD\", where the device gives each message another value of that field";
@@ -53,6 +66,7 @@ Routing::Routing(const std::vector<InRoute>& routes,
         throw Error("a shard keeps the ids of {} ports at most; spread {} over more nodes",
                     history::KnownIds::most_ports, route.port);
     }
+    takes_retained_ = takes_retained_ || route.takes_retained;
     filters_.insert(boost::replace_all_copy(route.topic, index_mark, "+"));
   }
   std::size_t bytes = 0;
@@ -78,6 +92,9 @@ void Routing::add(Target target) {
   if (is_new) ports_[target.shard].push_back(static_cast<const client::FoundPort&>(target));
   topics_[target.shard].insert(topic);
   if (has_wildcard(topic)) {
+    if (wild_routes_.empty() || wild_routes_.back().route != target.route)
+      wild_routes_.push_back({target.route});
+    wild_routes_.back().by_key.emplace(key_in(topic, *target.route), by_filter_.size());
     by_filter_.emplace_back(topic, target);
   } else if (!by_topic_.try_emplace(topic, target).second) {
     throw Error("two routes take the topic {}", topic);
@@ -86,7 +103,10 @@ void Routing::add(Target target) {
 
 const Routing::Target* Routing::target_of(const std::string& topic) const {
   if (const auto found = by_topic_.find(topic); found != by_topic_.end()) return &found->second;
-  for (const auto& [filter, target] : by_filter_) {
+  for (const WildRoute& wild : wild_routes_) {
+    const auto place = wild.by_key.find(key_in(topic, *wild.route));
+    if (place == wild.by_key.end()) continue;
+    const auto& [filter, target] = by_filter_[place->second];
     if (covers(filter, topic)) return &target;
   }
   return nullptr;

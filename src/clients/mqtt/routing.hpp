@@ -31,6 +31,7 @@ class Routing {
   }
   /// One for each route.
   [[nodiscard]] const std::set<std::string>& filters() const { return filters_; }
+  [[nodiscard]] bool takes_retained() const { return takes_retained_; }
   /// The only queue is called `stem`. One of several has a name that changes with the messages that it is
   /// to save, so it never holds any that an earlier bridge meant for it and this one does not. Each
   /// `naming` after 0 gives all of them other names.
@@ -38,6 +39,12 @@ class Routing {
                                                std::uint32_t naming) const;
 
  private:
+  /// The filters of one route that have wildcards. They differ only in their keys.
+  struct WildRoute {
+    const InRoute* route = nullptr;
+    std::map<std::string, std::size_t, std::less<>> by_key;  // Places in `by_filter_`.
+  };
+
   void add(Target target);
 
   std::map<ShardId, std::vector<client::FoundPort>> ports_;
@@ -46,6 +53,8 @@ class Routing {
   std::set<std::string> filters_;
   std::unordered_map<std::string, Target> by_topic_;
   std::vector<std::pair<std::string, Target>> by_filter_;
+  std::vector<WildRoute> wild_routes_;
+  bool takes_retained_ = false;
 };
 
 }  // namespace tw::mqtt

@@ -49,8 +49,6 @@ std::string as_filter(const Value& value) {
         "a shared subscription would give this bridge only some of the messages; leave out $share/NAME/");
   if (mosquitto_sub_topic_check(boost::replace_all_copy(topic, index_mark, "+").c_str()) != MOSQ_ERR_SUCCESS)
     throw Error("+ and {{}} each stand for a whole level, and # for all the last ones");
-  if (topic.find(index_mark) != std::string::npos && topic.find_first_of("+#") != std::string::npos)
-    throw Error("a topic with {{}} takes no + or #");
   return topic;
 }
 
@@ -117,12 +115,13 @@ BrokerSettings read_broker(const Section& section, const fs::path& folder) {
 }
 
 InRoute read_in(const Section& section) {
-  section.allow({"topic", "port", "format", "id", "at_least_once"});
+  section.allow({"topic", "port", "format", "id", "at_least_once", "retained"});
   InRoute route{.topic = section.require("topic", as_filter).value_or(""),
                 .port = section.require("port", as_text).value_or(""),
                 .format = section.get("format", as_format).value_or(Format::json),
                 .id = section.get("id", as_string).value_or(""),
-                .at_least_once = section.get("at_least_once", as_bool).value_or(false)};
+                .at_least_once = section.get("at_least_once", as_bool).value_or(false),
+                .takes_retained = section.get("retained", as_bool).value_or(false)};
   if (route.id.empty()) return route;
   if (route.at_least_once) section.error("at_least_once", "with an id, each message is saved exactly once");
   if (route.id != whole_payload && (route.format == Format::raw || route.format == Format::encoded))
@@ -131,14 +130,16 @@ InRoute read_in(const Section& section) {
 }
 
 OutRoute read_out(const Section& section) {
-  section.allow({"topic", "port", "deadline", "durable", "format"});
+  section.allow({"topic", "port", "deadline", "durable", "format", "enum_names", "nulls"});
   if (section.has("port") != section.has("deadline") || section.has("port") == section.has("durable"))
     section.error({}, "give a port and a deadline, for commands, or else a durable subscriber, for events");
   return {.topic = section.require("topic", as_topic).value_or(""),
           .port = section.get("port", as_text).value_or(""),
           .deadline = section.get("deadline", config::as_duration).value_or(forever),
           .durable = section.get("durable", as_text).value_or(""),
-          .format = section.get("format", as_format).value_or(Format::json)};
+          .format = section.get("format", as_format).value_or(Format::json),
+          .names_enums = section.get("enum_names", as_bool).value_or(false),
+          .has_nulls = section.get("nulls", as_bool).value_or(true)};
 }
 
 }  // namespace

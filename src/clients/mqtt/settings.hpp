@@ -40,6 +40,7 @@ struct InRoute {
   Format format = Format::json;
   std::string id;  // The field that makes each of a device's messages differ, if any.
   bool at_least_once = false;
+  bool takes_retained = false;
 };
 
 /// Either commands from `port`, with a deadline, or the events of a durable subscriber.
@@ -49,6 +50,8 @@ struct OutRoute {
   Duration deadline = forever;
   std::string durable;
   Format format = Format::json;
+  bool names_enums = false;
+  bool has_nulls = true;
 };
 
 struct Settings {

@@ -62,9 +62,10 @@ Publisher& ShardFeed::asker() {
 Reading ShardFeed::read(const Delivery& delivery) {
   const Message& message = *delivery.message;
   const RawPort& port = delivery.target->port;
-  Reading reading =
-      read_payload(*delivery.target->route, *port.schema, message.payload,
-                   [&](const std::string& field) { complaints_.note_unknown(message.topic, field); });
+  Reading reading = read_payload(
+      *delivery.target->route, *port.schema, message.payload,
+      [&](const std::string& field) { complaints_.note_unknown(message.topic, field); },
+      delivery.target->enumerators.get());
   if (reading.value && reading.value->size() > max_payload_bytes)
     throw Error("its value has {} bytes, and the limit is {}", reading.value->size(), max_payload_bytes);
   if (reading.value && module::repeats_a_key(*port.schema, ports_[port.handle].dicts, *reading.value))

@@ -75,21 +75,6 @@ struct Field {
 };
 using Fields = std::map<std::string_view, Field>;  // By path.
 
-/// A subject such as ".path value 1".
-struct Subject {
-  explicit Subject(std::string_view text) : path(take_word(text)), topic(take_word(text)), item(text) {}
-
-  static std::string_view take_word(std::string_view& text) {
-    const std::string_view word = text.substr(0, text.find(' '));
-    text.remove_prefix(std::min(word.size() + 1, text.size()));
-    return word;
-  }
-
-  std::string_view path;
-  std::string_view topic;
-  std::string_view item;
-};
-
 /// Its `k` may mean a thousand.
 bool may_be_kilo(std::string_view name) {
   constexpr std::array<std::string_view, 14> units{"V",  "W",  "Wh", "VA", "VAh", "VAr", "Ah",

@@ -2,12 +2,28 @@
 
 // Whether two ends of a message's way mean the same by its bytes. Each is given by the facts of one port.
 
+#include <algorithm>
 #include <optional>
 #include <span>
 
 #include "tagwarden/schema.hpp"
 
 namespace tw {
+
+/// A subject such as ".path value 1".
+struct Subject {
+  explicit Subject(std::string_view text) : path(take_word(text)), topic(take_word(text)), item(text) {}
+
+  static std::string_view take_word(std::string_view& text) {
+    const std::string_view word = text.substr(0, text.find(' '));
+    text.remove_prefix(std::min(word.size() + 1, text.size()));
+    return word;
+  }
+
+  std::string_view path;
+  std::string_view topic;
+  std::string_view item;
+};
 
 /// Sorts the facts that a program declares. An enum may be renamed, so its own name is dropped. Enumerators
 /// that start with it get an alias without it: `PATH_CLEAR` in `Path` is also `CLEAR`.

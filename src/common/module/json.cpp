@@ -18,11 +18,12 @@ namespace {
 using Json = nlohmann::json;
 using Kind = Schema::Kind;
 
-/// Where a value stands in its message. It is spelt out only for an error.
+/// Where a value stands in its message. It is spelt out only when that is needed.
 struct Path {
   const Path* parent = nullptr;
   std::string_view field;  // Empty for an item of a list.
   std::size_t item = 0;
+  int optionals = 0;
 
   [[nodiscard]] std::string text() const {
     if (parent == nullptr) return "";
@@ -30,6 +31,16 @@ struct Path {
     if (field.empty()) return fmt::format("{}[{}]", above, item);
     return fmt::format("{}{}{}", above, above.empty() ? "" : ".", field);
   }
+
+  /// As Enumerators has it.
+  [[nodiscard]] std::string place() const {
+    std::string text = parent == nullptr ? "" : parent->place() + (field.empty() ? "[]" : ".");
+    text += field;
+    for (int each = 0; each < optionals; ++each) text += "[]";
+    return text;
+  }
+
+  [[nodiscard]] Path in_optional() const { return {parent, field, item, optionals + 1}; }
 
   [[noreturn]] void refuse(std::string_view why) const {
     if (parent == nullptr) throw Error("{}", why);
@@ -78,7 +89,22 @@ Json text_to_json(std::string text) {
   return text;
 }
 
-Json read_value(const Schema& schema, std::size_t position, ByteView& in, const Path& path) {
+/// A federate may have put anything there, and its message must still be shown. So other text stays a string.
+Json embedded_json(std::string text) {
+  constexpr int deepest = 256;  // Writing a value out takes stack for each level.
+  bool is_too_deep = false;
+  const auto keeps = [&](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
+    is_too_deep = is_too_deep || depth > deepest;
+    return !is_too_deep;
+  };
+  Json value = Json::parse(text, keeps, false);
+  if (value.is_discarded() || is_too_deep || text.find('\0') != std::string::npos)
+    return text_to_json(std::move(text));
+  return value;
+}
+
+Json read_value(const Schema& schema, std::size_t position, ByteView& in, const Path& path,
+                JsonStyle style = {}) {
   const Schema::Node& node = schema.nodes.at(position);
   Json value;
   switch (node.kind) {
@@ -87,16 +113,16 @@ Json read_value(const Schema& schema, std::size_t position, ByteView& in, const 
     case Kind::duration:
       return to_text(read<Duration>(in, path));
     case Kind::string:
-      return text_to_json(read<std::string>(in, path));
+      return (node.count == 0 ? text_to_json : embedded_json)(read<std::string>(in, path));
     case Kind::optional:
-      return read<bool>(in, path) ? read_value(schema, position + 1, in, path) : Json{};
+      return read<bool>(in, path) ? read_value(schema, position + 1, in, path.in_optional(), style) : Json{};
     case Kind::list:
     case Kind::array: {
       const std::uint32_t count = node.kind == Kind::list ? read<std::uint32_t>(in, path) : node.count;
       if (node.kind == Kind::list && count > in.size()) path.refuse("a list is longer than its bytes");
       value = Json::array();
       for (std::size_t i = 0; i < count; ++i) {
-        value.push_back(read_value(schema, position + 1, in, {&path, {}, i}));
+        value.push_back(read_value(schema, position + 1, in, {&path, {}, i}, style));
       }
       return value;
     }
@@ -104,11 +130,16 @@ Json read_value(const Schema& schema, std::size_t position, ByteView& in, const 
       value = Json::object();
       for (std::size_t i = 0, child = position + 1; i < node.count; ++i, child = end_of(schema, child)) {
         const std::string& field = schema.nodes.at(child).field;
-        value[field] = read_value(schema, child, in, {&path, field});
+        Json inner = read_value(schema, child, in, {&path, field}, style);
+        if (style.has_nulls || !inner.is_null() || schema.nodes[child].kind != Kind::optional)
+          value[field] = std::move(inner);
       }
       return value;
     default:
       with_number(node.kind, [&]<class T>(T) { value = number_to_json(read<T>(in, path)); });
+      if (style.names != nullptr && value.is_number_integer()) {
+        if (auto name = style.names->name_of(path.place(), value.get<std::int64_t>())) return *name;
+      }
       return value;
   }
 }
@@ -158,6 +189,7 @@ struct Encoder {
   const Schema& schema;
   Bytes out;
   const std::function<void(const std::string&)>* unknown = nullptr;
+  Enumerators* names = nullptr;
 
   /// `defaults`, if not null, holds the encoded default of this value, and is moved past it.
   void write(std::size_t position, const Json& value, const Path& path, ByteView* defaults = nullptr) {
@@ -171,17 +203,27 @@ struct Encoder {
       case Kind::duration:
         return encode(out, duration_from_json(value, path));
       case Kind::string:
-        return write_text(value, path);
+        return node.count == 0 ? write_text(value, path) : encode(out, value.dump());
       case Kind::optional:
         encode(out, !value.is_null());
-        if (!value.is_null()) write(position + 1, value, path);
+        if (!value.is_null()) write(position + 1, value, path.in_optional());
         return;
       case Kind::list:
       case Kind::array:
         return write_items(position, value, path);
       default:
-        with_number(node.kind, [&]<class T>(T) { encode(out, number_from_json<T>(value, path)); });
+        with_number(node.kind,
+                    [&]<class T>(T) { encode(out, number_from_json<T>(without_name(value, path), path)); });
     }
+  }
+
+  [[nodiscard]] Json without_name(const Json& value, const Path& path) const {
+    if (names == nullptr || !value.is_string()) return value;
+    if (const auto number = names->number_of(path.place(), value.get_ref<const std::string&>()))
+      return *number;
+    const std::vector<std::string> known = names->names_in(path.place());
+    if (!known.empty()) path.expected(fmt::format("a number or one of {}", fmt::join(known, ", ")), value);
+    return value;
   }
 
   void write_text(const Json& value, const Path& path) {
@@ -243,27 +285,29 @@ struct Encoder {
   }
 };
 
-Bytes encode_json(const Schema& schema, const Json& value, ByteView* defaults,
+Bytes encode_json(const Schema& schema, const Json& value, ByteView* defaults, Enumerators* names = nullptr,
                   const std::function<void(const std::string&)>* unknown = nullptr) {
   static const Schema no_fields{.nodes = {{.kind = Kind::record}}};
-  Encoder encoder{schema.nodes.empty() ? no_fields : schema, {}, unknown};
+  Encoder encoder{schema.nodes.empty() ? no_fields : schema, {}, unknown, names};
   encoder.write(0, value, {}, defaults);
   return std::move(encoder.out);
 }
 
 }  // namespace
 
-Json to_json(const Schema& schema, ByteView bytes) {
-  Json value = schema.nodes.empty() ? Json::object() : read_value(schema, 0, bytes, {});
+Json to_json(const Schema& schema, ByteView bytes, JsonStyle style) {
+  Json value = schema.nodes.empty() ? Json::object() : read_value(schema, 0, bytes, {}, style);
   if (!bytes.empty()) throw Error("{} bytes are left over after the value", bytes.size());
   return value;
 }
 
-Bytes from_json(const Schema& schema, const Json& value) { return encode_json(schema, value, nullptr); }
+Bytes from_json(const Schema& schema, const Json& value, Enumerators* names) {
+  return encode_json(schema, value, nullptr, names);
+}
 
 Bytes from_wider_json(const Schema& schema, const Json& value,
-                      const std::function<void(const std::string&)>& unknown) {
-  return encode_json(schema, value, nullptr, &unknown);
+                      const std::function<void(const std::string&)>& unknown, Enumerators* names) {
+  return encode_json(schema, value, nullptr, names, &unknown);
 }
 
 Bytes from_json(const Schema& schema, const Json& value, ByteView defaults) {

@@ -7,20 +7,27 @@
 #include <functional>
 #include <nlohmann/json.hpp>
 
+#include "base/enumerators.hpp"
 #include "tagwarden/bytes.hpp"
 #include "tagwarden/schema.hpp"
 
 namespace tw::module {
 
+struct JsonStyle {
+  Enumerators* names = nullptr;  // Without them, an enum's value is a number.
+  bool has_nulls = true;         // Otherwise a field that is an empty optional is left out.
+};
+
 /// A string that is not UTF-8 becomes an array of its bytes.
-nlohmann::json to_json(const Schema& schema, ByteView bytes);
+nlohmann::json to_json(const Schema& schema, ByteView bytes, JsonStyle style = {});
 
 /// Every field must be given, except optional ones. Unknown fields and numbers out of range are refused.
-Bytes from_json(const Schema& schema, const nlohmann::json& value);
+/// With `names`, an enum's value may be given by its name too.
+Bytes from_json(const Schema& schema, const nlohmann::json& value, Enumerators* names = nullptr);
 
 /// The same, but a field that the type lacks is passed over, and `unknown` hears its name.
 Bytes from_wider_json(const Schema& schema, const nlohmann::json& value,
-                      const std::function<void(const std::string&)>& unknown);
+                      const std::function<void(const std::string&)>& unknown, Enumerators* names = nullptr);
 
 /// The same as the first, but a field left out, at any depth of records, keeps its value in the encoded
 /// `defaults`.

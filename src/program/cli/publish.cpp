@@ -7,6 +7,7 @@
 #include "cli/output.hpp"
 #include "cli/publish_input.hpp"
 #include "cli/publish_spooled.hpp"
+#include "client/piecemeal.hpp"
 #include "module/json.hpp"
 #include "tagwarden/client.hpp"
 
@@ -142,7 +143,7 @@ class Publication {
     Outgoing message{.tag = envelope.tag, .progress = envelope.progress};
     Bytes payload;
     if (envelope.value) {
-      payload = module::from_json(*port.schema, *envelope.value);
+      payload = module::from_json(*port.schema, *envelope.value, enumerators_of(port));
       message.payload = payload;
     }
     receipts_.expect(line);
@@ -169,6 +170,12 @@ class Publication {
     }
   }
 
+  Enumerators* enumerators_of(const RawPort& port) {
+    std::shared_ptr<Enumerators>& known = enumerators_[port.handle];
+    if (!known) known = client::Piecemeal::find_ports(client_, port.name).at(0).enumerators;
+    return known.get();
+  }
+
   const RawPort& port_named(const std::string& name) {
     if (const auto known = ports_.find(name); known != ports_.end()) return known->second;
     std::vector<RawPort> found = publisher_->raw_ports(seat_ ? seat_->name_of(name) : name);
@@ -182,6 +189,7 @@ class Publication {
   Client client_;
   std::unique_ptr<Publisher> publisher_;
   std::unordered_map<std::string, RawPort> ports_;
+  std::unordered_map<std::uint32_t, std::shared_ptr<Enumerators>> enumerators_;  // By handle.
   std::optional<Seat> seat_;
   std::uint64_t sent_ = 0;
   std::future<void> flushed_;
