@@ -20,7 +20,7 @@ Duration = Annotated[int, Kind.duration]
 
 JSON_TEXT = "the text of a JSON value"
 AnyJson = Annotated[str, JSON_TEXT]
-"""Any JSON value, as its text. Wherever a message is read or written as JSON, the value itself stands there."""
+"""Any JSON value, as its text. Where a message is shown as JSON, the value itself stands there."""
 
 
 @dataclass(frozen=True)

@@ -93,7 +93,7 @@ class Carried : public testing::Test {
   /// What a durable subscriber of the adder is sent. It acknowledges that many.
   std::vector<std::uint64_t> read(const std::string& name, std::size_t acknowledged) {
     std::vector<protocol::Message> messages;
-    const ShardId shard = cluster_->find("adder").shard;
+    const ShardId shard = cluster_->find(read_from_).shard;
     const auto client = cluster_->connect(shard, cluster_->leader_of(shard).value(), [&](const auto& reply) {
       if (const auto* more = reply ? std::get_if<protocol::Messages>(&*reply) : nullptr)
         messages.insert(messages.end(), more->messages.begin(), more->messages.end());
@@ -110,6 +110,8 @@ class Carried : public testing::Test {
                            [](const auto& each) { return from_bytes<std::uint64_t>(each.payload); });
     return sums;
   }
+
+  std::string read_from_ = "adder";
 
   /// Sends one coin at each of those tags, then promises silence up to `progress`. Returns what the session
   /// had before.
@@ -200,6 +202,37 @@ TEST_F(Carried, DurableSubscribersKeepTheirOwnPlaces) {
   std::partial_sum(sums.begin(), sums.end(), sums.begin());
   for (const auto& [name, had] : std::map<std::string, int>{{"ahead", 40}, {"behind", 3}, {"fresh", 51}})
     EXPECT_EQ(read(name, 0), std::vector(sums.begin() + had, sums.end())) << name;
+}
+
+TEST_F(Carried, SubscribersOfOverlappingPartsOfABankKeepTheirOwnPlaces) {
+  const std::string file = R"(
+    federate.counter = { type = "Counter", count = 3 }
+    federate.adder = { type = "Adder", count = 3 }
+    connect = [{ from = "counter.count", to = "adder.count" }]
+    together = [{ federates = ["counter[0]", "counter[1]", "counter[2]", "adder[0]", "adder[1]", "adder[2]"] }]
+    subscriber = { all.from = "adder.sum", low.from = "adder[0, 1].sum", high.from = "adder[1, 2].sum" })";
+  read_from_ = "adder[0]";
+  start(file);
+  expect_clean_stop(*cluster_, 500ms);
+  std::map<std::string, std::vector<std::uint64_t>> owed;
+  const auto acknowledge = [&](const std::string& name, int count) {
+    owed[name] = read(name, count);
+    owed[name].erase(owed[name].begin(), owed[name].begin() + count);
+  };
+  acknowledge("all", 100);
+  acknowledge("low", 7);
+  acknowledge("high", 99);
+  ASSERT_EQ(owed["all"].size(), 53U);
+  for (const std::uint64_t round : {1, 2}) {
+    change_to(file, round * 5s);
+    expect_clean_stop(*cluster_, round * 5s + 500ms);
+    for (auto& [name, sums] : owed) {
+      for (std::uint64_t count = round * 51 + 1; count <= round * 51 + 51; ++count)
+        sums.insert(sums.end(), name == "all" ? 3 : 2, count * (count + 1) / 2);
+      EXPECT_THAT(read(name, 0), testing::UnorderedElementsAreArray(sums)) << name;
+      acknowledge(name, 25);
+    }
+  }
 }
 
 TEST_F(Carried, ASinkGetsWhatItCouldNotTakeBefore) {

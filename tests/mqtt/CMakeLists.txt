@@ -2,8 +2,10 @@ tagwarden_tests(bridge tw_launch tw_mqtt)
 target_compile_definitions(bridge_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden>"
                                                COUNTING_MODULE="$<TARGET_FILE:counting>"
                                                BOOKS_MODULE="$<TARGET_FILE:books>"
+                                               VDA5050_MODULE="$<TARGET_FILE:vda5050>"
+                                               VDA5050_EXAMPLE="${PROJECT_SOURCE_DIR}/examples/vda5050"
                                                MQTT_PAGE="${PROJECT_SOURCE_DIR}/docs/mqtt.md")
-add_dependencies(bridge_test tagwarden books)
+add_dependencies(bridge_test tagwarden books vda5050)
 
 # They use the Python package, which is not built with sanitizers.
 if(NOT TAGWARDEN_SANITIZE)

@@ -32,7 +32,7 @@ class Piecemeal {
 
   // These wait for no shard.
   static std::vector<FoundPort> find_ports(Client& client, const std::string& pattern);
-  /// The one that a durable subscriber reads.
+  /// Those that a durable subscriber reads.
   static std::vector<FoundPort> find_source(Client& client, const std::string& durable);
 };
 

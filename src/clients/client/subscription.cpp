@@ -49,6 +49,9 @@ struct ShardFeed {
   bool ended = false;
   bool paused = false;
   std::size_t queued_bytes = 0;
+  std::optional<Cursor> to_acknowledge;
+  std::optional<Cursor> acknowledged;
+  bool acknowledging = false;
 };
 
 /// The messages of one frame, which are decoded as they are read. With none, it is just a later cursor.
@@ -140,20 +143,22 @@ class ShardSubscription final : public PiecemealSubscription {
   void acknowledge() override {
     if (options_.durable.empty()) throw ClientError("only a durable subscriber can acknowledge");
     const std::unique_lock lock = enter();
-    to_acknowledge_ = taken_.front();
+    for (std::size_t each = 0; each < lanes_.size(); ++each) lanes_[each].to_acknowledge = taken_[each];
     boost::asio::post(hub_->io(), [this] {
       const std::scoped_lock held(mutex_);
-      send_acknowledgement();
+      for (ShardFeed& lane : lanes_) send_acknowledgement(lane);
     });
   }
 
   void flush() override {
     std::unique_lock lock = enter();
-    if (to_acknowledge_ <= acknowledged_) return;
-    // The answer is behind whatever the node has already sent, so that must be let in.
-    flushing_ = true;
-    resume(lanes_.front());
-    wait(lock, lanes_.front(), [&] { return to_acknowledge_ <= acknowledged_; });
+    for (ShardFeed& lane : lanes_) {
+      if (lane.to_acknowledge <= lane.acknowledged) continue;
+      // The answer is behind whatever the node has already sent, so that must be let in.
+      flushing_ = true;
+      resume(lane);
+      wait(lock, lane, [&] { return lane.to_acknowledge <= lane.acknowledged; });
+    }
   }
 
  private:
@@ -299,18 +304,19 @@ class ShardSubscription final : public PiecemealSubscription {
       hub_->report(refused->reason);
     }
     std::unique_lock lock(mutex_);
-    std::visit(Overloaded{[&](protocol::Subscribed& subscribed) { on_subscribed(lane, subscribed.cursor); },
-                          [&](protocol::Acknowledged& acknowledged) { on_acknowledged(acknowledged.cursor); },
-                          [&](protocol::Refused& refused) {
-                            if (refused.temporary) {
-                              temporary_refusal_ = refused.reason;
-                            } else {
-                              failure_ = refused.reason;
-                              refused_to_begin_ = refused_to_begin_ || !lane.begun;
-                            }
-                          },
-                          [](auto&) {}},
-               reply);
+    std::visit(
+        Overloaded{[&](protocol::Subscribed& subscribed) { on_subscribed(lane, subscribed.cursor); },
+                   [&](protocol::Acknowledged& acknowledged) { on_acknowledged(lane, acknowledged.cursor); },
+                   [&](protocol::Refused& refused) {
+                     if (refused.temporary) {
+                       temporary_refusal_ = refused.reason;
+                     } else {
+                       failure_ = refused.reason;
+                       refused_to_begin_ = refused_to_begin_ || !lane.begun;
+                     }
+                   },
+                   [](auto&) {}},
+        reply);
     lock.unlock();
     changed_.notify_all();
   }
@@ -320,8 +326,8 @@ class ShardSubscription final : public PiecemealSubscription {
     lane.begun = true;
     lane.lost_at.reset();
     temporary_refusal_.clear();
-    acknowledging_ = false;
-    send_acknowledgement();
+    lane.acknowledging = false;
+    send_acknowledgement(lane);
   }
 
   void on_messages(ShardFeed& lane, ByteView frame) {
@@ -353,16 +359,16 @@ class ShardSubscription final : public PiecemealSubscription {
   }
 
   /// One is under way at a time, so that acknowledging every message costs no more than a commit each round.
-  void send_acknowledgement() {
-    if (acknowledging_ || to_acknowledge_ <= acknowledged_ || lanes_.front().lost_at) return;
-    acknowledging_ = true;
-    lanes_.front().link->send(protocol::Acknowledge{*to_acknowledge_});
+  static void send_acknowledgement(ShardFeed& lane) {
+    if (lane.acknowledging || lane.to_acknowledge <= lane.acknowledged || lane.lost_at) return;
+    lane.acknowledging = true;
+    lane.link->send(protocol::Acknowledge{*lane.to_acknowledge});
   }
 
-  void on_acknowledged(Cursor cursor) {
-    acknowledged_ = std::max(acknowledged_, std::optional{cursor});
-    acknowledging_ = false;
-    send_acknowledgement();
+  static void on_acknowledged(ShardFeed& lane, Cursor cursor) {
+    lane.acknowledged = std::max(lane.acknowledged, std::optional{cursor});
+    lane.acknowledging = false;
+    send_acknowledgement(lane);
   }
 
   void on_lost(ShardFeed& lane) {
@@ -419,9 +425,6 @@ class ShardSubscription final : public PiecemealSubscription {
   Instant next_check_{};
   std::optional<std::string> failure_;
   std::string temporary_refusal_;
-  std::optional<Cursor> to_acknowledge_;
-  std::optional<Cursor> acknowledged_;
-  bool acknowledging_ = false;
   bool flushing_ = false;
   bool refused_to_begin_ = false;
 };

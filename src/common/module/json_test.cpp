@@ -6,7 +6,7 @@
 
 #include "base/error.hpp"
 #include "module/conform.hpp"
-#include "tagwarden/describe.hpp"
+#include "tagwarden/facts.hpp"
 
 namespace tw::module {
 namespace {
@@ -105,6 +105,48 @@ TEST(Conforms, AgreesWithTheDecodersOnDamagedValues) {
     ++verdicts[valid ? 1 : 0];
   }
   EXPECT_THAT(verdicts, testing::Each(testing::Gt(1'000)));
+}
+
+enum class Lamp : std::int8_t { off = -1, amber, green };
+
+struct Signal {
+  std::vector<std::optional<Lamp>> lamps;
+  std::optional<Lamp> next;
+  std::int8_t plain = 0;
+};
+
+Facts facts_of_signal() {
+  Facts facts;
+  detail::add_facts<Signal>(facts, "in");
+  return facts;
+}
+
+TEST(JsonNames, StandForEnumsOnlyAndNullsLeaveOnlyFields) {
+  const Schema schema = schema_of<Signal>();
+  Enumerators names{facts_of_signal(), facts_of_signal};
+  const auto value = nlohmann::json::parse(R"({"lamps": ["off", null, "green", 9], "plain": 1})");
+  const Bytes bytes = from_json(schema, value, &names);
+  EXPECT_EQ(to_json(schema, bytes).dump(), R"({"lamps":[-1,null,1,9],"next":null,"plain":1})");
+  EXPECT_EQ(to_json(schema, bytes, {&names, false}), value);
+  EXPECT_THROW(from_json(schema, nlohmann::json::parse(R"({"lamps": [], "plain": "green"})"), &names), Error);
+}
+
+TEST(JsonNames, ThatNewCodeAddsAreAskedFor) {
+  Facts earlier = facts_of_signal();
+  std::erase_if(earlier, [](const Fact& fact) { return fact.subject.ends_with("green"); });
+  Enumerators names{earlier, facts_of_signal};
+  EXPECT_EQ(names.names_in(".next[]").size(), 2U);
+  EXPECT_EQ(names.number_of(".next[]", "green"), 1);
+}
+
+TEST(AnyJsonField, ShowsTextThatIsNoJsonAsAString) {
+  const auto shown = [](const std::string& text) {
+    return to_json(schema_of<AnyJson>(), to_bytes(AnyJson{text}));
+  };
+  EXPECT_EQ(shown("[1, 2]"), nlohmann::json::array({1, 2}));
+  for (const std::string& text :
+       {std::string{"[1,"}, std::string{"1\0x", 3}, std::string(9'999, '[') + std::string(9'999, ']')})
+    EXPECT_EQ(shown(text), text);
 }
 
 }  // namespace

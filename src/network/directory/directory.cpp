@@ -240,16 +240,14 @@ protocol::Ports Directory::find_ports(const std::vector<std::string>& patterns) 
 protocol::Ports Directory::find_subscriber(const std::string& name) const {
   check_length(name);
   std::vector<std::string> known;
+  PortList list{table_};
   for (const ShardSpec& shard : plan_.shards) {
     for (const SubscriberSpec& subscriber : shard.subscribers) {
-      if (subscriber.name == name) {
-        PortList list{table_};
-        list.add_channel(shard, subscriber.channel);
-        return list.take();
-      }
-      known.push_back(subscriber.name);
+      if (subscriber.name == name) list.add_channel(shard, subscriber.channel);
+      if (known.empty() || known.back() != subscriber.name) known.push_back(subscriber.name);
     }
   }
+  if (protocol::Ports found = list.take(); !found.ports.empty()) return found;
   throw Error("the federation file declares no durable subscriber \"{}\"{}", name,
               config::suggest(name, known));
 }

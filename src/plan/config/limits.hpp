@@ -8,6 +8,7 @@ namespace tw::config::limits {
 
 inline constexpr std::uint32_t federates = 2'000'000;
 inline constexpr std::uint32_t connections = 10'000'000;
+inline constexpr std::uint32_t durable_outputs = 100'000;
 inline constexpr std::uint32_t slots = 10'000'000;
 inline constexpr std::uint32_t mentions = 10'000'000;  // Of federates, in groups and budgets.
 inline constexpr std::uint32_t rows = 10'000'000;

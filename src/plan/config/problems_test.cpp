@@ -61,7 +61,6 @@ constexpr auto cases = std::to_array<Case>({
     {"connect = [{ from = 'lidar.scan[1]', to = 'hub.scans' }]", "not a wide output"},
     {"connect = [{ from = 'lidar', to = 'hub.scans', after = '1s', microstep = true }]", "not both"},
     {"connect.from = 'lidar'", "[[connect]], in double brackets"},
-    {"subscriber.s.from = 'lidar.scan'", "reads one federate"},
     {"budget.b = { federates = 'hub', within = 'forever' }", "a finite duration"},
     {"apart = [{ each = ['lidar', 'lidar[0..1]'] }]", "2 of lidar cannot be paired with 3"},
     {"retention.incident_quota = \"4KiB\"", "at least 1 MiB"},

@@ -55,18 +55,22 @@ class Wiring {
 
   void subscribe(const Section& section) {
     section.allow({"from"});
-    const auto subscriber = section.require("from", [&](const Value& text) {
+    const auto outputs = section.require("from", [&](const Value& text) {
       const PortEnd from = resolve(text, Side::output);
       from.end.refuse_unknown_key();
-      if (from.end.members.size() != 1)
-        throw Error("a subscriber reads one federate, such as account[3].total");
-      const FederateId sender = from.end.at(0);
+      if (federation_.subscribers.size() + from.end.members.size() > limits::durable_outputs)
+        throw Error("durable subscribers may read {} outputs in all", limits::durable_outputs);
       std::optional<std::uint32_t> slot;
       if (from.slot) slot = as_slot(*from.slot->subscript);
-      return Subscriber{section.name(), sender, from.port, claim_slot(sender, from.port, slot),
-                        section.location()};
+      std::vector<Subscriber> each;
+      for (std::uint32_t member = 0; member < from.end.members.size(); ++member) {
+        const FederateId sender = from.end.at(member);
+        each.push_back(
+            {section.name(), sender, from.port, claim_slot(sender, from.port, slot), section.location()});
+      }
+      return each;
     });
-    if (subscriber) federation_.subscribers.push_back(*subscriber);
+    if (outputs) std::ranges::copy(*outputs, std::back_inserter(federation_.subscribers));
   }
 
   void check(const Bank& bank) {

@@ -25,7 +25,7 @@ struct FindPorts {
   std::vector<std::string> patterns;
 };
 
-/// The answer is Ports, with the one output that this durable subscriber reads.
+/// The answer is Ports, with the outputs that this durable subscriber reads.
 struct FindSubscriber {
   std::string name;
 };

@@ -123,22 +123,22 @@ void carry_subscribers(const Crossing& crossing) {
     Outlet outlet;
     std::vector<history::QueuedMessage>* messages = nullptr;
   };
-  std::map<std::string_view, Place> places;
+  std::map<std::pair<std::string_view, FederateId>, Place> places;
   for (const ShardSpec& shard : crossing.after.plan().shards) {
     auto& lists = crossing.heirs[shard.id].unacknowledged;
     lists.resize(shard.subscribers.size());
-    for (std::size_t each = 0; each < lists.size(); ++each)
-      places[shard.subscribers[each].name] = {
-          crossing.after.outlet(shard.id, shard.subscribers[each].channel), &lists[each]};
+    for (std::size_t each = 0; each < lists.size(); ++each) {
+      const Outlet outlet = crossing.after.outlet(shard.id, shard.subscribers[each].channel);
+      places[{shard.subscribers[each].name, outlet.federate}] = {outlet, &lists[each]};
+    }
   }
   for (const ShardSpec& shard : crossing.before.plan().shards) {
     for (std::size_t each = 0; each < shard.subscribers.size(); ++each) {
       const SubscriberSpec& subscriber = shard.subscribers[each];
       std::vector<history::QueuedMessage>& messages = crossing.still.shards[shard.id].unacknowledged[each];
-      const auto place = places.find(subscriber.name);
-      if (place == places.end() ||
-          !same_output(crossing, crossing.before.outlet(shard.id, subscriber.channel),
-                       place->second.outlet)) {
+      const Outlet outlet = crossing.before.outlet(shard.id, subscriber.channel);
+      const auto place = places.find({subscriber.name, crossing.successor(outlet.federate)});
+      if (place == places.end() || !same_output(crossing, outlet, place->second.outlet)) {
         crossing.lose_messages(
             subscriber.name, messages.size(),
             "the subscriber is gone, or reads another output or type, or one with another name");

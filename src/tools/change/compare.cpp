@@ -151,26 +151,32 @@ void compare_federates(const Lineage& lineage, Purpose purpose, std::vector<Edit
 void compare_subscribers(const Lineage& lineage, std::vector<Edit>& edits) {
   static const auto fields = Fields<SubscriberSpec>{}.leave_out(&SubscriberSpec::channel);
   const auto subscribers_of = [](const Plan& plan) {
-    std::map<std::string, std::pair<const SubscriberSpec*, std::string>> all;
+    std::map<std::string, std::pair<const SubscriberSpec*, std::set<std::string>>> all;
     for (const ShardSpec& shard : plan.shards) {
-      for (const SubscriberSpec& subscriber : shard.subscribers)
-        all[subscriber.name] = {&subscriber, shard.channel_name(subscriber.channel)};
+      for (const SubscriberSpec& subscriber : shard.subscribers) {
+        all[subscriber.name].first = &subscriber;
+        all[subscriber.name].second.insert(shard.channel_name(subscriber.channel));
+      }
     }
     return all;
+  };
+  const auto text = [](const std::set<std::string>& outputs) {
+    return outputs.size() == 1 ? *outputs.begin()
+                               : fmt::format("{} and {} more", *outputs.begin(), outputs.size() - 1);
   };
   auto gone = subscribers_of(lineage.before.plan());
   for (const auto& [name, now] : subscribers_of(lineage.after.plan())) {
     const auto old = gone.extract(name);
     if (!old) {
-      edits.push_back({"subscriber added", name, now.second});
+      edits.push_back({"subscriber added", name, text(now.second)});
       continue;
     }
     Words words = fields.differing(*old.mapped().first, *now.first);
     if (old.mapped().second != now.second)
-      words.push_back(fmt::format("from {} to {}", old.mapped().second, now.second));
+      words.push_back(fmt::format("from {} to {}", text(old.mapped().second), text(now.second)));
     report(edits, "subscriber changed", name, words);
   }
-  for (const auto& [name, old] : gone) edits.push_back({"subscriber removed", name, old.second});
+  for (const auto& [name, old] : gone) edits.push_back({"subscriber removed", name, text(old.second)});
 }
 
 /// Federates that were added or removed are listed as that.

@@ -148,20 +148,20 @@ void read_messages(const ShardSpec& spec, storage::LogReader& log, SavedShard& s
   }
   saved.unacknowledged.resize(spec.subscribers.size());
   std::vector<history::Cursor> places = tables.subscribers;
+  for (std::size_t each = 0; each < tables.acknowledged.size(); ++each)
+    places[each] = std::max(places[each], tables.acknowledged[each]);
+  std::map<std::string_view, std::uint32_t> taken;  // From the entry, by each durable subscriber.
 
   if (first > log.last()) return;
   seek(log, first);
   while (const std::optional<storage::Entry> entry = log.next()) {
+    taken.clear();
     const auto emitted = [&](const history::Emit& emit) {
       if (sent_from.at(emit.channel) <= entry->index)
         saved.sent.push_back({entry->index, emit.channel, {emit.tag, copy_of(emit.payload)}});
       for (const std::uint32_t subscriber : subscribers[emit.channel]) {
-        history::Cursor& place = places[subscriber];
-        if (entry->index == place.index && place.taken > 0) {
-          --place.taken;
-        } else if (entry->index >= place.index) {
+        if (history::Cursor{entry->index, ++taken[spec.subscribers[subscriber].name]} > places[subscriber])
           saved.unacknowledged[subscriber].push_back({emit.tag, copy_of(emit.payload)});
-        }
       }
     };
     std::uint32_t effects = 0;

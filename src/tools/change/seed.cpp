@@ -36,22 +36,24 @@ class Sower {
   Index carried_pieces_;
 };
 
-/// Subscribers to one channel lack the same messages, each from its own place on.
+/// Subscribers to one channel lack the same messages, each from its own place on. That is the start of an
+/// entry, since a place within one counts the messages of the subscriber's other outputs too.
 void sow_channel(Channel channel, const std::vector<std::size_t>& subscribers, Inheritance& heir,
                  Sower& sower) {
   const auto lacks = [&](std::size_t subscriber) { return heir.unacknowledged[subscriber].size(); };
   const auto& messages = heir.unacknowledged[*std::ranges::max_element(subscribers, {}, lacks)];
-  history::Cursor next{sower.open_index()};
+  bool is_begun = false;
   for (std::size_t left = messages.size();; --left) {
     for (const std::size_t subscriber : subscribers) {
-      if (lacks(subscriber) == left) heir.tables.subscribers[subscriber] = next;
+      if (lacks(subscriber) != left) continue;
+      if (is_begun) sower.seal();
+      heir.tables.acknowledged[subscriber] = {sower.open_index()};
     }
     if (left == 0) return;
     const history::QueuedMessage& message = messages[messages.size() - left];
     sower.batch.emit(channel, message.tag, message.payload);
-    ++next.taken;
+    is_begun = true;
     sower.seal_if_full();
-    if (next.index != sower.open_index()) next = {sower.open_index()};
   }
 }
 
@@ -60,6 +62,11 @@ void sow_messages(const ShardSpec& spec, Inheritance& heir, Sower& sower) {
   for (std::size_t each = 0; each < spec.subscribers.size(); ++each)
     subscribers[spec.subscribers[each].channel].push_back(each);
   for (const auto& [channel, readers] : subscribers) sow_channel(channel, readers, heir, sower);
+  for (const SubscriberOutputs& outputs : durable_subscribers(spec)) {
+    const history::Cursor earliest =
+        std::ranges::min(std::span{heir.tables.acknowledged}.subspan(outputs.front(), outputs.size()));
+    for (const std::uint32_t each : outputs) heir.tables.subscribers[each] = earliest;
+  }
   for (const Owed& owed : heir.owed) {
     sower.batch.effect(owed.federate, owed.input, owed.tardy, owed.message.tag, owed.message.payload);
     sower.seal_if_full();
@@ -75,6 +82,7 @@ Seed make_seed(const ShardSpec& spec, Inheritance inheritance, Tag stop, Index c
   tables.inbound = unused.inbound;
   tables.next_arrivals = unused.next_arrivals;
   tables.subscribers = unused.subscribers;
+  tables.acknowledged = unused.acknowledged;
   tables.sinks_done = first_after(carried_pieces) - 1;
   tables.stop = stop;
   tables.stop_made = Time::min();

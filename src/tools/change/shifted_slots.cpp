@@ -75,20 +75,16 @@ class ShiftCounter {
   }
 
   void follow_subscribers() {
-    std::map<std::string_view, Outlet> gone;
+    std::set<std::pair<std::string_view, Outlet>> gone;
     for (const ShardSpec& shard : before_.plan().shards) {
       for (const SubscriberSpec& subscriber : shard.subscribers)
-        gone[subscriber.name] = before_.outlet(shard.id, subscriber.channel);
+        gone.emplace(subscriber.name, before_.outlet(shard.id, subscriber.channel));
     }
     for (const ShardSpec& shard : after_.plan().shards) {
       for (const SubscriberSpec& subscriber : shard.subscribers) {
         const Outlet from = after_.outlet(shard.id, subscriber.channel);
-        const auto old = gone.find(subscriber.name);
-        if (old != gone.end() && old_wide_outlet(from) == old->second) {
-          gone.erase(old);
-        } else {
-          note_comer(from, true);
-        }
+        const std::optional<Outlet> old = old_wide_outlet(from);
+        if (!old || gone.erase({subscriber.name, *old}) == 0) note_comer(from, true);
       }
     }
     for (const auto& [name, outlet] : gone) left_.insert(outlet);

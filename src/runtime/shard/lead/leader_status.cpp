@@ -19,7 +19,8 @@ std::vector<protocol::Backlog> longest_backlogs(const LeaderParts& parts, const 
           {.receiver = link.spec().to, .entries = link.backlog(), .absent = link.is_abandoned(now)});
   }
   const Index released = parts.gate.released();
-  for (std::size_t subscriber = 0; subscriber < parts.spec.subscribers.size(); ++subscriber) {
+  for (const SubscriberOutputs& outputs : parts.tables.durables) {
+    const std::uint32_t subscriber = outputs.front();
     const Index next = parts.tables.subscribers[subscriber].index;
     if (next <= released)
       all.push_back({.subscriber = parts.spec.subscribers[subscriber].name, .entries = released + 1 - next});

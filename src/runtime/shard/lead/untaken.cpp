@@ -40,10 +40,12 @@ std::uint64_t Untaken::left_since(Mark& mark, bool passed, std::uint64_t bytes) 
 
 std::uint64_t Untaken::most(Duration now) {
   std::uint64_t most = left_since(sinks_, parts_.tables.sinks_done >= sinks_.index, for_sinks_);
-  for (std::size_t at = 0; at < subscribers_.size(); ++at) {
-    Mark& mark = subscribers_[at];
-    most = std::max(most, left_since(mark, parts_.tables.subscribers[at].index > mark.index,
-                                     emitted_[parts_.spec.subscribers[at].channel]));
+  for (const SubscriberOutputs& outputs : parts_.tables.durables) {
+    std::uint64_t bytes = 0;
+    for (const std::uint32_t each : outputs) bytes += emitted_[parts_.spec.subscribers[each].channel];
+    Mark& mark = subscribers_[outputs.front()];
+    most = std::max(most,
+                    left_since(mark, parts_.tables.subscribers[outputs.front()].index > mark.index, bytes));
   }
   for (std::size_t at = 0; at < links_.size(); ++at) {
     const link::Outbound& link = exports_.links()[at];

@@ -13,6 +13,7 @@ Tables::Tables(const ShardSpec& spec)
       outbound(spec.outbound.size()),
       subscribers(spec.subscribers.size()),
       acknowledged(subscribers),
+      durables(durable_subscribers(spec)),
       last_snapshots(spec.federates.size()) {
   for (std::uint32_t link = 0; link < inbound.size(); ++link) inbound[link].link = link;
 }
@@ -72,8 +73,13 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
 }
 
 void Tables::apply(const history::SubscriberPosition& position) {
-  acknowledged.at(position.subscriber) = position.cursor;
-  subscribers[position.subscriber] = std::max(subscribers[position.subscriber], position.cursor);
+  const auto outputs = std::ranges::lower_bound(durables, position.subscriber, {},
+                                                [](const SubscriberOutputs& each) { return each.back(); });
+  if (outputs == durables.end()) throw Error("the log names a durable subscriber that the plan lacks");
+  for (const std::uint32_t each : *outputs) {
+    acknowledged[each] = std::max(acknowledged[each], position.cursor);
+    subscribers[each] = std::max(subscribers[each], position.cursor);
+  }
 }
 
 void Tables::apply(const history::Session& session) {

@@ -7,6 +7,7 @@
 #include "history/known_ids.hpp"
 #include "history/notes.hpp"
 #include "model/shard_spec.hpp"
+#include "model/subscribers.hpp"
 #include "shard/serve/session_shares.hpp"
 #include "shard/serve/totals.hpp"
 
@@ -35,6 +36,7 @@ struct Tables {
   bool sessions_listed = true;                // As in a Checkpoint.
   std::vector<history::Cursor> subscribers;   // Their places: nothing before is owed to them.
   std::vector<history::Cursor> acknowledged;  // None has a message between this and its place.
+  std::vector<SubscriberOutputs> durables;
   Index sinks_done = 0;
   history::SinkPlaces sink_places;  // They may be older than that.
   Totals totals;

@@ -27,9 +27,9 @@ bool DurablePlaces::advance() {
 
 Index DurablePlaces::first_unread() const {
   Index first = parts_.gate.released() + 1;
-  for (std::size_t subscriber = 0; subscriber < at_message_.size(); ++subscriber) {
-    const history::Cursor place = places_[subscriber];
-    if (place != at_message_[subscriber]) first = std::min(first, place.index);
+  for (const SubscriberOutputs& outputs : parts_.tables.durables) {
+    const history::Cursor place = places_[outputs.front()];
+    if (place != at_message_[outputs.front()]) first = std::min(first, place.index);
   }
   return first;
 }
@@ -38,13 +38,15 @@ void DurablePlaces::pass(const storage::Entry& entry) {
   messages_.resize(parts_.spec.own_channels());
   for (const SubscriberSpec& subscriber : parts_.spec.subscribers) messages_[subscriber.channel] = 0;
   history::scan_batch(*entry.payload, [this](const history::Emit& emit) { ++messages_[emit.channel]; });
-  for (std::size_t subscriber = 0; subscriber < at_message_.size(); ++subscriber) {
-    history::Cursor& place = places_[subscriber];
+  for (const SubscriberOutputs& outputs : parts_.tables.durables) {
+    const history::Cursor place = places_[outputs.front()];
     if (place.index != entry.index) continue;
-    if (messages_[parts_.spec.subscribers[subscriber].channel] > place.taken) {
-      at_message_[subscriber] = place;
+    std::uint32_t messages = 0;
+    for (const std::uint32_t each : outputs) messages += messages_[parts_.spec.subscribers[each].channel];
+    if (messages > place.taken) {
+      at_message_[outputs.front()] = place;
     } else {
-      place = {entry.index + 1};
+      for (const std::uint32_t each : outputs) places_[each] = {entry.index + 1};
     }
   }
 }

@@ -30,15 +30,26 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   };
   std::vector<Channel> channels = request.channels;
   std::uint32_t durable = none;
+  std::map<Channel, Index> later_starts;
   Bookmark place{{parts_.gate.released() + 1}};
   if (!request.durable.empty()) {
     const auto& known = parts_.spec.subscribers;
     const auto found = std::ranges::find(known, request.durable, &SubscriberSpec::name);
     if (found == known.end())
       return refuse(fmt::format("there is no durable subscriber \"{}\" here", request.durable));
-    durable = static_cast<std::uint32_t>(found - known.begin());
-    channels = {found->channel};
+    const SubscriberOutputs outputs =
+        outputs_with(parts_.spec, static_cast<std::uint32_t>(found - known.begin()));
+    durable = outputs.front();
+    for (const std::uint32_t each : outputs) {
+      if (tables_.acknowledged[each] < tables_.acknowledged[durable]) durable = each;
+    }
     place.cursor = tables_.acknowledged[durable];
+    channels.clear();
+    for (const std::uint32_t each : outputs) {
+      channels.push_back(known[each].channel);
+      if (tables_.acknowledged[each] > place.cursor)
+        later_starts[channels.back()] = tables_.acknowledged[each].index;
+    }
   } else if (!are_outputs(channels, parts_.spec)) {
     return refuse("there is no such output in this shard");
   } else if (request.start == protocol::Start::earliest) {
@@ -59,8 +70,11 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   place.cursor = request.cursor.value_or(place.cursor);
   place.seeking = durable == none && place.cursor == protocol::earliest_cursor;
   if (place.seeking) place.cursor = {trimmer_.holds_whole_window() ? parts_.log.first() : 1};
-  Feed feed{
-      .client = client, .reading = {std::move(channels), parts_.spec}, .place = place, .durable = durable};
+  Feed feed{.client = client,
+            .reading = {std::move(channels), parts_.spec},
+            .place = place,
+            .durable = durable,
+            .later_starts = std::move(later_starts)};
   if (request.ticket) {
     if (until == Tag::never()) feed.tenure = &state_.tenures.at(seat->ports.front());
     feed.since = request.ticket->since;
@@ -156,7 +170,9 @@ void Subscriptions::on_recalled(WorkerAddress from, Recalled answer, Duration no
       feed.reading.channels() != question.channels)
     return;
   feed.lenders->on_answer(from, answer, now);
-  std::erase_if(answer.messages, [&](const protocol::Message& each) { return !feed.covers(each.tag); });
+  std::erase_if(answer.messages, [&](const protocol::Message& each) {
+    return !feed.covers(each.channel, each.tag, each.after.index);
+  });
   feed.place = answer.after;
   seek_earliest_lender(feed);
   if (!answer.messages.empty())
@@ -184,7 +200,8 @@ Reading::Progress Subscriptions::catch_up(Feed& feed, Index least_entries, std::
       feed.reading.collect(parts_.log, head_ - 1, kept_from, feed.place, messages);
   scanned += feed.reading.scanned_bytes() - before;
   for (const protocol::Message& each : messages) {
-    if (feed.covers(each.tag)) feed.unsent.add(each.channel, each.tag, each.payload, each.after);
+    if (feed.covers(each.channel, each.tag, each.after.index))
+      feed.unsent.add(each.channel, each.tag, each.payload, each.after);
   }
   return progress;
 }
@@ -257,7 +274,8 @@ std::optional<std::size_t> Subscriptions::share(Index index) {
   std::size_t bytes = entry->payload->size();
   history::scan_batch(*entry->payload, [&](const history::Emit& emit) {
     for (Feed* const feed : readers_[emit.channel]) {
-      if (!takes_part(*feed, index) || ++feed->taken <= feed->place.cursor.taken || !feed->covers(emit.tag))
+      if (!takes_part(*feed, index) || ++feed->taken <= feed->place.cursor.taken ||
+          !feed->covers(emit.channel, emit.tag, index))
         continue;
       if (feed->unsent.empty()) gathering_.push_back(feed->client);
       feed->unsent.add(emit.channel, emit.tag, emit.payload, {index, feed->taken});

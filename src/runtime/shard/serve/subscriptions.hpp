@@ -50,8 +50,13 @@ class Subscriptions {
     const history::Tenure* tenure = nullptr;  // The seat's latest.
     Tag since{Time::min()};
     Tag until = Tag::never();
+    /// After a change, a durable subscriber may be further in some outputs than in others.
+    std::map<Channel, Index> later_starts;
 
-    [[nodiscard]] bool covers(Tag tag) const { return tag >= since && tag < until; }
+    [[nodiscard]] bool covers(Channel channel, Tag tag, Index index) const {
+      const auto start = later_starts.find(channel);
+      return tag >= since && tag < until && (start == later_starts.end() || index >= start->second);
+    }
   };
 
   using Heartbeat = std::pair<Duration, ClientId>;

@@ -1,0 +1,1 @@
+tagwarden_module(vda5050 dispatch.cpp)
