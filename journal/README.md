@@ -41,6 +41,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Agreed stops](agreed-stops.md) | Who must agree before a pause is left out, and what if one cannot? |
 | [A node's time](node-time.md) | How does work go on when a clock steps, or was ahead? |
 | [Signing off](signing-off.md) | How does billing go on while a vehicle is switched off, and still never see half a picture? |
+| [Seeing a fleet](fleet-view.md) | Why was a terminal with every vehicle off healthy, and who was late? |
 | [The spool](spool.md) | How is a move billed once, through a reboot, a new seat and a restore? |
 | [Seats and pools](seats.md) | How can vehicles come, go and cross zones with no change of wiring? |
 | [Anchors](anchors.md) | How old is a command, if clocks were wrong or have been set since it was made? |

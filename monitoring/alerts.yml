@@ -33,6 +33,12 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} keeps missing a budget."
 
+      - alert: TagwardenUninformed
+        expr: max by (federation, shard, kind) (tagwarden_trouble{kind="uninformed"})
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} keeps deciding without its inputs. `tagwarden fleet` lists silent vehicles."
+
       - alert: TagwardenShardBehind
         expr: max by (federation, shard, kind) (tagwarden_trouble{kind="overdue"})
         for: 5s
@@ -85,7 +91,7 @@ groups:
       # Every other kind.
       - alert: TagwardenNotHealthy
         expr: >-
-          max by (federation, shard, kind) (tagwarden_trouble{kind!~"silent_worker|budget_missed|overdue|no_leader|copy_behind|earlier_code|halted|no_room|quarantine|clock"})
+          max by (federation, shard, kind) (tagwarden_trouble{kind!~"silent_worker|budget_missed|uninformed|overdue|no_leader|copy_behind|earlier_code|halted|no_room|quarantine|clock"})
         for: 5s
         labels: {severity: critical}
         annotations:
@@ -142,6 +148,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.class }} keeps acting without some of its inputs."
+
+      - alert: TagwardenVehicleSilent
+        expr: max by (federation, vehicle) (tagwarden_vehicle_silent_seconds)
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.vehicle }} has been silent for {{ $value | humanizeDuration }}, and has not signed off."
 
       - alert: TagwardenTardyMessages
         expr: sum by (federation, class, verdict) (rate(shard:tagwarden_tardy_total:max[30s])) > 0

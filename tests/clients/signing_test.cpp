@@ -118,6 +118,12 @@ TEST_F(Signing, AWreckHoldsBillingUntilItIsForcedOffAndEveryStatementWithoutItSa
   wreck->publish(port, {7}, Tag{client.now() + 1s});
   expect_throw<MessageRefused>([&] { wreck->flush(); }, "was forced off at 30ms");
   EXPECT_EQ(command({"force-off", "office"}).exit_code(), 1);
+
+  publish(R"({"port": "moves[AGV-2]", "sign": "on"})", 1);
+  EXPECT_EQ(output_of({"force-off", "moves[AGV-1]", "--json"}).at(0).at("sign"), "parked");
+  publish(R"({"port": "moves[AGV-1]", "sign": "on"})", 1);
+  EXPECT_EQ(command({"readmit", "moves[AGV-2]"}).exit_code(), 0);
+  publish(R"({"port": "moves[AGV-2]", "sign": "on"})");
 }
 
 TEST_F(Signing, APortStaysSignedOffThroughAChangeAndSignsOnAboveTheStop) {

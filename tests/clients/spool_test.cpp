@@ -87,6 +87,11 @@ to = "ledger"
 
   Spool<Move> spool = open_spool();
   spool.sign_off();
+  await("the bar", [&] {
+    return testing::Value([&] { spool.flush(10ms); },
+                          testing::ThrowsMessage<Unavailable>(HasSubstr("readmit")));
+  });
+  EXPECT_EQ(command({"readmit", "--holder=AGV-1"}).exit_code(), 0);
   spool.flush(long_enough);
   EXPECT_EQ(billed(), 111);
 }
@@ -108,6 +113,7 @@ TEST_F(Spools, AMoveThatTurnsUpAfterAForceOffIsACorrection) {
   const Time after = client.now();
   output_of({"force-off", "--holder=AGV-1", "--json"});
   EXPECT_EQ(billed(), 1);
+  EXPECT_EQ(command({"readmit", "--holder=AGV-1"}).exit_code(), 0);
   kill_node(0);
 
   const Spool<Move> spool = open_spool();

@@ -1,6 +1,7 @@
 """The page's figures in a real browser, while work is very late or is not done at all."""
 
 import re
+import time
 import unittest
 
 from browser import BrowserRig
@@ -41,6 +42,49 @@ class FiguresTest(BrowserRig):
         self.await_text("#graph .class.late", "1 overdue")
         eventually("the percentiles",
                    lambda: self.figures()[0].startswith("≈") and self.figures()[1] == "overdue")
+
+    def click_box(self, name):
+        self.browser.execute_script(
+            "[...document.querySelectorAll('#graph .class')]"
+            ".find((box) => box.querySelector('.name').textContent === arguments[0]).onclick()", name)
+
+    def test_an_overdue_box_answers_in_view_about_the_member_that_is_overdue(self):
+        self.browser.set_window_size(1000, 500)
+        self.launch("at=0s,federates=guard[2..2],delay=1h")
+        eventually("both boxes", lambda: len(self.texts("#graph .class.late")) == 2)
+        self.await_text("#trouble-list", "drive[2]")
+        self.click_box("drive")
+        self.await_text("#why-answer h3", "drive[")
+        self.assertEqual(self.texts("#why-answer h3"), ["drive[2]: starved"])
+        top, bottom, height = self.browser.execute_script(
+            "const { top, bottom } = document.querySelector('#why-answer h3').getBoundingClientRect();"
+            "return [top, bottom, innerHeight]")
+        self.assertTrue(0 <= top < bottom <= height, (top, bottom, height))
+
+        self.browser.execute_cdp_cmd("Network.enable", {})
+        self.browser.execute_cdp_cmd("Network.setBlockedURLs", {"urls": ["*/api/why*"]})
+        eventually("the failure", lambda: self.texts("#why-answer .bad"))
+        self.assertEqual(self.texts("#why-answer .bad"), ["The node that serves this page does not answer."])
+
+    def test_a_share_claims_no_longer_a_span_than_was_measured(self):
+        self.launch("at=0s,federates=guard[0..0],delay=1ms")
+        began = time.monotonic()
+        label = eventually("a share", lambda: [text for text in self.texts("#budgets small")
+                                               if "on time" in text])[0]
+        self.assertLessEqual(int(re.search(r"last (\d+) s", label)[1]), time.monotonic() - began + 2)
+
+    def test_why_knows_of_every_late_member_and_blames_the_right_thing(self):
+        self.launch("at=0s,federates=guard[0..2],delay=180ms")
+        file = self.folder / "federation.toml"
+        file.write_text(file.read_text().replace("400ms", "100ms"))
+        self.tagwarden("apply", file, "--cluster", self.cluster, "--timeout=90s")
+        self.await_text("#trouble-list", "BUDGET MISSED")
+        for member in range(3):
+            for name in f"drive[{member}]", f"guard[{member}]":
+                self.element("#why-name").clear()
+                self.element("#why-name").send_keys(name + "\n")
+                self.await_text("#why-answer h3", name)
+                self.await_text("#why-answer .warn", f"guard[{member}] runs 180ms behind")
 
     def test_an_apply_shows_with_its_version_and_its_budget(self):
         self.launch("at=0s,federates=guard[0..0],delay=1ms")

@@ -41,7 +41,7 @@ def answers():
                         for one in range(CLASSES)],
             "edges": [{"from": a, "to": b, "connections": 9, "delayed": a >= b} for a, b in sorted(ends)]},
         "live": {
-            "process": "1", "troubles": troubles,
+            "process": "1", "troubles": troubles, "informed": [],
             "ready": True, "now_s": 1000, "round_s": 5, "recent_s": 10, "measured": True, "healthy": False,
             "budgets": [{"id": 0, "owed": 10**7, "on_time": 10**7 - 1, "per_second": 1e6, "p50_ms": 4,
                          "overdue": 0, "missed": False,

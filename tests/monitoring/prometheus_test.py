@@ -16,6 +16,17 @@ federate.guard = {{ type = "Guard", optional = ["seen"] }}
 federate.drive = {{ type = "Drive", time_limit = "1h" }}
 connect = [{{ from = "guard", to = "drive" }}]
 """
+SILENT_VEHICLE = """
+[ingress.pose]
+tags = "client"
+rows = [{ name = "AGV-7" }]
+key = "name"
+[federate.watcher]
+type = "Drain"
+[[connect]]
+from = "pose"
+to = "watcher"
+"""
 
 
 class PrometheusTest(Rig):
@@ -73,7 +84,8 @@ class PrometheusTest(Rig):
             "count(count by (shard) (tagwarden_shard_copies))"))
 
         rules = (SHIPPED / "alerts.yml").read_text()
-        for name in sorted(set(re.findall(r"tagwarden_\w+", rules)) - {"tagwarden_trouble"}):
+        absent_in_calm = {"tagwarden_trouble", "tagwarden_vehicle_silent_seconds"}
+        for name in sorted(set(re.findall(r"tagwarden_\w+", rules)) - absent_in_calm):
             eventually(name, lambda: self.query(name))
         eventually("every rule to run", lambda: self.states_of_rules() == {"ok"})
 
@@ -105,6 +117,27 @@ class PrometheusTest(Rig):
         self.addCleanup((self.folder / "hang").unlink)
         self.await_alert("WorkerStuck")
         eventually("the verdict", lambda: self.query("tagwarden_healthy == 0 and on (instance) up == 1"))
+
+    def test_every_query_of_the_dashboard_finds_figures(self):
+        self.keys.mkdir(parents=True)
+        for node in range(3):
+            (self.keys / f"web-node{node}.pem").symlink_to(f"node-node{node}.pem")
+        file = self.write_federation()
+        file.write_text(file.read_text() + SILENT_VEHICLE)
+        self.write_federation = lambda name: file
+        self.up("--nodes=3", f"{LATE},at=1s")
+        self.start_prometheus()
+        dashboard = json.loads((SHIPPED / "grafana.json").read_text())
+        variable = next(each for each in dashboard["templating"]["list"] if each["name"] == "federation")
+        series = re.fullmatch(r"label_values\((\w+), federation\)", variable["query"])[1]
+        name = eventually(series, lambda: self.query(series))[0][0]["federation"]
+        for target in (target for panel in dashboard["panels"] for target in panel["targets"]):
+            expression = target["expr"].replace("$federation", name).replace("$__rate_interval", "1m")
+            for labels, _ in eventually(expression, lambda: self.query(expression)):
+                self.assertLessEqual(set(re.findall(r"{{(\w+)}}", target["legendFormat"])), set(labels))
+        self.assertEqual(self.query("tagwarden_vehicle_silent_seconds")[0][0]["vehicle"], "AGV-7")
+        self.await_alert("Uninformed")
+        self.assertEqual(self.await_alert("VehicleSilent")["vehicle"], "AGV-7")
 
     def test_promtool_accepts_the_metrics_whatever_the_name(self):
         self.up(name='a "b"\\\n')

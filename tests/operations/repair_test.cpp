@@ -94,6 +94,7 @@ TEST_F(LostNode, AShardOutlivesAllItsPlannedNodes) {
   for (const NodeId node : spares) kill_node(node);
   for (const NodeId node : spares) run_node(node);
   EXPECT_EQ(command({"force-off", "gate", "--timeout=90s"}).exit_code(), 0);
+  EXPECT_EQ(command({"readmit", "gate", "--timeout=90s"}).exit_code(), 0);
   const auto returned = before.publisher();
   returned->sign_on(std::vector<RawPort>{returned->port<Charge>("gate")});
   charge(*returned, 6, 6);

@@ -57,11 +57,17 @@ class Operator {
   /// Returns how each port stands, unless its stream has ended.
   std::vector<protocol::NamedTenure> force_off(const std::vector<std::string>& patterns,
                                                const std::string& holder);
+  /// Lets them sign on again. Returns those that were barred.
+  std::vector<std::string> readmit(const std::vector<std::string>& patterns, const std::string& holder);
+
+  struct Posts {
+    std::vector<protocol::Post> all;
+    std::vector<ShardId> unanswered;
+  };
+
+  Posts fleet();
 
  private:
-  /// Asks the shard's leader until it answers.
-  protocol::Tenures force_off(ShardId shard, const protocol::ForceOff& order);
-
   struct Parole;
   /// These two ask the leaders in `state`, and return how many federates they took a stage further.
   std::size_t request_releases(const Survey& state, std::vector<Parole>& paroles);

@@ -148,6 +148,7 @@ void SessionPublisher::on_reply(SessionLane& lane, const protocol::Reply& reply)
                             left_out_.expired += saved.expired;
                             left_out_.repeated += saved.repeated;
                             lane.outbox.saved(saved.through);
+                            tell_clock(lane);
                           },
                           [&](const protocol::PortProgress& told) { on_progress(lane, told); },
                           [&](const protocol::SeatTaken& told) { on_seat(lane, told); },
@@ -164,9 +165,22 @@ void SessionPublisher::on_closed(SessionLane& lane) {
   for (auto& [shard, other] : lanes_) ask_to_close(other);
 }
 
+void SessionPublisher::tell_clock(SessionLane& lane) {
+  if (lane.told_clock && steady_now() < lane.look_at_clock_at) return;
+  lane.look_at_clock_at = instant_in(std::chrono::seconds{1});
+  const ClockCheck check = hub_->clock().check();
+  if (lane.told_clock &&
+      abs(check.ahead - *lane.told_clock) <= later_by(check.doubt, std::chrono::milliseconds{1}))
+    return;
+  lane.told_clock = check.ahead;
+  lane.link->send(protocol::TellClock{check.ahead});
+}
+
 void SessionPublisher::on_opened(SessionLane& lane, const protocol::SessionOpened& opened) {
   lane.open = true;
   if (closing_) return ask_to_close(lane);
+  lane.told_clock.reset();
+  tell_clock(lane);
   const bool first = !lane.outbox.ever_opened();
   if (&lane == home_) {
     birth_ = opened.birth;

@@ -55,7 +55,9 @@ struct SessionLane {
   bool asked = false;
   std::map<std::uint32_t, PortRange> answer;  // By federate.
   protocol::SeatTaken seat;
-  bool gathered = false;  // It has items that `together` holds back.
+  bool gathered = false;               // It has items that `together` holds back.
+  std::optional<Duration> told_clock;  // On this connection.
+  Instant look_at_clock_at{};
 };
 
 /// The user's threads fill the outboxes, and the hub's thread alone touches the links. `mutex_` guards the
@@ -124,6 +126,8 @@ class SessionPublisher final : public Relay {
   const SessionLane* obstacle_to(const SessionLane& lane);
   /// Sends what can be sent, and tells the user what is saved.
   void pump(SessionLane& lane);
+  /// For `tagwarden fleet`. It speaks only when there is news.
+  void tell_clock(SessionLane& lane);
 
   // What a publisher asks a shard: progress, seats and queues (publisher_questions.cpp).
   void await_clock(Tag first) const;

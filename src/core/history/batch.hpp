@@ -45,7 +45,8 @@ inline constexpr std::size_t batch_header_bytes = 24;
 /// The records that incidents are made of, which are kept for longer than the rest.
 template <class Note>
 inline constexpr bool is_noteworthy =
-    boost::mp11::mp_contains<boost::mp11::mp_list<Timeout, Tardy, Stall, Resume, Holding, Move>, Note>::value;
+    boost::mp11::mp_contains<boost::mp11::mp_list<Timeout, Tardy, Stall, Resume, Holding, Involved, Move>,
+                             Note>::value;
 
 /// Returns the header, and moves `batch` on to its records.
 inline BatchHeader take_header(ByteView& batch) {

@@ -14,6 +14,7 @@
 #include "base/facts.hpp"
 #include "base/ids.hpp"
 #include "base/takeover_cause.hpp"
+#include "history/absences.hpp"
 #include "history/beat.hpp"
 #include "history/clocks.hpp"
 #include "history/relayed.hpp"
@@ -448,6 +449,7 @@ struct Checkpoint {
   std::vector<Total> totals;             // Of what the sinks have been through.
   ShardSettings settings;
   Edition edition;
+  std::vector<Absence> absences;
 
   static constexpr std::size_t format_1_fields = 13;
   static constexpr std::size_t format_2_fields = 16;
@@ -554,6 +556,6 @@ using Note =
                  StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session, SubscriberPosition,
                  Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage, Stall, Overtaken, Lease,
                  Holding, NewCode, Remake, Stops, FarFrontier, Lead, Saved, Anchor, Claim, Tenure,
-                 NewSettings, ShardSettings, Edition, Move, Dropped, CodeSpans>;
+                 NewSettings, ShardSettings, Edition, Move, Dropped, CodeSpans, Absence, Involved>;
 
 }  // namespace tw::history

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 
 #include "storage/disk.hpp"
 #include "trust/certificate.hpp"
@@ -84,6 +85,24 @@ void Authority::provide_for(const std::vector<std::string>& nodes) {
   }
   if (!fs::exists(token_file(keys_)))
     write_pem(written_.emplace_back(token_file(keys_)), make_token() + '\n', Secrecy::secret);
+}
+
+void Authority::provide_all(const std::vector<Holder>& holders) {
+  std::set<std::string> ever_withdrawn;
+  for (const Certificate& certificate : read_certificates(records(withdrawn)))
+    ever_withdrawn.insert(holder_of(certificate.get()).label());
+  std::vector<const Holder*> due;
+  for (const Holder& holder : holders) {
+    const fs::path record = identity_file(records(present), holder);
+    if (fs::exists(record)) {
+      const Certificate last = read_certificate(record);
+      if (holder_of(last.get()) == holder && time_left(last.get()) >= renewal_margin) continue;
+    } else if (ever_withdrawn.contains(holder.label())) {
+      throw Error("{} has been withdrawn. Take it off the list, or certify it by itself", holder.label());
+    }
+    due.push_back(&holder);
+  }
+  for (const Holder* holder : due) issue(*holder);
 }
 
 void Authority::issue(const Holder& holder) {

@@ -21,6 +21,9 @@ class Authority {
 
   /// Certifies each of the nodes, and the first operator, unless it has an identity that is not yet due.
   void provide_for(const std::vector<std::string>& nodes);
+  /// Certifies each, unless it has an identity with the same grants that is not yet due. If one has been
+  /// withdrawn, it certifies none.
+  void provide_all(const std::vector<Holder>& holders);
   /// A new key and certificate. The holder's earlier ones are then "replaced", and still work.
   void issue(const Holder& holder);
   /// The same for every holder, under the newest authority.

@@ -70,6 +70,8 @@ void sign(X509* certificate, std::initializer_list<std::pair<int, const char*>> 
   must(X509_sign(certificate, authority.key.get(), EVP_sha256()));
 }
 
+}  // namespace
+
 void check_name(const std::string& name) {
   const auto plain = [](unsigned char letter) {
     return std::isalnum(letter) != 0 || letter == '_' || letter == '-';
@@ -79,8 +81,6 @@ void check_name(const std::string& name) {
                 max_name_bytes, name);
   }
 }
-
-}  // namespace
 
 KeyPair make_authority() {
   KeyPair authority = unsigned_pair(authority_life);

@@ -19,6 +19,8 @@ struct KeyPair {
 KeyPair make_authority();
 /// Throws Error for a name or a grant that a certificate cannot carry.
 KeyPair make_identity(const Holder& holder, Duration valid_for, const KeyPair& authority);
+/// Throws Error if no certificate can have that name.
+void check_name(const std::string& name);
 /// The authority's signed list of those among `certificates` that it issued.
 Withdrawals make_withdrawals(std::span<const Certificate> certificates, const KeyPair& authority);
 

@@ -1,6 +1,12 @@
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/trim.hpp>
+#include <fstream>
+#include <set>
+
 #include "cli/run_options.hpp"
 #include "config/load.hpp"
 #include "trust/authority.hpp"
+#include "trust/certificate.hpp"
 
 namespace tw::cli {
 namespace {
@@ -9,6 +15,7 @@ struct CertifyOptions {
   std::filesystem::path cluster;
   std::filesystem::path keys;
   std::string client;
+  std::filesystem::path clients;
   std::string operator_name;
   trust::Grants grants;
   std::string withdraw;
@@ -18,10 +25,42 @@ struct CertifyOptions {
   Duration valid_for = trust::default_validity;
 };
 
+/// `{}` in a pattern stands for the client's name.
+trust::Holder client_named(const std::string& name, trust::Grants grants) {
+  for (auto* patterns :
+       {&grants.publish, &grants.subscribe, &grants.sessions, &grants.durables, &grants.pools}) {
+    for (std::string& pattern : *patterns) boost::replace_all(pattern, "{}", name);
+  }
+  return {trust::Role::client, name, std::move(grants)};
+}
+
+/// One bad line refuses them all.
+std::vector<trust::Holder> read_clients(const std::filesystem::path& file, const trust::Grants& grants) {
+  std::ifstream in{file};
+  if (!in) throw Error("cannot read {}", file.string());
+  std::vector<trust::Holder> clients;
+  std::set<std::string> names;
+  std::size_t line = 0;
+  for (std::string name; std::getline(in, name);) {
+    if (++line == 1 && name.starts_with("\xEF\xBB\xBF")) name.erase(0, 3);
+    boost::trim(name);
+    if (name.empty() || name.starts_with('#')) continue;
+    try {
+      if (!names.insert(name).second) throw Error("{} is listed twice", name);
+      trust::check_name(name);
+      clients.push_back(client_named(name, grants));
+    } catch (const Error& error) {
+      throw Error("{}:{}: {}", file.string(), line, error.what());
+    }
+  }
+  if (clients.empty()) throw Error("{} names no client", file.string());
+  return clients;
+}
+
 void certify(const CertifyOptions& options) {
   std::vector<std::string> nodes;
   for (const NodeSpec& node : config::read_cluster(options.cluster).nodes) nodes.push_back(node.name);
-  const bool for_one = !options.client.empty() || !options.operator_name.empty();
+  const bool for_one = !options.client.empty() || !options.clients.empty() || !options.operator_name.empty();
   if (!for_one && options.grants != trust::Grants{})
     throw Error("say whom the patterns are for, with --client NAME or --operator NAME");
   if (options.valid_for < std::chrono::seconds{1}) throw Error("--valid-for must be a second or more");
@@ -32,9 +71,12 @@ void certify(const CertifyOptions& options) {
   const bool changes =
       options.new_authority || options.renew || options.withdraw_replaced || !options.withdraw.empty();
   if (is_new && changes) throw Error("there is no authority in {} yet", keys.string());
+  const std::vector<trust::Holder> fleet =
+      options.clients.empty() ? std::vector<trust::Holder>{} : read_clients(options.clients, options.grants);
   trust::Authority authority{keys, options.valid_for};
   if (is_new || (!for_one && !changes)) authority.provide_for(nodes);
-  if (!options.client.empty()) authority.issue({trust::Role::client, options.client, options.grants});
+  if (!options.client.empty()) authority.issue(client_named(options.client, options.grants));
+  if (!fleet.empty()) authority.provide_all(fleet);
   if (!options.operator_name.empty())
     authority.issue({trust::Role::operator_, options.operator_name, options.grants});
   if (!options.withdraw.empty()) authority.withdraw(options.withdraw);
@@ -58,6 +100,11 @@ void add_certify(CLI::App& app) {
       *command.add_option_group("Actions", "With none, certifies the nodes and operator-admin");
   action.require_option(0, 1);
   action.add_option("--client", options->client, "Certify a client")->type_name("NAME");
+  action
+      .add_option("--clients", options->clients,
+                  "Certify each client in this list, one name to a line, unless it has such a certificate. "
+                  "{} in a pattern stands for its name")
+      ->type_name("FILE");
   action.add_option("--operator", options->operator_name, "Certify an operator")->type_name("NAME");
   action
       .add_option("--withdraw", options->withdraw, "Withdraw all of one holder's, such as client-gatehouse")

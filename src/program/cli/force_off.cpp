@@ -26,6 +26,13 @@ void force_off(const ForceOffOptions& options) {
   }
 }
 
+void readmit(const ForceOffOptions& options) {
+  if (options.ports.empty() == options.holder.empty()) throw Error("name either ports, or a --holder");
+  const std::vector<std::string> names = options.connect.as_operator().readmit(options.ports, options.holder);
+  if (names.empty()) fmt::print("nothing of that name is barred\n");
+  for (const std::string& name : names) fmt::print("{} may sign on again\n", name);
+}
+
 }  // namespace
 
 void add_force_off(CLI::App& app) {
@@ -38,11 +45,23 @@ void add_force_off(CLI::App& app) {
   options->connect.add_to(command, "5s", "How long to wait for each shard");
   command.footer(
       "Federates that wait for those ports go on, without what the client has not saved. The record names "
-      "you.\n\n"
+      "you.\nThe client may not sign on again until `tagwarden readmit`.\n\n"
       "Example: tagwarden force-off 'moves[AGV-101]' --cluster cluster.toml\n\n"
       "Exit codes: 0 they are signed off; 1 they are not ingress ports, or have ended; 2 a shard is "
       "unavailable.");
   set_client_callback(command, [options] { force_off(*options); });
+}
+
+void add_readmit(CLI::App& app) {
+  const auto options = std::make_shared<ForceOffOptions>();
+  CLI::App& command = *app.add_subcommand("readmit", "Let a client that was forced off sign on again");
+  command.add_option("ports", options->ports, "Ingress ports, such as 'moves[AGV-101]'");
+  command.add_option("--holder", options->holder, "One who takes seats")->type_name("NAME");
+  options->connect.add_to(command, "5s", "How long to wait for the shards");
+  command.footer(
+      "Example: tagwarden readmit --holder AGV-101 --cluster cluster.toml\n\n"
+      "Exit codes: 0 it may sign on; 1 those are not a client's own ports; 2 a shard is unavailable.");
+  set_client_callback(command, [options] { readmit(*options); });
 }
 
 }  // namespace tw::cli

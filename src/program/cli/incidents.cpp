@@ -9,6 +9,7 @@
 #include "cli/connect.hpp"
 #include "cli/stored_options.hpp"
 #include "folder/archive.hpp"
+#include "report/holders.hpp"
 #include "report/incident_records.hpp"
 #include "report/lost_generations.hpp"
 #include "report/trace.hpp"
@@ -67,14 +68,16 @@ void add_long_holds(Json& all, const Plan& plan, const audit::Graph& graph,
 }
 
 void print_incidents(const Json& all, const Json& long_holds, const Json& moves, const Json& takeovers,
-                     bool as_json) {
+                     const Json& forced, bool as_json) {
   if (as_json)
-    return fmt::print(
-        "{}\n",
-        json_line(
-            Json{{"incidents", all}, {"overruns", long_holds}, {"moves", moves}, {"takeovers", takeovers}}));
+    return fmt::print("{}\n", json_line(Json{{"incidents", all},
+                                             {"overruns", long_holds},
+                                             {"moves", moves},
+                                             {"takeovers", takeovers},
+                                             {"forced_off", forced}}));
   for (const Json& each : takeovers) fmt::print("takeover: {}\n", report::describe_takeover(each));
   for (const Json& move : moves) fmt::print("move: {}\n", report::describe_move(move));
+  for (const Json& one : forced) fmt::print("forced off: {}\n", report::describe_forced_off(one));
   for (const Json& stretch : long_holds) fmt::print("overrun: {}\n", report::describe_long_hold(stretch));
   if (all.empty()) fmt::print("no timeouts and no tardy messages\n");
   for (const Json& incident : all) {
@@ -180,6 +183,7 @@ void show_incidents(const IncidentsCommandOptions& options) {
   Json long_holds = Json::array();
   Json moves = Json::array();
   Json takeovers = Json::array();
+  Json forced = Json::array();
   for (const audit::Generation& generation : generations) {
     std::optional<Reading> earlier;
     const auto& [history, graph, tallies] =
@@ -194,11 +198,12 @@ void show_incidents(const IncidentsCommandOptions& options) {
     add_to(all, plan, Duration{first.identity().origin_ns}, incidents);
     add_long_holds(long_holds, plan, graph, tallies);
     for (Json& move : report::list_moves(plan, tallies)) moves.push_back(std::move(move));
+    for (Json& one : report::list_forced_off(plan, tallies)) forced.push_back(std::move(one));
     for (Json& each : report::list_takeovers(plan, tallies, Time::min()))
       takeovers.push_back(std::move(each));
   }
   if (number > 0) throw Error("there is no incident {}: this history has {}", number, all.size());
-  print_incidents(all, long_holds, moves, takeovers, options.json);
+  print_incidents(all, long_holds, moves, takeovers, forced, options.json);
   if (lost.are_within_retention()) throw CLI::RuntimeError(exit_incomplete);
 }
 

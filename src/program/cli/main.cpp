@@ -29,7 +29,9 @@ int main(int argc, char** argv) {
   tw::cli::add_drain(app);
   tw::cli::add_restart(app);
   tw::cli::add_release(app);
+  tw::cli::add_fleet(app);
   tw::cli::add_force_off(app);
+  tw::cli::add_readmit(app);
   tw::cli::add_plan(app);
   tw::cli::add_verify(app);
   tw::cli::add_history(app);

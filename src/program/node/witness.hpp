@@ -37,6 +37,9 @@ class Witness final : public shard::Observer {
                 shard::Totals& totals) override {
     recorder_.reviewed(shard, now, behind, totals);
   }
+  void decided(const ShardSpec& shard, Time now, std::span<const protocol::Decisions> so_far) override {
+    recorder_.decided(shard, now, so_far);
+  }
   void counted(const ShardSpec& shard, std::span<const history::Total> totals) override {
     recorder_.commit(shard, totals);
   }

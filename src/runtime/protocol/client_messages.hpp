@@ -10,6 +10,7 @@
 
 #include "history/notes.hpp"
 #include "protocol/explanation.hpp"
+#include "protocol/fleet.hpp"
 #include "protocol/settings.hpp"
 #include "protocol/standing.hpp"
 #include "skew/clock_watch.hpp"
@@ -180,6 +181,8 @@ struct GetProgress {
 struct ForceOff {
   std::vector<std::uint32_t> federates;
   std::string holder;  // And every seat that this one holds.
+  bool bars = false;   // Those whom it signs off may not sign on again until a Readmit.
+  std::vector<std::string> forced_elsewhere;  // Nor may these holders.
 };
 
 /// Within an open session, which alone may then publish to the seat. The answer is SeatTaken.
@@ -191,10 +194,10 @@ struct TakeSeat {
 /// The answer is a brief ShardStatus, as soon as this copy serves.
 struct AwaitServing {};
 
-using Request =
-    std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt, Release,
-                 GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards, ForceOff,
-                 GetSettings, ProposeSettings, HoldForSettings, DecideSettings, TakeSeat, AwaitServing>;
+using Request = std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt,
+                             Release, GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards,
+                             ForceOff, GetSettings, ProposeSettings, HoldForSettings, DecideSettings,
+                             TakeSeat, AwaitServing, GetFleet, TellClock, Readmit>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {
@@ -275,6 +278,7 @@ struct NamedTenure {
 
 struct Tenures {
   std::vector<NamedTenure> tenures;
+  std::vector<std::string> barred_holders;
 };
 
 struct SeatTaken {
@@ -427,6 +431,7 @@ struct ShardStatus {
   std::uint32_t ports_signed_off = 0;
   std::vector<NamedTenure> signed_off;  // Some of those: the forced ones first, and then the latest.
   std::vector<PoolStanding> pools;
+  FleetStanding fleet;
 };
 
 struct Explanation {
@@ -443,6 +448,6 @@ struct PortProgress {
 
 using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,
                            Acknowledged, ShardStatus, PortProgress, Explanation, Epoch, ShardsListed, Tenures,
-                           SettingsInForce, Proposed, Decided, SeatTaken>;
+                           SettingsInForce, Proposed, Decided, SeatTaken, Fleet, Readmitted>;
 
 }  // namespace tw::protocol

@@ -62,6 +62,22 @@ struct BudgetStanding {
   std::uint64_t on_time = 0;
   std::uint32_t overdue = 0;  // Federates whose work is past the budget now, and not released.
   std::string keeps_missing;  // If the misses do not let up, the federate with the longest run of them.
+  std::vector<std::uint32_t> missing;  // And then all of the shard's that are missing it.
+};
+
+/// A federate's steps. One is informed unless it timed an input out.
+struct Decisions {
+  std::uint64_t made = 0;
+  std::uint64_t uninformed = 0;
+};
+
+/// One class, in one shard, in the last ten seconds.
+struct InformedStanding {
+  std::string federate_class;
+  std::uint64_t decisions = 0;
+  std::uint64_t informed = 0;
+  std::string worst;  // The federate that has lately timed out most, if any has.
+  bool keeps_blind = false;
 };
 
 /// A driver that keeps failing, or a sink that is left with no fail-safe that works.
@@ -78,6 +94,7 @@ struct Standing {
   std::vector<ShardId> cut_off;      // Senders' shards that have long been out of touch.
   std::vector<DeviceFault> devices;  // From the node that they are pinned to, whether it leads or not.
   Duration starvation_shows_in{};    // By then, any sink whose commands end is overdue and on its fail-safe.
+  std::vector<InformedStanding> informed;
 };
 
 /// The quota keeps dropping entries that the replay window covers.

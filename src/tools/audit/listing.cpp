@@ -31,7 +31,7 @@ const std::set<std::string>& record_kinds() {
   static const std::set<std::string> kinds{
       "step",  "message",    "effect",  "timeout", "tardy",    "overrun", "maxwait", "end",
       "skip",  "quarantine", "release", "leader",  "stop",     "gap",     "shift",   "stall",
-      "lease", "code",       "holding", "tenure",  "settings", "move",    "dropped"};
+      "lease", "code",       "holding", "tenure",  "settings", "move",    "dropped", "readmit"};
   return kinds;
 }
 
@@ -98,6 +98,11 @@ void Listing::on(const history::Bearing& bearing) {
 void Listing::on(const history::Lease& lease) {
   const auto time = [](Time at) { return at == Time::min() ? Json() : Json(at.count()); };
   list("lease", none, {{"until_ns", time(lease.until)}, {"bound_ns", time(lease.bound)}});
+}
+
+void Listing::on(const history::Absence& absence) {
+  if (absence.sign == Sign::on && !absence.by.empty())
+    list("readmit", none, {{"name", absence.name}, {"by", absence.by}});
 }
 
 void Listing::on(const history::Move& move) {

@@ -52,6 +52,7 @@ class Listing {
   void on(const history::EndOfStream& end);
   void on(const history::Tenure& tenure);
   void on(const history::Dropped& dropped);
+  void on(const history::Absence& absence);
   void on(const history::Skip& skip);
   void on(const history::Quarantine& quarantine);
   void on(const history::Release& release);

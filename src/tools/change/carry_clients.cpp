@@ -70,6 +70,29 @@ void carry_known_ids(const Crossing& crossing) {
   }
 }
 
+/// Any shard may now have the seats or the port from which one is barred.
+void carry_absences(const Crossing& crossing) {
+  for (const ShardSpec& heir : crossing.after.plan().shards) {
+    std::set<std::string_view> pools;
+    std::set<std::string_view> names;
+    for (const FederateSpec& federate : heir.federates)
+      federate.seat ? pools.insert(federate.seat->pool) : names.insert(federate.name);
+    std::vector<history::Absence>& carried = crossing.heirs[heir.id].tables.absences;
+    for (const SavedShard& shard : crossing.still.shards) {
+      const std::vector<FederateSpec>& members = crossing.before.plan().shards[shard.id].federates;
+      for (history::Absence absence : shard.tables.absences) {
+        const bool of_port = std::ranges::count(members, absence.name, &FederateSpec::name) > 0;
+        if (!pools.contains(absence.pool)) absence.pool.clear();
+        const bool bars_here =
+            absence.sign == Sign::forced && (of_port ? names.contains(absence.name) : !pools.empty());
+        if (bars_here || !absence.pool.empty()) carried.push_back(std::move(absence));
+      }
+    }
+    // Of two with one name, the later counts.
+    std::ranges::stable_sort(carried, {}, &history::Absence::pool);
+  }
+}
+
 /// A session's count follows its ports. A nameless one has none, and ends here with its publisher.
 void carry_sessions(const Crossing& crossing) {
   SessionsByShard by_shard(crossing.heirs.size());
@@ -155,6 +178,7 @@ void carry_subscribers(const Crossing& crossing) {
 void carry_clients(const Crossing& crossing) {
   carry_sessions(crossing);
   carry_known_ids(crossing);
+  carry_absences(crossing);
   carry_subscribers(crossing);
 }
 

@@ -133,7 +133,7 @@ class Excuses {
       });
     }
     return held_.contains(shard) &&
-           (trouble.kind == Kind::budget_missed ||
+           (trouble.kind == Kind::budget_missed || trouble.kind == Kind::uninformed ||
             (trouble.kind == Kind::overdue && is_wait(trouble.overdue.at(shard).obstacle)));
   }
 

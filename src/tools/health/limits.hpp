@@ -16,6 +16,8 @@ inline constexpr Duration lasting = std::chrono::seconds{5};
 inline constexpr double tolerable_share = 0.99;
 /// Misses that come in bouts are trouble under this share. A loaded host costs less.
 inline constexpr double tolerable_share_in_bouts = 0.9;
+/// A class is blind while under this share of its steps had all their inputs. A few dead sensors cost less.
+inline constexpr double least_informed_share = 0.9;
 /// Shares on time are over this much of the past.
 inline constexpr Duration recent_span = std::chrono::seconds{10};
 

@@ -30,6 +30,7 @@ class StatusJson {
                 {"settings_version", survey_.settings().first},
                 {"troubles", troubles_json(verdict_, survey_)},
                 {"budgets", Json::array()},
+                {"classes", Json::array()},
                 {"nodes", Json::array()},
                 {"shards", Json::array()}};
     for (const protocol::BudgetStanding& budget : verdict_.budgets) {
@@ -38,6 +39,10 @@ class StatusJson {
                                    {"owed", budget.owed},
                                    {"on_time", budget.on_time},
                                    {"overdue", budget.overdue}});
+    }
+    for (const protocol::InformedStanding& each : verdict_.informed) {
+      report["classes"].push_back(
+          {{"name", each.federate_class}, {"decisions", each.decisions}, {"informed", each.informed}});
     }
     for (NodeId node = 0; node < survey_.nodes.size(); ++node) report["nodes"].push_back(node_json(node));
     for (ShardId shard = 0; shard < survey_.shards.size(); ++shard)

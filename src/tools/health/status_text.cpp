@@ -6,6 +6,7 @@
 
 #include "base/text.hpp"
 #include "client/stop_tally.hpp"
+#include "health/table.hpp"
 #include "history/tenure_text.hpp"
 #include "operate/text.hpp"
 
@@ -16,49 +17,9 @@ using namespace std::chrono_literals;
 using operate::count_of;
 using operate::rough;
 using operate::rough_size;
-using Cells = std::vector<std::string>;
 
 /// Shorter waits are ordinary work.
 constexpr Duration notable_wait = 250ms;
-
-/// Lines under a heading, in columns. If there are too many it keeps the heaviest, in their order.
-class Table {
- public:
-  explicit Table(Cells heading) : heading_(std::move(heading)) {}
-
-  void add(Cells cells, Duration weight = {}) { rows_.push_back({std::move(cells), weight, rows_.size()}); }
-
-  std::string text(std::size_t most) {
-    if (rows_.empty()) return {};
-    const std::size_t left_out = rows_.size() - std::min(most, rows_.size());
-    std::ranges::stable_sort(rows_, std::greater{}, &Row::weight);
-    rows_.resize(rows_.size() - left_out);
-    std::ranges::sort(rows_, std::less{}, &Row::place);
-    rows_.insert(rows_.begin(), {heading_});
-    std::vector<std::size_t> widths(heading_.size());
-    for (const Row& row : rows_) {
-      for (std::size_t i = 0; i < widths.size(); ++i) widths[i] = std::max(widths[i], row.cells[i].size());
-    }
-    std::string text = "\n";
-    for (const Row& row : rows_) {
-      for (std::size_t i = 0; i + 1 < widths.size(); ++i)
-        text += fmt::format("{:<{}}  ", row.cells[i], widths[i]);
-      text += row.cells.back() + '\n';
-    }
-    if (left_out > 0) text += fmt::format("and {} more that are no worse; --all lists them\n", left_out);
-    return text;
-  }
-
- private:
-  struct Row {
-    Cells cells;
-    Duration weight{};
-    std::size_t place = 0;
-  };
-
-  Cells heading_;
-  std::vector<Row> rows_;
-};
 
 std::string backlog_text(const protocol::ShardStatus& status) {
   if (status.backlogs.empty()) return "0";
@@ -92,14 +53,37 @@ std::string settings_text(const client::Survey& survey) {
                      count_of(behind.size(), "shard"));
 }
 
+/// Rounded down, so that 100% means no miss.
+std::string share_text(std::uint64_t part, std::uint64_t all) {
+  if (all == 0) return "-";
+  const std::uint64_t hundredths = part * 10'000 / all;
+  return fmt::format("{}%", static_cast<double>(hundredths) / 100);
+}
+
+/// The classes that have timed inputs out, and then the rest as one.
+std::string informed_text(const Verdict& verdict, std::size_t most) {
+  Table table{{"CLASS", "DECISIONS IN 10s", "INFORMED"}};
+  std::uint64_t rest = 0;
+  const char* name_of_rest = "all";
+  for (const protocol::InformedStanding& each : verdict.informed) {
+    if (each.informed == each.decisions) {
+      rest += each.decisions;
+      continue;
+    }
+    name_of_rest = "all others";
+    table.add(
+        {each.federate_class, std::to_string(each.decisions), share_text(each.informed, each.decisions)},
+        Duration{each.decisions - each.informed});
+  }
+  if (rest > 0) table.add({name_of_rest, std::to_string(rest), "100%"});
+  return table.text(most);
+}
+
 std::string budgets_text(const Verdict& verdict, std::size_t most) {
   Table table{{"BUDGET", "WITHIN", "OWED IN 10s", "ON TIME", "OVERDUE NOW"}};
   for (const protocol::BudgetStanding& budget : verdict.budgets) {
-    // Rounded down, so that 100% means no miss.
-    const std::uint64_t hundredths = budget.owed == 0 ? 0 : budget.on_time * 10'000 / budget.owed;
     table.add({budget.name, tw::to_text(budget.within), std::to_string(budget.owed),
-               budget.owed == 0 ? "-" : fmt::format("{}%", static_cast<double>(hundredths) / 100),
-               std::to_string(budget.overdue)},
+               share_text(budget.on_time, budget.owed), std::to_string(budget.overdue)},
               Duration{budget.owed - budget.on_time + budget.overdue});
   }
   return table.text(most);
@@ -138,8 +122,9 @@ class Report {
                        count_of(survey_.nodes.size(), "node"), leaders_,
                        count_of(survey_.shards.size(), "shard"), count_of(federates_, "federate")) +
            settings_text(survey_) + troubles_text(verdict_, most) + budgets_text(verdict_, most) +
-           slow_hops_text(survey_) + nodes_.text(most) + shards_.text(most) + takeovers_.text(most / 2) +
-           moves_.text(most) + pools_.text(most) + waits_.text(most / 2) + signed_off_text(most / 2);
+           informed_text(verdict_, most / 2) + slow_hops_text(survey_) + nodes_.text(most) +
+           shards_.text(most) + takeovers_.text(most / 2) + moves_.text(most) + pools_.text(most) +
+           waits_.text(most / 2) + signed_off_text(most / 2);
   }
 
  private:

@@ -16,6 +16,7 @@ Tally::Tally(const Legend& legend, const ShardSpec& shard)
 
 void Tally::begin() {
   began_.reset();
+  informed_ = {legend_, shard_};
   overdue_.clear();
   unheard_since_.clear();
   books_.clear();
@@ -154,6 +155,14 @@ void Tally::find_lasting_misses(Time now) {
     const bool lasts = later_by(book.missing_since, lasting) <= book.open.began || book.bouts.keep_coming() ||
                        std::get<bool>(rank(*worst[place]));
     book.keeps_missing = lasts ? worst[place]->federate : none;
+    book.missing.clear();
+  }
+  for (const Debtor& debtor : debtors_) {
+    Book& book = books_[debtor.book];
+    const bool misses = debtor.account.missed_at() > now - grace || debtor.bouts.keep_coming() ||
+                        debtor.account.keeps_missing(now);
+    if (book.keeps_missing == debtor.federate || (book.keeps_missing != none && misses))
+      book.missing.push_back(debtor.federate);
   }
 }
 
@@ -164,6 +173,7 @@ protocol::BudgetStanding Tally::standing_of(const Book& book) const {
   protocol::BudgetStanding standing{book.budget, budget.name,  budget.within,
                                     work.owed,   work.on_time, book.overdue};
   if (book.keeps_missing != none) standing.keeps_missing = shard_.federates[book.keeps_missing].name;
+  standing.missing = book.missing;
   return standing;
 }
 
@@ -194,6 +204,7 @@ void Tally::describe(protocol::ShardStatus& status, NodeId node, Duration now) {
   if (!status.serving) return;
   for (const auto& [subject, overdue] : overdue_) standing.overdue.push_back(overdue);
   for (const Book& book : books_) standing.budgets.push_back(standing_of(book));
+  standing.informed = informed_.standings();
   standing.starvation_shows_in = starvation_shows_in_;
   standing.cut_off = long_unheard(status.unheard, now);
 }

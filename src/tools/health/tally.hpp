@@ -6,6 +6,7 @@
 
 #include "health/account.hpp"
 #include "health/bouts.hpp"
+#include "health/informed.hpp"
 #include "model/legend.hpp"
 #include "protocol/client_messages.hpp"
 
@@ -42,6 +43,8 @@ class Tally {
   /// Takes a leader's list of who is behind, about once a second.
   void review(Time now, std::span<const protocol::Owing> behind, const OnMissed& on_missed);
 
+  void decided(Time now, std::span<const protocol::Decisions> so_far) { informed_.review(now, so_far); }
+
   /// Fills in the standing of the copy on `node`. Call it about once a second too.
   void describe(protocol::ShardStatus& status, NodeId node, Duration now);
 
@@ -61,6 +64,7 @@ class Tally {
     Bouts bouts;
     std::uint32_t overdue = 0;
     std::uint32_t keeps_missing = none;  // A federate.
+    std::vector<std::uint32_t> missing;
   };
 
   struct Debtor {
@@ -88,6 +92,7 @@ class Tally {
 
   Legend legend_;
   const ShardSpec& shard_;
+  Informed informed_{legend_, shard_};
   std::vector<Book> books_;
   std::vector<Debtor> debtors_;
   std::vector<std::uint32_t> debtor_of_;  // By federate; `none` without a budget.

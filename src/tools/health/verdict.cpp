@@ -134,6 +134,7 @@ class Judge {
     add_standstills(copy, realtime, status);
     for (const protocol::Overdue& overdue : status.standing.overdue) add_overdue(copy, overdue);
     add_budgets(copy, status);
+    for (const protocol::InformedStanding& informed : status.standing.informed) add_informed(copy, informed);
   }
 
   void add_cut_off(Copy copy, ShardId sender) {
@@ -176,6 +177,8 @@ class Judge {
       add_seen(seen);
       verdict.budgets.push_back(seen.sum);
     }
+    for (const auto& [name, seen] : blind_) add_seen(seen);
+    for (const auto& [name, sum] : informed_) verdict.informed.push_back(sum);
     std::ranges::stable_sort(troubles_, {}, &Trouble::kind);
     verdict.troubles = std::move(troubles_);
     return verdict;
@@ -251,6 +254,18 @@ class Judge {
     }
   }
 
+  void add_informed(Copy copy, const protocol::InformedStanding& more) {
+    const auto add_to = [&](protocol::InformedStanding& sum) {
+      const bool is_worse = sum.worst.empty() || (more.keeps_blind && !sum.keeps_blind);
+      sum = {more.federate_class, sum.decisions + more.decisions, sum.informed + more.informed,
+             is_worse ? more.worst : sum.worst, sum.keeps_blind || more.keeps_blind};
+    };
+    add_to(informed_[more.federate_class]);
+    if (!more.keeps_blind) return;
+    add_to(blind_[more.federate_class].sum);
+    blind_[more.federate_class].troubled.push_back(copy);
+  }
+
   void add_overdue(Copy copy, const protocol::Overdue& more) {
     auto& [sum, troubled, by_shard] = overdue_[{more.federate_class, more.obstacle}];
     by_shard[copy.shard] = more;
@@ -266,6 +281,8 @@ class Judge {
   std::map<std::pair<Kind, std::string>, std::size_t> places_;
   std::map<std::pair<std::string, protocol::Obstacle>, Seen<protocol::Overdue>> overdue_;
   std::map<std::uint32_t, Seen<protocol::BudgetStanding>> budgets_;
+  std::map<std::string, protocol::InformedStanding> informed_;
+  std::map<std::string, Seen<protocol::InformedStanding>> blind_;  // Only in the shards where it is.
 };
 
 void judge_leaderless(Judge& judge, const client::Survey& survey, ShardId id) {
@@ -304,10 +321,11 @@ void judge_shard(Judge& judge, const client::Survey& survey, ShardId id) {
 }  // namespace
 
 std::string_view to_text(Kind kind) {
-  constexpr std::array names{"unreachable",   "silent_worker", "halted",      "code",         "no_leader",
-                             "quarantine",    "device",        "clock",       "log_ahead",    "port_ahead",
-                             "stopped",       "no_room",       "commits",     "cut_off",      "overdue",
-                             "budget_missed", "damaged_log",   "copy_behind", "earlier_code", "window_cut"};
+  constexpr std::array names{"unreachable",   "silent_worker", "halted",      "code",        "no_leader",
+                             "quarantine",    "device",        "clock",       "log_ahead",   "port_ahead",
+                             "stopped",       "no_room",       "commits",     "cut_off",     "overdue",
+                             "budget_missed", "uninformed",    "damaged_log", "copy_behind", "earlier_code",
+                             "window_cut"};
   static_assert(names.size() == static_cast<std::size_t>(Kind::window_cut) + 1);
   return names.at(static_cast<std::size_t>(kind));
 }

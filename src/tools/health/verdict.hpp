@@ -30,6 +30,7 @@ enum class Kind : std::uint8_t {
   cut_off,
   overdue,
   budget_missed,
+  uninformed,
   damaged_log,
   copy_behind,
   earlier_code,
@@ -51,9 +52,10 @@ struct Trouble {
 };
 
 struct Verdict {
-  std::vector<Trouble> troubles;                  // In the order of their kinds.
-  std::vector<protocol::BudgetStanding> budgets;  // Summed over the shards, in the order of their ids.
-  std::map<std::string, std::uint32_t> overdue;   // Federates, by class.
+  std::vector<Trouble> troubles;                     // In the order of their kinds.
+  std::vector<protocol::BudgetStanding> budgets;     // Summed over the shards, in the order of their ids.
+  std::map<std::string, std::uint32_t> overdue;      // Federates, by class.
+  std::vector<protocol::InformedStanding> informed;  // Summed over the shards, by class.
 
   [[nodiscard]] bool healthy() const { return troubles.empty(); }
   /// The shards that some trouble is about.

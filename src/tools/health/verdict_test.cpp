@@ -171,7 +171,8 @@ TEST_F(VerdictTest, WhatShardsHaveInCommonIsSaidOnce) {
   EXPECT_EQ(found.troubles[1].text,
             "OVERDUE: drive[7] is 20s behind, waiting for guard[7].brake (and 4 more of drive)");
   EXPECT_THAT(found.troubles[1].shards, ElementsAre(0, 1));
-  EXPECT_THAT(found.budgets, ElementsAre(testing::FieldsAre(0, "avoid", 40ms, 10, 5, 0, "")));
+  EXPECT_THAT(found.budgets,
+              ElementsAre(testing::FieldsAre(0, "avoid", 40ms, 10, 5, 0, "", testing::IsEmpty())));
 }
 
 TEST_F(VerdictTest, AShardUnderTheRestartRuleNamesWhatEndsItsWaitAndOwesItsWorkOnce) {

@@ -68,4 +68,13 @@ Trouble describe(const protocol::BudgetStanding& budget) {
           budget.keeps_missing};
 }
 
+Trouble describe(const protocol::InformedStanding& blind) {
+  return {Kind::uninformed,
+          fmt::format("UNINFORMED: only {} of {} decisions of {} had all their inputs in the last 10s",
+                      blind.informed, blind.decisions, blind.federate_class),
+          fmt::format("`tagwarden fleet` lists silent vehicles, and {} follows one timeout to its cause.",
+                      ask_why(blind.worst)),
+          blind.worst};
+}
+
 }  // namespace tw::health

@@ -9,5 +9,6 @@ namespace tw::health {
 Trouble describe(const protocol::Overdue& overdue);
 /// Of a budget that keeps being missed.
 Trouble describe(const protocol::BudgetStanding& budget);
+Trouble describe(const protocol::InformedStanding& blind);
 
 }  // namespace tw::health

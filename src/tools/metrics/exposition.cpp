@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "audit/listing.hpp"
+#include "base/json.hpp"
 #include "base/units.hpp"
 #include "health/schedule.hpp"
 #include "health/verdict.hpp"
@@ -78,7 +79,32 @@ void expose(Exposition& out, const std::string& shard, const std::string& name, 
   }
 }
 
+void expose(Exposition& out, const Labels& shard, const protocol::FleetStanding& fleet) {
+  for (std::size_t state = 0; state < fleet.posts.size(); ++state) {
+    out.gauge("fleet_posts", "Vehicles' seats and ports.",
+              {shard.front(), {"state", protocol::attendance_names.at(state)}}, fleet.posts.at(state));
+  }
+  out.gauge("fleet_clock_error_seconds", "Of the connected vehicle whose clock is furthest off.", shard,
+            in_seconds(fleet.worst_clock));
+  out.gauge("fleet_command_age_seconds", "Of the connected vehicle whose last command is oldest.", shard,
+            in_seconds(fleet.oldest_command));
+  std::set<std::string_view> named;
+  for (const protocol::Post& post : fleet.silent) {
+    if (!named.insert(post.vehicle).second) continue;
+    // A client chooses its name, and Prometheus refuses a whole scrape for one byte that is not UTF-8.
+    const auto name = nlohmann::json::parse(json_line(nlohmann::json(post.vehicle))).get<std::string>();
+    out.gauge("vehicle_silent_seconds", "How long the vehicle has been silent.",
+              {shard.front(), {"vehicle", name}}, in_seconds(post.away_for));
+  }
+}
+
 void expose_leader(Exposition& out, const Labels& shard, const protocol::ShardStatus& status) {
+  expose(out, shard, status.fleet);
+  for (const protocol::InformedStanding& each : status.standing.informed) {
+    const Labels labels{shard.front(), {"class", each.federate_class}};
+    out.gauge("recent_decisions", "The class's steps in the last ten seconds.", labels, each.decisions);
+    out.gauge("recent_informed_decisions", "Those that timed no input out.", labels, each.informed);
+  }
   out.gauge("shard_current_copies", "Copies that keep up with the leader.", shard, status.current_copies);
   out.gauge("shard_lag_seconds", "How long the oldest event has been due.", shard, in_seconds(status.lag));
   out.gauge("shard_waiting_federates", "Federates that hold a due event for an input.", shard,

@@ -56,6 +56,9 @@ class Recorder {
   /// Counts the work that is past its budget, and not released, as missed.
   void reviewed(const ShardSpec& shard, Time now, std::span<const protocol::Owing> behind,
                 shard::Totals& totals);
+  void decided(const ShardSpec& shard, Time now, std::span<const protocol::Decisions> so_far) {
+    shards_.at(shard.id).tally.decided(now, so_far);
+  }
   void count(const ShardSpec& shard, const history::Timeout& timeout, shard::Totals& totals) const {
     ++totals.change(class_of(shard, timeout.federate) + Numbering::timeouts);
   }

@@ -120,6 +120,11 @@ class Inquiry {
       add(seen, {}, "gets no command");
       return why_uncommanded(seen);
     }
+    if (federate.lag > Duration{} && !federate.ended) {
+      state = "late";
+      add(seen, {}, "is held back");
+      return why_slow(seen);
+    }
     if (is_recent(seen, federate.overran_at)) {
       state = "overrunning";
       add(seen, {}, fmt::format("had an overrun {} ago", rough(seen.shard.now - federate.overran_at)));
@@ -206,7 +211,9 @@ std::optional<protocol::BudgetStanding> missed_budget(Informant& informant,
   const client::CopyState* leader = informant.look_at(federate.shard).shards.at(federate.shard).leader();
   if (leader == nullptr) return std::nullopt;
   const std::vector<protocol::BudgetStanding>& budgets = leader->status->standing.budgets;
-  const auto found = std::ranges::find(budgets, federate.name, &protocol::BudgetStanding::keeps_missing);
+  const auto found = std::ranges::find_if(budgets, [&](const protocol::BudgetStanding& budget) {
+    return std::ranges::binary_search(budget.missing, federate.federate);
+  });
   return found == budgets.end() ? std::nullopt : std::optional{*found};
 }
 

@@ -85,7 +85,7 @@ TEST(Why, BlamesAShardThatCannotCommitWhetherItsFederateOrAReaderIsAskedAbout) {
 TEST(Why, DoesNotPassTheFederateThatKeepsMissingItsBudget) {
   Scene scene{1};
   scene.survey.shards[0].copies[0].status->standing.budgets = {
-      {.name = "brake", .within = 20ms, .keeps_missing = "f0"}};
+      {.name = "brake", .within = 20ms, .keeps_missing = "another", .missing = {0}}};
   EXPECT_THAT(to_text(scene.ask()), AllOf(HasSubstr("f0 is late"), HasSubstr("budget brake")));
 }
 

@@ -36,7 +36,8 @@ Json to_json(const Plan& plan, const Incident& incident) {
           {"until_s", in_seconds(lateness.tags.last)},
           {"direct_timeouts", incident.direct_timeouts},
           {"verdicts", verdicts},
-          {"other_nodes", other_nodes}};
+          {"other_nodes", other_nodes},
+          {"holders", incident.holders}};
 }
 
 Json list_moves(const Plan& plan, const std::vector<Tally>& tallies) {
@@ -88,10 +89,16 @@ std::string describe_move(const Json& move) {
 std::string describe_incident(const Json& incident) {
   auto nodes = incident.at("node_name").get<std::string>();
   for (const Json& name : incident.at("other_nodes")) nodes += " and " + name.get<std::string>();
-  return fmt::format("{:.2f} s to {:.2f} s, {}: {} ({} timeouts, {} tardy)",
+  constexpr std::size_t holders_named = 5;
+  const Json& holders = incident.at("holders");
+  std::string seats;
+  for (std::size_t at = 0; at < std::min(holders.size(), holders_named); ++at)
+    seats += (at == 0 ? ", at the seats of " : ", ") + holders[at].get<std::string>();
+  if (holders.size() > holders_named) seats += fmt::format(" and {} more", holders.size() - holders_named);
+  return fmt::format("{:.2f} s to {:.2f} s, {}: {} ({} timeouts, {} tardy){}",
                      incident.at("from_s").get<double>(), incident.at("until_s").get<double>(), nodes,
                      incident.at("cause").get<std::string>(), incident.at("timeouts").get<std::uint64_t>(),
-                     incident.at("tardy").get<std::uint64_t>());
+                     incident.at("tardy").get<std::uint64_t>(), seats);
 }
 
 }  // namespace tw::report

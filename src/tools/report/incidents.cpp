@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "report/holders.hpp"
 #include "report/outages.hpp"
 #include "report/time_index.hpp"
 #include "skew/text.hpp"
@@ -255,6 +256,7 @@ std::vector<Incident> find_incidents(const Plan& plan, const std::vector<Tally>&
   const std::vector<Episode> episodes = find_episodes(tallies, first_slice);
   std::vector<Incident> incidents =
       Inquiry{plan, tallies, find_outages(plan, tallies, episodes, absences)}.run(episodes);
+  for (Incident& incident : incidents) incident.holders = holders_in(incident.lateness, tallies);
   put_largest_first(incidents);
   return incidents;
 }

@@ -19,6 +19,7 @@ struct Incident {
   std::uint64_t direct_timeouts = 0;  // Those at the node itself, or on inputs from it.
   std::set<Cell> cells;
   std::set<NodeId> other_nodes;  // They were away too, so that some shard had no majority.
+  std::vector<std::string> holders;
 };
 
 /// Groups the lateness in the slices from `first_slice` on. The largest incident comes first.

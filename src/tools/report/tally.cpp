@@ -100,6 +100,7 @@ void TallyReader::feed(const storage::Entry& entry) {
             if (snapshot.ended && !wiring_.federate(snapshot.federate).seat)
               tally_.ended.try_emplace(wiring_.federate(snapshot.federate).id, snapshot.floor.time);
           },
+          [&](const history::Involved& involved) { note_involved(involved, sealed); },
           [&](const history::Gap& gap) { tally_.pauses[gap.stopped] = gap.resumed; },
           [&](const history::Checkpoint& checkpoint) {
             // Where it has news, the record itself was trimmed.
@@ -127,6 +128,10 @@ void TallyReader::count_late(std::uint32_t federate, std::uint32_t input, Latene
   const std::vector<audit::Source>& sources = graph_.sources(wiring_.federate(federate).id);
   const FederateId sender = sources[audit::Wiring::known(input, sources.size())].sender;
   lateness.first_rank = graph_.federate(sender).rank;
+  // Only the receiver's shard has the record, and it knows no other shard's holders.
+  const bool is_seated = graph_.federate(sender).seat && graph_.shard(sender).id == wiring_.spec().id;
+  if (is_seated || wiring_.federate(federate).seat)
+    lateness.seats[is_seated ? sender : wiring_.federate(federate).id] = lateness.tags;
   slice(lateness.tags.first).late_feeds[feed_of(graph_, sender)].add(lateness);
 }
 
@@ -141,6 +146,15 @@ void TallyReader::note_tenure(const history::Tenure& tenure) {
   if (!federate.seat) return;
   Time& last = tally_.tenures[federate.id].try_emplace(tenure.first.time, forever).first->second;
   last = std::min(last, tenure.last.time);
+}
+
+void TallyReader::note_involved(const history::Involved& involved, Time sealed) {
+  const history::Tenure& tenure = involved.tenure;
+  if (involved.was_late) {
+    tally_.involved[wiring_.federate(tenure.federate).id][tenure.first.time] = tenure.holder;
+  } else {
+    tally_.forced_off.emplace_back(sealed, tenure);
+  }
 }
 
 void TallyReader::count_tardy(const history::Tardy& tardy) {

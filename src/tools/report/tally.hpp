@@ -41,6 +41,7 @@ struct Lateness {
   std::array<std::uint64_t, history::verdict_count> verdicts{};
   std::uint64_t receivers_clock = 0;  // Clock verdicts where the receiver was further from the cluster time.
   std::uint32_t first_rank = none;    // Of the sender that is furthest upstream.
+  std::map<FederateId, Span> seats;   // The late senders that are in one, or else the receivers.
 
   [[nodiscard]] std::uint64_t count(history::Verdict verdict) const {
     return verdicts.at(static_cast<std::size_t>(verdict));
@@ -53,6 +54,7 @@ struct Lateness {
     std::ranges::transform(verdicts, more.verdicts, verdicts.begin(), std::plus{});
     receivers_clock += more.receivers_clock;
     first_rank = std::min(first_rank, more.first_rank);
+    for (const auto& [member, span] : more.seats) seats.try_emplace(member, span).first->second.include(span);
   }
 };
 
@@ -87,6 +89,8 @@ struct Tally {
   std::map<FederateId, Time> ended;  // The last tag of a federate that ended its stream.
   std::vector<Takeover> takeovers;
   std::vector<std::pair<Time, history::Move>> moves;
+  std::vector<std::pair<Time, history::Tenure>> forced_off;
+  std::map<FederateId, std::map<Time, std::string>> involved;  // Holders, by their first tags.
   std::vector<std::pair<NodeId, Span>> stalls;
   /// The local time since which no entry has been missed; `forever` if none has been read.
   Time unbroken_since = forever;
@@ -134,6 +138,7 @@ class TallyReader {
   void count_late(std::uint32_t federate, std::uint32_t input, Lateness lateness);
   void take(const history::ShardSettings& settings, Time since);
   void note_tenure(const history::Tenure& tenure);
+  void note_involved(const history::Involved& involved, Time sealed);
   void count_tardy(const history::Tardy& tardy);
   void count_timeout(const history::Timeout& timeout);
 

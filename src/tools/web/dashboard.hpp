@@ -14,7 +14,7 @@ class Dashboard {
   void answer(Request request, Respond respond);
 
  private:
-  /// Runs `why`, which waits for seconds if it has to ask a frozen node.
+  /// Runs `why` or `fleet`, which wait for seconds if they have to ask a frozen node.
   class Inquirer {
    public:
     Inquirer(boost::asio::io_context& io, const Site& site);
@@ -27,6 +27,7 @@ class Dashboard {
   Site site_;
   Desk<Watch> watch_{site_, "page"};
   Desk<Inquirer> inquirer_{site_, "why"};
+  Desk<Inquirer> fleet_{site_, "fleet"};
 };
 
 }  // namespace tw::web

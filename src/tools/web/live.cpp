@@ -2,6 +2,7 @@
 
 #include "base/units.hpp"
 #include "health/bouts.hpp"
+#include "model/member_name.hpp"
 #include "report/lags.hpp"
 #include "report/spans.hpp"
 
@@ -106,6 +107,35 @@ Json classes_json(const Trend& trend) {
                    {"overruns", total(counts.overruns)}});
   }
   return all;
+}
+
+Json suspects_json(const health::Verdict& verdict) {
+  std::map<std::string, std::string> by_class;
+  for (const health::Trouble& trouble : verdict.troubles) {
+    for (const auto& [shard, overdue] : trouble.overdue)
+      by_class.emplace(overdue.federate_class, trouble.federate);
+  }
+  for (const protocol::InformedStanding& each : verdict.informed) {
+    if (!each.worst.empty()) by_class.emplace(each.federate_class, each.worst);
+  }
+  for (const health::Trouble& trouble : verdict.troubles) {
+    if (!trouble.federate.empty()) by_class.emplace(bank_of(trouble.federate), trouble.federate);
+  }
+  return by_class;
+}
+
+Json informed_json(const health::Verdict& verdict) {
+  Json all = Json::array();
+  for (const protocol::InformedStanding& each : verdict.informed)
+    all.push_back(
+        {{"name", each.federate_class}, {"decisions", each.decisions}, {"informed", each.informed}});
+  return all;
+}
+
+bool has_fleet(const client::Survey& survey) {
+  return std::ranges::any_of(survey.shards, [](const client::ShardState& shard) {
+    return shard.leader() != nullptr && total(shard.leader()->status->fleet.posts) > 0;
+  });
 }
 
 Json nodes_json(const client::Survey& survey, const Trend& trend, const health::Verdict& verdict) {

@@ -17,5 +17,9 @@ nlohmann::ordered_json budgets_json(const Trend& trend, const health::Verdict& v
 nlohmann::ordered_json classes_json(const Trend& trend);
 nlohmann::ordered_json nodes_json(const client::Survey& survey, const Trend& trend,
                                   const health::Verdict& verdict);
+/// For each class that has a member in trouble, the one to ask `why` about.
+nlohmann::ordered_json suspects_json(const health::Verdict& verdict);
+nlohmann::ordered_json informed_json(const health::Verdict& verdict);
+bool has_fleet(const client::Survey& survey);
 
 }  // namespace tw::web

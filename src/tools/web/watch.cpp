@@ -152,16 +152,20 @@ Json Watch::live() {
   const health::Verdict verdict = health::judge(survey_, [this](ShardId shard, std::uint32_t federate) {
     return plan_.shards.at(shard).federates.at(federate).name;
   });
+  const Trend::Round recent = trend_.recent(recent_span);
   return {{"ready", true},
           {"now_s", in_seconds(site_.now())},
           {"round_s", in_seconds(poller_.round())},
-          {"recent_s", in_seconds(recent_span)},
+          {"recent_s", std::lround(in_seconds(std::min(recent_span, recent.until - recent.from)))},
           {"measured", !trend_.rounds().empty()},
           {"healthy", verdict.healthy()},
           {"troubles", health::troubles_json(verdict, survey_)},
           {"budgets", budgets_json(trend_, verdict)},
           {"classes", classes_json(trend_)},
           {"overdue", verdict.overdue},
+          {"suspects", suspects_json(verdict)},
+          {"informed", informed_json(verdict)},
+          {"has_fleet", has_fleet(survey_)},
           {"nodes", nodes_json(survey_, trend_, verdict)},
           {"elsewhere", elsewhere()},
           {"incidents", archive_.incidents()},

@@ -13,7 +13,8 @@ template <class T>
 concept SessionRequest = std::same_as<T, protocol::OpenSession> || std::same_as<T, protocol::Publish> ||
     std::same_as<T, protocol::GetProgress> || std::same_as<T, protocol::CloseSession> ||
     std::same_as<T, protocol::GetEpoch> || std::same_as<T, protocol::ListShards> ||
-    std::same_as<T, protocol::ForceOff> || std::same_as<T, protocol::TakeSeat>;
+    std::same_as<T, protocol::ForceOff> || std::same_as<T, protocol::TakeSeat> ||
+    std::same_as<T, protocol::Readmit> || std::same_as<T, protocol::TellClock>;
 
 /// Decides when parcels and clients' messages enter a shard. As a rule that is at once. But a swamped shard
 /// takes in only a little more than it has run, since deep queues would fill memory and slow it further. A
@@ -37,6 +38,7 @@ class Admission {
   /// It holds a SessionRequest.
   void on_request(ClientId client, const protocol::Request& request, const protocol::Permit& permit);
   void forget(ClientId client);
+  [[nodiscard]] const IngressDesk& ingress() const { return ingress_; }
 
   /// Frames wait that the shard now needs, so nothing may time out.
   [[nodiscard]] bool has_due() const {

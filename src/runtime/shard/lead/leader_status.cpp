@@ -3,6 +3,7 @@
 #include "shard/lead/leader.hpp"
 #include "shard/serve/explain.hpp"
 #include "shard/serve/owed_work.hpp"
+#include "shard/serve/roll_call.hpp"
 
 namespace tw::shard {
 namespace {
@@ -77,6 +78,7 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.commit_p99 = recent_commits_.p99();
   status.hop = copy_.spec.hop;
   describe_rest(status);
+  status.fleet = RollCall{parts_, admission_.ingress(), subscriptions_}.summary();
   review_owed_work(parts_, sinks_, tables_.totals, status);
 }
 

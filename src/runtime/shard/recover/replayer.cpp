@@ -87,6 +87,7 @@ void Replayer::feed(const storage::Entry& entry) {
       [&](const history::Resume& resume) { tables_.sessions_listed &= resume.lists_sessions; },
       [&](const history::Session& session) { tables_.apply(session); },
       [&](const history::SubscriberPosition& position) { tables_.apply(position); },
+      [&](const history::Absence& absence) { tables_.absences.apply(absence); },
       [&](const history::Claim& claim) { tables_.apply(claim); },
       [&](const history::ShardSettings& settings) { tables_.settings = settings; },
       [&](const history::Edition& edition) { tables_.edition = edition; },

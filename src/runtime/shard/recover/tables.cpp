@@ -27,6 +27,7 @@ void Tables::save(history::Checkpoint& checkpoint) const {
   checkpoint.outbound = outbound;
   for (const auto& [name, session] : sessions) checkpoint.sessions.push_back(session);
   checkpoint.known_ids = known_ids.all();
+  for (const auto& [name, absence] : absences.by_name()) checkpoint.absences.push_back(absence);
   checkpoint.sessions_listed = sessions_listed;
   checkpoint.subscribers = subscribers;
   checkpoint.acknowledged = acknowledged;
@@ -57,6 +58,8 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   shares = {};
   known_ids = {};
   for (const history::SavedId& id : checkpoint.known_ids) known_ids.add(id);
+  absences = {};
+  for (const history::Absence& absence : checkpoint.absences) absences.apply(absence);
   sessions_listed = checkpoint.sessions_listed;
   for (const history::Session& session : checkpoint.sessions) apply(session);
   subscribers = checkpoint.subscribers;

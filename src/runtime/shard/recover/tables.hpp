@@ -33,6 +33,7 @@ struct Tables {
   std::map<std::string, history::Session> sessions;
   SessionShares shares;
   history::KnownIds known_ids;
+  history::Absences absences;
   bool sessions_listed = true;                // As in a Checkpoint.
   std::vector<history::Cursor> subscribers;   // Their places: nothing before is owed to them.
   std::vector<history::Cursor> acknowledged;  // None has a message between this and its place.

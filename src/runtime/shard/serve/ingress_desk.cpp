@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "model/member_name.hpp"
 #include "module/conform.hpp"
 #include "shard/serve/signing.hpp"
 
@@ -131,6 +132,7 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request,
   }
   forget(client);
   Connection& connection = connections_[client] = {request.name, request.holder};
+  connection.caller = {permit.name, request.name.starts_with(driver_session(""))};
   for (const protocol::Unsaved& port : request.unsaved | std::views::take(ports_.size())) {
     if (!fault_in_port(port.federate, permit_on(port.federate, request.name, permit)))
       connection.unsaved.push_back(port);
@@ -217,10 +219,13 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
   if (auto fault = fault_in_port(item.federate, seated ? protocol::Permit::unlimited() : permit))
     return fault;
   if (auto fault = seated ? fault_in_holder(parts_.state, item, session) : std::nullopt) return fault;
+  if (item.sign == tw::Sign::on) [[unlikely]] {
+    if (auto bar = why_barred(parts_.spec.federates[item.federate].name)) return bar;
+  }
   if (item.sign || parts_.state.members[item.federate].vacant) [[unlikely]]
     return fault_in_signing(parts_.state, item);
   const FederateSpec& port = parts_.spec.federates[item.federate];
-  const auto& [schema, plain_size, client_tags, max_ahead, dicts] = ports_[item.federate];
+  const auto& [schema, plain_size, client_tags, max_ahead, heard_at, client, dicts] = ports_[item.federate];
   const bool promises = item.progress && *item.progress != Tag::never() && *item.progress != Tag{};
   if (!client_tags && (item.tag || promises)) {
     return fmt::format("the node stamps the messages of {}, so a client gives no tag or progress", port.name);
@@ -307,7 +312,8 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
     } else {
       if (item.payload) take_in(item, saved, ids);
       if (item.progress) engine_.promise(item.federate, *item.progress);
-      if (item.sign) engine_.sign(item.federate, *item.sign, permit.holder);
+      if (item.sign) sign(item.federate, *item.sign, permit);
+      if (item.payload || item.progress || item.sign) hear(item.federate, client);
       saved.through = number;
       if (!counts_ports || item.federate >= ports_.size() || ports_[item.federate].schema == nullptr)
         continue;
@@ -355,36 +361,16 @@ void IngressDesk::tell_progress(ClientId client, const protocol::GetProgress& re
   parts_.reply_after_commit(client, std::move(answer));
 }
 
-void IngressDesk::force_off(ClientId client, const protocol::ForceOff& request,
-                            const protocol::Permit& permit) {
-  for (const std::uint32_t federate : request.federates) {
-    if (auto fault = fault_in_port(federate, protocol::Permit::unlimited()))
-      return parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(*fault)});
-  }
-  std::set ports(request.federates.begin(), request.federates.end());
-  for (const auto& [name, pool] : parts_.state.pools.by_name()) {
-    for (const SeatMembers& seat : pool) {
-      // One that it has been forced off already is listed again, for an operator whose answer was lost.
-      const history::Tenure& tenure = parts_.state.tenures.at(seat.ports.front());
-      if (tenure.holder == request.holder && (tenure.is_on() || tenure.sign == tw::Sign::forced))
-        ports.insert(seat.ports.begin(), seat.ports.end());
-    }
-  }
-  protocol::Tenures answer;
-  for (const std::uint32_t port : ports) {
-    if (parts_.state.members[port].ended) continue;
-    engine_.sign(port, tw::Sign::forced, permit.holder);
-    answer.tenures.push_back({parts_.spec.federates[port].name, parts_.state.tenures.at(port)});
-    answer.tenures.back().tenure.session.clear();
-  }
-  reply_if_leading(client, std::move(answer));
+void IngressDesk::take_clock(ClientId client, const protocol::TellClock& told) {
+  const auto found = connections_.find(client);
+  if (found != connections_.end())
+    found->second.caller.clock_ahead = std::clamp(told.ahead, -latest_time, latest_time);
 }
 
-void IngressDesk::take_seat(ClientId client, const protocol::TakeSeat& request) {
-  const std::optional<history::SharedSettings>& applied = tables_.settings.shared;
-  const Duration window = applied ? applied->replay_window : parts_.spec.retention.replay_window;
-  if (const Connection* connection = connection_of(client))
-    reply_if_leading(client, give_seat(engine_, request, connection->session, window));
+IngressDesk::Contact IngressDesk::last_contact(std::uint32_t port) const {
+  const auto found = connections_.find(ports_[port].client);
+  const bool is_there = ports_[port].heard_at != Time::min() && found != connections_.end();
+  return {ports_[port].heard_at, is_there ? &found->second.caller : nullptr};
 }
 
 void IngressDesk::reply_if_leading(ClientId client, protocol::Reply answer) const {

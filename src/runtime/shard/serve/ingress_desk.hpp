@@ -15,6 +15,17 @@ class IngressDesk {
   static constexpr std::size_t max_name_bytes = 200;
   static constexpr std::size_t max_shards_listed = 4096;
 
+  struct Caller {
+    std::string certificate;
+    bool is_driver = false;
+    std::optional<Duration> clock_ahead;
+  };
+
+  struct Contact {
+    Time at = Time::min();
+    const Caller* caller = nullptr;  // Null if it has gone.
+  };
+
   IngressDesk(const LeaderParts& parts, order::Engine& engine, Tables& tables);
 
   void tell_epoch(ClientId client, const protocol::GetEpoch& request);
@@ -26,12 +37,19 @@ class IngressDesk {
   void tell_progress(ClientId client, const protocol::GetProgress& request, const protocol::Permit& permit);
   void take_seat(ClientId client, const protocol::TakeSeat& request);
   void force_off(ClientId client, const protocol::ForceOff& request, const protocol::Permit& permit);
+  void readmit(ClientId client, const protocol::Readmit& request, const protocol::Permit& permit);
+  void take_clock(ClientId client, const protocol::TellClock& told);
   /// Refuses, for the time being, all that the client has sent and is not saved.
   void turn_away(ClientId client, std::string reason);
   /// As the client said at its opening, of the ports that it may use.
   [[nodiscard]] std::span<const protocol::Unsaved> unsaved_of(ClientId client) const;
   void close(ClientId client);
   void forget(ClientId client);
+
+  [[nodiscard]] bool is_port(std::uint32_t federate) const { return ports_[federate].schema != nullptr; }
+  /// Since this desk was opened.
+  [[nodiscard]] Contact last_contact(std::uint32_t port) const;
+  [[nodiscard]] Time opened_at() const { return opened_at_; }
 
  private:
   /// All that checking a message needs, close together.
@@ -40,6 +58,8 @@ class IngressDesk {
     std::uint32_t plain_size = 0;    // If it is not zero, any bytes of this size are a value.
     bool client_tags = false;
     Duration max_ahead{};
+    Time heard_at = Time::min();
+    ClientId client = 0;
     std::vector<std::uint32_t> dicts;
   };
 
@@ -48,7 +68,18 @@ class IngressDesk {
     std::uint64_t holder = 0;
     std::vector<protocol::Unsaved> unsaved;
     bool refused = false;
+    Caller caller;
   };
+
+  void hear(std::uint32_t port, ClientId client) {
+    ports_[port].heard_at = engine_.now();
+    ports_[port].client = client;
+  }
+  void sign(std::uint32_t port, tw::Sign sign, const protocol::Permit& permit);
+  void force_off(std::uint32_t port, bool bars, const protocol::Permit& permit);
+  void note_absence(history::Absence absence);
+  /// Of a holder, or a port outside any seat.
+  [[nodiscard]] std::optional<std::string> why_barred(const std::string& name) const;
 
   /// Null, with a refusal sent, if the client holds no session.
   Connection* connection_of(ClientId client);
@@ -78,6 +109,7 @@ class IngressDesk {
   LeaderParts parts_;
   order::Engine& engine_;
   Tables& tables_;
+  Time opened_at_ = engine_.now();
   std::vector<Port> ports_;  // By federate.
   std::map<ClientId, Connection> connections_;
   std::map<std::string, ClientId> holders_;

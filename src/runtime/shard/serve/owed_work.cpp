@@ -141,6 +141,7 @@ void review_owed_work(const LeaderParts& parts, const SinkFeed& sinks, Totals& t
     }
   }
   parts.observer.reviewed(parts.spec, status.now, behind, totals);
+  parts.observer.decided(parts.spec, status.now, sinks.lateness().decisions());
 }
 
 }  // namespace tw::shard

@@ -1,6 +1,7 @@
 #include "shard/serve/requests.hpp"
 
 #include "base/overloaded.hpp"
+#include "shard/serve/roll_call.hpp"
 
 namespace tw::shard {
 
@@ -13,29 +14,35 @@ void Requests::serve(ClientId client, const protocol::Request& request, const pr
     return;
   }
   std::visit(
-      Overloaded{[&](const SessionRequest auto&) { admission_.on_request(client, request, permit); },
-                 [&](const SettingsRequest auto& asked) { settings_.serve(client, asked); },
-                 [&](const protocol::Subscribe& subscribe) { subscriptions_.subscribe(client, subscribe); },
-                 [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
-                 [&](const protocol::GetStatus&) { answer(); }, [&](const protocol::Explain&) { answer(); },
-                 [&](const protocol::AwaitServing&) { answer(); },
-                 [&](const protocol::StopAt& stop) {
-                   stops_.propose(stop);
-                   parts_.after_commit(std::move(answer));
-                 },
-                 [&](const protocol::ConcludeStop& stop) {
-                   stops_.conclude(stop);
-                   parts_.after_commit(std::move(answer));
-                 },
-                 [&](const protocol::ConfirmStatus&) {
-                   stops_.attend();
-                   parts_.after_fresh_commit(std::move(answer));
-                 },
-                 [&](const protocol::Release& asked) {
-                   if (release(asked.federate)) return parts_.after_commit(std::move(answer));
-                   parts_.reply_after_commit(client,
-                                             protocol::Refused{.reason = "that federate is not quarantined"});
-                 }},
+      Overloaded{
+          [&](const SessionRequest auto&) { admission_.on_request(client, request, permit); },
+          [&](const SettingsRequest auto& asked) { settings_.serve(client, asked); },
+          [&](const protocol::Subscribe& subscribe) {
+            subscriptions_.subscribe(client, subscribe, permit.name);
+          },
+          [&](const protocol::GetFleet&) {
+            reply(parts_.network, client, RollCall{parts_, admission_.ingress(), subscriptions_}.all());
+          },
+          [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
+          [&](const protocol::GetStatus&) { answer(); }, [&](const protocol::Explain&) { answer(); },
+          [&](const protocol::AwaitServing&) { answer(); },
+          [&](const protocol::StopAt& stop) {
+            stops_.propose(stop);
+            parts_.after_commit(std::move(answer));
+          },
+          [&](const protocol::ConcludeStop& stop) {
+            stops_.conclude(stop);
+            parts_.after_commit(std::move(answer));
+          },
+          [&](const protocol::ConfirmStatus&) {
+            stops_.attend();
+            parts_.after_fresh_commit(std::move(answer));
+          },
+          [&](const protocol::Release& asked) {
+            if (release(asked.federate)) return parts_.after_commit(std::move(answer));
+            parts_.reply_after_commit(client,
+                                      protocol::Refused{.reason = "that federate is not quarantined"});
+          }},
       request);
 }
 

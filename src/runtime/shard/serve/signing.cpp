@@ -31,7 +31,8 @@ std::optional<std::string> fault_in_signing(const order::State& state, const pro
   if (tenure.sign != tw::Sign::forced)
     return fmt::format("{} {}, and must sign on first", port, history::describe(tenure));
   return fmt::format(
-      "{} was forced off at {} by {}, and its readers have gone on without it. Sign on again, and send what "
+      "{} was forced off at {} by {}, and its readers have gone on without it. Once it is readmitted, sign "
+      "on and send what "
       "was not saved as a correction",
       port, to_text(tenure.last), tenure.forced_by);
 }

@@ -125,13 +125,20 @@ void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
       Overloaded{
           give,
           [&](const history::Step& step) {
+            lateness_.count(step);
             if (!reports_steps_[step.federate]) return;
             const bool has_second_phase = state_.members[step.federate].type->reply_inputs != 0;
             if (step.second_phase == has_second_phase)
               observer.released(parts_.spec, step.federate, step.tag, observer.release_time(), totals);
           },
-          [&](const history::Timeout& timeout) { observer.timed_out(parts_.spec, timeout, totals); },
-          [&](const history::Tardy& tardy) { observer.tardy(parts_.spec, tardy, totals); },
+          [&](const history::Timeout& timeout) {
+            lateness_.count(timeout);
+            observer.timed_out(parts_.spec, timeout, totals);
+          },
+          [&](const history::Tardy& tardy) {
+            lateness_.count(tardy);
+            observer.tardy(parts_.spec, tardy, totals);
+          },
           [&](const history::Overrun& overrun) { report(overrun, false); },
           [&](const history::Holding& holding) {
             for (const history::Hold& hold : holding.holds) report(hold.overrun, true);
@@ -264,6 +271,7 @@ void SinkFeed::record_places() {
   Tables& tables = tables_;
   history::SinksDone done{tables.sinks_done, tables.sink_places, tables.totals.take_changes()};
   parts_.note(done);
+  for (const history::Involved& involved : lateness_.take_involved()) parts_.note(involved);
   if (!done.totals.empty())
     uncommitted_totals_.emplace_back(parts_.gate.open_index(), std::move(done.totals));
 }

@@ -8,6 +8,7 @@
 
 #include "shard/clock/clock_log.hpp"
 #include "shard/lead/leader_parts.hpp"
+#include "shard/serve/lateness.hpp"
 #include "shard/worker/spare_time.hpp"
 
 namespace tw::shard {
@@ -36,6 +37,7 @@ class SinkFeed {
   void ride_along();
   /// The tag time of the message that the sink has failed on, until it succeeds.
   [[nodiscard]] std::optional<Time> stuck_at(std::uint32_t sink) const;
+  [[nodiscard]] const Lateness& lateness() const { return lateness_; }
 
  private:
   struct Retry {
@@ -69,6 +71,7 @@ class SinkFeed {
   LeaderParts parts_;
   order::State& state_;
   Tables& tables_;
+  Lateness lateness_{state_};
   HostClock& clock_;
   const ClockLog& clock_log_;
   std::vector<std::unique_ptr<abi::Instance>> sinks_;

@@ -24,7 +24,8 @@ constexpr Duration congestion_retry = 2ms;
 
 }  // namespace
 
-void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& request) {
+void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& request,
+                              const std::string& certificate) {
   const auto refuse = [&](std::string reason) {
     reply(parts_.network, client, protocol::Refused{.reason = std::move(reason)});
   };
@@ -74,7 +75,8 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
             .reading = {std::move(channels), parts_.spec},
             .place = place,
             .durable = durable,
-            .later_starts = std::move(later_starts)};
+            .later_starts = std::move(later_starts),
+            .certificate = certificate};
   if (request.ticket) {
     if (until == Tag::never()) feed.tenure = &state_.tenures.at(seat->ports.front());
     feed.since = request.ticket->since;
@@ -200,8 +202,9 @@ Reading::Progress Subscriptions::catch_up(Feed& feed, Index least_entries, std::
       feed.reading.collect(parts_.log, head_ - 1, kept_from, feed.place, messages);
   scanned += feed.reading.scanned_bytes() - before;
   for (const protocol::Message& each : messages) {
-    if (feed.covers(each.channel, each.tag, each.after.index))
-      feed.unsent.add(each.channel, each.tag, each.payload, each.after);
+    if (!feed.covers(each.channel, each.tag, each.after.index)) continue;
+    feed.unsent.add(each.channel, each.tag, each.payload, each.after);
+    feed.last_tag = each.tag.time;
   }
   return progress;
 }
@@ -279,6 +282,7 @@ std::optional<std::size_t> Subscriptions::share(Index index) {
         continue;
       if (feed->unsent.empty()) gathering_.push_back(feed->client);
       feed->unsent.add(emit.channel, emit.tag, emit.payload, {index, feed->taken});
+      feed->last_tag = emit.tag.time;
       bytes += emit.payload.size();
     }
   });
@@ -286,6 +290,15 @@ std::optional<std::size_t> Subscriptions::share(Index index) {
     if (feed->pass == pass_) feed->place.cursor = {index + 1};
   }
   return bytes;
+}
+
+std::vector<Subscriptions::LastSent> Subscriptions::last_sent() const {
+  std::vector<LastSent> all;
+  for (const auto& [client, feed] : feeds_) {
+    if (feed.last_tag != Time::min() && feed.until == Tag::never())
+      all.push_back({feed.tenure != nullptr ? feed.tenure->federate : none, feed.certificate, feed.last_tag});
+  }
+  return all;
 }
 
 void Subscriptions::speak(Feed& feed, Duration now, std::optional<Index> stopped_after) {

@@ -19,7 +19,7 @@ class Subscriptions {
   Subscriptions(const LeaderParts& parts, order::State& state, Tables& tables, const Trimmer& trimmer)
       : parts_(parts), state_(state), tables_(tables), node_(parts.copy.self.node), trimmer_(trimmer) {}
 
-  void subscribe(ClientId client, const protocol::Subscribe& request);
+  void subscribe(ClientId client, const protocol::Subscribe& request, const std::string& certificate);
   void acknowledge(ClientId client, history::Cursor cursor);
   void forget(ClientId client);
   [[nodiscard]] bool any() const { return !feeds_.empty(); }
@@ -30,6 +30,14 @@ class Subscriptions {
   Duration poll(Duration now, std::optional<Index> stopped_after);
   /// Every client that keeps up has been sent everything through that entry.
   [[nodiscard]] bool sent(Index index) const;
+
+  struct LastSent {
+    std::uint32_t seat = none;  // Its first port, if the feed is a holder's.
+    std::string_view certificate;
+    Time tag{};
+  };
+  /// Of each feed that has had a message.
+  [[nodiscard]] std::vector<LastSent> last_sent() const;
 
  private:
   struct Feed {
@@ -52,6 +60,8 @@ class Subscriptions {
     Tag until = Tag::never();
     /// After a change, a durable subscriber may be further in some outputs than in others.
     std::map<Channel, Index> later_starts;
+    Time last_tag = Time::min();
+    std::string certificate;
 
     [[nodiscard]] bool covers(Channel channel, Tag tag, Index index) const {
       const auto start = later_starts.find(channel);

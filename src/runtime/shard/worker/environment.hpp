@@ -87,6 +87,9 @@ class Observer {
   /// A leader was asked for its full status. These are all its federates that are behind.
   virtual void reviewed(const ShardSpec& /*shard*/, Time /*now*/, std::span<const protocol::Owing> /*behind*/,
                         Totals& /*totals*/) {}
+  /// It follows `reviewed`, with each federate's count since this leader took over.
+  virtual void decided(const ShardSpec& /*shard*/, Time /*now*/,
+                       std::span<const protocol::Decisions> /*so_far*/) {}
   /// These totals are committed, so no later leader has less. A new leader first tells of all.
   virtual void counted(const ShardSpec& /*shard*/, std::span<const history::Total> /*totals*/) {}
   /// This copy began to serve as leader, or ceased to.

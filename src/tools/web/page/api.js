@@ -2,6 +2,10 @@
 // page shows a pass made from it, which opens one process of one node. That stays in this tab's storage.
 
 export class Refused extends Error {}
+export class Unanswered extends Error {}
+
+/** A browser's own words for a lost connection say nothing to an operator. */
+const reached = (promise) => promise.catch(() => Promise.reject(new Unanswered("The node that serves this page does not answer.")));
 
 let token = null;
 let address = null; // Of the node that the page came from. No pass is made for another.
@@ -15,7 +19,7 @@ export function setToken(text) {
 }
 
 export async function lookAtDoor() {
-  const door = await (await fetch("door", { signal: AbortSignal.timeout(10_000) })).json();
+  const door = await reached(fetch("door", { signal: AbortSignal.timeout(10_000) }).then((response) => response.json()));
   address ??= door.address;
   return `${address} ${door.process}`;
 }
@@ -29,20 +33,20 @@ async function makePass() {
 }
 
 export async function ask(path, query = {}) {
-  const send = () => fetch(`api/${path}?${new URLSearchParams(query)}`.replaceAll("+", "%20"), {
+  const send = () => reached(fetch(`api/${path}?${new URLSearchParams(query)}`.replaceAll("+", "%20"), {
     headers: { Authorization: `Bearer ${encodeURI(sessionStorage.getItem("pass"))}` },
     signal: AbortSignal.timeout(path === "live" ? 10_000 : 60_000),
-  });
+  }));
   let response = sessionStorage.getItem("pass") === null ? null : await send();
   if (token !== null && (response === null || response.status === 401)) {
     await makePass();
     response = await send();
   }
   if (response.ok) return response;
-  throw new (response.status === 401 ? Refused : Error)(await response.text());
+  throw new (response.status === 401 ? Refused : Error)(await reached(response.text()));
 }
 
-export const askJson = async (path, query) => (await ask(path, query)).json();
+export const askJson = async (path, query) => reached((await ask(path, query)).json());
 
 /** Asks one question at a time, however fast they come. Only the answer to the newest is handed on. */
 export class Asker {

@@ -47,6 +47,7 @@ function trace(from, to, route) {
 export class Graph {
   constructor(outline, onChoose) {
     this.outline = outline;
+    this.suspects = new Map();
     const { places, routes, width, height } = layOut(outline);
     this.edges = outline.edges.map((edge, place) => this.drawEdge(edge, places, routes[place]));
     this.boxes = outline.classes.map((group, id) => this.drawClass(group, places[id], onChoose));
@@ -69,7 +70,7 @@ export class Graph {
   drawClass(group, { x, y }, onChoose) {
     const budgets = group.budgets.map((id) => this.outline.budgets[id])
       .map(({ name, within_ms }) => `${name} within ${duration(within_ms)}`).join(", ");
-    const choose = () => onChoose(group.example);
+    const choose = () => onChoose(this.suspects.get(group.name) ?? group.example);
     const onkeydown = (event) => {
       if (event.key !== "Enter" && event.key !== " ") return;
       event.preventDefault();
@@ -91,7 +92,8 @@ export class Graph {
   }
 
   /** `overdue` counts federates by the name of their class. One that stands still makes no new records. */
-  showLateness(classes, overdue = {}) {
+  showLateness(classes, overdue = {}, suspects = {}) {
+    this.suspects = new Map(Object.entries(suspects));
     const recorded = new Map(classes.map((group) => [group.id, group]));
     this.boxes.forEach((element, id) => {
       const counts = { ...recorded.get(id), overdue: overdue[this.outline.classes[id].name] };

@@ -14,6 +14,11 @@ const makeRow = () => html("button", { class: "row" });
 const counts = ({ timeouts, tardy }) => `${several(timeouts, "timeout")}, ${count(tardy)} tardy`;
 const idOf = (record) => [record.kind, record.input, tag(record.intended ?? record.tag), record.entry].join();
 
+function seatsOf({ holders = [] }) {
+  if (holders.length === 0) return "";
+  return `, at the seats of ${holders.slice(0, 5).join(", ")}${holders.length > 5 ? ` and ${holders.length - 5} more` : ""}`;
+}
+
 export class Incidents {
   constructor(outline, onEdges) {
     Object.assign(this, { outline, onEdges, chosen: null, record: null, loadedFor: null });
@@ -83,7 +88,7 @@ export class Incidents {
   }
 
   showTitle() {
-    byId("incident-title").textContent = `${culprits(this.chosen)}: ${this.chosen.cause} (${counts(this.chosen)})`;
+    byId("incident-title").textContent = `${culprits(this.chosen)}: ${this.chosen.cause} (${counts(this.chosen)})${seatsOf(this.chosen)}`;
   }
 
   note(text) {

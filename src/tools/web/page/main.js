@@ -1,9 +1,10 @@
 // Signs in, and then refreshes every part once a second.
 
-import { Refused, askJson, lookAtDoor, mayBeLetIn, setPass, setToken } from "./api.js";
+import { Refused, Unanswered, askJson, lookAtDoor, mayBeLetIn, setPass, setToken } from "./api.js";
 import { showBudgets } from "./budgets.js";
 import { byId } from "./dom.js";
-import { several, wallTime } from "./format.js";
+import { showFleet } from "./fleet.js";
+import { several, share, wallTime } from "./format.js";
 import { Graph } from "./graph.js";
 import { Incidents } from "./incidents.js";
 import { Nodes } from "./nodes.js";
@@ -40,6 +41,7 @@ function build(outline) {
 /** Takes away all that speaks of the present. Past incidents stay true. */
 function withdrawReading() {
   main.classList.add("stale");
+  byId("informed").textContent = "";
   parts?.graph.showLateness([]);
   forgetWhy();
 }
@@ -49,6 +51,14 @@ function fallSilent(cause) {
   setHealth("No news", "bad");
   byId("clock").textContent = parts ? `last heard at ${new Date(heardAt).toLocaleTimeString("en-GB")}` : "";
   showSilence(parts?.outline, cause, elsewhere);
+}
+
+/** Of the class that is least informed, since the many that read it would hide it in a sum. */
+function showInformed(classes) {
+  const [worst] = [...classes].sort((a, b) => a.informed / a.decisions - b.informed / b.decisions);
+  const all = worst?.informed === worst?.decisions;
+  byId("informed").textContent = worst ? `${all ? "" : `${worst.name}: `}${share(worst.informed, worst.decisions)} informed` : "";
+  byId("informed").className = all ? "quiet" : "warn";
 }
 
 function show(live) {
@@ -69,7 +79,9 @@ function show(live) {
     (live.settings_version > 0 ? `settings version ${live.settings_version} · ` : "") +
     `${wallTime(outline, live.now_s)} · tag ${live.now_s.toFixed(0)} s · from ${outline.nodes[outline.served_by]}`;
   showBudgets(outline, live);
-  graph.showLateness(live.classes, live.overdue);
+  graph.showLateness(live.classes, live.overdue, live.suspects);
+  showInformed(live.informed);
+  showFleet(live);
   incidents.show(live);
   showTakeovers(outline, live.takeovers);
   nodes.show(live);
@@ -108,8 +120,7 @@ async function refresh() {
     }
   } catch (error) {
     if (error instanceof Refused) return askForToken();
-    const unanswered = error instanceof TypeError || error.name === "TimeoutError";
-    fallSilent(unanswered ? "It does not answer." : `It says: ${error.message.trim().replace(/\.?$/, ".")}`);
+    fallSilent(error instanceof Unanswered ? "It does not answer." : `It says: ${error.message.trim().replace(/\.?$/, ".")}`);
   }
   setTimeout(refresh, askedAt + (main.hidden ? 200 : refreshMs) - Date.now());
 }

@@ -4,7 +4,7 @@ import { byId, html, sync } from "./dom.js";
 import { count, duration, short } from "./format.js";
 
 const rowsShown = 12;
-const labels = [...document.querySelectorAll("th")].slice(2, -2).map((heading) => heading.textContent);
+const labels = [...document.querySelectorAll("#node-table th")].slice(2, -2).map((heading) => heading.textContent);
 const worstFirst = ["down", "troubled", "drained", "up"];
 
 function cells(node) {

@@ -8,6 +8,7 @@ const askEveryMs = 2000;
 const oldAfterMs = 5000;
 
 let answeredAt = null;
+let justOpened = false;
 
 function describe({ error, federate, state, chain, cause }) {
   if (error) return [html("p", { class: "bad" }, error.message)];
@@ -22,6 +23,8 @@ function describe({ error, federate, state, chain, cause }) {
 const asker = new Asker("why", (answer) => {
   answeredAt = Date.now();
   replace(byId("why-answer"), describe(answer));
+  if (justOpened) byId("why").scrollIntoView({ block: "nearest" });
+  justOpened = false;
   showAge();
 });
 
@@ -48,6 +51,8 @@ export function explain(federate) {
   byId("why-name").value = federate;
   byId("why").hidden = false;
   forgetWhy();
+  justOpened = true;
+  byId("why").scrollIntoView({ block: "nearest" });
   asker.ask({ federate });
 }
 

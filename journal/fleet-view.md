@@ -1,0 +1,35 @@
+# Seeing a fleet
+
+## The problem
+
+With every vehicle switched off, `status` said healthy and 100% on time. That was true of the deadlines: each guard timed its vehicle out and braked on time. Nothing listed the vehicles, an incident named a node but no carrier, and a carrier that was forced off could sign on again at once.
+
+## Informed decisions
+
+| Option | Why not, or why |
+|---|---|
+| The report's rule: no timeout anywhere on the path to a budget | It needs every shard's log. Live, it would take a mark on each message, in the engine and on every link. And one silent vehicle makes a whole zone's guards uninformed by that rule, so a terminal would seldom be healthy. |
+| That rule within one shard | A pinned drive is in another shard than its guard, and would always read 100%. |
+| **For each class, the share of steps that timed no input out** | Chosen. It is one counter in the pass over committed entries that feeds the sinks, and it names the class that went blind. |
+
+The limit is 90% for 5 s, in one shard. It is a judgement and not a measurement: a few dead sensors in a zone of 200 stay healthy, and show in `fleet` and as an alert.
+
+## The list
+
+A leader already knows each port's progress, each seat's holder and what it sent to each subscriber. The list is read from those when someone asks, at a cost of two stores for each published item and one for each command.
+Only a client knows its own clock's error. It says so when it opens a session, and again when that has moved by over a millisecond more than its doubt, so a steady fleet sends nothing.
+
+A seat keeps only its latest tenure, so a parked holder would vanish once its seat changed hands. A small table in the checkpoint keeps it, and the same table holds the bars. A holder may take a seat in any shard, so `force-off` bars it in each, but only after one has confirmed that it held a seat. A mistyped name therefore bars nobody.
+
+## Holders in incidents
+
+Keeping every tenure in the incident log would take about 500 records a second for 3,000 carriers that cross a border each minute. A tenure is copied there only when one of its members is first late, or when it is forced off.
+The copy goes out with the leader's next counts, so a leader that dies in between may leave a holder unnamed. A shard knows only its own seats, so a timeout of a seat in another shard names nobody.
+
+## `why` and the page
+
+A shard told only the name of the one federate that had missed its budget longest, so `why` called the other late ones running. It now tells all of them. A rehearsed delay is logged as a frozen host, and `why` repeated that; it now looks at the delay first.
+
+## From the outside
+
+The outside check now runs vehicles with spools through seats, sign-offs and force-offs under its faults. Its first run found a gap in the bar: `force-off` of a port that had just parked reported success, and barred nothing.

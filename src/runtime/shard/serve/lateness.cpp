@@ -1,0 +1,22 @@
+#include "shard/serve/lateness.hpp"
+
+namespace tw::shard {
+
+void Lateness::count(const history::Timeout& timeout) {
+  if (std::exchange(timed_out_at_[timeout.federate], timeout.event) != timeout.event)
+    ++decisions_[timeout.federate].uninformed;
+  involve(timeout.federate, timeout.input, timeout.event);
+}
+
+void Lateness::involve(std::uint32_t reader, std::uint32_t input, Tag tag) {
+  const std::uint32_t sender = state_.channels[state_.spec.federates[reader].inputs[input].channel].writer;
+  for (const std::uint32_t member : {reader, sender}) {
+    if (member == none || !state_.members[member].seated) continue;
+    const history::Tenure& tenure = state_.tenures.at(member);
+    if (!tenure.was_ever_held() || tag < tenure.first || tag > tenure.last) continue;
+    if (std::exchange(noted_tenures_[member], tenure.first) == tenure.first) continue;
+    involved_.emplace_back(history::Involved{tenure, true}).tenure.session.clear();
+  }
+}
+
+}  // namespace tw::shard

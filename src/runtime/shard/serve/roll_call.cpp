@@ -1,0 +1,138 @@
+#include "shard/serve/roll_call.hpp"
+
+#include <algorithm>
+
+#include "model/member_name.hpp"
+
+namespace tw::shard {
+namespace {
+
+using protocol::Attendance;
+
+/// A client that tags is silent once its progress is this old, and it has sent nothing for as long.
+constexpr Duration silent_after = std::chrono::seconds{2};
+constexpr std::size_t silent_posts_told = 32;
+
+}  // namespace
+
+RollCall::RollCall(const LeaderParts& parts, const IngressDesk& ingress, const Subscriptions& subscriptions)
+    : parts_(parts), ingress_(ingress) {
+  for (const auto& [seat, certificate, tag] : subscriptions.last_sent()) {
+    Time& latest = seat != none ? commands_by_seat_[seat] : commands_by_certificate_[certificate];
+    latest = std::max(latest, tag);
+  }
+  commands_by_certificate_.erase("");
+  for (std::uint32_t port = 0; port < parts.spec.federates.size(); ++port) {
+    if (!ingress.is_port(port)) continue;
+    if (const SeatMembers* seat = parts.state.pools.seat_of(port)) {
+      if (seat->ports.front() == port) look_at(seat->ports);
+    } else if (!parts.state.members[port].ended) {
+      look_at({&port, 1});
+    }
+  }
+}
+
+void RollCall::look_at(std::span<const std::uint32_t> ports) {
+  if (parts_.state.members[ports.front()].vacant) return look_at_vacant(ports.front());
+  Seen seen{ports.front()};
+  Time heard{};
+  bool owes_progress = false;
+  for (const std::uint32_t port : ports) {
+    const IngressDesk::Contact contact = ingress_.last_contact(port);
+    heard = std::max(heard, contact.at);
+    if (contact.caller != nullptr) seen.caller = contact.caller;
+    if (!parts_.spec.federates[port].ingress.client_tags) continue;
+    owes_progress = true;
+    heard = std::max(heard, parts_.state.members[port].floor.time);
+  }
+  if (seen.caller != nullptr && seen.caller->is_driver) return;
+  // Nobody waits for a port that the node stamps, so it need have no client.
+  if (seen.caller == nullptr && !owes_progress && !parts_.state.members[seen.port].seated) return;
+  if (seen.caller == nullptr || (owes_progress && now_ - heard > silent_after)) {
+    seen.state = Attendance::silent;
+    seen.away_for =
+        std::max(now_ - (owes_progress ? heard : std::max(heard, ingress_.opened_at())), Duration{});
+  }
+  const auto take_command = [&](const auto& commands, const auto& key) {
+    if (const auto found = commands.find(key); found != commands.end())
+      seen.command_age = now_ - found->second;
+  };
+  if (parts_.state.members[seen.port].seated) {
+    take_command(commands_by_seat_, seen.port);
+  } else if (seen.caller != nullptr) {
+    take_command(commands_by_certificate_, seen.caller->certificate);
+  }
+  seen_.push_back(seen);
+}
+
+void RollCall::look_at_vacant(std::uint32_t port) {
+  const history::Tenure& tenure = parts_.state.tenures.at(port);
+  Seen seen{
+      .port = port, .state = Attendance::parked, .away_for = std::max(now_ - tenure.last.time, Duration{})};
+  if (tenure.sign == tw::Sign::expired) {
+    seen.state = Attendance::expired;
+  } else if (parts_.tables.absences.bar_on(parts_.spec.federates[port].name) != nullptr) {
+    seen.state = Attendance::forced_off;
+  } else if (tenure.sign == tw::Sign::left || parts_.state.members[port].seated) {
+    return;  // A seat soon changes hands, so its past holders are in the table of absences.
+  }
+  seen_.push_back(seen);
+}
+
+std::string_view RollCall::vehicle_of(const Seen& seen) const {
+  const FederateSpec& port = parts_.spec.federates[seen.port];
+  if (port.seat) return parts_.state.tenures.at(seen.port).holder;
+  return port.keyed() ? key_of(port.name) : port.name;
+}
+
+protocol::Post RollCall::describe(const Seen& seen) const {
+  const FederateSpec& port = parts_.spec.federates[seen.port];
+  const history::Absence* bar = parts_.tables.absences.bar_on(port.name);
+  return {.vehicle = std::string{vehicle_of(seen)},
+          .pool = port.seat ? port.seat->pool : "",
+          .name = port.seat ? port.seat->name : port.name,
+          .state = seen.state,
+          .away_for = seen.away_for,
+          .forced_by = bar != nullptr ? bar->by : "",
+          .clock_ahead = seen.caller != nullptr ? seen.caller->clock_ahead : std::nullopt,
+          .command_age = seen.command_age};
+}
+
+protocol::Fleet RollCall::all() const {
+  protocol::Fleet fleet;
+  for (const Seen& seen : seen_) fleet.posts.push_back(describe(seen));
+  for (const auto& [name, absence] : parts_.tables.absences.by_name()) {
+    if (absence.pool.empty()) continue;
+    fleet.posts.push_back(
+        {.vehicle = name,
+         .pool = absence.pool,
+         .state = absence.sign == tw::Sign::forced ? Attendance::forced_off : Attendance::parked,
+         .away_for = std::max(now_ - absence.since, Duration{}),
+         .forced_by = absence.by});
+  }
+  return fleet;
+}
+
+protocol::FleetStanding RollCall::summary() const {
+  protocol::FleetStanding sum;
+  const auto count = [&](Attendance state) { ++sum.posts.at(static_cast<std::size_t>(state)); };
+  std::vector<const Seen*> silent;
+  for (const Seen& seen : seen_) {
+    count(seen.state);
+    if (seen.state == Attendance::silent) silent.push_back(&seen);
+    if (seen.state != Attendance::connected) continue;
+    sum.worst_clock =
+        std::max(sum.worst_clock, std::chrono::abs(seen.caller->clock_ahead.value_or(Duration{})));
+    sum.oldest_command = std::max(sum.oldest_command, seen.command_age.value_or(Duration{}));
+  }
+  for (const auto& [name, absence] : parts_.tables.absences.by_name()) {
+    if (!absence.pool.empty())
+      count(absence.sign == tw::Sign::forced ? Attendance::forced_off : Attendance::parked);
+  }
+  const std::span told = std::span{silent}.first(std::min(silent.size(), silent_posts_told));
+  std::ranges::partial_sort(silent, silent.begin() + std::ssize(told), std::greater{}, &Seen::away_for);
+  for (const Seen* seen : told) sum.silent.push_back(describe(*seen));
+  return sum;
+}
+
+}  // namespace tw::shard

@@ -1,0 +1,106 @@
+#include "health/fleet.hpp"
+
+#include <fmt/format.h>
+
+#include "health/table.hpp"
+#include "operate/text.hpp"
+
+namespace tw::health {
+namespace {
+
+using protocol::Attendance;
+
+std::vector<std::string> posts_of(const Vehicle& vehicle) {
+  std::vector<std::string> names;
+  for (const protocol::Post& post : vehicle.posts) {
+    if (!post.name.empty()) names.push_back(post.pool.empty() ? post.name : post.pool + ':' + post.name);
+  }
+  return names;
+}
+
+std::string spoken(Attendance state) {
+  std::string name = protocol::name_of(state);
+  std::ranges::replace(name, '_', ' ');
+  return name;
+}
+
+}  // namespace
+
+FleetReport report_on(client::Operator::Posts posts) {
+  std::ranges::sort(posts.all, {}, [](const protocol::Post& post) {
+    return std::tie(post.vehicle, post.state, post.pool, post.name);
+  });
+  FleetReport report{.unanswered = std::move(posts.unanswered)};
+  for (protocol::Post& post : posts.all) {
+    if (report.vehicles.empty() || report.vehicles.back().name != post.vehicle)
+      report.vehicles.push_back({post.vehicle, post.state, post.away_for, post.forced_by});
+    Vehicle& vehicle = report.vehicles.back();
+    if (post.state == vehicle.state) vehicle.away_for = std::min(vehicle.away_for, post.away_for);
+    if (post.clock_ahead && abs(*post.clock_ahead) >= abs(vehicle.clock_ahead.value_or(Duration{})))
+      vehicle.clock_ahead = post.clock_ahead;
+    vehicle.command_age = std::max(vehicle.command_age, post.command_age);
+    vehicle.posts.push_back(std::move(post));
+  }
+  std::ranges::stable_sort(report.vehicles, {}, &Vehicle::state);
+  return report;
+}
+
+nlohmann::ordered_json counts_json(const FleetReport& report) {
+  nlohmann::ordered_json counts;
+  for (std::size_t state = 0; state < protocol::attendance_names.size(); ++state) {
+    counts[protocol::attendance_names.at(state)] =
+        std::ranges::count(report.vehicles, static_cast<Attendance>(state), &Vehicle::state);
+  }
+  return counts;
+}
+
+nlohmann::ordered_json fleet_json(const FleetReport& report) {
+  using Json = nlohmann::ordered_json;
+  const auto nanoseconds = [](std::optional<Duration> time) { return time ? Json(time->count()) : Json(); };
+  Json vehicles = Json::array();
+  for (const Vehicle& vehicle : report.vehicles) {
+    Json seats = Json::array();
+    Json ports = Json::array();
+    for (const protocol::Post& post : vehicle.posts) {
+      if (post.pool.empty()) {
+        ports.push_back({{"port", post.name}, {"state", name_of(post.state)}});
+      } else if (!post.name.empty()) {
+        seats.push_back({{"pool", post.pool}, {"seat", post.name}, {"state", name_of(post.state)}});
+      }
+    }
+    vehicles.push_back(
+        {{"name", vehicle.name},
+         {"state", name_of(vehicle.state)},
+         {"for_ns", vehicle.state == Attendance::connected ? Json() : Json(vehicle.away_for.count())},
+         {"forced_by", vehicle.forced_by.empty() ? Json() : Json(vehicle.forced_by)},
+         {"clock_ahead_ns", nanoseconds(vehicle.clock_ahead)},
+         {"command_age_ns", nanoseconds(vehicle.command_age)},
+         {"seats", std::move(seats)},
+         {"ports", std::move(ports)}});
+  }
+  return {{"counts", counts_json(report)},
+          {"unanswered_shards", report.unanswered},
+          {"vehicles", std::move(vehicles)}};
+}
+
+std::string fleet_text(const FleetReport& report) {
+  const auto time = [](std::optional<Duration> span) { return span ? operate::rough(*span) : "-"; };
+  Table table{{"VEHICLE", "STATE", "FOR", "CLOCK", "LAST COMMAND", "SEATS AND PORTS"}};
+  std::map<Attendance, std::size_t> counts;
+  for (const Vehicle& vehicle : report.vehicles) {
+    ++counts[vehicle.state];
+    const std::vector<std::string> posts = posts_of(vehicle);
+    table.add(
+        {vehicle.name, spoken(vehicle.state) + (vehicle.forced_by.empty() ? "" : " by " + vehicle.forced_by),
+         vehicle.state == Attendance::connected ? "-" : time(vehicle.away_for), time(vehicle.clock_ahead),
+         time(vehicle.command_age), posts.empty() ? "-" : fmt::format("{}", fmt::join(posts, " "))});
+  }
+  std::string text = operate::count_of(report.vehicles.size(), "vehicle");
+  for (const char* joint = ":"; const auto& [state, count] : counts)
+    text += fmt::format("{} {} {}", std::exchange(joint, ","), count, spoken(state));
+  if (!report.unanswered.empty())
+    text += fmt::format("\nINCOMPLETE: no leader answers for shard {}", fmt::join(report.unanswered, ", "));
+  return text + '\n' + table.text(report.vehicles.size());
+}
+
+}  // namespace tw::health

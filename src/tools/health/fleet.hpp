@@ -1,0 +1,32 @@
+#pragma once
+
+// Each vehicle, as `tagwarden fleet` and the page show it.
+
+#include <nlohmann/json.hpp>
+
+#include "client/operator.hpp"
+
+namespace tw::health {
+
+struct Vehicle {
+  std::string name;
+  protocol::Attendance state = protocol::Attendance::connected;
+  Duration away_for{};
+  std::string forced_by;
+  std::optional<Duration> clock_ahead;  // The furthest off.
+  std::optional<Duration> command_age;  // The oldest of its posts', since each has a watchdog of its own.
+  std::vector<protocol::Post> posts;
+};
+
+struct FleetReport {
+  std::vector<Vehicle> vehicles;  // Those that need attention come first.
+  std::vector<ShardId> unanswered;
+};
+
+FleetReport report_on(client::Operator::Posts posts);
+/// How many vehicles are in each state.
+nlohmann::ordered_json counts_json(const FleetReport& report);
+nlohmann::ordered_json fleet_json(const FleetReport& report);
+std::string fleet_text(const FleetReport& report);
+
+}  // namespace tw::health

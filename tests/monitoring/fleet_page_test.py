@@ -1,0 +1,61 @@
+"""Vehicles as `fleet`, `status`, `incidents`, the metrics and the page show them."""
+
+import json
+import subprocess
+import unittest
+
+from browser import MARKUP, BrowserRig
+from rig import BUILD, TAGWARDEN, eventually, get
+
+ZONES = """
+ingress.seen = { tags = "client", key = "seat", rows = SEATS }
+federate.guard = { type = "Guard", maxwait = "5ms", key = "seat", rows = SEATS }
+connect = [{ from = "seen", to = "guard.seen" }]
+pool.near = { federates = ["seen", "guard"], by = { column = "zone" } }
+budget.avoid = { federates = "guard", within = "10s" }
+""".replace("SEATS", '[{ seat = "A", zone = 0 }, { seat = "B", zone = 1 }]')
+
+
+class FleetPageTest(BrowserRig):
+    def write_federation(self, name="trial"):
+        file = self.folder / "federation.toml"
+        file.write_text(f'module = "{BUILD / "lib" / "troubled.so"}"\n{ZONES}')
+        return file
+
+    def command(self, *arguments, lines=""):
+        return subprocess.run([TAGWARDEN, *arguments, "--cluster", self.cluster, "--timeout=90s"],
+                              input=lines, stdout=subprocess.PIPE, text=True, check=False)
+
+    def test_vehicles_that_are_switched_off_are_named_everywhere_and_are_not_healthy(self):
+        self.run_nodes(1)
+        self.sign_in(0)
+        self.await_text("#health", "Healthy")
+        self.command("publish", "--pool=near[0]", "--holder", MARKUP,
+                     lines='{"port": "seen", "sign": "parked"}').check_returncode()
+        self.command("publish", "--pool=near[1]", "--holder=AGV-2").check_returncode()
+
+        self.await_text("#trouble-list", "UNINFORMED")
+        status = json.loads(self.command("status", "--json").stdout)
+        self.assertEqual([(each["kind"], each["federate"]) for each in status["troubles"]],
+                         [("uninformed", "guard[B]")])
+        self.await_text("#informed", "guard: ")
+        self.await_text("#fleet-count", "1 silent, 1 parked")
+        self.assertEqual(self.texts("#vehicles b"), ["AGV-2", MARKUP])
+        self.await_text("#vehicles td", "near[1]:seen[B]")
+        self.element("#vehicle-search").send_keys("img")
+        eventually("the search", lambda: self.texts("#vehicles b") == [MARKUP])
+        self.assertIn('vehicle="AGV-2"', get(self.ports[0], "/metrics", self.bearer()).text)
+        self.await_text("#incidents", "silent sender")
+        self.element("#incidents button").click()
+        self.await_text("#incident-title", "AGV-2")
+
+        self.command("force-off", "--holder=AGV-2").check_returncode()
+        self.await_text("#fleet-count", "1 forced off, 1 parked")
+        self.await_text("#health", "Healthy")
+        told = self.tagwarden("incidents", self.data)
+        self.assertRegex(told, r"forced off: .* AGV-2 at seen\[B\] by operator-admin")
+        self.assertRegex(told, r"silent sender .* at the seats of .*AGV-2")
+
+
+if __name__ == "__main__":
+    unittest.main()
