@@ -1,4 +1,5 @@
 tagwarden_module(witness module/witness.cpp)
+tagwarden_module(fleet_witness module/fleet_witness.cpp)
 
 add_test(NAME outside.promises_hold_under_faults
          COMMAND python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 3 --rounds 1 --rate 50
@@ -10,8 +11,11 @@ add_test(NAME outside.power_cuts_with_other_code_or_a_lost_sender
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 add_test(NAME outside.endless_microsteps COMMAND python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 3 --runaway
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+add_test(NAME outside.a_fleet_is_billed_exactly_under_faults
+         COMMAND python3 -B run local --program $<TARGET_FILE:tagwarden> --nodes 3 --rounds 1 --rate 50 --fleet
+         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 set(tests outside.promises_hold_under_faults outside.power_cuts_with_other_code_or_a_lost_sender
-          outside.endless_microsteps)
+          outside.endless_microsteps outside.a_fleet_is_billed_exactly_under_faults)
 # This tests the checker, which is Python.
 if(NOT TAGWARDEN_SANITIZE)
   add_test(NAME outside.doctored_records_fail COMMAND python3 -B -m unittest outside.doctored_test

@@ -3,6 +3,7 @@
 from .check_edges import (check_cursor_subscriber, check_forgeries, check_from_start, check_ingress,
                           check_refusals, durable_stream)
 from .check_federates import check_connection, check_editions, check_steps, check_ticks
+from .check_fleet import check_fleet
 from .check_outages import check_outage, check_stops
 from .check_sinks import check_sink
 from .check_status import check_decisions, check_health, check_quarantines
@@ -34,6 +35,9 @@ def check(record: Record, skew: int) -> Verdict:
         verdict.fail("progress", "the recording did not come to its end")
     elif [event.get("result") for event in record.events("stop")][-1:] != ["stopped"]:
         verdict.fail("progress", "the last stop did not complete")
+    if record.is_of_fleet:
+        check_fleet(record, skew, verdict)
+        return verdict
     # Everything through the horizon is owed. What came after it must still be right.
     horizon = max((event["horizon_ns"] for event in record.events("settled")), default=-1)
     stops = [event["tag"]["time_ns"] for event in record.events("stop") if event.get("tag")]

@@ -13,6 +13,7 @@ from .check import check
 from .clients import Target
 from .editions import next_edition
 from .faults import MODULE, Faults, network_faults
+from .fleet import FleetRecorder
 from .nodes import Nodes
 from .record import Record, note
 from .recorder import Load, Recorder, Stuck
@@ -21,15 +22,24 @@ from .wiring import MS
 
 HERE = Path(__file__).resolve().parent.parent
 FEDERATION = HERE / "federation.toml"
+FLEET = HERE / "fleet.toml"
 RUNAWAY = HERE / "runaway.toml"
 SECONDS_A_ROUND, WITH_MORE_FAULTS = 45, 100  # Roughly. It only spreads the network's faults.
+
+
+def recorder_of(target: Target, folder: Path, load: Load) -> Recorder | FleetRecorder:
+    if load.fleet:
+        return FleetRecorder(target, FLEET, folder, load)
+    return Recorder(target, FEDERATION, folder, load)
 
 
 def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, more_faults: bool,
               only: list[str], load: Load) -> Path:
     """Runs nodes, faults and clients in `work`, and returns the record's folder."""
     folder = work / "record"
-    federation = FEDERATION
+    federation = FLEET if load.fleet else FEDERATION
+    if more_faults and load.fleet:
+        raise Stuck("--more-faults needs the sinks of federation.toml, so it does not go with --fleet")
     if more_faults:  # Some of them change the module, so the nodes need their own.
         federation = Path(shutil.copy(FEDERATION, work))
         shutil.copy(program.parent.parent / "lib" / MODULE, work)
@@ -49,7 +59,7 @@ def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, m
     try:
         for name in nodes.names:
             nodes.start(name)
-        recorder = Recorder(nodes.target, FEDERATION, folder, load)
+        recorder = recorder_of(nodes.target, folder, load)
         with ThreadPoolExecutor(1) as pool:
             dealing = pool.submit(deal)
             recorder.run(more_faults=lambda: not dealing.done())
@@ -81,7 +91,7 @@ def judge(folder: Path, skew_ms: int) -> int:
 
 def load_of(options: argparse.Namespace) -> Load:
     return Load(options.seconds, options.rate, options.seed, options.client_life, options.patience,
-                options.more_clients)
+                options.more_clients, options.fleet)
 
 
 def local(options: argparse.Namespace) -> int:
@@ -103,7 +113,7 @@ def record(options: argparse.Namespace) -> int:
     if options.runaway:
         record_runaway(target, RUNAWAY, options.folder, options.patience)
         return 0
-    recorder = Recorder(target, FEDERATION, options.folder, load_of(options))
+    recorder = recorder_of(target, options.folder, load_of(options))
     signal.signal(signal.SIGUSR1, lambda *_: recorder.end_load())
     recorder.run()
     return 0
@@ -124,6 +134,7 @@ def parser() -> argparse.ArgumentParser:
     load.add_argument("--patience", type=float, default=120, help="seconds after which a wait is a failure")
     load.add_argument("--more-clients", action="store_true",
                       help="add cursors on leased shards, wrong tags, altered replays and a parked client")
+    load.add_argument("--fleet", action="store_true", help="use fleet.toml: seats, sign-offs and spools")
     load.add_argument("--runaway", action="store_true", help="use runaway.toml, with no load or faults")
     clocks = argparse.ArgumentParser(add_help=False)
     clocks.add_argument("--skew-ms", type=int, default=5, help="the most that two clocks differ by")

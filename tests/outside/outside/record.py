@@ -1,6 +1,7 @@
 """A record: the folder in which clients wrote down what they sent and got, and how to read it back.
 
-federation.toml      what ran
+federation.toml      what ran; or fleet.toml
+VEHICLE.RUN.spooled  what each run of `publish --spool` printed
 PORT.sent            the lines given to `publish`, each written before it was first sent
 PORT.RUN.receipts    what each run of `publish` printed
 NAME.RUN.durable     what each run of the durable subscriber NAME printed
@@ -121,9 +122,12 @@ def note(folder: Path, event: str, **details: Any) -> None:
 class Record:
     folder: Path
     wiring: Wiring
+    is_of_fleet: bool = False
 
     @classmethod
     def open(cls, folder: Path) -> "Record":
+        if (folder / "fleet.toml").exists():
+            return cls(folder, Wiring({}, {}, {}, 0, set(), set()), is_of_fleet=True)
         return cls(folder, read_wiring(folder / "federation.toml"))
 
     @cached_property

@@ -34,6 +34,7 @@ class Load:
     client_life_s: float
     patience_s: float
     more_clients: bool = False
+    fleet: bool = False
 
 
 def wait_for(what: str, patience_s: float, done: Callable[[], bool]) -> None:
