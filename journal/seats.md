@@ -25,23 +25,26 @@ A message to a vacant seat is dropped too, and pushes the next sign-on past its 
 ## What a vacant seat costs
 
 Its inputs count as known for ever, so no frontier wakes it and each message takes the path that tardy ones already took. Every output of a seat, held or not, promises no further than the shard's ceiling, above which the next holder starts.
-When the ceiling moves, only the outputs that it held back are looked at, and of a vacant seat only those that are read outside it.
 
-One node with one copy, over 6 s, on a host with a load of about 100. Each seat had one port and one federate with a 10 ms timer.
+At first each new ceiling took a visit to every vacant member that is read outside its seat. The table has the CPU that 3,000 vacant seats add to one node, with 6,000 outputs read by one federate. Each is from three runs of 3 s, in turn with the first row, on a busy host.
 
-| Vacant seats | Outputs read outside a seat | Node's CPU, ms a second | Entries a second |
-|---|---|---|---|
-| 1 | 2 | 45 | 41 |
-| 3,000 | 0 | 51 | 40 |
-| 3,000 | 6,000 | 84 | 40 |
+| At each new ceiling | ms of CPU a second |
+|---|---|
+| Visit each vacant member | 23 to 41 |
+| Advance each of their channels from a flat list | 15 to 23. It misses the cache for the channel, the reader and the input. |
+| **Visit only the reader** | 4 to 6 |
 
-So a vacant seat makes no steps and no entries, but it is not free: about 6 µs a second for each output that leaves it. One frontier for all of a shard's vacant seats would remove that. It needs a reader's `known` to fall at a sign-on, and a second kind of frontier on links, and was not built.
-A round of snapshots also still holds each vacant member.
+So a reader in the shard now takes a vacant seat to be silent for ever, and promises nothing past the ceiling itself, as a seat's own members do. What it knows falls at a sign-on, which also comes after the reader's last step.
+Letting one vacant input stand for the others was considered, and is wrong: a seat's last holder may have promised past the ceiling, and another seat can be taken before that.
+A channel to another shard or seat is still advanced, a round of snapshots holds each vacant member, and the look for long holds reads a line of each.
 
 ## A holder that has vanished
 
 The plan was to log a maxwait of zero after 100 ms of silence. But a guard reads its zone as well as its vehicle, and would then time out a zone that is on time.
 Only the wait for the silent port drops. It needs no record of its own: the port's progress and the earlier timeout are in the log, so `verify` derives the same rule.
+
+That rule first held only inside the seat. But a fusion that answers each pose has no timer, so it times nothing out, and its zone waited a whole maxwait at every tick until the seat expired. It now holds for any derived maxwait in the shard, and for a seat's federates once all its ports are silent.
+Whether a maxwait is derived had also been copied into the seat's description, so `apply` refused to give a guard a fixed one. The copy is gone.
 
 ## What the simulator found
 

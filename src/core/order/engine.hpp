@@ -193,7 +193,7 @@ class Engine {
   IngressPorts ports_{state_, recorder_, agenda_, wakes_, frontiers_, dispatch_};
   Stepper stepper_;
   StateLog states_{state_, recorder_, dispatch_};
-  Seating seating_{state_, recorder_, agenda_, dispatch_, ports_, states_};
+  Seating seating_{state_, recorder_, agenda_, frontiers_.vacancies(), dispatch_, ports_, states_};
   Spinners spinners_;
   Scout scout_;
   BacklogFront backlog_front_;

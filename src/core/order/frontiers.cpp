@@ -20,6 +20,12 @@ Frontiers::Frontiers(State& state, Agenda& agenda, Urgency& urgency)
   stale_loops_.set();
 }
 
+void Frontiers::follow_ceiling() {
+  agenda_ |= capped_;
+  capped_.reset();
+  vacancies_.each_far_channel([this](Channel channel) { advance(channel, Tag{state_.ceiling}); });
+}
+
 [[gnu::always_inline]] inline Frontiers::Outlook Frontiers::outlook(const Member& member,
                                                                     std::size_t output) {
   if (member.ended) return {Tag::never(), Tag::never()};
@@ -63,9 +69,11 @@ void Frontiers::refresh(Member& member) {
   for (std::size_t position = 0; position < member.outputs.size(); ++position) {
     Output& output = member.outputs[position];
     auto [unprompted, frontier] = outlook(member, position);
-    if (member.seated && unprompted >= next_tenure(member)) {
+    if (awaits_holders(member, position) && unprompted >= next_tenure(member)) {
       frontier = earlier(frontier, next_tenure(member));
-      if (!member.vacant || output.leaves_seat) capped_.set(&member - state_.members.data());
+      const auto federate = static_cast<std::uint32_t>(&member - state_.members.data());
+      if (member.vacant) begin_vacancy(federate);
+      if (!member.vacant || output.loop != none) capped_.set(federate);
     }
     if (output.loop != none && !member.ended && !member.quarantined) {
       const Loop& loop = loops_[output.loop];
@@ -118,7 +126,8 @@ void Frontiers::hear(ShardId from, const LoopReport& report) {
 
 Tag Frontiers::first_impulse(Loop::Port port) const {
   const Member& member = state_.members[port.federate];
-  const Tag own = earlier(outlook(member, port.output).unprompted, next_tenure(member));
+  Tag own = outlook(member, port.output).unprompted;
+  if (awaits_holders(member, port.output)) own = earlier(own, next_tenure(member));
   if (!member.quarantined) [[likely]]
     return own;
   const Output& output = member.outputs[port.output];

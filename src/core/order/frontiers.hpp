@@ -5,6 +5,7 @@
 
 #include "order/loop.hpp"
 #include "order/urgency.hpp"
+#include "order/vacancies.hpp"
 
 namespace tw::order {
 
@@ -30,11 +31,12 @@ class Frontiers {
   void refresh(Member& member);
   /// Sets the frontier of an ingress port.
   void promise(Output& output, Tag frontier) { raise(output, frontier); }
-  /// Puts the seats' federates on the agenda whose promises the ceiling has held back.
-  void follow_ceiling() {
-    agenda_ |= capped_;
-    capped_.reset();
+  /// Renews the promises that the ceiling has held back.
+  void follow_ceiling();
+  void begin_vacancy(std::uint32_t member) {
+    vacancies_.begin(member, [this](std::uint32_t reader) { agenda_[reader] = true; });
   }
+  Vacancies& vacancies() { return vacancies_; }
   /// Nothing more comes on the channel before `frontier`.
   void advance(Channel channel, Tag frontier);
 
@@ -65,9 +67,14 @@ class Frontiers {
 
   /// Leaving out any later tenure.
   [[nodiscard]] static Outlook outlook(const Member& member, std::size_t output);
-  /// The earliest tag at which its seat's next holder may sign on.
+  /// A holder who has yet to sign on may make it write that output.
+  [[nodiscard]] static bool awaits_holders(const Member& member, std::size_t output) {
+    return member.seated ||
+           (member.reads_seats && !member.ended && member.type->outputs[output].inputs() != 0);
+  }
+  /// The earliest tag at which that may be.
   [[nodiscard]] Tag next_tenure(const Member& member) const {
-    return member.seated ? std::max(member.floor, Tag{state_.ceiling}) : Tag::never();
+    return std::max(member.floor, Tag{state_.ceiling});
   }
   /// The first tag at which the port may set its loop going. What a federate in quarantine will send is tardy
   /// as far as its readers have timed it out.
@@ -79,6 +86,7 @@ class Frontiers {
   Agenda& agenda_;
   Urgency& urgency_;
   Agenda capped_{state_.members.size()};
+  Vacancies vacancies_{state_};
   std::vector<Channel> moved_;
   std::vector<Loop> loops_;
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> loop_positions_;  // By id.

@@ -45,9 +45,9 @@ bool IngressPorts::follows_ceiling(std::uint32_t port) const {
 
 void IngressPorts::review_follower(std::uint32_t port) {
   const Member& member = state_.members[port];
-  const bool is_unread =
-      member.seated && member.vacant && std::ranges::none_of(member.outputs, &Output::leaves_seat);
-  followers_[port] = follows_ceiling(port) && !is_unread;
+  const bool is_in_vacant_seat = member.seated && member.vacant;
+  if (is_in_vacant_seat) frontiers_.begin_vacancy(port);
+  followers_[port] = follows_ceiling(port) && !is_in_vacant_seat;
   if ((followers_[port] || member.seated) && renew_at_ == forever) renew_at_ = recorder_.now();
 }
 

@@ -92,7 +92,6 @@ struct Output {
   Channel first_channel = 0;
   std::uint32_t width = 1;
   std::uint32_t loop = none;
-  bool leaves_seat = false;  // Its frontier matters even while its seat is vacant.
 };
 
 /// What all federates of one type share.
@@ -129,6 +128,7 @@ struct alignas(cache_line_bytes) Member {
   bool ended = false;
   bool vacant = false;  // It is signed off, and has made its last step.
   bool seated = false;
+  bool reads_seats = false;      // See Vacancies.
   bool open = false;             // It is between the two phases of `open_tag`.
   bool gives_results = false;    // It is a sink, or has a budget.
   bool has_next_params = false;  // In its OwnSettings.

@@ -26,11 +26,12 @@ bool is_free(const State& state, const SeatMembers& seat) {
   return is_ready(seat.ports.front()) && std::ranges::all_of(seat.federates, is_ready);
 }
 
-Seating::Seating(State& state, Recorder& recorder, Agenda& agenda, Dispatch& dispatch, IngressPorts& ports,
-                 StateLog& states)
+Seating::Seating(State& state, Recorder& recorder, Agenda& agenda, Vacancies& vacancies, Dispatch& dispatch,
+                 IngressPorts& ports, StateLog& states)
     : state_(state),
       recorder_(recorder),
       agenda_(agenda),
+      vacancies_(vacancies),
       dispatch_(dispatch),
       ports_(ports),
       states_(states),
@@ -77,6 +78,9 @@ const SeatMembers* Seating::take(std::span<const SeatMembers> pool, const std::s
 
 void Seating::sign_on(const SeatMembers& seat, history::Tenure tenure, Duration replay_window) {
   ++state_.sign_ons;
+  for (const std::uint32_t member : seat.all())
+    tenure.first = std::max(tenure.first, without_microstep(vacancies_.first_unread(member)));
+  for (const std::uint32_t member : seat.all()) vacancies_.end(member, tenure.first);
   // The federates go first, since they may read the ports' presence.
   const history::Tenure& before = state_.tenures.at(seat.ports.front());
   for (const std::uint32_t federate : seat.federates)

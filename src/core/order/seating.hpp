@@ -15,8 +15,8 @@ bool is_free(const State& state, const SeatMembers& seat);
 
 class Seating {
  public:
-  Seating(State& state, Recorder& recorder, Agenda& agenda, Dispatch& dispatch, IngressPorts& ports,
-          StateLog& states);
+  Seating(State& state, Recorder& recorder, Agenda& agenda, Vacancies& vacancies, Dispatch& dispatch,
+          IngressPorts& ports, StateLog& states);
 
   /// The holder's seat, which it is given if it has none. From now on only that session may publish to it.
   /// Null if the pool is full. The seat remembers who has held it within `replay_window`.
@@ -40,6 +40,7 @@ class Seating {
   State& state_;
   Recorder& recorder_;
   Agenda& agenda_;
+  Vacancies& vacancies_;
   Dispatch& dispatch_;
   IngressPorts& ports_;
   StateLog& states_;

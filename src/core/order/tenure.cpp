@@ -6,15 +6,6 @@
 namespace tw::order {
 namespace {
 
-bool leaves_seat(const State& state, const SeatMembers* seat, const Output& output) {
-  const auto is_outside = [&](const Reader& reader) { return state.pools.seat_of(reader.federate) != seat; };
-  const auto leaves = [&](const ChannelState& channel) {
-    return channel.exported || std::ranges::any_of(channel.readers, is_outside);
-  };
-  return output.loop != none ||
-         std::ranges::any_of(std::span{state.channels}.subspan(output.first_channel, output.width), leaves);
-}
-
 /// From now on it reads what is sent at or after `first`.
 void open_inputs(State& state, std::uint32_t federate, Tag first) {
   Member& member = state.members[federate];
@@ -53,11 +44,8 @@ void start_afresh(State& state, std::uint32_t federate, Tag first) {
 
 void set_up_seats(State& state) {
   for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
-    const SeatMembers* seat = state.pools.seat_of(federate);
-    if (seat == nullptr) continue;
-    Member& member = state.members[federate];
-    member.seated = true;
-    for (Output& output : member.outputs) output.leaves_seat = leaves_seat(state, seat, output);
+    if (state.pools.seat_of(federate) == nullptr) continue;
+    state.members[federate].seated = true;
     state.tenures[federate] = history::Tenure::never_held(federate);
     vacate(state, federate);
   }
