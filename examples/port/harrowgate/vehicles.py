@@ -13,7 +13,6 @@ import time
 import tomllib
 from collections import Counter
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -106,18 +105,18 @@ class Vehicles:
         subprocess.run([TAGWARDEN, "certify", "--cluster", cluster, "--keys", self._home.data / "keys",
                         *arguments], check=True, stdout=subprocess.DEVNULL)
 
-    def _certify_one(self, duty: Duty) -> None:
-        self._certify(f"--client={duty.name}", "--pool=near", "--pool=shift")
-        shutil.copy(self._home.data / "keys" / self._identity(duty.name).name, self._aboard)
+    def _issue(self, duties: list[Duty]) -> None:
+        names = self._home.folder / "new-vehicles.txt"
+        names.write_text("".join(f"{duty.name}\n" for duty in duties))
+        self._certify(f"--clients={names}", "--pool=near", "--pool=shift")
+        for duty in duties:
+            shutil.copy(self._home.data / "keys" / self._identity(duty.name).name, self._aboard)
 
     def certify(self) -> None:
         """Call it before the run, whose clock does not wait."""
-        lacking = [duty for duty in self._in_service() if not self._identity(duty.name).exists()]
-        if lacking:
-            self._certify_one(lacking[0])  # The first may have to make the authority.
+        if lacking := [duty for duty in self._in_service() if not self._identity(duty.name).exists()]:
+            self._issue(lacking)
             shutil.copy(self._home.data / "keys" / "trusted.pem", self._aboard)
-        with ThreadPoolExecutor(os.cpu_count()) as pool:
-            list(pool.map(self._certify_one, lacking[1:]))
 
     def _now_ns(self) -> int:
         return time.time_ns() - self._origin_ns
@@ -200,7 +199,7 @@ class Vehicles:
         vacant = [post for post in range(len(self._layout.ahead)) if post not in held]
         for post in vacant:
             duty = dataclasses.replace(self.duties[post], machine=len(self.duties), retired=NEVER_NS)
-            self._certify_one(duty)
+            self._issue([duty])
             self.duties.append(dataclasses.replace(duty, commissioned=self._now_ns() + NOTICE_NS))
             self._keep_terms()
             self._switch_on(self.duties[-1])
