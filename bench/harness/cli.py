@@ -167,6 +167,8 @@ def peers(arguments: list[str]) -> bool:
     add("--only", action="append", choices=WORKLOADS, help="this workload; repeatable [all]")
     add("--size", type=number_from(int, 1, 200_000), metavar="N",
         help="run a once, with N pipelines [search]")
+    add("--sync-ms", type=number_from(int, 0, 1000), default=0, metavar="N",
+        help="make each of Tagwarden's syncs take this long, for logs in memory [0]")
     add("--plots", type=Path, metavar="DIR", help="draw the results here")
     options = parser.parse_args(arguments)
     unbuilt = [key for key, each in SYSTEMS.items()
@@ -175,7 +177,8 @@ def peers(arguments: list[str]) -> bool:
         parser.error(f"the driver for {key} is not built; see bench/README.md")
     systems = options.systems or [key for key in SYSTEMS if key not in unbuilt]
     os.sched_setaffinity(0, cores := sorted(os.sched_getaffinity(0))[:CORES])
-    trial = Trial(options.seed, options.seconds, options.data, realtime=False, patience_seconds=1)
+    trial = Trial(options.seed, options.seconds, options.data, realtime=False, patience_seconds=1,
+                  sync_ms=options.sync_ms)
     system = ("system", 27, plain("system"))
 
     def run_all() -> Iterator[Figures]:

@@ -58,6 +58,7 @@ def run_workload(workload: Workload, trial: Trial) -> Figures:
                    *([f"--threads={workload.threads}"] if workload.threads else []),
                    f"--stop-timeout={trial.patience_seconds}s",
                    *(f"--fault={fault}" for fault in workload.faults),
+                   *[f"--fault=at=0s,node=all,sync={trial.sync_ms}ms"] * (trial.sync_ms > 0),
                    *["--verify"] * trial.verify, *["--no-realtime"] * (not trial.realtime),
                    stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as up:
             try:

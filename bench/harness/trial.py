@@ -26,6 +26,7 @@ class Trial:
     realtime: bool = True
     patience_seconds: int = 20  # For the answers that are still owed at the end.
     scattered: bool = False  # Random phases, and every hop pinned to another node.
+    sync_ms: int = 0  # The least that each of Tagwarden's syncs takes.
 
     @property
     def end_ns(self) -> int:
