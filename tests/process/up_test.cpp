@@ -69,6 +69,12 @@ TEST_F(Up, NothingIsTrimmedAheadOfACheckThatHasFallenBehind) {
   EXPECT_EQ(report()["history_complete"], true);
 }
 
+TEST_F(Up, KeepsTheHopThatItWasGiven) {
+  ASSERT_EQ(up({"--nodes=2", "--for=100ms", "--hop=7ms"}).exit_code(), 0);
+  ASSERT_EQ(up({"--for=100ms"}).exit_code(), 0);
+  EXPECT_THAT(read_text(folder_ / "data/cluster.toml"), HasSubstr("hop = \"7ms\""));
+}
+
 TEST_F(Up, StopsCleanlyAtCtrlC) {
   Program& run = up({"--nodes=2"});
   await("some sums", [&] { return sums_printed() > 10; });

@@ -49,6 +49,7 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     add("--copies", type=number_from(int, 1, 3), metavar="N", help="of each shard, at most one a node [3]")
     add("--threads", type=number_from(int, 1, 64), metavar="N",
         help="of each node, for shards with deadlines [as the work needs]")
+    add("--hop", metavar="DURATION", help="the time to plan for a commit and a crossing [4ms]")
     add("--for", dest="run_for", default="20s", metavar="DURATION", help="or forever, until Ctrl-C [20s]")
     add("--unaligned", action="store_true", default=None, help="give each zone its own random phase")
     add("--free-running", action="store_true", default=None,
@@ -140,6 +141,7 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
         *([] if options.run_for == "forever" else [f"--for={options.run_for}"]),
         *([f"--start-in={CONNECT_MS + CONNECT_MS_A_VEHICLE * len(layout.ahead)}ms"]
           if settings.vehicles else []),
+        *([f"--hop={options.hop}"] if options.hop else []),
         *([f"--threads={options.threads}"] if options.threads else []),
         *(["--verify"] if options.verify else [])], on_ready)
 

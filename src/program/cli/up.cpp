@@ -22,6 +22,7 @@ void add_up(CLI::App& app) {
       ->check(CLI::Range(1, 16));
   add_duration_option(command, "--start-in", options->start_in,
                       "Leave clients this long to connect before the run begins [0s]");
+  add_duration_option(command, "--hop", options->hop, "A commit and a crossing, at p99 [4ms, or as before]");
   add_duration_option(command, "--for", options->run_for, "Stop after this long [at Ctrl-C]");
   command
       .add_option("--fault", options->faults,

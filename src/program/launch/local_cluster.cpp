@@ -141,6 +141,7 @@ Cluster LocalCluster::shaped(Cluster cluster) const {
   if (options_.nodes && *options_.nodes != cluster.nodes.size()) {
     cluster.nodes = config::local_cluster(*options_.nodes).nodes;
   }
+  cluster.hop = options_.hop.value_or(cluster.hop);
   cluster.copies = options_.copies.value_or(cluster.copies);
   for (NodeSpec& node : cluster.nodes) node.threads = options_.threads.value_or(node.threads);
   return cluster;

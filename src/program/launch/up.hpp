@@ -17,6 +17,7 @@ struct Options {
   std::optional<std::uint32_t> nodes;  // These three default to what the data folder was created with.
   std::optional<std::uint32_t> copies;
   std::optional<std::uint32_t> threads;
+  std::optional<Duration> hop;
   std::optional<Duration> run_for;
   Duration start_in{};  // After the nodes should be ready.
   Duration stop_timeout = std::chrono::seconds{20};
