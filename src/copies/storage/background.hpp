@@ -66,6 +66,10 @@ class Background {
   void post_later(JobLane lane, Work work) {
     runner_.post_later(lane, guarded(std::move(work)));
   }
+  template <class Wait, class Then>
+  void overlap(Wait wait, Then then) {
+    runner_.overlap(guarded(std::move(wait)), guarded(std::move(then)));
+  }
 
   void report(const Progress& progress) {
     tell([&] { news_.progress = progress; });

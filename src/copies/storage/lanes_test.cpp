@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <latch>
+
 #include "storage/sim/log_rig.hpp"
 
 namespace tw::storage {
@@ -31,6 +33,60 @@ TEST(Lanes, ACommitTakesOneSyncWhileTheLogIsTrimmedAndBeginsSegments) {
     if (index % 30 == 0) rig.settle();  // The tidy lane is late by more than a segment.
   }
   EXPECT_GT(rig.log->first(), 850U);
+}
+
+/// Entries 1 to 100 are synced, and the next three are written, each with its sync under way.
+class OverlappingSyncs : public testing::Test, public LogRig {
+ protected:
+  OverlappingSyncs() : LogRig(LogOptions{}) {
+    commit_through(100);
+    runner.hold_waits();
+    while (log->last() < 103) commit_in_sync_lane(*this);
+  }
+
+  Index synced_after_ending(std::size_t wait) {
+    runner.end_wait(wait);
+    log->poll();
+    return log->synced();
+  }
+};
+
+TEST_F(OverlappingSyncs, CountInTheOrderOfTheirWrites) {
+  ASSERT_EQ(runner.waits(), 3U);
+  EXPECT_EQ(synced_after_ending(1), 100U);
+  EXPECT_EQ(synced_after_ending(0), 102U);
+  EXPECT_EQ(synced_after_ending(0), 103U);
+}
+
+TEST_F(OverlappingSyncs, NoneCountsAfterAnEarlierOneThatFails) {
+  EXPECT_EQ(synced_after_ending(1), 100U);
+  disk.fail_syncs(true);
+  EXPECT_EQ(synced_after_ending(0), 100U);
+  disk.fail_syncs(false);
+  EXPECT_EQ(synced_after_ending(0), 100U);
+  EXPECT_TRUE(log->failure());
+}
+
+TEST_F(OverlappingSyncs, AreFewWhenTheDiskStandsStill) {
+  while (log->last() < 200) commit_in_sync_lane(*this);
+  EXPECT_LE(runner.waits(), 8U);
+  settle();
+  EXPECT_EQ(log->synced(), 200U);
+}
+
+TEST(Lanes, ThreadsRunLaterJobsDuringAWaitAndFinishEverythingAtTheEnd) {
+  constexpr int waits = 5;
+  std::latch all_wait{waits};
+  int ended = 0;
+  auto runner = make_thread_runner();
+  for (int each = 0; each < waits; ++each) {
+    runner->post(JobLane::sync, [&, &lanes = *runner] {
+      lanes.overlap([&] { all_wait.arrive_and_wait(); }, [&] { ++ended; });
+    });
+  }
+  all_wait.wait();
+  runner.reset();
+  EXPECT_EQ(ended, waits);
 }
 
 TEST(Lanes, ASegmentDoesNotGrowWithoutLimitWhileTheTidyLaneIsStuck) {

@@ -26,10 +26,13 @@ struct Era {
 
 class Trial {
  public:
-  explicit Trial(std::uint64_t seed) : random_(seed) {}
+  Trial(std::uint64_t seed, bool overlaps_syncs) : random_(seed) {
+    if (overlaps_syncs) rig_.runner.hold_waits();
+  }
 
   /// One request by the owner, one background job, or one check.
   void act() {
+    if (rig_.runner.waits() > 0 && below(8) == 0) return rig_.runner.end_wait(below(rig_.runner.waits()));
     const std::uint64_t roll = below(100);
     if (roll < 30) return append();
     if (roll < 70) return void(rig_.runner.step(static_cast<JobLane>(roll < 55 ? 0 : 1 + below(2))));
@@ -223,10 +226,13 @@ std::uint64_t seeds(std::uint64_t usual) {
   return usual * (factor ? std::stoull(factor) : 1);
 }
 
-TEST(LogModel, RandomOperationsAndCrashesKeepWhatWasSyncedAndBringNothingBack) {
+class LogModel : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(OverlappingSyncs, LogModel, testing::Bool(), testing::PrintToStringParamName());
+
+TEST_P(LogModel, RandomOperationsAndCrashesKeepWhatWasSyncedAndBringNothingBack) {
   for (std::uint64_t seed = 0; seed < seeds(400) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    Trial trial{seed};
+    Trial trial{seed, GetParam()};
     for (int life = 0; life < 8 && !HasFailure(); ++life) {
       if (trial.below(3) > 0) trial.disk().stop_after(trial.below(300));
       for (std::uint64_t acts = trial.below(800); acts > 0 && !trial.disk().stopped() && !HasFailure();
@@ -240,12 +246,12 @@ TEST(LogModel, RandomOperationsAndCrashesKeepWhatWasSyncedAndBringNothingBack) {
   }
 }
 
-TEST(LogModel, PowerLossAfterEveryDiskOperation) {
+TEST_P(LogModel, PowerLossAfterEveryDiskOperation) {
   for (std::uint64_t seed = 0; seed < seeds(6) && !HasFailure(); ++seed) {
     bool stopped = true;
     for (std::uint64_t operations = 0; stopped && !HasFailure(); ++operations) {
       SCOPED_TRACE(testing::Message() << "seed " << seed << ", after " << operations);
-      Trial trial{seed};
+      Trial trial{seed, GetParam()};
       trial.disk().stop_after(operations);
       for (int acts = 0; acts < 600 && !trial.disk().stopped(); ++acts) trial.act();
       stopped = trial.disk().stopped();

@@ -21,8 +21,18 @@ constexpr std::size_t max_retired_files = 16;
 constexpr std::uint64_t prewrite_below_group_blocks = 4;
 constexpr std::uint64_t averaged_groups = 16;
 
+/// A leader that waits for its commits seals an entry each millisecond, so this many cover syncs of 8 ms.
+constexpr std::size_t max_overlapping_syncs = 8;
+
 constexpr std::uint64_t plenty_of_room = std::uint64_t{4} << 30U;
 constexpr std::uint64_t steps_between_measures = 16;
+
+/// Each log leaves another share of a segment unused, up to a sixteenth. The first entry of a segment waits
+/// for two syncs, and a commit does not notice that unless two copies begin one together.
+std::uint64_t usable_bytes(std::uint64_t segment_bytes, std::uint64_t log_id) {
+  constexpr std::uint64_t shares = 1024;
+  return segment_bytes - segment_bytes / 16 * (log_id % shares) / shares;
+}
 
 }  // namespace
 
@@ -33,7 +43,7 @@ LogWriter::LogWriter(Disk& disk, Background& background, const LogOptions& optio
       state_file_(disk, Access::write, options.only_copy),
       state_(state_file_.state()),
       catalog_(recover()),
-      segment_(state_.log_id, disk.block_bytes()),
+      segment_(disk, state_.log_id),
       group_limit_(options.max_segment_bytes),
       janitor_(disk, state_.log_id) {
   std::set<std::string> in_use;
@@ -117,22 +127,24 @@ void LogWriter::take_inbox() {
 
 void LogWriter::step() {
   obey_orders();
-  if (!waiting_for_room_ && !entries_.empty()) {
-    write_group();
-    report();
-    obey_orders();
-  }
+  if (!may_write() || !write_group()) return finish_step();
+  if (may_write()) schedule(std::unique_lock{inbox_mutex_});
+}
+
+// After a write, this waits for its sync.
+void LogWriter::finish_step() {
+  report();
+  obey_orders();
   measure_room();
   ask_for_spare();
   thin_next();
-  if (!waiting_for_room_ && !entries_.empty()) schedule(std::unique_lock{inbox_mutex_});
 }
 
 // An order waits for the entries submitted before it, unless they are stuck on a full disk.
 void LogWriter::obey_orders() {
   for (; !orders_.empty(); orders_.pop_front()) {
     QueuedOrder& next = orders_.front();
-    if (next.entries_before > entries_done_ && !progress_.disk_full) break;
+    if (next.entries_before > entries_done_ && !is_stuck()) break;
     std::visit(Overloaded{[&](const Ballot& ballot) {
                             state_.ballot = ballot;
                             state_changed_ = true;
@@ -192,7 +204,7 @@ void LogWriter::trim() {
     const Segment& oldest = catalog_.segments().front();
     if (oldest.last >= trim_before_) return;
     if (!is_closed(oldest)) {
-      if (!progress_.disk_full) return;
+      if (!is_stuck()) return;
       close_segment();
     }
     state_.first = oldest.last + 1;
@@ -207,7 +219,7 @@ void LogWriter::trim() {
 // A segment that was begun during a burst could otherwise keep the burst's bytes for as long as it takes to
 // fill.
 void LogWriter::end_outworn_segment() {
-  if (!segment_.active() || !segment_.has_entries()) return;
+  if (!segment_.active() || tail().segment != segment_.file().number) return;
   const SeekPoint wanted = catalog_.segments().back().seek_point(std::max(trim_before_, thin_.before));
   if (wanted.offset >=
       std::max(options_.min_segment_bytes, catalog_.stored_bytes() / (2 * segments_in_a_log)))
@@ -272,39 +284,67 @@ std::size_t LogWriter::writable_entries() const {
   const auto barrier = std::ranges::find_if(orders_, [](const QueuedOrder& each) {
     return std::holds_alternative<Ballot>(each.order) || std::holds_alternative<Cut>(each.order);
   });
-  return barrier == orders_.end() ? entries_.size() : barrier->entries_before - entries_done_;
+  return (barrier == orders_.end() ? entries_.size() : barrier->entries_before - entries_done_) -
+         entries_written_;
 }
 
-void LogWriter::write_group() {
-  const std::size_t writable = writable_entries();
+bool LogWriter::may_write() const {
+  return !waiting_for_room_ && groups_.size() < max_overlapping_syncs && writable_entries() > 0;
+}
+
+bool LogWriter::write_group() {
+  const auto writable = std::span{entries_}.subspan(entries_written_, writable_entries());
   std::size_t count = 0;
   std::uint64_t bytes = 0;
-  while (count < writable && bytes < group_limit_) bytes += record_bytes(entries_[count++].payload->size());
-  const auto group = std::span{entries_}.first(count);
+  while (count < writable.size() && bytes < group_limit_)
+    bytes += record_bytes(writable[count++].payload->size());
 
   try {
-    make_room_for(bytes);
-    segment_.append(group);
+    if (!make_room_for(bytes)) return false;
+    File& file = segment_.append(writable.first(count), entries_written_);
+    background_.overlap([&file] { file.sync(); },
+                        [this, &group = groups_.emplace_back(Group{count})] {
+                          group.synced = true;
+                          count_synced_groups();
+                        });
   } catch (const DiskFull&) {
-    return on_disk_full();
+    on_disk_full();
+    return false;
   }
-  catalog_.add(segment_.file(), segment_.records_at(), group);
-  state_file_.mark(tail());
-  entries_.erase(entries_.begin(), entries_.begin() + std::ssize(group));
-  entries_done_ += count;
+  entries_written_ += count;
   usual_group_bytes_ = (usual_group_bytes_ * (averaged_groups - 1) + bytes) / averaged_groups;
   progress_.disk_full = false;
   group_limit_ = std::min(2 * group_limit_, options_.max_segment_bytes);
+  return true;
 }
 
-void LogWriter::make_room_for(std::uint64_t bytes) {
+void LogWriter::count_synced_groups() {
+  std::size_t count = 0;
+  for (; !groups_.empty() && groups_.front().synced; groups_.pop_front()) {
+    count += groups_.front().entries;
+    segment_.note_synced();
+  }
+  if (count == 0) return;
+  const auto synced = std::span{entries_}.first(count);
+  catalog_.add(segment_.file(), segment_.records_at(), synced);
+  state_file_.mark(tail());
+  entries_.erase(entries_.begin(), entries_.begin() + std::ssize(synced));
+  entries_written_ -= count;
+  entries_done_ += count;
+  finish_step();
+  if (may_write()) schedule(std::unique_lock{inbox_mutex_});
+}
+
+/// False if that takes a new segment, and this one is not synced yet. Recovery scans the newest alone.
+bool LogWriter::make_room_for(std::uint64_t bytes) {
   if (segment_.active()) {
-    if (segment_.used_bytes() + bytes <= segment_capacity_) return;
+    if (segment_.used_bytes() + bytes <= segment_capacity_) return true;
     // A file that grows as it is written is only a little slower, but making one here would cost a sync.
     const bool spare_is_coming =
         spare_asked_ && segment_.used_bytes() + bytes <= segment_capacity_ + options_.max_segment_bytes;
-    if (!spare_ && (!segment_.has_entries() || spare_is_coming)) return;
+    if (!spare_ && (!segment_.has_entries() || spare_is_coming)) return true;
   }
+  if (!groups_.empty()) return false;
   if (!spare_) {  // Waiting for the janitor could take long.
     const SegmentFile file{next_number_++};
     spare_ = {file.number, wanted_segment_bytes(), disk_.open(file.name(), Access::create, Caching::direct)};
@@ -315,9 +355,10 @@ void LogWriter::make_room_for(std::uint64_t bytes) {
   SegmentHeader header{.first = entries_.front().index};
   if (!catalog_.segments().empty()) header.previous = catalog_.segments().back();
   segment_.begin({spare_->number}, std::move(spare_->file), header);
-  segment_capacity_ = spare_->bytes;
+  segment_capacity_ = usable_bytes(spare_->bytes, state_.log_id);
   last_begun_ = spare_->number;
   spare_.reset();
+  return true;
 }
 
 void LogWriter::on_disk_full() {

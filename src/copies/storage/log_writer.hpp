@@ -13,10 +13,11 @@
 namespace tw::storage {
 
 /// Everything about a log that is on the disk. It runs in the sync lane and takes the owner's requests in
-/// order. There it waits only for entries, and for the ballots and cuts that later entries rest on. Trims
-/// and files are left to the tidy lane.
+/// order. There it waits only to write entries, and for the ballots and cuts that later entries rest on.
+/// Trims and files are left to the tidy lane.
 ///
-/// It takes the next group of entries as soon as a sync ends, without waiting for the owner to poll.
+/// It writes the next group of entries while earlier ones are being synced, so that an entry waits for its
+/// own sync alone. Groups count as synced in the order in which they were written.
 class LogWriter {
  public:
   /// Drops the entries after `index`, which is of `term`; with `restart`, those up to it too.
@@ -65,10 +66,17 @@ class LogWriter {
     Order order;
   };
 
+  /// The entries of one write.
+  struct Group {
+    std::size_t entries = 0;
+    bool synced = false;
+  };
+
   Segments recover();
   void secure_tail();
   void schedule(std::unique_lock<std::mutex> inbox_lock);
   void step();
+  void finish_step();
   void take_inbox();
 
   void obey_orders();
@@ -82,10 +90,13 @@ class LogWriter {
   [[nodiscard]] bool is_closed(const Segment& segment) const;
   [[nodiscard]] Tail tail() const;
 
-  void write_group();
+  [[nodiscard]] bool may_write() const;
+  [[nodiscard]] bool write_group();
+  void count_synced_groups();
   [[nodiscard]] std::size_t writable_entries() const;
-  void make_room_for(std::uint64_t bytes);
+  [[nodiscard]] bool make_room_for(std::uint64_t bytes);
   void on_disk_full();
+  [[nodiscard]] bool is_stuck() const { return progress_.disk_full && groups_.empty(); }
 
   [[nodiscard]] std::uint64_t wanted_segment_bytes() const;
   [[nodiscard]] bool prewriting_pays() const;
@@ -110,8 +121,10 @@ class LogWriter {
   std::uint64_t entries_submitted_ = 0;
   bool step_scheduled_ = false;
 
-  std::vector<Entry> entries_;      // Waiting to be written.
-  std::uint64_t entries_done_ = 0;  // Written or cut before they were.
+  std::vector<Entry> entries_;       // Waiting to be synced.
+  std::size_t entries_written_ = 0;  // The first so many of those,
+  std::deque<Group> groups_;         // in these writes.
+  std::uint64_t entries_done_ = 0;   // Synced, or cut before they were written.
   std::deque<QueuedOrder> orders_;
 
   StateFile state_file_;

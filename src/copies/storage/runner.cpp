@@ -9,6 +9,7 @@
 #include <mutex>
 #include <thread>
 #include <utility>
+#include <vector>
 
 namespace tw::storage {
 namespace {
@@ -16,14 +17,15 @@ namespace {
 constexpr auto pause = std::chrono::milliseconds{50};
 constexpr std::array<const char*, lane_count> thread_names{"tw-log-sync", "tw-log-read", "tw-log-tidy"};
 
-class LaneThread {
+/// One job runs at a time, on any of the lane's threads. The thread that ran a job goes on to its wait and
+/// then to what follows that, so overlapping wakes no thread unless another job comes meanwhile.
+class LaneThreads {
  public:
   void start(JobLane lane, const std::function<void(JobLane)>& on_start) {
-    thread_ = std::thread{[this, lane, on_start] {
-      pthread_setname_np(pthread_self(), thread_names[static_cast<std::size_t>(lane)]);
-      if (on_start) on_start(lane);
-      while (const Job job = next(lane == JobLane::sync)) job();
-    }};
+    const std::lock_guard lock{mutex_};
+    lane_ = lane;
+    on_start_ = on_start;
+    add_thread();
   }
 
   void post(Job job) {
@@ -34,72 +36,126 @@ class LaneThread {
     change([&] { paused_.push_back({Clock::now() + pause, std::move(job)}); });
   }
 
+  void overlap(Job wait, Job then) {
+    const std::lock_guard lock{mutex_};
+    waits_.push_back({std::move(wait), std::move(then)});
+    if (++unfinished_waits_ < threads_.size() || stopping_) return;
+    try {
+      add_thread();
+    } catch (const std::system_error&) {
+      return;  // Without it, later jobs only wait their turn.
+    }
+  }
+
   void stop() {
     change([&] { stopping_ = true; });
-    thread_.join();
+    changed_.notify_all();
+    for (std::thread& thread : threads_) thread.join();
   }
 
  private:
   using Clock = std::chrono::steady_clock;
+  using Lock = std::unique_lock<std::mutex>;
   struct Paused {
     Clock::time_point until;
     Job job;
   };
+  struct Wait {
+    Job wait;
+    Job then;
+  };
+
+  void add_thread() {
+    threads_.emplace_back([this] {
+      pthread_setname_np(pthread_self(), thread_names[static_cast<std::size_t>(lane_)]);
+      if (on_start_) on_start_(lane_);
+      serve();
+    });
+  }
 
   template <class Change>
   void change(Change make) {
     {
       const std::lock_guard lock{mutex_};
       make();
+      if (runs_job_) return;  // That thread looks again when it is done.
     }
     changed_.notify_one();
   }
 
-  /// Empty when the thread should end.
-  Job next(bool finishes_jobs) {
-    std::unique_lock lock{mutex_};
-    while (true) {
-      for (; !paused_.empty() && paused_.front().until <= Clock::now(); paused_.pop_front()) {
+  void serve() {
+    for (Lock lock{mutex_}; !stopping_ || lane_ == JobLane::sync;) {
+      for (; !paused_.empty() && paused_.front().until <= Clock::now(); paused_.pop_front())
         jobs_.push_back(std::move(paused_.front().job));
-      }
-      if (stopping_ && (jobs_.empty() || !finishes_jobs)) return {};
-      if (!jobs_.empty()) break;
-      if (paused_.empty()) {
+      if (!runs_job_ && !waits_.empty()) {
+        run_wait(lock);
+      } else if (!runs_job_ && !jobs_.empty()) {
+        run_job(lock);
+      } else if (stopping_) {
+        return;
+      } else if (paused_.empty()) {
         changed_.wait(lock);
       } else {
-        changed_.wait_until(lock, paused_.front().until);
+        changed_.wait_until(lock, Clock::time_point{paused_.front().until});
       }
     }
-    Job job = std::move(jobs_.front());
-    jobs_.pop_front();
-    return job;
   }
 
+  void run_job(Lock& lock) {
+    Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    runs_job_ = true;
+    lock.unlock();
+    std::exchange(job, {})();
+    lock.lock();
+    runs_job_ = false;
+  }
+
+  void run_wait(Lock& lock) {
+    Wait next = std::move(waits_.front());
+    waits_.pop_front();
+    const bool leaves_work = !jobs_.empty() || !waits_.empty();
+    lock.unlock();
+    if (leaves_work) changed_.notify_one();
+    std::exchange(next.wait, {})();
+    lock.lock();
+    --unfinished_waits_;
+    jobs_.push_front(std::move(next.then));
+  }
+
+  JobLane lane_{};
+  std::function<void(JobLane)> on_start_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<Job> jobs_;
   std::deque<Paused> paused_;
+  std::deque<Wait> waits_;  // Not begun yet.
+  std::size_t unfinished_waits_ = 0;
+  bool runs_job_ = false;
   bool stopping_ = false;
-  std::thread thread_;
+  std::vector<std::thread> threads_;
 };
 
 class ThreadRunner final : public Runner {
  public:
   explicit ThreadRunner(const std::function<void(JobLane)>& on_start) {
     for (const JobLane lane : {JobLane::sync, JobLane::read, JobLane::tidy})
-      thread(lane).start(lane, on_start);
+      threads(lane).start(lane, on_start);
   }
   ~ThreadRunner() override {
-    for (LaneThread& each : threads_) each.stop();
+    for (LaneThreads& each : lanes_) each.stop();
   }
 
-  void post(JobLane lane, Job job) override { thread(lane).post(std::move(job)); }
-  void post_later(JobLane lane, Job job) override { thread(lane).post_later(std::move(job)); }
+  void post(JobLane lane, Job job) override { threads(lane).post(std::move(job)); }
+  void post_later(JobLane lane, Job job) override { threads(lane).post_later(std::move(job)); }
+  void overlap(Job wait, Job then) override {
+    threads(JobLane::sync).overlap(std::move(wait), std::move(then));
+  }
 
  private:
-  LaneThread& thread(JobLane lane) { return threads_[static_cast<std::size_t>(lane)]; }
+  LaneThreads& threads(JobLane lane) { return lanes_[static_cast<std::size_t>(lane)]; }
 
-  std::array<LaneThread, lane_count> threads_;
+  std::array<LaneThreads, lane_count> lanes_;
 };
 
 }  // namespace

@@ -23,10 +23,13 @@ class Runner {
   virtual void post(JobLane lane, Job job) = 0;
   /// Posts the job after a short pause, to try again what found the disk full.
   virtual void post_later(JobLane lane, Job job) = 0;
+  /// For a job of the sync lane. Once that job has ended, `wait` runs beside the lane's later jobs and other
+  /// waits. After it, `then` joins the lane.
+  virtual void overlap(Job wait, Job then) = 0;
 };
 
-/// One thread for each lane; each first calls `on_start`, if given. Destroying the runner finishes the sync
-/// lane's jobs and drops the others.
+/// One thread for each lane, and one more for each of the most waits that have overlapped. Each first calls
+/// `on_start`, if given. Destroying the runner finishes the sync lane's jobs and drops the others.
 std::unique_ptr<Runner> make_thread_runner(const std::function<void(JobLane)>& on_start = {});
 
 }  // namespace tw::storage

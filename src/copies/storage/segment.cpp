@@ -36,12 +36,12 @@ std::uint64_t SegmentFile::seed(std::uint64_t log_id) const {
   return checksum(own, log_id + thinned_again);
 }
 
-RecordHeader RecordHeader::of(const Entry& entry, std::size_t place_in_write, std::uint64_t seed) {
+RecordHeader RecordHeader::of(const Entry& entry, std::size_t unsynced_before, std::uint64_t seed) {
   RecordHeader header{.index = entry.index,
                       .term = entry.term,
                       .needed_from = entry.needed_from,
                       .payload_bytes = static_cast<std::uint32_t>(entry.payload->size()),
-                      .place_in_write = static_cast<std::uint32_t>(place_in_write),
+                      .unsynced_before = static_cast<std::uint32_t>(unsynced_before),
                       .thin = entry.thin,
                       .payload_checksum = checksum(*entry.payload, 0)};
   header.header_checksum = checksum_of(header, seed);

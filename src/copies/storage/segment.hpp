@@ -51,13 +51,13 @@ struct RecordHeader {
   Term term = 0;
   Index needed_from = 0;
   std::uint32_t payload_bytes = 0;
-  /// How many entries came before this one in the same write. All earlier ones were already synced.
-  std::uint32_t place_in_write : 31 = 0;
+  /// How many entries just before this one were not yet synced when it was written. All earlier ones were.
+  std::uint32_t unsynced_before : 31 = 0;
   std::uint32_t thin : 1 = 0;
   std::uint64_t payload_checksum = 0;
   std::uint64_t header_checksum = 0;  // Of the fields above.
 
-  static RecordHeader of(const Entry& entry, std::size_t place_in_write, std::uint64_t seed);
+  static RecordHeader of(const Entry& entry, std::size_t unsynced_before, std::uint64_t seed);
   /// From the front of `bytes`, if a right one is there.
   static std::optional<RecordHeader> parse(ByteView bytes, std::uint64_t seed);
   [[nodiscard]] ByteView bytes() const { return {reinterpret_cast<const std::uint8_t*>(this), sizeof *this}; }
@@ -70,10 +70,10 @@ constexpr std::uint64_t record_bytes(std::uint64_t payload_bytes) {
 
 /// Passes the bytes of an entry's record to `put`, in pieces.
 template <class Put>
-void put_record(const Entry& entry, std::size_t place_in_write, std::uint64_t seed, Put put) {
+void put_record(const Entry& entry, std::size_t unsynced_before, std::uint64_t seed, Put put) {
   static constexpr std::array<std::uint8_t, record_alignment> padding{};
   const std::size_t size = entry.payload->size();
-  put(RecordHeader::of(entry, place_in_write, seed).bytes());
+  put(RecordHeader::of(entry, unsynced_before, seed).bytes());
   put(ByteView{*entry.payload});
   put(ByteView{padding}.first(round_up(size, record_alignment) - size));
 }

@@ -76,7 +76,7 @@ Record SegmentReader::read(Index index) {
 }
 
 bool SegmentReader::shows_synced(Index index) {
-  return search(index, [index](auto& header) { return header.index - header.place_in_write > index; })
+  return search(index, [index](auto& header) { return header.index - header.unsynced_before > index; })
       .has_value();
 }
 

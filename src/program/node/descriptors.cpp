@@ -12,7 +12,7 @@ namespace {
 // The most descriptors that each of these has open at once, with some to spare.
 constexpr std::size_t for_process = 80;  // With the edge's threads.
 constexpr std::size_t for_worker = 8;
-constexpr std::size_t for_copy = 24;   // Its log and its incident log, with their readers.
+constexpr std::size_t for_copy = 38;   // Its log and its incident log, with their syncs and readers.
 constexpr std::size_t for_link = 4;    // TCP and UDP, twice while one connection replaces another.
 constexpr std::size_t for_node = 5;    // Calls that the page and a stop make to it and its shards.
 constexpr std::size_t for_page = 160;  // Its server keeps to 128 connections.
