@@ -6,12 +6,14 @@ namespace tw::storage {
 namespace {
 
 constexpr std::uint64_t thin_chunk_blocks = 512;
+/// A new log has about 30 small files, which its first trim retires all at once.
+constexpr std::size_t max_retired_files = 64;
 constexpr std::uint64_t zero_piece_bytes = std::uint64_t{1} << 20U;
 
 /// Each piece is synced, so that a commit's own sync never has much of it to flush.
-void fill_with_zeros(File& file, std::uint64_t bytes) {
+void fill_with_zeros(File& file, std::uint64_t from, std::uint64_t bytes) {
   const BlockBuffer zeros(std::min(bytes, zero_piece_bytes), 0);
-  for (std::uint64_t at = 0; at < bytes; at += zeros.size()) {
+  for (std::uint64_t at = from; at < bytes; at += zeros.size()) {
     file.write(at, ByteView{zeros}.first(std::min<std::uint64_t>(zeros.size(), bytes - at)));
     file.sync();
   }
@@ -19,24 +21,24 @@ void fill_with_zeros(File& file, std::uint64_t bytes) {
 
 }  // namespace
 
+std::unique_ptr<File> Janitor::recycle(const std::string& name, std::uint64_t most_bytes) {
+  const auto too_large = retired_.upper_bound(most_bytes);
+  if (too_large == retired_.begin()) return nullptr;
+  const std::string old_name = retired_.extract(std::prev(too_large)).mapped().name();
+  auto file = disk_.open(old_name, Access::write, Caching::direct);
+  if (file) disk_.rename(old_name, name);
+  return file;
+}
+
 Spare Janitor::prepare(SegmentNumber number, std::uint64_t bytes, bool prewrite) {
   const std::string name = SegmentFile{number}.name();
-  std::unique_ptr<File> file;
-  for (; !file && !retired_.empty(); retired_.pop_back()) {
-    const std::string old_name = retired_.back().name();
-    file = disk_.open(old_name, Access::write, Caching::direct);
-    if (file && file->size() >= bytes / 2 && file->size() <= bytes * 2) {
-      disk_.rename(old_name, name);
-    } else {
-      file.reset();
-      disk_.remove(old_name);
-    }
-  }
-  if (!file) {
-    file = disk_.open(name, Access::create, Caching::direct);
+  std::unique_ptr<File> file = recycle(name, bytes * 2);
+  if (!file) file = disk_.open(name, Access::create, Caching::direct);
+  if (const std::uint64_t found = file->size(); found < bytes / 2) {
     try {
       file->reserve(bytes);
-      if (prewrite) fill_with_zeros(*file, round_down(bytes, disk_.block_bytes()));
+      if (prewrite)
+        fill_with_zeros(*file, round_up(found, disk_.block_bytes()), round_down(bytes, disk_.block_bytes()));
     } catch (const DiskFull&) {
       disk_.remove(name);
       throw;
@@ -48,17 +50,21 @@ Spare Janitor::prepare(SegmentNumber number, std::uint64_t bytes, bool prewrite)
   return {number, size, std::move(file)};
 }
 
-void Janitor::retire(SegmentFile file, std::size_t keep) {
+void Janitor::retire(SegmentFile file, std::uint64_t keep_bytes) {
   if (file.thin) {
     disk_.remove(file.name());
-  } else {
-    retired_.push_back(file);
+  } else if (const auto opened = disk_.open(file.name(), Access::read, Caching::cached)) {
+    retired_.emplace(opened->size(), file);
   }
-  keep_at_most(keep);
+  keep_at_most(keep_bytes);
 }
 
-void Janitor::keep_at_most(std::size_t keep) {
-  for (; retired_.size() > keep; retired_.pop_front()) disk_.remove(retired_.front().name());
+void Janitor::keep_at_most(std::uint64_t bytes) {
+  auto file = retired_.begin();
+  for (std::size_t kept = 0; file != retired_.end() && file->first < bytes && kept < max_retired_files;
+       ++kept, ++file)
+    bytes -= file->first;
+  for (; file != retired_.end(); file = retired_.erase(file)) disk_.remove(file->second.name());
 }
 
 std::optional<Segment> Janitor::thin(const Segment& segment, const Thinner& thinner, bool again) {

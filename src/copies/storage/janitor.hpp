@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <map>
 #include <optional>
 
 #include "storage/disk.hpp"
@@ -20,22 +20,25 @@ class Janitor {
  public:
   Janitor(Disk& disk, std::uint64_t log_id) : disk_(disk), log_id_(log_id) {}
 
-  /// Recycles a retired file of about that size, or makes a new one: reserved, and with `prewrite` filled
-  /// with zeros too. Throws DiskFull.
+  /// Recycles the largest retired file that is not far too large, or makes a new one. If it is far too small,
+  /// more is reserved, and with `prewrite` filled with zeros too. Throws DiskFull.
   Spare prepare(SegmentNumber number, std::uint64_t bytes, bool prewrite);
 
-  /// Takes a file that is no longer part of the log, and keeps at most `keep` such files for recycling.
-  void retire(SegmentFile file, std::size_t keep);
-  void keep_at_most(std::size_t keep);
+  /// Takes a file that is no longer part of the log, and keeps at most `keep_bytes` of such files for
+  /// recycling.
+  void retire(SegmentFile file, std::uint64_t keep_bytes);
+  void keep_at_most(std::uint64_t bytes);
 
   /// Writes the segment's next thin file, durably, unless it has one that is nearly as small. Entries that
   /// are thin already are thinned only with `again`. Throws DiskFull.
   std::optional<Segment> thin(const Segment& segment, const Thinner& thinner, bool again);
 
  private:
+  std::unique_ptr<File> recycle(const std::string& name, std::uint64_t most_bytes);
+
   Disk& disk_;
   std::uint64_t log_id_;
-  std::deque<SegmentFile> retired_;
+  std::multimap<std::uint64_t, SegmentFile> retired_;  // By size.
 };
 
 }  // namespace tw::storage

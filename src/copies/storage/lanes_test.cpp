@@ -89,6 +89,22 @@ TEST(Lanes, ThreadsRunLaterJobsDuringAWaitAndFinishEverythingAtTheEnd) {
   EXPECT_EQ(ended, waits);
 }
 
+TEST(Lanes, ASteadyLogFreesNoSpaceEvenAtItsFirstTrim) {
+  LogOptions options = small_log_options();
+  options.max_segment_bytes = 64 * options.min_segment_bytes;
+  LogRig rig{options};
+  rig.commit_through(3000);
+  const std::uint64_t untrimmed = rig.disk.used_bytes();
+  while (rig.log->last() < 12'000) {
+    const std::uint64_t before = rig.disk.used_bytes();
+    rig.log->trim_before(rig.log->last() - 2500);
+    rig.settle();
+    ASSERT_GE(rig.disk.used_bytes(), before) << rig.log->last();
+    rig.commit_through(rig.log->last() + 500);
+  }
+  EXPECT_LE(rig.disk.used_bytes(), untrimmed * 3 / 2);
+}
+
 TEST(Lanes, ASegmentDoesNotGrowWithoutLimitWhileTheTidyLaneIsStuck) {
   LogRig rig;
   while (rig.log->last() < 1000) commit_in_sync_lane(rig);

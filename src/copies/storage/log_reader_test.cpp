@@ -53,7 +53,11 @@ TEST_F(Reading, SeeksToAnyEntry) {
   EXPECT_THAT([&] { reader.seek(1002); }, ThrowsMessage<Error>(HasSubstr("ends with entry 1000")));
 }
 
+/// On a disk of this size a retired file goes at once.
+constexpr std::uint64_t tight_capacity = 100'000;
+
 TEST_F(Reading, SaysWhenItsNextEntryWasTrimmed) {
+  disk.set_capacity(tight_capacity);
   commit_through(100);
   LogReader reader{disk};
   log->trim_before(90);
@@ -64,6 +68,7 @@ TEST_F(Reading, SaysWhenItsNextEntryWasTrimmed) {
 }
 
 TEST_F(Reading, GoesOnWhenItsNextEntryWasThinned) {
+  disk.set_capacity(tight_capacity);
   commit_through(100);
   LogReader reader{disk};
   log->thin_before(90, sample_thinner);

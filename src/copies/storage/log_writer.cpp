@@ -15,7 +15,7 @@ constexpr std::uint64_t free_bytes_per_spare_byte = 16;
 
 /// Trims come in bursts, so several retired files are kept to last until the next. Deleting one
 /// can stall the whole disk, where the file system discards freed blocks.
-constexpr std::size_t max_retired_files = 16;
+constexpr std::size_t largest_segments_retired = 16;
 
 /// Prewriting saves work at each commit, but doubles the bytes written (journal/log.md).
 constexpr std::uint64_t prewrite_below_group_blocks = 4;
@@ -259,7 +259,7 @@ void LogWriter::save_state() {
 // A crash before the save only undoes a trim, since its files stay until then.
 void LogWriter::save_aside() {
   background_.post(JobLane::tidy, [this, state = next_state(), files = std::exchange(dropped_, {}),
-                                   keep = retired_files_to_keep(), ballots = ballots_,
+                                   keep = retired_bytes_to_keep(), ballots = ballots_,
                                    is_awaited = ballots_ > progress_.ballots] {
     try {
       state_file_.save(state);
@@ -468,17 +468,19 @@ void LogWriter::report_flaws(const Segment& segment, std::uint64_t log_id) {
 
 void LogWriter::retire(SegmentFile file) {
   background_.post(JobLane::tidy,
-                   [this, file, keep = retired_files_to_keep()] { janitor_.retire(file, keep); });
+                   [this, file, keep = retired_bytes_to_keep()] { janitor_.retire(file, keep); });
 }
 
-std::size_t LogWriter::retired_files_to_keep() const {
-  const std::size_t like_the_log = catalog_.stored_bytes() / wanted_segment_bytes() + 1;
-  return may_keep_retired() ? std::min(like_the_log, max_retired_files) : 0;
+std::uint64_t LogWriter::retired_bytes_to_keep() const {
+  const std::uint64_t like_the_log = catalog_.stored_bytes() + wanted_segment_bytes();
+  return may_keep_retired() ? std::min(like_the_log, largest_segments_retired * options_.max_segment_bytes)
+                            : 0;
 }
 
 // No quota counts them, so they must not be what makes a disk look full.
 bool LogWriter::may_keep_retired() const {
-  return !progress_.disk_full && progress_.free_bytes >= max_retired_files * options_.max_segment_bytes;
+  return !progress_.disk_full &&
+         progress_.free_bytes >= largest_segments_retired * options_.max_segment_bytes;
 }
 
 // It comes after the report that commits wait for, and is left out of most steps while there is plenty.

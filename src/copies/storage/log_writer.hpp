@@ -106,7 +106,7 @@ class LogWriter {
   void thin_next();
   void report_flaws(const Segment& segment, std::uint64_t log_id);
   void retire(SegmentFile file);
-  [[nodiscard]] std::size_t retired_files_to_keep() const;
+  [[nodiscard]] std::uint64_t retired_bytes_to_keep() const;
   [[nodiscard]] bool may_keep_retired() const;
   void measure_room();
   void report();
