@@ -57,7 +57,7 @@ PacketCipher::PacketCipher(Bytes secret, Session::Side side)
 
 PacketCipher::Key PacketCipher::first_key(bool sealing, bool from_caller) {
   Key key{.from_caller = from_caller, .context = {must(EVP_CIPHER_CTX_new()), EVP_CIPHER_CTX_free}};
-  must(EVP_CipherInit_ex2(key.context.get(), EVP_aes_128_gcm(), nullptr, nullptr, sealing ? 1 : 0, nullptr));
+  must(EVP_CipherInit_ex2(key.context.get(), EVP_aes_128_ocb(), nullptr, nullptr, sealing ? 1 : 0, nullptr));
   move_to(0, key);
   return key;
 }
@@ -77,22 +77,24 @@ void PacketCipher::move_to(std::uint64_t era, Key& key) {
 }
 
 /// The number needs no other protection: a changed one gives another nonce or key, and so a wrong tag.
-void PacketCipher::apply(const Key& key, std::span<std::uint8_t> packet) {
+bool PacketCipher::apply(const Key& key, std::span<std::uint8_t> packet) {
   std::array<std::uint8_t, nonce_bytes> nonce = key.nonce;
   for (std::size_t i = 0; i < number_bytes; ++i) nonce[i] ^= packet[i];
   const std::span<std::uint8_t> body = packet.subspan(number_bytes, packet.size() - number_bytes - tag_bytes);
+  EVP_CIPHER_CTX* context = key.context.get();
+  must(EVP_CipherInit_ex2(context, nullptr, nullptr, nonce.data(), -1, nullptr));
+  if (EVP_CIPHER_CTX_is_encrypting(context) == 0)
+    must(EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, tag_bytes, packet.last<tag_bytes>().data()));
   int done = 0;
-  must(EVP_CipherInit_ex2(key.context.get(), nullptr, nullptr, nonce.data(), -1, nullptr));
-  must(EVP_CipherUpdate(key.context.get(), body.data(), &done, body.data(), static_cast<int>(body.size())));
+  must(EVP_CipherUpdate(context, body.data(), &done, body.data(), static_cast<int>(body.size())));
+  return EVP_CipherFinal_ex(context, body.data() + done, &done) == 1;
 }
 
 void PacketCipher::seal(std::span<std::uint8_t> packet) {
   if (era_of(packet) != sealing_.era) move_to(era_of(packet), sealing_);
-  apply(sealing_, packet);
-  std::uint8_t* tag = packet.last<tag_bytes>().data();
-  int done = 0;
-  must(EVP_CipherFinal_ex(sealing_.context.get(), tag, &done));
-  must(EVP_CIPHER_CTX_ctrl(sealing_.context.get(), EVP_CTRL_AEAD_GET_TAG, tag_bytes, tag));
+  must(static_cast<int>(apply(sealing_, packet)));
+  must(EVP_CIPHER_CTX_ctrl(sealing_.context.get(), EVP_CTRL_AEAD_GET_TAG, tag_bytes,
+                           packet.last<tag_bytes>().data()));
 }
 
 std::optional<ByteView> PacketCipher::open(std::span<std::uint8_t> packet) {
@@ -101,11 +103,7 @@ std::optional<ByteView> PacketCipher::open(std::span<std::uint8_t> packet) {
   if (era < opening_.era) return std::nullopt;
   Key& key = era == opening_.era ? opening_ : on_trial_;
   if (era != key.era) move_to(era, key);
-  apply(key, packet);
-  std::uint8_t* tag = packet.last<tag_bytes>().data();
-  int done = 0;
-  must(EVP_CIPHER_CTX_ctrl(key.context.get(), EVP_CTRL_AEAD_SET_TAG, tag_bytes, tag));
-  if (EVP_CipherFinal_ex(key.context.get(), tag, &done) != 1) return std::nullopt;
+  if (!apply(key, packet)) return std::nullopt;
   if (era != opening_.era) std::swap(opening_, on_trial_);
   return packet.first(packet.size() - tag_bytes);
 }

@@ -10,8 +10,9 @@ struct evp_mac_ctx_st;
 
 namespace tw::trust {
 
-/// Protects the datagrams that go beside a TCP connection, as QUIC protects its packets (RFC 9001, 5.3): with
-/// OpenSSL's AES-128-GCM, under keys for each direction that come from a secret of that connection.
+/// Protects the datagrams that go beside a TCP connection, as QUIC protects its packets (RFC 9001, 5.3), but
+/// with OpenSSL's AES-128-OCB (RFC 7253), under keys for each direction that come from a secret of that
+/// connection.
 ///
 /// A packet starts with its number in eight bytes, which stay readable and make the nonce. No number may be
 /// sealed twice, and it is for the caller to refuse one that it has opened before.
@@ -45,7 +46,8 @@ class PacketCipher {
 
   Key first_key(bool sealing, bool from_caller);
   void move_to(std::uint64_t era, Key& key);
-  static void apply(const Key& key, std::span<std::uint8_t> packet);
+  /// False if it opens a packet whose tag is wrong.
+  static bool apply(const Key& key, std::span<std::uint8_t> packet);
 
   std::shared_ptr<evp_mac_ctx_st> hmac_;  // Under the secret.
   Key sealing_;
