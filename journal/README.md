@@ -18,7 +18,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | Saving and recovering | The question |
 |---|---|
 | [The log](log.md) | How is it written, and how is a torn tail told from damage? |
-| [The commit thread](commit-thread.md), [small records](small-records.md) | What may a commit wait for, and where do its bytes go? |
+| [The commit thread](commit-thread.md), [small records](small-records.md), [three copies](three-copies.md) | What may a commit wait for, and where do its bytes go? |
 | [Retention that fits](catching-up-in-quota.md) | How much history is kept by default, and what bounds catching up? |
 | [Scrubbing](scrubbing.md) | How is decay found where nobody reads, and mended without emptying a copy? |
 | [Commit and release](commit-and-release.md) | What may leave a shard, and when? How does it recover and stop? |

@@ -53,11 +53,47 @@ These are brake decisions missed, of 5.4 million with four nodes and 3 million w
 
 In calm rounds a log that was trimmed missed thousands before, and tens after. The earlier default of 60 s never trims in so short a run, and did as well as the later build.
 So trims were a cost, as guessed, but reusing space early showed no gain on this disk. The ranges overlap, and the runs of a row were not at the same place in their rounds.
-One calm run of the later build missed 8%, and why is not known. A suspect is the first trim, which deletes a new log's small files and so makes the file system discard blocks.
+One calm run of the later build missed 8%, and so did one of a later comparison.
 
-## Not built
+## The first trim
 
-Overlapping a log's syncs helps where a disk is slow by delay, as an emulation showed. It was not tried on a real disk, so it stays out.
+A new log's segments grow from 256 KiB to 32 MiB. Its first trim retired about 30 small files, which were too small to reuse and so were deleted. This file system discards freed blocks as it deletes.
+The kernel's counters showed that in each of three runs of four nodes on one disk: 530 to 570 MB were discarded between the 12th and the 16th second, which kept the disk busy for 0.6 to 1.6 s.
+
+| Option | Verdict |
+|---|---|
+| Delete slowly | The same stalls, spread out. |
+| Begin with large segments | An idle log would take 64 MiB. |
+| Reuse the oldest file, and grow it | Thirty files grow to full size, and then large ones must be deleted. |
+| **Keep retired files up to a number of bytes, reuse the largest, and grow a small one only if there is no other** | Nothing was discarded in three runs. |
+
+One of those runs also showed a cause outside the product. Something else wrote 1.2 GB in one second, probably the page cache with the build that had just ended. That would strike first runs alone.
+
+## Overlapping syncs
+
+With syncs of 5 ms, exactly 89.85% of brake decisions were informed in every run. A log had one sync under way at a time, so an entry waited for that and then for its own: 9 ms for each of a yard chain's twelve hops.
+The last stages timed out, their plans reached the zones marked as made without an input, and so did the one decision in ten that reads a new plan. With a `hop` of 11 ms nothing timed out, which confirmed it.
+
+| Option | Verdict |
+|---|---|
+| Raise `hop` | All decisions are informed, but only 10% of plans are on time, and it takes a setting. `up --hop` is there for disks that are slower still. |
+| A writing thread that hands each sync to a pool | Two more wake-ups for each commit. Not built. |
+| io_uring | Many containers refuse it. Not built. |
+| **The thread that wrote goes on to sync, and leaves the lane to another** | No wake-up is added. Threads are made only as syncs come to overlap. |
+
+Four things keep it safe. Syncs count in the order of their writes. Each has a descriptor of its own, since Linux reports a failure once to each.
+A record now says how many entries before it were unsynced, so a torn write before a whole one is no damage. Ballots, cuts and new segments wait until nothing is under way.
+The copies of a shard would all begin a segment at the same entry, so each log leaves another share of its segments unused.
+
+| Syncs of 5 ms | Before | After |
+|---|---|---|
+| Scale 0.1, one run on a busy machine: median of brakes, and of plans | 16.9 and 99 ms | 12.0 and 78 ms |
+| The same: brakes informed, plans on time | 90.2%, 64% | 99.96%, 100% |
+| Scale 1, beside two other benchmarks: brakes informed | 89.85% three times | 91.4, 34.5\* and 96.4% |
+| The same: plans on time | 42 to 44% | 97.6, 50.2\* and 100% |
+| The same: cores | 4.0 to 4.3 | 5.1, 5.4\* and 4.7 |
+
+The price is CPU on a slow disk, which no longer gathers entries into fewer syncs and acknowledgements. With syncs of 1 ms the cores were 4.2 to 4.3 before, and 4.5, 5.2\* and 4.2 after.
 
 ## Testing
 

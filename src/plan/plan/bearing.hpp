@@ -7,7 +7,7 @@
 
 namespace tw::plan {
 
-/// A commit may find a sync under way, and then waits for its own.
+/// An only copy syncs twice, and a disk may make a sync wait for one that is under way.
 inline constexpr int syncs_in_a_hop = 2;
 
 /// The longest `hop` with which every path of the budget fits. Zero if none does.
