@@ -27,11 +27,11 @@ constexpr std::size_t max_overlapping_syncs = 8;
 constexpr std::uint64_t plenty_of_room = std::uint64_t{4} << 30U;
 constexpr std::uint64_t steps_between_measures = 16;
 
-/// Each log leaves another share of a segment unused, up to a sixteenth. The first entry of a segment waits
-/// for two syncs, and a commit does not notice that unless two copies begin one together.
-std::uint64_t usable_bytes(std::uint64_t segment_bytes, std::uint64_t log_id) {
+/// The first entry of a segment waits for two syncs, which a commit notices only if two copies begin one
+/// together. So each log cuts the first segment of each size short by a share of its own, up to a quarter.
+std::uint64_t staggered(std::uint64_t segment_bytes, std::uint64_t log_id) {
   constexpr std::uint64_t shares = 1024;
-  return segment_bytes - segment_bytes / 16 * (log_id % shares) / shares;
+  return segment_bytes - segment_bytes / 4 * (log_id % shares) / shares;
 }
 
 }  // namespace
@@ -355,7 +355,9 @@ bool LogWriter::make_room_for(std::uint64_t bytes) {
   SegmentHeader header{.first = entries_.front().index};
   if (!catalog_.segments().empty()) header.previous = catalog_.segments().back();
   segment_.begin({spare_->number}, std::move(spare_->file), header);
-  segment_capacity_ = usable_bytes(spare_->bytes, state_.log_id);
+  segment_capacity_ =
+      spare_->bytes > largest_begun_ ? staggered(spare_->bytes, state_.log_id) : spare_->bytes;
+  largest_begun_ = std::max(largest_begun_, spare_->bytes);
   last_begun_ = spare_->number;
   spare_.reset();
   return true;

@@ -141,6 +141,7 @@ class LogWriter {
 
   SegmentWriter segment_;
   std::uint64_t segment_capacity_ = 0;
+  std::uint64_t largest_begun_ = 0;  // In bytes.
   SegmentNumber last_begun_ = 0;
   SegmentNumber next_number_ = 0;
   std::uint64_t group_limit_;            // In bytes. A disk that was full may have room for only a little.
