@@ -83,7 +83,7 @@ The last stages timed out, their plans reached the zones marked as made without 
 
 Four things keep it safe. Syncs count in the order of their writes. Each has a descriptor of its own, since Linux reports a failure once to each.
 A record now says how many entries before it were unsynced, so a torn write before a whole one is no damage. Ballots, cuts and new segments wait until nothing is under way.
-The copies of a shard would all begin a segment at the same entry, so each log cuts its first segment of each size short by another share. Doing so in every segment put an incident log over its quota, which a test caught.
+The copies of a shard would all begin a segment at the same entry, so each log cuts its first segment of each size short by another share. That put an incident log one file over its quota, which a test caught: its margin had been under one segment. Its segments are now half as large.
 
 | Syncs of 5 ms | Before | After |
 |---|---|---|

@@ -21,7 +21,7 @@ class IncidentStore {
 inline storage::LogOptions incident_log_options(const Retention& retention, std::function<void()> wake) {
   constexpr std::uint64_t kibibyte = 1024;
   const std::uint64_t segment =
-      std::min(std::bit_floor(retention.incident_quota_bytes / 16), 8192 * kibibyte);
+      std::min(std::bit_floor(retention.incident_quota_bytes / 32), 8192 * kibibyte);
   return {.min_segment_bytes = std::min(segment, 64 * kibibyte),
           .max_segment_bytes = segment,
           .cache_bytes = 0,
