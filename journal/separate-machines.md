@@ -1,0 +1,31 @@
+# Separate machines, with commits first and heirs
+
+## The questions
+
+One box cannot answer these, since its nodes share a kernel, a clock and idle cores.
+
+1. Is a one-core machine, on which a leader, an heir's replay and the syncs all compete, healthy at all? No run has been made since leases ended.
+2. Do heirs stay quiet there in calm? An earlier design changed leaders 1,000 times a minute on 100 machines.
+3. What grows with the cluster?
+
+Sixteen machines answer the first two. One hundred are the least that can answer the third.
+
+## Sixteen machines
+
+Scale 0.16, calm, single runs of 19 s on one cluster within six minutes. Each machine has one core and its own disk, and a round trip takes up to 2 ms through a tunnel that runs on that core. All but the first row are 5dab9658, which had the first heirs.
+
+| | On time | Informed | Takeovers |
+|---|---|---|---|
+| 2ca6df47, with no heirs | 97.89% | 90.6% | |
+| With heirs, three runs | 99.89, 99.10, 99.96% | 99.5, 96.7, 99.8% | 36, 56, 21 |
+| Free-running | 99.86% | 97.7% | 32 |
+| No real-time priority | 99.82% | 99.7% | 16 |
+| Logs in memory | 99.99% | 99.7% | 30 |
+
+So none was healthy, and heirs made calm better and not worse. About half of the takeovers are a shard going home.
+
+A node takes a third of its core, but the machine is 60-68% busy. In one profile the worker had 25% of the core, the tunnel 16%, and the syncs 14% with the kernel's threads for them. The engine and users' code together had 12%. So the cost is the 300 commits a second, each with three syncs and its packets.
+
+A bare timer of the highest priority ran beside the nodes. On idle machines it was over 8 ms late 3 times in 160 machine-seconds. Under the port's load that was 24 times in 288, and 16 of those were on one machine, with up to 30 ms. The hosts also withheld up to 19% of a machine's time. Many takeovers are therefore no false alarms.
+
+A free-running node's summary was 8 MB, against 60 kB for an aligned one. It holds the tag of each step on a budget's path.
