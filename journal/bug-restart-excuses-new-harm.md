@@ -49,4 +49,4 @@ Closes `ops-restart-cured-sink-excuses-starved-one` and `ops-restart-passes-brok
 
 **Cost.** `Overdue` and `DeviceFault` each have one more field, within the unreleased protocol 3. A status grows by the name of each such sink.
 
-**Left.** New code that breaks the `open` of a sink that was failing is excused, since that cannot be told from an unplugged device. `restart-excuses-broken-open` shows it. To excuse no such fault is what had stopped the restart of an unplugged drive, above.
+**Left.** New code that breaks the `open` of a sink that was failing is excused, since that cannot be told from an unplugged device. `restart-excuses-broken-open` shows it. To excuse no such fault is what had stopped the restart of an unplugged drive, above. That script's fault has since been [mended](applied-code.md#what-restart-passed).

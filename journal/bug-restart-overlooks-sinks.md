@@ -58,4 +58,4 @@ Counting a missed `command_period` at once was rejected: a healthy sink may miss
 
 **Cost.** One field within the unreleased protocol 3. A restart takes about 2 s longer where a sink has a `command_period`, more with a long budget or deadline.
 
-**Left.** Other federates that new code merely slows may be overdue only after the trial. A rollback that begins before a starved sink is overdue stops when it becomes so, and must be run again. `early-rollback-stops` shows that, with a budget of 12 s and a trial of 10 s. No fix was tried.
+**Left.** Other federates that new code merely slows may be overdue only after the trial. A rollback that begins before a starved sink is overdue stops when it becomes so, and must be run again. `early-rollback-stops` shows that, with a budget of 12 s and a trial of 10 s. No fix was tried. That script's fault has since been [mended](applied-code.md#what-restart-passed).

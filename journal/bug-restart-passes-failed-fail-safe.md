@@ -18,4 +18,4 @@
 
 **Test.** `NewGuard.AFailSafeThatHasFailedStops*` failed before.
 
-**Open.** `past-failure-excuses-broken-fail-safe`, found by a model testing the fixes from outside: a failure from before the restart excuses one in the new process. It should count only while its node runs the same process, which a shard's status does not tell. No fix was tried.
+**Open.** `past-failure-excuses-broken-fail-safe`, found by a model testing the fixes from outside: a failure from before the restart excuses one in the new process. It should count only while its node runs the same process, which a shard's status does not tell. No fix was tried. That script's fault has since been [mended](applied-code.md#what-restart-passed).

@@ -1,4 +1,6 @@
 tagwarden_module(port module.cpp)
+tagwarden_module(port_next module.cpp)
+target_compile_definitions(port_next PRIVATE PORT_DECELERATION=2400)
 add_executable(port_gateway gateway/main.cpp gateway/uplink.cpp)
 add_executable(port_vehicles vehicle/main.cpp)
 target_link_libraries(port_gateway PRIVATE Tagwarden::client nlohmann_json::nlohmann_json)

@@ -9,6 +9,11 @@
 
 #include "world.hpp"
 
+// The module port_next.so has another, as new code for `--changes` to bring.
+#ifndef PORT_DECELERATION
+#define PORT_DECELERATION 2'500
+#endif
+
 namespace port {
 
 /// How old each reading may be and still be trusted.
@@ -117,7 +122,7 @@ struct Guard : tw::Federate {
     }
   };
 
-  static constexpr std::int32_t deceleration = 2'500;
+  static constexpr std::int32_t deceleration = PORT_DECELERATION;
   static constexpr std::int32_t walking_pace = 1'400;  // The limit while the zone is silent.
 
   tw::Input<Track> own{this, "own"};

@@ -1,8 +1,13 @@
 tagwarden_module(terminal module/terminal.cpp)
 target_include_directories(terminal PRIVATE ..)
+foreach(version 1 15)
+  tagwarden_module(terminal_${version} module/later.cpp)
+  target_include_directories(terminal_${version} PRIVATE ..)
+  target_compile_definitions(terminal_${version} PRIVATE VERSION=${version})
+endforeach()
 
 tagwarden_tests(applying tw_apply tw_client tw_launch tw_sim)
 target_compile_definitions(applying_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden>"
                                                  TERMINAL_MODULE="$<TARGET_FILE:terminal>"
                                                  COUNTING_MODULE="" BOOKS_MODULE="")
-add_dependencies(applying_test tagwarden terminal)
+add_dependencies(applying_test tagwarden terminal terminal_1 terminal_15)

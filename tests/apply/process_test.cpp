@@ -86,6 +86,45 @@ TEST_F(Applying, ReachesAClientThatStaysAndANodeThatWasDownWithAnOldFile) {
   EXPECT_EQ(json_lines(history.out()).at(0).at("params").at("price"), 2);
 }
 
+TEST_F(Applying, BringsCodeToANodeThatWasDownAndGoesBackFromCodeThatCrashes) {
+  const File file{.budget = "900ms"};
+  launch(3, file.text());
+  Client client = connect();
+  const auto decisions = client.subscribe<terminal::Decision>({.ports = {"guard[0].decision"}});
+  auto decision = decisions->next(long_enough).value().as<terminal::Decision>();
+  const auto margin_now = [&] {
+    for (Time tag{}, end = client.now() + 100ms; tag < end;) {
+      const Received message = decisions->next(long_enough).value();
+      EXPECT_EQ(message.as<terminal::Decision>().number, decision.number + 1);
+      std::tie(decision, tag) = std::pair{message.as<terminal::Decision>(), message.tag.time};
+    }
+    return decision.margin;
+  };
+
+  kill_node(2);
+  module_ = fs::path{module_}.replace_filename("terminal_1.so");
+  const json made = apply(file, {"--trial=200ms"});
+  EXPECT_EQ(made.at("edits").at(0).at("setting"), "code") << made;
+  EXPECT_EQ(margin_now(), 1'100);
+  run_node(2);
+  await_health();
+  await("the code", [&] {
+    return fs::exists(folder_ / "tagwarden-data/node2/code" / made["edits"][0]["after"].get<std::string>());
+  });
+
+  module_ = fs::path{module_}.replace_filename("terminal_15.so");
+  const json crashed = apply(file, {}, 2);
+  EXPECT_EQ(crashed.at("result"), "went back") << crashed;
+  await_health();
+  EXPECT_EQ(margin_now(), 1'100);
+  ASSERT_EQ(command({"stop"}).exit_code(), 0);
+  for (Program* node : nodes_) node->exit_code();
+  for (const char* tool : {"verify", "replay"}) {
+    Program& program = start({tool, "tagwarden-data"});
+    EXPECT_EQ(program.exit_code(), 0) << program.out() << program.err();
+  }
+}
+
 TEST_F(Applying, GivesTheNextRunsReportItsBudget) {
   edit("edited.toml", {});
   Program& first = start({"up", "edited.toml", "--no-realtime"});

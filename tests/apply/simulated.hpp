@@ -2,8 +2,8 @@
 
 // `apply` against a simulated cluster.
 
-#include "apply/coordinator.hpp"
-#include "apply/module/terminal.hpp"
+#include "apply/deployment.hpp"
+#include "apply/module/later.hpp"
 #include "apply/terminal_file.hpp"
 #include "change/live_settings.hpp"
 #include "change/misfits.hpp"
@@ -18,14 +18,22 @@ struct ApplyDied {};
 
 inline abi::Catalog terminal_code() { return catalog_of<Meter, Account, Ledger, Guard, Siren>(); }
 
-class Terminal : public sim::Cluster, private apply::Leaders {
+inline constexpr CodeId first_code = 7;
+
+template <int Version>
+sim::Module later_code() {
+  return {first_code + Version,
+          catalog_of<Meter, LaterAccount<Version>, Ledger, LaterGuard<Version>, Siren>()};
+}
+
+class Terminal : public sim::Cluster, private apply::Leaders, private apply::HarmWatch {
  public:
   static constexpr NodeId nodes = 4;
 
   explicit Terminal(std::uint64_t seed = 1, std::uint32_t copies = 3, const File& file = {})
       : sim::Cluster(file.text(), terminal_code(), nodes, copies, seed) {
     options.snapshot_interval = 100ms;
-    for (NodeId node = 0; node < nodes; ++node) host(node).module = {CodeId{7}, terminal_code()};
+    for (NodeId node = 0; node < nodes; ++node) host(node).module = {first_code, terminal_code()};
     start_all();
     run_until(500ms);
   }
@@ -48,6 +56,33 @@ class Terminal : public sim::Cluster, private apply::Leaders {
 
   apply::Outcome apply(const apply::Edit& edit) { return coordinator_.apply(edit, ++authors_); }
   apply::Outcome apply(const File& file) { return apply(edit_for(file)); }
+
+  /// Every node but `missed` is given the module first.
+  apply::Outcome deploy(const sim::Module& module, const File& file = {}, NodeId missed = none) {
+    const std::optional<history::Edition> in_force = edition();
+    if (!in_force) throw ApplyDied{};
+    for (NodeId node = 0; node < nodes; ++node) {
+      if (node != missed) host(node).kept_code.emplace(module.id, module.catalog);
+    }
+    apply::CodeByType wanted;
+    apply::RunningCode running{.started_with = {first_code}};
+    for (const auto& type : module.catalog.types) {
+      wanted[type->info().name] = module.id;
+      if (in_force->shared.code.types.empty()) running.wanted.emplace(type->info().name, first_code);
+    }
+    const apply::CodeEdit code{plan(), in_force->shared.code, running, wanted};
+    return apply::deploy({plan(), *in_force, fit(file.text()).plan, code}, coordinator_, *this, ++authors_);
+  }
+
+  /// The margins that the guard has had, in turn. It must have made each decision once.
+  std::vector<std::int32_t> margins_of(std::string_view guard) {
+    std::vector<std::int32_t> margins;
+    for (std::int64_t count = 0; const auto& [tag, decision] : output_of<Decision>(guard)) {
+      EXPECT_EQ(decision.number, ++count);
+      if (margins.empty() || margins.back() != decision.margin) margins.push_back(decision.margin);
+    }
+    return margins;
+  }
 
   /// `apply` dies just before its next request of that kind.
   template <class Request>
@@ -101,6 +136,14 @@ class Terminal : public sim::Cluster, private apply::Leaders {
     return prices;
   }
 
+  void release_casualties() override {
+    for (const auto& [shard, each] : quarantines()) {
+      ask(shard, protocol::Release{each.federate});
+      run_for(100ms);
+    }
+  }
+
+  bool overlook_quarantines = false;
   std::function<void(const protocol::Request&)> before_asking;
   std::function<bool()> loses_reply;
 
@@ -125,6 +168,24 @@ class Terminal : public sim::Cluster, private apply::Leaders {
     }
     return heard;
   }
+
+  std::vector<std::pair<ShardId, history::Quarantine>> quarantines() {
+    std::vector<std::pair<ShardId, history::Quarantine>> all;
+    for (const ShardSpec& shard : plan().shards) {
+      const std::optional<NodeId> leader = leader_of(shard.id);
+      const auto reply = leader ? ask(shard.id, *leader, protocol::GetStatus{}, 10ms) : std::nullopt;
+      const auto* status = reply ? std::get_if<protocol::ShardStatus>(&*reply) : nullptr;
+      if (status == nullptr) continue;
+      for (const history::Quarantine& each : status->quarantined) all.emplace_back(shard.id, each);
+    }
+    return all;
+  }
+  std::optional<std::string> watch(const std::string& /*what*/) override {
+    run_for(longest());
+    const auto all = quarantines();
+    return all.empty() || overlook_quarantines ? std::nullopt : std::optional{all.front().second.reason};
+  }
+  [[nodiscard]] Duration longest() const override { return 300ms; }
   void sleep(Duration span) override { run_for(span); }
   Duration monotonic() override { return now(); }
 

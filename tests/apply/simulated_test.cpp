@@ -232,8 +232,7 @@ TEST(Apply, TellsLiveEditsFromOthers) {
   };
   EXPECT_THAT(fixed("\"20ms\"", "\"auto\""), IsEmpty());
   EXPECT_THAT(fixed("\"20ms\"", "\"forever\""), testing::Contains("guard[0] has a change in its maxwait"));
-  EXPECT_THAT(fixed("\"Siren\"", "\"Siren\", params.volume = 2"),
-              testing::Contains("siren[1] has a change in its params"));
+  EXPECT_THAT(fixed("volume = 1", "volume = 2"), IsEmpty());
   EXPECT_THAT(fixed("margin = 100", "margin = 1, timers.check.period = \"1s\""),
               testing::Contains("guard[0] has a change in its timers"));
   EXPECT_THAT(fixed("federate.meter", "retention.incidents = '1d'\nfederate.meter"),
@@ -265,6 +264,17 @@ TEST(Apply, IsWhereALaterChangeStartsFrom) {
   const change::Review review = review_of({.price = 2, .margin = 6});
   EXPECT_EQ(review.edits.size(), 2U);
   EXPECT_THAT(review.obstacles, testing::Contains(HasSubstr("account[1] still has work"))) << to_text(review);
+}
+
+TEST(Apply, OpensASinkAgainWithItsNewParams) {
+  Terminal terminal;
+  terminal.apply({.volume = 2});
+  terminal.run_for(100ms);
+  EXPECT_EQ(last_volume.exchange(0), 2);
+  for (NodeId node = 0; node < Terminal::nodes; ++node) terminal.lose_power(node);
+  terminal.start_all();
+  terminal.run_for(3s);
+  EXPECT_EQ(last_volume, 2);
 }
 
 /// One fault at a time, or a power cut for all.
@@ -300,6 +310,29 @@ void strike(Terminal& terminal) {
   }
 }
 
+void begin_faults(Terminal& terminal) {
+  terminal.before_asking = [&terminal](const protocol::Request& request) {
+    const bool only_waits = std::holds_alternative<protocol::GetSettings>(request);
+    if (terminal.timeline.below(only_waits ? 25 : 5) == 0) strike(terminal);
+    if (terminal.timeline.below(only_waits ? 100 : 15) == 0) throw ApplyDied{};
+  };
+  terminal.loses_reply = [&terminal] { return terminal.timeline.below(10) == 0; };
+}
+
+void end_faults(Terminal& terminal) {
+  terminal.before_asking = {};
+  terminal.loses_reply = {};
+  terminal.heal();
+  terminal.lost_kind.reset();
+  for (NodeId node = 0; node < Terminal::nodes; ++node) {
+    if (!terminal.host(node).running()) terminal.start(node);
+    if (terminal.host(node).paused()) terminal.host(node).resume();
+  }
+  for (int account = 0; account < 3; ++account) terminal.set_lag(fmt::format("account[{}]", account), {});
+  terminal.run_for(10s);
+  terminal.run_until(std::max(terminal.now(), terminal.edition().value().last_common_tag));
+}
+
 std::uint64_t from_environment(const char* name, std::uint64_t usual) {
   const char* given = std::getenv(name);
   return given == nullptr ? usual : std::stoull(given);
@@ -313,12 +346,7 @@ TEST(Apply, FinishesOrHasNotBegunThroughRandomEditsAndFaults) {
     SCOPED_TRACE(seed);
     Terminal terminal{seed};
     const auto below = [&](std::uint64_t limit) { return static_cast<int>(terminal.timeline.below(limit)); };
-    terminal.before_asking = [&](const protocol::Request& request) {
-      const bool only_waits = std::holds_alternative<protocol::GetSettings>(request);
-      if (below(only_waits ? 25 : 5) == 0) strike(terminal);
-      if (below(only_waits ? 100 : 15) == 0) throw ApplyDied{};
-    };
-    terminal.loses_reply = [&] { return below(10) == 0; };
+    begin_faults(terminal);
     std::map<int, std::optional<apply::Outcome>> outcomes;  // By the price that each tried to set.
     for (int turn = 0; turn < 5; ++turn) {
       const File file{.price = 20 + turn,
@@ -333,17 +361,7 @@ TEST(Apply, FinishesOrHasNotBegunThroughRandomEditsAndFaults) {
       }
       strike(terminal);
     }
-    terminal.before_asking = {};
-    terminal.loses_reply = {};
-    terminal.heal();
-    terminal.lost_kind.reset();
-    for (NodeId node = 0; node < Terminal::nodes; ++node) {
-      if (!terminal.host(node).running()) terminal.start(node);
-      if (terminal.host(node).paused()) terminal.host(node).resume();
-    }
-    for (int account = 0; account < 3; ++account) terminal.set_lag(fmt::format("account[{}]", account), {});
-    terminal.run_for(10s);
-    terminal.run_until(std::max(terminal.now(), terminal.edition().value().last_common_tag));
+    end_faults(terminal);
 
     const history::Edition edition = terminal.edition().value();
     for (const ShardSpec& shard : terminal.plan().shards) {
@@ -372,6 +390,54 @@ TEST(Apply, FinishesOrHasNotBegunThroughRandomEditsAndFaults) {
     }
   }
   for (const char* kind : {"decided", "not decided", "died"}) EXPECT_GT(tally[kind], 0) << kind;
+  RecordProperty("outcomes", testing::PrintToString(tally));
+}
+
+TEST(Apply, KeepsOnePriceAtEachTagThroughRandomCodeAndFaults) {
+  const std::array good{later_code<1>(), later_code<2>(), later_code<3>()};
+  const std::array bad{later_code<guards_throw>(), later_code<accounts_throw>()};
+  const std::uint64_t first = from_environment("TAGWARDEN_FIRST_SEED", 1);
+  std::map<std::string, int> tally;
+  for (std::uint64_t seed = first; seed < first + from_environment("TAGWARDEN_SEEDS", 12) && !HasFailure();
+       ++seed) {
+    SCOPED_TRACE(seed);
+    Terminal terminal{seed};
+    begin_faults(terminal);
+    std::map<Time, std::int64_t> promised;
+    for (int turn = 0; turn < 5; ++turn) {
+      const std::uint64_t choice = terminal.timeline.below(good.size() + bad.size());
+      const sim::Module& module = choice < good.size() ? good.at(choice) : bad.at(choice - good.size());
+      try {
+        const apply::Outcome outcome = terminal.deploy(module, {.price = 20 + turn});
+        ++tally[outcome.kind == Kind::went_back ? "went back" : outcome.from ? "decided" : "not decided"];
+        if (outcome.from && outcome.kind != Kind::went_back && choice < good.size())
+          promised[first_tick_from(*outcome.from)] =
+              20 + turn + 1'000 * static_cast<std::int64_t>(choice + 1);
+      } catch (const ApplyDied&) {
+        ++tally["died"];
+      }
+      // A release gives an account the latest code for all its tags, so no later price could be foreseen.
+      if (module.id == first_code + accounts_throw) break;
+      strike(terminal);
+    }
+    end_faults(terminal);
+    // Accounts that `apply` has not released must get the same code as those that it has.
+    const history::AppliedCode in_force = terminal.edition().value().shared.code;
+    if (std::ranges::count(in_force.types, first_code + accounts_throw, &history::TypeCode::code) == 0) {
+      terminal.release_casualties();
+      terminal.run_for(1s);
+    }
+    terminal.overlook_quarantines = true;
+    ASSERT_EQ(terminal.deploy({first_code, terminal_code()}, {.price = 99}).kind, Kind::in_force);
+    terminal.release_casualties();
+    terminal.run_for(2s);
+
+    EXPECT_EQ(terminal.margins_of("guard[1]").back(), 100);
+    const std::map<Time, std::int64_t> prices = terminal.stop_and_read_prices();
+    EXPECT_THAT(prices, testing::IsSupersetOf(promised));
+    EXPECT_EQ(prices.rbegin()->second, 99);
+  }
+  for (const char* kind : {"decided", "went back", "died"}) EXPECT_GT(tally[kind], 0) << kind;
   RecordProperty("outcomes", testing::PrintToString(tally));
 }
 

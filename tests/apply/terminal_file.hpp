@@ -9,6 +9,7 @@ namespace tw::terminal {
 struct File {
   int price = 1;
   int margin = 100;
+  int volume = 1;
   std::string maxwait = "20ms";
   std::string budget = "80ms";
   bool pins_guards = false;  // To two nodes.
@@ -21,14 +22,15 @@ federate.account = {{ type = "Account", count = 3, params.price = {} }}
 federate.ledger = {{ type = "Ledger", complete = true }}
 federate.lidar.type = "Meter"
 federate.guard = {{ type = "Guard", count = 2, params.margin = {}, maxwait = "{}"{} }}
-federate.siren = {{ type = "Siren", count = 2 }}
+federate.siren = {{ type = "Siren", count = 2, params.volume = {} }}
 connect = [{{ from = "meter", to = "account" }}, {{ from = "account", to = "ledger" }},
            {{ from = "lidar", to = "guard", apart = true }}, {{ from = "guard", to = "siren" }}]
 apart = [{{ federates = "account" }}]
 budget.avoid.federates = "siren"
 budget.avoid.within = "{}"
 )",
-                       more, price, margin, maxwait, pins_guards ? ", pin = { step = 1 }" : "", budget);
+                       more, price, margin, maxwait, pins_guards ? ", pin = { step = 1 }" : "", volume,
+                       budget);
   }
 };
 

@@ -1,4 +1,4 @@
-"""Changes a braking margin, a maxwait and the tariff with `tagwarden apply`, while the port runs."""
+"""Changes a braking margin, a maxwait, the tariff and the guards' code with `tagwarden apply`."""
 
 import dataclasses
 import json
@@ -23,12 +23,14 @@ class Edits:
     clearance_mm: int = 3000
     guards_maxwait: str = "auto"
     surcharges: tuple[tuple[int, int], ...] = ()  # From each tag on, the cents that a move costs extra.
+    module: str = "port.so"
 
     def made_in(self, text: str) -> str:
         if self == Edits():
             return text
         guard = f'params.clearance = {self.clearance_mm}\nmaxwait = "{self.guards_maxwait}"'
         text = re.sub(r'(?s)(\[federate\.guard\].*?)maxwait = "auto"', rf"\g<1>{guard}", text, count=1)
+        text = text.replace('module = "port.so"', f'module = "{self.module}"')
         cents = self.surcharges[-1][1] if self.surcharges else 0
         return text.replace("[federate.tally]", f"[federate.tally]\nparams.surcharge_cents = {cents}")
 
@@ -97,10 +99,10 @@ class Changes:
 
     def _make(self, setting: str, edits: Edits) -> None:
         began = time.monotonic()
-        result = self._apply(edits)
+        result = self._apply(edits, "--trial=500ms")
         self.applied.append({"setting": setting, "version": result["version"], "edits": len(result["edits"]),
                              "seconds": round(time.monotonic() - began, 3)})
-        if result["from"]:
+        if edits.surcharges != self.edits.surcharges:
             from_its_tag = (result["from"]["time_ns"], edits.surcharges[-1][1])
             edits = dataclasses.replace(edits, surcharges=(*edits.surcharges[:-1], from_its_tag))
         self.edits = edits
@@ -108,10 +110,12 @@ class Changes:
 
     def _make_all(self, spread_s: float) -> None:
         began = time.monotonic()
-        steps = {"margin": self._wider_margin, "maxwait": self._other_maxwait, "tariff": self._higher_tariff}
+        steps = {"margin": self._wider_margin, "maxwait": self._other_maxwait, "tariff": self._higher_tariff,
+                 "code": lambda: dataclasses.replace(self.edits, module="port_next.so"),
+                 "code again": lambda: dataclasses.replace(self.edits, module=Edits.module)}
         for number, (setting, edit) in enumerate(steps.items(), 1):
             try:
-                if self._ended.wait(began + spread_s * number / 5 - time.monotonic()):
+                if self._ended.wait(began + spread_s * number / 8 - time.monotonic()):
                     raise Refusal("the run ended first")
                 self._make(setting, edit())
             except Refusal as refusal:

@@ -76,13 +76,16 @@ class DriverTest(unittest.TestCase):
 
     def test_the_ledger_is_exact_across_live_changes_and_in_the_next_run(self) -> None:
         edits = self.data / "port" / "edits.json"
+        modules = set()
 
         def has_billed_the_new_tariff() -> bool:
-            surcharges = json.loads(edits.read_text() or "{}").get("surcharges") if edits.exists() else None
-            return bool(surcharges and f'"number":{surcharges[0][0] // 10**9 + 3},' in self.printed())
+            made = json.loads(edits.read_text() or "{}") if edits.exists() else {}
+            modules.add(made.get("module"))
+            return ("port_next.so" in modules and made.get("module") == "port.so"
+                    and f'"number":{made["surcharges"][0][0] // 10**9 + 3},' in self.printed())
 
         report = self.run_until(has_billed_the_new_tariff, "--scale", "0.004", "--nodes", "3", "--changes")
-        self.assertEqual((report["changes_applied"], report["verify"]["violations"]), (3, 0))
+        self.assertEqual((report["changes_applied"], report["verify"]["violations"]), (5, 0))
         code, errors, report = self.run_port("--for", "2s")
         self.assertEqual((code, report["changes_applied"]), (0, 0), errors)
 

@@ -240,7 +240,10 @@ std::size_t Operator::look_for_progress(const Survey& state, std::vector<Parole>
 }
 
 std::vector<Operator::Released> Operator::release(const std::string& pattern) {
-  const std::vector<protocol::FederateEntry> named = hub_->find_federates(pattern).federates;
+  return release(hub_->find_federates(pattern).federates);
+}
+
+std::vector<Operator::Released> Operator::release(const std::vector<protocol::FederateEntry>& named) {
   Survey state = survey();
   std::vector<Parole> paroles;
   for (const protocol::FederateEntry& entry : named) {

@@ -52,6 +52,7 @@ class Operator {
   /// Releases those of the federates that are in quarantine, and waits until each has got past the tag at
   /// which it failed, or has failed again.
   std::vector<Released> release(const std::string& pattern);
+  std::vector<Released> release(const std::vector<protocol::FederateEntry>& named);
 
   /// Signs off the ingress ports that the patterns name, and the seats of `holder`, in their clients' stead.
   /// Returns how each port stands, unless its stream has ended.

@@ -18,19 +18,31 @@ constexpr std::chrono::hours of_use{24};
 
 void note_use(const fs::path& kept) { ::utimensat(AT_FDCWD, kept.c_str(), nullptr, 0); }
 
-void copy(const module::Source& source, const fs::path& kept) {
-  if (fs::exists(kept) && module::read_kept(kept).id == source.id) return note_use(kept);
+bool is_kept(CodeId code, const fs::path& kept) {
+  return fs::exists(kept) && module::read_kept(kept).id == code;
+}
+
+void write_code(CodeId code, std::span<const CodeBundle::File> files, const fs::path& kept) {
   const fs::path draft = kept.string() + std::string{storage::draft_suffix};
   fs::remove_all(kept);
   fs::remove_all(draft);
-  for (const auto& [name, from] : source.files) {
+  storage::make_directory(draft);
+  for (const auto& [name, content] : files) {
+    if (fs::path{name}.is_absolute() || std::ranges::count(fs::path{name}, "..") > 0)
+      throw Error("a module has no file named {}", name);
     const fs::path to = draft / name;
     storage::make_directory(to.parent_path());
-    storage::write_atomically(*storage::open_disk(to.parent_path()), to.filename(), source.read(name));
+    storage::write_atomically(*storage::open_disk(to.parent_path()), to.filename(), content);
   }
+  if (!is_kept(code, draft)) throw Error("those files are not the code {}", code_name(code));
   const std::unique_ptr<storage::Disk> disk = storage::open_disk(kept.parent_path());
   disk->rename(draft.filename(), kept.filename());
   disk->sync_names();
+}
+
+void copy(const module::Source& source, const fs::path& kept) {
+  if (is_kept(source.id, kept)) return note_use(kept);
+  write_code(source.id, files_of(source), kept);
 }
 
 /// No step needs a module of sinks and drivers, so a node with a full disk starts without that copy.
@@ -73,6 +85,11 @@ void keep_code(const DataFolder& folder, const abi::Catalog& catalog) {
   }
 }
 
+void keep_code(const DataFolder& folder, CodeId code, const CodeBundle& bundle) {
+  const fs::path kept = storage::present_path(folder.path()) / code_directory / code_name(code);
+  is_kept(code, kept) ? note_use(kept) : write_code(code, bundle.files, kept);
+}
+
 KeptCode::KeptCode(abi::Catalog own, Options options) : own_(std::move(own)), options_(std::move(options)) {
   for (const auto& type : own_.types) {
     const module::Source* source = module::source_of(*type);
@@ -88,31 +105,54 @@ CodeId KeptCode::own(std::string_view type) const {
 }
 
 const abi::Catalog* KeptCode::find(CodeId code) {
-  // Not under the lock, which a thread that is loading Python holds for long.
   if (std::ranges::count(sources_, code, &module::Source::id) > 0 ||
       std::ranges::count(options_.stood_in_for, code) > 0)
     return &own_;
-  const std::lock_guard lock{mutex_};
-  if (const auto found = loaded_.find(code); found != loaded_.end()) return &found->second;
+  if (const abi::Catalog* catalog = look_up(loaded_, code)) return catalog;
+  const std::lock_guard lock{loading_};
+  if (const abi::Catalog* catalog = look_up(loaded_, code)) return catalog;
   for (const fs::path& folder : options_.folders) {
     const fs::path kept = storage::present_path(folder / code_directory / code_name(code));
     if (const abi::Catalog* catalog = load(code, kept)) return catalog;
   }
+  if (code != unknown_code && !refused_.contains(code)) missed_.insert(code);
   return nullptr;
 }
 
 const abi::Catalog* KeptCode::find_for_new_steps(CodeId code) {
+  if (const abi::Catalog* catalog = look_up(python_beside_, code)) return catalog;
   if (const abi::Catalog* catalog = find(code)) return catalog;
-  const std::lock_guard lock{mutex_};
+  const std::lock_guard lock{loading_};
   if (const auto kept = untried_python_.extract(code)) {
     try {
-      python_beside_.emplace(code, load_python(kept.mapped()));
+      add(python_beside_, code, load_python(kept.mapped()));
     } catch (const std::exception& error) {
+      failures_[code] = error.what();
       options_.warn(fmt::format("the code in {} cannot be used: {}", kept.mapped().string(), error.what()));
     }
   }
-  const auto found = python_beside_.find(code);
-  return found == python_beside_.end() ? nullptr : &found->second;
+  return look_up(python_beside_, code);
+}
+
+const abi::Catalog* KeptCode::look_up(const Catalogs& catalogs, CodeId code) {
+  const std::lock_guard lock{mutex_};
+  const auto found = catalogs.find(code);
+  return found == catalogs.end() ? nullptr : &found->second;
+}
+
+const abi::Catalog* KeptCode::add(Catalogs& catalogs, CodeId code, abi::Catalog catalog) {
+  const std::lock_guard lock{mutex_};
+  return &catalogs.emplace(code, std::move(catalog)).first->second;
+}
+
+std::string KeptCode::failure_of(CodeId code) {
+  const std::lock_guard lock{loading_};
+  return failures_.contains(code) ? failures_[code] : "its files are gone";
+}
+
+std::set<CodeId> KeptCode::take_missed() {
+  const std::lock_guard lock{loading_};
+  return std::exchange(missed_, {});
 }
 
 // Only its types tell which of the own modules it is a version of.
@@ -142,13 +182,13 @@ const abi::Catalog* KeptCode::load(CodeId code, const fs::path& kept) {
     if (source.is_python() && code != options_.python) {
       // An earlier release gave the same files another name.
       const auto is_same = [&](const module::Source* own) { return module::has_same_files(source, *own); };
-      if (std::ranges::any_of(sources_, is_same)) return &loaded_.emplace(code, own_).first->second;
+      if (std::ranges::any_of(sources_, is_same)) return add(loaded_, code, own_);
       untried_python_[code] = kept;
       return nullptr;
     }
-    return &loaded_.emplace(code, module::load_kept(source, sources_)).first->second;
+    return add(loaded_, code, module::load_kept(source, sources_));
   } catch (const std::exception& error) {
-    if (refused_.contains(code) || warned_.insert(code).second)
+    if (failures_.insert_or_assign(code, error.what()).second || refused_.contains(code))
       options_.warn(fmt::format("the code in {} cannot be used: {}", kept.string(), error.what()));
     return nullptr;
   }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/code_store.hpp"
+#include "folder/code_bundle.hpp"
 #include "folder/data_folder.hpp"
 #include "module/source.hpp"
 
@@ -13,6 +14,9 @@ namespace tw::folder {
 /// Copies the modules of the catalog's federates into the folder, durably, and deletes the copies that have
 /// gone unused for longest. Call it before any of that code runs. Throws Error.
 void keep_code(const DataFolder& folder, const abi::Catalog& catalog);
+
+/// The same for a bundle, which must be that code.
+void keep_code(const DataFolder& folder, CodeId code, const CodeBundle& bundle);
 
 /// The code of a process, and what `keep_code` has put in some nodes' folders.
 class KeptCode final : public CodeStore {
@@ -31,8 +35,16 @@ class KeptCode final : public CodeStore {
   [[nodiscard]] std::vector<CodeId> stood_in_for() const override { return options_.stood_in_for; }
   const abi::Catalog* find(CodeId code) override;
   const abi::Catalog* find_for_new_steps(CodeId code) override;
+  /// Why that code, whose files it has, could not be loaded.
+  [[nodiscard]] std::string failure_of(CodeId code);
+  /// The code that was looked for since the last call, and is in no folder.
+  std::set<CodeId> take_missed();
 
  private:
+  using Catalogs = std::map<CodeId, abi::Catalog>;
+
+  const abi::Catalog* look_up(const Catalogs& catalogs, CodeId code);
+  const abi::Catalog* add(Catalogs& catalogs, CodeId code, abi::Catalog catalog);
   [[nodiscard]] abi::Catalog load_python(const std::filesystem::path& kept) const;
   const abi::Catalog* load(CodeId code, const std::filesystem::path& kept);
 
@@ -40,12 +52,14 @@ class KeptCode final : public CodeStore {
   Options options_;
   std::map<std::string, CodeId, std::less<>> ids_;  // By type.
   std::vector<const module::Source*> sources_;
-  std::mutex mutex_;
-  std::map<CodeId, abi::Catalog> loaded_;
+  std::mutex mutex_;  // For the next two. It is never held for long, since workers take it.
+  Catalogs loaded_;
+  Catalogs python_beside_;
+  std::mutex loading_;                                      // For the rest.
   std::map<CodeId, std::filesystem::path> untried_python_;  // Where `find` has come across it.
-  std::map<CodeId, abi::Catalog> python_beside_;
   std::set<CodeId> refused_;  // The files were right, so another try would fail too.
-  std::set<CodeId> warned_;
+  std::set<CodeId> missed_;
+  std::map<CodeId, std::string> failures_;
 };
 
 }  // namespace tw::folder

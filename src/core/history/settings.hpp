@@ -6,7 +6,9 @@
 #include <optional>
 #include <vector>
 
+#include "base/code_id.hpp"
 #include "base/ids.hpp"
+#include "model/federation.hpp"
 #include "model/timing.hpp"
 #include "tagwarden/bytes.hpp"
 
@@ -53,13 +55,33 @@ struct SettingsHold {
   std::vector<std::uint32_t> federates;
 };
 
-/// What is the same for every shard. No step depends on it.
+struct TypeCode {
+  std::string type;
+  CodeId code = unknown_code;
+  friend bool operator==(const TypeCode&, const TypeCode&) = default;
+};
+
+/// The code that `apply` has brought. Leaders move their federates to it, each with a record of its own.
+struct AppliedCode {
+  std::vector<TypeCode> types;
+  /// What the nodes had been started with. One that is started with any other module runs that.
+  std::vector<CodeId> replaced;
+  Time from = at_once;                  // The tag that was proposed with it.
+  std::vector<FederateId> for_backlog;  // These do all the work that they have left with it. Sorted.
+  std::vector<TypeCode> tried;          // In place of `types`, in the federates of `tried_on`.
+  std::vector<FederateId> tried_on;     // Sorted.
+  Duration trial_lasts{};               // After `from`. So a trial ends even if its `apply` has died.
+  friend bool operator==(const AppliedCode&, const AppliedCode&) = default;
+};
+
+/// What is the same for every shard. No replay of a step depends on it.
 struct SharedSettings {
   Duration replay_window{};
   std::uint64_t quota_bytes = 0;
   std::vector<Duration> budgets;        // As in Plan::budgets.
   std::vector<Duration> planned_waits;  // As in Legend::ancestries. They follow from the maxwaits.
   Duration least_window = forever;
+  AppliedCode code;
 };
 
 /// How far a shard has got. It replaces the record before it.

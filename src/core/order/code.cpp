@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "base/facts.hpp"
+#include "order/applied_code.hpp"
 #include "order/snapshot.hpp"
 
 namespace tw::order {
@@ -10,6 +11,7 @@ namespace {
 
 std::mutex condemned_mutex;
 std::map<CodeId, std::string> condemned;
+thread_local CodeId last_tried = unknown_code;
 
 /// Makes `instance` unless there is one. Returns why it failed, if it did.
 std::optional<Failure> start(State& state, std::uint32_t federate, const abi::Type& type,
@@ -63,7 +65,7 @@ const Facts* earlier_facts(const State& state, std::uint32_t federate) {
 std::optional<Failure> misreading(const State& state, std::uint32_t federate) {
   const Facts* earlier = earlier_facts(state, federate);
   if (earlier == nullptr) return std::nullopt;
-  const Facts& own = facts_of(*state.members[federate].type->code);
+  const Facts& own = facts_of(own_type(state, federate));
   if (const auto found = contradiction(about_state(*earlier), about_state(own))) {
     return Failure{.reason = *found + ". That takes a higher state_version, and a change",
                    .occasion = Occasion::load};
@@ -77,7 +79,7 @@ std::optional<Failure> misreading(const State& state, std::uint32_t federate) {
 std::optional<Failure> start_own(State& state, std::uint32_t federate, const std::optional<SavedState>& saved,
                                  std::unique_ptr<abi::Instance>& instance) {
   if (auto objection = saved ? misreading(state, federate) : std::nullopt) return objection;
-  return start(state, federate, *state.members[federate].type->code, saved, instance);
+  return start(state, federate, own_type(state, federate), saved, instance);
 }
 
 /// As `start_own`, for a federate that can go on with other code.
@@ -85,6 +87,7 @@ std::optional<Failure> try_own(State& state, std::uint32_t federate, const std::
                                std::unique_ptr<abi::Instance>& instance) {
   const CodeId code = own_code(state, federate);
   if (auto reason = why_condemned(code)) return Failure{std::move(*reason)};
+  last_tried = code;
   calls.is_trial = true;
   std::optional<Failure> refusal = start_own(state, federate, saved, instance);
   calls.is_trial = false;
@@ -133,6 +136,8 @@ std::optional<std::string> why_condemned(CodeId code) {
   const auto found = condemned.find(code);
   return found == condemned.end() ? std::nullopt : std::optional{found->second};
 }
+
+CodeId code_last_tried() { return last_tried; }
 
 bool blames_state(const history::Quarantine& quarantine) {
   return occasion_of(quarantine) != Occasion::other;
@@ -184,7 +189,7 @@ const abi::Type& running_type(const State& state, std::uint32_t federate) {
   const bool is_own =
       state.codes == nullptr || code == own_code(state, federate) || is_stood_in_for(state, federate);
   const abi::Catalog* kept = is_own ? nullptr : state.codes->find_for_new_steps(code);
-  return kept == nullptr ? *type.code : *kept->find(type.info->name);
+  return kept == nullptr ? own_type(state, federate) : *kept->find(type.info->name);
 }
 
 std::optional<Failure> renew_instance(State& state, std::uint32_t federate) {
@@ -203,7 +208,13 @@ bool has_code_of(const State& state, std::uint32_t federate) {
 }
 
 CodeId own_code(const State& state, std::uint32_t federate) {
-  return state.codes->own(state.members[federate].type->info->name);
+  const AppliedType* applied = applied_to(state, federate);
+  return applied != nullptr ? applied->code : state.codes->own(state.members[federate].type->info->name);
+}
+
+const abi::Type& own_type(const State& state, std::uint32_t federate) {
+  const AppliedType* applied = applied_to(state, federate);
+  return applied != nullptr ? *applied->type : *state.members[federate].type->code;
 }
 
 bool may_stand_in(const State& state, std::uint32_t federate) {
@@ -256,6 +267,11 @@ bool runs_with_other_code(const State& state, std::uint32_t federate) {
          code != own_code(state, federate) && !state.released.contains(federate);
 }
 
+bool keeps_logged_code(const State& state, std::uint32_t federate) {
+  return applied_to(state, federate) != nullptr && runs_with_other_code(state, federate) &&
+         state.codes->find_for_new_steps(state.made_by[federate]) != nullptr;
+}
+
 std::optional<std::string> load_logged_state(State& state, std::uint32_t federate) {
   Member& member = state.members[federate];
   if (!member.type->logs_state || member.health != Health::sound) return std::nullopt;
@@ -263,6 +279,11 @@ std::optional<std::string> load_logged_state(State& state, std::uint32_t federat
   if (member.quarantined) {
     // A release brings another replay. Until then it is in snapshots only if its state is at hand.
     if (!logged && !member.instance) state.mark_broken(state.quarantined.at(federate));
+    return std::nullopt;
+  }
+  if (!member.instance && keeps_logged_code(state, federate)) {
+    if (auto failure = start(state, federate, running_type(state, federate), logged, member.instance))
+      state.mark_broken(federate, member.floor, *failure);
     return std::nullopt;
   }
   const bool may_refuse = runs_with_other_code(state, federate);
@@ -295,7 +316,7 @@ std::optional<history::NewCode> name_own_code(State& state, std::uint32_t federa
   const Member& member = state.members[federate];
   history::NewCode note{federate, own_code(state, federate), state.is_blank[federate]};
   Facts& known = state.state_facts[state.spec.federates[federate].type];
-  const std::span<const Fact> own = about_state(facts_of(*member.type->code));
+  const std::span<const Fact> own = about_state(facts_of(own_type(state, federate)));
   // A state may still hold an enumerator that the code has dropped.
   if (!std::ranges::includes(known, own))
     note.state_facts = known = with_other_subjects({own.begin(), own.end()}, known);

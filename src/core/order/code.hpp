@@ -37,8 +37,9 @@ const abi::Type& running_type(const State& state, std::uint32_t federate);
 /// Whether this process can run the code that makes the federate's next step.
 bool has_code_of(const State& state, std::uint32_t federate);
 
-/// The code of this process for that federate.
+/// The code of this process for that federate, or what `apply` has put in its place.
 CodeId own_code(const State& state, std::uint32_t federate);
+const abi::Type& own_type(const State& state, std::uint32_t federate);
 
 /// Whether the own code may make the steps of another that the log names, or that it fails to name.
 bool may_stand_in(const State& state, std::uint32_t federate);
@@ -50,6 +51,8 @@ bool is_stood_in_for(const State& state, std::uint32_t federate);
 /// an instance of other code. Any thread may call these.
 void condemn(CodeId code, const std::string& reason);
 std::optional<std::string> why_condemned(CodeId code);
+/// By this thread.
+CodeId code_last_tried();
 
 struct Handover {
   history::NewCode note;
@@ -66,6 +69,10 @@ Handover hand_to_kept_code(State& state, std::uint32_t federate, CodeId code);
 
 /// Whether the federate logs its state, and the log shows that other code than the own can run with that.
 bool runs_with_other_code(const State& state, std::uint32_t federate);
+
+/// Whether such a federate is loaded with that other code, and moved later as one in C++ is. A shard that
+/// could not be led with bad applied code would never hear that the code is withdrawn.
+bool keeps_logged_code(const State& state, std::uint32_t federate);
 
 /// Gives a federate that logs its state an instance of the own code, unless it is not to run. If that fails
 /// and it `runs_with_other_code`, this returns why, and nothing has changed. Otherwise a failure breaks it.

@@ -27,8 +27,8 @@ std::optional<history::CodeSpans> give_tags_to(State& state, std::uint32_t feder
   history::CodeSpans note{federate};
   // What failed must not run again.
   const bool is_mended = member.quarantined || state.released.contains(federate);
+  if (!is_mended && from != history::at_once && latest_code(state, federate) == code) return std::nullopt;
   if (!is_mended && state.made_by[federate] != unknown_code && member.floor.time < from) {
-    if (latest_code(state, federate) == code) return std::nullopt;
     note.spans = has_spans ? found->second : std::vector<history::CodeSpan>{{state.made_by[federate]}};
     const auto last = std::ranges::lower_bound(note.spans, from, {}, &history::CodeSpan::until);
     last->until = from;

@@ -23,11 +23,15 @@ std::vector<history::NewSettings> unpack_settings(const ShardSpec& shard, ByteVi
     if (each.federate >= shard.federates.size())
       throw DecodeError("a setting is for no federate of the shard");
     const FederateSpec& planned = shard.federates[each.federate];
-    const bool runs_steps = shard.types[planned.type].kind == abi::Kind::federate;
-    if (!may_replace_live(planned.maxwait, each.maxwait) || (!runs_steps && each.params != planned.params))
+    if (!may_replace_live(planned.maxwait, each.maxwait) ||
+        (!has_live_params(shard, planned) && each.params != planned.params))
       throw DecodeError(fmt::format("{} cannot take such a setting while it runs", planned.name));
   }
   return settings;
+}
+
+bool has_live_params(const ShardSpec& shard, const FederateSpec& federate) {
+  return shard.types[federate.type].kind != abi::Kind::ingress && federate.command_period == Duration{};
 }
 
 bool may_replace_live(const Maxwait& planned, const Maxwait& wanted) {

@@ -14,6 +14,8 @@ Bytes pack_settings(const std::vector<history::NewSettings>& settings);
 /// Throws DecodeError, also if a setting is one that the shard cannot take while it runs.
 std::vector<history::NewSettings> unpack_settings(const ShardSpec& shard, ByteView packed);
 
+/// A driver, or a sink with a command period, holds a device open for as long as its node runs.
+bool has_live_params(const ShardSpec& shard, const FederateSpec& federate);
 /// The planner chose threads, and what may be overtaken, by which federates can time out.
 bool may_replace_live(const Maxwait& planned, const Maxwait& wanted);
 

@@ -48,6 +48,18 @@ struct Parked {
   std::optional<Failure> failure;   // None: the code is not at hand.
 };
 
+struct AppliedType {
+  CodeId code = unknown_code;
+  const abi::Type* type = nullptr;
+};
+
+/// What takes the place of the code that the process was started with. See applied_code.hpp.
+struct Applied {
+  std::vector<AppliedType> types;              // As in the shard's spec, or empty.
+  std::map<std::uint32_t, AppliedType> tried;  // By federate.
+  std::optional<CodeId> lacking;
+};
+
 /// How fast a backlog of tardy messages goes to a handler.
 struct TardyPace {
   /// They wait while the handler's pending actions are at this.
@@ -145,6 +157,7 @@ class State {
   CodeStore* const codes;
   std::vector<CodeId> made_by;  // The code that makes each federate's next step.
   std::map<std::uint32_t, std::vector<history::CodeSpan>> code_spans;  // See code_spans.hpp.
+  Applied applied;
   /// Their code cannot save or load their state, so only the own code can get it out of their logged steps.
   std::set<std::uint32_t> written_off;
   /// Their code has failed to start them, so it is tried again only for a step that no other code may make.

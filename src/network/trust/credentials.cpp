@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "tagwarden/codec.hpp"
 #include "trust/certificate.hpp"
 #include "trust/pem.hpp"
 
@@ -81,6 +82,46 @@ bool Credentials::refresh() {
   const bool trust_changed = load(own_, read_trusted());
   if (trust_changed) review_peers(before);
   return load(read_pem(identity_, Secrecy::secret), trusted_) || trust_changed;
+}
+
+Signed Credentials::sign(Bytes body) const {
+  const Context own = context();
+  EVP_PKEY* key = SSL_CTX_get0_privatekey(own.get());
+  Signed file{std::move(body), to_pem(Certificate{must(X509_dup(SSL_CTX_get0_certificate(own.get())))})};
+  auto size = static_cast<std::size_t>(EVP_PKEY_get_size(key));
+  file.signature.resize(size);
+  const Owned<EVP_MD_CTX, EVP_MD_CTX_free> digest{must(EVP_MD_CTX_new())};
+  must(EVP_DigestSignInit(digest.get(), nullptr, EVP_sha256(), nullptr, key));
+  must(EVP_DigestSign(digest.get(), file.signature.data(), &size, file.body.data(), file.body.size()));
+  file.signature.resize(size);
+  return file;
+}
+
+Holder Credentials::signer_of(const Signed& file) const {
+  const Certificate certificate = first_certificate(file.certificate, "its signature");
+  if (const auto fault = fault_in(certificate.get(), context().get()))
+    throw Error("its signer's certificate is not valid here: {}", *fault);
+  const Owned<EVP_MD_CTX, EVP_MD_CTX_free> digest{must(EVP_MD_CTX_new())};
+  must(EVP_DigestVerifyInit(digest.get(), nullptr, EVP_sha256(), nullptr,
+                            X509_get0_pubkey(certificate.get())));
+  if (EVP_DigestVerify(digest.get(), file.signature.data(), file.signature.size(), file.body.data(),
+                       file.body.size()) != 1) {
+    ERR_clear_error();
+    throw Error("it is not what was signed");
+  }
+  return holder_of(certificate.get());
+}
+
+Bytes signed_file(const Credentials* credentials, Bytes body) {
+  return to_bytes(credentials == nullptr ? Signed{std::move(body)} : credentials->sign(std::move(body)));
+}
+
+Bytes open_operators_file(const Credentials* credentials, ByteView file) {
+  auto opened = from_bytes<Signed>(file);
+  if (credentials == nullptr) return std::move(opened.body);
+  if (const Holder signer = credentials->signer_of(opened); signer.role != Role::operator_)
+    throw Error("{} has signed it, and that takes an operator's certificate", signer.label());
+  return std::move(opened.body);
 }
 
 std::string Credentials::read_trusted() const {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 
+#include "tagwarden/bytes.hpp"
 #include "tagwarden/time.hpp"
 #include "trust/keys_folder.hpp"
 
@@ -21,6 +22,13 @@ struct Peer : Holder {
   std::atomic<bool> lapsed = false;  // The certificate has since expired or been withdrawn.
 };
 
+/// A file that proves who made it, whoever passes it on.
+struct Signed {
+  Bytes body;
+  std::string certificate;  // These two are empty where there are no certificates.
+  Bytes signature;
+};
+
 /// One party's identity and whom it trusts, which follow their files. Any thread may call it.
 class Credentials {
  public:
@@ -33,6 +41,11 @@ class Credentials {
   /// Takes up changed files, says whether there were any, and marks the peers that have lapsed. Call it about
   /// once a second, from one thread. Throws Error for files that cannot be used, and keeps the earlier ones.
   bool refresh();
+
+  /// `body` with this party's certificate and signature.
+  [[nodiscard]] Signed sign(Bytes body) const;
+  /// Throws Error unless a certificate that is trusted today has signed it.
+  [[nodiscard]] Holder signer_of(const Signed& file) const;
 
  private:
   friend class Session;
@@ -55,5 +68,11 @@ class Credentials {
   Context context_;
   std::map<std::string, std::weak_ptr<Peer>> peers_;  // By fingerprint.
 };
+
+// `credentials` are null where there are no certificates.
+
+Bytes signed_file(const Credentials* credentials, Bytes body);
+/// Returns the body. Throws unless an operator has signed it. A node's certificate will not do.
+Bytes open_operators_file(const Credentials* credentials, ByteView file);
 
 }  // namespace tw::trust

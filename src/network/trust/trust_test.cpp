@@ -65,6 +65,22 @@ class Trust : public testing::Test {
   Bytes secret_ = Bytes(40'000, 'x');
 };
 
+TEST_F(Trust, OnlyAnOperatorsUntouchedFileOpens) {
+  const auto node = load({Role::node, "quay"});
+  const Bytes body{1, 2, 3};
+  const Bytes good = signed_file(load(first_operator()).get(), body);
+  EXPECT_EQ(open_operators_file(node.get(), good), body);
+  const auto expect_refusal = [&](const Bytes& bad, const std::string& cause) {
+    expect_error([&] { open_operators_file(node.get(), bad); }, cause);
+  };
+  expect_refusal(signed_file(node.get(), body), "an operator's certificate");
+  expect_refusal(signed_file(load(gatehouse_).get(), body), "an operator's certificate");
+  expect_refusal(signed_file(nullptr, body), "its signature");
+  auto altered = from_bytes<Signed>(good);
+  ++altered.body[0];
+  expect_refusal(to_bytes(altered), "not what was signed");
+}
+
 TEST_F(Trust, EachEndLearnsWhoTheOtherIsAndTheWireHidesTheBytes) {
   Call call{load(gatehouse_), load(quay_)};
   EXPECT_EQ(static_cast<const Holder&>(*call.node.peer()), gatehouse_);

@@ -3,13 +3,17 @@
 #include <random>
 #include <thread>
 
-#include "apply/coordinator.hpp"
+#include "apply/shipping.hpp"
+#include "apply/survey_watch.hpp"
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "change/misfits.hpp"
 #include "cli/connect.hpp"
 #include "config/load.hpp"
 #include "folder/packed_file.hpp"
+#include "model/name_table.hpp"
+#include "module/load.hpp"
+#include "order/settings.hpp"
 #include "os/system_clock.hpp"
 
 namespace tw::cli {
@@ -19,6 +23,7 @@ struct ApplyOptions {
   ConnectOptions connect;
   std::string file;
   std::vector<std::string> backlog;
+  Duration trial = std::chrono::seconds{2};
   bool dry_run = false;
   bool json = false;
 };
@@ -45,7 +50,7 @@ struct Application {
   bool dry_run = false;
 
   [[nodiscard]] std::string_view result() const {
-    constexpr std::array kinds{"in force", "decided", "refused", "unavailable", "unknown"};
+    constexpr std::array kinds{"in force", "decided", "refused", "unavailable", "unknown", "went back"};
     if (!obstacles.empty()) return "refused";
     return dry_run ? "dry run" : kinds.at(static_cast<std::size_t>(outcome.kind));
   }
@@ -91,6 +96,10 @@ std::string closing_line(const Application& application) {
     case Kind::unknown:
       return fmt::format("It is not known whether this was decided: {}. Apply the file again",
                          outcome.reason);
+    case Kind::went_back:
+      return fmt::format(
+          "The new code did harm, so the earlier code and settings are back, as version {}: {}",
+          outcome.version, outcome.reason);
     default:
       return fmt::format("Nothing was changed: {}", outcome.reason);
   }
@@ -131,6 +140,65 @@ void remark_on_time_limits(const Plan& stored, const Federation& federation) {
   }
 }
 
+void list_modules(const apply::CodeEdit& code, const abi::Catalog& catalog,
+                  std::vector<apply::Difference>& differences) {
+  std::map<CodeId, CodeId> unlisted = code.replacements();
+  for (const auto& type : catalog.types) {
+    const module::Source& source = *module::source_of(*type);
+    if (const auto replaced = unlisted.extract(source.id))
+      differences.push_back(
+          {source.main().filename(), "code", code_name(replaced.mapped()), code_name(source.id)});
+  }
+}
+
+/// Returns the objections to them.
+std::vector<std::string> claim_enumerators(const Plan& stored, const abi::Catalog& catalog,
+                                           apply::Coordinator& coordinator) {
+  std::map<std::string, TypeFacts> used;
+  for (const ShardSpec& shard : stored.shards) {
+    for (const abi::TypeInfo& planned : shard.types) {
+      if (const abi::Type* type = catalog.find(planned.name))
+        used.try_emplace(planned.name, TypeFacts{planned.name, facts_of(*type)});
+    }
+  }
+  const auto all = std::views::values(used);
+  const std::vector<TypeFacts> code{all.begin(), all.end()};
+  NameTable table{stored};
+  table.add(coordinator.claims());
+  coordinator.claim({table.lacking(code)});
+  return table.objections(code);
+}
+
+void remark_on_devices(const Plan& stored, const client::Survey& survey, const apply::CodeByType& wanted) {
+  std::set<std::string> nodes;
+  for (const ShardSpec& shard : stored.shards) {
+    const client::CopyState* leader = survey.shards[shard.id].leader();
+    for (const FederateSpec& federate : shard.federates) {
+      const auto code = wanted.find(shard.types[federate.type].name);
+      if (leader != nullptr && code != wanted.end() && !order::has_live_params(shard, federate) &&
+          std::ranges::count(leader->status->code.own, code->second) == 0)
+        nodes.insert(survey.nodes[leader->node].entry.name);
+    }
+  }
+  if (nodes.empty()) return;
+  remark(
+      fmt::format("Drivers, and sinks with a command_period, keep the code that their node was started with. "
+                  "To change that, put the module on {} and restart it",
+                  fmt::join(nodes, ", ")));
+}
+
+/// The new ones, and any that a node could not fetch by itself.
+std::set<CodeId> modules_to_ship(const apply::CodeEdit& code, const client::Survey& survey) {
+  const auto fresh = std::views::keys(code.replacements());
+  std::set<CodeId> modules{fresh.begin(), fresh.end()};
+  for (const client::ShardState& shard : survey.shards) {
+    for (const client::CopyState& copy : shard.copies) {
+      if (copy.status && copy.status->code.lacking) modules.insert(*copy.status->code.lacking);
+    }
+  }
+  return modules;
+}
+
 Application apply_file(const ApplyOptions& options) {
   client::Operator federation = options.connect.as_operator();
   const protocol::StoredPlan fetched = federation.fetch_plan();
@@ -158,9 +226,26 @@ Application apply_file(const ApplyOptions& options) {
   const apply::Edit edit{stored, *in_force, fit.plan, options.backlog};
   application.differences = edit.differences();
   application.obstacles = apply::try_params(edit, fit.plan, loaded.catalog);
+  const client::Survey survey = federation.survey();
+  const apply::CodeByType wanted = apply::code_of(loaded.catalog);
+  const apply::CodeEdit code{stored, in_force->shared.code, apply::running_code(stored, survey), wanted};
+  list_modules(code, loaded.catalog, application.differences);
+  remark_on_devices(stored, survey, wanted);
+  if (application.obstacles.empty() && !code.empty())
+    application.obstacles = claim_enumerators(stored, loaded.catalog, coordinator);
   if (!application.obstacles.empty() || options.dry_run) return application;
+  const apply::Nodes reached{survey, options.connect.identity(), options.connect.timeout()};
+  application.obstacles = reached.ship(loaded.catalog, modules_to_ship(code, survey));
+  if (!application.obstacles.empty()) return application;
   std::random_device random;
-  application.outcome = coordinator.apply(edit, std::uniform_int_distribution<std::uint64_t>{1}(random));
+  const std::uint64_t author = std::uniform_int_distribution<std::uint64_t>{1}(random);
+  if (code.empty()) {
+    application.outcome = coordinator.apply(edit, author);
+  } else {
+    apply::SurveyWatch watch{federation, survey, options.trial, remark};
+    application.outcome =
+        apply::deploy({stored, *in_force, fit.plan, code, options.backlog}, coordinator, watch, author);
+  }
   return application;
 }
 
@@ -169,26 +254,28 @@ Application apply_file(const ApplyOptions& options) {
 void add_apply(CLI::App& app) {
   const auto options = std::make_shared<ApplyOptions>();
   CLI::App& command =
-      *app.add_subcommand("apply", "Put a file's settings in force while the federation runs");
+      *app.add_subcommand("apply", "Put a file's settings and code in force while the federation runs");
   command.add_option("federation", options->file, "The edited federation file")
       ->required()
       ->type_name("FILE");
   command.add_flag("--dry-run", options->dry_run, "Check the file and list what it would change");
   command.add_flag("--json", options->json, "Print the result as JSON");
   command
-      .add_option(
-          "--apply-to-backlog", options->backlog,
-          "These federates do all the work that they have left with the file's params, and wait for no "
-          "common tag. May be repeated")
+      .add_option("--apply-to-backlog", options->backlog,
+                  "These federates do all the work that they have left with the file's params and code, and "
+                  "wait for no "
+                  "common tag. May be repeated")
       ->type_name("PATTERN")
       ->allow_extra_args(false);
+  add_duration(command, "--trial", options->trial,
+               "How long new code must do no harm, in a few members and then in all");
   options->connect.add_to(command, "10s", "How long to wait for each answer");
   command.footer(
-      "It brings no code: `restart` does that. Nothing stops, and clients carry on.\n\n"
+      "Nothing stops, and clients carry on. New code goes back by itself if it does harm.\n\n"
       "Example: tagwarden apply federation.toml --cluster cluster.toml\n\n"
       "Exit codes: 0 the settings are in force, or a dry run found no obstacle; 1 the file has problems; 2 "
       "the "
-      "edit is refused, or part of the federation is out of reach.");
+      "edit is refused or went back, or part of the federation is out of reach.");
   set_client_callback(command, [options] {
     const Application application = apply_file(*options);
     options->json ? print_application_json(application) : print_application(options->file, application);

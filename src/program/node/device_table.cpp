@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/error.hpp"
+#include "tagwarden/codec.hpp"
 
 // The file has the number of devices, their states, and then the list.
 

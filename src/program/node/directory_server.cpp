@@ -15,10 +15,12 @@ bool is_for_anyone(const protocol::Question& question) {
 
 }  // namespace
 
-DirectoryServer::DirectoryServer(const Setup& setup, Controls& controls, Monitor& monitor, OnExit on_exit)
+DirectoryServer::DirectoryServer(const Setup& setup, Controls& controls, Monitor& monitor, CodeReceiver& code,
+                                 OnExit on_exit)
     : setup_(setup),
       controls_(controls),
       monitor_(monitor),
+      code_(code),
       on_exit_(std::move(on_exit)),
       clients_(loop_, station_),
       thread_([this] {
@@ -35,7 +37,7 @@ void DirectoryServer::answer(net::Stream stream) {
     clients_.add(
         std::move(stream),
         [this, operates](net::ClientTable::Id client, ByteView frame) { on_frame(client, frame, operates); },
-        [](net::ClientTable::Id /*client*/) {});
+        [this](net::ClientTable::Id client) { uploads_.erase(client); });
   });
 }
 
@@ -84,6 +86,8 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool
       return clients_.send(client, to_bytes(find(*asked)));
     if (const auto* stated = std::get_if<protocol::StateAddress>(&question))
       return clients_.send(client, to_bytes(hear(*stated)));
+    if (const std::optional<protocol::Answer> done = transfer(client, question))
+      return clients_.send(client, to_bytes(*done));
     if (std::holds_alternative<protocol::GetPlan>(question)) {
       protocol::StoredPlan plan{setup_.folder.identity().plan_fingerprint,
                                 folder::read_file(setup_.folder.path() / folder::plan_file)};
@@ -130,6 +134,23 @@ protocol::Answer DirectoryServer::hear(const protocol::StateAddress& stated) {
   if (stated.node >= nodes_.size()) throw Error("there is no node {}", stated.node);
   unlinked_[stated.node] = {nodes_[stated.node].name, stated.host, stated.port};
   return protocol::Whereabouts{station_.node};
+}
+
+std::optional<protocol::Answer> DirectoryServer::transfer(net::ClientTable::Id client,
+                                                          const protocol::Question& question) {
+  if (const auto* asked = std::get_if<protocol::Download>(&question))
+    return OfferedFiles{setup_.folder.path()}.read(*asked);
+  if (const auto* piece = std::get_if<protocol::Upload>(&question)) {
+    Bytes& file = uploads_[client];
+    if (file.size() + piece->bytes.size() > protocol::most_upload_bytes)
+      throw Error("a file may have {} MiB when compressed", protocol::most_upload_bytes >> 20U);
+    file.insert(file.end(), piece->bytes.begin(), piece->bytes.end());
+  } else if (const auto* order = std::get_if<protocol::TakeCode>(&question)) {
+    code_.take(order->code, std::exchange(uploads_[client], {}));
+  } else {
+    return std::nullopt;
+  }
+  return protocol::Taken{};
 }
 
 directory::Directory& DirectoryServer::directory() {

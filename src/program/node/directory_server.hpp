@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "net/transport.hpp"
+#include "node/code_receiver.hpp"
 #include "node/controls.hpp"
 #include "node/monitor.hpp"
 #include "node/permits.hpp"
@@ -18,7 +19,8 @@ class DirectoryServer {
   using TakeCall = std::function<void(net::Stream, std::map<ShardId, SharedPermit>)>;
 
   /// `on_exit` is called on the server's thread.
-  DirectoryServer(const Setup& setup, Controls& controls, Monitor& monitor, OnExit on_exit);
+  DirectoryServer(const Setup& setup, Controls& controls, Monitor& monitor, CodeReceiver& code,
+                  OnExit on_exit);
   ~DirectoryServer();
   DirectoryServer(const DirectoryServer&) = delete;
   DirectoryServer& operator=(const DirectoryServer&) = delete;
@@ -37,12 +39,16 @@ class DirectoryServer {
   void on_frame(net::ClientTable::Id client, ByteView frame, bool operates);
   [[nodiscard]] protocol::Answer find(const protocol::FindNodes& asked) const;
   protocol::Answer hear(const protocol::StateAddress& stated);
+  /// None for a question that is not about files.
+  std::optional<protocol::Answer> transfer(net::ClientTable::Id client, const protocol::Question& question);
   directory::Directory& directory();
 
   const Setup& setup_;
   const net::Station& station_ = setup_.station;
   Controls& controls_;
   Monitor& monitor_;
+  CodeReceiver& code_;
+  std::map<net::ClientTable::Id, Bytes> uploads_;
   OnExit on_exit_;
   net::EventLoop loop_;
   net::ClientTable clients_;

@@ -108,6 +108,7 @@ class Node final : Overseer {
                        loop_.post([this] { restart("as an operator asks"); });
                      }};
   Monitor monitor_{setup_, workers_, controls_, holdings_};
+  CodeReceiver code_receiver_{setup_};
   DirectoryServer directory_;
   std::optional<Drivers> drivers_;
   std::optional<Meter> meter_;
@@ -138,7 +139,7 @@ Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging
       fail_safes_(setup_, options.realtime, containment_, *this),
       listener_(loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this),
                 room_for_callers(setup_.station.cluster, setup_.station.node, setup_.shards, setup_.stops)),
-      directory_(setup_, controls_, monitor_, [this](const protocol::StopOutcome& outcome) {
+      directory_(setup_, controls_, monitor_, code_receiver_, [this](const protocol::StopOutcome& outcome) {
         loop_.post([this, outcome] {
           if (outcome.ending == protocol::Ending::outage) {
             spdlog::info("the federation ends as an outage, so timers catch up at the next start");

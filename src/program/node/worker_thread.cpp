@@ -213,9 +213,7 @@ void WorkerThread::heed_verdicts() {
       spdlog::error("{} was stopped at {}: {}", copy.spec->federates[federate].name,
                     containment::locate(verdict.place), verdict.reason);
       if (verdict.is_trial) {
-        const ShardSpec& spec = *copy.spec;
-        around_.containment.legacy().condemn(
-            around_.codes.own(spec.types[spec.federates[federate].type].name), verdict);
+        around_.containment.legacy().condemn(order::code_last_tried(), verdict);
       } else {
         worker_->bar(id, federate, {verdict.reason, true, verdict.occasion});
         if (verdict.occasion == order::Occasion::other)

@@ -94,8 +94,28 @@ struct StateAddress {
 /// The answer is a StoredPlan.
 struct GetPlan {};
 
-using Question = std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain,
-                              Restart, GetReading, FindNodes, StateAddress, GetPlan>;
+/// Adds to the file that this connection is sending, which its next TakeCode uses up. The answer is Taken.
+struct Upload {
+  Bytes bytes;
+};
+
+inline constexpr std::size_t most_upload_bytes = std::size_t{1} << 30U;
+inline constexpr std::size_t file_piece_bytes = std::size_t{256} << 10U;
+
+/// The node keeps and loads that code: a bundle that an operator has signed. The answer is Taken.
+struct TakeCode {
+  CodeId code = unknown_code;
+};
+
+/// For a file that the node offers to others. The answer is a FilePiece.
+struct Download {
+  std::string name;
+  std::uint64_t offset = 0;
+};
+
+using Question =
+    std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain, Restart,
+                 GetReading, FindNodes, StateAddress, GetPlan, Upload, TakeCode, Download>;
 
 struct NodeEntry {
   std::string name;
@@ -201,7 +221,14 @@ struct Unknown {
   std::string reason;
 };
 
-using Answer =
-    std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading, Whereabouts, StoredPlan>;
+struct Taken {};
+
+struct FilePiece {
+  std::optional<std::uint64_t> file_size;  // None: there is no such file.
+  Bytes bytes;
+};
+
+using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading, Whereabouts,
+                            StoredPlan, Taken, FilePiece>;
 
 }  // namespace tw::protocol

@@ -3,7 +3,7 @@
 // What `apply` says to the shards' leaders. Each reply waits until all that the leader has logged is
 // committed.
 
-#include "history/settings.hpp"
+#include "history/notes.hpp"
 
 namespace tw::protocol {
 
@@ -15,7 +15,8 @@ struct GetSettings {
 
 struct SettingsInForce {
   std::uint64_t version = 0;
-  history::Edition edition;  // Only the decider has one.
+  history::Edition edition;       // Only the decider has one.
+  std::vector<TypeFacts> claims;  // They come with the edition.
 };
 
 /// For the decider. The answer is Proposed, or Decided if this author's version is. It is refused while
@@ -43,6 +44,8 @@ struct HoldForSettings {
 struct DecideSettings {
   history::Proposal proposal;
   history::Edition edition;
+  history::Claim claim;  // The new enumerators of its code.
+  std::uint64_t claims_seen = 0;
 };
 
 struct Decided {};

@@ -1,1 +1,1 @@
-tagwarden_library(apply USES tw_change)
+tagwarden_library(apply USES tw_change tw_health)

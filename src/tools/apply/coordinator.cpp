@@ -48,7 +48,9 @@ std::optional<protocol::Reply> Coordinator::ask_decider(const protocol::Request&
 std::optional<history::Edition> Coordinator::read_edition() {
   std::optional<protocol::Reply> reply = ask_decider(protocol::GetSettings{.with_edition = true});
   auto* told = reply ? std::get_if<protocol::SettingsInForce>(&*reply) : nullptr;
-  return told == nullptr ? std::nullopt : std::optional{std::move(told->edition)};
+  if (told == nullptr) return std::nullopt;
+  claims_ = std::move(told->claims);
+  return std::move(told->edition);
 }
 
 std::vector<ShardId> Coordinator::await(const std::vector<ShardId>& shards, std::uint64_t version) {
@@ -104,8 +106,8 @@ Outcome Coordinator::decide(const Edit& edit, std::uint64_t author) {
       decided.from = proposed.from;
       tag_passes_at_ = proposed_at + (proposed.from - proposed.now) + plan_.cluster.max_skew;
     }
-    const auto decision =
-        ask_decider(protocol::DecideSettings{proposed.proposal, edit.edition(author, proposed.from)});
+    const auto decision = ask_decider(protocol::DecideSettings{
+        proposed.proposal, edit.edition(author, proposed.from), claim_, claims_.size()});
     if (decision && std::holds_alternative<protocol::Decided>(*decision)) return decided;
     failed.kind = Kind::unknown;
     failed.reason = decision ? std::get<protocol::Refused>(*decision).reason : silent;
@@ -115,7 +117,7 @@ Outcome Coordinator::decide(const Edit& edit, std::uint64_t author) {
 
 Outcome Coordinator::apply(const Edit& edit, std::uint64_t author) {
   Outcome outcome{.version = edit.based_on()};
-  if (!edit.differences().empty()) {
+  if (edit.changes_anything()) {
     std::vector<ShardId> holders;
     for (const auto& [shard, federates] : edit.common()) holders.push_back(shard);
     if (const std::vector<ShardId> away = await(holders, edit.based_on()); !away.empty()) {
@@ -128,6 +130,7 @@ Outcome Coordinator::apply(const Edit& edit, std::uint64_t author) {
     }
     outcome = decide(edit, author);
     if (outcome.kind != Kind::in_force) return outcome;
+    claim_ = {};
   }
   // A shard with no settings of its own is told too, so that all show the same version.
   Leaders::Requests all;

@@ -29,10 +29,11 @@ struct Outcome {
     refused,      // Another `apply` came first.
     unavailable,  // It has not begun.
     unknown,      // The decider fell silent as it was asked to decide.
+    went_back,    // New code did harm, and the earlier code and settings are in force again.
   };
 
   Kind kind = Kind::in_force;
-  std::string reason;  // For the last three.
+  std::string reason;  // For the last four.
   std::uint64_t version = 0;
   std::optional<Time> from;  // The common tag, if it has one.
   std::vector<ShardId> behind;
@@ -45,6 +46,10 @@ class Coordinator {
 
   /// None if the decider is out of reach.
   std::optional<history::Edition> read_edition();
+  /// The enumerators that had been claimed by then.
+  [[nodiscard]] const std::vector<TypeFacts>& claims() const { return claims_; }
+  /// Adds to those, with the next version.
+  void claim(history::Claim more) { claim_ = std::move(more); }
   /// `author` is random. An edit with no differences only waits for the version that it is based on.
   Outcome apply(const Edit& edit, std::uint64_t author);
 
@@ -64,6 +69,8 @@ class Coordinator {
   ShardId decider_;
   Leaders& leaders_;
   Duration patience_;
+  std::vector<TypeFacts> claims_;
+  history::Claim claim_;
   Duration tag_passes_at_{};  // On every node, for the last proposal.
 };
 

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <numeric>
 #include <ranges>
 #include <set>
 
@@ -59,7 +60,9 @@ Edit::Edit(const Plan& stored, const history::Edition& in_force, const Plan& wan
            const std::vector<std::string>& backlog)
     : based_on_(in_force.version),
       last_common_tag_(in_force.last_common_tag),
-      shared_(order::shared_settings_of(wanted)) {
+      shared_(order::shared_settings_of(wanted)),
+      takes_backlog_(select_federates(stored, backlog)) {
+  shared_.code = in_force.shared.code;
   compare(wanted, based_on_ == 0 ? order::shared_settings_of(stored) : in_force.shared);
   const bool concerns_all = !differences_.empty();
   for (const history::EditionPart& part : in_force.parts) {
@@ -67,7 +70,6 @@ Edit::Edit(const Plan& stored, const history::Edition& in_force, const Plan& wan
       settings_[part.shard][each.federate] = std::move(each);
   }
   const std::vector<const FederateSpec*> complete_readers = find_complete_readers(stored);
-  const std::vector<bool> takes_backlog = select_federates(stored, backlog);
   for (const auto [shard, federate] : stored.placements) {
     const FederateSpec& planned = stored.shards[shard].federates[federate];
     const auto part = settings_.find(shard);
@@ -77,26 +79,44 @@ Edit::Edit(const Plan& stored, const history::Edition& in_force, const Plan& wan
                     : history::NewSettings{federate, 0, planned.maxwait, planned.params, history::at_once,
                                            planned.latest_start},
             wanted.shards[shard].federates[federate], complete_readers[planned.id] != nullptr,
-            takes_backlog[planned.id]);
+            takes_backlog_[planned.id]);
   }
   for (const ShardSpec& shard : stored.shards) {
     if (concerns_all || settings_.contains(shard.id)) shards_.push_back(shard.id);
   }
+  common_ = common_params_;
   std::ignore = edition(0, forever);
+}
+
+void Edit::set_code(const Plan& stored, history::AppliedCode code, const std::vector<FederateId>& changing) {
+  const std::vector<const FederateSpec*> complete_readers = find_complete_readers(stored);
+  for (const FederateId id : changing) {
+    const auto [shard, federate] = stored.placements[id];
+    if (takes_backlog_[id]) {
+      code.for_backlog.push_back(id);
+    } else if (complete_readers[id] != nullptr) {
+      common_[shard].push_back(federate);
+    }
+  }
+  shared_.code = std::move(code);
+  sets_code_ = true;
+  shards_.resize(stored.shards.size());
+  std::iota(shards_.begin(), shards_.end(), 0);
 }
 
 void Edit::compare(const ShardSpec& shard, history::NewSettings now, const FederateSpec& wanted, bool is_seen,
                    bool takes_backlog) {
   const std::size_t earlier = differences_.size();
   if (now.params != wanted.params) {
-    const bool is_common = is_seen && !takes_backlog;
+    const bool is_common = is_seen && !takes_backlog && shard.types[wanted.type].kind == abi::Kind::federate;
     for (Difference& each : params_differences(shard.types[wanted.type].params, now.params, wanted.params)) {
       each.name = wanted.name;
       each.at_common_tag = is_common;
       differences_.push_back(std::move(each));
     }
-    renewed_.push_back(wanted.id);
-    if (is_common) common_[shard.id].push_back(now.federate);
+    // Making a sink would open it.
+    if (shard.types[wanted.type].kind == abi::Kind::federate) renewed_.push_back(wanted.id);
+    if (is_common) common_params_[shard.id].push_back(now.federate);
     now.params = wanted.params;
     now.from = history::at_once;
   } else if (takes_backlog && now.from != history::at_once) {
@@ -133,9 +153,10 @@ void Edit::compare(const Plan& wanted, const history::SharedSettings& before) {
 
 history::Edition Edit::edition(std::uint64_t author, Time from) const {
   history::Edition edition{based_on_ + 1, author, {}, shared_, common_.empty() ? last_common_tag_ : from};
+  if (sets_code_) edition.shared.code.from = from;
   std::size_t bytes = 0;
   for (auto [shard, settings] : settings_) {
-    if (const auto common = common_.find(shard); common != common_.end()) {
+    if (const auto common = common_params_.find(shard); common != common_params_.end()) {
       for (const std::uint32_t federate : common->second) settings[federate].from = from;
     }
     const auto all = std::views::values(settings);

@@ -31,11 +31,16 @@ class Edit {
   [[nodiscard]] std::uint64_t based_on() const { return based_on_; }
   /// The federates with new params.
   [[nodiscard]] const std::vector<FederateId>& renewed() const { return renewed_; }
-  /// Those of them that a `complete` federate can see, by their places in their shards. They change at one
-  /// tag.
+  /// Those with new params or code that a `complete` federate can see, by their places in their shards. They
+  /// change at one tag.
   [[nodiscard]] const std::map<ShardId, std::vector<std::uint32_t>>& common() const { return common_; }
   /// Those that it concerns, and those whose federates an earlier edit has changed.
   [[nodiscard]] const std::vector<ShardId>& shards() const { return shards_; }
+
+  /// Has it bring that code too. Those of the `changing` federates that a `complete` one can see get it at
+  /// one tag.
+  void set_code(const Plan& stored, history::AppliedCode code, const std::vector<FederateId>& changing);
+  [[nodiscard]] bool changes_anything() const { return !differences_.empty() || sets_code_; }
 
   /// The next version, with `from` as the common tag. Throws Error if it is too large.
   [[nodiscard]] history::Edition edition(std::uint64_t author, Time from) const;
@@ -52,6 +57,9 @@ class Edit {
   std::vector<ShardId> shards_;
   std::map<ShardId, std::map<std::uint32_t, history::NewSettings>> settings_;
   std::map<ShardId, std::vector<std::uint32_t>> common_;
+  std::map<ShardId, std::vector<std::uint32_t>> common_params_;
+  std::vector<bool> takes_backlog_;
+  bool sets_code_ = false;
   std::vector<FederateId> renewed_;
   std::vector<Difference> differences_;
 };

@@ -35,8 +35,7 @@ void take_live_settings(const Lineage& lineage, Plan& plan) {
       const FederateId is = lineage.successor(federate.id);
       if (is == none) continue;
       const FederateSpec& wanted = lineage.after.federate(is);
-      // A sink or a driver holds a device open with its params, and has no state to move.
-      if (shard.types[federate.type].kind == abi::Kind::federate) federate.params = wanted.params;
+      if (order::has_live_params(shard, federate)) federate.params = wanted.params;
       federate.latest_start = wanted.latest_start;
       if (order::may_replace_live(federate.maxwait, wanted.maxwait)) federate.maxwait = wanted.maxwait;
     }

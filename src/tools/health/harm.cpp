@@ -179,9 +179,35 @@ void add_failed_fail_safes(const client::ShardState& before, const client::Shard
   }
 }
 
+/// With the same code, one fault of a device may well bring another. Other code gets no such excuse.
+void add_faults_of_new_code(const client::ShardState& before, const client::ShardState& now,
+                            operate::Objections& harm) {
+  for (const client::CopyState& copy : now.copies) {
+    const client::CopyState* then = before.copy_on(copy.node);
+    if (!copy.status || then == nullptr || !then->status || copy.status->code.own == then->status->code.own)
+      continue;
+    for (const protocol::DeviceFault& fault : copy.status->standing.devices) {
+      const auto accounts_for_it = [&](const protocol::DeviceFault& earlier) {
+        return earlier.federate == fault.federate && !earlier.text.empty() &&
+               (earlier.of_fail_safe || !fault.of_fail_safe);
+      };
+      if (std::ranges::any_of(then->status->standing.devices, accounts_for_it)) continue;
+      harm.passing.push_back(fmt::format("{}{} has failed with the new code; see its node's log",
+                                         fault.of_fail_safe ? "the fail-safe of " : "", fault.federate));
+      return;
+    }
+  }
+}
+
 }  // namespace
 
-Verdict judge_before_restart(const client::Survey& survey, const FederateName& federate_name) {
+Verdict judge_before_restart(client::Survey survey, const FederateName& federate_name) {
+  for (client::ShardState& shard : survey.shards) {
+    for (client::CopyState& copy : shard.copies) {
+      if (copy.status)
+        std::ranges::copy(copy.status->standing.starving, std::back_inserter(copy.status->standing.overdue));
+    }
+  }
   Verdict verdict = judge(survey, federate_name);
   for (ShardId shard = 0; shard < survey.shards.size(); ++shard) {
     for (const std::uint32_t sink : failing_sinks(survey.shards[shard])) {
@@ -229,6 +255,7 @@ void add_failing_sinks(const client::Survey& before, const Verdict& verdict_befo
                        const FederateName& federate_name, operate::Objections& harm) {
   for (ShardId shard = 0; shard < now.shards.size(); ++shard) {
     add_failed_fail_safes(before.shards.at(shard), now.shards[shard], harm);
+    add_faults_of_new_code(before.shards.at(shard), now.shards[shard], harm);
     const std::span<const std::uint32_t> earlier = failing_sinks(before.shards.at(shard));
     for (const std::uint32_t sink : failing_sinks(now.shards[shard])) {
       if (std::ranges::binary_search(earlier, sink)) continue;

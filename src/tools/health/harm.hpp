@@ -6,7 +6,8 @@
 namespace tw::health {
 
 /// What a restart starts from. A sink that fails counts as a faulty device, as it will once its `open` fails.
-Verdict judge_before_restart(const client::Survey& survey, const FederateName& federate_name);
+/// One whose commands have ended counts as overdue.
+Verdict judge_before_restart(client::Survey survey, const FederateName& federate_name);
 
 /// A copy that has yet to get the new code lacks it once a stand-in leads, and its own turn will cure that.
 Verdict judge_during_restart(const client::Survey& before, client::Survey now,

@@ -9,6 +9,15 @@ namespace tw::health {
 using protocol::Obstacle;
 using protocol::Owing;
 
+namespace {
+
+/// For a sink with a command period and no budget, from when its command is due.
+Duration time_to_starve(const FederateSpec& sink) {
+  return sink.deadline == forever ? grace : later_by(sink.deadline, grace);
+}
+
+}  // namespace
+
 Tally::Tally(const Legend& legend, const ShardSpec& shard)
     : legend_(legend), shard_(shard), debtor_of_(shard.federates.size(), none) {
   begin();
@@ -45,6 +54,11 @@ void Tally::take(const history::SharedSettings& settings) {
 
 void Tally::set_limits() {
   starvation_shows_in_ = {};
+  for (const FederateSpec& spec : shard_.federates) {
+    if (spec.budget == none && spec.command_period > Duration{})
+      starvation_shows_in_ =
+          std::max(starvation_shows_in_, later_by(time_to_starve(spec), spec.command_period));
+  }
   for (Debtor& debtor : debtors_) {
     const FederateSpec& spec = shard_.federates[debtor.federate];
     const Duration within = legend_.budgets[spec.budget].within;
@@ -64,6 +78,7 @@ void Tally::review(Time now, std::span<const Owing> behind, const OnMissed& on_m
     for (Book& book : books_) book.open.began = now;
   }
   overdue_.clear();
+  starving_.clear();
   for (Book& book : books_) book.overdue = 0;
   for (const Owing& owing : behind) {
     // Nothing is owed past a stop that comes off.
@@ -73,8 +88,11 @@ void Tally::review(Time now, std::span<const Owing> behind, const OnMissed& on_m
     if (owing.obstacle == Obstacle::commit || owing.obstacle == Obstacle::stop ||
         owing.obstacle == Obstacle::quarantine)
       continue;
-    if (past_budget || holds_too_long(owing, now))
-      note_overdue(owing, past_budget.value_or(now - owing.since));
+    if (past_budget || holds_too_long(owing, now)) {
+      note(overdue_, owing, past_budget.value_or(now - owing.since));
+    } else if (owing.obstacle == Obstacle::no_command) {
+      note(starving_, owing, now - owing.since);
+    }
   }
   turn_page(now);
   find_lasting_misses(now);
@@ -102,16 +120,18 @@ std::optional<Duration> Tally::charge(const Owing& owing, Time now, const OnMiss
 
 bool Tally::holds_too_long(const Owing& owing, Time now) const {
   const FederateSpec& spec = shard_.federates[owing.federate];
+  if (spec.budget == none && spec.command_period > Duration{} && owing.held_since == forever)
+    return later_by(std::max(owing.since, began_.value_or(now)), time_to_starve(spec)) < now;
   Duration allowed = later_by(owing.maxwait, grace);
   if (owing.maxwait == forever && spec.budget == none)
     allowed = later_by(legend_.ancestry_of(legend_.class_of(shard_, spec)).planned_wait, open_ended_patience);
   return later_by(owing.held_since, allowed) < now;
 }
 
-void Tally::note_overdue(const Owing& owing, Duration behind) {
+void Tally::note(ByClass& all, const Owing& owing, Duration behind) const {
   const FederateSpec& spec = shard_.federates[owing.federate];
   const std::uint32_t federate_class = legend_.class_of(shard_, spec);
-  protocol::Overdue& kept = overdue_[{federate_class, owing.obstacle}];
+  protocol::Overdue& kept = all[{federate_class, owing.obstacle}];
   if (owing.obstacle == Obstacle::failing_sink || spec.command_period > Duration{})
     kept.sinks.push_back(spec.name);
   if (++kept.count > 1 && behind <= kept.behind) return;
@@ -203,6 +223,7 @@ void Tally::describe(protocol::ShardStatus& status, NodeId node, Duration now) {
   leaderless_since_.reset();
   if (!status.serving) return;
   for (const auto& [subject, overdue] : overdue_) standing.overdue.push_back(overdue);
+  for (const auto& [subject, starving] : starving_) standing.starving.push_back(starving);
   for (const Book& book : books_) standing.budgets.push_back(standing_of(book));
   standing.informed = informed_.standings();
   standing.starvation_shows_in = starvation_shows_in_;

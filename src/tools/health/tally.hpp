@@ -49,6 +49,8 @@ class Tally {
   void describe(protocol::ShardStatus& status, NodeId node, Duration now);
 
  private:
+  using ByClass = std::map<std::pair<std::uint32_t, protocol::Obstacle>, protocol::Overdue>;
+
   struct Second {
     Time began{};
     Work work;
@@ -84,7 +86,7 @@ class Tally {
   /// Returns how far it is behind, if that is more than its budget allows.
   std::optional<Duration> charge(const protocol::Owing& owing, Time now, const OnMissed& on_missed);
   [[nodiscard]] bool holds_too_long(const protocol::Owing& owing, Time now) const;
-  void note_overdue(const protocol::Owing& owing, Duration behind);
+  void note(ByClass& all, const protocol::Owing& owing, Duration behind) const;
   void turn_page(Time now);
   void find_lasting_misses(Time now);
   [[nodiscard]] protocol::BudgetStanding standing_of(const Book& book) const;
@@ -97,7 +99,8 @@ class Tally {
   std::vector<Debtor> debtors_;
   std::vector<std::uint32_t> debtor_of_;  // By federate; `none` without a budget.
   std::optional<Time> began_;             // The first review under this leader.
-  std::map<std::pair<std::uint32_t, protocol::Obstacle>, protocol::Overdue> overdue_;  // By class.
+  ByClass starving_;
+  ByClass overdue_;  // By class.
   std::map<ShardId, Duration> unheard_since_;
   std::optional<Duration> leaderless_since_;
   Duration starvation_shows_in_{};

@@ -57,20 +57,6 @@ bool are_shards_home(client::Operator& federation, const RestartOptions& options
   return true;
 }
 
-/// Federates move to new code only at the last node, and a sink that they starve is no trouble at first.
-Duration last_trial(const client::Survey& survey, const RestartOptions& options) {
-  constexpr std::chrono::milliseconds slack{500};
-  Duration trial = options.trial;
-  for (const client::ShardState& shard : survey.shards) {
-    for (const client::CopyState& copy : shard.copies) {
-      if (!copy.status || copy.status->standing.starvation_shows_in == Duration{}) continue;
-      trial = std::max(trial,
-                       std::min(later_by(copy.status->standing.starvation_shows_in, slack), options.limit));
-    }
-  }
-  return trial;
-}
-
 /// One node's turn. It fills in the result's obstacles if it cannot finish.
 class Turn {
  public:
@@ -146,6 +132,17 @@ class Turn {
 
 }  // namespace
 
+Duration long_enough_to_starve(const client::Survey& survey, Duration trial, Duration limit) {
+  constexpr std::chrono::milliseconds slack{500};
+  for (const client::ShardState& shard : survey.shards) {
+    for (const client::CopyState& copy : shard.copies) {
+      if (!copy.status || copy.status->standing.starvation_shows_in == Duration{}) continue;
+      trial = std::max(trial, std::min(later_by(copy.status->standing.starvation_shows_in, slack), limit));
+    }
+  }
+  return trial;
+}
+
 RestartResult rolling_restart(client::Operator& federation, const RestartOptions& options) {
   std::vector<std::string> names = options.nodes;
   if (names.empty()) {
@@ -183,7 +180,8 @@ RestartResult rolling_restart(client::Operator& federation, const RestartOptions
     }
   }
   if (are_shards_home(federation, options, turns, result) &&
-      !is_unharmed(federation, options, last_trial(federation.survey(), options), turns, result))
+      !is_unharmed(federation, options,
+                   long_enough_to_starve(federation.survey(), options.trial, options.limit), turns, result))
     result.stopped_at = names.back();
   return result;
 }

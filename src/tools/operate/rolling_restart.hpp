@@ -37,6 +37,9 @@ struct RestartResult {
   bool harmed = false;
 };
 
+/// A sink that new code starves is no trouble at first, so a `trial` may have to be longer, up to `limit`.
+Duration long_enough_to_starve(const client::Survey& survey, Duration trial, Duration limit);
+
 /// Takes the nodes in turn: drains one, restarts it, and gives it its shards back. It ends at the first
 /// obstacle or sign of harm, and touches no node if one would need an outage that is not allowed. Throws
 /// ClientError.

@@ -25,7 +25,7 @@ void review_rollout(const client::Survey& survey, const Turns& turns, Objections
     const auto other = std::ranges::find_if(shard.copies, [&](const client::CopyState& copy) {
       return copy.status && !copy.status->code.own.empty() && copy.status->code.own != code.own;
     });
-    const auto is_own = [&](CodeId running) { return std::ranges::count(code.own, running) > 0; };
+    const auto is_own = [&](CodeId running) { return std::ranges::count(code.wanted, running) > 0; };
     if (other != shard.copies.end()) {
       if (!turns.to_come.empty() || copies_on(turns.taken) < std::ssize(shard.copies)) continue;
       objections.lasting.push_back(

@@ -2,6 +2,7 @@
 
 // Billing that waits as long as it takes, beside guards that time out. Each says which params it had.
 
+#include <atomic>
 #include <tagwarden/module.hpp>
 
 namespace tw::terminal {
@@ -88,6 +89,10 @@ struct Guard : Federate {
         [](State& state, const Params& params, Context context, Writer<Decision> out) {
           out.set({++state.decisions, params.margin, context.maxwait()});
         });
+    declare_rest(react);
+  }
+
+  void declare_rest(Reactions<State, Params>& react) const {
     react.on(scan).run([](Event<std::int64_t>) {});
     react.on_tardy(scan).writes(late).run(
         [](const Params& params, Writer<std::int32_t> out) { out.set(params.margin); });
@@ -95,11 +100,15 @@ struct Guard : Federate {
   }
 };
 
+inline std::atomic<std::int32_t> last_volume = 0;
+
 struct Siren : Sink {
   struct Params {
     std::int32_t volume = 1;
   };
   Input<Decision> decision{this, "decision"};
+
+  static void open(const Params& params) { last_volume = params.volume; }
 
   void declare(Deliveries& deliver) const {
     deliver.on(decision, [](const Delivery<Decision>&) {});

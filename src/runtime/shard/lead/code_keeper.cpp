@@ -1,5 +1,6 @@
 #include "shard/lead/code_keeper.hpp"
 
+#include "order/applied_code.hpp"
 #include "order/code.hpp"
 #include "order/code_spans.hpp"
 #include "order/snapshot.hpp"
@@ -28,6 +29,7 @@ Time after_stop(const order::State& state, Time started) {
 }  // namespace
 
 std::optional<CodeId> lacking_code(const order::State& state, const Tables& tables, bool at_end) {
+  if (at_end && state.applied.lacking) return state.applied.lacking;
   // One that is in quarantine needs no code until its release.
   for (const auto& [federate, code] : state.lacking) {
     if (!state.members[federate].quarantined) return code;
@@ -61,7 +63,7 @@ void settle_code(order::State& state, Tables& tables, Time started, history::Wri
   for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
     const order::Member& member = state.members[federate];
     if (member.type->logs_state) {
-      if (!runs_code(member) || member.quarantined) continue;
+      if (!runs_code(member) || member.quarantined || order::keeps_logged_code(state, federate)) continue;
       give_later_tags_to_own(federate);
       if (const auto note = order::name_own_code(state, federate)) batch.note(*note);
       continue;
@@ -99,6 +101,42 @@ CodeKeeper::CodeKeeper(const LeaderParts& parts, order::State& state, order::Eng
       after_stop_(after_stop(state, parts.copy.clock.started())),
       agreed_(roll.is_agreed(parts.copy.monotonic())) {
   if (state.codes == nullptr) return;
+  find_those_behind();
+  engine.before_each_step(std::bind_front(&CodeKeeper::prepare, this));
+}
+
+bool CodeKeeper::can_take(const history::AppliedCode& code) {
+  awaited_for_settings_ = order::find_applied(state_, code).lacking;
+  return !awaited_for_settings_;
+}
+
+void CodeKeeper::take(const history::AppliedCode& code, const std::optional<history::SettingsHold>& hold) {
+  if (state_.codes == nullptr) return;
+  state_.applied = order::find_applied(state_, code);
+  refusal_.clear();
+  const auto give_to_applied = [&](std::uint32_t federate, Time from) {
+    const order::AppliedType* applied = order::applied_to(state_, federate);
+    if (applied != nullptr && runs_code(state_.members[federate]))
+      give_tags_to(federate, applied->code, from);
+  };
+  // Later versions may have followed, but no other can have changed these federates.
+  if (hold) {
+    for (const std::uint32_t federate : hold->federates) give_to_applied(federate, hold->from);
+  }
+  for (std::uint32_t federate = 0; federate < state_.members.size(); ++federate) {
+    if (std::ranges::binary_search(code.for_backlog, state_.members[federate].id))
+      give_to_applied(federate, history::at_once);
+  }
+  for (const auto& [federate, its] : std::exchange(awaited_, {})) engine_.set_awaits_code(federate, false);
+  find_those_behind();
+}
+
+bool CodeKeeper::may_move(std::uint32_t federate) const {
+  return agreed_ || order::applied_to(state_, federate) != nullptr;
+}
+
+void CodeKeeper::find_those_behind() {
+  order::State& state = state_;
   for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
     order::Member& member = state.members[federate];
     if (!runs_code(member) || (member.type->logs_state && member.quarantined)) continue;
@@ -106,7 +144,6 @@ CodeKeeper::CodeKeeper(const LeaderParts& parts, order::State& state, order::Eng
     if (state.made_by[federate] != own || order::latest_code(state, federate) != own) behind_[federate];
     member.may_change_code = order::drop_past_spans(state, federate) || behind_.contains(federate);
   }
-  engine.before_each_step(std::bind_front(&CodeKeeper::prepare, this));
 }
 
 void CodeKeeper::give_tags_to(std::uint32_t federate, CodeId code, Time from) {
@@ -114,15 +151,17 @@ void CodeKeeper::give_tags_to(std::uint32_t federate, CodeId code, Time from) {
 }
 
 void CodeKeeper::give_later_tags_to_own(std::uint32_t federate) {
-  own_from_ = std::min(own_from_, engine_.now());
   const bool has_run_since = state_.members[federate].floor.time > after_stop_;
   give_tags_to(federate, order::own_code(state_, federate),
-               has_run_since ? own_from_ : std::min(own_from_, after_stop_));
+               has_run_since ? engine_.now() : std::min(engine_.now(), after_stop_));
 }
 
 void CodeKeeper::prepare(std::uint32_t federate, Tag tag) {
   if (tag.time < parts_.tables.remake.until) return;
-  if (agreed_ && behind_.contains(federate)) give_later_tags_to_own(federate);
+  // The earlier code may be what failed. Otherwise the moves are spread out.
+  const bool is_urgent =
+      state_.released.contains(federate) || (agreed_at_first_ && state_.applied.types.empty());
+  if (is_urgent && may_move(federate) && behind_.contains(federate)) give_later_tags_to_own(federate);
   state_.released.erase(federate);
   const CodeId code = order::code_at(state_, federate, tag.time);
   if (code != state_.made_by[federate]) move(federate, code);
@@ -142,10 +181,10 @@ Duration CodeKeeper::poll(Duration now) {
     for (const auto& [federate, its] : std::exchange(awaited_, {})) engine_.set_awaits_code(federate, false);
   }
   agreed_ = roll_.is_agreed(now);
-  int left = agreed_ ? portion_federates : 0;
+  int left = agreed_ || !state_.applied.types.empty() ? portion_federates : 0;
   for (auto next = behind_.begin(); left > 0 && next != behind_.end() && parts_.engine.has_room();) {
     const std::uint32_t federate = next->first;
-    if (now < next++->second || !lease_.has_remade(federate)) continue;
+    if (now < next++->second || !may_move(federate) || !lease_.has_remade(federate)) continue;
     behind_.erase(federate);
     if (!runs_code(state_.members[federate])) continue;
     give_later_tags_to_own(federate);
@@ -187,7 +226,10 @@ void CodeKeeper::log_move(const order::Handover& handover) {
     parts_.after_commit([this, federate] { moved_at_.erase(federate); });
     if (handover.state) parts_.note(order::saved_whole(state_, federate, *handover.state));
   }
-  parts_.note(handover.note);
+  history::NewCode note = handover.note;
+  if (state_.members[federate].type->logs_state && note.code == order::own_code(state_, federate))
+    note.state_facts = order::name_own_code(state_, federate).value_or(note).state_facts;
+  parts_.note(note);
 }
 
 // Only for a `complete` federate is a standstill known to be better than other code.
@@ -201,15 +243,24 @@ void CodeKeeper::do_without(std::uint32_t federate, CodeId code) {
   give_tags_to(federate, state_.made_by[federate], history::at_once);
 }
 
+std::vector<CodeId> CodeKeeper::wanted() const {
+  std::vector<CodeId> codes;
+  for (std::size_t type = 0; state_.codes != nullptr && type < parts_.spec.types.size(); ++type) {
+    const CodeId applied = state_.applied.types.empty() ? unknown_code : state_.applied.types[type].code;
+    codes.push_back(applied != unknown_code ? applied : state_.codes->own(parts_.spec.types[type].name));
+  }
+  return codes;
+}
+
 std::optional<CodeId> CodeKeeper::awaited() const {
-  return awaited_.empty() ? std::nullopt : std::optional{awaited_.begin()->second};
+  return awaited_.empty() ? awaited_for_settings_ : std::optional{awaited_.begin()->second};
 }
 
 std::optional<std::uint32_t> CodeKeeper::moving() const {
   const auto is_sound = [this](std::uint32_t federate) { return runs_code(state_.members[federate]); };
   // Without agreement nothing moves, and each other copy says itself if it lacks the code that runs.
   for (const auto& [federate, not_before] : behind_) {
-    if (agreed_ && is_sound(federate)) return federate;
+    if (may_move(federate) && is_sound(federate)) return federate;
   }
   for (const auto& [federate, index] : moved_at_) {
     if (is_sound(federate)) return federate;

@@ -36,8 +36,18 @@ class CodeKeeper {
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
   /// Code that a federate waits for, since its next tag belongs to that.
   [[nodiscard]] std::optional<CodeId> awaited() const;
+  /// For each of the shard's types, the code that its federates are to have, apart from a trial.
+  [[nodiscard]] std::vector<CodeId> wanted() const;
+
+  /// If the node lacks any of that code, it is `awaited` until the next call.
+  bool can_take(const history::AppliedCode& code);
+  /// The caller logs it. The federates that hold for it get it from the common tag.
+  void take(const history::AppliedCode& code, const std::optional<history::SettingsHold>& hold);
 
  private:
+  void find_those_behind();
+  /// `apply` has brought its code to every node that it could reach, and the others fetch it.
+  [[nodiscard]] bool may_move(std::uint32_t federate) const;
   void give_tags_to(std::uint32_t federate, CodeId code, Time from);
   void give_later_tags_to_own(std::uint32_t federate);
   void prepare(std::uint32_t federate, Tag tag);
@@ -54,8 +64,9 @@ class CodeKeeper {
   std::map<std::uint32_t, Duration> behind_;  // Those with other code than the own, and when they may move.
   std::map<std::uint32_t, CodeId> awaited_;
   Time after_stop_;
-  Time own_from_ = forever;  // When the copies were first seen to agree.
   bool agreed_;
+  bool agreed_at_first_ = agreed_;
+  std::optional<CodeId> awaited_for_settings_;
   Duration next_look_ = Duration::min();
   std::string refusal_;
 };

@@ -43,9 +43,10 @@ Leader::Leader(const LeaderContext& context, std::unique_ptr<Replayer> replayed,
       sinks_(parts_, state_, tables_, clock_log_),
       snapshotter_(parts_, state_, tables_, engine_.states(), gate_),
       stops_(parts_, engine_, tables_.stops, replayed_->last_sealed() == Time::min()),
-      settings_(parts_, engine_, tables_, epoch_,
+      settings_(parts_, engine_, code_keeper_, tables_, epoch_,
                 [this] {
                   cycle_.forget_slack();
+                  sinks_.close_outdated();
                   runner_.wake();
                 }),
       requests_(parts_, state_, admission_, subscriptions_, stops_, settings_),

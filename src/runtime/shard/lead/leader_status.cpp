@@ -61,6 +61,7 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.bound = tables_.lease.bound;
   status.code.running = code_keeper_.running(false);
   if (!code_keeper_.refusal().empty()) status.code.refusal = code_keeper_.refusal();
+  status.code.wanted = code_keeper_.wanted();
   status.code.moving = code_keeper_.moving();
   status.backlogs = longest_backlogs(parts_, links_, sealer_.last_active());
   status.window_cut = context_.trimmer.window_cut();

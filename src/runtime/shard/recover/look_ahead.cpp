@@ -20,6 +20,7 @@ bool runs_own_code(const order::State& state) {
     if (member.type->kind != abi::Kind::federate || member.quarantined || state.broken.contains(federate))
       continue;
     if (!member.instance) return false;
+    if (order::keeps_logged_code(state, federate)) return false;
     if (!member.type->logs_state && state.made_by[federate] != order::own_code(state, federate)) return false;
   }
   return true;

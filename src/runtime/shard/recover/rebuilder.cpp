@@ -87,6 +87,13 @@ std::optional<CodeId> Rebuilder::lacking_code() const {
                    : std::nullopt;
 }
 
+void Rebuilder::look_for_code() {
+  const std::optional<CodeId> code = lacking_code();
+  if (!code) return;
+  const bool is_applied = code == replayer_->state().applied.lacking;
+  if ((is_applied ? codes_->find_for_new_steps(*code) : codes_->find(*code)) != nullptr) abandon();
+}
+
 std::optional<Rebuilder::Rebuilt> Rebuilder::finish() {
   if (!replayer_ || replayer_->next() <= log_.last() || loaded_ < spec_.federates.size()) return std::nullopt;
   const Round* round = rounds_.latest(log_);

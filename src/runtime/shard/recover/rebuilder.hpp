@@ -51,6 +51,8 @@ class Rebuilder {
   bool is_overtaken();
   /// Code that this copy does not have, and could not lead without as the replay stands.
   [[nodiscard]] std::optional<CodeId> lacking_code() const;
+  /// Starts again if that code has been brought meanwhile.
+  void look_for_code();
   /// Hands the state over, if `prepare_to_lead` has got through.
   std::optional<Rebuilt> finish();
   void abandon() { replayer_.reset(); }

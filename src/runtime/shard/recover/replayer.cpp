@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "base/overloaded.hpp"
+#include "order/applied_code.hpp"
 #include "order/code.hpp"
 #include "order/snapshot.hpp"
 
@@ -76,6 +77,7 @@ void Replayer::feed(const storage::Entry& entry) {
         order::restore_tables(state_, checkpoint);
         tables_.restore(checkpoint);
         knows_gaps_ = true;
+        if (!check_) order::follow_applied(state_, tables_.settings);
       },
       [&](const history::LinkPosition& position) { tables_.inbound.at(position.link) = position; },
       [&](const history::Arrive& arrive) {
@@ -89,7 +91,10 @@ void Replayer::feed(const storage::Entry& entry) {
       [&](const history::SubscriberPosition& position) { tables_.apply(position); },
       [&](const history::Absence& absence) { tables_.absences.apply(absence); },
       [&](const history::Claim& claim) { tables_.apply(claim); },
-      [&](const history::ShardSettings& settings) { tables_.settings = settings; },
+      [&](const history::ShardSettings& settings) {
+        tables_.settings = settings;
+        if (!check_) order::follow_applied(state_, settings);
+      },
       [&](const history::Edition& edition) { tables_.edition = edition; },
       [&](const history::Lease& lease) { tables_.lease = lease; },
       [&](const history::Remake& remake) { tables_.remake = remake; },

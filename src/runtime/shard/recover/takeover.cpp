@@ -102,9 +102,8 @@ std::optional<CodeId> Takeover::lacking_code() const {
 }
 
 void Takeover::review_code(Duration now) {
-  // An operator may have brought it meanwhile.
   const std::optional<CodeId> wanted = rebuilder_.lacking_code();
-  if (wanted && copy_.options.codes->find(*wanted) != nullptr) rebuilder_.abandon();
+  rebuilder_.look_for_code();
   if (leader_ != nullptr) {
     roll_.poll(leader_->needed_code(), now);
   } else {

@@ -44,6 +44,10 @@ class Review {
       }
       if (!owing && status_.unreleased_for > noticeable)
         owing = {.obstacle = Obstacle::commit, .since = status_.now - status_.unreleased_for};
+    } else if (const Time due = command_due(parts_.state, federate); due < horizon_) {
+      owing = starving(member).value_or(Owing{.obstacle = Obstacle::no_command});
+      owing->since = due;
+      owing->certain = true;
     }
     if (!owing) return std::nullopt;
     owing->federate = federate;

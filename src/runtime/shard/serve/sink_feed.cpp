@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "base/overloaded.hpp"
 #include "base/prefetch.hpp"
+#include "order/code.hpp"
 #include "order/user_code.hpp"
 
 namespace tw::shard {
@@ -44,6 +45,18 @@ SinkFeed::~SinkFeed() {
     order::destroy(parts_.spec.federates[sink].id, sinks_[sink]);
 }
 
+std::pair<const abi::Type*, Bytes> SinkFeed::latest_for(std::uint32_t sink) const {
+  const history::OwnSettings* own = state_.own_settings[sink].get();
+  return {&order::own_type(state_, sink),
+          own != nullptr && !own->next.empty() ? own->next.back().params : state_.params_of(sink)};
+}
+
+void SinkFeed::close_outdated() {
+  for (const auto& [sink, with] : opened_with_) {
+    if (with != latest_for(sink)) order::destroy(parts_.spec.federates[sink].id, sinks_[sink]);
+  }
+}
+
 /// A bank of sinks is mostly served in order.
 void SinkFeed::prefetch_after(std::size_t sink) const {
   constexpr std::size_t lead = 4;
@@ -76,7 +89,8 @@ bool SinkFeed::deliver(const history::Effect& effect) {
   const Time began = timed ? parts_.observer.release_time() : Time{};
   const auto failure = state_.attempt(effect.federate, sink, [&] {
     if (!sink) {
-      sink = order::instantiate(parts_.spec, effect.federate, *state_.members[effect.federate].type->code);
+      const auto& [type, params] = opened_with_[effect.federate] = latest_for(effect.federate);
+      sink = order::instantiate(parts_.spec, effect.federate, *type, params);
       served_at_ = clock_.local();
     }
     const Lag lag =

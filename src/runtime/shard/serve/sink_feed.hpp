@@ -33,6 +33,8 @@ class SinkFeed {
   void record_places();
   /// The same in full, since the open batch was dropped, and may have had such a record.
   void record_again();
+  /// Closes the sinks whose code or params have changed. Each is opened again for its next message.
+  void close_outdated();
   /// Call before each batch is sealed.
   void ride_along();
   /// The tag time of the message that the sink has failed on, until it succeeds.
@@ -64,6 +66,7 @@ class SinkFeed {
   void begin_call() { ++calls_, last_served_ = none; }
   /// Returns how the sink is to go on, unless it has taken the message.
   std::optional<Retry> offer(const history::Effect& effect, history::Cursor cursor, Duration now);
+  [[nodiscard]] std::pair<const abi::Type*, Bytes> latest_for(std::uint32_t sink) const;
   bool deliver(const history::Effect& effect);
   void update_places();
   [[nodiscard]] bool has_news() const { return unrecorded_ || parts_.tables.totals.has_changes(); }
@@ -79,6 +82,7 @@ class SinkFeed {
   std::uint64_t calls_ = 0;
   std::uint32_t last_served_ = none;  // In this call.
   Time served_at_{};
+  std::map<std::uint32_t, std::pair<const abi::Type*, Bytes>> opened_with_;
   std::vector<bool> reports_steps_;
   std::map<std::uint32_t, Tag> overrunning_;  // By federate.
   std::set<std::uint32_t> askers_;            // Of a stop. One may ask at each step until it comes.

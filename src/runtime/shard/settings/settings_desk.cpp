@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "shard/names/claimant.hpp"
+
 namespace tw::shard {
 
 void SettingsDesk::expire() {
@@ -39,6 +41,14 @@ protocol::Reply SettingsDesk::decide(const protocol::DecideSettings& asked) {
   if (wanted.version != edition_.version + 1 || bytes > history::most_edition_bytes ||
       !std::ranges::is_sorted(wanted.parts, {}, &history::EditionPart::shard))
     return protocol::Refused{.reason = "those settings are malformed"};
+  if (!asked.claim.types.empty()) {
+    if (asked.claims_seen != tables_.claims.size())
+      return protocol::Refused{.reason = "a node has brought new enumerators meanwhile"};
+    parts_.note(asked.claim);
+    tables_.apply(asked.claim);
+    if (Claimant* claimant = parts_.copy.options.claimant)
+      parts_.after_commit([claimant, all = tables_.claims] { claimant->learn(all); });
+  }
   parts_.note(edition_ = wanted);
   return protocol::Decided{};
 }

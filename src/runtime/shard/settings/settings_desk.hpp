@@ -24,8 +24,8 @@ struct SettingsAnswer {
 
 class SettingsDesk {
  public:
-  SettingsDesk(const LeaderParts& parts, history::Edition& edition, Index epoch)
-      : parts_(parts), edition_(edition), next_{epoch} {}
+  SettingsDesk(const LeaderParts& parts, Tables& tables, Index epoch)
+      : parts_(parts), tables_(tables), next_{epoch} {}
 
   [[nodiscard]] protocol::Reply propose(const protocol::ProposeSettings& asked);
   [[nodiscard]] protocol::Reply decide(const protocol::DecideSettings& asked);
@@ -41,7 +41,8 @@ class SettingsDesk {
   void expire();
 
   const LeaderParts& parts_;
-  history::Edition& edition_;
+  Tables& tables_;
+  history::Edition& edition_ = tables_.edition;
   history::Proposal next_;
   std::optional<Open> open_;
 };

@@ -19,12 +19,13 @@ Duration between_questions(ShardId shard) { return 1s + shard * 10ms; }
 
 }  // namespace
 
-SettingsKeeper::SettingsKeeper(const LeaderParts& parts, order::Engine& engine, Tables& tables, Index epoch,
-                               std::function<void()> wake)
+SettingsKeeper::SettingsKeeper(const LeaderParts& parts, order::Engine& engine, CodeKeeper& code,
+                               Tables& tables, Index epoch, std::function<void()> wake)
     : parts_(parts),
       engine_(engine),
+      code_(code),
       settings_(tables.settings),
-      desk_(parts, tables.edition, epoch),
+      desk_(parts, tables, epoch),
       wake_(std::move(wake)) {
   if (settings_.hold) engine.hold_for_settings(*settings_.hold);
 }
@@ -33,7 +34,10 @@ void SettingsKeeper::serve(ClientId client, const protocol::GetSettings& asked) 
   wanted_ = std::max(wanted_, asked.wanted);
   if (needs_answer()) ask();
   protocol::SettingsInForce answer{settings_.version};
-  if (asked.with_edition) answer.edition = parts_.tables.edition;
+  if (asked.with_edition) {
+    answer.edition = parts_.tables.edition;
+    answer.claims = parts_.tables.claims;
+  }
   parts_.reply_after_commit(client, std::move(answer));
 }
 
@@ -82,7 +86,7 @@ void SettingsKeeper::review() {
 }
 
 void SettingsKeeper::ask() {
-  if (incoming_) return;
+  if (incoming_ && !code_.awaited()) return;  // A later version may do without the code.
   const ShardId self = parts_.spec.id;
   ask_at_ = parts_.copy.monotonic() + between_questions(self);
   const SettingsQuestion question{settings_.version, settings_.hold.has_value()};
@@ -114,26 +118,45 @@ void SettingsKeeper::on_answer(const SettingsAnswer& answer) {
   ended_before_ = std::max(ended_before_, answer.ended_before);
 }
 
+bool SettingsKeeper::has_lapsed(const history::AppliedCode& code) const {
+  return !code.tried_on.empty() && engine_.now() > later_by(code.from, code.trial_lasts);
+}
+
+void SettingsKeeper::take(history::SharedSettings shared) {
+  if (has_lapsed(shared.code)) shared.code.tried_on.clear();
+  if (shared.code != (settings_.shared ? settings_.shared->code : history::AppliedCode{}))
+    code_.take(shared.code, settings_.hold);
+  settings_.shared = std::move(shared);
+}
+
 Duration SettingsKeeper::poll(Duration now) {
   const bool ends_hold = settings_.hold && settings_.hold->proposal < ended_before_;
-  if (!incoming_ && !ends_hold) [[likely]]
+  const bool ends_trial = settings_.shared && has_lapsed(settings_.shared->code);
+  if (!incoming_ && !ends_hold && !ends_trial) [[likely]]
     return forever;
-  wake_();
+  if (now < look_for_code_at_) return look_for_code_at_;
+  if (incoming_ && !code_.can_take(incoming_->shared.code)) return look_for_code_at_ = now + 100ms;
   if (incoming_) {
     std::vector<history::NewSettings>& left = incoming_->left;
     for (int count = 0; !left.empty(); ++count, left.pop_back()) {
-      if (count == settings_per_portion || !engine_.has_room()) return now + 1ms;
+      if (count == settings_per_portion || !engine_.has_room()) {
+        wake_();
+        return now + 1ms;
+      }
       engine_.adopt(left.back());
     }
     settings_.version = incoming_->version;
-    settings_.shared = std::move(incoming_->shared);
+    take(std::move(incoming_->shared));
     incoming_.reset();
+  } else if (ends_trial) {
+    take(*settings_.shared);
   }
   if (ends_hold) {
     engine_.end_hold(*settings_.hold);
     settings_.hold.reset();
   }
   parts_.note(settings_);
+  wake_();
   return forever;
 }
 

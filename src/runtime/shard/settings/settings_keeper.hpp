@@ -3,6 +3,7 @@
 // A leader's part in live settings. It asks the decider for later versions by itself, so a change that has
 // been decided reaches every shard whatever becomes of `apply`.
 
+#include "shard/lead/code_keeper.hpp"
 #include "shard/settings/settings_desk.hpp"
 
 namespace tw::shard {
@@ -15,9 +16,9 @@ concept SettingsRequest =
 
 class SettingsKeeper {
  public:
-  /// `wake` is called when federates may have new work.
-  SettingsKeeper(const LeaderParts& parts, order::Engine& engine, Tables& tables, Index epoch,
-                 std::function<void()> wake);
+  /// `wake` is called once settings have changed.
+  SettingsKeeper(const LeaderParts& parts, order::Engine& engine, CodeKeeper& code, Tables& tables,
+                 Index epoch, std::function<void()> wake);
 
   void serve(ClientId client, const protocol::GetSettings& asked);
   void serve(ClientId client, const protocol::ProposeSettings& asked);
@@ -45,6 +46,8 @@ class SettingsKeeper {
   };
 
   void ask();
+  [[nodiscard]] bool has_lapsed(const history::AppliedCode& code) const;
+  void take(history::SharedSettings shared);
   [[nodiscard]] bool needs_answer() const { return settings_.hold || settings_.version < wanted_; }
   [[nodiscard]] std::optional<std::string> objection_to(const protocol::HoldForSettings& asked) const;
   /// Refuses the request unless this shard decides.
@@ -52,11 +55,13 @@ class SettingsKeeper {
 
   const LeaderParts& parts_;
   order::Engine& engine_;
+  CodeKeeper& code_;
   history::ShardSettings& settings_;
   SettingsDesk desk_;
   std::function<void()> wake_;
   std::optional<Incoming> incoming_;
   history::Proposal ended_before_;  // As in the answers so far, whose versions are logged or incoming.
+  Duration look_for_code_at_ = Duration::min();
   Duration ask_at_ = Duration::min();
   std::uint64_t wanted_ = 0;  // An `apply` has said that this version is decided.
   int unanswered_ = 0;        // In reviews.

@@ -1,0 +1,57 @@
+#include "node/code_receiver.hpp"
+
+#include "client/node_call.hpp"
+#include "folder/packed_file.hpp"
+#include "node/logging.hpp"
+#include "os/rest.hpp"
+
+namespace tw::node {
+
+CodeReceiver::CodeReceiver(Setup& setup)
+    : setup_(setup), fetcher_([this](const std::stop_token& stop) {
+        ::pthread_setname_np(::pthread_self(), "code");
+        while (os::rest(std::chrono::milliseconds{200}, stop)) {
+          for (const CodeId code : setup_.codes->take_missed()) fetch(code);
+        }
+      }) {}
+
+void CodeReceiver::take(CodeId code, ByteView file) {
+  constexpr std::size_t kept_bundles = 32;
+  const std::lock_guard lock{mutex_};
+  const std::filesystem::path path = offered_.path_of(folder::bundle_name(code));
+  const auto bundle = folder::unpack<folder::CodeBundle>(
+      trust::open_operators_file(setup_.station.credentials.get(), file), folder::bundle_seed, "the module");
+  if (bundle.federation != setup_.station.federation) throw Error("that code is for another federation");
+  folder::keep_code(setup_.folder, code, bundle);
+  const auto has_its_types = [&](const ShardSpec* shard) {
+    return std::ranges::find_first_of(shard->types, bundle.types, {}, &abi::TypeInfo::name) !=
+           shard->types.end();
+  };
+  if (std::ranges::any_of(setup_.possible_shards(), has_its_types) &&
+      setup_.codes->find_for_new_steps(code) == nullptr)
+    throw Error("{}", setup_.codes->failure_of(code));
+  folder::write_file(path, file);
+  offered_.keep_latest("code-", kept_bundles);
+}
+
+// Whoever missed the code looks for it again, and then the next node is asked.
+void CodeReceiver::fetch(CodeId code) {
+  const std::vector<NodeSpec> nodes = setup_.station.cluster.nodes;
+  asked_ = (asked_ + 1) % nodes.size();
+  const NodeSpec& peer = nodes[asked_];
+  try {
+    client::NodeCall call{{peer.host, peer.port}, setup_.station.credentials, std::chrono::seconds{2}};
+    const std::optional<Bytes> file = call.download(folder::bundle_name(code));
+    if (!file) return;
+    take(code, *file);
+    spdlog::info("it has fetched the code {} from {}", code_name(code), peer.name);
+  } catch (const Unavailable& error) {
+    spdlog::debug("{} cannot be asked for code: {}", peer.name, error.what());
+  } catch (const std::exception& error) {
+    if (warned_.insert(code).second)
+      spdlog::warn("the code {} from {} is refused: {}. Apply its file again", code_name(code), peer.name,
+                   error.what());
+  }
+}
+
+}  // namespace tw::node

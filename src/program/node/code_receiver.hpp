@@ -1,0 +1,31 @@
+#pragma once
+
+#include <thread>
+
+#include "node/offered_files.hpp"
+#include "node/setup.hpp"
+
+namespace tw::node {
+
+/// Takes the code that `apply` brings, and fetches from other nodes what this one has missed. It loads only
+/// what an operator has signed, so no node can have another run code of its making.
+class CodeReceiver {
+ public:
+  /// `setup` outlives this.
+  explicit CodeReceiver(Setup& setup);
+
+  /// Any thread may call it. Throws.
+  void take(CodeId code, ByteView file);
+
+ private:
+  void fetch(CodeId code);
+
+  Setup& setup_;
+  OfferedFiles offered_{setup_.folder.path()};
+  std::mutex mutex_;
+  NodeId asked_ = setup_.station.node;  // The last.
+  std::set<CodeId> warned_;
+  std::jthread fetcher_;
+};
+
+}  // namespace tw::node

@@ -1,0 +1,43 @@
+#include "node/offered_files.hpp"
+
+#include <fstream>
+
+#include "folder/files.hpp"
+#include "storage/followed_folders.hpp"
+
+namespace tw::node {
+
+std::filesystem::path OfferedFiles::directory() const {
+  std::filesystem::path path = storage::present_path(folder_) / folder::offered_directory;
+  if (!std::filesystem::exists(path)) storage::make_directory(path);
+  return path;
+}
+
+std::filesystem::path OfferedFiles::path_of(const std::string& name) const {
+  const auto is_plain = [](unsigned char letter) { return std::isalnum(letter) != 0 || letter == '-'; };
+  if (name.empty() || !std::ranges::all_of(name, is_plain)) throw Error("no file has such a name");
+  return directory() / name;
+}
+
+protocol::FilePiece OfferedFiles::read(const protocol::Download& asked) const {
+  std::ifstream file{path_of(asked.name), std::ios::binary | std::ios::ate};
+  if (!file) return {};
+  const std::uint64_t size = file.tellg();
+  const std::uint64_t offset = std::min(asked.offset, size);
+  Bytes piece(std::min(size - offset, protocol::file_piece_bytes));
+  if (!file.seekg(static_cast<std::streamoff>(offset))
+           .read(reinterpret_cast<char*>(piece.data()), std::ssize(piece)))
+    throw Error("cannot read {}", asked.name);
+  return {size, std::move(piece)};
+}
+
+void OfferedFiles::keep_latest(std::string_view prefix, std::size_t count) const {
+  std::multimap<std::filesystem::file_time_type, std::filesystem::path> files;
+  for (const auto& entry : std::filesystem::directory_iterator{directory()}) {
+    if (entry.path().filename().string().starts_with(prefix))
+      files.emplace(entry.last_write_time(), entry.path());
+  }
+  for (; files.size() > count; files.erase(files.begin())) std::filesystem::remove(files.begin()->second);
+}
+
+}  // namespace tw::node

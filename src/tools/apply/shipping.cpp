@@ -1,0 +1,89 @@
+#include "apply/shipping.hpp"
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include "folder/code_bundle.hpp"
+#include "folder/packed_file.hpp"
+#include "module/load.hpp"
+
+namespace tw::apply {
+
+RunningCode running_code(const Plan& stored, const client::Survey& survey) {
+  RunningCode running;
+  std::set<std::pair<std::string, CodeId>> wanted;
+  for (const ShardSpec& spec : stored.shards) {
+    const client::ShardState& shard = survey.shards.at(spec.id);
+    for (const client::CopyState& copy : shard.copies) {
+      if (copy.status)
+        running.started_with.insert(copy.status->code.own.begin(), copy.status->code.own.end());
+    }
+    if (shard.leader() == nullptr) continue;
+    for (std::size_t type = 0; const CodeId code : shard.leader()->status->code.wanted)
+      wanted.emplace(spec.types.at(type++).name, code);
+  }
+  running.wanted = {wanted.begin(), wanted.end()};
+  return running;
+}
+
+CodeByType code_of(const abi::Catalog& catalog) {
+  CodeByType codes;
+  for (const auto& type : catalog.types) codes[type->info().name] = module::source_of(*type)->id;
+  return codes;
+}
+
+Nodes::Nodes(const client::Survey& survey, const std::filesystem::path& identity, Duration patience)
+    : survey_(survey),
+      credentials_(identity.empty() ? nullptr : std::make_shared<trust::Credentials>(identity)),
+      patience_(patience) {}
+
+std::vector<std::string> Nodes::call_each(const std::function<void(NodeId, client::NodeCall&)>& work) const {
+  constexpr std::size_t calls_at_once = 16;
+  std::vector<std::string> objections(survey_.nodes.size());
+  const auto visit = [&](NodeId node) {
+    const protocol::NodeEntry& entry = survey_.nodes[node].entry;
+    try {
+      client::NodeCall call{{entry.host, entry.port}, credentials_, patience_};
+      work(node, call);
+    } catch (const std::exception& error) {
+      objections[node] = fmt::format("{}: {}", entry.name, error.what());
+    }
+  };
+  boost::asio::thread_pool callers{std::min(calls_at_once, survey_.nodes.size())};
+  bool is_first = true;
+  for (NodeId node = 0; node < survey_.nodes.size(); ++node) {
+    if (survey_.nodes[node].failure) continue;
+    if (std::exchange(is_first, false)) {
+      visit(node);
+      if (!objections[node].empty()) break;
+    } else {
+      boost::asio::post(callers, [&visit, node] { visit(node); });
+    }
+  }
+  callers.join();
+  std::erase(objections, "");
+  return objections;
+}
+
+std::vector<std::string> Nodes::ship(const abi::Catalog& catalog, const std::set<CodeId>& modules) const {
+  std::map<CodeId, folder::CodeBundle> bundles;
+  for (const auto& type : catalog.types) {
+    const module::Source& source = *module::source_of(*type);
+    if (!modules.contains(source.id)) continue;
+    if (!bundles.contains(source.id)) bundles[source.id] = {survey_.federation, {}, folder::files_of(source)};
+    bundles[source.id].types.push_back(type->info().name);
+  }
+  if (bundles.empty()) return {};
+  std::map<CodeId, Bytes> files;
+  for (const auto& [code, bundle] : bundles)
+    files[code] =
+        trust::signed_file(credentials_.get(), folder::pack_bytes(to_bytes(bundle), folder::bundle_seed));
+  return call_each([&](NodeId /*node*/, client::NodeCall& call) {
+    for (const auto& [code, file] : files) {
+      call.upload(file);
+      call.ask<protocol::Taken>(protocol::TakeCode{code});
+    }
+  });
+}
+
+}  // namespace tw::apply

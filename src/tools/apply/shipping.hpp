@@ -1,0 +1,33 @@
+#pragma once
+
+// Brings modules to the nodes of a running federation.
+
+#include "apply/code_edit.hpp"
+#include "client/node_call.hpp"
+#include "client/survey.hpp"
+
+namespace tw::apply {
+
+RunningCode running_code(const Plan& stored, const client::Survey& survey);
+CodeByType code_of(const abi::Catalog& catalog);
+
+/// The nodes that have answered a survey.
+class Nodes {
+ public:
+  /// `survey` outlives this. `identity` is empty where there are no certificates.
+  Nodes(const client::Survey& survey, const std::filesystem::path& identity, Duration patience);
+
+  /// Has each keep and load those of the catalog's modules. Returns their objections.
+  [[nodiscard]] std::vector<std::string> ship(const abi::Catalog& catalog,
+                                              const std::set<CodeId>& modules) const;
+
+ private:
+  /// Calls the first alone, so that what ends a process ends only one. Returns the objections.
+  std::vector<std::string> call_each(const std::function<void(NodeId, client::NodeCall&)>& work) const;
+
+  const client::Survey& survey_;
+  std::shared_ptr<trust::Credentials> credentials_;
+  Duration patience_;
+};
+
+}  // namespace tw::apply

@@ -1,0 +1,108 @@
+#include "apply/survey_watch.hpp"
+
+#include <thread>
+
+#include "base/text.hpp"
+#include "operate/rolling_restart.hpp"
+
+namespace tw::apply {
+namespace {
+
+constexpr Duration longest_move = std::chrono::seconds{10};
+
+/// The others come from disks, clocks and nodes that catch up.
+bool may_come_from_code(const health::Trouble& trouble) {
+  using enum health::Kind;
+  constexpr std::array others{clock, log_ahead, port_ahead, damaged_log, copy_behind, window_cut, code};
+  return std::ranges::count(others, trouble.kind) == 0;
+}
+
+bool has_federates_to_move(const client::ShardState& shard) {
+  return shard.leader() != nullptr && shard.leader()->status->code.moving;
+}
+
+}  // namespace
+
+SurveyWatch::SurveyWatch(client::Operator& federation, const client::Survey& before, Duration trial,
+                         operate::Progress progress)
+    : federation_(federation),
+      before_(before),
+      names_(std::bind_front(&client::Operator::federate_name, &federation)),
+      verdict_(health::judge_before_restart(before, names_)),
+      trial_(operate::long_enough_to_starve(before, trial, std::chrono::minutes{2})),
+      progress_(std::move(progress)) {}
+
+Duration SurveyWatch::longest() const { return later_by(longest_move, trial_); }
+
+std::optional<std::string> SurveyWatch::harm_in(const client::Survey& survey) const {
+  for (const client::ShardState& shard : survey.shards) {
+    if (shard.leader() != nullptr && shard.leader()->has_unfit_code())
+      return shard.leader()->status->code.refusal;
+  }
+  health::Verdict now = health::judge(survey, names_);
+  std::erase_if(now.troubles, std::not_fn(may_come_from_code));
+  operate::Objections harm = health::harm_since(verdict_, now, survey.shards);
+  health::add_failing_sinks(before_, verdict_, survey, names_, harm);
+  if (!harm.lasting.empty()) return harm.lasting.front();
+  if (!harm.passing.empty()) return harm.passing.front();
+  for (NodeId node = 0; node < before_.nodes.size(); ++node) {
+    const client::NodeState& then = before_.nodes[node];
+    if (!then.failure && survey.nodes.at(node).process != then.process)
+      return then.entry.name + " has restarted";
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> SurveyWatch::watch(const std::string& what) {
+  using Clock = std::chrono::steady_clock;
+  progress_(fmt::format("watching the new code in {} for {}", what, to_text(trial_)));
+  const auto began = Clock::now();
+  for (auto moved_at = began;; std::this_thread::sleep_for(std::chrono::milliseconds{200})) {
+    const auto now = Clock::now();
+    const client::Survey survey = federation_.survey();
+    if (std::optional<std::string> harm = harm_in(survey)) return harm;
+    if (now - began < longest_move && std::ranges::any_of(survey.shards, has_federates_to_move)) {
+      moved_at = now;
+    } else if (now - moved_at >= trial_) {
+      return std::nullopt;
+    }
+  }
+}
+
+// A federate that has crashed is quarantined only once its shard has a leader again.
+void SurveyWatch::release_casualties() {
+  const auto end = std::chrono::steady_clock::now() + longest_move;
+  std::set<std::string> released;
+  for (bool is_settled = false; !is_settled && std::chrono::steady_clock::now() < end;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds{200});
+    const client::Survey survey = federation_.survey();
+    is_settled = std::ranges::none_of(survey.shards, has_federates_to_move);
+    std::vector<protocol::FederateEntry> casualties;
+    for (ShardId shard = 0; shard < survey.shards.size(); ++shard) {
+      const client::CopyState* then = before_.shards[shard].leader();
+      const client::CopyState* leader = survey.shards[shard].leader();
+      is_settled &= leader != nullptr || then == nullptr;
+      if (leader == nullptr || then == nullptr) continue;
+      for (const history::Quarantine& each : leader->status->quarantined) {
+        const std::string name = names_(shard, each.federate);
+        if (std::ranges::count(then->status->quarantined, each.federate, &history::Quarantine::federate) ==
+                0 &&
+            released.insert(name).second)
+          casualties.push_back({name, shard, each.federate});
+      }
+    }
+    if (casualties.empty()) continue;
+    is_settled = false;
+    try {
+      for (const client::Operator::Released& each : federation_.release(casualties)) {
+        if (each.again)
+          progress_(fmt::format("{} fails with the earlier code too: {}", each.name, each.again->reason));
+      }
+    } catch (const Unavailable& error) {
+      progress_(error.what());
+      for (const protocol::FederateEntry& each : casualties) released.erase(each.name);
+    }
+  }
+}
+
+}  // namespace tw::apply

@@ -1,0 +1,41 @@
+#pragma once
+
+// Later versions of the terminal's code. Each adds 1,000 times its number to prices and margins.
+
+#include "apply/module/terminal.hpp"
+
+namespace tw::terminal {
+
+inline constexpr int guards_throw = 13;
+inline constexpr int accounts_throw = 14;
+inline constexpr int guards_crash = 15;
+
+template <int Version>
+struct LaterAccount : Account {
+  static constexpr auto type_name = "Account";
+
+  void declare(Reactions<State, Params>& react) const {
+    react.on(use).writes(bill).run([](State& state, const Params& params, Writer<Bill> out) {
+      if (Version == accounts_throw) throw std::runtime_error("a bug in billing");
+      const std::int64_t price = params.price + std::int64_t{1'000} * Version;
+      out.set({price, state.total += price});
+    });
+  }
+};
+
+template <int Version>
+struct LaterGuard : Guard {
+  static constexpr auto type_name = "Guard";
+
+  void declare(Reactions<State, Params>& react) const {
+    react.on(check).writes(decision).run(
+        [](State& state, const Params& params, Context context, Writer<Decision> out) {
+          if (Version == guards_throw) throw std::runtime_error("a bug in the guards");
+          if (Version == guards_crash) std::abort();
+          out.set({++state.decisions, params.margin + 1'000 * Version, context.maxwait()});
+        });
+    declare_rest(react);
+  }
+};
+
+}  // namespace tw::terminal
