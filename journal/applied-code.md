@@ -39,3 +39,4 @@ Since devices still come by `restart`, its four known faults were mended in the 
 
 tests/apply deploys good and bad versions at random while nodes are killed, paused and cut off, all lose power, and `apply` dies at any request. Every statement must have one price for all accounts.
 It failed at seed 2000. A shard that had held for a common tag missed that version, and heard only of the next one's trial, whose tag was another. It then moved its account at leisure. A hold now counts for whichever version ends it, since no other can have changed those federates.
+At seed 3006 an account had got the earlier code back before its release. Its leader then took it for just released ever after, and gave it the next code ahead of the common tag.

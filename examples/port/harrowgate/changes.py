@@ -6,6 +6,7 @@ import re
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -110,9 +111,10 @@ class Changes:
 
     def _make_all(self, spread_s: float) -> None:
         began = time.monotonic()
-        steps = {"margin": self._wider_margin, "maxwait": self._other_maxwait, "tariff": self._higher_tariff,
-                 "code": lambda: dataclasses.replace(self.edits, module="port_next.so"),
-                 "code again": lambda: dataclasses.replace(self.edits, module=Edits.module)}
+        steps: dict[str, Callable[[], Edits]] = {
+            "margin": self._wider_margin, "maxwait": self._other_maxwait, "tariff": self._higher_tariff,
+            "code": lambda: dataclasses.replace(self.edits, module="port_next.so"),
+            "code again": lambda: dataclasses.replace(self.edits, module=Edits.module)}
         for number, (setting, edit) in enumerate(steps.items(), 1):
             try:
                 if self._ended.wait(began + spread_s * number / 8 - time.monotonic()):

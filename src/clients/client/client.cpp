@@ -19,29 +19,29 @@ std::chrono::system_clock::time_point Client::origin() const {
   return std::chrono::system_clock::time_point{hub_->topology().origin};
 }
 
-Time Client::now() const { return hub_->clock().now(); }
+Time Client::now() const { return hub_->latest().clock().now(); }
 
 Age Client::age(Tag tag) const {
   const Duration as_of = boot_time();
-  const Time latest = hub_->clock().latest(tag.time);
+  const Time latest = hub_->latest().clock().latest(tag.time);
   return {latest == forever ? forever : latest - tag.time, as_of};
 }
 
-ClockCheck Client::clock() const { return hub_->clock().check(); }
+ClockCheck Client::clock() const { return hub_->latest().clock().check(); }
 
 std::unique_ptr<Publisher> Client::publisher(PublisherOptions options) {
   hub_->require_home();
-  return client::make_publisher(hub_, std::move(options));
+  return client::make_publisher(current_hub(hub_), std::move(options));
 }
 
 std::unique_ptr<Subscription> Client::subscribe_raw(const SubscriptionOptions& options,
                                                     const Schema* expected) {
-  return client::make_subscription(hub_, options, expected, {});
+  return client::make_subscription(current_hub(hub_), options, expected, {});
 }
 
 std::unique_ptr<Subscription> Client::subscribe_raw(const SubscriptionOptions& options,
                                                     const Schema& expected, const Facts& facts) {
-  return client::make_subscription(hub_, options, &expected, facts);
+  return client::make_subscription(current_hub(hub_), options, &expected, facts);
 }
 
 }  // namespace tw

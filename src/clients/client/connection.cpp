@@ -167,7 +167,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     }
     welcome = std::get<protocol::Welcome>(reply);
     if (expected_ != nullptr && expected_->plan != welcome->plan) {
-      expected_->outdated |= welcome->generation > expected_->generation;
+      if (welcome->generation > expected_->generation) std::atomic_ref{expected_->outdated} = true;
       return fail(expected_->outdated ? outdated_client : "it has missed a change to the federation");
     }
     if (session_ && expected_ != nullptr && !is_named(session_->peer()->name))

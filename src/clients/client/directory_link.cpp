@@ -86,6 +86,7 @@ std::string DirectoryLink::trouble() const {
 }
 
 void DirectoryLink::tick() {
+  if (topology_ && topology_->outdated) return;
   const Duration waited = steady_now() - waiting_since_;
   if (chosen_ && pending_.empty()) {
     // Only this node would tell of a stop, so it must not freeze unnoticed. Any answer will do.

@@ -50,10 +50,14 @@ void check_type(const std::string& port, const Schema& actual, const Schema& exp
 
 }  // namespace
 
-Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, const std::stop_token& give_up)
-    : options_(std::move(options)),
+Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, const std::stop_token& give_up,
+         std::shared_ptr<IoThread> thread)
+    : addresses_(addresses),
+      options_(std::move(options)),
       credentials_(load_credentials(options_.identity)),
-      thread_(options_.thread ? options_.thread->thread_ : IoThread::start()) {
+      thread_(thread            ? std::move(thread)
+              : options_.thread ? options_.thread->thread_
+                                : IoThread::start()) {
   thread_->home.require("client thread");
   const std::vector<Address> seeds = parse_all(addresses);
   if (options_.patience < 1ms || options_.patience > 1h || options_.timeout <= 0s) {
@@ -195,6 +199,58 @@ protocol::Ports Hub::find_ports(const protocol::Question& question, const Schema
 
 protocol::Federates Hub::find_federates(const std::string& pattern) {
   return ask<protocol::Federates>(protocol::FindFederates{pattern});
+}
+
+std::shared_ptr<Hub> Hub::successor() {
+  if (next_ == nullptr) {
+    std::vector<std::string> addresses = addresses_;
+    run([&] {
+      for (NodeId node = 0; node < topology().nodes.size(); ++node) {
+        const std::string address = topology().address_of(node).text();
+        if (std::ranges::count(addresses_, address) == 0) addresses.push_back(address);
+      }
+    });
+    const auto made = std::make_shared<Hub>(addresses, options_, std::stop_token{}, thread_);
+    if (made->topology().federation != topology().federation ||
+        made->topology().generation <= topology().generation)
+      throw Unavailable("a node that has missed the change has answered first");
+    const std::scoped_lock lock{successor_mutex_};
+    if (!successor_) next_ = (successor_ = made).get();
+  }
+  return successor_;
+}
+
+Hub& Hub::latest() {
+  Hub* hub = this;
+  while (Hub* next = hub->next_) hub = next;
+  return *hub;
+}
+
+protocol::LastChange Hub::change_from(const Hub& before, const std::string& session) {
+  auto change = ask<protocol::LastChange>(protocol::GetLastChange{session});
+  if (change.generation != topology().generation || change.generation != before.topology().generation + 1)
+    throw ClientError(outdated_client);
+  return change;
+}
+
+std::shared_ptr<Hub> current_hub(std::shared_ptr<Hub> hub) {
+  while (hub->is_outdated()) hub = {hub, hub->successor().get()};
+  return hub;
+}
+
+std::jthread keep_trying(std::function<bool()> attempt, std::function<void(const std::string&)> fail) {
+  return std::jthread{[attempt = std::move(attempt), fail = std::move(fail)](const std::stop_token& stop) {
+    thread_gives_up = stop;
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(10ms)) {
+      try {
+        if (attempt()) return;
+      } catch (const Unavailable&) {
+        continue;
+      } catch (const ClientError& error) {
+        return fail(error.what());
+      }
+    }
+  }};
 }
 
 protocol::StoredPlan Hub::fetch_plan() { return ask<protocol::StoredPlan>(protocol::GetPlan{}); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/asio/post.hpp>
 #include <condition_variable>
 #include <future>
@@ -19,7 +20,8 @@ namespace tw::client {
 class Hub {
  public:
   /// Waits for a node to answer. Throws ClientError.
-  Hub(const std::vector<std::string>& addresses, ClientOptions options, const std::stop_token& give_up = {});
+  Hub(const std::vector<std::string>& addresses, ClientOptions options, const std::stop_token& give_up = {},
+      std::shared_ptr<IoThread> thread = nullptr);
   ~Hub();
   Hub(const Hub&) = delete;
   Hub& operator=(const Hub&) = delete;
@@ -73,6 +75,15 @@ class Hub {
   protocol::Federates find_federates(const std::string& pattern);
   protocol::StoredPlan fetch_plan();
 
+  [[nodiscard]] bool is_outdated() const { return std::atomic_ref{topology().outdated}; }
+  /// After a change, a hub's numbers mean nothing. This gives one for the next generation, on the same
+  /// thread, and waits for a node to answer if there is none yet. It lasts as long as this one.
+  std::shared_ptr<Hub> successor();
+  /// The last of those so far, or this one.
+  Hub& latest();
+  /// For a successor: how the generation of `before` ended. Throws ClientError if that is not known.
+  protocol::LastChange change_from(const Hub& before, const std::string& session);
+
   // The rest is for the hub's thread.
 
   DirectoryLink& directory() { return *directory_; }
@@ -92,6 +103,7 @@ class Hub {
   void compare_clocks(const ClockSample& sample);
 
   detail::HomeProcess home_;
+  std::vector<std::string> addresses_;
   ClientOptions options_;
   std::shared_ptr<trust::Credentials> credentials_;
   std::atomic<bool> shut_out_ = false;
@@ -107,6 +119,29 @@ class Hub {
   std::optional<ClockPoll> clock_poll_;
   std::map<const void*, std::function<void(protocol::StopOutcome)>> exit_listeners_;
   Instant next_report_{};
+  std::mutex successor_mutex_;
+  std::shared_ptr<Hub> successor_;
+  std::atomic<Hub*> next_ = nullptr;  // The same, without the lock.
 };
+
+/// That hub, or a successor if the federation has changed.
+std::shared_ptr<Hub> current_hub(std::shared_ptr<Hub> hub);
+
+/// The hub of something that carries on through a change. Any thread may use it.
+class FollowedHub {
+ public:
+  explicit FollowedHub(std::shared_ptr<Hub> first) : first_(std::move(first)) {}
+  Hub* operator->() const { return current_; }
+  Hub& operator*() const { return *current_; }
+  void move_to(Hub& successor) { current_ = &successor; }
+
+ private:
+  std::shared_ptr<Hub> first_;
+  std::atomic<Hub*> current_ = first_.get();
+};
+
+/// Calls `attempt` until it returns true, or throws a ClientError that waiting will not cure. `fail` gets
+/// that.
+std::jthread keep_trying(std::function<bool()> attempt, std::function<void(const std::string&)> fail);
 
 }  // namespace tw::client

@@ -264,6 +264,18 @@ std::optional<std::uint64_t> Outbox::number_at(std::uint64_t place) const {
 
 void Outbox::skip(std::uint64_t place) { entries_.at(place - first_).skipped = true; }
 
+void Outbox::hand_over(const std::function<Outbox&(protocol::ItemView&)>& reroute) {
+  ByteView items = ByteView{bytes_}.subspan(head_);
+  for (const Entry& entry : entries_) {
+    protocol::ItemView item = protocol::take_item(items);
+    if (entry.skipped) continue;
+    Outbox& next = reroute(item);
+    next.add(entry.number, item, entry.stale_at);
+    next.entries_.back().dropped = entry.dropped;
+  }
+  truncate(first_);
+}
+
 void Outbox::truncate(std::uint64_t place) {
   while (first_ + entries_.size() > place && !entries_.empty()) {
     bytes_.resize(bytes_.size() - entries_.back().size);

@@ -52,6 +52,9 @@ class Outbox {
   /// Drops that item and all after it.
   void truncate(std::uint64_t place);
 
+  /// Moves each item to the outbox that `reroute` gives, once that has changed its port. Settle first.
+  void hand_over(const std::function<Outbox&(protocol::ItemView&)>& reroute);
+
   /// By place. Empty until the first opening has told what the places are.
   [[nodiscard]] std::vector<protocol::Unsaved> unsaved() const;
   /// The lowest number that waits for the shard or for `settle`. Those in doubt wait for the user.

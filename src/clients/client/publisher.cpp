@@ -52,6 +52,11 @@ SessionPublisher::~SessionPublisher() {
       return find_lane([](const SessionLane& lane) { return !lane.closed && !lane.broken; }) == nullptr;
     });
   }
+  std::unique_lock lock(mutex_);
+  closing_ = true;
+  std::jthread crossing = std::move(crossing_);
+  lock.unlock();
+  crossing = {};
   hub_->run([&] {
     alive_.reset();
     lanes_.clear();
@@ -80,6 +85,7 @@ std::vector<RawPort> SessionPublisher::take_on(protocol::Ports found) {
   const auto schemas = std::make_shared<const std::vector<Schema>>(std::move(found.schemas));
   return hub_->run([&] {
     const std::scoped_lock lock(mutex_);
+    if (found.generation != hub_->topology().generation) throw Unavailable("the federation has just changed");
     go_home();
     std::vector<RawPort> ports;
     for (protocol::PortEntry& entry : found.ports) {
@@ -88,7 +94,13 @@ std::vector<RawPort> SessionPublisher::take_on(protocol::Ports found) {
       const auto [known, added] = handles_.try_emplace({entry.name, tenure}, routes_.size());
       // A later publisher would count on the place of each message.
       const Duration stale_after = replays_ || protocol::is_of_spool(session_) ? forever : entry.stale_after;
-      if (added) routes_.push_back({&lane_of(entry.shard), entry.federate, entry.name, tenure, stale_after});
+      if (added)
+        routes_.push_back({&lane_of(entry.shard),
+                           entry.federate,
+                           entry.name,
+                           tenure,
+                           {schemas, &(*schemas)[entry.schema]},
+                           stale_after});
       ports.push_back({.handle = known->second,
                        .name = std::move(entry.name),
                        .client_tags = entry.ingress == protocol::Ingress::client_tags,

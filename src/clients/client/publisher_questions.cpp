@@ -44,11 +44,12 @@ Seat SessionPublisher::take_seat(const std::string& pool, const std::string& hol
 }
 
 Seat SessionPublisher::ask_for_seat(const std::string& pool, const std::string& holder) {
-  const ShardId shard = shard_of_pool(hub_->topology().shards, pool);
+  std::size_t changes = 0;
   SessionLane& lane = *hub_->run([&] {
     const std::scoped_lock held(mutex_);
     go_home();
-    SessionLane* const found = &lane_of(shard);
+    changes = former_lanes_.size();
+    SessionLane* const found = &lane_of(shard_of_pool(hub_->topology().shards, pool));
     list_lanes();
     return found;
   });
@@ -60,6 +61,7 @@ Seat SessionPublisher::ask_for_seat(const std::string& pool, const std::string& 
   lane.question = protocol::TakeSeat{pool, holder};
   post_pump(lane);
   await_answers(lock);
+  if (former_lanes_.size() != changes) throw Unavailable("the federation has just changed");
   const protocol::SeatTaken answer = lane.seat;
   if (answer.is_full) throw PoolFull(answer.refusal);
   if (!answer.seat) throw ClientError(answer.refusal);
@@ -73,13 +75,16 @@ std::vector<PortRange> SessionPublisher::ranges_of(std::span<const RawPort> port
   std::unique_lock lock = enter();
   // A question that timed out is still under way, and its answer must not be taken for this one's.
   await_answers(lock);
-  std::map<SessionLane*, std::set<std::uint32_t>> wanted;
-  for (const RawPort& port : ports) wanted[route_of(port).lane].insert(route_of(port).federate);
-  for (const auto& [lane, federates] : wanted) {
-    lane->question = protocol::GetProgress{.federates = {federates.begin(), federates.end()}};
-    post_pump(*lane);
+  for (std::optional<std::size_t> changes;
+       std::exchange(changes, former_lanes_.size()) != former_lanes_.size();) {
+    std::map<SessionLane*, std::set<std::uint32_t>> wanted;
+    for (const RawPort& port : ports) wanted[route_of(port).lane].insert(route_of(port).federate);
+    for (const auto& [lane, federates] : wanted) {
+      lane->question = protocol::GetProgress{.federates = {federates.begin(), federates.end()}};
+      post_pump(*lane);
+    }
+    await_answers(lock);
   }
-  await_answers(lock);
   std::vector<PortRange> ranges;
   for (const RawPort& port : ports) ranges.push_back(route_of(port).lane->answer.at(route_of(port).federate));
   return ranges;

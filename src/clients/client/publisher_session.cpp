@@ -205,6 +205,7 @@ void SessionPublisher::on_opened(SessionLane& lane, const protocol::SessionOpene
 
 // Hanging up also discards the refusals of the frames that were under way behind this one.
 void SessionPublisher::on_refused(SessionLane& lane, const protocol::Refused& refused) {
+  if (refused.reason == outdated_client && begin_to_cross()) return;
   lane.link->reconnect(refused.temporary ? after_temporary_refusal : Duration{});
   std::unique_lock lock(mutex_);
   if (refused.temporary) {

@@ -145,7 +145,8 @@ class RawRoamer::Journey {
                                                          std::unique_ptr<HeldSeat> failed) {
           client::thread_gives_up = closing_.get_token();
           failed.reset();
-          if (!seat) seat = std::make_unique<HeldSeat>(client_.hub_, options_, pool, ports_, commands_);
+          if (!seat)
+            seat = std::make_unique<HeldSeat>(current_hub(client_.hub_), options_, pool, ports_, commands_);
           if (leaves) std::exchange(seat, nullptr)->sign_off(why, options_.schedule.deadline);
           return seat;
         },

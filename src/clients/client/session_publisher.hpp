@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <list>
 #include <mutex>
 #include <new>
 
@@ -106,6 +107,7 @@ class SessionPublisher final : public Relay {
     std::uint32_t federate = 0;
     std::string name;
     std::optional<Time> tenure;
+    std::shared_ptr<const Schema> schema;
     Duration stale_after = forever;
   };
 
@@ -179,6 +181,14 @@ class SessionPublisher final : public Relay {
   void break_session(SessionLane& lane, const std::string& cause);
   void fail(SessionLane& lane, const std::exception_ptr& failure);
 
+  // Carrying on after `apply --stop`, when each port may be in another shard (publisher_change.cpp).
+  /// Returns false if it cannot.
+  bool begin_to_cross();
+  /// Returns false if it must be tried again.
+  bool cross();
+  void settle_by(const protocol::LastChange& change);
+  void move_lanes(Hub& successor, const protocol::Ports& found);
+
   template <class Work>
   void post(const Work& work) {
     boost::asio::post(hub_->io(), [work, alive = std::weak_ptr(alive_)] {
@@ -222,15 +232,18 @@ class SessionPublisher final : public Relay {
       const SessionLane* const cause = obstacle_to(*lane);
       const std::string refusal = cause->temporary_refusal;
       lock.unlock();
-      throw Unavailable(refusal.empty() ? hub_->run([&] { return cause->link->trouble(); }) : refusal);
+      throw Unavailable(refusal.empty() ? hub_->run([&] {
+        return cause->link ? cause->link->trouble() : std::string{"the federation has just changed"};
+      })
+                                        : refusal);
     }
   }
 
-  std::shared_ptr<Hub> hub_;
+  FollowedHub hub_;
   const PublisherOptions options_;
   const std::string session_;
   const bool replays_;
-  const std::optional<ShardId> home_shard_;
+  std::optional<ShardId> home_shard_;
   std::optional<ShardId> only_shard_;  // Of a relay.
   const std::uint64_t holder_ = random_number();
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
@@ -242,7 +255,8 @@ class SessionPublisher final : public Relay {
   std::condition_variable changed_;
   std::map<ShardId, SessionLane> lanes_;
   SessionLane* home_ = nullptr;  // From the first use on.
-  EpochChoice epoch_{boot_time()};
+  const Duration created_at_ = boot_time();
+  EpochChoice epoch_{created_at_};
   std::uint64_t birth_ = 0;
   bool all_listed_ = true;
   std::deque<std::vector<SessionLane*>> awaiting_home_;  // What each ListShards under way will vouch for.
@@ -259,7 +273,10 @@ class SessionPublisher final : public Relay {
   Instant hurried_at_ = steady_now();
   std::exception_ptr failure_;
   bool closing_ = false;
-  bool replaying_ = false;  // `holds_news` may be true.
+  bool replaying_ = false;                                  // `holds_news` may be true.
+  std::list<std::map<ShardId, SessionLane>> former_lanes_;  // A caller may still be waiting for one.
+  bool is_crossing_ = false;
+  std::jthread crossing_;
 };
 
 }  // namespace tw::client

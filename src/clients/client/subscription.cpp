@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <condition_variable>
 #include <deque>
+#include <list>
 #include <mutex>
 #include <new>
 
@@ -78,6 +79,11 @@ class ShardSubscription final : public PiecemealSubscription {
   }
 
   ~ShardSubscription() override {
+    std::unique_lock lock(mutex_);
+    failure_ = "the subscription is closed";
+    std::jthread crossing = std::move(crossing_);
+    lock.unlock();
+    crossing = {};
     hub_->run([&] {
       hub_->listen_for_exit(this, nullptr);
       exit_alarm_.reset();
@@ -143,6 +149,8 @@ class ShardSubscription final : public PiecemealSubscription {
   void acknowledge() override {
     if (options_.durable.empty()) throw ClientError("only a durable subscriber can acknowledge");
     const std::unique_lock lock = enter();
+    lost_acknowledgement_ = !former_lanes_.empty() && !std::ranges::all_of(lanes_, &ShardFeed::begun);
+    if (lost_acknowledgement_) return;
     for (std::size_t each = 0; each < lanes_.size(); ++each) lanes_[each].to_acknowledge = taken_[each];
     boost::asio::post(hub_->io(), [this] {
       const std::scoped_lock held(mutex_);
@@ -159,6 +167,8 @@ class ShardSubscription final : public PiecemealSubscription {
       resume(lane);
       wait(lock, lane, [&] { return lane.to_acknowledge <= lane.acknowledged; });
     }
+    if (lost_acknowledgement_)
+      throw Unavailable("the federation changed before it had saved the acknowledgement, so make it again");
   }
 
  private:
@@ -171,6 +181,12 @@ class ShardSubscription final : public PiecemealSubscription {
       writers_.push_back({port.shard, port.federate});
       sources_.push_back({std::move(port.name), position, {schemas, &(*schemas)[port.schema]}});
     }
+    unread_from_.resize(sources_.size());
+    make_lanes(positions);
+  }
+
+  /// The sources' positions, by shard and channel.
+  void make_lanes(const std::map<ShardId, std::map<std::uint32_t, std::uint32_t>>& positions) {
     Bytes identity = to_bytes(std::array{hub_->topology().federation, hub_->topology().plan});
     for (const auto& [shard, channels] : positions) {
       ShardFeed& lane = lanes_.emplace_back();
@@ -189,6 +205,82 @@ class ShardSubscription final : public PiecemealSubscription {
   [[nodiscard]] std::unique_lock<std::mutex> enter() const {
     hub_->require_home();
     return std::unique_lock(mutex_);
+  }
+
+  // These carry it on after `apply --stop`.
+
+  void begin_to_cross() {
+    const std::scoped_lock lock(mutex_);
+    if (failure_ || std::exchange(is_crossing_, true)) return;
+    crossing_ = keep_trying([this] { return cross(); },
+                            [this](const std::string& cause) {
+                              const std::scoped_lock held(mutex_);
+                              failure_ = cause;
+                              changed_.notify_all();
+                            });
+  }
+
+  /// Returns false until the user has read all that came before the change.
+  bool cross() {
+    std::unique_lock lock(mutex_);
+    const auto has_unread = [this] {
+      return std::ranges::any_of(arrivals_,
+                                 [](const Arrival& each) { return each.read < each.messages.size(); });
+    };
+    if (has_unread()) return false;
+    lock.unlock();
+    Hub& successor = *hub_->successor();
+    const Tag stop = successor.change_from(*hub_, {}).stop;
+    protocol::FindPorts names;
+    for (const Source& source : sources_) names.patterns.push_back(source.name);
+    const protocol::Ports found =
+        options_.durable.empty()
+            ? successor.find_ports(names, nullptr, {})
+            : successor.find_ports(protocol::FindSubscriber{options_.durable}, nullptr, {});
+    const auto is_same = [&](const protocol::PortEntry& port, const Source& source) {
+      return port.name == source.name && found.schemas[port.schema].nodes == source.schema->nodes;
+    };
+    return hub_->run([&] {
+      std::unique_lock held(mutex_);
+      if (has_unread()) return false;
+      const auto has_all = [&](const ShardFeed& lane) { return lane.at_stop >= stop; };
+      if (exit_alarm_ || !std::ranges::equal(found.ports, sources_, is_same) ||
+          (options_.durable.empty() && !std::ranges::all_of(lanes_, has_all)))
+        throw ClientError(outdated_client);
+      move_lanes(successor, found);
+      held.unlock();
+      connect();
+      changed_.notify_all();
+      return true;
+    });
+  }
+
+  void move_lanes(Hub& successor, const protocol::Ports& found) {
+    hub_->listen_for_exit(this, nullptr);
+    hub_.move_to(successor);
+    for (ShardFeed& lane : former_lanes_.emplace_back(std::exchange(lanes_, {}))) lane.link.reset();
+    std::map<ShardId, std::map<std::uint32_t, std::uint32_t>> positions;
+    for (std::uint32_t source = 0; const protocol::PortEntry& port : found.ports)
+      positions[port.shard][port.channel] = source++;
+    make_lanes(positions);
+    taken_.assign(lanes_.size(), protocol::earliest_cursor);
+    arrivals_.clear();
+    releases_.reset();
+    for (ShardFeed& lane : former_lanes_.back())
+      lost_acknowledgement_ |= std::exchange(lane.to_acknowledge, {}) > lane.acknowledged;
+    is_crossing_ = false;
+  }
+
+  /// A change sends again what a durable subscriber had not acknowledged.
+  [[nodiscard]] Bytes unread_of(const ShardFeed& lane, ByteView messages) const {
+    Bytes unread;
+    while (!messages.empty()) {
+      const ByteView from = messages;
+      const protocol::MessageView message = protocol::take_message(messages);
+      if (message.tag >= unread_from_[lane.sources.at(message.channel)->index])
+        append(unread, from.first(from.size() - messages.size()));
+    }
+    return unread;
   }
 
   // These run on the user's thread, with the lock held.
@@ -220,6 +312,7 @@ class ShardSubscription final : public PiecemealSubscription {
     Received message = received(arrival, view);
     arrival.read = arrival.messages.size() - rest.size();
     taken_[arrival.lane] = view.after;
+    unread_from_[message.source->index] = view.tag.next();
     if (releases_) record_release(message);
     return message;
   }
@@ -242,7 +335,7 @@ class ShardSubscription final : public PiecemealSubscription {
   void resume(ShardFeed& lane) {
     if (!std::exchange(lane.paused, false)) return;
     boost::asio::post(hub_->io(), [&lane] {
-      if (lane.link->leader() != nullptr) lane.link->leader()->pause(false);
+      if (lane.link && lane.link->leader() != nullptr) lane.link->leader()->pause(false);
     });
   }
 
@@ -269,7 +362,10 @@ class ShardSubscription final : public PiecemealSubscription {
   [[noreturn]] void give_up(std::unique_lock<std::mutex>& lock, const ShardFeed& lane) {
     const std::string refusal = temporary_refusal_;
     lock.unlock();
-    throw Unavailable(refusal.empty() ? hub_->run([&] { return lane.link->trouble(); }) : refusal);
+    throw Unavailable(refusal.empty() ? hub_->run([&] {
+      return lane.link ? lane.link->trouble() : std::string{"the federation has just changed"};
+    })
+                                      : refusal);
   }
 
   // These run on the hub's thread.
@@ -293,11 +389,16 @@ class ShardSubscription final : public PiecemealSubscription {
         .channels = options_.durable.empty() ? lane.channels : std::vector<std::uint32_t>{},
         .durable = options_.durable,
         .cursor = lane.received,
-        .start = options_.from_start ? protocol::Start::earliest : protocol::Start::now,
+        .start = options_.from_start || (!former_lanes_.empty() && options_.durable.empty())
+                     ? protocol::Start::earliest
+                     : protocol::Start::now,
         .ticket = ticket_of(options_.seat)});
   }
 
   void on_reply(ShardFeed& lane, protocol::Reply& reply) {
+    if (const auto* refused = std::get_if<protocol::Refused>(&reply);
+        refused != nullptr && refused->reason == outdated_client)
+      return begin_to_cross();
     if (const auto* refused = std::get_if<protocol::Refused>(&reply);
         refused != nullptr && refused->temporary) {
       lane.link->reconnect(resubscribe_after_refusal);
@@ -343,6 +444,7 @@ class ShardSubscription final : public PiecemealSubscription {
     Bytes messages = copy_of(batch.messages);
     std::unique_lock lock(mutex_);
     if (lane.ended) return;
+    if (!former_lanes_.empty()) messages = unread_of(lane, messages);
     lane.at_stop = batch.at_stop;
     if (!last && batch.after <= lane.received) return;
     if (lane.received == protocol::earliest_cursor)
@@ -407,7 +509,7 @@ class ShardSubscription final : public PiecemealSubscription {
 
   [[nodiscard]] std::size_t index_of(const ShardFeed& lane) const { return &lane - lanes_.data(); }
 
-  std::shared_ptr<Hub> hub_;
+  FollowedHub hub_;
   const SubscriptionOptions options_;
   std::vector<Source> sources_;
   std::vector<std::pair<ShardId, std::uint32_t>> writers_;  // By source: its shard and federate.
@@ -427,6 +529,11 @@ class ShardSubscription final : public PiecemealSubscription {
   std::string temporary_refusal_;
   bool flushing_ = false;
   bool refused_to_begin_ = false;
+  std::vector<Tag> unread_from_;                    // By source.
+  std::list<std::vector<ShardFeed>> former_lanes_;  // A caller may still be waiting for one.
+  bool lost_acknowledgement_ = false;
+  bool is_crossing_ = false;
+  std::jthread crossing_;
 };
 
 std::unique_ptr<ShardSubscription> start(std::shared_ptr<Hub> hub, const SubscriptionOptions& options,

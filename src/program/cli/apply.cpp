@@ -4,11 +4,14 @@
 #include <thread>
 
 #include "apply/shipping.hpp"
+#include "apply/stopped_change.hpp"
 #include "apply/survey_watch.hpp"
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "change/misfits.hpp"
+#include "change/successor.hpp"
 #include "cli/connect.hpp"
+#include "cli/drop_options.hpp"
 #include "config/load.hpp"
 #include "folder/packed_file.hpp"
 #include "model/name_table.hpp"
@@ -22,7 +25,8 @@ namespace {
 struct ApplyOptions {
   ConnectOptions connect;
   std::string file;
-  std::vector<std::string> backlog;
+  change::Drops drops;
+  bool may_stop = false;
   Duration trial = std::chrono::seconds{2};
   bool dry_run = false;
   bool json = false;
@@ -48,6 +52,7 @@ struct Application {
   std::vector<std::string> obstacles;  // If there are any, nothing was tried.
   apply::Outcome outcome;
   bool dry_run = false;
+  std::optional<change::Review> review;  // Of a change that takes a stop, as it was foreseen.
 
   [[nodiscard]] std::string_view result() const {
     constexpr std::array kinds{"in force", "decided", "refused", "unavailable", "unknown", "went back"};
@@ -75,6 +80,7 @@ void print_application_json(const Application& application) {
                                {"after", each.after},
                                {"at_common_tag", each.at_common_tag}});
   }
+  if (application.review) result["change"] = change::to_json(*application.review);
   fmt::print("{}\n", json_line(result));
 }
 
@@ -82,6 +88,11 @@ std::string closing_line(const Application& application) {
   using Kind = apply::Outcome::Kind;
   const apply::Outcome& outcome = application.outcome;
   const std::string from = outcome.from ? fmt::format(". The common tag is {}", to_text(*outcome.from)) : "";
+  if (application.review && outcome.kind == Kind::in_force)
+    return application.dry_run ? "This was a dry run"
+                               : fmt::format("Generation {} is running", application.review->generation);
+  if (application.review && outcome.kind == Kind::decided)
+    return "The change is made, but not every shard runs yet";
   if (application.dry_run)
     return fmt::format("This was a dry run. Version {} stays in force", outcome.version);
   switch (outcome.kind) {
@@ -110,6 +121,10 @@ void print_application(const std::string& file, const Application& application) 
     fmt::print("{} is refused, and nothing was changed:\n", file);
     return print_reasons(application.obstacles);
   }
+  if (application.review)
+    return fmt::print("{}{}.\n",
+                      application.review->edits.empty() ? "" : change::to_text(*application.review),
+                      closing_line(application));
   fmt::print("{} {}\n", file, application.differences.empty() ? "changes no setting." : "changes:");
   print_reasons(apply::summarize(application.differences));
   fmt::print("{}.\n", closing_line(application));
@@ -119,10 +134,7 @@ std::vector<std::string> with_way_out(std::vector<std::string> misfits) {
   if (!misfits.empty()) {
     misfits.insert(
         misfits.begin(),
-        "The edits below are not live. Undo them, or make them with `tagwarden stop` and `tagwarden "
-        "change`. Live are the params of federates other than sinks and drivers, maxwaits that "
-        "neither were nor become \"forever\", a budget's `within` as far as no federate needs "
-        "another thread or tightest budget for it, and retention's replay_window and quota.");
+        "The edits below are not live. Undo them, or give --stop, which stops the federation for a moment.");
   }
   return misfits;
 }
@@ -169,7 +181,9 @@ std::vector<std::string> claim_enumerators(const Plan& stored, const abi::Catalo
   return table.objections(code);
 }
 
-void remark_on_devices(const Plan& stored, const client::Survey& survey, const apply::CodeByType& wanted) {
+/// The nodes whose drivers or devices have other code.
+std::set<std::string> nodes_with_outdated_devices(const Plan& stored, const client::Survey& survey,
+                                                  const apply::CodeByType& wanted) {
   std::set<std::string> nodes;
   for (const ShardSpec& shard : stored.shards) {
     const client::CopyState* leader = survey.shards[shard.id].leader();
@@ -180,11 +194,7 @@ void remark_on_devices(const Plan& stored, const client::Survey& survey, const a
         nodes.insert(survey.nodes[leader->node].entry.name);
     }
   }
-  if (nodes.empty()) return;
-  remark(
-      fmt::format("Drivers, and sinks with a command_period, keep the code that their node was started with. "
-                  "To change that, put the module on {} and restart it",
-                  fmt::join(nodes, ", ")));
+  return nodes;
 }
 
 /// The new ones, and any that a node could not fetch by itself.
@@ -197,6 +207,37 @@ std::set<CodeId> modules_to_ship(const apply::CodeEdit& code, const client::Surv
     }
   }
   return modules;
+}
+
+bool comes_up(const ConnectOptions& connect) {
+  const auto end =
+      std::chrono::steady_clock::now() + std::max<Duration>(connect.timeout(), std::chrono::minutes{1});
+  for (; std::chrono::steady_clock::now() < end;
+       std::this_thread::sleep_for(std::chrono::milliseconds{100})) {
+    try {
+      if (std::ranges::all_of(connect.as_operator().survey().shards, &client::ShardState::leader))
+        return true;
+    } catch (const Unavailable&) {
+      continue;
+    }
+  }
+  return false;
+}
+
+Application apply_with_stop(const ApplyOptions& options, const Plan& stored, const client::Survey& survey) {
+  const config::Prepared after = change::prepare_successor(stored, options.file, stored.cluster_as_given());
+  const apply::Nodes nodes{survey, options.connect.identity(), options.connect.timeout()};
+  apply::StoppedChange change{survey, nodes, after, options.file, options.drops};
+  Application application{.dry_run = options.dry_run, .review = change.foresee()};
+  application.obstacles = application.review->refusals();
+  if (!application.obstacles.empty() || options.dry_run) return application;
+  application.outcome = change.make(
+      {.timeout = options.connect.timeout(), .progress = remark, .identity = options.connect.identity()});
+  apply::Outcome::Kind& kind = application.outcome.kind;
+  if (kind != apply::Outcome::Kind::in_force && kind != apply::Outcome::Kind::refused) return application;
+  if (!comes_up(options.connect) && kind == apply::Outcome::Kind::in_force)
+    kind = apply::Outcome::Kind::decided;
+  return application;
 }
 
 Application apply_file(const ApplyOptions& options) {
@@ -215,28 +256,41 @@ Application apply_file(const ApplyOptions& options) {
   remark_on_time_limits(stored, *loaded.federation);
   change::Fit fit = change::fit_of(stored, std::move(*loaded.federation));
   fmt::print(stderr, "{}{}", config::describe(loaded.problems), config::describe(fit.warnings));
+  const client::Survey survey = federation.survey();
+  const apply::CodeByType wanted = apply::code_of(loaded.catalog);
+  const std::set<std::string> outdated = nodes_with_outdated_devices(stored, survey, wanted);
+  const std::size_t of_the_federation = fit.fixed_misfits.size();
   if (const std::string& cluster = options.connect.cluster_file(); !cluster.empty())
     std::ranges::move(change::misfits(stored.cluster, config::read_cluster(cluster)),
                       std::back_inserter(fit.fixed_misfits));
+  if (fit.fixed_misfits.size() > of_the_federation) {
+    fit.fixed_misfits.emplace_back(
+        "Such an edit of the cluster file takes `tagwarden stop` and `tagwarden change`.");
+  } else if (options.may_stop && (of_the_federation > 0 || !outdated.empty())) {
+    return apply_with_stop(options, stored, survey);
+  }
 
   Application application{.obstacles = with_way_out(std::move(fit.fixed_misfits)),
                           .outcome = {.version = in_force->version},
                           .dry_run = options.dry_run};
   if (!application.obstacles.empty()) return application;
-  const apply::Edit edit{stored, *in_force, fit.plan, options.backlog};
+  const apply::Edit edit{stored, *in_force, fit.plan, options.drops.backlog};
   application.differences = edit.differences();
   application.obstacles = apply::try_params(edit, fit.plan, loaded.catalog);
-  const client::Survey survey = federation.survey();
-  const apply::CodeByType wanted = apply::code_of(loaded.catalog);
   const apply::CodeEdit code{stored, in_force->shared.code, apply::running_code(stored, survey), wanted};
   list_modules(code, loaded.catalog, application.differences);
-  remark_on_devices(stored, survey, wanted);
+  if (!outdated.empty()) {
+    remark(fmt::format(
+        "Drivers, and sinks with a command_period, keep their code on {}. --stop gives them the new code too",
+        fmt::join(outdated, ", ")));
+  }
   if (application.obstacles.empty() && !code.empty())
     application.obstacles = claim_enumerators(stored, loaded.catalog, coordinator);
   if (!application.obstacles.empty() || options.dry_run) return application;
   const apply::Nodes reached{survey, options.connect.identity(), options.connect.timeout()};
   application.obstacles = reached.ship(loaded.catalog, modules_to_ship(code, survey));
-  if (!application.obstacles.empty()) return application;
+  if (!application.obstacles.empty())
+    return options.may_stop ? apply_with_stop(options, stored, survey) : application;
   std::random_device random;
   const std::uint64_t author = std::uniform_int_distribution<std::uint64_t>{1}(random);
   if (code.empty()) {
@@ -244,7 +298,7 @@ Application apply_file(const ApplyOptions& options) {
   } else {
     apply::SurveyWatch watch{federation, survey, options.trial, remark};
     application.outcome =
-        apply::deploy({stored, *in_force, fit.plan, code, options.backlog}, coordinator, watch, author);
+        apply::deploy({stored, *in_force, fit.plan, code, options.drops.backlog}, coordinator, watch, author);
   }
   return application;
 }
@@ -259,9 +313,12 @@ void add_apply(CLI::App& app) {
       ->required()
       ->type_name("FILE");
   command.add_flag("--dry-run", options->dry_run, "Check the file and list what it would change");
+  command.add_flag("--stop", options->may_stop,
+                   "If an edit is not live, have the nodes stop, change and start again");
+  add_drop_options(command, options->drops);
   command.add_flag("--json", options->json, "Print the result as JSON");
   command
-      .add_option("--apply-to-backlog", options->backlog,
+      .add_option("--apply-to-backlog", options->drops.backlog,
                   "These federates do all the work that they have left with the file's params and code, and "
                   "wait for no "
                   "common tag. May be repeated")
@@ -271,7 +328,7 @@ void add_apply(CLI::App& app) {
                "How long new code must do no harm, in a few members and then in all");
   options->connect.add_to(command, "10s", "How long to wait for each answer");
   command.footer(
-      "Nothing stops, and clients carry on. New code goes back by itself if it does harm.\n\n"
+      "Without --stop nothing stops, and clients carry on. New code goes back by itself if it does harm.\n\n"
       "Example: tagwarden apply federation.toml --cluster cluster.toml\n\n"
       "Exit codes: 0 the settings are in force, or a dry run found no obstacle; 1 the file has problems; 2 "
       "the "

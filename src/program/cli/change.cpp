@@ -4,6 +4,7 @@
 
 #include "base/json.hpp"
 #include "cli/arithmetic.hpp"
+#include "cli/drop_options.hpp"
 #include "cli/run_options.hpp"
 #include "node/create.hpp"
 
@@ -65,16 +66,7 @@ CLI::Option* add_wishes(CLI::App& command, Arguments& arguments) {
     command.add_option(name, names, help)->type_name(type)->allow_extra_args(false);
   };
   command.add_flag("--dry-run", options.dry_run, "Try it all, migrations too, and list what would change");
-  add_names("--drop-state", options.drops.state, "PATTERN",
-            "Let these federates lose a state that has no place; may be repeated");
-  add_names(
-      "--drop-messages", options.drops.messages, "PATTERN",
-      "Let these federates, or this durable subscriber, lose messages that have no place; may be repeated");
-  add_names("--shift-slots", options.drops.slots, "PATTERN",
-            "Let these federates keep their states, which hold nothing by slot, although their slots shift; "
-            "may be repeated");
-  add_names("--same-rows", options.drops.same_rows, "PATTERN",
-            "These members have no key, and their rows were edited but not moved; may be repeated");
+  add_drop_options(command, options.drops);
   add_names(
       "--apply-to-backlog", options.drops.backlog, "PATTERN",
       "Let these federates do work from before the stop with their new params or code; may be repeated");

@@ -152,8 +152,10 @@ void LocalCluster::load_existing(const std::vector<folder::FolderView>& folders)
   plan_ = folders.front().load_plan();
   // Unlike a node, this has every log at hand, so it can tell an edit that was never applied.
   const node::Code code =
-      node::load_fitting(options_.federation, shaped(plan_.cluster),
-                         change::with_edition(plan_, change::latest_edition(plan_, folders)));
+      options_.follows_change
+          ? node::Code{}
+          : node::load_fitting(options_.federation, shaped(plan_.cluster),
+                               change::with_edition(plan_, change::latest_edition(plan_, folders)));
   if (!code.live_edits.empty()) {
     throw Error("{}\nOr start with the earlier file, and make the edit live with `tagwarden apply`.",
                 node::describe_misfits(code.live_edits, options_.federation.string() + " or its module"));

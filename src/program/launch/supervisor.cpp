@@ -12,6 +12,7 @@
 #include "base/text.hpp"
 #include "base/units.hpp"
 #include "launch/node_process.hpp"
+#include "node/node.hpp"
 #include "os/system_clock.hpp"
 
 namespace tw::launch {
@@ -50,6 +51,7 @@ class Supervisor {
 
   void on_bulletin(NodeId node, const node::Bulletin& bulletin);
   void on_exit(NodeId node, int wait_status);
+  void on_changed(NodeId node);
   void await_signal();
 
   void schedule_wipes();
@@ -142,6 +144,7 @@ void Supervisor::on_exit(NodeId node, int wait_status) {
   }
   if (member.killed && signal == SIGKILL) return revive(node);
   member.killed = false;
+  if (WIFEXITED(wait_status) && WEXITSTATUS(wait_status) == node::exit_after_change) return on_changed(node);
   // A node that has only just been started has no handler for the signal yet.
   if (wait_status != 0 && !(phase_ == Phase::dismissing && signal == SIGTERM)) {
     outcome_.failures.push_back(fmt::format("{} failed with {}", name(node), describe_exit(wait_status)));
@@ -150,6 +153,15 @@ void Supervisor::on_exit(NodeId node, int wait_status) {
     say(name(node) + " has left");
   }
   if (!member.ready) dismiss({});
+}
+
+/// Others may still need this node's verdict, so it starts again at once unless they all end soon.
+void Supervisor::on_changed(NodeId node) {
+  outcome_.ended_for_change = phase_ == Phase::running;
+  at(now() + 10s, [this, node] {
+    outcome_.ended_for_change = false;
+    if (phase_ == Phase::running) members_[node].process.start();
+  });
 }
 
 void Supervisor::await_signal() {

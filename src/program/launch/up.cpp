@@ -81,9 +81,8 @@ std::ofstream open_report(const std::filesystem::path& path) {
   return file;
 }
 
-}  // namespace
-
-int up(const Options& options) {
+/// None if `apply --stop` has ended the run. `options` are then those for the rest of it.
+std::optional<int> run_once(Options& options) {
   const Duration launched = os::wall_time();
   const LocalCluster cluster{options};
   std::ofstream report_file = open_report(options.report);
@@ -94,6 +93,14 @@ int up(const Options& options) {
   watcher.keep_closing(planned_run(cluster),
                        [origin = cluster.origin()] { return os::wall_time() - origin; });
   Outcome outcome = supervise(cluster, options, launched);
+  if (outcome.ended_for_change) {
+    fmt::print(stderr, "The nodes start again after a change. The report covers only what follows.\n");
+    const Time now = os::wall_time() - cluster.origin();
+    if (const std::optional<Time> stop = cluster.stop()) options.run_for = std::max(*stop - now, Duration{});
+    options.faults.clear();
+    options.follows_change = true;
+    return std::nullopt;
+  }
   outcome.record.late = late_federates(cluster);
   if (!outcome.got_ready && !outcome.failures.empty())
     throw Error("the cluster did not start: {}", outcome.failures.front());
@@ -111,6 +118,14 @@ int up(const Options& options) {
   if (options.verify && report.at("verify").at("violations") != 0)
     throw Error("the check of this run failed");
   return outcome.stop && outcome.stop->succeeded() ? 0 : exit_suspended;
+}
+
+}  // namespace
+
+int up(const Options& options) {
+  for (Options rest = options;;) {
+    if (const std::optional<int> code = run_once(rest)) return *code;
+  }
 }
 
 }  // namespace tw::launch

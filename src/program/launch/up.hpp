@@ -23,6 +23,7 @@ struct Options {
   Duration stop_timeout = std::chrono::seconds{20};
   std::vector<std::string> faults;
   std::vector<CodeId> stands_in_for;
+  bool follows_change = false;  // `apply --stop` has just ended a run, so the file may be an earlier one.
   bool verify = false;
   bool realtime = true;
   bool verbose = false;

@@ -15,7 +15,7 @@ CodeReceiver::CodeReceiver(Setup& setup)
         }
       }) {}
 
-void CodeReceiver::take(CodeId code, ByteView file) {
+void CodeReceiver::take(CodeId code, ByteView file, bool only_keeps) {
   constexpr std::size_t kept_bundles = 32;
   const std::lock_guard lock{mutex_};
   const std::filesystem::path path = offered_.path_of(folder::bundle_name(code));
@@ -27,7 +27,7 @@ void CodeReceiver::take(CodeId code, ByteView file) {
     return std::ranges::find_first_of(shard->types, bundle.types, {}, &abi::TypeInfo::name) !=
            shard->types.end();
   };
-  if (std::ranges::any_of(setup_.possible_shards(), has_its_types) &&
+  if (!only_keeps && std::ranges::any_of(setup_.possible_shards(), has_its_types) &&
       setup_.codes->find_for_new_steps(code) == nullptr)
     throw Error("{}", setup_.codes->failure_of(code));
   folder::write_file(path, file);

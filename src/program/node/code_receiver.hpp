@@ -15,7 +15,7 @@ class CodeReceiver {
   explicit CodeReceiver(Setup& setup);
 
   /// Any thread may call it. Throws.
-  void take(CodeId code, ByteView file);
+  void take(CodeId code, ByteView file, bool only_keeps = false);
 
  private:
   void fetch(CodeId code);

@@ -9,6 +9,7 @@ namespace {
 
 bool is_for_anyone(const protocol::Question& question) {
   return std::holds_alternative<protocol::Describe>(question) ||
+         std::holds_alternative<protocol::GetLastChange>(question) ||
          std::holds_alternative<protocol::FindPorts>(question) ||
          std::holds_alternative<protocol::FindSubscriber>(question);
 }
@@ -16,11 +17,12 @@ bool is_for_anyone(const protocol::Question& question) {
 }  // namespace
 
 DirectoryServer::DirectoryServer(const Setup& setup, Controls& controls, Monitor& monitor, CodeReceiver& code,
-                                 OnExit on_exit)
+                                 ChangeDesk& changes, OnExit on_exit)
     : setup_(setup),
       controls_(controls),
       monitor_(monitor),
       code_(code),
+      changes_(changes),
       on_exit_(std::move(on_exit)),
       clients_(loop_, station_),
       thread_([this] {
@@ -76,9 +78,14 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool
     const auto question = from_bytes<protocol::Question>(frame);
     if (!operates && !is_for_anyone(question)) throw Error("that needs an operator's certificate");
     if (const auto* exit = std::get_if<protocol::Exit>(&question)) {
+      if (changes_.begin()) {
+        // To clients it is an outage, after which they carry on.
+        clients_.send(client, to_bytes(protocol::Answer{protocol::Exiting{exit->outcome}}));
+        return on_exit_(exit->outcome, true);
+      }
       clients_.hold_until_exit(client);
       clients_.send_to_all(to_bytes(protocol::Answer{protocol::Exiting{exit->outcome}}));
-      return on_exit_(exit->outcome);
+      return on_exit_(exit->outcome, false);
     }
     if (const auto* asked = std::get_if<protocol::GetReading>(&question))
       return clients_.send(client, to_bytes(protocol::Answer{monitor_.read(*asked)}));
@@ -99,6 +106,7 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool
     std::optional<protocol::NodeStatus> own = controls_.answer(question);
     answer = own ? std::move(*own) : directory().answer(question);
     if (auto* ports = std::get_if<protocol::Ports>(&answer)) {
+      ports->generation = station_.generation;
       ports->has_all_names = has_all_names;
       ports->is_claiming_names = is_claiming;
     }
@@ -140,13 +148,19 @@ std::optional<protocol::Answer> DirectoryServer::transfer(net::ClientTable::Id c
                                                           const protocol::Question& question) {
   if (const auto* asked = std::get_if<protocol::Download>(&question))
     return OfferedFiles{setup_.folder.path()}.read(*asked);
+  if (const auto* asked = std::get_if<protocol::GetLastChange>(&question))
+    return changes_.last_change(asked->session);
   if (const auto* piece = std::get_if<protocol::Upload>(&question)) {
     Bytes& file = uploads_[client];
     if (file.size() + piece->bytes.size() > protocol::most_upload_bytes)
       throw Error("a file may have {} MiB when compressed", protocol::most_upload_bytes >> 20U);
     file.insert(file.end(), piece->bytes.begin(), piece->bytes.end());
   } else if (const auto* order = std::get_if<protocol::TakeCode>(&question)) {
-    code_.take(order->code, std::exchange(uploads_[client], {}));
+    code_.take(order->code, std::exchange(uploads_[client], {}), order->only_keeps);
+  } else if (const auto* change = std::get_if<protocol::PrepareChange>(&question)) {
+    changes_.prepare(*change, std::exchange(uploads_[client], {}));
+  } else if (std::holds_alternative<protocol::ForeseeChange>(question)) {
+    changes_.foresee();
   } else {
     return std::nullopt;
   }

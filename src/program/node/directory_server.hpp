@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "net/transport.hpp"
+#include "node/change_desk.hpp"
 #include "node/code_receiver.hpp"
 #include "node/controls.hpp"
 #include "node/monitor.hpp"
@@ -15,12 +16,12 @@ namespace tw::node {
 /// Answers clients' questions on a thread of its own, since the first one has to load the whole plan.
 class DirectoryServer {
  public:
-  using OnExit = std::function<void(const protocol::StopOutcome&)>;
+  using OnExit = std::function<void(const protocol::StopOutcome&, bool for_change)>;
   using TakeCall = std::function<void(net::Stream, std::map<ShardId, SharedPermit>)>;
 
   /// `on_exit` is called on the server's thread.
   DirectoryServer(const Setup& setup, Controls& controls, Monitor& monitor, CodeReceiver& code,
-                  OnExit on_exit);
+                  ChangeDesk& changes, OnExit on_exit);
   ~DirectoryServer();
   DirectoryServer(const DirectoryServer&) = delete;
   DirectoryServer& operator=(const DirectoryServer&) = delete;
@@ -39,7 +40,7 @@ class DirectoryServer {
   void on_frame(net::ClientTable::Id client, ByteView frame, bool operates);
   [[nodiscard]] protocol::Answer find(const protocol::FindNodes& asked) const;
   protocol::Answer hear(const protocol::StateAddress& stated);
-  /// None for a question that is not about files.
+  /// None for a question that is not about files or changes.
   std::optional<protocol::Answer> transfer(net::ClientTable::Id client, const protocol::Question& question);
   directory::Directory& directory();
 
@@ -48,6 +49,7 @@ class DirectoryServer {
   Controls& controls_;
   Monitor& monitor_;
   CodeReceiver& code_;
+  ChangeDesk& changes_;
   std::map<net::ClientTable::Id, Bytes> uploads_;
   OnExit on_exit_;
   net::EventLoop loop_;

@@ -19,6 +19,7 @@
 #include "node/address_announcer.hpp"
 #include "node/arithmetic.hpp"
 #include "node/bulletin.hpp"
+#include "node/changer.hpp"
 #include "node/create.hpp"
 #include "node/descriptors.hpp"
 #include "node/directory_server.hpp"
@@ -71,6 +72,7 @@ class Node final : Overseer {
   void tell_counters();
   void tell_of_correction();
   void coordinate_stop(Tag at, std::uint64_t number = 0);
+  void on_stopped(const protocol::StopOutcome& outcome, bool for_change);
   void on_halted(ShardId shard, const std::string& reason);
   void retire();
   void restart(std::string_view reason);
@@ -109,6 +111,7 @@ class Node final : Overseer {
                      }};
   Monitor monitor_{setup_, workers_, controls_, holdings_};
   CodeReceiver code_receiver_{setup_};
+  ChangeDesk changes_{setup_.folder, setup_.station, setup_.modules_so_far()};
   DirectoryServer directory_;
   std::optional<Drivers> drivers_;
   std::optional<Meter> meter_;
@@ -139,23 +142,30 @@ Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging
       fail_safes_(setup_, options.realtime, containment_, *this),
       listener_(loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this),
                 room_for_callers(setup_.station.cluster, setup_.station.node, setup_.shards, setup_.stops)),
-      directory_(setup_, controls_, monitor_, code_receiver_, [this](const protocol::StopOutcome& outcome) {
-        loop_.post([this, outcome] {
-          if (outcome.ending == protocol::Ending::outage) {
-            spdlog::info("the federation ends as an outage, so timers catch up at the next start");
-          } else {
-            spdlog::info("the federation {} at {}",
-                         outcome.ending == protocol::Ending::suspended ? "is suspended" : "has stopped",
-                         to_text(outcome.tag));
-          }
-          if (outcome.complete()) forget_arithmetic(setup_.folder);
-          tell(outcome);
-          if (meter_) meter_->stopped(outcome);
-          stopped_ = true;
-          stay_down();
-          quit();
-        });
-      }) {}
+      directory_(setup_, controls_, monitor_, code_receiver_, changes_,
+                 [this](const protocol::StopOutcome& outcome, bool for_change) {
+                   loop_.post([=, this] { on_stopped(outcome, for_change); });
+                 }) {}
+
+void Node::on_stopped(const protocol::StopOutcome& outcome, bool for_change) {
+  if (outcome.ending == protocol::Ending::outage) {
+    spdlog::info("the federation ends as an outage, so timers catch up at the next start");
+  } else {
+    spdlog::info("the federation {} at {}",
+                 outcome.ending == protocol::Ending::suspended ? "is suspended" : "has stopped",
+                 to_text(outcome.tag));
+  }
+  if (outcome.complete()) forget_arithmetic(setup_.folder);
+  if (for_change) {
+    restarting_ = restarting_ || !leaving_;
+    return quit();
+  }
+  tell(outcome);
+  if (meter_) meter_->stopped(outcome);
+  stopped_ = true;
+  stay_down();
+  quit();
+}
 
 std::optional<int> Node::run() {
   if (options_.measure) meter_.emplace(setup_.folder.path(), setup_.station, began_);
@@ -331,6 +341,11 @@ void Node::tick() {
   service_.name_halted(halted_);
   tell_counters();
   tell_of_correction();
+  try {
+    changes_.expire();
+  } catch (const std::exception& error) {
+    spdlog::warn("it cannot note that a change has lapsed: {}", error.what());
+  }
   if (announcer_) announcer_->poll();
   review_names();
   // One node sees an agreed stop through, unless the process that started the nodes does.
@@ -528,6 +543,12 @@ int run(const Options& as_typed) {
   static containment::Legacy legacy{as_typed.status_fd};
   const Options options = with_absolute_paths(as_typed, legacy.first_folder_name());
   Logging logging{options.name, options.quiet};
+  if (finish_pending_change(options)) {
+    logging.finish();
+    if (options.status_fd) return exit_after_change;
+    legacy.note_request();
+    legacy.restart();
+  }
   containment::Trap::prepare();
   std::optional<int> code;
   int failure = 0;

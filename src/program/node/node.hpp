@@ -33,6 +33,9 @@ struct Options {
   std::optional<int> status_fd;     // See bulletin.hpp. The node dies with the process that started it.
 };
 
+/// A node with a `status_fd` leaves it to its parent to start it again after a change.
+inline constexpr int exit_after_change = 4;
+
 /// Runs a node until it is told to exit, and returns its exit code. Throws Error if it cannot start.
 /// After a federate has crashed or hung in it, the process replaces itself with a fresh one.
 int run(const Options& options);

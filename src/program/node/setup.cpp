@@ -59,15 +59,6 @@ folder::DataFolder lock_folder(const Options& options) {
   return folder::DataFolder{path, {.node_name = options.name}};
 }
 
-std::string choose_host(const Options& options, const NodeSpec& self) {
-  const std::string& host = options.listen.empty() ? self.host : options.listen;
-  if (!identity_of(options).empty() || net::is_loopback(host)) return host;
-  throw Error(
-      "{} would listen on {}, which is not a loopback address, and that needs certificates. Make them with "
-      "`tagwarden certify --cluster {}`",
-      self.name, host, options.cluster.string());
-}
-
 /// Debian's /etc/hosts gives a machine's own name the address 127.0.1.1.
 void warn_if_out_of_reach(const std::string& listen_host, const Cluster& cluster) {
   boost::system::error_code is_a_name;
@@ -97,7 +88,7 @@ void claim_names(Setup& setup, const abi::Catalog& catalog) {
   setup.names.claim(catalog, leadable);
 }
 
-Code load_code(const Options& options, Setup& setup, const Cluster& planned) {
+Code load_files(const Options& options, const Setup& setup, const Cluster& planned) {
   Code code;
   if (options.federation.empty()) {
     require_fit(setup.station.cluster, planned);
@@ -106,6 +97,25 @@ Code load_code(const Options& options, Setup& setup, const Cluster& planned) {
     code = load_fitting(options.federation, setup.station.cluster, setup.folder.load_plan(),
                         std::ranges::any_of(setup.shards, &ShardSpec::runs_python));
   }
+  return code;
+}
+
+Code load_files_or_release(const Options& options, const Setup& setup, const Cluster& planned) {
+  try {
+    Code code = load_files(options, setup, planned);
+    if (!setup.release || !setup.release->replaces(code.catalog)) return code;
+  } catch (const Error& refusal) {
+    if (!setup.release) throw;
+    spdlog::debug("{}", refusal.what());
+  }
+  spdlog::info(
+      "its files are not those of the last `apply --stop`, so it runs the modules which that brought");
+  const bool runs_python = std::ranges::any_of(setup.shards, &ShardSpec::runs_python);
+  return {load_release(setup.release->modules, setup.folder.path(), home_of_code(options), runs_python)};
+}
+
+Code load_code(const Options& options, Setup& setup, const Cluster& planned) {
+  Code code = load_files_or_release(options, setup, planned);
   if (!code.live_edits.empty()) {
     spdlog::warn(
         "{} was edited after the federation was created: {}. A start changes no setting. Those of the last "
@@ -161,6 +171,27 @@ std::vector<Fault> read_faults(const Options& options, const Plan& plan) {
 
 }  // namespace
 
+std::string choose_host(const Options& options, const NodeSpec& self) {
+  const std::string& host = options.listen.empty() ? self.host : options.listen;
+  if (!identity_of(options).empty() || net::is_loopback(host)) return host;
+  throw Error(
+      "{} would listen on {}, which is not a loopback address, and that needs certificates. Make them with "
+      "`tagwarden certify --cluster {}`",
+      self.name, host, options.cluster.string());
+}
+
+void identify(net::Station& station, const folder::Identity& identity) {
+  station.federation = from_bytes<std::uint64_t>(ByteView{identity.id}.first(sizeof(std::uint64_t)));
+  station.plan =
+      storage::checksum(to_bytes(identity), 0);  // A change may end in a plan that it has had before.
+  station.generation = identity.generation;
+  station.origin = Duration{identity.origin_ns};
+}
+
+std::filesystem::path home_of_code(const Options& options) {
+  return (options.federation.empty() ? options.modules.at(0) : options.federation).parent_path();
+}
+
 NodeId find_node(const Cluster& cluster, const std::string& name) {
   const auto found = std::ranges::find(cluster.nodes, name, &NodeSpec::name);
   if (found == cluster.nodes.end()) throw Error("the cluster file has no node named \"{}\"", name);
@@ -173,11 +204,7 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
       folder(lock_folder(options)),
       listen_host(choose_host(options, station.cluster.nodes[station.node])) {
   warn_if_out_of_reach(listen_host, station.cluster);
-  const folder::Identity& identity = folder.identity();
-  station.federation = from_bytes<std::uint64_t>(ByteView{identity.id}.first(sizeof(std::uint64_t)));
-  station.plan =
-      storage::checksum(to_bytes(identity), 0);  // A change may end in a plan that it has had before.
-  station.generation = identity.generation;
+  identify(station, folder.identity());
   folder::NodePlan part = folder.load_node_plan();
   shards = std::move(part.shards);
   spares = std::move(part.spares.value());
@@ -200,7 +227,6 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
   if (!options.faults.empty()) faults = read_faults(options, folder.load_plan());
   ::malloc_trim(0);  // The rest of the federation is not needed again.
 
-  station.origin = Duration{identity.origin_ns};
   station.correction = [this] { return clock.correction(); };
   // Before any worker starts, since one may have no peer of its own.
   for (const ShardSpec& shard : shards)
@@ -224,6 +250,12 @@ std::vector<const ShardSpec*> Setup::possible_shards() const {
   all.reserve(shards.size() + spares.size());
   for (const ShardSpec& shard : shards) all.push_back(&shard);
   for (const ShardSpec& spare : spares) all.push_back(&spare);
+  return all;
+}
+
+std::vector<CodeId> Setup::modules_so_far() const {
+  std::vector<CodeId> all = release ? release->replaced : std::vector<CodeId>{};
+  for (const LastStart::Module& module : modules_of(catalog)) all.push_back(module.id);
   return all;
 }
 

@@ -9,6 +9,7 @@
 #include "node/last_start.hpp"
 #include "node/names.hpp"
 #include "node/node.hpp"
+#include "node/release.hpp"
 #include "os/system_clock.hpp"
 #include "skew/node_clock.hpp"
 
@@ -24,6 +25,8 @@ struct Setup {
 
   /// Both `shards` and `spares`.
   [[nodiscard]] std::vector<const ShardSpec*> possible_shards() const;
+  /// The modules that this process and those before a release were started with.
+  [[nodiscard]] std::vector<CodeId> modules_so_far() const;
   /// The stored plan, with today's addresses.
   [[nodiscard]] Plan load_plan() const;
 
@@ -37,6 +40,7 @@ struct Setup {
   skew::NodeClock clock;
   net::Station station;
   folder::DataFolder folder;
+  std::optional<Release> release = release_in(folder);
   std::string listen_host;
   abi::Catalog catalog;
   Names names{folder};
@@ -49,6 +53,12 @@ struct Setup {
   std::vector<Fault> faults;
   std::optional<ClockRecord> clock_record;
 };
+
+/// Where the node listens. Throws Error if that needs certificates which it lacks.
+std::string choose_host(const Options& options, const NodeSpec& self);
+void identify(net::Station& station, const folder::Identity& identity);
+/// The folder from which modules' paths count.
+std::filesystem::path home_of_code(const Options& options);
 
 /// Throws Error if the cluster has no node of that name.
 NodeId find_node(const Cluster& cluster, const std::string& name);

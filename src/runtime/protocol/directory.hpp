@@ -94,7 +94,8 @@ struct StateAddress {
 /// The answer is a StoredPlan.
 struct GetPlan {};
 
-/// Adds to the file that this connection is sending, which its next TakeCode uses up. The answer is Taken.
+/// Adds to the file that this connection is sending, which its next TakeCode or PrepareChange uses up. The
+/// answer is Taken.
 struct Upload {
   Bytes bytes;
 };
@@ -105,6 +106,7 @@ inline constexpr std::size_t file_piece_bytes = std::size_t{256} << 10U;
 /// The node keeps and loads that code: a bundle that an operator has signed. The answer is Taken.
 struct TakeCode {
   CodeId code = unknown_code;
+  bool only_keeps = false;  // For its next start.
 };
 
 /// For a file that the node offers to others. The answer is a FilePiece.
@@ -113,9 +115,26 @@ struct Download {
   std::uint64_t offset = 0;
 };
 
-using Question =
-    std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain, Restart,
-                 GetReading, FindNodes, StateAddress, GetPlan, Upload, TakeCode, Download>;
+/// The node offers what it has saved so far, for the dry run of a change. The answer is Taken.
+struct ForeseeChange {};
+
+/// For `change_lease` from now, an Exit has the node make that change and start again. The first comes with
+/// the order that an operator has signed. The answer is Taken.
+struct PrepareChange {
+  std::uint64_t id = 0;
+  bool withdraws = false;
+};
+
+inline constexpr Duration change_lease = std::chrono::seconds{15};
+
+/// The answer is a LastChange.
+struct GetLastChange {
+  std::string session;
+};
+
+using Question = std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain,
+                              Restart, GetReading, FindNodes, StateAddress, GetPlan, Upload, TakeCode,
+                              Download, ForeseeChange, PrepareChange, GetLastChange>;
 
 struct NodeEntry {
   std::string name;
@@ -163,6 +182,7 @@ struct Ports {
   std::vector<Facts> facts;        // For each schema. An ingress port may have those of several readers.
   bool has_all_names = false;      // The node leads the shard that keeps the table of names.
   bool is_claiming_names = false;  // Its own code has some that are not in there yet.
+  std::uint32_t generation = 0;    // Of the plan whose numbers these are.
 };
 
 struct FederateEntry {
@@ -228,7 +248,20 @@ struct FilePiece {
   Bytes bytes;
 };
 
+/// Where a client was when `apply --stop` ended the generation before this one.
+struct LastChange {
+  struct Session {
+    std::string name;
+    ShardId shard = 0;
+    std::uint64_t saved = 0;
+  };
+
+  std::uint32_t generation = 0;  // The one that it began. 0 if the node knows of none.
+  Tag stop;
+  std::vector<Session> sessions;
+};
+
 using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading, Whereabouts,
-                            StoredPlan, Taken, FilePiece>;
+                            StoredPlan, Taken, FilePiece, LastChange>;
 
 }  // namespace tw::protocol

@@ -95,7 +95,7 @@ struct Standing {
   std::vector<DeviceFault> devices;  // From the node that they are pinned to, whether it leads or not.
   Duration starvation_shows_in{};    // By then, any sink whose commands end is overdue and on its fail-safe.
   std::vector<InformedStanding> informed;
-  std::vector<Overdue> starving;     // Sinks whose commands have ended, and that are not overdue yet.
+  std::vector<Overdue> starving;  // Sinks whose commands have ended, and that are not overdue yet.
 };
 
 /// The quota keeps dropping entries that the replay window covers.

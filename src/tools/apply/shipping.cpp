@@ -65,7 +65,16 @@ std::vector<std::string> Nodes::call_each(const std::function<void(NodeId, clien
   return objections;
 }
 
-std::vector<std::string> Nodes::ship(const abi::Catalog& catalog, const std::set<CodeId>& modules) const {
+std::optional<Bytes> Nodes::download(const protocol::NodeEntry& node, const std::string& name) const {
+  try {
+    return client::NodeCall{{node.host, node.port}, credentials_, patience_}.download(name);
+  } catch (const Unavailable&) {
+    return std::nullopt;
+  }
+}
+
+std::vector<std::string> Nodes::ship(const abi::Catalog& catalog, const std::set<CodeId>& modules,
+                                     bool only_keeps) const {
   std::map<CodeId, folder::CodeBundle> bundles;
   for (const auto& type : catalog.types) {
     const module::Source& source = *module::source_of(*type);
@@ -76,12 +85,11 @@ std::vector<std::string> Nodes::ship(const abi::Catalog& catalog, const std::set
   if (bundles.empty()) return {};
   std::map<CodeId, Bytes> files;
   for (const auto& [code, bundle] : bundles)
-    files[code] =
-        trust::signed_file(credentials_.get(), folder::pack_bytes(to_bytes(bundle), folder::bundle_seed));
+    files[code] = signed_file(folder::pack_bytes(to_bytes(bundle), folder::bundle_seed));
   return call_each([&](NodeId /*node*/, client::NodeCall& call) {
     for (const auto& [code, file] : files) {
       call.upload(file);
-      call.ask<protocol::Taken>(protocol::TakeCode{code});
+      call.ask<protocol::Taken>(protocol::TakeCode{code, only_keeps});
     }
   });
 }

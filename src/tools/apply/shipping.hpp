@@ -18,13 +18,19 @@ class Nodes {
   Nodes(const client::Survey& survey, const std::filesystem::path& identity, Duration patience);
 
   /// Has each keep and load those of the catalog's modules. Returns their objections.
-  [[nodiscard]] std::vector<std::string> ship(const abi::Catalog& catalog,
-                                              const std::set<CodeId>& modules) const;
+  [[nodiscard]] std::vector<std::string> ship(const abi::Catalog& catalog, const std::set<CodeId>& modules,
+                                              bool only_keeps = false) const;
 
- private:
   /// Calls the first alone, so that what ends a process ends only one. Returns the objections.
   std::vector<std::string> call_each(const std::function<void(NodeId, client::NodeCall&)>& work) const;
 
+  [[nodiscard]] Bytes signed_file(Bytes body) const {
+    return trust::signed_file(credentials_.get(), std::move(body));
+  }
+  /// None if the node is out of reach, or does not offer it.
+  [[nodiscard]] std::optional<Bytes> download(const protocol::NodeEntry& node, const std::string& name) const;
+
+ private:
   const client::Survey& survey_;
   std::shared_ptr<trust::Credentials> credentials_;
   Duration patience_;

@@ -172,6 +172,17 @@ void install_all(const fs::path& data, const Progress& progress) {
   discard(pack);
 }
 
+/// With its file.
+std::pair<Plan, Bytes> ending_plan(const std::vector<Export>& exports) {
+  const auto holder = std::ranges::find_if(exports, [](const Export& each) { return !each.plan.empty(); });
+  if (holder == exports.end())
+    throw Error("the exports of some nodes are missing: none of these has a copy of shard 0");
+  Bytes file = holder->plan;
+  auto plan =
+      folder::unpack<Plan>(file, holder->identity.plan_fingerprint, "the export of " + holder->folder.node);
+  return {std::move(plan), std::move(file)};
+}
+
 /// Returns whether it froze the folders and wrote the pack.
 bool prepare_in_place(const fs::path& data, const Options& options, Review& review) {
   const std::vector<folder::FolderView> folders = folder::find_folders({data});
@@ -274,23 +285,24 @@ void export_folder(const fs::path& path, const fs::path& file, const Options& op
 Combined combine(const std::vector<fs::path>& files, const fs::path& pack, const Options& options) {
   if (!options.dry_run) require_room_for_pack(pack);
   std::vector<Export> exports;
-  std::optional<Plan> before;
-  Bytes plan_file;
   for (const fs::path& file : files) {
     const Export& each = exports.emplace_back(folder::load<Export>(file, export_seed));
     if (!options.dry_run && each.folder.token == 0) throw Error("{} comes from a dry run", file.string());
-    if (!before && !each.plan.empty()) {
-      before = folder::unpack<Plan>(each.plan, each.identity.plan_fingerprint, file);
-      plan_file = each.plan;
-    }
   }
-  if (!before) throw Error("the exports of some nodes are missing: none of these has a copy of shard 0");
+  const Plan before = ending_plan(exports).first;
   options.progress("planning " + options.federation.string());
-  const config::Prepared after =
-      prepare_successor(*before, options.federation, new_cluster(options, before->cluster_as_given()));
-  require_every_node(before->cluster, exports, options);
-  const std::vector<WrappedPieces> records = take_records(exports, *before, std::move(plan_file), after.plan);
-  Carried carried = carry_exports(*before, exports, after, records, options);
+  return combine(
+      std::move(exports),
+      prepare_successor(before, options.federation, new_cluster(options, before.cluster_as_given())), pack,
+      options);
+}
+
+Combined combine(std::vector<Export> exports, const config::Prepared& after, const fs::path& pack,
+                 const Options& options) {
+  auto [before, plan_file] = ending_plan(exports);
+  require_every_node(before.cluster, exports, options);
+  const std::vector<WrappedPieces> records = take_records(exports, before, std::move(plan_file), after.plan);
+  Carried carried = carry_exports(before, exports, after, records, options);
   Combined combined{std::move(carried.review)};
   if (options.dry_run || carried.seeds.empty()) return combined;
   combined.identity = write_pack(pack, exports, after.plan, carried.seeds, records).after;

@@ -6,6 +6,7 @@
 
 #include "change/carry.hpp"
 #include "change/node_folder.hpp"
+#include "config/load.hpp"
 
 namespace tw::change {
 
@@ -38,5 +39,8 @@ struct Combined {
 };
 Combined combine(const std::vector<std::filesystem::path>& exports, const std::filesystem::path& pack,
                  const Options& options);
+/// The same, for exports that are at hand and a plan that is made.
+Combined combine(std::vector<Export> exports, const config::Prepared& after,
+                 const std::filesystem::path& pack, const Options& options);
 
 }  // namespace tw::change

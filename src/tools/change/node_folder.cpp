@@ -126,6 +126,7 @@ bool thaw(const fs::path& folder) {
     throw Error("{} is past the point of no return. Install the change again to finish it", folder.string());
   remove_durably(folder / staging_directory);
   remove_durably(folder / folder::frozen_file);
+  remove_durably(folder / folder::changing_file);
   return true;
 }
 

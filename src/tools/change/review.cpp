@@ -40,6 +40,13 @@ bool Review::refused() const {
   return !unclean.empty() || !obstacles.empty() || !std::ranges::all_of(losses, &Loss::allowed);
 }
 
+std::vector<std::string> Review::refusals() const {
+  std::vector<std::string> all = unclean;
+  all.insert(all.end(), obstacles.begin(), obstacles.end());
+  for (const std::string& loss : describe_losses(*this, false)) all.push_back("it would lose " + loss);
+  return all;
+}
+
 std::string to_text(const Review& review) {
   std::string text;
   std::map<std::string, std::vector<std::string>> kinds;

@@ -52,6 +52,8 @@ struct Review {
   bool running = false;  // A dry run found the nodes at work, so there is no stop.
 
   [[nodiscard]] bool refused() const;
+  /// Each reason for that.
+  [[nodiscard]] std::vector<std::string> refusals() const;
 };
 
 /// Long lists are cut short in the text, and whole in the JSON.

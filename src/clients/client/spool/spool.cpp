@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "client/give_up.hpp"
+#include "client/hub.hpp"
 #include "client/spool/sender.hpp"
 #include "tagwarden/client_process.hpp"
 
@@ -15,7 +16,7 @@ class RawSpool::Running {
           client::thread_gives_up = stop;
           while (!stop.stop_requested()) {
             try {
-              sender.attach(client::find_destination(connect().hub_, options, type));
+              sender.attach(client::find_destination(current_hub(connect().hub_), options, type));
               serve(stop);
             } catch (const std::exception& error) {
               if (!stop.stop_requested()) sender.fail(error.what(), stop);

@@ -142,6 +142,7 @@ void CodeKeeper::find_those_behind() {
     if (!runs_code(member) || (member.type->logs_state && member.quarantined)) continue;
     const CodeId own = order::own_code(state, federate);
     if (state.made_by[federate] != own || order::latest_code(state, federate) != own) behind_[federate];
+    if (!behind_.contains(federate)) state.released.erase(federate);
     member.may_change_code = order::drop_past_spans(state, federate) || behind_.contains(federate);
   }
 }

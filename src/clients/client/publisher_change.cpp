@@ -1,0 +1,85 @@
+#include "client/session_publisher.hpp"
+#include "model/session_homes.hpp"
+
+namespace tw::client {
+
+// A relay's owner has chosen its shard, and a publisher that replays compares by shard.
+bool SessionPublisher::begin_to_cross() {
+  const std::scoped_lock lock(mutex_);
+  if (only_shard_ || replays_ || failure_ || closing_) return false;
+  if (std::exchange(is_crossing_, true)) return true;
+  crossing_ = keep_trying([this] { return cross(); },
+                          [this](const std::string& cause) {
+                            const std::scoped_lock held(mutex_);
+                            for (auto& [shard, lane] : lanes_) break_session(lane, cause);
+                          });
+  return true;
+}
+
+bool SessionPublisher::cross() {
+  Hub& successor = *hub_->successor();
+  const protocol::LastChange change = successor.change_from(*hub_, session_);
+  protocol::FindPorts names;
+  for (const std::scoped_lock lock(mutex_); const Route& route : routes_)
+    names.patterns.push_back(route.name);
+  const protocol::Ports found = successor.find_ports(names, nullptr, {});
+  if (found.ports.size() != names.patterns.size()) throw ClientError(outdated_client);
+  return hub_->run([&] {
+    if (routes_.size() != found.ports.size()) return false;
+    settle_by(change);
+    move_lanes(successor, found);
+    return true;
+  });
+}
+
+void SessionPublisher::settle_by(const protocol::LastChange& change) {
+  for (auto& [shard, lane] : lanes_) {
+    std::unique_lock lock(mutex_);
+    const auto told = std::ranges::find(change.sessions, shard, &protocol::LastChange::Session::shard);
+    // A shard forgets a nameless session that is idle.
+    if (lane.outbox.ever_opened() && (home_shard_ || lane.outbox.oldest()))
+      lane.outbox.opened(told == change.sessions.end() ? 0 : told->saved);
+    lane.open = false;
+    lock.unlock();
+    pump(lane);
+  }
+}
+
+void SessionPublisher::move_lanes(Hub& successor, const protocol::Ports& found) {
+  const std::scoped_lock lock(mutex_);
+  for (std::size_t handle = 0; handle < routes_.size(); ++handle) {
+    const protocol::PortEntry& port = found.ports[handle];
+    if (port.name != routes_[handle].name || port.ingress == protocol::Ingress::no ||
+        found.schemas[port.schema].nodes != routes_[handle].schema->nodes)
+      throw ClientError(routes_[handle].name + " has changed since this client connected");
+  }
+  hub_.move_to(successor);
+  auto& former = former_lanes_.emplace_back(std::exchange(lanes_, {}));
+  if (home_shard_) home_shard_ = home_of_session(session_, successor.topology().session_homes);
+  home_ = nullptr;
+  epoch_ = EpochChoice{created_at_};
+  birth_ = 0;
+  awaiting_home_.clear();
+  go_home();
+  std::map<std::pair<const SessionLane*, std::uint32_t>, const Route*> moved;
+  for (std::size_t handle = 0; handle < routes_.size(); ++handle) {
+    Route& route = routes_[handle];
+    moved[{route.lane, route.federate}] = &route;
+    route.lane = &lane_of(found.ports[handle].shard);
+    route.federate = found.ports[handle].federate;
+  }
+  for (auto& each : former) {
+    SessionLane& lane = each.second;
+    lane.outbox.hand_over([&](protocol::ItemView& item) -> Outbox& {
+      const Route& route = *moved.at({&lane, item.federate});
+      item.federate = route.federate;
+      return route.lane->outbox;
+    });
+    lane.link.reset();
+    ++lane.progress;
+  }
+  is_crossing_ = false;
+  changed_.notify_all();
+}
+
+}  // namespace tw::client

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <mutex>
+
+#include "change/order.hpp"
+#include "net/station.hpp"
+#include "node/offered_files.hpp"
+
+namespace tw::node {
+
+/// The file `changing` of a folder.
+struct PendingChange {
+  enum class Stage : std::uint8_t { prepared, stopped, combining };
+
+  change::Order order;
+  Stage stage = Stage::prepared;
+  std::vector<CodeId> replaced;  // As in a Release.
+};
+
+/// Tells the other nodes that this one takes no part, and forgets the change. Throws Error.
+void withdraw_from(const change::Order& order, const std::filesystem::path& folder, const std::string& node);
+
+/// A running node's part in `apply --stop`. Any thread may call it, and calls throw.
+class ChangeDesk {
+ public:
+  /// The first two outlive this.
+  ChangeDesk(const folder::DataFolder& folder, const net::Station& station, std::vector<CodeId> replaced)
+      : folder_(folder), station_(station), replaced_(std::move(replaced)) {}
+
+  void foresee() const;
+  void prepare(const protocol::PrepareChange& asked, ByteView signed_order);
+  /// Call a few times a second.
+  void expire();
+  /// The node is told to exit. Returns whether its next process is to make a change.
+  bool begin();
+  [[nodiscard]] protocol::LastChange last_change(const std::string& session);
+
+ private:
+  [[nodiscard]] std::filesystem::path path() const;
+  [[nodiscard]] bool is_prepared() const {
+    return pending_ && pending_->stage == PendingChange::Stage::prepared;
+  }
+  void withdraw();
+
+  const folder::DataFolder& folder_;
+  const net::Station& station_;
+  std::vector<CodeId> replaced_;
+  std::mutex mutex_;
+  std::optional<PendingChange> pending_;
+  std::chrono::steady_clock::time_point until_;
+  std::optional<protocol::LastChange> last_change_;
+};
+
+}  // namespace tw::node

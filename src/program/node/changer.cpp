@@ -1,0 +1,274 @@
+#include "node/changer.hpp"
+
+#include "change/change.hpp"
+#include "client/node_call.hpp"
+#include "net/client_table.hpp"
+#include "net/listener.hpp"
+#include "node/change_desk.hpp"
+#include "node/identity.hpp"
+#include "node/logging.hpp"
+#include "node/release.hpp"
+#include "node/setup.hpp"
+
+namespace tw::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration between_downloads = 10ms;
+constexpr Duration patience_with_download = 5s;
+
+/// Serves the node's offered files, and nothing else.
+class FileServer {
+ public:
+  FileServer(const net::Station& station, const std::string& host, std::uint16_t port,
+             const OfferedFiles& offered)
+      : offered_(offered),
+        clients_(loop_, station),
+        listener_(loop_, station, host, port, std::bind_front(&FileServer::route, this)),
+        thread_([this] {
+          while (!quitting_) loop_.turn(forever);
+        }) {}
+  ~FileServer() {
+    loop_.post([this] { quitting_ = true; });
+  }
+  FileServer(const FileServer&) = delete;
+  FileServer& operator=(const FileServer&) = delete;
+
+ private:
+  // Others are not told why, since they would take that for a lasting refusal.
+  std::optional<std::string> route(const protocol::Hello& hello, net::Stream& stream) {
+    net::Stream call = std::move(stream);
+    if (std::holds_alternative<protocol::DirectoryPurpose>(hello.purpose) &&
+        (call.peer() == nullptr || call.peer()->operates()))
+      clients_.add(std::move(call), std::bind_front(&FileServer::answer, this), [](net::ClientTable::Id) {});
+    return std::nullopt;
+  }
+
+  void answer(net::ClientTable::Id client, ByteView frame) {
+    try {
+      clients_.send(client, to_bytes(protocol::Answer{offered_.read(
+                                std::get<protocol::Download>(from_bytes<protocol::Question>(frame)))}));
+    } catch (const std::exception& error) {
+      spdlog::debug("a question goes unanswered during the change: {}", error.what());
+    }
+  }
+
+  const OfferedFiles& offered_;
+  net::EventLoop loop_;
+  net::ClientTable clients_;
+  net::Listener listener_;
+  bool quitting_ = false;
+  std::jthread thread_;
+};
+
+/// By the copy of each shard that ends last, which is the one that the change goes by.
+std::vector<protocol::LastChange::Session> sessions_in(const std::vector<change::Export>& exports) {
+  std::map<ShardId, const change::SavedShard*> furthest;
+  for (const change::Export& each : exports) {
+    for (const change::SavedShard& copy : each.shards) {
+      const change::SavedShard*& kept = furthest[copy.id];
+      if (kept == nullptr || std::pair{kept->term, kept->last} < std::pair{copy.term, copy.last})
+        kept = &copy;
+    }
+  }
+  std::vector<protocol::LastChange::Session> sessions;
+  for (const auto& [shard, copy] : furthest) {
+    for (const history::Session& session : copy->tables.sessions)
+      sessions.push_back({session.name, shard, session.saved});
+  }
+  std::ranges::sort(sessions, {}, &protocol::LastChange::Session::name);
+  return sessions;
+}
+
+class Changer {
+ public:
+  Changer(const Options& options, PendingChange pending) : options_(options), pending_(std::move(pending)) {
+    const Cluster filed = config::read_cluster(options.cluster);
+    for (protocol::NodeEntry& node : order_.nodes) {
+      const auto today = std::ranges::find(filed.nodes, node.name, &NodeSpec::name);
+      if (today != filed.nodes.end()) node = {node.name, today->host, today->port};
+    }
+    station_.cluster = filed;
+    station_.node = find_node(filed, options.name);
+    if (auto credentials = load_credentials(options)) station_.secure_with(std::move(credentials));
+    identify(station_, order_.before);
+    station_.now = [this] { return os::wall_time() - station_.origin; };
+    station_.warn = [](const std::string& text) { spdlog::debug("{}", text); };
+    const NodeSpec& self = filed.nodes[station_.node];
+    server_.emplace(station_, choose_host(options, self), self.port, offered_);
+  }
+
+  void run() {
+    spdlog::info("it has stopped for a change, which {} combines", order_.nodes.front().name);
+    if (!offered_.has(change::export_name(order_))) offer_export();
+    if (position() == 0 && !offered_.has(change::verdict_name(order_)))
+      folder::store(offered_.path_of(change::verdict_name(order_)), decide(), order_.id);
+    const auto verdict = folder::unpack<change::Verdict>(
+        download(order_.nodes.front(), change::verdict_name(order_), forever), order_.id, "the verdict");
+    if (verdict.kind == change::Verdict::Kind::made) {
+      install();
+      folder::store(folder_ / folder::last_change_file, verdict.for_clients, 0);
+    }
+    if (verdict.kind == change::Verdict::Kind::refused) {
+      spdlog::warn("the change is refused, so the earlier plan starts again: {}", verdict.obstacles.at(0));
+    } else {
+      const std::uint32_t generation = folder::FolderView{folder_}.identity().generation;
+      folder::store(folder_ / folder::release_file, Release{generation, order_.modules, pending_.replaced},
+                    0);
+    }
+    change::thaw(folder_);
+    std::filesystem::remove(folder_ / folder::changing_file);
+    storage::open_disk(folder_)->sync_names();
+    std::filesystem::remove_all(pack_);
+    folder::write_file(offered_.path_of(change::export_name(order_)), {});
+    if (position() == 0) await_the_others();
+  }
+
+ private:
+  /// Its next process serves them too, but they would have to wait for its start. Each empties its export
+  /// last.
+  void await_the_others() const {
+    const auto end = std::chrono::steady_clock::now() + patience_with_download;
+    const protocol::Download size{change::export_name(order_), std::numeric_limits<std::uint64_t>::max()};
+    for (const protocol::NodeEntry& node : std::span{order_.nodes}.subspan(1)) {
+      try {
+        client::NodeCall call{
+            {node.host, node.port}, station_.credentials, end - std::chrono::steady_clock::now()};
+        while (std::chrono::steady_clock::now() < end && call.ask<protocol::FilePiece>(size).file_size != 0)
+          std::this_thread::sleep_for(between_downloads);
+      } catch (const ClientError& error) {
+        spdlog::debug("{} has gone on: {}", node.name, error.what());
+      }
+    }
+  }
+
+  [[nodiscard]] std::size_t position() const {
+    return std::ranges::find(order_.nodes, options_.name, &protocol::NodeEntry::name) - order_.nodes.begin();
+  }
+
+  void offer_export() const {
+    const std::filesystem::path file = offered_.path_of(change::export_name(order_));
+    try {
+      change::export_folder(folder_, file, {});
+    } catch (const std::exception& error) {
+      spdlog::error("it cannot export its folder: {}", error.what());
+      folder::write_file(file, {});
+    }
+  }
+
+  /// Waits until the node offers it. Throws Error once the node has been out of reach for `patience`.
+  [[nodiscard]] Bytes download(const protocol::NodeEntry& node, const std::string& name,
+                               Duration patience) const {
+    if (node.name == options_.name) return folder::read_file(offered_.path_of(name));
+    std::optional<client::NodeCall> call;
+    bool has_warned = false;
+    for (auto heard_at = std::chrono::steady_clock::now();; std::this_thread::sleep_for(between_downloads)) {
+      try {
+        if (!call)
+          call.emplace(client::Address{node.host, node.port}, station_.credentials, patience_with_download);
+        if (std::optional<Bytes> file = call->download(name)) return std::move(*file);
+        heard_at = std::chrono::steady_clock::now();
+      } catch (const ClientError& error) {
+        call.reset();
+        const Duration silence = std::chrono::steady_clock::now() - heard_at;
+        if (silence > patience) throw Error("{} is out of reach: {}", node.name, error.what());
+        if (silence > patience_with_download && !std::exchange(has_warned, true))
+          spdlog::warn("the change waits for {}: {}", node.name, error.what());
+      }
+    }
+  }
+
+  change::Verdict decide() {
+    // The new code's migrations may be why.
+    if (std::exchange(pending_.stage, PendingChange::Stage::combining) == PendingChange::Stage::combining)
+      return {.obstacles = {options_.name + " ended while it combined the nodes' data"}};
+    try {
+      folder::store(folder_ / folder::changing_file, pending_, 0);
+      return combine();
+    } catch (const std::exception& error) {
+      std::filesystem::remove_all(pack_);
+      return {.obstacles = {error.what()}};
+    }
+  }
+
+  [[nodiscard]] change::Verdict combine() const {
+    const config::Prepared after{
+        .catalog = load_release(order_.modules, folder_, home_of_code(options_), true), .plan = order_.plan};
+    std::vector<change::Export> exports;
+    for (const protocol::NodeEntry& node : order_.nodes) {
+      const Bytes file = download(node, change::export_name(order_), protocol::change_lease);
+      if (file.empty()) throw Error("{} did not stop for it, or could not export its folder", node.name);
+      exports.push_back(
+          folder::unpack<change::Export>(file, change::export_seed, "the export of " + node.name));
+    }
+    std::vector<protocol::LastChange::Session> sessions = sessions_in(exports);
+    std::filesystem::remove_all(pack_);
+    const change::Review review =
+        change::combine(std::move(exports), after, pack_, {.drops = order_.drops}).review;
+    if (review.refused()) return {.obstacles = review.refusals()};
+    if (!review.made) return {change::Verdict::Kind::code_alone};
+    for (std::size_t node = 0; node < order_.nodes.size(); ++node)
+      folder::store(offered_.path_of(change::part_name(order_, node)), part_for(order_.nodes[node].name),
+                    order_.id);
+    return {change::Verdict::Kind::made, {}, {review.generation, review.stop, std::move(sessions)}};
+  }
+
+  [[nodiscard]] change::PackPart part_for(const std::string& name) const {
+    const NodeId node = find_node(order_.plan.cluster, name);
+    change::PackPart part;
+    const auto add = [&](const std::string& file) {
+      part.files.push_back({file, folder::read_file(pack_ / file)});
+    };
+    add(folder::plan_file);
+    add(name + ".part");
+    for (const ShardSpec& shard : order_.plan.shards) {
+      if (std::ranges::count(shard.copies, node, &WorkerAddress::node) == 0) continue;
+      add(change::seed_file(shard.id));
+      add(change::pieces_file(shard.id));
+    }
+    add(change::manifest_file);
+    return part;
+  }
+
+  void install() const {
+    if (position() > 0) {
+      const auto part = folder::unpack<change::PackPart>(
+          download(order_.nodes.front(), change::part_name(order_, position()), forever), order_.id,
+          "its part of the change");
+      storage::make_directory(pack_);
+      for (const auto& [name, content] : part.files)
+        folder::write_file(pack_ / std::filesystem::path{name}.filename(), content);
+    }
+    change::install(pack_, folder_, options_.name);
+  }
+
+  const Options& options_;
+  PendingChange pending_;
+  change::Order& order_ = pending_.order;
+  std::filesystem::path folder_ = options_.data / options_.name;
+  std::filesystem::path pack_ = folder_ / "change.pack";
+  OfferedFiles offered_{folder_};
+  net::Station station_;
+  std::optional<FileServer> server_;
+};
+
+}  // namespace
+
+bool finish_pending_change(const Options& options) {
+  const std::filesystem::path folder = options.data / options.name;
+  if (!std::filesystem::exists(folder / folder::changing_file) || folder::is_in_use(folder)) return false;
+  auto pending = folder::load<PendingChange>(folder / folder::changing_file, 0);
+  if (pending.stage == PendingChange::Stage::prepared) {
+    withdraw_from(pending.order, folder, options.name);
+    return false;
+  }
+  // It has no duty, so any signal may end it.
+  sigset_t no_signals;
+  ::sigemptyset(&no_signals);
+  ::pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
+  Changer{options, std::move(pending)}.run();
+  return true;
+}
+
+}  // namespace tw::node

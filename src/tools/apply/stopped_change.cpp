@@ -1,0 +1,103 @@
+#include "apply/stopped_change.hpp"
+
+#include "base/random.hpp"
+#include "change/change.hpp"
+#include "module/load.hpp"
+#include "os/rest.hpp"
+
+namespace tw::apply {
+
+StoppedChange::StoppedChange(const client::Survey& survey, const Nodes& nodes, const config::Prepared& after,
+                             const std::filesystem::path& file, change::Drops drops)
+    : survey_(survey),
+      nodes_(nodes),
+      after_(after),
+      order_{.id = random_number(), .plan = after.plan, .drops = std::move(drops)} {
+  const std::filesystem::path home = std::filesystem::absolute(file).parent_path();
+  for (const auto& type : after.catalog.types) {
+    const module::Source& source = *module::source_of(*type);
+    if (std::ranges::count(order_.modules, source.id, &change::Order::Module::id) == 0)
+      order_.modules.push_back({source.id, source.main().lexically_relative(home)});
+  }
+  for (const client::NodeState& node : survey.nodes) {
+    if (!node.failure) order_.nodes.push_back(node.entry);
+  }
+  // The one that combines runs every migration, and only a node with a Python shard is sure to have Python.
+  const auto python = std::ranges::find_if(after.plan.shards, &ShardSpec::runs_python);
+  if (python == after.plan.shards.end()) return;
+  const std::string& name = after.plan.cluster.nodes[python->copies.front().node].name;
+  std::ranges::stable_partition(order_.nodes,
+                                [&](const protocol::NodeEntry& node) { return node.name == name; });
+}
+
+change::Review StoppedChange::foresee() {
+  change::Review review{.running = true};
+  for (const client::NodeState& node : survey_.nodes) {
+    if (node.failure)
+      review.obstacles.push_back(
+          fmt::format("every node must be up, and {} is not: {}", node.entry.name, *node.failure));
+  }
+  if (review.refused()) return review;
+  std::vector<change::Export> exports(survey_.nodes.size());
+  review.obstacles = nodes_.call_each([&](NodeId node, client::NodeCall& call) {
+    call.ask<protocol::Taken>(protocol::ForeseeChange{});
+    exports[node] = folder::unpack<change::Export>(call.download(change::foreseen_name).value_or(Bytes{}),
+                                                   change::export_seed, "its export");
+  });
+  if (review.refused()) return review;
+  std::erase_if(exports, [](const change::Export& each) { return each.folder.node.empty(); });
+  order_.before = exports.front().identity;
+  return change::combine(std::move(exports), after_, {}, {.drops = order_.drops, .dry_run = true}).review;
+}
+
+void StoppedChange::tell_all(bool withdraws) const {
+  // One that is not reached withdraws by itself.
+  std::ignore = nodes_.call_each([&](NodeId /*node*/, client::NodeCall& call) {
+    call.ask<protocol::Taken>(protocol::PrepareChange{order_.id, withdraws});
+  });
+}
+
+Outcome StoppedChange::make(client::StopOptions stop) {
+  std::set<CodeId> modules;
+  for (const change::Order::Module& module : order_.modules) modules.insert(module.id);
+  std::vector<std::string> objections = nodes_.ship(after_.catalog, modules, true);
+  if (objections.empty()) {
+    const Bytes file = nodes_.signed_file(folder::pack_bytes(to_bytes(order_), change::order_seed));
+    objections = nodes_.call_each([&](NodeId /*node*/, client::NodeCall& call) {
+      call.upload(file);
+      call.ask<protocol::Taken>(protocol::PrepareChange{order_.id});
+    });
+  }
+  if (objections.empty()) {
+    const std::jthread renewing{[this](const std::stop_token& done) {
+      while (os::rest(protocol::change_lease / 5, done)) tell_all(false);
+    }};
+    std::vector<std::string> addresses;
+    addresses.reserve(order_.nodes.size());
+    for (const protocol::NodeEntry& node : order_.nodes)
+      addresses.push_back(client::Address{node.host, node.port}.text());
+    stop.limit = stop.timeout;  // The brakes are on meanwhile.
+    const client::StopResult stopped = client::stop_federation(addresses, stop);
+    if (stopped.ending == protocol::Ending::called_off)
+      objections = {fmt::format("the stop was called off: {}", fmt::join(stopped.obstacles, "; "))};
+  }
+  if (objections.empty()) return await_verdict();
+  tell_all(true);
+  return {Outcome::Kind::unavailable, objections.front()};
+}
+
+Outcome StoppedChange::await_verdict() const {
+  const auto end = std::chrono::steady_clock::now() + std::chrono::minutes{2};
+  for (; std::chrono::steady_clock::now() < end; std::this_thread::sleep_for(std::chrono::milliseconds{50})) {
+    const std::optional<Bytes> file = nodes_.download(order_.nodes.front(), change::verdict_name(order_));
+    if (!file) continue;
+    const auto verdict = folder::unpack<change::Verdict>(*file, order_.id, "the verdict");
+    if (verdict.kind != change::Verdict::Kind::refused) return {};
+    return {Outcome::Kind::refused,
+            fmt::format("the earlier plan has started again, since {}", verdict.obstacles.at(0))};
+  }
+  return {Outcome::Kind::unknown,
+          fmt::format("{} has given no verdict, and the other nodes wait for it", order_.nodes.front().name)};
+}
+
+}  // namespace tw::apply

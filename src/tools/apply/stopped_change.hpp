@@ -1,0 +1,35 @@
+#pragma once
+
+// `apply --stop`. It tries the change on the running nodes' data, gives each the order, and stops the
+// federation. The nodes do the rest by themselves (see change/order.hpp), so this may die at any moment.
+
+#include "apply/coordinator.hpp"
+#include "apply/shipping.hpp"
+#include "change/order.hpp"
+#include "client/stop.hpp"
+#include "config/load.hpp"
+
+namespace tw::apply {
+
+class StoppedChange {
+ public:
+  /// The first three outlive this. `file` is the federation file.
+  StoppedChange(const client::Survey& survey, const Nodes& nodes, const config::Prepared& after,
+                const std::filesystem::path& file, change::Drops drops);
+
+  /// Changes nothing. A node that is out of reach is among the obstacles.
+  change::Review foresee();
+  /// After that has passed. Returns once the nodes have a verdict.
+  Outcome make(client::StopOptions stop);
+
+ private:
+  void tell_all(bool withdraws) const;
+  [[nodiscard]] Outcome await_verdict() const;
+
+  const client::Survey& survey_;
+  const Nodes& nodes_;
+  const config::Prepared& after_;
+  change::Order order_;
+};
+
+}  // namespace tw::apply

@@ -1,0 +1,55 @@
+#pragma once
+
+// A change that the nodes make by themselves. Each stops, freezes its folder and offers its export. One of
+// them combines those, and its verdict decides for all: no node installs or thaws before it has read that.
+
+#include "change/carry.hpp"
+#include "change/files.hpp"
+#include "protocol/directory.hpp"
+
+namespace tw::change {
+
+struct Order {
+  struct Module {
+    CodeId id = unknown_code;
+    std::string path;  // From the federation file's folder.
+  };
+
+  std::uint64_t id = 0;  // Random.
+  folder::Identity before;
+  Plan plan;
+  std::vector<Module> modules;
+  Drops drops;
+  std::vector<protocol::NodeEntry> nodes;  // The first combines.
+};
+
+struct Verdict {
+  enum class Kind : std::uint8_t { refused, code_alone, made };
+
+  Kind kind = Kind::refused;
+  std::vector<std::string> obstacles;
+  protocol::LastChange for_clients;
+};
+
+/// The files of a change's pack that one node needs, with the manifest last.
+struct PackPart {
+  struct File {
+    std::string name;
+    Bytes content;
+  };
+
+  std::vector<File> files;
+};
+
+inline constexpr std::uint64_t order_seed = 0x6f72646572;  // So that no other file passes for one.
+
+// The files that nodes offer. An empty export says that its node has withdrawn.
+inline constexpr const char* offered_prefix = "change-";
+inline constexpr const char* foreseen_name = "change-foreseen";
+inline std::string export_name(const Order& order) { return fmt::format("change-{:x}-export", order.id); }
+inline std::string verdict_name(const Order& order) { return fmt::format("change-{:x}-verdict", order.id); }
+inline std::string part_name(const Order& order, std::size_t node) {
+  return fmt::format("change-{:x}-part-{}", order.id, node);
+}
+
+}  // namespace tw::change
