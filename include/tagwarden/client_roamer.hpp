@@ -73,6 +73,8 @@ class RawRoamer {
 
   /// Handles the commands and seats that have come. Call it about every millisecond.
   void poll();
+  /// As Watchdog::stop_all, so any thread or a signal handler may call it.
+  bool stop(Duration patience);
 
  protected:
   template <class T>

@@ -119,6 +119,11 @@ TEST_F(Roaming, AVehicleStandsWhileOneSeatThatCountsIsLostAndStaysOutOfAFullZone
   EXPECT_FALSE(vehicle.roamer.counts("near[1]"));
   other.leave();
   EXPECT_TRUE(vehicle.enter("near[1]"));
+
+  ASSERT_TRUE(vehicle.roamer.stop(long_enough));
+  int polls = 0;
+  ASSERT_TRUE(vehicle.drive_until([&] { return ++polls == 20; }));
+  EXPECT_EQ(vehicle.obeyed, Wanderer::stopped);
 }
 
 TEST_F(Roaming, NoCallWaitsForAFederationThatIsDown) {

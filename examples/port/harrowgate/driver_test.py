@@ -207,6 +207,7 @@ class DriverTest(unittest.TestCase):
         avoid = report["budgets"]["avoid"]
         self.assertGreaterEqual(avoid["owed"] - avoid["on_time"], 25)
         self.assertGreater(report["vehicles"]["fail_safe_stops"], 0)
+        self.assertEqual(len(report["vehicles"]["dead_spots"]), 1)
         self.assertEqual(report["verify"]["violations"], 0)
         own = {line["federate"] for line in self.records("--kind=tenure") if line["holder"] == "vehicle7"}
         late = [(line["input"], line["intended"]["time_ns"]) for line in self.records("--kind=tardy")

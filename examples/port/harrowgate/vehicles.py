@@ -74,6 +74,7 @@ class Vehicles:
         self._threads: list[threading.Thread] = []
         self._left: queue.SimpleQueue[str] = queue.SimpleQueue()
         self._results: list[dict[str, Any]] = []
+        self._dead_spots: list[dict[str, float]] = []
         self._cpu: list[tuple[int, float]] = []  # Tags, and the seconds used by then.
         self._ended = threading.Event()
         self._origin_ns = 0
@@ -141,6 +142,8 @@ class Vehicles:
         for news in map(json.loads, process.stdout or []):
             if "left" in news:
                 self._left.put(news["left"])
+            elif "dead_spot" in news:
+                self._dead_spots.append(news["dead_spot"])
             elif "origin" in news:
                 self._origin_ns = news["origin"]
             else:
@@ -253,7 +256,11 @@ class Vehicles:
             for tick, on_time, received, commands in result["decisions"]:
                 if tick in ticks:
                     got.update(on_time=on_time, received=received, commands=commands)
-        report["vehicles"] = {**figures, **self._renewed, "cores": self._cores(ticks)}
+        report["vehicles"] = {**figures, **self._renewed, "cores": self._cores(ticks),
+                              "dead_spots": self._dead_spots}
+        for spot in self._dead_spots[:10]:
+            print("a vehicle stopped {stopped_after_ms:.0f} ms into a dead spot, and was served "
+                  "{served_after_ms:.0f} ms after it".format_map(spot))
         report["changes_applied"] += sum(self._renewed.values())
         for deed, count in self._renewed.items():
             print(f"changes: {count} carriers were {deed}")

@@ -11,6 +11,8 @@ namespace port {
 
 using Figures = std::map<std::string, std::uint64_t>;
 
+inline void tell_driver(const nlohmann::json& news) { std::cout << news.dump() + '\n' << std::flush; }
+
 class Hosted {
  public:
   /// Waits until a node answers. `decisions` is for the thread that calls `drive`.
@@ -40,6 +42,9 @@ class Hosted {
 
   void drive(tw::Time now) {
     vehicle_.drive(now);
+    for (const Spell& fault : duty_.faults) {
+      if (fault.part == "radio") watch_dead_spot(fault, now - machine_.began);
+    }
     if (now < settle_at_) return;
     settle_at_ = now + tick;
     settle(now);
@@ -98,6 +103,20 @@ class Hosted {
     return radio;
   }
 
+  void watch_dead_spot(const Spell& cut, tw::Duration elapsed) {
+    const auto in_ms = [](tw::Duration time) {
+      return std::chrono::duration<double, std::milli>{time}.count();
+    };
+    nlohmann::json& seen = dead_spots_[&cut];
+    const bool stands = machine_.brakes.have_stopped();
+    if (seen.empty() && stands && elapsed >= cut.from && elapsed < cut.until) {
+      seen["stopped_after_ms"] = in_ms(elapsed - cut.from);
+    } else if (seen.size() == 1 && !stands && elapsed >= cut.until) {
+      seen["served_after_ms"] = in_ms(elapsed - cut.until);
+      tell_driver({{"dead_spot", seen}});
+    }
+  }
+
   void settle(tw::Time now) {
     logbook_.settle(now, [&](const std::string& pool) { return vehicle_.roamer().counts(pool); });
     // Those that are dropped once the federation has stopped are left out.
@@ -115,6 +134,7 @@ class Hosted {
   Hardware machine_;
   Logbook logbook_;
   Vehicle vehicle_;
+  std::map<const Spell*, nlohmann::json> dead_spots_;
   tw::Time settle_at_{};
   std::atomic<bool> is_seated_ = true;
   std::uint64_t fresh_ = 0;

@@ -83,6 +83,7 @@ class Brakes {
     force_permille_ = full_force;
     stopped_ = true;
   }
+  [[nodiscard]] bool have_stopped() const { return stopped_; }
   void park() { is_under_way_ = false; }
 
   /// Those between two commands, which leaves out parking, the wait for the start and the stop at the end.

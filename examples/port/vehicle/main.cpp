@@ -12,8 +12,6 @@
 namespace port {
 namespace {
 
-void tell_driver(const nlohmann::json& news) { std::cout << news.dump() + '\n' << std::flush; }
-
 /// Vehicles that share their threads. Each gets to work as soon as it has connected.
 class Squad {
  public:

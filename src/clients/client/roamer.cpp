@@ -83,6 +83,10 @@ class RawRoamer::Journey {
     stays_.remove_if([](const Stay& stay) { return stay.watch == nullptr && !stay.may_hold; });
   }
 
+  bool stop(Duration patience) { return watchdog_.stop_all(patience); }
+
+  const detail::HomeProcess home;
+
  private:
   static constexpr std::size_t whole_vehicle = most_pools;  // The watchdog's device after the watches.
   static constexpr Duration between_tries = std::chrono::milliseconds{100};
@@ -228,7 +232,10 @@ RawRoamer::RawRoamer(Client client, RoamerOptions options, Schema command, Facts
       std::make_unique<Journey>(std::move(client), std::move(options), std::move(commands), std::move(obey));
 }
 
-RawRoamer::~RawRoamer() = default;
+RawRoamer::~RawRoamer() {
+  // NOLINTNEXTLINE(bugprone-unused-return-value): in a child of `fork`, the threads are the parent's.
+  if (!journey_->home.is_this_one()) std::ignore = journey_.release();
+}
 
 std::size_t RawRoamer::raw_port(const std::string& bank, Schema schema, Facts facts) {
   return journey_->add_port({bank, std::move(schema), std::move(facts)});
@@ -242,6 +249,7 @@ void RawRoamer::send(std::size_t port, ByteView payload, Tag tag, Tag next) {
 }
 void RawRoamer::together(const std::function<void()>& sends) { journey_->together(sends); }
 std::uint64_t RawRoamer::dropped() const { return journey_->dropped(); }
+bool RawRoamer::stop(Duration patience) { return journey_->stop(patience); }
 void RawRoamer::poll() { journey_->poll(); }
 
 }  // namespace tw

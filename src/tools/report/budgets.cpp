@@ -69,12 +69,15 @@ class BudgetFigures::Figures {
     end_ = end;
   }
 
-  void add(std::size_t member, const auto& within_at, const OwedWork& work, const Spans& blind_spans,
-           const Spans& bystander_spans, const Spans& unaffected_spans) {
+  void add(std::size_t member, const auto& within_at, const auto& end_of_tenure, const OwedWork& work,
+           const Spans& blind_spans, const Spans& bystander_spans, const Spans& unaffected_spans) {
     SpanWalker blind{blind_spans};
     SpanWalker bystander{bystander_spans};
     SpanWalker unaffected{unaffected_spans};
     Time& missing_since = missing_since_[member];
+    const auto close_gap = [&](Time from, Time until) {
+      if (from != forever) longest_gap_ = std::max(longest_gap_, std::min(until, end_of_tenure(from)) - from);
+    };
     if (work.timed_by_client) timed_by_clients_ += work.lags.size();
     for (std::size_t position = 0; position < work.lags.size(); ++position) {
       const Time tick = (*work.ticks)[position];
@@ -133,10 +136,6 @@ class BudgetFigures::Figures {
   }
 
  private:
-  void close_gap(Time from, Time until) {
-    if (from != forever) longest_gap_ = std::max(longest_gap_, until - from);
-  }
-
   Duration within_;  // For the last tag that was counted.
   Time recovered_ = forever;
   Time end_{};
@@ -178,7 +177,8 @@ void BudgetFigures::count(const std::vector<Tally>& tallies, const RunRecord& ru
     for (const FederateId id : plan_.budgets[budget].federates) {
       const Tally& tally = tallies[plan_.placements[id].shard];
       const auto within_at = [&](Time tag) { return tally.within(plan_, budget, tag); };
-      figures_[budget].add(member++, within_at, lags.of(id), *blind[id], bystanders.spans(id),
+      const auto end_of_tenure = [&](Time tag) { return tally.end_of_tenure(id, tag); };
+      figures_[budget].add(member++, within_at, end_of_tenure, lags.of(id), *blind[id], bystanders.spans(id),
                            unaffected.spans(id));
     }
   }

@@ -69,6 +69,16 @@ TEST_F(Report, OwesNoTickBetweenAStopAndTheNextStart) {
   EXPECT_EQ(avoid()["owed"], 4 + 2);
 }
 
+TEST_F(Report, AGapAtASeatEndsWithItsTenure) {
+  run.stopped = 100ms;
+  for (const std::uint32_t member : {fusion, drive}) {
+    plan.shards[1].federates[member].seat = SeatSpec{"pool", "seat"};
+    logs[1].add({history::Tenure{.federate = member, .sign = Sign::left, .last = {35ms}}, Seal{}});
+  }
+  release(0ms, 2ms);
+  EXPECT_EQ(avoid()["longest_gap_ms"], 25);
+}
+
 TEST_F(Report, OwesAClientNothingForAStepThatWroteNothing) {
   plan.budgets[0].federates = {1};
   plan.shards[1].federates[fusion].budget = 0;

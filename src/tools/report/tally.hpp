@@ -107,6 +107,13 @@ struct Tally {
     const auto next = seat->second.upper_bound(time);
     return next == seat->second.begin() || time > std::prev(next)->second;
   }
+  /// Of the tenure that has begun by then.
+  [[nodiscard]] Time end_of_tenure(FederateId federate, Time time) const {
+    const auto seat = tenures.find(federate);
+    if (seat == tenures.end()) return forever;
+    const auto next = seat->second.upper_bound(time);
+    return next == seat->second.begin() ? forever : std::prev(next)->second;
+  }
   [[nodiscard]] Duration within(const Plan& plan, std::size_t budget, Time tag) const {
     const auto next = budgets.upper_bound(tag);
     return next == budgets.begin() ? plan.budgets[budget].within : std::prev(next)->second.at(budget);
