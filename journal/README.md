@@ -44,6 +44,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Seeing a fleet](fleet-view.md) | Why was a terminal with every vehicle off healthy, and who was late? |
 | [The spool](spool.md) | How is a move billed once, through a reboot, a new seat and a restore? |
 | [Seats and pools](seats.md) | How can vehicles come, go and cross zones with no change of wiring? |
+| [The field port, and roaming](field-port.md) | How does a vehicle cross a border, and how are its decisions counted? |
 | [Anchors](anchors.md) | How old is a command, if clocks were wrong or have been set since it was made? |
 | [New code](new-code.md) | Which code makes a step again, and when does a federate move to new code? |
 | [One table of names](table-of-names.md) | How do all versions, nodes and clients give a number the same name? |

@@ -154,7 +154,7 @@ TEST_F(Tunnels, ReceiptsThatNobodyWaitsForStillCome) {
 }
 
 TEST_F(Tunnels, ARehearsalThatMakesNoSenseIsRefused) {
-  for (const BadRadio radio : {BadRadio{.delay = -1ms}, BadRadio{.jitter = 1h}, BadRadio{.loss = 2}})
+  for (const BadRadio& radio : {BadRadio{.delay = -1ms}, BadRadio{.jitter = 1h}, BadRadio{.loss = 2}})
     expect_throw<ClientError>([&] { Client({"127.0.0.1:1"}, {.rehearse = radio}); }, "a rehearsed delay");
 }
 
