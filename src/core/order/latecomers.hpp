@@ -19,7 +19,8 @@ class Latecomers {
     ByteView payload;                         // Lasts until the next change.
   };
 
-  [[nodiscard]] bool empty() const { return inputs_.empty(); }
+  /// The map keeps its size last, which is past the lines of a Member that are fetched ahead.
+  [[nodiscard]] bool empty() const { return inputs_.begin() == inputs_.end(); }
   [[nodiscard]] bool holds(std::uint32_t input) const { return inputs_.contains(input); }
   /// Near enough what a snapshot would have to copy.
   [[nodiscard]] std::size_t size_in_bytes() const;

@@ -100,6 +100,7 @@ struct MemberType {
   const abi::Type* code = nullptr;  // Null for an ingress port.
   abi::Kind kind = abi::Kind::federate;
   bool logs_state = false;  // With its steps, as a Python federate does. See state_log.hpp.
+  bool has_actions = false;
   abi::Mask reply_inputs = 0;
   abi::Mask handled_tardy = 0;
   std::vector<OutputTriggers> outputs;
@@ -112,6 +113,8 @@ enum class Health : std::uint8_t {
 };
 
 struct alignas(cache_line_bytes) Member {
+  static constexpr std::size_t hot_lines = 4;
+
   Tag floor;  // The first tag that it could still start.
   Duration maxwait = forever;
   Duration shift{};  // Added to that for this host's clock. Its code never sees this.
@@ -141,15 +144,16 @@ struct alignas(cache_line_bytes) Member {
   /// Timeouts whose tags it has not passed yet. An input may have several: the tick that one was for can be
   /// dropped.
   std::vector<TimedOut> timeouts;
-  history::OpenTag open_tag;
+  Latecomers latecomers;
+  // Every step reads the fields up to here, and only some steps read the rest.
+  history::Beat beat;               // If it gives results.
   history::LoweredMaxwait lowered;  // Under this leader.
-  Time opened{};                    // When the first event of the open tag arrived.
   ActionLoad own_actions;
   ActionLoad stamped_actions;  // The runtime chooses their pace, so they count against no limit of its own.
   /// The tags in `actions`, for each of its type's actions.
   std::vector<std::priority_queue<Tag, std::vector<Tag>, std::greater<>>> action_tags;
-  Latecomers latecomers;
-  history::Beat beat;  // If it gives results.
+  history::OpenTag open_tag;
+  Time opened{};  // When the first event of the open tag arrived.
   Tag last_stamp;
   Tag timed_out_until;  // The furthest of its inputs.
   // These four are for a federate in a seat.
@@ -260,7 +264,7 @@ struct alignas(cache_line_bytes) Member {
   /// When the first of its events at `tag`, which is its next, came to be.
   [[nodiscard]] Time first_arrival(Tag tag) const {
     if (open) return opened;
-    Time first = tag == last_tag ? signed_off_at : forever;
+    Time first = seated && tag == last_tag ? signed_off_at : forever;
     for (const Timer& timer : timers) {
       if (Tag{timer.next} == tag) first = tag.time;
     }

@@ -33,7 +33,7 @@ T& item(std::span<T> items, std::size_t position) {
 void look_ahead(const State& state, std::size_t federate) {
   constexpr std::size_t lead = 4;
   if (federate + 3 * lead >= state.members.size()) return;
-  prefetch<3>(&state.members[federate + 3 * lead]);
+  prefetch<Member::hot_lines>(&state.members[federate + 3 * lead]);
   const Member& later = state.members[federate + 2 * lead];
   prefetch<2>(later.instance.get());
   prefetch<2>(later.inputs.data());

@@ -27,17 +27,20 @@ class Scout {
     if (at_ != Agenda::npos) at_ = agenda_.find_next(at_);
     if (at_ == Agenda::npos) return;
     const Member* newest = met_[++count_ % met_.size()] = &state_.members[at_];
-    prefetch<3>(newest);
+    prefetch<Member::hot_lines>(newest);
     wakes_.prefetch(at_);
     deadlines_.prefetch(at_);
     if (const Member* member = met(1)) {
       prefetch<2>(member->instance.get());
+      if (member->gives_results || member->type->has_actions) prefetch<2>(&member->beat);
+      if (!member->actions.empty()) prefetch<2>(&*member->actions.begin());
       prefetch(member->timers.data());
       prefetch(member->outputs.data());
       for (const Input& input : first_few(member->inputs)) prefetch<2>(&input);
     }
     if (const Member* member = met(2)) {
       for (const Input& input : first_few(member->inputs)) input.queue.prefetch();
+      if (member->type->has_actions) prefetch(member->action_tags.data());
       if (const ChannelState* channel = first_channel(member)) prefetch<2>(channel);
     }
     if (const Member* member = met(3); member != nullptr && queues_are_deep) {

@@ -24,6 +24,7 @@ MemberType describe(const abi::TypeInfo& info, const abi::Catalog& catalog) {
   MemberType type{.info = &info,
                   .kind = info.kind,
                   .logs_state = info.python && info.kind == abi::Kind::federate,
+                  .has_actions = !info.actions.empty(),
                   .reply_inputs = reply_inputs(info),
                   .outputs = output_triggers(info)};
   for (const abi::ReactionInfo& reaction : info.reactions) type.handled_tardy |= reaction.tardy_inputs;
