@@ -42,6 +42,7 @@ Exports::Exports(const ShardSpec& shard, Term term, Epoch epoch, Time newest,
                  std::vector<history::Receipt>& receipts, Wire& wire)
     : shard_(shard),
       tenure_{term},
+      taking_(shard.outbound.size()),
       first_route_(shard.own_channels() + 1),
       released_(epoch - 1),
       newest_(newest),
@@ -137,27 +138,35 @@ void Exports::leap(Outbound& link, Index index) {
   link.finish_entry(through);
 }
 
-std::size_t Exports::serve_backlog(std::uint32_t position, storage::Log& log, std::size_t most) {
-  Outbound& link = links_[position];
-  std::size_t bytes = 0;
-  while (const std::optional<storage::Entry> entry = read(log, link.wanted(released_), bytes, most)) {
-    if (link.is_held() && has_message_for(position, *entry->payload)) {
+void Exports::serve_entry(const storage::Entry& entry) {
+  for (std::uint32_t position = 0; position < links_.size(); ++position) {
+    Outbound& link = links_[position];
+    if (link.wanted(released_) != entry.index) continue;
+    if (link.is_held() && has_message_for(position, *entry.payload)) {
       link.hold_at_message();
-      break;
+    } else {
+      taking_[position] = Taking::yes;
     }
-    bool dated = false;
-    std::optional<Time> newest;
-    history::scan_batch(*entry->payload, [&](const history::Emit& emit) {
-      for (const Route route : routes(emit.channel)) {
-        if (route.link != position) continue;
-        if (!std::exchange(dated, true))
-          link.backdate(entry->index, commit_times_.ready(entry->index, sealed_at(*entry->payload)));
-        add_message(entry->index, *entry->payload, newest, route, emit);
-      }
-    });
-    link.finish_entry(entry->index);
-    leap(link, entry->index);
   }
+  std::optional<Time> newest;
+  history::scan_batch(*entry.payload, [&](const history::Emit& emit) {
+    for (const Route route : routes(emit.channel)) {
+      if (taking_[route.link] == Taking::no) continue;
+      if (std::exchange(taking_[route.link], Taking::dated) == Taking::yes)
+        links_[route.link].backdate(entry.index, commit_times_.ready(entry.index, sealed_at(*entry.payload)));
+      add_message(entry.index, *entry.payload, newest, route, emit);
+    }
+  });
+  for (std::uint32_t position = 0; position < links_.size(); ++position) {
+    if (std::exchange(taking_[position], Taking::no) == Taking::no) continue;
+    links_[position].finish_entry(entry.index);
+    leap(links_[position], entry.index);
+  }
+}
+
+std::size_t Exports::serve_backlog(std::uint32_t position, storage::Log& log, std::size_t most) {
+  std::size_t bytes = 0;
+  while (const auto entry = read(log, links_[position].wanted(released_), bytes, most)) serve_entry(*entry);
   return bytes;
 }
 

@@ -44,6 +44,8 @@ class Exports {
     std::uint32_t position = 0;
   };
 
+  enum class Taking : std::uint8_t { no, yes, dated };
+
   /// No message up to that entry is tagged after `newest`.
   struct Mark {
     Index index = 0;
@@ -61,6 +63,8 @@ class Exports {
   [[nodiscard]] Time newest_in(ByteView batch) const;
   /// Defers, unread, the entries after `index` that are known to be stale.
   void leap(Outbound& link, Index index);
+  /// Gives the entry to every link that wants it next, so links that are behind share one pass over the log.
+  void serve_entry(const storage::Entry& entry);
   /// These two return the bytes that they have read: at least `most` if there may be more to do.
   std::size_t serve_backlog(std::uint32_t link, storage::Log& log, std::size_t most);
   std::size_t repay(std::uint32_t link, storage::Log& log, std::size_t most, Duration now);
@@ -68,6 +72,7 @@ class Exports {
   const ShardSpec& shard_;
   Tenure tenure_;
   std::vector<Outbound> links_;
+  std::vector<Taking> taking_;  // By link, while an entry is served.
   std::vector<Route> routes_;
   std::vector<std::uint32_t> first_route_;
   Index released_;
