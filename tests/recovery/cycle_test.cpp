@@ -74,6 +74,18 @@ TEST_F(Cycles, AShortMaxwaitInAnotherShardKeepsThemShort) {
   EXPECT_TRUE(cluster.records<history::Timeout>(cluster.find("reader").shard).empty());
 }
 
+TEST_F(Cycles, DenseTimeoutsMakeAnEntryEachMillisecond) {
+  sim::Cluster& cluster = start(R"(
+    federate.sensor = { type = "Counter", timers.tick.period = "100us", pin = 1 }
+    federate.guard = { type = "TickingReader", maxwait = "21ms", timers.tick.period = "100us", pin = 0 }
+    connect = [{ from = "sensor.count", to = "guard.count" }])");
+  cluster.kill(1);
+  cluster.run_until(100ms);
+  const ShardId shard = cluster.find("guard").shard;
+  EXPECT_GT(cluster.records<history::Timeout>(shard).size(), 700U);
+  EXPECT_LT(cluster.history(shard).size(), 110U);
+}
+
 TEST_F(Cycles, ATimeoutAndItsStepDoNotWait) {
   sim::Cluster& cluster = start(R"(
     federate.sensor = { type = "Counter", timers.tick.period = "1ms", pin = 1 }

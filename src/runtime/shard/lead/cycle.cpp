@@ -17,6 +17,9 @@ constexpr Duration length_per_tag = 125us;
 constexpr Duration spacing_per_uncommitted = 250us;
 /// A shard with no slack still gathers for this long. A hop allows for it.
 constexpr Duration short_cycle = 1ms;
+/// After this many entries in a row, haste gets one for each short cycle. Otherwise the timeouts of a silent
+/// sender would fill the thread with entries.
+constexpr int hurried_in_a_row = 5;
 
 Duration longest_cycle_of(const order::State& state) {
   // Each round of a loop between shards would wait for a cycle.
@@ -59,11 +62,14 @@ Duration Cycle::seal_at(Duration now, Duration slack, Index uncommitted) const {
   const Duration usual = std::max(cycle_ends, sealed_at_ + spacing_behind(uncommitted));
   // How long a running cycle still takes is not known, so there the wait so far counts.
   const Duration wait = is_running() ? now - began_ : std::max(usual, now) - now;
-  return wait > slack / slack_share ? sealed_at_ + spacing_behind(std::min<Index>(uncommitted, 1)) : usual;
+  if (wait <= slack / slack_share) return usual;
+  return std::min(usual,
+                  std::max(may_hurry_at_, sealed_at_ + spacing_behind(std::min<Index>(uncommitted, 1))));
 }
 
 void Cycle::sealed(Duration now) {
   sealed_at_ = now;
+  may_hurry_at_ = std::clamp(may_hurry_at_, now - (hurried_in_a_row - 1) * short_cycle, now) + short_cycle;
   if (phase_ == Phase::ended) phase_ = Phase::sealed;
 }
 

@@ -46,6 +46,7 @@ class Cycle {
   order::DistinctTimes ticks_;  // Since the last such multiple.
   Duration length_{};
   Duration sealed_at_ = Duration::min();
+  Duration may_hurry_at_ = Duration::min();
 };
 
 }  // namespace tw::shard
