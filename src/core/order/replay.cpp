@@ -7,6 +7,7 @@
 #include "order/code.hpp"
 #include "order/code_spans.hpp"
 #include "order/delta.hpp"
+#include "order/scout.hpp"
 #include "order/settings.hpp"
 #include "order/snapshot.hpp"
 #include "order/tenure.hpp"
@@ -27,20 +28,6 @@ template <class T>
 T& item(std::span<T> items, std::size_t position) {
   if (position >= items.size()) throw Error("the log names something that the shard does not have");
   return items[position];
-}
-
-/// Steps mostly come in the order of the federates, and those of a large shard are not in the cache.
-void look_ahead(const State& state, std::size_t federate) {
-  constexpr std::size_t lead = 4;
-  if (federate + 3 * lead >= state.members.size()) return;
-  prefetch<Member::hot_lines>(&state.members[federate + 3 * lead]);
-  const Member& later = state.members[federate + 2 * lead];
-  prefetch<2>(later.instance.get());
-  prefetch<2>(later.inputs.data());
-  prefetch(later.timers.data());
-  prefetch(later.outputs.data());
-  const Member& soon = state.members[federate + lead];
-  if (!soon.inputs.empty()) soon.inputs.front().queue.prefetch();
 }
 
 }  // namespace
@@ -66,7 +53,7 @@ void Replay::operator()(const history::Step& step) {
   if (!state_.released.empty()) [[unlikely]]
     state_.released.erase(step.federate);
   if (member == nullptr) return;
-  look_ahead(state_, step.federate);
+  fetch_after(state_, step.federate);
   if (member->type->kind == abi::Kind::ingress) {
     member->floor = step.tag.next();
     return;
