@@ -48,7 +48,12 @@ class Scribe {
       enlarge(bytes);
     return storage_.data() + size_;
   }
-  [[gnu::noinline]] void enlarge(std::size_t bytes) { storage_.resize(size_ + std::max(size_, bytes)); }
+  [[gnu::noinline]] void enlarge(std::size_t bytes) {
+    // With this allocator, `resize` would move the bytes one by one.
+    Bytes larger(size_ + std::max(size_, bytes));
+    if (size_ > 0) std::memcpy(larger.data(), storage_.data(), size_);
+    storage_ = std::move(larger);
+  }
 
   Bytes storage_;
   std::size_t size_ = 0;

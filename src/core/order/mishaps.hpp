@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
 #include "history/notes.hpp"
@@ -77,7 +77,7 @@ class Mishaps {
  private:
   static std::uint64_t key(std::uint64_t federate, std::uint32_t input) { return (federate << 32U) | input; }
 
-  std::unordered_map<std::uint64_t, OfInput> inputs_;
+  boost::unordered_flat_map<std::uint64_t, OfInput> inputs_;
   std::vector<std::optional<Overran>> overran_;  // By federate.
 };
 
