@@ -205,7 +205,6 @@ void Engine::step(std::uint32_t federate, Tag tag, bool goes_on) {
     }
   }
   ++activity_;
-  ++variety_.steps;
   variety_.tags.add(tag.time);
   if (stepper_.turn().fired.timers != 0) variety_.ticks.add(tag.time);
   urgency_.add(tag.time, std::min(member.latest_start, member.patience()));

@@ -24,11 +24,10 @@ class DistinctTimes {
   std::uint64_t seen_ = 0;
 };
 
-/// Some steps, and the times of their tags.
+/// The times of some steps' tags.
 struct Variety {
   DistinctTimes tags;
   DistinctTimes ticks;  // Of the steps at which a timer fired.
-  std::int64_t steps = 0;
 };
 
 }  // namespace tw::order

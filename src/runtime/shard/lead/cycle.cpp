@@ -13,8 +13,6 @@ constexpr int slack_share = 4;
 constexpr int many_ticks = 3;
 /// Other tags may come from clients that send no more until they are answered. Each but the first earns this.
 constexpr Duration length_per_tag = 125us;
-/// The stragglers of a large tick come one by one, and an entry for each costs as much as a thousand steps.
-constexpr Duration length_per_step = 5us;
 /// An entry cannot pass those that are on their way, so it may as well gather more.
 constexpr Duration spacing_per_uncommitted = 250us;
 /// A shard with no slack still gathers for this long. A hop allows for it.
@@ -53,8 +51,7 @@ void Cycle::begin(Duration now, Time local) {
 void Cycle::end(const order::Variety& variety) {
   phase_ = Phase::ended;
   ticks_.add(variety.ticks);
-  const Duration earned = std::max(variety.tags.count() - 1, 0) * length_per_tag +
-                          std::max<std::int64_t>(variety.steps - 1, 0) * length_per_step;
+  const Duration earned = std::max(variety.tags.count() - 1, 0) * length_per_tag;
   length_ = ticks_.count() >= many_ticks || earned >= longest_ ? to_grid_ : earned;
 }
 
