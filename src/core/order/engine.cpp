@@ -13,9 +13,6 @@ constexpr int visits_per_run = 32;
 constexpr Duration longest_visit = 250us;
 /// A tick that is this late already waits for the work before it, for up to so many sweeps.
 constexpr Duration late_tick = 20ms;
-constexpr Duration window = 250ms;
-constexpr int quantum = 1;
-thread_local int in_visit = 0;
 constexpr int most_draining_sweeps = 8;
 /// A frontier that is further ahead than this is logged, since its sender may not be there to repeat it.
 constexpr Duration forgettable_promise = 1s;
@@ -91,12 +88,6 @@ bool Engine::run(Time heard, const std::function<bool()>& is_out_of_time) {
     if (!agenda_[next]) continue;
     const Time reached = state_.members[federate].floor.time;
     if (!goes_on) visited_from_ = reached;
-    in_visit = goes_on ? in_visit + 1 : 1;
-    if (window > 0ms && (horizon_ < punctual_through_ || now() > sweep_began_ + 2500us)) {
-      stays_ =
-          in_visit < quantum || (now() < sweep_began_ + longest_visit && reached - visited_from_ < late_tick);
-      continue;
-    }
     stays_ = reached - visited_from_ < late_tick &&
              now() < (reached < horizon_ - late_tick ? sweep_began_ : visit_began_) + longest_visit;
   }
@@ -140,18 +131,6 @@ bool Engine::begin_sweep(Time heard) {
     horizon_ = std::max(horizon_, std::min({now(), cycle_began_, later_by(first_alarm, longest_cycle)}));
   }
   wakes_.ring_until(horizon_, [&](std::uint32_t federate) { agenda_[federate] = true; });
-  if (const Time live = std::min(now(), cycle_began_); window > 0ms && live > punctual_through_) {
-    punctual_through_ = live;
-    punctual_after_ = live - window;
-    if (horizon_ < live) {
-      for (std::uint32_t f = 0; f < state_.members.size(); ++f) {
-        if (wakes_.alarm(f) > punctual_after_ && wakes_.alarm(f) <= live) {
-          wakes_.set(f, forever);
-          agenda_[f] = true;
-        }
-      }
-    }
-  }
   ports_.renew();
   seating_.expire_silent_seats();
   dispatch_.begin_sweep();
@@ -194,7 +173,7 @@ bool Engine::is_due(std::uint32_t federate, Tag event) {
     paused_since_ = std::min(paused_since_, std::max(now(), event.time));
   }
   const Time start = held ? forever : later_by(event.time, member.lag);
-  const bool due = start <= horizon_ || (start > punctual_after_ && start <= punctual_through_);
+  const bool due = start <= horizon_;
   wakes_.set(federate, due ? forever : start);
   if (!due) waits_.cancel(federate);
   return due;

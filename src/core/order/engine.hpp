@@ -206,8 +206,6 @@ class Engine {
   Time cycle_began_ = forever;
   Variety variety_;
   Time horizon_ = Time::min();  // After an outage, ticks are let through in order rather than all at once.
-  Time punctual_after_ = forever;
-  Time punctual_through_ = Time::min();
   Time paused_after_ = forever;
   Time paused_since_ = forever;
   Time settings_hold_ = forever;
