@@ -74,3 +74,6 @@ Worse, a leader that is silent for 20 ms makes its followers replay. That took a
 | The planner gives followers other thread numbers than leaders | Built. No code of the runtime changes, and a takeover runs where the follower was. |
 
 It costs wake-ups, since a follower's frames no longer find their thread awake, and packets, since they share none with the leader's links. So it is done only where a thread could not lead all three shards of which it would have a copy. Small machines, which are short of both, never carry that much.
+
+Side by side on a loaded host, with heirs, the calm port took 5.5 and 5.6 cores with those threads, and 4.7 twice without. Its median lag was 7.5 ms against 8.5 to 8.9, and the yard's 41 ms against 48 to 52.
+Leaving pinned shards out of the sum was tried, since they never fail over. But their threads were then 92% busy while one node was cut off.

@@ -63,3 +63,11 @@ None of these moved it by more than the noise, which is about 3%. Each pair ran 
 
 The last stays because it is no more code. One load in `Inbound::accept` had 6.5% of the workers' samples in the peers' workload: it read a microstep's four bytes as eight. That line left the profile, but the whole
 gained about 1%, so it had mostly been waiting for earlier stores that the next line now waits for.
+
+## Fields that were added behind the prefetch
+
+The scout fetched the first three lines of a `Member`. Later features put two fields behind those which every step reads: its timeouts and its waiting tardy messages. By function the profile still looked flat.
+By instruction, three loads had 857 of 10,600 samples of the leaders' own code. The fields now lie together in four lines, which the scout fetches, and none of those loads is among the top sixteen.
+
+A replay had a shorter copy of the scout that stopped before the readers. Once heirs replayed all the time, `Replay::route` was the largest function of the followers' threads. Both now use one function.
+The ordering core went from 1,506 to 1,054 samples there, in one run of 4 s each, of the calm port on a loaded host. Neither change was timed by itself in cores.

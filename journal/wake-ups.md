@@ -14,7 +14,7 @@ The price is up to 3 ms more at each hop to such a worker.
 ## Letting parcels to a bulk shard gather
 
 Later, billing's workers still took 0.37 of 4.5 cores, by a profile on a loaded host. Each tick of each realtime shard sent them a parcel, mostly of frontiers, and the commits that followed made more frames.
-Links to hubs already had a spacing. Links from a realtime shard to a bulk shard that spaces its commits now have 100 ms, unless 16 KiB are waiting. The same profile then gave those workers 0.16 cores. That is one run of each.
+Links to hubs already had a spacing. Links from a realtime shard to a bulk shard that spaces its commits now have 100 ms, unless 16 KiB are waiting. The same profile then gave those workers 0.16 cores. That is one run of each. Side by side, the whole port took 5.18 and 5.24 cores with it, and 5.43 and 5.39 without.
 A longer spacing of commits would have saved as much, but clients that publish to a bulk shard would wait for it at each receipt.
 
 Without the naps, the same build took 4.59 cores against 4.25, in one pair of runs. So they stay.
