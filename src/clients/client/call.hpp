@@ -37,6 +37,8 @@ class Call {
   virtual void pause(bool paused) = 0;
   /// While it is relaxed, receipts may come a little later, to save packets.
   virtual void relax(bool /*relaxed*/) {}
+  /// A message that is lost need not come again sooner than this after its tag.
+  virtual void set_deadline(Duration /*deadline*/) {}
 
   /// How long nothing has arrived. Time spent paused does not count.
   [[nodiscard]] virtual Duration silence() const = 0;

@@ -23,7 +23,11 @@ HeldSeat::HeldSeat(const std::shared_ptr<Hub>& hub, const RoamerOptions& options
   publisher->together([&] {
     for (const RawPort& port : unchecked) publisher->advance(port, first_tag_);
   });
-  commands_ = make_subscription(hub, {.ports = {commands.name}, .timed_for = options.timed_for, .seat = seat},
+  commands_ = make_subscription(hub,
+                                {.ports = {commands.name},
+                                 .timed_for = options.timed_for,
+                                 .seat = seat,
+                                 .deadline = options.schedule.deadline},
                                 &commands.schema, commands.facts);
   for (const TypedBank& bank : ports)
     ports_.push_back(publisher->raw_ports(seat.name_of(bank.name), bank.schema, bank.facts).at(0));

@@ -17,6 +17,8 @@ constexpr Duration long_search = 1s;
 constexpr Duration slow_retry = 100ms;
 /// A busy link needs no ping but for the clock.
 constexpr Duration between_clock_samples = 250ms;
+constexpr Duration first_review = 10ms;
+constexpr Duration after_loss = 2ms;
 
 }  // namespace
 
@@ -46,7 +48,29 @@ LeaderLink::~LeaderLink() {
 void LeaderLink::send(const protocol::Request& request) {
   if (!leader_) return;
   leader()->send(request);
+  end_idleness();
   if (!options_.pings && !owing_since_) owing_since_ = steady_now();
+}
+
+void LeaderLink::flush() {
+  if (leader()->outgoing().empty()) return;
+  leader()->flush();
+  end_idleness();
+}
+
+void LeaderLink::end_idleness() {
+  if (std::exchange(is_idle_, false)) await_silence(idle_at_ = steady_now(), {});
+}
+
+Instant LeaderLink::clock_due() const {
+  const bool may_leave_it = handlers_.is_idle && options_.tunnels != nullptr;
+  return may_leave_it ? std::max(clock_due_, options_.tunnels->clock_kept_until) : clock_due_;
+}
+
+void LeaderLink::await_silence(Instant now, Duration silence) {
+  content_at_ = now;
+  const Duration limit = silence < options_.patience / 2 ? options_.patience / 2 : options_.patience;
+  alarm_.set(std::min<Duration>(review_at_ - now, is_idle_ ? forever : limit - silence + 1ms));
 }
 
 void LeaderLink::reconnect(Duration wait) {
@@ -56,6 +80,7 @@ void LeaderLink::reconnect(Duration wait) {
 }
 
 Duration LeaderLink::leader_silence() const {
+  if (is_idle_) return {};
   if (options_.pings) return std::min<Duration>(leader()->silence(), steady_now() - idle_at_);
   return owing_since_ ? steady_now() - *owing_since_ : Duration{};
 }
@@ -88,21 +113,23 @@ void LeaderLink::tick() {
     protocol::Reply refusal = protocol::Refused{.reason = outdated_client};
     handlers_.reply(refusal);
   }
-  if (leader_ && !copies_[*leader_].asked && handlers_.is_idle && handlers_.is_idle())
-    idle_at_ = steady_now();
+  is_idle_ = leader_ && !copies_[*leader_].asked && (is_idle_ || (handlers_.is_idle && handlers_.is_idle()));
   note_silence();
   // On a slow line the pings wait behind a large message, and only TCP shows that it is getting through.
   const Duration too_long = stuck_leader + options_.patience;
   if (leader_ && leader_silence() > too_long && leader()->dead_air() > too_long) drop(*leader_, "");
-  if (leader_ && options_.pings && (leader_silence() >= options_.patience / 2 || steady_now() >= clock_due_))
+  if (leader_ && options_.pings &&
+      (leader_silence() >= options_.patience / 2 || steady_now() >= clock_due())) {
     ask(*leader_);
+    end_idleness();
+  }
   if (!searching()) {
-    content_at_ = steady_now();
+    const Instant now = steady_now();
     // A busy leader falls silent again and again, and a handshake each time would make the nodes busier.
-    if (content_at_ - searched_at_ > long_search) hang_up_on_others();
-    // On a grid, so that all of a client's links wake its thread together.
-    const Duration period = std::clamp<Duration>(options_.patience / 3, 1ms, between_clock_samples);
-    return alarm_.set(period - content_at_.time_since_epoch() % period);
+    if (now - searched_at_ > long_search) hang_up_on_others();
+    review_at_ = now + between_clock_samples;
+    if (clock_due_ > now) review_at_ = std::min(review_at_, clock_due_);
+    return await_silence(now, leader_silence());
   }
   searched_at_ = steady_now();
   const bool outage = steady_now() - content_at_ > long_search;
@@ -177,6 +204,7 @@ void LeaderLink::ask(std::size_t copy) {
 }
 
 void LeaderLink::on_frame(std::size_t copy, ByteView frame) {
+  if (copy == leader_) await_silence(steady_now(), {});
   if (handlers_.messages && copy == leader_ && !frame.empty() && frame.front() == protocol::messages_kind)
     return handlers_.messages(frame);
   auto reply = from_bytes<protocol::Reply>(frame);
@@ -199,7 +227,9 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
   const std::string state = status.detail.empty() ? status.role : status.role + ", " + status.detail;
   if (copy == leader_) {
     if (!status.serving) return drop(copy, state);
-    clock_due_ = instant_in(between_clock_samples);
+    review_at_ = clock_due_ = instant_in(between_clock_samples);
+    if (!handlers_.is_idle && options_.tunnels != nullptr)
+      options_.tunnels->clock_kept_until = clock_due_ + between_clock_samples;
     watch_followers(status);
     return tell_clock(copy, status);
   }
@@ -216,6 +246,8 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
   hang_up_on_others();
   tell_clock(copy, status);
   clock_due_ = {};  // That sample took as long as the handshake.
+  review_at_ = content_at_ + first_review;
+  await_silence(content_at_, {});
   watch_followers(status);
   handlers_.connected(status);
 }
@@ -260,6 +292,8 @@ void LeaderLink::drop(std::size_t copy, const std::string& state) {
   if (copy != leader_) return;
   leader_.reset();
   owing_since_.reset();
+  is_idle_ = false;
+  alarm_.set(after_loss);
   if (handlers_.lost) handlers_.lost();
 }
 

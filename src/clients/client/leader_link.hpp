@@ -63,6 +63,9 @@ class LeaderLink {
   /// Sends nothing if there is no leader.
   void send(const protocol::Request& request);
 
+  /// Sends what has been added to the `outgoing` of the leader, which there must be.
+  void flush();
+
   /// Hangs up, and looks for the leader again after `wait`.
   void reconnect(Duration wait);
 
@@ -87,6 +90,10 @@ class LeaderLink {
 
   [[nodiscard]] Duration leader_silence() const;
   void note_silence();
+  void end_idleness();
+  [[nodiscard]] Instant clock_due() const;
+  /// Sets the alarm for when the leader will have been silent too long, so it never rings under traffic.
+  void await_silence(Instant now, Duration silence);
   void tick();
   void learn_of(NodeId holder);
   void ask(std::size_t copy);
@@ -115,6 +122,8 @@ class LeaderLink {
   Instant answered_at_ = steady_now();  // By any copy.
   std::atomic<Instant> silent_since_ = Instant::max();
   Instant clock_due_{};
+  Instant review_at_{};
+  bool is_idle_ = false;
   Instant idle_at_{};                   // When neither the owner nor the link last awaited anything.
   std::optional<Instant> owing_since_;  // The leader has not answered what the owner sent then.
   Alarm alarm_;

@@ -41,7 +41,8 @@ class NodeTunnel::TunnelledCall final : public Call {
   Bytes& outgoing() override { return outgoing_; }
 
   void flush() override {
-    for (ByteView rest = outgoing_; !rest.empty();) tunnel_->send({number_}, protocol::take_sized(rest));
+    for (ByteView rest = outgoing_; !rest.empty();)
+      tunnel_->send({number_}, protocol::take_sized(rest), relaxed_);
     outgoing_.clear();
   }
 
@@ -54,6 +55,11 @@ class NodeTunnel::TunnelledCall final : public Call {
   void relax(bool relaxed) override {
     if (std::exchange(relaxed_, relaxed) != relaxed)
       tunnel_->send({number_, relaxed ? CallWord::relax : CallWord::hurry});
+  }
+
+  void set_deadline(Duration deadline) override {
+    relaxed_ = true;
+    tunnel_->send({number_, CallWord::deadline}, to_bytes(deadline));
   }
 
   [[nodiscard]] Duration silence() const override {
@@ -104,12 +110,14 @@ bool NodeTunnel::is_stuck() const {
   return dead_air() >= (tunnel_ && !has_had_datagram_ ? dead_line : longest_silence_);
 }
 
-void NodeTunnel::send(net::CallHead head, ByteView body) {
+void NodeTunnel::send(net::CallHead head, ByteView body, bool is_relaxed) {
   if (!tunnel_) {
     early_.emplace_back(head, copy_of(body));
     return;
   }
-  tunnel_->send(head, body);
+  tunnel_->send(head, body,
+                is_relaxed ? tunnel_->courier().arrival_allowing(net::wait_of_relaxed_ack, steady_time())
+                           : net::as_soon_as_may_be);
   pump_soon();
 }
 

@@ -34,7 +34,7 @@ class NodeTunnel : public std::enable_shared_from_this<NodeTunnel> {
     Instant heard_at = steady_now();
   };
 
-  void send(net::CallHead head, ByteView body = {});
+  void send(net::CallHead head, ByteView body = {}, bool is_relaxed = false);
   [[nodiscard]] Duration dead_air() const;
 
   void on_alarm();

@@ -260,7 +260,7 @@ void SessionPublisher::post_pump(SessionLane& lane) {
 
 bool SessionPublisher::is_relaxed() const {
   return !options_.on_saved && steady_now() > hurried_at_ + 1s &&
-         hub_->options().patience >= 4 * net::longest_wait_of_receipt;
+         hub_->options().patience >= 3 * net::longest_wait_of_receipt;
 }
 
 void SessionPublisher::hurry() {
@@ -298,12 +298,12 @@ void SessionPublisher::pump(SessionLane& lane) {
   while (connection != nullptr && !held && lane.outbox.take_frame(connection->outgoing())) {
   }
   if (connection != nullptr && lane.question && !std::exchange(lane.asked, true))
-    connection->send(*lane.question);
+    lane.link->send(*lane.question);
   if (moved) lane.reporting = *oldest;
   if (lane.outbox.owes_receipts()) post_pump(lane);
   lock.unlock();
 
-  if (connection != nullptr) connection->flush();
+  if (connection != nullptr) lane.link->flush();
   if (options_.on_saved) std::ranges::for_each(receipts_, std::ref(options_.on_saved));
   if (moved) {
     lock.lock();

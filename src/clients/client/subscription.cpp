@@ -393,6 +393,7 @@ class ShardSubscription final : public PiecemealSubscription {
                      ? protocol::Start::earliest
                      : protocol::Start::now,
         .ticket = ticket_of(options_.seat)});
+    if (options_.deadline) lane.link->leader()->set_deadline(*options_.deadline);
   }
 
   void on_reply(ShardFeed& lane, protocol::Reply& reply) {

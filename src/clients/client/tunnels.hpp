@@ -22,6 +22,9 @@ class Tunnels {
   [[nodiscard]] bool is_ready(NodeId node) const;
   std::shared_ptr<TakeoverWatch> watch(ShardId shard);
 
+  /// Until then a subscription keeps the clock, so publishers need not.
+  Instant clock_kept_until{};
+
  private:
   struct Node {
     std::shared_ptr<NodeTunnel> tunnel;

@@ -13,9 +13,14 @@ constexpr Duration opening = 100ms;
 /// acknowledgements of a burst are hurried.
 constexpr Duration long_silence = 20ms;
 constexpr Duration burst = 5ms;
+constexpr std::size_t most_repeated_bytes = 4096;
+constexpr std::size_t usual_heads_bytes = 64;
+/// Both ends let packets gather.
+constexpr Duration last_chance_margin = 2ms;
+constexpr Duration ack_margin = 1ms;
 constexpr std::size_t most_unprompted_bytes = std::size_t{128} << 10U;
 /// No head is longer, so a packet of this size that has one still takes a chunk.
-constexpr std::size_t longest_head_bytes = 36 + 20 * max_ack_ranges;
+constexpr std::size_t longest_head_bytes = 37 + 20 * max_ack_ranges;
 static_assert(longest_head_bytes + max_chunk_head_bytes < small_packet_bytes);
 
 bool covers(const Acknowledgement& ack, PacketNumber number) {
@@ -124,13 +129,36 @@ void Courier::expire(Duration heard) {
   if (heard >= probe_at()) probe(heard);
 }
 
+Duration Courier::arrival_allowing(Duration ack_wait, Duration now) const {
+  return now + ack_wait + ack_margin + gauge_.answer_time() * 3 / 2 + last_chance_margin;
+}
+
+Duration Courier::plan_last_chance(Duration now) {
+  const Duration answer = gauge_.answer_time();
+  if (arrive_by_ == forever || arrive_by_ < now + answer / 2 || outbox_.held() > most_repeated_bytes ||
+      route_.route() != Route::datagram || outbox_.has_lost())
+    return forever;
+  // Only a path that has lately lost something is worth a repeat before any answer could have come.
+  return std::max(arrive_by_ - answer / 2 - last_chance_margin,
+                  now + (now < wary_until_ ? ack_margin : answer));
+}
+
+Duration Courier::next_last_chance() const {
+  Duration next = forever;
+  for (const Flight& flight : flights_) {
+    if (flight.number >= timed_end_) break;
+    if (flight.bytes > 0) next = std::min(next, flight.last_chance);
+  }
+  return next;
+}
+
 Duration Courier::probe_at() const {
   if (flights_.empty()) return forever;
   if (probes_ > 0) return probed_at_ + gauge_.answer_time() * (1U << std::min(probes_ - 1, most_tries));
   const auto overdue_at = [this](const Flight& flight) {
     return std::max(flight.sent_at, probed_at_) + gauge_.answer_time() + ack_delay(flight.urgency);
   };
-  const Duration oldest = overdue_at(flights_.front());
+  const Duration oldest = std::min(overdue_at(flights_.front()), next_last_chance());
   if (flights_.front().sent_at >= hurry_until_) return oldest;
   const auto hurried = std::ranges::find_if(flights_, &Flight::is_hurried);
   return hurried == flights_.end() ? oldest : std::min(oldest, overdue_at(*hurried));
@@ -140,6 +168,12 @@ Duration Courier::probe_at() const {
 void Courier::probe(Duration now) {
   probed_at_ = now;
   if (++probes_ == most_tries) route_.give_up(now);
+  was_last_chance_ = now >= next_last_chance();
+  if (was_last_chance_) {
+    timed_end_ = 0;
+    for (Flight& flight : flights_) flight.last_chance = forever;
+    if (outbox_.held() <= most_repeated_bytes) outbox_.repeat_all();
+  }
   // An answer that nobody has asked for again has most likely arrived.
   probe_due_ =
       outbox_.has_lost() ||
@@ -200,32 +234,43 @@ Route Courier::write_loads(Bytes& out, Duration now) {
   const bool is_answer = arrivals_.is_prompted();
   PacketHead head = next_head();
   head.ack = arrivals_.take_ack(now);
+  const Duration last_chance = plan_last_chance(now);
+  const bool is_timed = last_chance != forever;
+  if (is_timed) {
+    const Duration wait = last_chance - now - gauge_.answer_time() - ack_margin;
+    head.ack_within_ms = std::clamp(wait, Duration{}, ack_delay(AckUrgency::lazily)) / 1ms;
+    timed_end_ = head.number + 1;
+    // A frame that a repeat pushed into a second packet would be lost twice as often.
+    if (now < wary_until_ && outbox_.held() + usual_heads_bytes <= size) outbox_.repeat_all();
+  }
   pack(out, head);
   if (flights_.empty()) answered_at_ = now;
   Flight& flight = flights_.emplace_back();
   flight.number = head.number;
   flight.sent_at = now;
+  flight.last_chance = last_chance;
   if (now - std::exchange(loads_sent_at_, now) > long_silence)
     hurry_until_ = std::max(hurry_until_, now + burst);
-  flight.wary = now < hurry_until_;
+  flight.wary = !is_timed && now < hurry_until_;
   const bool twice = now < wary_until_ && probes_ == 0 && !gauge_.is_congested();
   flight.loads = outbox_.fill(out, start + size, gauge_.lane_window(), twice);
   if (out.size() + max_chunk_head_bytes >= start + size) pad(out, start + size);
   flight.bytes = out.size() - start;
-  flight.urgency = urgency_for(flight.bytes, is_answer, now);
+  flight.urgency = urgency_for(flight.bytes, is_answer || is_timed, now);
+  if (!outbox_.has_unsent()) arrive_by_ = forever;
   set_urgency(std::span{out}.subspan(start), flight.urgency);
   in_flight_ += flight.bytes;
   return route_.route();
 }
 
-AckUrgency Courier::urgency_for(std::size_t bytes, bool is_answer, Duration now) {
+AckUrgency Courier::urgency_for(std::size_t bytes, bool may_wait, Duration now) {
   unprompted_bytes_ = std::min(unprompted_bytes_, in_flight_) + bytes;
   if (std::exchange(probe_due_, false) ||
       unprompted_bytes_ >= std::min(most_unprompted_bytes, gauge_.window() / 4)) {
     unprompted_bytes_ = 0;
     return AckUrgency::now;
   }
-  return now < hurry_until_ && !is_answer ? AckUrgency::soon : AckUrgency::lazily;
+  return now < hurry_until_ && !may_wait ? AckUrgency::soon : AckUrgency::lazily;
 }
 
 }  // namespace tw::net

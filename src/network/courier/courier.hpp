@@ -10,6 +10,8 @@
 
 namespace tw::net {
 
+inline constexpr Duration as_soon_as_may_be = Duration::min();
+
 /// One end of the protocol between two workers, or in a tunnel: it carries frames in packets that may be
 /// lost, doubled or reordered, and delivers each once, in the order of its flow. It does no I/O and reads no
 /// clock.
@@ -18,6 +20,10 @@ namespace tw::net {
 /// Acknowledgements wait for a packet that goes back anyway, unless there has lately been loss or the link
 /// speaks seldom. Even then a packet that answers a hurried one asks for no hurry: if it is lost, the peer's
 /// probe fetches it as soon.
+///
+/// A frame that need only arrive by some time is spared those hurried acknowledgements, while there is little
+/// to send. On a path with loss each packet then repeats all that is unacknowledged. A packet of its own
+/// repeats it only as that time comes near.
 ///
 /// The owner passes in what has arrived, calls `expire`, then calls `write` until it gives nothing, and does
 /// so again by the time that is `due`.
@@ -33,7 +39,12 @@ class Courier {
   /// The largest packet that may go as a datagram, from `small_packet_bytes` to 65,535. At first none may.
   void set_datagram_limit(std::size_t bytes, Duration now) { route_.set_limit(bytes, now); }
 
-  void send(Flow flow, ByteView head, const SharedBytes& body) { outbox_.push(flow, head, body); }
+  void send(Flow flow, ByteView head, const SharedBytes& body, Duration arrive_by = as_soon_as_may_be) {
+    outbox_.push(flow, head, body);
+    arrive_by_ = std::min(arrive_by_, arrive_by);
+  }
+  /// The `arrive_by` that lets an acknowledgement wait that long for a packet that goes anyway.
+  [[nodiscard]] Duration arrival_allowing(Duration ack_wait, Duration now) const;
 
   /// Whether `receive` would look at the packet with this number.
   [[nodiscard]] bool is_fresh(PacketNumber number) const { return arrivals_.is_fresh(number); }
@@ -53,6 +64,8 @@ class Courier {
   [[nodiscard]] Duration unanswered_since() const { return flights_.empty() ? forever : answered_at_; }
   /// How often it has resent a packet since one was last acknowledged.
   [[nodiscard]] unsigned probes() const { return probes_; }
+  /// The last of those was the last that could bring a frame in time.
+  [[nodiscard]] bool was_last_chance() const { return was_last_chance_; }
   /// Whether part of a frame has come.
   [[nodiscard]] bool is_in_mid_frame() const {
     return std::ranges::any_of(inbound_, [](const auto& lane) { return lane.second.is_in_mid_frame(); });
@@ -64,8 +77,9 @@ class Courier {
   struct Flight {
     PacketNumber number = 0;
     Duration sent_at{};
-    Duration lost_at = forever;  // Set once a later packet is acknowledged.
-    std::size_t bytes = 0;       // Zero once it is acknowledged or given up.
+    Duration lost_at = forever;      // Set once a later packet is acknowledged.
+    Duration last_chance = forever;  // To repeat its frames in time.
+    std::size_t bytes = 0;           // Zero once it is acknowledged or given up.
     AckUrgency urgency = AckUrgency::lazily;
     bool wary = false;  // There had lately been loss, or silence.
     Loads loads;
@@ -83,9 +97,13 @@ class Courier {
   void probe(Duration now);
   [[nodiscard]] Duration probe_at() const;
 
+  [[nodiscard]] Duration next_last_chance() const;
+  /// For the unsent frames, or `forever` if they are to be repaired as soon as may be.
+  [[nodiscard]] Duration plan_last_chance(Duration now);
+
   PacketHead next_head();
   Route write_loads(Bytes& out, Duration now);
-  AckUrgency urgency_for(std::size_t bytes, bool is_answer, Duration now);
+  AckUrgency urgency_for(std::size_t bytes, bool may_wait, Duration now);
   void be_wary(Duration now);
 
   std::size_t max_frame_bytes_;
@@ -108,6 +126,9 @@ class Courier {
   Duration wary_until_ = Duration::min();
   Duration hurry_until_ = Duration::min();
   Duration loads_sent_at_{};
+  Duration arrive_by_ = forever;  // The earliest of the unsent frames.
+  PacketNumber timed_end_ = 0;    // No flight from this one on has a last chance.
+  bool was_last_chance_ = false;
 
   Arrivals arrivals_;
   std::map<Lane, InboundLane> inbound_;

@@ -26,6 +26,7 @@ class OutboundLane {
 
   /// What may still have to be resent of `range`.
   [[nodiscard]] std::optional<Range> unsettled(Range range) const;
+  [[nodiscard]] Range under_way() const { return {acknowledged_.first_missing(), sent_}; }
   [[nodiscard]] std::uint64_t unsent() const { return end_ - sent_; }
   [[nodiscard]] std::uint64_t outstanding() const { return sent_ - acknowledged_.first_missing(); }
   [[nodiscard]] std::uint64_t held() const { return unsent() + outstanding(); }

@@ -89,6 +89,14 @@ bool Outbox::resend(Load load) {
   return true;
 }
 
+void Outbox::repeat_all() {
+  for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
+    const Range range = lanes_[lane].under_way();
+    if (range.begin < range.end)
+      lost_.push_back({.range = range, .lane = static_cast<Lane>(lane), .spare = true});
+  }
+}
+
 bool Outbox::has_lost() {
   for (; !lost_.empty(); lost_.pop_front()) {
     Load& load = lost_.front();

@@ -52,6 +52,7 @@ struct PacketHead {
   bool trial = false;  // It asks whether a datagram of its size gets through.
   std::optional<Acknowledgement> ack;
   std::optional<Echo> echo;
+  std::optional<std::uint8_t> ack_within_ms;  // If that is sooner than `urgency` says.
 };
 
 /// Some bytes of a lane.

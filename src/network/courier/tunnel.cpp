@@ -29,7 +29,7 @@ void Tunnel::try_datagrams(std::size_t largest, Duration now) {
   courier_.set_datagram_limit(small_packet_bytes, now);
 }
 
-void Tunnel::send(CallHead head, ByteView body) {
+void Tunnel::send(CallHead head, ByteView body, Duration arrive_by) {
   boost::container::small_vector<std::uint8_t, 1024> frame(call_head_bytes);
   std::memcpy(frame.data(), &head.call, sizeof head.call);
   frame.back() = static_cast<std::uint8_t>(head.word);
@@ -39,7 +39,7 @@ void Tunnel::send(CallHead head, ByteView body) {
   } else {
     shared = std::make_shared<const Bytes>(copy_of(body));
   }
-  courier_.send(head.call % tunnel_lanes, {frame.data(), frame.size()}, shared);
+  courier_.send(head.call % tunnel_lanes, {frame.data(), frame.size()}, shared, arrive_by);
 }
 
 /// A replayed datagram costs a look-up, and a forged one its decryption.
@@ -65,21 +65,24 @@ void Tunnel::receive(ByteView packet, Route route, Duration now, const Deliver& 
     std::uint8_t word = 0;
     decode(frame, call);
     decode(frame, word);
-    if (word > static_cast<std::uint8_t>(CallWord::hurry)) throw DecodeError("a frame is of no known kind");
+    if (word > static_cast<std::uint8_t>(CallWord::deadline))
+      throw DecodeError("a frame is of no known kind");
     deliver({call, static_cast<CallWord>(word)}, frame);
   });
 }
 
-/// A deadline leaves time for one repair and seldom for two, so the first goes twice.
+/// A deadline leaves time for one repair and seldom for two, so the first goes twice. The last chance is
+/// taken three times.
 void Tunnel::expire(Duration heard) {
   const bool was_answered = courier_.probes() == 0;
   courier_.expire(heard);
-  doubles_next_ = was_answered && courier_.probes() > 0;
+  if (was_answered && courier_.probes() > 0) doubles_ = courier_.was_last_chance() ? 2 : 1;
 }
 
 std::optional<Route> Tunnel::write(Bytes& out, Duration now) {
   if (!double_.empty()) {
-    append(out, std::exchange(double_, {}));
+    append(out, double_);
+    if (--doubles_ == 0) double_ = {};
     return Route::datagram;
   }
   if (untried_limit_ > 0 && courier_.held() > bulk_bytes)
@@ -90,8 +93,9 @@ std::optional<Route> Tunnel::write(Bytes& out, Duration now) {
   if (route == Route::datagram) {
     grow(out, trust::PacketCipher::tag_bytes);
     cipher_.seal(std::span{out}.subspan(start + id_bytes));
-    if (std::exchange(doubles_next_, false)) double_ = copy_of(ByteView{out}.subspan(start));
+    if (doubles_ > 0) double_ = copy_of(ByteView{out}.subspan(start));
   } else {
+    doubles_ = 0;
     const auto id = out.begin() + static_cast<std::ptrdiff_t>(start);
     out.erase(id, id + id_bytes);
   }

@@ -24,9 +24,12 @@ enum class CallWord : std::uint8_t {
   resume,
   relax,  // Nobody is waiting for the receipts, so each may wait for a packet that goes anyway.
   hurry,
+  deadline,  // With a Duration: each message is of use for that long after its tag.
 };
 
-inline constexpr Duration longest_wait_of_receipt = std::chrono::milliseconds{10};
+inline constexpr Duration longest_wait_of_receipt = std::chrono::milliseconds{15};
+/// For a frame that nobody waits for. It is enough to meet what goes back a hundred times a second.
+inline constexpr Duration wait_of_relaxed_ack = std::chrono::milliseconds{12};
 
 struct CallHead {
   std::uint32_t call = 0;  // The client numbers them, and uses no number twice.
@@ -56,7 +59,7 @@ class Tunnel {
   /// Until this is called, all goes over TCP. The route to the other end may take that many bytes whole.
   void try_datagrams(std::size_t largest, Duration now);
 
-  void send(CallHead head, ByteView body = {});
+  void send(CallHead head, ByteView body = {}, Duration arrive_by = as_soon_as_may_be);
 
   /// These two throw DecodeError if the other end has broken the protocol, and the tunnel is then of no more
   /// use. `deliver` may call `send`.
@@ -76,8 +79,8 @@ class Tunnel {
   Courier courier_;
   PacketNumber newest_ = 0;
   std::size_t untried_limit_ = 0;
-  bool doubles_next_ = false;
-  Bytes double_;  // The last datagram, if it is to go again.
+  unsigned doubles_ = 0;  // How often the next datagram, or `double_`, is to go again.
+  Bytes double_;
 };
 
 }  // namespace tw::net

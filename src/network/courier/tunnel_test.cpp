@@ -51,6 +51,7 @@ class TunnelEnds : public testing::Test {
     }
     end.tunnel.expire(now_);
     for (Bytes packet; const std::optional<Route> route = end.tunnel.write(packet, now_); packet.clear()) {
+      ++packets_;
       if (route == Route::stream || !std::bernoulli_distribution{loss_}(random_))
         other.arriving.push_back({now_ + 2500us, *route, packet});
     }
@@ -74,6 +75,7 @@ class TunnelEnds : public testing::Test {
   End node_{{offer_, Side::node, 1000, 100'000}};
   Duration now_ = 1s;
   double loss_ = 0;
+  std::size_t packets_ = 0;
   std::mt19937 random_{1};  // NOLINT(cert-msc*): the same losses each time.
 };
 
@@ -134,6 +136,35 @@ TEST_F(TunnelEnds, AtOnePercentLossEveryReadingAndCommandComesInOrderAndInTime) 
     std::ranges::sort(delays);
     EXPECT_LE(delays[ticks * 999 / 1000], 11ms) << delays[ticks * 999 / 1000] / 1us;
     EXPECT_LE(delays.back(), 20ms) << delays.back() / 1us;
+  }
+}
+
+TEST_F(TunnelEnds, FramesWithTimeToSpareTakeOneDatagramEachWayAndAllComeInTime) {
+  constexpr std::uint32_t ticks = 5000;
+  loss_ = 0.02;
+  for (const Duration phase : {1ms, 2ms, 3ms, 6ms, 8ms}) {
+    const Duration start = now_;
+    packets_ = 0;
+    for (std::uint32_t tick = 0; tick < ticks; ++tick) {
+      client_.tunnel.send({1}, to_bytes(tick),
+                          client_.tunnel.courier().arrival_allowing(wait_of_relaxed_ack, now_));
+      run_for(phase);
+      // One command in fifty leaves so late that there is no time to ask.
+      node_.tunnel.send({2}, to_bytes(tick), now_ + (tick % 50 == 49 ? 7ms : 25ms));
+      run_for(10ms - phase);
+    }
+    run_for(100ms);
+    EXPECT_LT(packets_, ticks * 23 / 10) << phase / 1ms;
+    ASSERT_EQ(node_.got.size(), ticks);
+    ASSERT_EQ(client_.got.size(), ticks);
+    for (std::uint32_t tick = 0; tick < ticks; ++tick) {
+      const Duration sent = start + tick * 10ms;
+      ASSERT_THAT(node_.got[tick], testing::Pair(tick, testing::Le(sent + 25ms)));
+      ASSERT_THAT(client_.got[tick],
+                  testing::Pair(tick, testing::Le(sent + phase + (tick % 50 == 49 ? 7ms : 25ms))));
+    }
+    node_.got.clear();
+    client_.got.clear();
   }
 }
 

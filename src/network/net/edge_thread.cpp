@@ -18,6 +18,8 @@ constexpr int most_reads_in_turn = 32;
 /// Past this, a holder's packets are dropped unread, and its clients send them again.
 constexpr std::size_t max_unhandled_bytes = std::size_t{32} << 20U;
 
+constexpr Duration longest_deadline = 1min;
+constexpr Duration unawaited_within = 50ms;
 constexpr int pings_gather_longer = 4;
 
 /// A client that has moved has no TCP connection to show that it is gone.
@@ -213,6 +215,8 @@ void EdgeThread::on_client_word(Client& client, CallHead head, ByteView body) {
   if (head.word == CallWord::relax || head.word == CallWord::hurry) {
     call.is_relaxed = head.word == CallWord::relax;
     release_receipts(client);
+  } else if (head.word == CallWord::deadline) {
+    call.deadline = std::clamp(from_bytes<Duration>(body), Duration{}, longest_deadline);
   } else if (head.word != CallWord::frame) {
     call.shared->handed_over -= call.sent_in_pause.value_or(0);
     call.sent_in_pause = head.word == CallWord::pause ? std::optional<std::size_t>{0} : std::nullopt;
@@ -288,7 +292,8 @@ void EdgeThread::on_worker_word(shard::ClientId id, CallWord word, ByteView body
     if (call.is_relaxed && word == CallWord::frame && body.front() == receipt_kind) {
       hold_receipt(*call.client, call.number, body);
     } else {
-      send(*call.client, {call.number, word}, body);
+      send(*call.client, {call.number, word}, body,
+           word == CallWord::frame ? arrival_for(call, body) : as_soon_as_may_be);
     }
     if (call.sent_in_pause) {
       *call.sent_in_pause += body.size();
@@ -300,12 +305,33 @@ void EdgeThread::on_worker_word(shard::ClientId id, CallWord word, ByteView body
   }
   const auto pinger = std::ranges::find(pingers_, id, [](const auto& each) { return each.second.call; });
   if (pinger == pingers_.end()) return;
+  note_time(body);
   for (const shard::ClientId asker : pinger->second.ping.answered()) {
     const auto found = calls_.find(asker);
     if (found == calls_.end()) continue;
     found->second.has_pinged = false;
-    send(*found->second.client, {found->second.number}, body);
+    send(*found->second.client, {found->second.number}, body, arrival_for(found->second, body));
   }
+}
+
+void EdgeThread::note_time(ByteView reply) {
+  const auto answer = from_bytes<protocol::Reply>(reply);
+  const auto* status = std::get_if<protocol::ShardStatus>(&answer);
+  if (status != nullptr && status->serving) origin_ = loop_.round_began() - status->now;
+}
+
+/// Hurrying a message that is late already would only add to the load that made it so.
+Duration EdgeThread::arrival_for(const Call& call, ByteView reply) const {
+  if (!call.is_relaxed && !(call.deadline && origin_)) return as_soon_as_may_be;
+  const Duration now = monotonic();
+  if (call.deadline && origin_ && tw::take(reply, 1).front() == protocol::messages_kind) {
+    std::uint32_t count = 0;
+    for (decode(reply, count); count > 0; --count) {
+      const Duration age = now - *origin_ - protocol::take_message(reply).tag.time;
+      if (age < *call.deadline) return now + std::min(*call.deadline - age, unawaited_within);
+    }
+  }
+  return now + unawaited_within;
 }
 
 void EdgeThread::hold_receipt(Client& client, std::uint32_t call, ByteView receipt) {
@@ -322,7 +348,7 @@ void EdgeThread::release_receipts(Client& client) {
   for (ByteView rest = client.receipts; !rest.empty();) {
     CallHead head;
     decode(rest, head.call);
-    client.tunnel.send(head, protocol::take_sized(rest));
+    client.tunnel.send(head, protocol::take_sized(rest), client.receipts_due + unawaited_within);
   }
   client.receipts.clear();
   client.receipts_due = forever;
@@ -332,11 +358,11 @@ void EdgeThread::set_alarm(Client& client, Duration due) {
   if (due < client.alarm_at) alarms_.emplace(client.alarm_at = due, client.id);
 }
 
-void EdgeThread::send(Client& client, CallHead head, ByteView body) {
+void EdgeThread::send(Client& client, CallHead head, ByteView body, Duration arrive_by) {
   if (client.tunnel.courier().held() + client.connection->unsent() > max_unsent_bytes)
     return disconnect(client, "it does not read what it is sent");
   release_receipts(client);
-  client.tunnel.send(head, body);
+  client.tunnel.send(head, body, arrive_by);
   client.unacknowledged->store(client.tunnel.courier().held(), std::memory_order_relaxed);
   stir(client);
 }

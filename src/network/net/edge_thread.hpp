@@ -73,6 +73,7 @@ class EdgeThread final : public BatchTaker {
     BatchTaker* desk = nullptr;
     std::shared_ptr<SharedCall> shared;
     std::optional<std::size_t> sent_in_pause;  // Set while it is paused.
+    std::optional<Duration> deadline;
     bool is_relaxed = false;
     bool has_pinged = false;  // And has no answer yet.
   };
@@ -108,7 +109,9 @@ class EdgeThread final : public BatchTaker {
   void hold_receipt(Client& client, std::uint32_t call, ByteView receipt);
   static void release_receipts(Client& client);
   void set_alarm(Client& client, Duration due);
-  void send(Client& client, CallHead head, ByteView body);
+  void send(Client& client, CallHead head, ByteView body, Duration arrive_by = as_soon_as_may_be);
+  [[nodiscard]] Duration arrival_for(const Call& call, ByteView reply) const;
+  void note_time(ByteView reply);
 
   /// It is looked at before the turn ends.
   void stir(Client& client);
@@ -134,7 +137,8 @@ class EdgeThread final : public BatchTaker {
   std::map<std::pair<ShardId, bool>, Pinger> pingers_;
   SharedCount own_bytes_ = std::make_shared<std::atomic<std::size_t>>();  // Nobody reads it.
   OpenBatches for_workers_;
-  bool had_work_ = false;  // In the last turn.
+  std::optional<Duration> origin_;  // The `monotonic` time from which tags count, by the last ping.
+  bool had_work_ = false;           // In the last turn.
   Duration finish_by_ = forever;
   std::thread thread_;
 };
