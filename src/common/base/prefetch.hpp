@@ -15,4 +15,9 @@ inline void prefetch(const void* start) {
   asm volatile("");  // Or GCC drops the callers that do nothing else.
 }
 
+template <class Object>
+inline void prefetch_all(const Object* object) {
+  prefetch<sizeof(Object) / cache_line_bytes + 1>(object);
+}
+
 }  // namespace tw

@@ -14,7 +14,10 @@ class Arrivals {
 
   void add(const PacketHead& head, Duration now, Duration unread) {
     numbers_.add({head.number, head.number + 1});
-    forgotten_ = std::max(forgotten_, numbers_.keep_highest(remembered_ranges));
+    // The peer has long given up the packets that are missing there.
+    const std::span<const Range> all = numbers_.all();
+    const bool is_old = all.size() > usual_ranges && all.front().end + reordered_packets < peer_floor_;
+    forgotten_ = std::max(forgotten_, numbers_.keep_highest(is_old ? all.size() - 1 : remembered_ranges));
     if (head.number + 1 == numbers_.all().back().end) {
       highest_at_ = now;
       highest_unread_ = unread;
@@ -56,8 +59,10 @@ class Arrivals {
 
  private:
   static constexpr std::size_t remembered_ranges = 128;
+  static constexpr std::size_t usual_ranges = 3;
+  static constexpr PacketNumber reordered_packets = 64;
 
-  Ranges numbers_;
+  Ranges<usual_ranges + 1> numbers_;
   PacketNumber forgotten_ = 0;
   PacketNumber peer_floor_ = 0;
   PacketNumber last_gap_end_ = 0;

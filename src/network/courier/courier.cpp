@@ -13,6 +13,7 @@ constexpr Duration opening = 100ms;
 /// acknowledgements of a burst are hurried.
 constexpr Duration long_silence = 20ms;
 constexpr Duration burst = 5ms;
+constexpr Duration longest_reordering = 250ms;
 constexpr std::size_t most_repeated_bytes = 4096;
 constexpr std::size_t usual_heads_bytes = 64;
 /// Both ends let packets gather.
@@ -43,9 +44,12 @@ void Courier::receive(ByteView packet, Route route, Duration now, const Deliver&
   // The peer may have turned to TCP because it is our datagrams that do not arrive.
   if (route == Route::stream && head.urgency != AckUrgency::never && route_.route() == Route::datagram)
     answer_by_stream_ = true;
-  while (const std::optional<Chunk> chunk = unpack_chunk(packet)) {
+  while (std::optional<Chunk> chunk = unpack_chunk(packet)) {
     if (chunk->lane >= lanes_) throw DecodeError("a packet has too many lanes");
-    InboundLane& lane = inbound_.try_emplace(chunk->lane, max_frame_bytes_).first->second;
+    while (inbound_.size() <= chunk->lane) inbound_.emplace_back(max_frame_bytes_);
+    InboundLane& lane = inbound_[chunk->lane];
+    while (const std::optional<ByteView> frame = lane.next_in(*chunk)) deliver(*frame);
+    if (chunk->bytes.empty()) continue;
     lane.add(chunk->offset, chunk->bytes);
     while (const std::optional<ByteView> frame = lane.next()) deliver(*frame);
   }
@@ -54,6 +58,7 @@ void Courier::receive(ByteView packet, Route route, Duration now, const Deliver&
 void Courier::on_ack(const Acknowledgement& ack, Duration now, Duration unread) {
   const PacketNumber end = ack.ranges.front().end;
   if (end > next_number_) throw DecodeError("a packet acknowledges one that was never sent");
+  if (now > given_up_at_ + longest_reordering) given_up_.clear();
   for (auto number = given_up_.begin(); number != given_up_.end();) {
     const bool arrived = covers(ack, *number);
     if (arrived) gauge_.on_reordered();
@@ -98,6 +103,7 @@ void Courier::give_up_overtaken(Duration now) {
     Flight& flight = flights_.front();
     gauge_.on_lost(flight.sent_at, in_flight_, now);
     given_up_.push_back(flight.number);
+    given_up_at_ = now;
     resend(flight, now);
     settle(flight);
     be_wary(now);
@@ -245,7 +251,7 @@ Route Courier::write_loads(Bytes& out, Duration now) {
   }
   pack(out, head);
   if (flights_.empty()) answered_at_ = now;
-  Flight& flight = flights_.emplace_back();
+  Flight& flight = flights_.tail().emplace_back();
   flight.number = head.number;
   flight.sent_at = now;
   flight.last_chance = last_chance;

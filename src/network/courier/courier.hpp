@@ -68,7 +68,7 @@ class Courier {
   [[nodiscard]] bool was_last_chance() const { return was_last_chance_; }
   /// Whether part of a frame has come.
   [[nodiscard]] bool is_in_mid_frame() const {
-    return std::ranges::any_of(inbound_, [](const auto& lane) { return lane.second.is_in_mid_frame(); });
+    return std::ranges::any_of(inbound_, &InboundLane::is_in_mid_frame);
   }
   [[nodiscard]] const RouteFinder& route() const { return route_; }
 
@@ -114,10 +114,11 @@ class Courier {
 
   Outbox outbox_;
   PacketNumber next_number_ = 0;
-  std::deque<Flight> flights_;  // By number. The first is not settled.
+  FlatQueue<boost::container::small_vector<Flight, 4>> flights_;  // By number. The first is not settled.
   std::size_t in_flight_ = 0;
   std::size_t unprompted_bytes_ = 0;  // Sent since an acknowledgement was last asked for at once.
   boost::circular_buffer<PacketNumber> given_up_{16};
+  Duration given_up_at_{};
   Duration answered_at_{};
   Duration probed_at_{};
   unsigned probes_ = 0;  // Since the last acknowledgement.
@@ -131,7 +132,7 @@ class Courier {
   bool was_last_chance_ = false;
 
   Arrivals arrivals_;
-  std::map<Lane, InboundLane> inbound_;
+  boost::container::small_vector<InboundLane, 3> inbound_;  // By lane.
   std::uint32_t trial_to_echo_ = 0;
   bool answer_by_stream_ = false;
 };

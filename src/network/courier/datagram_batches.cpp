@@ -39,13 +39,18 @@ DatagramReader::DatagramReader(std::size_t at_once, std::size_t max_datagram_byt
   }
 }
 
-bool DatagramReader::read(Udp::socket& socket, const OnDatagram& on_datagram) {
+bool DatagramReader::read(int socket, const OnDatagram& on_datagram, const OnDatagram& look_ahead) {
   for (mmsghdr& read : reads_) read.msg_hdr.msg_namelen = senders_.front().capacity();
-  const int count = ::recvmmsg(socket.native_handle(), reads_.data(), reads_.size(), MSG_DONTWAIT, nullptr);
+  const int count = ::recvmmsg(socket, reads_.data(), reads_.size(), MSG_DONTWAIT, nullptr);
   // Any other error is the network's report on something that was sent, and stands ahead of the datagrams.
-  if (count < 0) return errno != EAGAIN && socket.is_open();
-  for (int i = 0; i < count; ++i)
-    on_datagram({static_cast<std::uint8_t*>(pieces_[i].iov_base), reads_[i].msg_len}, senders_[i]);
+  if (count < 0) return errno != EAGAIN && errno != EBADF;
+  const auto show = [this](const OnDatagram& to, int i) {
+    to({static_cast<std::uint8_t*>(pieces_[i].iov_base), reads_[i].msg_len}, senders_[i]);
+  };
+  for (int i = 0; i < count; ++i) {
+    if (look_ahead && i + 1 < count) show(look_ahead, i + 1);
+    show(on_datagram, i);
+  }
   return count == std::ssize(reads_);
 }
 
@@ -53,19 +58,19 @@ bool DatagramWriter::is_full() const {
   return datagrams_.size() >= most_datagrams_at_once || bytes_.size() >= most_bytes_at_once;
 }
 
-int DatagramWriter::send(Udp::socket& socket) {
+int DatagramWriter::send(int socket) {
   pieces_.resize(datagrams_.size());
   writes_.resize(datagrams_.size());
   for (std::size_t i = 0, start = 0; i < datagrams_.size(); start = datagrams_[i++].end) {
     pieces_[i] = {&bytes_[start], datagrams_[i].end - start};
-    writes_[i].msg_hdr = {.msg_name = datagrams_[i].to.data(),
+    writes_[i].msg_hdr = {.msg_name = datagrams_[i].to.port() == 0 ? nullptr : datagrams_[i].to.data(),
                           .msg_namelen = static_cast<socklen_t>(datagrams_[i].to.size()),
                           .msg_iov = &pieces_[i],
                           .msg_iovlen = 1};
   }
   int error = 0;
   for (std::size_t next = 0; next < writes_.size();) {
-    const int sent = ::sendmmsg(socket.native_handle(), &writes_[next], writes_.size() - next, MSG_DONTWAIT);
+    const int sent = ::sendmmsg(socket, &writes_[next], writes_.size() - next, MSG_DONTWAIT);
     if (sent < 0) error = errno;
     next += std::max(sent, 1);
   }

@@ -24,8 +24,9 @@ class DatagramReader {
 
   DatagramReader(std::size_t at_once, std::size_t max_datagram_bytes);
 
-  /// Reads once. Returns whether more may be waiting.
-  bool read(Udp::socket& socket, const OnDatagram& on_datagram);
+  /// Reads once. Returns whether more may be waiting. `look_ahead` sees each datagram a little before its
+  /// turn.
+  bool read(int socket, const OnDatagram& on_datagram, const OnDatagram& look_ahead = nullptr);
 
  private:
   Bytes space_;
@@ -40,10 +41,12 @@ class DatagramWriter {
   /// Append a datagram here, and then `address` it.
   Bytes& bytes() { return bytes_; }
   void address(const Udp::endpoint& to) { datagrams_.push_back({bytes_.size(), to}); }
+  /// For a connected socket, which then need not look its route up.
+  void address_to_peer() { address({}); }
   [[nodiscard]] bool is_full() const;
 
   /// Any that the kernel does not take are lost. Returns the last errno, or zero.
-  int send(Udp::socket& socket);
+  int send(int socket);
 
  private:
   struct Datagram {

@@ -5,18 +5,25 @@ namespace {
 
 /// Each takes memory, however few bytes lie between them.
 constexpr std::size_t most_gaps = 32'768;
+/// A longer one is kept like a body, so that it is never moved.
+constexpr std::size_t longest_kept_head = 1024;
 
 }  // namespace
 
 void OutboundLane::push(ByteView head, const SharedBytes& body) {
-  const auto size = static_cast<std::uint32_t>(head.size() + (body ? body->size() : 0));
-  Frame& frame = frames_.emplace_back();
-  frame.place = {end_, end_ + framing::frame_prefix_bytes + size};
-  frame.head.resize(framing::frame_prefix_bytes);
-  std::memcpy(frame.head.data(), &size, sizeof size);
-  frame.head.insert(frame.head.end(), head.begin(), head.end());
-  frame.body = body;
-  end_ = frame.place.end;
+  const auto add_body = [this](SharedBytes bytes) {
+    const Range place{end_, end_ + bytes->size()};
+    end_ = place.end;
+    bodies_.tail().push_back({place, heads_end_, std::move(bytes)});
+  };
+  const bool is_long = head.size() > longest_kept_head;
+  const std::size_t before = heads_.size();
+  encode(heads_.tail(), static_cast<std::uint32_t>(head.size() + (body ? body->size() : 0)));
+  if (!is_long) append(heads_.tail(), head);
+  heads_end_ += heads_.size() - before;
+  end_ += heads_.size() - before;
+  if (is_long) add_body(std::make_shared<const Bytes>(copy_of(head)));
+  if (body && !body->empty()) add_body(body);
 }
 
 Range OutboundLane::take_fresh(std::size_t most) {
@@ -26,28 +33,52 @@ Range OutboundLane::take_fresh(std::size_t most) {
 }
 
 void OutboundLane::append_to(Bytes& out, Range range) const {
-  const auto copy_from = [&](ByteView piece, std::uint64_t begin) {
-    if (range.begin < begin || range.begin - begin >= piece.size()) return;
-    piece = piece.subspan(range.begin - begin);
+  const Body* body =
+      std::ranges::upper_bound(bodies_, range.begin, {}, [](const Body& it) { return it.place.end; });
+  const Body last{{end_, end_}, heads_end_};
+  while (range.begin < range.end) {
+    const Body& next = body == bodies_.end() ? last : *body;
+    ByteView piece;
+    if (range.begin < next.place.begin) {
+      piece = ByteView{heads_}
+                  .first(heads_.size() - (heads_end_ - next.heads_before))
+                  .last(next.place.begin - range.begin);
+    } else {
+      piece = ByteView{*body++->bytes}.subspan(range.begin - next.place.begin);
+    }
     piece = piece.first(std::min(piece.size(), range.end - range.begin));
     append(out, piece);
     range.begin += piece.size();
-  };
-  auto frame = std::ranges::upper_bound(frames_, range.begin, {}, [](const Frame& f) { return f.place.end; });
-  for (; range.begin < range.end; ++frame) {
-    copy_from({frame->head.data(), frame->head.size()}, frame->place.begin);
-    if (frame->body) copy_from(*frame->body, frame->place.begin + frame->head.size());
   }
 }
 
 void OutboundLane::acknowledge(Range range) {
   acknowledged_.add(range);
-  while (!frames_.empty() && frames_.front().place.end <= acknowledged_.first_missing()) frames_.pop_front();
+  const std::uint64_t first = acknowledged_.first_missing();
+  for (; !bodies_.empty() && bodies_.front().place.end <= first; bodies_.pop_front())
+    bodies_.front().bytes.reset();
+  const Body last{{end_, end_}, heads_end_};
+  const Body& next = bodies_.empty() ? last : bodies_.front();
+  const std::size_t kept =
+      heads_end_ - next.heads_before + next.place.begin - std::min(first, next.place.begin);
+  heads_.pop_front(heads_.size() - kept);
 }
 
 std::optional<Range> OutboundLane::unsettled(Range range) const {
   if (acknowledged_.covers(range)) return std::nullopt;
   return Range{std::max(range.begin, acknowledged_.first_missing()), range.end};
+}
+
+std::optional<ByteView> InboundLane::next_in(Chunk& chunk) {
+  if (chunk.offset > end_ || is_in_mid_frame() || !early_.empty()) return std::nullopt;
+  chunk.offset += take(chunk.bytes, std::min(chunk.bytes.size(), end_ - chunk.offset)).size();
+  ByteView rest = chunk.bytes;
+  if (rest.size() < framing::frame_prefix_bytes) return std::nullopt;
+  const auto size = from_bytes<std::uint32_t>(take(rest, framing::frame_prefix_bytes));
+  if (size > std::min(rest.size(), max_frame_bytes_)) return std::nullopt;
+  chunk.offset = delivered_ = end_ += framing::frame_prefix_bytes + size;
+  chunk.bytes = rest.subspan(size);
+  return rest.first(size);
 }
 
 void InboundLane::add(std::uint64_t offset, ByteView bytes) {

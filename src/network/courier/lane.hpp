@@ -3,9 +3,9 @@
 // A lane is an ordered stream of frames. A connection has several, and a loss in one holds up no other.
 
 #include <boost/container/small_vector.hpp>
-#include <deque>
 #include <map>
 
+#include "courier/flat_queue.hpp"
 #include "courier/packet.hpp"
 #include "framing/frame.hpp"
 
@@ -32,14 +32,16 @@ class OutboundLane {
   [[nodiscard]] std::uint64_t held() const { return unsent() + outstanding(); }
 
  private:
-  struct Frame {
+  struct Body {
     Range place;
-    boost::container::small_vector<std::uint8_t, 128> head;  // With the size before it.
-    SharedBytes body;
+    std::uint64_t heads_before = 0;  // As `heads_end_` was.
+    SharedBytes bytes;
   };
 
-  std::deque<Frame> frames_;
-  Ranges acknowledged_;
+  FlatQueue<Bytes> heads_;       // Each with its frame's size before it.
+  std::uint64_t heads_end_ = 0;  // How many bytes that has ever been given.
+  FlatQueue<std::vector<Body>> bodies_;
+  Ranges<> acknowledged_;
   std::uint64_t sent_ = 0;
   std::uint64_t end_ = 0;
 };
@@ -47,8 +49,12 @@ class OutboundLane {
 /// Puts chunks in order, whatever their order and however they overlap.
 class InboundLane {
  public:
-  explicit InboundLane(std::size_t max_frame_bytes) : reader_(max_frame_bytes) {}
+  explicit InboundLane(std::size_t max_frame_bytes)
+      : max_frame_bytes_(max_frame_bytes), reader_(max_frame_bytes) {}
 
+  /// Takes from the front of `chunk` what has come before, and the next frame if it is there whole. `add` is
+  /// for the rest.
+  std::optional<ByteView> next_in(Chunk& chunk);
   /// Throws DecodeError for a chunk that is too far ahead. Views from `next` end here.
   void add(std::uint64_t offset, ByteView bytes);
   /// The next whole frame. Throws DecodeError for one that is over the limit.
@@ -59,10 +65,11 @@ class InboundLane {
   void extend(std::uint64_t offset, ByteView bytes);
   void keep(std::uint64_t offset, ByteView bytes);
 
-  framing::FrameReader reader_;
+  std::size_t max_frame_bytes_;
   std::uint64_t end_ = 0;  // The reader has had all before this.
   std::uint64_t delivered_ = 0;
   std::map<std::uint64_t, Bytes> early_;  // By offset. None overlap.
+  framing::FrameReader reader_;
 };
 
 }  // namespace tw::net

@@ -36,7 +36,7 @@ Loads Outbox::fill_with_lost(Bytes& out, std::size_t size, bool twice) {
     put(out, load);
   }
   for (Load load : loads) {
-    if (twice && !std::exchange(load.spare, true)) lost_.push_back(load);
+    if (twice && !std::exchange(load.spare, true)) lost_.tail().push_back(load);
   }
   return loads;
 }
@@ -85,7 +85,7 @@ void Outbox::acknowledge(const Load& load) {
 bool Outbox::resend(Load load) {
   if (load.spare || !lanes_[load.lane].unsettled(load.range)) return false;
   load.tries = load.tries % most_tries + 1;
-  lost_.push_back(load);
+  lost_.tail().push_back(load);
   return true;
 }
 
@@ -93,7 +93,7 @@ void Outbox::repeat_all() {
   for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
     const Range range = lanes_[lane].under_way();
     if (range.begin < range.end)
-      lost_.push_back({.range = range, .lane = static_cast<Lane>(lane), .spare = true});
+      lost_.tail().push_back({.range = range, .lane = static_cast<Lane>(lane), .spare = true});
   }
 }
 

@@ -48,13 +48,13 @@ class Outbox {
   std::optional<Lane> choose(std::size_t lane_window);
   void put(Bytes& out, const Load& load) const;
 
-  boost::container::flat_map<Flow, Lane> lane_of_;
-  std::deque<OutboundLane> lanes_;
-  std::deque<Load> lost_;
+  boost::container::small_flat_map<Flow, Lane, 3> lane_of_;
+  FlatQueue<Loads> lost_;
   std::uint64_t unsent_ = 0;
   std::uint64_t held_ = 0;
   unsigned choices_ = 0;
   std::size_t turn_ = 0;
+  boost::container::small_vector<OutboundLane, 3> lanes_;
 };
 
 }  // namespace tw::net

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
-#include <vector>
+#include <span>
 
 namespace tw::net {
 
@@ -14,9 +15,14 @@ struct Range {
 };
 
 /// A set of numbers, as ascending ranges that do not touch. It is meant for sets with few gaps.
+template <std::size_t Inline = 1>
 class Ranges {
  public:
   void add(Range range) {
+    if (!ranges_.empty() && range.begin == ranges_.back().end) {
+      ranges_.back().end = range.end;
+      return;
+    }
     const auto first = std::ranges::lower_bound(ranges_, range.begin, {}, &Range::end);
     const auto last = std::ranges::upper_bound(first, ranges_.end(), range.end, {}, &Range::begin);
     if (first == last) {
@@ -46,10 +52,10 @@ class Ranges {
     return end;
   }
 
-  [[nodiscard]] const std::vector<Range>& all() const { return ranges_; }
+  [[nodiscard]] std::span<const Range> all() const { return {ranges_.data(), ranges_.size()}; }
 
  private:
-  std::vector<Range> ranges_;
+  boost::container::small_vector<Range, Inline> ranges_;
 };
 
 }  // namespace tw::net

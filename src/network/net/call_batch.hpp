@@ -28,13 +28,25 @@ struct SharedCall {
   std::shared_ptr<const protocol::Permit> permit;
   std::string holder;          // Of its certificate. Empty if there is none.
   SharedCount unhandled;       // What that holder has sent and no worker has handled, by `cost_of`.
-  SharedCount unacknowledged;  // The bytes that its tunnel holds for the client.
+  SharedCount unacknowledged;  // The bytes that its tunnel holds for the client, roughly.
   /// Those that are on their way from the worker to the tunnel, or have been sent since the client paused.
   std::atomic<std::size_t> handed_over = 0;
 };
 
 /// The memory that a word takes while it waits.
 inline std::size_t cost_of(ByteView body) { return body.size() + 64; }
+
+/// Two threads that changed a shared count for each word would pass its cache line to and fro. So one call's
+/// bytes are counted a few thousand at a time, and the word that completes them carries the sum.
+class Uncounted {
+ public:
+  static constexpr std::size_t most = 4096;
+
+  std::size_t add(std::size_t bytes) { return (bytes_ += bytes) < most ? 0 : std::exchange(bytes_, 0); }
+
+ private:
+  std::size_t bytes_ = 0;
+};
 
 /// The ids of calls through tunnels have this bit, and those of plain connections do not.
 inline constexpr shard::ClientId tunnelled = shard::ClientId{1} << 63U;
@@ -45,13 +57,17 @@ class CallBatch {
     shard::ClientId call = 0;
     CallWord word = CallWord::frame;
     std::size_t size = 0;
+    std::size_t counted = 0;  // What its taker is to take off the shared count.
     std::shared_ptr<SharedCall> opened;
   };
 
-  void add(shard::ClientId call, CallWord word, ByteView body = {}, std::shared_ptr<SharedCall> opened = {}) {
-    words_.push_back({call, word, body.size(), std::move(opened)});
+  void add(shard::ClientId call, CallWord word, ByteView body = {}, std::size_t counted = 0,
+           std::shared_ptr<SharedCall> opened = {}) {
+    words_.push_back({call, word, body.size(), counted, std::move(opened)});
     append(bodies_, body);
   }
+
+  [[nodiscard]] std::span<const Word> words() const { return words_; }
 
   /// `visit` gets each word and its body, in order.
   template <class Visit>

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/prefetch.hpp"
 #include "base/random.hpp"
 #include "courier/gathering.hpp"
 #include "os/priority.hpp"
@@ -27,7 +28,11 @@ constexpr Duration silence_without_connection = 10s;
 constexpr Duration longest_finish = 2s;
 constexpr Duration silence_at_finish = 300ms;
 
+constexpr std::uint8_t status_kind = boost::mp11::mp_find<protocol::Reply, protocol::ShardStatus>::value;
 constexpr std::uint8_t receipt_kind = boost::mp11::mp_find<protocol::Reply, protocol::Saved>::value;
+
+/// The first byte of a tunnel's id names its thread, and the next two its slot. The rest are random.
+std::uint16_t slot_in(std::uint64_t id) { return id >> 8U; }
 
 }  // namespace
 
@@ -60,8 +65,11 @@ void EdgeThread::answer(Stream stream, Destinations destinations, std::shared_pt
 
 void EdgeThread::take(CallBatch batch) {
   loop_.post([this, batch = std::move(batch)] {
-    batch.for_each(
-        [this](const CallBatch::Word& word, ByteView body) { on_worker_word(word.call, word.word, body); });
+    batch.for_each([&](const CallBatch::Word& word, ByteView body) {
+      const auto next = &word == &batch.words().back() ? calls_.end() : calls_.find((&word + 1)->call);
+      if (next != calls_.end()) prefetch_all(next->second.first);
+      on_worker_word(word, body);
+    });
   });
 }
 
@@ -116,30 +124,32 @@ Duration EdgeThread::turn() {
   const Duration ping_due = ask_pings(now);
   for_workers_.hand_over();
 
-  for (; !alarms_.empty() && alarms_.top().first <= now; alarms_.pop()) {
-    const auto found = clients_.find(alarms_.top().second);
-    if (found == clients_.end() || found->second.alarm_at != alarms_.top().first) continue;
-    found->second.alarm_at = forever;
-    stir(found->second);
-  }
+  timetable_.ring_due(now, [this](Client& client) { stir(client); });
   had_work_ = !stirred_.empty();
-  for (Client* const client : stirred_) pump(*client, now);
+  for (std::size_t next = 1; next <= stirred_.size(); ++next) {
+    if (next < stirred_.size()) prefetch_all(stirred_[next]);
+    pump(*stirred_[next - 1], now);
+  }
   stirred_.clear();
-  writer_.send(socket_);
+  writer_.send(socket_.native_handle());
   loop_.flush();
   for_workers_.hand_over();
-  return more ? now : std::min(ping_due, alarms_.empty() ? forever : alarms_.top().first);
+  return more ? now : std::min(ping_due, timetable_.earliest());
 }
 
 void EdgeThread::admit(Stream stream, Destinations destinations, std::shared_ptr<HolderShare> share) {
-  // Its first byte names this thread, and it is never zero.
   TunnelOffer offer{.secret = trust::PacketCipher::make_secret()};
-  while (offer.id == 0 || clients_.contains(offer.id)) offer.id = random_number() << 8U | number_;
+  while (offer.id == 0) offer.id = random_number() << 24U | timetable_.next_slot() << 8U | number_;
   const trust::Peer* peer = stream.peer();
   const std::size_t limit = peer == nullptr || peer->operates() ? protocol::max_request_bytes
                                                                 : protocol::max_untrusted_request_bytes;
   Client& client = clients_.try_emplace(offer.id, offer, limit, buffer_bytes_ / 4).first->second;
-  if (peer != nullptr) client.holder = peer->label();
+  timetable_.add(&client);
+  if (peer != nullptr) {
+    client.peer = stream.session->peer();
+    client.holder = peer->label();
+  }
+  client.unhandled = share->unhandled;
   client.destinations = std::move(destinations);
   client.share = std::move(share);
   client.largest_datagram = largest_datagram_beside(stream.socket);
@@ -164,13 +174,20 @@ void EdgeThread::on_connection_closed(Client& client, const std::string& reason,
   stir(client);
 }
 
+EdgeThread::Client* EdgeThread::addressee_of(ByteView datagram) const {
+  return timetable_.owner(slot_in(Tunnel::id_in(datagram)));
+}
+
 bool EdgeThread::read_datagrams(Duration now) {
   if (!socket_.is_open()) return false;
   const DatagramReader::OnDatagram take_in = [this, now](std::span<std::uint8_t> datagram,
                                                          const Udp::endpoint& from) {
     on_datagram(datagram, from, now);
   };
-  for (int reads = 0; reader_.read(socket_, take_in);) {
+  const DatagramReader::OnDatagram look_ahead = [this](ByteView datagram, const Udp::endpoint& /*from*/) {
+    if (const Client* const client = addressee_of(datagram)) prefetch_all(client);
+  };
+  for (int reads = 0; reader_.read(socket_.native_handle(), take_in, look_ahead);) {
     if (++reads == most_reads_in_turn) return true;
   }
   if (!std::exchange(awaits_datagram_, true))
@@ -179,9 +196,9 @@ bool EdgeThread::read_datagrams(Duration now) {
 }
 
 void EdgeThread::on_datagram(std::span<std::uint8_t> datagram, const Udp::endpoint& from, Duration now) {
-  const auto found = clients_.find(Tunnel::id_in(datagram));
-  if (found == clients_.end()) return;
-  Client& client = found->second;
+  Client* const found = addressee_of(datagram);
+  if (found == nullptr || found->id != Tunnel::id_in(datagram)) return;
+  Client& client = *found;
   receive(client, [&](const Tunnel::Deliver& deliver) {
     const Tunnel::Arrival arrival = client.tunnel.on_datagram(datagram, now, deliver);
     if (arrival == Tunnel::Arrival::refused) return;
@@ -196,8 +213,8 @@ void EdgeThread::on_datagram(std::span<std::uint8_t> datagram, const Udp::endpoi
 
 template <class Open>
 void EdgeThread::receive(Client& client, Open open) {
-  if (client.is_ending || *client.share->unhandled > max_unhandled_bytes) return;
-  if (client.connection->has_lapsed()) return disconnect(client, Connection::lapsed);
+  if (client.is_ending || *client.unhandled > max_unhandled_bytes) return;
+  if (client.has_lapsed()) return disconnect(client, Connection::lapsed);
   try {
     open([this, &client](CallHead head, ByteView body) { on_client_word(client, head, body); });
   } catch (const DecodeError& error) {
@@ -209,9 +226,8 @@ void EdgeThread::on_client_word(Client& client, CallHead head, ByteView body) {
   if (head.word == CallWord::open) return open_call(client, head.call, from_bytes<ShardId>(body));
   const auto found = client.calls.find(head.call);
   if (found == client.calls.end()) return;  // This end has closed it.
-  const shard::ClientId id = found->second;
-  Call& call = calls_.at(id);
-  if (head.word == CallWord::close) return close_call(id);
+  Call& call = found->second;
+  if (head.word == CallWord::close) return close_call(client, head.call);
   if (head.word == CallWord::relax || head.word == CallWord::hurry) {
     call.is_relaxed = head.word == CallWord::relax;
     release_receipts(client);
@@ -221,9 +237,9 @@ void EdgeThread::on_client_word(Client& client, CallHead head, ByteView body) {
     call.shared->handed_over -= call.sent_in_pause.value_or(0);
     call.sent_in_pause = head.word == CallWord::pause ? std::optional<std::size_t>{0} : std::nullopt;
   } else if (!call.has_pinged && std::ranges::equal(body, SharedPing::request())) {
-    on_ping(id, call);
+    on_ping(call);
   } else {
-    pass_on(id, call, CallWord::frame, body);
+    pass_on(call, body);
   }
 }
 
@@ -238,26 +254,30 @@ void EdgeThread::open_call(Client& client, std::uint32_t number, ShardId shard) 
   if (client.calls.size() >= max_calls_in_tunnel)
     return refuse(fmt::format("this client has {} calls to the node already", max_calls_in_tunnel));
   const auto& [desk, permit] = found->second;
-  const auto shared = std::make_shared<SharedCall>(this, shard, permit, client.holder,
-                                                   client.share->unhandled, client.unacknowledged);
-  const shard::ClientId id = client.calls[number] = ++last_call_;
-  calls_[id] = {&client, number, desk, shared};
+  const auto shared = std::make_shared<SharedCall>(this, shard, permit, client.holder, client.unhandled,
+                                                   client.unacknowledged);
+  const shard::ClientId id = ++last_call_;
+  client.calls.emplace(number, Call{id, desk, shared});
+  calls_[id] = {&client, number};
   *shared->unhandled += cost_of({});
-  for_workers_.to(desk).add(id, CallWord::open, {}, shared);
+  for_workers_.to(desk).add(id, CallWord::open, {}, 0, shared);
 }
 
-void EdgeThread::close_call(shard::ClientId id) {
-  const Call call = std::move(calls_.extract(id).mapped());
-  call.client->calls.erase(call.number);
-  pass_on(id, call, CallWord::close, {});
+void EdgeThread::close_call(Client& client, std::uint32_t number) {
+  const Call& call = client.calls.at(number);
+  *client.unhandled += cost_of({});
+  for_workers_.to(call.desk).add(call.id, CallWord::close, {}, cost_of({}));
+  calls_.erase(call.id);
+  client.calls.erase(number);
 }
 
-void EdgeThread::pass_on(shard::ClientId id, const Call& call, CallWord word, ByteView body) {
-  *call.shared->unhandled += cost_of(body);
-  for_workers_.to(call.desk).add(id, word, body);
+void EdgeThread::pass_on(Call& call, ByteView frame) {
+  const std::size_t counted = call.passed_on.add(cost_of(frame));
+  if (counted > 0) *call.shared->unhandled += counted;
+  for_workers_.to(call.desk).add(call.id, CallWord::frame, frame, counted);
 }
 
-void EdgeThread::on_ping(shard::ClientId id, Call& call) {
+void EdgeThread::on_ping(Call& call) {
   const ShardId shard = call.shared->shard;
   const bool operates = call.shared->permit->operates;
   const auto [position, added] = pingers_.try_emplace({shard, operates});
@@ -266,11 +286,11 @@ void EdgeThread::on_ping(shard::ClientId id, Call& call) {
     pinger = {++last_call_, call.desk};
     const auto permit = std::make_shared<protocol::Permit>(protocol::Permit{.operates = operates});
     for_workers_.to(call.desk).add(
-        pinger.call, CallWord::open, {},
+        pinger.call, CallWord::open, {}, 0,
         std::make_shared<SharedCall>(this, shard, permit, "", own_bytes_, own_bytes_));
   }
   call.has_pinged = true;
-  pinger.ping.add(id);
+  pinger.ping.add(call.id);
 }
 
 Duration EdgeThread::ask_pings(Duration now) {
@@ -286,38 +306,48 @@ Duration EdgeThread::ask_pings(Duration now) {
   return due;
 }
 
-void EdgeThread::on_worker_word(shard::ClientId id, CallWord word, ByteView body) {
-  if (const auto found = calls_.find(id); found != calls_.end()) {
-    Call& call = found->second;
-    if (call.is_relaxed && word == CallWord::frame && body.front() == receipt_kind) {
-      hold_receipt(*call.client, call.number, body);
-    } else {
-      send(*call.client, {call.number, word}, body,
-           word == CallWord::frame ? arrival_for(call, body) : as_soon_as_may_be);
-    }
-    if (call.sent_in_pause) {
-      *call.sent_in_pause += body.size();
-    } else {
-      call.shared->handed_over -= body.size();
-    }
-    if (word == CallWord::close) close_call(id);
+void EdgeThread::on_worker_word(const CallBatch::Word& word, ByteView body) {
+  const auto found = calls_.find(word.call);
+  if (found == calls_.end()) {
+    if (word.word == CallWord::frame) on_ping_answered(word.call, body);
     return;
   }
-  const auto pinger = std::ranges::find(pingers_, id, [](const auto& each) { return each.second.call; });
-  if (pinger == pingers_.end()) return;
+  const auto [client, number] = found->second;
+  Call& call = client->calls.at(number);
+  if (word.word == CallWord::close) {
+    send(*client, {number, CallWord::close}, body);
+    return close_call(*client, number);
+  }
+  if (call.is_relaxed && body.front() == receipt_kind) {
+    hold_receipt(*client, number, body);
+  } else {
+    send(*client, {number}, body, arrival_for(call, body));
+  }
+  if (call.sent_in_pause) {
+    *call.sent_in_pause += word.counted;
+  } else if (word.counted > 0) {
+    call.shared->handed_over -= word.counted;
+  }
+}
+
+void EdgeThread::on_ping_answered(shard::ClientId pinger, ByteView body) {
+  const auto asked = std::ranges::find(pingers_, pinger, [](const auto& each) { return each.second.call; });
+  if (asked == pingers_.end()) return;
   note_time(body);
-  for (const shard::ClientId asker : pinger->second.ping.answered()) {
+  for (const shard::ClientId asker : asked->second.ping.answered()) {
     const auto found = calls_.find(asker);
     if (found == calls_.end()) continue;
-    found->second.has_pinged = false;
-    send(*found->second.client, {found->second.number}, body, arrival_for(found->second, body));
+    const auto [client, number] = found->second;
+    Call& call = client->calls.at(number);
+    call.has_pinged = false;
+    send(*client, {number}, body, arrival_for(call, body));
   }
 }
 
 void EdgeThread::note_time(ByteView reply) {
-  const auto answer = from_bytes<protocol::Reply>(reply);
-  const auto* status = std::get_if<protocol::ShardStatus>(&answer);
-  if (status != nullptr && status->serving) origin_ = loop_.round_began() - status->now;
+  if (reply.front() != status_kind) return;
+  const auto status = from_bytes<protocol::ShardStatus>(reply.subspan(1));
+  if (status.serving) origin_ = monotonic() - status.now;
 }
 
 /// Hurrying a message that is late already would only add to the load that made it so.
@@ -337,7 +367,7 @@ Duration EdgeThread::arrival_for(const Call& call, ByteView reply) const {
 void EdgeThread::hold_receipt(Client& client, std::uint32_t call, ByteView receipt) {
   if (client.receipts.empty()) {
     client.receipts_due = loop_.round_began() + longest_wait_of_receipt;
-    set_alarm(client, client.receipts_due);
+    timetable_.set(slot_in(client.id), std::min(client.due, client.receipts_due));
   }
   encode(client.receipts, call);
   encode(client.receipts, static_cast<std::uint32_t>(receipt.size()));
@@ -354,16 +384,20 @@ void EdgeThread::release_receipts(Client& client) {
   client.receipts_due = forever;
 }
 
-void EdgeThread::set_alarm(Client& client, Duration due) {
-  if (due < client.alarm_at) alarms_.emplace(client.alarm_at = due, client.id);
+void EdgeThread::count_unacknowledged(Client& client) {
+  const std::size_t rough = client.tunnel.courier().held() / Uncounted::most * Uncounted::most;
+  if (std::exchange(client.counted_unacknowledged, rough) != rough)
+    client.unacknowledged->store(rough, std::memory_order_relaxed);
 }
 
 void EdgeThread::send(Client& client, CallHead head, ByteView body, Duration arrive_by) {
-  if (client.tunnel.courier().held() + client.connection->unsent() > max_unsent_bytes)
+  const Courier& courier = client.tunnel.courier();
+  const bool is_on_tcp = courier.route().route() == Route::stream;
+  if (courier.held() + (is_on_tcp ? client.connection->unsent() : 0) > max_unsent_bytes)
     return disconnect(client, "it does not read what it is sent");
   release_receipts(client);
   client.tunnel.send(head, body, arrive_by);
-  client.unacknowledged->store(client.tunnel.courier().held(), std::memory_order_relaxed);
+  count_unacknowledged(client);
   stir(client);
 }
 
@@ -375,7 +409,7 @@ void EdgeThread::pump(Client& client, Duration now) {
   const Duration gone_at = !client.lost_connection ? forever
                            : client.has_moved      ? client.heard_at + silence_without_connection
                                                    : now;
-  if (client.connection->has_lapsed()) disconnect(client, Connection::lapsed);
+  if (client.has_lapsed()) disconnect(client, Connection::lapsed);
   if (client.is_ending || now >= gone_at) return remove(client);
   client.is_stirred = false;
   if (now >= std::min(client.receipts_due, client.tunnel.courier().due())) release_receipts(client);
@@ -386,15 +420,16 @@ void EdgeThread::pump(Client& client, Duration now) {
     if (!route) break;
     if (route == Route::datagram && client.address) {
       writer_.address(*client.address);
-      if (writer_.is_full()) writer_.send(socket_);
+      if (writer_.is_full()) writer_.send(socket_.native_handle());
       continue;
     }
     if (route == Route::stream && !client.lost_connection)
       client.connection->send(ByteView{out}.subspan(start));
     out.resize(start);
   }
-  client.unacknowledged->store(client.tunnel.courier().held(), std::memory_order_relaxed);
-  set_alarm(client, std::min({client.tunnel.courier().due(), client.receipts_due, gone_at}));
+  count_unacknowledged(client);
+  client.due = std::min({client.tunnel.courier().due(), client.receipts_due, gone_at});
+  timetable_.set(slot_in(client.id), client.due);
 }
 
 void EdgeThread::disconnect(Client& client, const std::string& reason) {
@@ -405,7 +440,8 @@ void EdgeThread::disconnect(Client& client, const std::string& reason) {
 }
 
 void EdgeThread::remove(Client& client) {
-  while (!client.calls.empty()) close_call(client.calls.rbegin()->second);
+  while (!client.calls.empty()) close_call(client, client.calls.rbegin()->first);
+  timetable_.remove(slot_in(client.id));
   client.connection->close();
   clients_.erase(std::uint64_t{client.id});
   --tunnels_;

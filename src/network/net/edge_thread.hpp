@@ -1,10 +1,11 @@
 #pragma once
 
-#include <queue>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <thread>
 #include <unordered_map>
 
 #include "courier/datagram_batches.hpp"
+#include "courier/timetable.hpp"
 #include "net/connection.hpp"
 #include "net/shared_ping.hpp"
 #include "net/station.hpp"
@@ -43,39 +44,48 @@ class EdgeThread final : public BatchTaker {
   void join();
 
  private:
+  struct Call {
+    shard::ClientId id = 0;
+    BatchTaker* desk = nullptr;
+    std::shared_ptr<SharedCall> shared;
+    Uncounted passed_on;
+    std::optional<std::size_t> sent_in_pause;  // Set while it is paused.
+    std::optional<Duration> deadline;
+    bool is_relaxed = false;
+    bool has_pinged = false;  // And has no answer yet.
+  };
+  using Calls = boost::container::small_flat_map<std::uint32_t, Call, 3>;
+
+  /// All that a packet needs is in here, to be fetched at once.
   struct Client {
     Client(const TunnelOffer& offer, std::size_t max_request_bytes, std::size_t buffer_bytes)
         : id(offer.id), tunnel(offer, trust::Session::Side::node, max_request_bytes, buffer_bytes) {}
 
+    [[nodiscard]] bool has_lapsed() const {
+      return peer != nullptr && peer->lapsed.load(std::memory_order_relaxed);
+    }
+
     std::uint64_t id;
+    std::shared_ptr<const trust::Peer> peer;
+    SharedCount unhandled;
+    SharedCount unacknowledged = std::make_shared<std::atomic<std::size_t>>();
+    std::size_t counted_unacknowledged = 0;
+    std::optional<Udp::endpoint> address;
+    Bytes receipts;  // Those that wait for a packet that goes anyway, each after its call and its size.
+    Duration receipts_due = forever;
+    Duration heard_at{};
+    Duration due = forever;
+    bool has_moved = false;
+    bool lost_connection = false;
+    bool is_stirred = false;
+    bool is_ending = false;
+    Calls calls;
     Tunnel tunnel;
     std::shared_ptr<Connection> connection;
     std::string holder;
     Destinations destinations;
     std::shared_ptr<HolderShare> share;
-    SharedCount unacknowledged = std::make_shared<std::atomic<std::size_t>>();
-    boost::container::flat_map<std::uint32_t, shard::ClientId> calls;
     std::size_t largest_datagram = 0;
-    std::optional<Udp::endpoint> address;
-    Bytes receipts;  // Those that wait for a packet that goes anyway, each after its call and its size.
-    Duration receipts_due = forever;
-    Duration heard_at{};
-    Duration alarm_at = forever;
-    bool has_moved = false;
-    bool lost_connection = false;
-    bool is_stirred = false;
-    bool is_ending = false;
-  };
-
-  struct Call {
-    Client* client = nullptr;
-    std::uint32_t number = 0;
-    BatchTaker* desk = nullptr;
-    std::shared_ptr<SharedCall> shared;
-    std::optional<std::size_t> sent_in_pause;  // Set while it is paused.
-    std::optional<Duration> deadline;
-    bool is_relaxed = false;
-    bool has_pinged = false;  // And has no answer yet.
   };
 
   /// This thread's own call to a shard, for the pings of operators or for those of others.
@@ -85,8 +95,6 @@ class EdgeThread final : public BatchTaker {
     SharedPing ping;
   };
 
-  using Alarm = std::pair<Duration, std::uint64_t>;
-
   void run(bool realtime);
   /// Returns when the next is due.
   Duration turn();
@@ -94,6 +102,8 @@ class EdgeThread final : public BatchTaker {
 
   void admit(Stream stream, Destinations destinations, std::shared_ptr<HolderShare> share);
   void on_connection_closed(Client& client, const std::string& reason, bool fault);
+  /// Its id has yet to be compared.
+  [[nodiscard]] Client* addressee_of(ByteView datagram) const;
   bool read_datagrams(Duration now);
   void on_datagram(std::span<std::uint8_t> datagram, const Udp::endpoint& from, Duration now);
   /// `open` gives the packet to the client's tunnel.
@@ -101,14 +111,15 @@ class EdgeThread final : public BatchTaker {
   void receive(Client& client, Open open);
   void on_client_word(Client& client, CallHead head, ByteView body);
   void open_call(Client& client, std::uint32_t number, ShardId shard);
-  void close_call(shard::ClientId id);
-  void pass_on(shard::ClientId id, const Call& call, CallWord word, ByteView body);
-  void on_ping(shard::ClientId id, Call& call);
+  void close_call(Client& client, std::uint32_t number);
+  void pass_on(Call& call, ByteView frame);
+  void on_ping(Call& call);
   Duration ask_pings(Duration now);
-  void on_worker_word(shard::ClientId id, CallWord word, ByteView body);
+  void on_worker_word(const CallBatch::Word& word, ByteView body);
+  void on_ping_answered(shard::ClientId pinger, ByteView body);
   void hold_receipt(Client& client, std::uint32_t call, ByteView receipt);
   static void release_receipts(Client& client);
-  void set_alarm(Client& client, Duration due);
+  static void count_unacknowledged(Client& client);
   void send(Client& client, CallHead head, ByteView body, Duration arrive_by = as_soon_as_may_be);
   [[nodiscard]] Duration arrival_for(const Call& call, ByteView reply) const;
   void note_time(ByteView reply);
@@ -131,9 +142,10 @@ class EdgeThread final : public BatchTaker {
   std::atomic<std::size_t> tunnels_ = 0;
   std::unordered_map<std::uint64_t, Client> clients_;
   std::vector<Client*> stirred_;
-  std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;  // Some have been replaced.
+  Timetable<Client> timetable_;
   shard::ClientId last_call_;
-  std::unordered_map<shard::ClientId, Call> calls_;
+  boost::unordered_flat_map<shard::ClientId, std::pair<Client*, std::uint32_t>>
+      calls_;  // With their numbers.
   std::map<std::pair<ShardId, bool>, Pinger> pingers_;
   SharedCount own_bytes_ = std::make_shared<std::atomic<std::size_t>>();  // Nobody reads it.
   OpenBatches for_workers_;

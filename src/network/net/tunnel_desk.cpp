@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/prefetch.hpp"
+
 namespace tw::net {
 namespace {
 
@@ -11,6 +13,12 @@ constexpr std::size_t max_tunnelled_calls = 16'384;
 
 void TunnelDesk::take(CallBatch batch) {
   loop_.post([this, batch = std::move(batch)] {
+    for (const CallBatch::Word& word : batch.words()) {
+      const auto found = calls_.find(word.call);
+      if (found == calls_.end()) continue;
+      prefetch_all(found->second.shared.get());
+      prefetch_all(found->second.ration.get());
+    }
     Duration now = monotonic();
     batch.for_each([&](const CallBatch::Word& word, ByteView body) { on_word(word, body, now); });
   });
@@ -20,9 +28,9 @@ void TunnelDesk::on_word(const CallBatch::Word& word, ByteView body, Duration& n
   if (word.opened) return open(word.call, word.opened);
   Call& call = calls_.at(word.call);
   if (call.waiting.empty() && !(call.ration && call.ration->requests.is_spent(now)))
-    return handle(word.call, call, word.word, body, now);
+    return handle(word.call, call, word.word, word.counted, body, now);
   if (call.waiting.empty()) put_off(word.call, call);
-  call.waiting.push_back({word.word, copy_of(body)});
+  call.waiting.push_back({word.word, word.counted, copy_of(body)});
 }
 
 /// One that is refused has no ration, and stays until its edge thread has closed it.
@@ -36,9 +44,10 @@ void TunnelDesk::open(shard::ClientId client, const std::shared_ptr<SharedCall>&
   calls_[client] = {shared, objection ? nullptr : std::move(ration)};
 }
 
-void TunnelDesk::handle(shard::ClientId client, Call& call, CallWord word, ByteView body, Duration& now) {
+void TunnelDesk::handle(shard::ClientId client, Call& call, CallWord word, std::size_t counted, ByteView body,
+                        Duration& now) {
   const SharedCall& shared = *call.shared;
-  *shared.unhandled -= cost_of(body);
+  if (counted > 0) *shared.unhandled -= counted;
   if (call.ration) {
     if (word == CallWord::close) {
       receiver_.on_client_closed(client, shared.shard);
@@ -76,7 +85,7 @@ void TunnelDesk::retry() {
       const Waiting next = std::move(call.waiting.front());
       call.waiting.pop_front();
       more = !call.waiting.empty();
-      handle(client, call, next.word, next.body, now);
+      handle(client, call, next.word, next.counted, next.body, now);
     }
     if (more) served.push_back(client);
   }
@@ -86,10 +95,11 @@ void TunnelDesk::retry() {
 void TunnelDesk::send(shard::ClientId client, ByteView frame) {
   const auto found = calls_.find(client);
   if (found == calls_.end()) return;
-  const Call& call = found->second;
-  call.shared->handed_over += frame.size();
+  Call& call = found->second;
+  const std::size_t counted = call.sent.add(frame.size());
+  if (counted > 0) call.shared->handed_over += counted;
   call.ration->charge_gathering(frame.size());
-  leaving_.to(call.shared->edge).add(client, CallWord::frame, frame);
+  leaving_.to(call.shared->edge).add(client, CallWord::frame, frame, counted);
 }
 
 std::size_t TunnelDesk::unsent(shard::ClientId client) const {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <deque>
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <list>
 
 #include "net/call_batch.hpp"
 #include "net/client_table.hpp"
@@ -26,26 +26,29 @@ class TunnelDesk final : public BatchTaker {
  private:
   struct Waiting {
     CallWord word = CallWord::frame;
+    std::size_t counted = 0;
     Bytes body;
   };
 
   struct Call {
     std::shared_ptr<SharedCall> shared;
     std::shared_ptr<Ration> ration;
-    std::deque<Waiting> waiting;  // For its ration.
+    std::list<Waiting> waiting;  // For its ration.
+    Uncounted sent;
   };
 
   void on_word(const CallBatch::Word& word, ByteView body, Duration& now);
   void open(shard::ClientId client, const std::shared_ptr<SharedCall>& shared);
   /// Charges the time since `now`, and moves that on. The call is gone after a `close`.
-  void handle(shard::ClientId client, Call& call, CallWord word, ByteView body, Duration& now);
+  void handle(shard::ClientId client, Call& call, CallWord word, std::size_t counted, ByteView body,
+              Duration& now);
   void put_off(shard::ClientId client, const Call& call);
   void retry();
 
   EventLoop& loop_;
   Receiver& receiver_;
   Rations& rations_;
-  std::unordered_map<shard::ClientId, Call> calls_;
+  boost::unordered_flat_map<shard::ClientId, Call> calls_;
   std::vector<shard::ClientId> put_off_;
   asio::steady_timer retry_;
   Duration retry_at_ = forever;
