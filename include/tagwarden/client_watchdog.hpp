@@ -127,6 +127,7 @@ class Vigil {
     // A device whose fail-safe is stuck could not be stopped again.
     if (is_stopping() || ending_ || !device.timer.feed(tag, age.at(now), now)) return std::nullopt;
     if (device.timer.due() < wakes_at_) wake_at(device.timer.due());
+    put_off_alarm(device.timer, now);
     ++unsettled_;
     return device.stops;
   }
@@ -165,6 +166,7 @@ class Vigil {
   static constexpr Duration longest_turn = std::chrono::milliseconds{5};
   /// Commands wait for their device's fail-safe until it has been owed for this long.
   static constexpr Duration longest_stop = std::chrono::seconds{1};
+  static constexpr std::size_t few_devices = 8;
   static constexpr Duration between_looks = std::chrono::microseconds{100};
 
   struct Device {
@@ -188,6 +190,14 @@ class Vigil {
   void wake_at(Duration time) {
     set_alarm(wakes_at_ = time);
     if (ending_ && !ended_) set_alarm(boot_time());  // That may have replaced the alarm of `stop_all`.
+  }
+
+  /// While commands keep coming, this costs far less than waking the timekeeper for nothing.
+  void put_off_alarm(const CommandTimer& fed, Duration now) {
+    if (devices_.size() > few_devices || !queue_.empty() || wakes_at_ - now > (fed.due() - now) / 2) return;
+    Duration earliest = forever;
+    for (const Device& device : devices_) earliest = std::min(earliest, device.timer.due());
+    if (earliest > wakes_at_) wake_at(earliest);
   }
 
   /// Lets go of the lock. It polls, because a node may abandon the waiter by a jump.

@@ -15,7 +15,7 @@ namespace {
 /// Vehicles that share their threads. Each gets to work as soon as it has connected.
 class Squad {
  public:
-  [[nodiscard]] bool is_full() const { return connecting_.size() == 32; }
+  [[nodiscard]] bool is_full() const { return connecting_.size() == 125; }
 
   void commission(const Terminal& terminal, const Duty& duty) {
     connecting_.emplace_back([this, &terminal, duty] {

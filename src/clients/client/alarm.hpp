@@ -3,10 +3,10 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <functional>
-#include <memory>
+#include <optional>
 
 #include "base/random.hpp"
-#include "tagwarden/time.hpp"
+#include "courier/timetable.hpp"
 
 namespace tw::client {
 
@@ -22,25 +22,56 @@ inline Duration jittered(Duration wait) {
   return wait / 2 + Duration{random_number() % static_cast<std::uint64_t>(wait.count() / 2 + 1)};
 }
 
+class Alarm;
+
+/// The alarms of one io_context, which share one timer.
+class Alarms final : public boost::asio::execution_context::service {
+ public:
+  static inline boost::asio::execution_context::id id;  // NOLINT(*-non-const-global-variables): Asio's rule.
+
+  explicit Alarms(boost::asio::io_context& io) : service(io), timer_(std::in_place, io) {}
+
+  /// Returns whether any rang.
+  bool ring_due(Instant now);
+  /// From now on the thread calls `ring_due` itself, and `wake_in_time` before it waits.
+  void leave_to_thread() { rings_itself_ = false; }
+  void wake_in_time();
+
+ private:
+  friend class Alarm;
+
+  void shutdown() override { timer_.reset(); }
+
+  net::Timetable<Alarm> timetable_;
+  std::optional<boost::asio::steady_timer> timer_;
+  Duration wakes_at_ = forever;
+  bool rings_itself_ = true;
+};
+
 /// A timer that never rings once it is set again or destroyed, even if it had already expired.
 class Alarm {
  public:
-  Alarm(boost::asio::io_context& io, std::function<void()> ring) : timer_(io), ring_(std::move(ring)) {}
+  Alarm(boost::asio::io_context& io, std::function<void()> ring)
+      : alarms_(boost::asio::use_service<Alarms>(io)),
+        slot_(alarms_.timetable_.add(this)),
+        ring_(std::move(ring)) {}
+  ~Alarm() { alarms_.timetable_.remove(slot_); }
+  Alarm(const Alarm&) = delete;
+  Alarm& operator=(const Alarm&) = delete;
 
-  void set(Duration wait) {
-    setting_ = std::make_shared<bool>();
-    timer_.expires_after(wait);
-    timer_.async_wait([this, setting = std::weak_ptr(setting_)](boost::system::error_code) {
-      if (!setting.expired()) ring_();
-    });
+  void set(Duration wait) { set_for(instant_in(wait)); }
+  void set_for(Instant time) {
+    alarms_.timetable_.set(slot_, time.time_since_epoch());
+    if (alarms_.rings_itself_) alarms_.wake_in_time();
   }
-
-  void cancel() { setting_.reset(); }
+  void cancel() { alarms_.timetable_.set(slot_, forever); }
 
  private:
-  boost::asio::steady_timer timer_;
+  friend class Alarms;
+
+  Alarms& alarms_;
+  std::uint32_t slot_;
   std::function<void()> ring_;
-  std::shared_ptr<bool> setting_;
 };
 
 }  // namespace tw::client

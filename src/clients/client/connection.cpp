@@ -90,7 +90,9 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
   [[nodiscard]] bool connected() const { return connected_; }
 
-  [[nodiscard]] bool has_lapsed() const { return session_ && session_->lapsed(); }
+  [[nodiscard]] std::shared_ptr<const trust::Peer> peer() const {
+    return session_ ? session_->peer() : nullptr;
+  }
   tcp::socket& socket() { return socket_; }
 
   Duration since_acknowledged() {
@@ -241,7 +243,7 @@ Duration Connection::dead_air() const { return std::min(silence(), socket_->sinc
 
 bool Connection::reached() const { return socket_->connected(); }
 
-bool Connection::has_lapsed() const { return socket_->has_lapsed(); }
+std::shared_ptr<const trust::Peer> Connection::peer() const { return socket_->peer(); }
 
 tcp::socket& Connection::socket() { return socket_->socket(); }
 

@@ -8,6 +8,7 @@
 #include "client/alarm.hpp"
 #include "client/call.hpp"
 #include "protocol/handshake.hpp"
+#include "trust/credentials.hpp"
 
 namespace tw::client {
 
@@ -33,8 +34,8 @@ class Connection final : public Call {
   [[nodiscard]] Duration dead_air() const override;
   [[nodiscard]] bool reached() const override;
 
-  /// The node's certificate has expired or been withdrawn.
-  [[nodiscard]] bool has_lapsed() const;
+  /// Null without certificates, and until the handshake is complete.
+  [[nodiscard]] std::shared_ptr<const trust::Peer> peer() const;
   boost::asio::ip::tcp::socket& socket();
   /// Whether it closed over a certificate, or because the node would not have it.
   [[nodiscard]] bool refused() const;

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <deque>
+#include <boost/container/small_vector.hpp>
 #include <random>
 
+#include "courier/flat_queue.hpp"
 #include "courier/packet.hpp"
 #include "tagwarden/client_age.hpp"
 #include "tagwarden/client_rehearsal.hpp"
@@ -28,7 +29,7 @@ class DelayLine {
     if (works_at > now && route == net::Route::datagram) return true;
     if (works_at <= now && packets_.empty() && radio_.delay + radio_.jitter == Duration{}) return false;
     const Duration jitter{std::uniform_int_distribution<Duration::rep>{0, radio_.jitter.count()}(random_)};
-    packets_.push_back({std::max(now, works_at) + radio_.delay + jitter, route, copy_of(packet)});
+    packets_.tail().push_back({std::max(now, works_at) + radio_.delay + jitter, route, copy_of(packet)});
     return true;
   }
 
@@ -42,7 +43,7 @@ class DelayLine {
  private:
   BadRadio radio_;
   std::mt19937_64& random_;
-  std::deque<Packet> packets_;
+  net::FlatQueue<boost::container::small_vector<Packet, 2>> packets_;
 };
 
 }  // namespace tw::client

@@ -2,25 +2,43 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/intrusive/list.hpp>
 #include <filesystem>
 #include <map>
 #include <thread>
 
 #include "base/random.hpp"
+#include "client/alarm.hpp"
 #include "client/fork_guard.hpp"
 #include "courier/datagram_batches.hpp"
-#include "courier/gathering.hpp"
 #include "courier/tunnel.hpp"
 #include "tagwarden/client_process.hpp"
-#include "trust/thread_state.hpp"
 
 namespace tw::client {
 
 class SharedReleases;
 
-/// The thread that does the I/O of one client, or of many.
+/// The thread that does the I/O of one client, or of many. In each turn it runs what was posted, reads the
+/// sockets that have datagrams, rings the alarms that are due, and lets each tunnel that any of those touched
+/// write.
 class IoThread {
+  using Hook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
  public:
+  /// Something with a socket for datagrams.
+  class Member : public Hook {
+   public:
+    virtual ~Member() = default;
+    /// `has_datagrams` says that its socket may have some, all of which it must read.
+    virtual void take_turn(bool has_datagrams) = 0;
+
+   private:
+    friend class IoThread;
+
+    bool has_datagrams_ = false;
+  };
+
   /// A child of `fork` leaves it as it is.
   static std::shared_ptr<IoThread> start() {
     return {new IoThread, [](const IoThread* thread) {
@@ -28,36 +46,45 @@ class IoThread {
             }};
   }
 
-  ~IoThread() {
-    io.stop();
-    thread_.join();
-  }
+  ~IoThread();
   IoThread(const IoThread&) = delete;
   IoThread& operator=(const IoThread&) = delete;
+
+  /// Returns false if the system will not have it. Call `forget` before closing the socket.
+  bool watch(int socket, Member& member) const;
+  void forget(int socket) const;
+  /// It gets its turn after whatever else the thread has to do, so that one packet takes it all.
+  void stir(Member& member) {
+    if (!member.is_linked()) stirred_.push_back(member);
+  }
 
   const detail::HomeProcess home;
   boost::asio::io_context io{1};
   net::DatagramReader reader{8, net::Tunnel::max_datagram_bytes};
   net::DatagramWriter writer;
+  Bytes arrived;  // Room for the frames of one packet.
   std::size_t clients = 0;
   std::map<std::filesystem::path, std::weak_ptr<SharedReleases>> releases;
   std::mt19937_64 random{random_number()};  // For jitter.
 
  private:
-  IoThread() = default;
+  IoThread();
+
+  void run();
+  /// These return whether there was any work.
+  bool turn();
+  bool serve_stirred();
+  void wait_for_work();
 
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> keep_running_{io.get_executor()};
-  std::thread thread_{[this] {
-    while (io.run_one() > 0) {
-      // Half of a node's, since a reading and its command each pass here.
-      const Duration gathering = net::gathering_for(clients) / 2;
-      if (gathering == Duration{}) continue;
-      io.poll();
-      std::this_thread::sleep_for(gathering);
-    }
-    const auto no_fork = hold_off_forks();
-    trust::release_thread();
-  }};
+  Alarms& alarms_ = boost::asio::use_service<Alarms>(io);
+  // Asio would make a system call for each wait on a socket, so the members' are in an epoll set of their
+  // own.
+  int sockets_;
+  boost::asio::posix::stream_descriptor awaited_sockets_{io};  // The same, until the thread is busy.
+  bool awaits_sockets_ = false;
+  boost::intrusive::list<Member, boost::intrusive::constant_time_size<false>> stirred_;
+  std::thread thread_;
 };
 
 }  // namespace tw::client

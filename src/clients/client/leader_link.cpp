@@ -70,7 +70,7 @@ Instant LeaderLink::clock_due() const {
 void LeaderLink::await_silence(Instant now, Duration silence) {
   content_at_ = now;
   const Duration limit = silence < options_.patience / 2 ? options_.patience / 2 : options_.patience;
-  alarm_.set(std::min<Duration>(review_at_ - now, is_idle_ ? forever : limit - silence + 1ms));
+  alarm_.set_for(is_idle_ ? review_at_ : std::min(review_at_, now + limit - silence + 1ms));
 }
 
 void LeaderLink::reconnect(Duration wait) {
@@ -148,35 +148,34 @@ void LeaderLink::tick() {
   if (outage && handlers_.troubled) handlers_.troubled(trouble());
 }
 
-std::unique_ptr<Call> LeaderLink::dial(std::size_t copy) {
-  const auto self = std::make_shared<const Call*>();
-  const auto is_spare = [this, copy, self] { return copies_[copy].spare.get() == *self; };
-  const auto on_frame = [this, copy, is_spare](ByteView frame) {
-    Copy& target = copies_[copy];
-    const bool takes_over = is_spare();
+void LeaderLink::dial(std::size_t copy, bool as_spare) {
+  // With no more than this in them, the handlers need no memory of their own.
+  const std::pair<std::uint32_t, std::uint32_t> which{copy, ++dialled_};
+  const auto on_frame = [this, at = which.first, number = which.second](ByteView frame) {
+    Copy& target = copies_[at];
+    const bool takes_over = target.has_spare(number);
     std::unique_ptr<Call> spare = std::move(target.spare);
     // A slow line stalls now and then, and changing over would begin a large message again.
-    if (takes_over && copy == leader_ && target.connection->dead_air() < dead_line) return;
+    if (takes_over && at == leader_ && target.connection->dead_air() < dead_line) return;
     if (takes_over) {
-      drop(copy, "");
+      drop(at, "");
       target.connection = std::move(spare);
       target.asked = true;
     }
-    this->on_frame(copy, frame);
+    this->on_frame(at, frame);
   };
-  const auto on_closed = [this, copy, is_spare](const std::string& cause) {
-    if (is_spare()) return copies_[copy].spare.reset();
-    drop(copy, cause);
+  const auto on_closed = [this, which](const std::string& cause) {
+    if (copies_[which.first].has_spare(which.second)) return copies_[which.first].spare.reset();
+    drop(which.first, cause);
   };
-  const NodeId node = copies_[copy].node;
-  std::unique_ptr<Call> connection =
+  Copy& target = copies_[copy];
+  if (as_spare) target.spare_number = dialled_;
+  (as_spare ? target.spare : target.connection) =
       options_.tunnels != nullptr
-          ? options_.tunnels->call(node, shard_, {on_frame, on_closed})
-          : std::make_unique<Connection>(io_, topology_.address_of(node), protocol::ShardPurpose{shard_},
-                                         topology_.credentials, &topology_,
+          ? options_.tunnels->call(target.node, shard_, {on_frame, on_closed})
+          : std::make_unique<Connection>(io_, topology_.address_of(target.node),
+                                         protocol::ShardPurpose{shard_}, topology_.credentials, &topology_,
                                          Call::Handlers{on_frame, on_closed});
-  *self = connection.get();
-  return connection;
 }
 
 void LeaderLink::keep_spare(std::size_t copy) {
@@ -188,7 +187,7 @@ void LeaderLink::keep_spare(std::size_t copy) {
     if (spare->reached() ? !target.limit.gives_up_on(*spare, spare->silence()) : spare->silence() < redial)
       return;
   }
-  target.spare = dial(copy);
+  dial(copy, true);
   target.spare->send(protocol::Request{protocol::GetStatus{.brief = options_.pings}});
 }
 
@@ -196,7 +195,7 @@ void LeaderLink::ask(std::size_t copy) {
   Copy& target = copies_[copy];
   if (!target.connection) {
     target.asked = false;
-    target.connection = dial(copy);
+    dial(copy);
   }
   if (std::exchange(target.asked, true)) return;
   target.asked_at = boot_time();
@@ -256,7 +255,7 @@ void LeaderLink::on_takeover(NodeId node, const protocol::ShardStatus& status, D
   const std::size_t copy = std::ranges::find(copies_, node, &Copy::node) - copies_.begin();
   if (copy == copies_.size() || status.term <= term_) return;
   drop(copy, "");
-  copies_[copy].connection = dial(copy);
+  dial(copy);
   copies_[copy].asked_at = asked_at;
   on_status(copy, status);
 }

@@ -81,11 +81,14 @@ class LeaderLink {
     NodeId node = 0;
     std::unique_ptr<Call> connection;
     std::unique_ptr<Call> spare;
-    bool asked = false;   // The link's own GetStatus has no answer yet.
-    Duration asked_at{};  // A boot time. A spare may have asked later.
+    std::uint32_t spare_number = 0;  // As `dialled_` counts.
+    bool asked = false;              // The link's own GetStatus has no answer yet.
+    Duration asked_at{};             // A boot time. A spare may have asked later.
     std::string state;
     AnswerLimit limit;
     bool is_guess = false;  // It is a spare, and no copy has said that it holds one.
+
+    [[nodiscard]] bool has_spare(std::uint32_t number) const { return spare && spare_number == number; }
   };
 
   [[nodiscard]] Duration leader_silence() const;
@@ -97,7 +100,7 @@ class LeaderLink {
   void tick();
   void learn_of(NodeId holder);
   void ask(std::size_t copy);
-  std::unique_ptr<Call> dial(std::size_t copy);
+  void dial(std::size_t copy, bool as_spare = false);
   void keep_spare(std::size_t copy);
   void on_frame(std::size_t copy, ByteView frame);
   void on_status(std::size_t copy, const protocol::ShardStatus& status);
@@ -116,6 +119,7 @@ class LeaderLink {
   std::vector<Copy> copies_;
   std::optional<std::size_t> leader_;
   Term term_ = 0;
+  std::uint32_t dialled_ = 0;
   bool told_outdated_ = false;
   Instant content_at_ = steady_now();  // When the link last had a leader that was not silent.
   Instant searched_at_{};

@@ -1,7 +1,5 @@
 #include "client/node_tunnel.hpp"
 
-#include <boost/asio/post.hpp>
-
 #include "protocol/client_frames.hpp"
 
 namespace tw::client {
@@ -13,7 +11,7 @@ using net::Route;
 
 constexpr int client_buffer_bytes = 2 << 20;
 /// More than the socket holds.
-constexpr int most_last_reads = 4096;
+constexpr int most_reads = 4096;
 constexpr Duration between_reopenings = 20ms;
 
 /// A node that is slow to shake hands or to answer is most likely busy, and a new call would make it busier.
@@ -82,15 +80,16 @@ class NodeTunnel::TunnelledCall final : public Call {
 NodeTunnel::NodeTunnel(IoThread& thread, const Topology& topology, Address address, BadRadio radio,
                        Duration wait)
     : thread_(thread),
+      leaving_(radio, thread.random),
+      arriving_(radio, thread.random),
       topology_(topology),
       address_(std::move(address)),
-      longest_silence_(jittered(silence_of_busy_node)),
-      leaving_(radio, thread.random),
-      arriving_(radio, thread.random) {
+      longest_silence_(jittered(silence_of_busy_node)) {
   alarm_.set(wait);
 }
 
 NodeTunnel::~NodeTunnel() {
+  close_socket();
   const auto no_fork = hold_off_forks();
   tunnel_.reset();
 }
@@ -122,8 +121,7 @@ void NodeTunnel::send(net::CallHead head, ByteView body, bool is_relaxed) {
 }
 
 void NodeTunnel::on_alarm() {
-  alarm_at_ = forever;
-  if (connection_) return pump_soon();
+  if (tunnel_) return thread_.stir(*this);
   connection_.emplace(
       thread_.io, address_, protocol::TunnelPurpose{}, topology_.credentials, &topology_,
       Call::Handlers{[this](ByteView frame) { shared_from_this()->on_connection_frame(frame); },
@@ -141,6 +139,7 @@ void NodeTunnel::set_up(const net::TunnelOffer& offer) {
   boost::system::error_code ignored;
   const auto remote = connection_->socket().remote_endpoint(ignored);
   node_address_ = {remote.address(), remote.port()};
+  node_ = connection_->peer();
   open_socket();
   {
     const auto no_fork = hold_off_forks();
@@ -155,21 +154,18 @@ void NodeTunnel::set_up(const net::TunnelOffer& offer) {
 /// Without one, all goes over TCP.
 void NodeTunnel::open_socket() {
   reopen_after_ = instant_in(between_reopenings);
+  close_socket();
   boost::system::error_code error;
-  socket_.close(error);
-  socket_.connect(node_address_, error);
-  buffer_bytes_ = net::widen_buffers(socket_, client_buffer_bytes);
-  if (!error) return await_datagrams();
-  socket_.close(error);
+  net::Udp::socket socket{thread_.io};
+  socket.connect(node_address_, error);
+  buffer_bytes_ = net::widen_buffers(socket, client_buffer_bytes);
+  if (!error && thread_.watch(socket.native_handle(), *this)) socket_ = socket.release();
 }
 
-void NodeTunnel::await_datagrams() {
-  socket_.async_wait(net::Udp::socket::wait_read, [weak = weak_from_this()](boost::system::error_code error) {
-    const std::shared_ptr<NodeTunnel> self = weak.lock();
-    if (error || !self || self->ended_) return;
-    self->read_datagrams();
-    if (!self->ended_) self->await_datagrams();
-  });
+void NodeTunnel::close_socket() {
+  if (socket_ < 0) return;
+  thread_.forget(socket_);
+  ::close(std::exchange(socket_, -1));
 }
 
 bool NodeTunnel::read_datagrams() {
@@ -180,15 +176,21 @@ bool NodeTunnel::read_datagrams() {
 
 void NodeTunnel::on_packet(std::span<std::uint8_t> packet, Route route) {
   if (!arriving_.takes(packet, route, steady_time())) receive(packet, route);
-  pump_soon();
+  thread_.stir(*this);
 }
 
 void NodeTunnel::receive(std::span<std::uint8_t> packet, Route route) {
   if (ended_) return;
-  if (connection_->has_lapsed()) return end(lapsed_node);
+  if (has_lapsed()) return end(lapsed_node);
   const Instant now = steady_now();
   // Handlers run the user's code, which may fork, so they wait until the cipher is done with.
-  const auto keep = [this](net::CallHead head, ByteView body) { arrived_.emplace_back(head, copy_of(body)); };
+  Bytes& arrived = thread_.arrived;
+  arrived.clear();
+  const auto keep = [&arrived](net::CallHead head, ByteView body) {
+    encode(arrived, head);
+    encode(arrived, static_cast<std::uint32_t>(body.size()));
+    append(arrived, body);
+  };
   try {
     const auto no_fork = hold_off_forks();
     if (route == Route::stream) {
@@ -202,8 +204,12 @@ void NodeTunnel::receive(std::span<std::uint8_t> packet, Route route) {
   heard_at_ = now;
   has_had_datagram_ = has_had_datagram_ || route == Route::datagram;
   if (tunnel_->courier().is_in_mid_frame()) progress_at_ = now;
-  for (const auto& [head, body] : arrived_) on_word(head, body);
-  arrived_.clear();
+  has_news_ = true;
+  for (ByteView rest = arrived; !rest.empty();) {
+    net::CallHead head;
+    decode(rest, head);
+    on_word(head, protocol::take_sized(rest));
+  }
 }
 
 void NodeTunnel::on_word(net::CallHead head, ByteView body) {
@@ -221,32 +227,46 @@ void NodeTunnel::on_word(net::CallHead head, ByteView body) {
 }
 
 void NodeTunnel::close_call(std::uint32_t number, const std::string& cause) {
-  if (const auto call = calls_.extract(number)) call.mapped()->handlers.closed(cause);
+  const auto found = calls_.find(number);
+  if (found == calls_.end()) return;
+  const std::shared_ptr<CallState> call = found->second;
+  calls_.erase(found);
+  call->handlers.closed(cause);
 }
 
-/// After whatever else the thread has to do, so that one packet takes it all.
 void NodeTunnel::pump_soon() {
-  if (std::exchange(pump_posted_, true)) return;
-  boost::asio::post(thread_.io, [weak = weak_from_this()] {
-    if (const std::shared_ptr<NodeTunnel> self = weak.lock()) self->pump();
-  });
+  has_news_ = true;
+  thread_.stir(*this);
 }
 
-void NodeTunnel::pump() {
+void NodeTunnel::take_turn(bool has_datagrams) {
+  const std::shared_ptr<NodeTunnel> self = shared_from_this();
+  for (int reads = 0; has_datagrams && reads < most_reads && read_datagrams();) ++reads;
   const Duration now = steady_time();
   while (arriving_.due() <= now) {
     DelayLine::Packet packet = arriving_.pop();
     receive(packet.bytes, packet.route);
   }
-  pump_posted_ = false;
+  unlink();
   if (ended_) return;
-  if (connection_->has_lapsed()) return end(lapsed_node);
+  if (has_lapsed()) return end(lapsed_node);
   Bytes& out = thread_.writer.bytes();
   while (leaving_.due() <= now) {
     const DelayLine::Packet packet = leaving_.pop();
     append(out, packet.bytes);
     transmit(out.size() - packet.bytes.size(), packet.route);
   }
+  if (std::exchange(has_news_, false) || now >= writes_at_) write_packets(steady_time());
+  if (std::exchange(has_stream_packets_, false)) connection_->flush();
+  // A socket keeps the address that this host had when it was opened.
+  const int error = thread_.writer.send(socket_);
+  if ((error == ENETUNREACH || error == EINVAL || error == EBADF) && steady_now() >= reopen_after_)
+    open_socket();
+  alarm_.set_for(Instant{std::min({writes_at_, leaving_.due(), arriving_.due()})});
+}
+
+void NodeTunnel::write_packets(Duration now) {
+  Bytes& out = thread_.writer.bytes();
   tunnel_->expire(now);
   for (auto no_fork = hold_off_forks();;) {
     const std::size_t start = out.size();
@@ -258,23 +278,18 @@ void NodeTunnel::pump() {
       transmit(start, *route);
     }
   }
-  connection_->flush();
-  // A socket keeps the address that this host had when it was opened.
-  const int error = thread_.writer.send(socket_);
-  if ((error == ENETUNREACH || error == EINVAL || error == EBADF) && steady_now() >= reopen_after_)
-    open_socket();
-  const Duration due = std::min({tunnel_->courier().due(), leaving_.due(), arriving_.due()});
-  if (due < alarm_at_) alarm_.set((alarm_at_ = due) - now);
+  writes_at_ = tunnel_->courier().due();
 }
 
 /// The packet is at the end of the writer's bytes.
 void NodeTunnel::transmit(std::size_t start, Route route) {
   Bytes& out = thread_.writer.bytes();
   if (route == Route::datagram) {
-    thread_.writer.address(node_address_);
+    thread_.writer.address_to_peer();
     if (thread_.writer.is_full()) thread_.writer.send(socket_);
     return;
   }
+  has_stream_packets_ = true;
   encode(connection_->outgoing(), static_cast<std::uint32_t>(out.size() - start));
   append(connection_->outgoing(), ByteView{out}.subspan(start));
   out.resize(start);
@@ -282,7 +297,7 @@ void NodeTunnel::transmit(std::size_t start, Route route) {
 
 /// The node's last words may still lie in the socket.
 void NodeTunnel::on_connection_closed(const std::string& cause) {
-  for (int reads = 0; tunnel_ && reads < most_last_reads && read_datagrams();) ++reads;
+  for (int reads = 0; tunnel_ && reads < most_reads && read_datagrams();) ++reads;
   while (arriving_.due() != forever) {
     DelayLine::Packet packet = arriving_.pop();
     receive(packet.bytes, packet.route);
@@ -294,8 +309,7 @@ void NodeTunnel::end(const std::string& cause) {
   if (std::exchange(ended_, true)) return;
   alarm_.cancel();
   connection_.reset();
-  boost::system::error_code ignored;
-  socket_.close(ignored);
+  close_socket();
   while (!calls_.empty()) close_call(calls_.begin()->first, cause);
 }
 

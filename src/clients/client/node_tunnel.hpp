@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "client/connection.hpp"
 #include "client/delay_line.hpp"
 #include "client/io_thread.hpp"
@@ -9,7 +7,7 @@
 namespace tw::client {
 
 /// A client's end of its tunnel to one node, with the sockets. Use it on its thread.
-class NodeTunnel : public std::enable_shared_from_this<NodeTunnel> {
+class NodeTunnel final : public IoThread::Member, public std::enable_shared_from_this<NodeTunnel> {
  public:
   /// It dials after `wait`. The thread and the topology outlive it and its calls.
   NodeTunnel(IoThread& thread, const Topology& topology, Address address, BadRadio radio, Duration wait);
@@ -41,7 +39,7 @@ class NodeTunnel : public std::enable_shared_from_this<NodeTunnel> {
   void on_connection_frame(ByteView frame);
   void set_up(const net::TunnelOffer& offer);
   void open_socket();
-  void await_datagrams();
+  void close_socket();
   bool read_datagrams();
   void on_packet(std::span<std::uint8_t> packet, net::Route route);
   void receive(std::span<std::uint8_t> packet, net::Route route);
@@ -49,34 +47,39 @@ class NodeTunnel : public std::enable_shared_from_this<NodeTunnel> {
   void close_call(std::uint32_t number, const std::string& cause);
 
   void pump_soon();
-  void pump();
+  void take_turn(bool has_datagrams) override;
+  void write_packets(Duration now);
+  [[nodiscard]] bool has_lapsed() const { return node_ && node_->lapsed.load(std::memory_order_relaxed); }
   void transmit(std::size_t start, net::Route route);
   void on_connection_closed(const std::string& cause);
   void end(const std::string& cause);
 
+  // What each packet needs comes first, since the thread fetches that ahead.
   IoThread& thread_;
+  int socket_ = -1;
+  bool has_news_ = false;  // Since the tunnel last wrote.
+  bool has_stream_packets_ = false;
+  bool has_had_datagram_ = false;
+  bool ended_ = false;
+  Duration writes_at_ = forever;
+  Instant heard_at_ = steady_now();
+  Instant progress_at_ = steady_now();  // Of the handshake, or of a frame that takes many packets.
+  std::shared_ptr<const trust::Peer> node_;
+  Alarm alarm_{thread_.io, [this] { on_alarm(); }};
+  boost::container::small_flat_map<std::uint32_t, std::shared_ptr<CallState>, 3> calls_;
+  DelayLine leaving_;
+  DelayLine arriving_;
+  std::optional<net::Tunnel> tunnel_;
+
   const Topology& topology_;
   Address address_;
   Duration longest_silence_;
   std::optional<Connection> connection_;
-  net::Udp::socket socket_{thread_.io};
   net::Udp::endpoint node_address_;
   std::size_t buffer_bytes_ = 0;
   Instant reopen_after_{};
-  std::optional<net::Tunnel> tunnel_;
   std::vector<std::pair<net::CallHead, Bytes>> early_;  // Until there is a tunnel.
-  std::vector<std::pair<net::CallHead, Bytes>> arrived_;
-  DelayLine leaving_;
-  DelayLine arriving_;
-  std::map<std::uint32_t, std::shared_ptr<CallState>> calls_;
   std::uint32_t last_call_ = 0;
-  Instant heard_at_ = steady_now();
-  Instant progress_at_ = steady_now();  // Of the handshake, or of a frame that takes many packets.
-  Alarm alarm_{thread_.io, [this] { on_alarm(); }};
-  Duration alarm_at_ = forever;
-  bool pump_posted_ = false;
-  bool has_had_datagram_ = false;
-  bool ended_ = false;
 };
 
 }  // namespace tw::client

@@ -119,6 +119,7 @@ class ShardSubscription final : public PiecemealSubscription {
   [[nodiscard]] const std::vector<Source>& sources() const override { return sources_; }
 
   std::optional<Received> next(Duration wait) override {
+    if (wait <= Duration{} && home_.is_this_one() && steady_now() < quiet_until_.load()) return std::nullopt;
     std::unique_lock lock = enter();
     if (!await_message(lock, wait)) return std::nullopt;
     return take_message(arrivals_.front());
@@ -297,6 +298,7 @@ class ShardSubscription final : public PiecemealSubscription {
       if (ended_lanes_ == lanes_.size()) return false;
       const Instant now = steady_now();
       if (now >= next_check_) check_leaders(lock, now);
+      quiet_until_ = next_check_;
       if (now >= deadline) return false;
       changed_.wait_until(lock, std::min(*deadline, next_check_));
     }
@@ -406,6 +408,7 @@ class ShardSubscription final : public PiecemealSubscription {
       hub_->report(refused->reason);
     }
     std::unique_lock lock(mutex_);
+    quiet_until_ = Instant{};
     std::visit(
         Overloaded{[&](protocol::Subscribed& subscribed) { on_subscribed(lane, subscribed.cursor); },
                    [&](protocol::Acknowledged& acknowledged) { on_acknowledged(lane, acknowledged.cursor); },
@@ -451,6 +454,7 @@ class ShardSubscription final : public PiecemealSubscription {
     if (lane.received == protocol::earliest_cursor)
       taken_[index_of(lane)] = before_first.value_or(batch.after);
     lane.received = std::max(batch.after, last.value_or(batch.after));
+    quiet_until_ = Instant{};
     arrivals_.push_back({index_of(lane), std::move(messages), *lane.received});
     lane.queued_bytes += arrivals_.back().bytes();
     if (lane.queued_bytes > options_.window_bytes && !flushing_ && !exit_alarm_) {
@@ -498,6 +502,7 @@ class ShardSubscription final : public PiecemealSubscription {
 
   void end(ShardFeed& lane) {
     if (std::exchange(lane.ended, true)) return;
+    quiet_until_ = Instant{};
     // A stop does not wait for a subscriber that is not reading, and an earlier one may have been called off.
     const auto has_all = [this](const ShardFeed& each) { return each.at_stop >= stop_; };
     if (++ended_lanes_ == lanes_.size() && !std::ranges::all_of(lanes_, has_all)) {
@@ -509,6 +514,10 @@ class ShardSubscription final : public PiecemealSubscription {
   }
 
   [[nodiscard]] std::size_t index_of(const ShardFeed& lane) const { return &lane - lanes_.data(); }
+
+  // A program that polls finds nothing nine times in ten, and needs only these for that.
+  std::atomic<Instant> quiet_until_{};
+  const detail::HomeProcess home_;
 
   FollowedHub hub_;
   const SubscriptionOptions options_;

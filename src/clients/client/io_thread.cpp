@@ -1,0 +1,92 @@
+#include "client/io_thread.hpp"
+
+#include <sys/epoll.h>
+
+#include "base/prefetch.hpp"
+#include "courier/gathering.hpp"
+#include "trust/thread_state.hpp"
+
+namespace tw::client {
+namespace {
+
+constexpr int most_handlers_in_turn = 4096;
+constexpr std::size_t most_sockets_in_turn = 512;
+
+}  // namespace
+
+IoThread::IoThread() : sockets_(::epoll_create1(EPOLL_CLOEXEC)) {
+  if (sockets_ < 0) throw std::system_error(errno, std::generic_category(), "cannot start a client's thread");
+  alarms_.leave_to_thread();
+  thread_ = std::thread{&IoThread::run, this};
+}
+
+IoThread::~IoThread() {
+  io.stop();
+  thread_.join();
+  if (!awaited_sockets_.is_open()) ::close(sockets_);
+}
+
+bool IoThread::watch(int socket, Member& member) const {
+  epoll_event wanted{.events = EPOLLIN | EPOLLET, .data = {.ptr = &member}};
+  return ::epoll_ctl(sockets_, EPOLL_CTL_ADD, socket, &wanted) == 0;
+}
+
+// Closing is not enough, since a child of `fork` may hold the socket open.
+void IoThread::forget(int socket) const { ::epoll_ctl(sockets_, EPOLL_CTL_DEL, socket, nullptr); }
+
+void IoThread::run() {
+  ::pthread_setname_np(::pthread_self(), "tw-client");
+  while (!io.stopped()) {
+    const Instant began = steady_now();
+    const bool had_work = turn();
+    // Half of a node's, since a reading and its command each pass here.
+    const Duration gathering = net::gathering_for(clients) / 2;
+    if (!had_work || gathering == Duration{}) {
+      wait_for_work();
+      continue;
+    }
+    if (awaited_sockets_.is_open()) awaited_sockets_.release();
+    std::this_thread::sleep_until(began + gathering);
+  }
+  const auto no_fork = hold_off_forks();
+  trust::release_thread();
+}
+
+bool IoThread::turn() {
+  int handlers = 0;
+  while (handlers < most_handlers_in_turn && io.poll_one() > 0) ++handlers;
+  std::array<epoll_event, most_sockets_in_turn> events;  // NOLINT(*-member-init): the kernel fills it.
+  const int count = std::max(0, ::epoll_wait(sockets_, events.data(), events.size(), 0));
+  for (const epoll_event& event : std::span{events}.first(count)) {
+    auto& member = *static_cast<Member*>(event.data.ptr);
+    member.has_datagrams_ = true;
+    stir(member);
+  }
+  // Alarms come second, or a thread that was held up would take that for the nodes' silence.
+  const bool served = serve_stirred();
+  alarms_.ring_due(steady_now());
+  return serve_stirred() || served;
+}
+
+bool IoThread::serve_stirred() {
+  if (stirred_.empty()) return false;
+  while (!stirred_.empty()) {
+    Member& member = stirred_.front();
+    stirred_.pop_front();
+    if (!stirred_.empty()) prefetch<sizeof(net::Tunnel) / cache_line_bytes + 8>(&stirred_.front());
+    member.take_turn(std::exchange(member.has_datagrams_, false));
+  }
+  return true;
+}
+
+void IoThread::wait_for_work() {
+  if (!awaited_sockets_.is_open()) awaited_sockets_.assign(sockets_);
+  if (!std::exchange(awaits_sockets_, true)) {
+    awaited_sockets_.async_wait(boost::asio::posix::descriptor_base::wait_read,
+                                [this](boost::system::error_code /*error*/) { awaits_sockets_ = false; });
+  }
+  alarms_.wake_in_time();
+  io.run_one();
+}
+
+}  // namespace tw::client
