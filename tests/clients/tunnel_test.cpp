@@ -77,7 +77,15 @@ TEST_F(Forwarded, StatusFindsTheNode) {
   EXPECT_TRUE(json::parse(status.out()).value("copies_current", false)) << status.out();
 }
 
-using Tunnels = BooksTest;
+class Tunnels : public BooksTest {
+ protected:
+  void await_every_copy() {
+    await("every copy", [&] {
+      Program& status = command({"status", "--json"});
+      return status.exit_code() != 1 && json::parse(status.out()).value("copies_current", false);
+    });
+  }
+};
 
 std::size_t threads_in_this_process() {
   return std::distance(std::filesystem::directory_iterator{"/proc/self/task"}, {});
@@ -101,10 +109,7 @@ TEST_F(Tunnels, ClientsOnOneThreadAndABadRadioGetEveryMessageOnceAcrossTakeovers
     charge(*publisher, before + 1, before + 500);
     for (const auto& reader : readers) expect_balances(*reader, before + 1, before + 500);
     run_node(node);
-    await("every copy", [&] {
-      Program& status = command({"status", "--json"});
-      return status.exit_code() != 1 && json::parse(status.out()).value("copies_current", false);
-    });
+    await_every_copy();
   }
 }
 
@@ -119,6 +124,7 @@ TEST_F(Tunnels, AClientFollowsATakeoverWithoutWaitingForSilence) {
     charge(*publisher, 11 + node, 11 + node);
     expect_balances(*reader, node == 0 ? 1 : 11 + node, 11 + node);
     nodes_[node]->signal(SIGCONT);
+    await_every_copy();
   }
 }
 
