@@ -15,7 +15,8 @@ TEMPLATE = Path(__file__).resolve().parent.parent / "federation.toml.in"
 
 Row = dict[str, object]
 
-THREE_TRIES_ON_THE_RADIO = "12ms"
+# The reserve covers the repeats. Any more would leave the readings no time for theirs.
+ONE_WAY_ON_THE_RADIO = "3ms"
 SENSOR_TIMERS = {"lidar": "sweep", "radar": "ping", "pose": "sample"}
 
 
@@ -51,7 +52,7 @@ def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, gat
         vehicles=vehicles.substitute(
             {sensor: sensor_keys(layout, sensor, timer) for sensor, timer in SENSOR_TIMERS.items()},
             fusion=fusion_keys(layout, seats), brakes="guard" if seats else "drive", outside=outside,
-            delivery=THREE_TRIES_ON_THE_RADIO if radio else "0ms")))
+            delivery=ONE_WAY_ON_THE_RADIO if radio else "0ms")))
     return path
 
 

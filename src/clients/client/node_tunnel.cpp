@@ -77,7 +77,7 @@ class NodeTunnel::TunnelledCall final : public Call {
   bool relaxed_ = false;
 };
 
-NodeTunnel::NodeTunnel(IoThread& thread, const Topology& topology, Address address, BadRadio radio,
+NodeTunnel::NodeTunnel(IoThread& thread, const Topology& topology, Address address, const BadRadio& radio,
                        Duration wait)
     : thread_(thread),
       leaving_(radio, thread.random),

@@ -10,8 +10,9 @@ namespace tw::client {
 class NodeTunnel final : public IoThread::Member, public std::enable_shared_from_this<NodeTunnel> {
  public:
   /// It dials after `wait`. The thread and the topology outlive it and its calls.
-  NodeTunnel(IoThread& thread, const Topology& topology, Address address, BadRadio radio, Duration wait);
-  ~NodeTunnel();
+  NodeTunnel(IoThread& thread, const Topology& topology, Address address, const BadRadio& radio,
+             Duration wait);
+  ~NodeTunnel() override;
   NodeTunnel(const NodeTunnel&) = delete;
   NodeTunnel& operator=(const NodeTunnel&) = delete;
 
