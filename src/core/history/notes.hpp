@@ -306,6 +306,21 @@ struct Session {
   std::string owner;
   std::vector<SavedId> ids;         // Of the messages since its last record. Empty in a checkpoint.
   std::vector<BrokerQueue> queues;  // Oldest first. Empty: as before.
+  std::uint32_t number =
+      0;  // From now on it stands for this session in this shard. Zero: as before, or none.
+};
+
+/// The short form of a Session that only counts more items, none of them with a digest or an id.
+struct Published {
+  struct OnPort {
+    std::uint32_t federate = 0;
+    std::uint32_t messages = 0;
+    std::uint32_t declarations = 0;
+  };
+
+  std::uint32_t session = 0;  // Its number.
+  std::uint32_t items = 0;
+  std::vector<OnPort> ports;
 };
 
 /// A place in a stream of committed messages: all of the entries before `index`, and `taken` from that one.
@@ -556,6 +571,6 @@ using Note =
                  StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session, SubscriberPosition,
                  Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage, Stall, Overtaken, Lease,
                  Holding, NewCode, Remake, Stops, FarFrontier, Lead, Saved, Anchor, Claim, Tenure,
-                 NewSettings, ShardSettings, Edition, Move, Dropped, CodeSpans, Absence, Involved>;
+                 NewSettings, ShardSettings, Edition, Move, Dropped, CodeSpans, Absence, Involved, Published>;
 
 }  // namespace tw::history

@@ -77,7 +77,7 @@ const SeatMembers* Seating::take(std::span<const SeatMembers> pool, const std::s
 }
 
 void Seating::sign_on(const SeatMembers& seat, history::Tenure tenure, Duration replay_window) {
-  ++state_.sign_ons;
+  state_.new_tenures.insert(seat.ports.front());
   for (const std::uint32_t member : seat.all())
     tenure.first = std::max(tenure.first, without_microstep(vacancies_.first_unread(member)));
   for (const std::uint32_t member : seat.all()) vacancies_.end(member, tenure.first);

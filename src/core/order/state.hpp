@@ -150,7 +150,7 @@ class State {
   /// For each channel from another shard, the last frontier that the log holds.
   std::vector<Tag> logged_frontiers = std::vector<Tag>(spec.all_channels() - spec.own_channels());
   const Pools pools{spec};
-  std::uint64_t sign_ons = 0;                        // At seats, under this leader.
+  std::set<std::uint32_t> new_tenures;  // Seats' first ports, until their subscribers have been looked at.
   std::map<std::uint32_t, history::Tenure> tenures;  // Of seats' members, and of ports that have signed off.
   std::map<std::uint32_t, history::Quarantine> quarantined;
   std::map<std::uint32_t, history::Quarantine> broken;

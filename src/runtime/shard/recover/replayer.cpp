@@ -88,6 +88,7 @@ void Replayer::feed(const storage::Entry& entry) {
       [&](const history::Overtaken& lack) { tables_.overtaken.at(lack.link) = lack.ranges; },
       [&](const history::Resume& resume) { tables_.sessions_listed &= resume.lists_sessions; },
       [&](const history::Session& session) { tables_.apply(session); },
+      [&](const history::Published& more) { tables_.apply(more); },
       [&](const history::SubscriberPosition& position) { tables_.apply(position); },
       [&](const history::Absence& absence) { tables_.absences.apply(absence); },
       [&](const history::Claim& claim) { tables_.apply(claim); },

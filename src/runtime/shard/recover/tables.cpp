@@ -5,6 +5,21 @@
 #include "base/error.hpp"
 
 namespace tw::shard {
+namespace {
+
+/// Returns the place after it, which is the best `guess` for the next: a gateway goes through its ports in
+/// order.
+std::size_t add_count(std::vector<history::PortCount>& ports, std::size_t guess,
+                      const history::PortCount& more) {
+  auto port = ports.begin() + static_cast<std::ptrdiff_t>(guess);
+  const auto is_found = [&] { return port != ports.end() && port->federate == more.federate; };
+  if (!is_found()) port = std::ranges::lower_bound(ports, more.federate, {}, &history::PortCount::federate);
+  if (!is_found()) port = ports.insert(port, {more.federate});
+  port->add(more);
+  return port + 1 - ports.begin();
+}
+
+}  // namespace
 
 Tables::Tables(const ShardSpec& spec)
     : inbound(spec.inbound.size()),
@@ -55,6 +70,7 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   for (const history::Overtaken& lack : checkpoint.overtaken) overtaken.at(lack.link) = lack.ranges;
   outbound = checkpoint.outbound;
   sessions.clear();
+  numbered_sessions.clear();
   shares = {};
   known_ids = {};
   for (const history::SavedId& id : checkpoint.known_ids) known_ids.add(id);
@@ -89,9 +105,16 @@ void Tables::apply(const history::Session& session) {
   const auto [position, added] = sessions.try_emplace(session.name);
   history::Session& known = position->second;
   if (!added) shares.remove(known);
+  if (session.closed || session.number != 0) numbered_sessions.erase(known.number);
   if (session.closed) {
     sessions.erase(position);
     return;
+  }
+  if (session.number != 0) {
+    // A change may have brought sessions of one number together.
+    if (history::Session* const other = std::exchange(numbered_sessions[session.number], &known))
+      other->number = 0;
+    known.number = last_session_number = session.number;
   }
   if (!session.owner.empty()) known.owner = session.owner;
   if (!session.queues.empty()) known.queues = session.queues;
@@ -102,16 +125,35 @@ void Tables::apply(const history::Session& session) {
   known.epoch = session.epoch;
   known.birth = session.birth;
   known.shards.insert(known.shards.end(), session.shards.begin(), session.shards.end());
-  auto port = known.ports.begin();
-  for (const history::PortCount& more : session.ports) {
-    const std::uint32_t federate = more.federate;
-    // A gateway goes through its ports in order.
-    if (port == known.ports.end() || port->federate != federate)
-      port = std::ranges::lower_bound(known.ports, federate, {}, &history::PortCount::federate);
-    if (port == known.ports.end() || port->federate != federate) port = known.ports.insert(port, {federate});
-    port++->add(more);
-  }
+  std::size_t next = 0;
+  for (const history::PortCount& more : session.ports) next = add_count(known.ports, next, more);
   shares.add(known);
+}
+
+void Tables::apply(const history::Published& more) {
+  const auto found = numbered_sessions.find(more.session);
+  if (found == numbered_sessions.end()) return;
+  history::Session& known = *found->second;
+  const bool may_change_share = known.saved == 0 || !more.ports.empty();
+  if (may_change_share) shares.remove(known);
+  known.saved += more.items;
+  std::size_t next = 0;
+  for (const auto& [federate, messages, declarations] : more.ports) {
+    next = add_count(known.ports, next,
+                     {.federate = federate,
+                      .items = std::uint64_t{messages} + declarations,
+                      .messages = messages,
+                      .declarations = declarations});
+  }
+  if (may_change_share) shares.add(known);
+}
+
+std::uint32_t Tables::number_for(const std::string& session) const {
+  if (const auto known = sessions.find(session); known != sessions.end() && known->second.number != 0)
+    return known->second.number;
+  std::uint32_t number = last_session_number + 1;
+  while (number == 0 || numbered_sessions.contains(number)) ++number;
+  return number;
 }
 
 }  // namespace tw::shard

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <string>
 #include <vector>
@@ -16,6 +17,8 @@ namespace tw::shard {
 /// What a shard remembers about the world around it.
 struct Tables {
   explicit Tables(const ShardSpec& spec);
+  Tables(const Tables&) = delete;
+  Tables& operator=(const Tables&) = delete;
 
   void save(history::Checkpoint& checkpoint) const;
   /// Throws Error if the checkpoint is another shard's.
@@ -24,6 +27,10 @@ struct Tables {
     claims.insert(claims.end(), claim.types.begin(), claim.types.end());
   }
   void apply(const history::Session& session);
+  /// Before its checkpoint a replay knows no session's number, and passes over this.
+  void apply(const history::Published& more);
+  /// The one that the session has, or else a free one.
+  [[nodiscard]] std::uint32_t number_for(const std::string& session) const;
   void apply(const history::SubscriberPosition& position);
 
   std::vector<history::LinkPosition> inbound;
@@ -31,6 +38,8 @@ struct Tables {
   std::vector<history::Ranges> overtaken;  // For each inbound link.
   std::vector<history::Receipt> outbound;
   std::map<std::string, history::Session> sessions;
+  boost::unordered_flat_map<std::uint32_t, history::Session*> numbered_sessions;
+  std::uint32_t last_session_number = 0;
   SessionShares shares;
   history::KnownIds known_ids;
   history::Absences absences;

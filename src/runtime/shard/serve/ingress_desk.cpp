@@ -48,6 +48,8 @@ IngressDesk::IngressDesk(const LeaderParts& parts, order::Engine& engine, Tables
   }
   for (const FederateSpec& federate : parts.spec.federates) {
     Port& port = ports_.emplace_back(of_type[federate.type]);
+    const auto number = static_cast<std::uint32_t>(ports_.size() - 1);
+    if (parts.state.pools.seat_of(number) != nullptr) port.tenure = &parts.state.tenures.at(number);
     port.client_tags = federate.ingress.client_tags;
     port.max_ahead = federate.ingress.max_ahead;
   }
@@ -65,8 +67,33 @@ std::string IngressDesk::too_far_ahead(std::uint32_t federate, Tag tag) const {
 }
 
 void IngressDesk::record(const history::Session& session) {
+  if (session.closed) evict_holder(session.name);
   parts_.note(session);
   tables_.apply(session);
+}
+
+void IngressDesk::record_saved(const history::Session& before, std::uint64_t through,
+                               std::vector<history::PortCount> ports, std::vector<history::SavedId> ids) {
+  if (ids.empty() && std::ranges::none_of(ports, [](const auto& port) { return port.digest.has_value(); })) {
+    history::Published more{before.number, static_cast<std::uint32_t>(through - before.saved)};
+    more.ports.reserve(ports.size());
+    for (const history::PortCount& port : ports) {
+      more.ports.push_back({port.federate, static_cast<std::uint32_t>(port.messages),
+                            static_cast<std::uint32_t>(port.declarations)});
+    }
+    tables_.apply(more);
+    return parts_.note(more);
+  }
+  history::Session more = same_as(before);
+  more.saved = through;
+  more.ports = std::move(ports);
+  tables_.apply(more);
+  more.ids = std::move(ids);  // The tables have these already.
+  parts_.note(more);
+}
+
+void IngressDesk::evict_holder(const std::string& session) {
+  if (const auto holder = holders_.extract(session)) connections_.at(holder.mapped()).held = nullptr;
 }
 
 /// A publisher that crashes leaves its nameless session behind, and nobody else could close it.
@@ -137,6 +164,7 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request,
     if (!fault_in_port(port.federate, permit_on(port.federate, request.name, permit)))
       connection.unsaved.push_back(port);
   }
+  evict_holder(request.name);
   holders_[request.name] = client;
   // A deposed leader could give too low a number, and the client would reuse it. Committing rules that out.
   record({.name = request.name,
@@ -144,8 +172,10 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request,
           .holder = request.holder,
           .epoch = request.epoch,
           .birth = birth,
-          .owner = permit.holder});
+          .owner = permit.holder,
+          .number = tables_.number_for(request.name)});
   const history::Session& session = sessions.at(request.name);
+  connection.held = &session;
   parts_.reply_after_commit(client, protocol::SessionOpened{saved, session.ports, birth, session.shards,
                                                             tables_.sessions_listed, session.queues});
 }
@@ -153,7 +183,7 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request,
 void IngressDesk::list_shards(ClientId client, const protocol::ListShards& request) {
   const Connection* connection = connection_of(client);
   if (connection == nullptr) return;
-  const history::Session& known = tables_.sessions.at(connection->session);
+  const history::Session& known = *connection->held;
   if (protocol::is_nameless(known.name))
     return parts_.reply_after_commit(client, protocol::Refused{.reason = "a nameless session has no home"});
   std::set<ShardId> all{known.shards.begin(), known.shards.end()};
@@ -179,10 +209,7 @@ IngressDesk::Connection* IngressDesk::connection_of(ClientId client) {
   }
   Connection& connection = found->second;
   if (connection.refused) return nullptr;
-  if (const auto holder = holders_.find(connection.session);
-      holder != holders_.end() && holder->second == client) {
-    return &connection;
-  }
+  if (connection.held != nullptr) return &connection;
   connection.refused = true;
   // A connection that this same publisher has given up may deliver its opening late.
   const auto known = tables_.sessions.find(connection.session);
@@ -215,17 +242,20 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
   // It keeps the place of a refused item, which may have been refused for the permit.
   if (!item.payload && !item.progress && !item.sign) return std::nullopt;
   // The permit was judged when the session took the seat.
-  const bool seated = parts_.state.pools.seat_of(item.federate) != nullptr;
+  const bool seated = item.federate < ports_.size() && ports_[item.federate].tenure != nullptr;
   if (auto fault = fault_in_port(item.federate, seated ? protocol::Permit::unlimited() : permit))
     return fault;
-  if (auto fault = seated ? fault_in_holder(parts_.state, item, session) : std::nullopt) return fault;
+  if (auto fault =
+          seated ? fault_in_holder(parts_.state, *ports_[item.federate].tenure, item, session) : std::nullopt)
+    return fault;
   if (item.sign == tw::Sign::on) [[unlikely]] {
     if (auto bar = why_barred(parts_.spec.federates[item.federate].name)) return bar;
   }
   if (item.sign || parts_.state.members[item.federate].vacant) [[unlikely]]
     return fault_in_signing(parts_.state, item);
   const FederateSpec& port = parts_.spec.federates[item.federate];
-  const auto& [schema, plain_size, client_tags, max_ahead, heard_at, client, dicts] = ports_[item.federate];
+  const auto& [schema, plain_size, client_tags, max_ahead, heard_at, client, dicts, tenure] =
+      ports_[item.federate];
   const bool promises = item.progress && *item.progress != Tag::never() && *item.progress != Tag{};
   if (!client_tags && (item.tag || promises)) {
     return fmt::format("the node stamps the messages of {}, so a client gives no tag or progress", port.name);
@@ -279,11 +309,11 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
                           const std::optional<std::string>& no_room) {
   Connection* connection = connection_of(client);
   if (connection == nullptr) return;
-  const history::Session& before = tables_.sessions.at(connection->session);
+  const history::Session& before = *connection->held;
   const bool counts_ports = !protocol::is_nameless(before.name);
   std::vector<history::PortCount> ports;
   std::vector<history::SavedId> ids;
-  const std::size_t room = room_for(before);
+  const std::size_t room = counts_ports ? room_for(before) : 0;
   std::set<std::uint32_t> new_ports;
   const auto overflows = [&](std::uint32_t federate) {
     if (!counts_ports || room >= request.count) return false;
@@ -329,7 +359,8 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
     more.ids = std::move(ids);  // The tables have these already.
     parts_.note(more);
   }
-  if (!refusal || saved.through >= request.first_number) parts_.reply_after_commit(client, saved);
+  if (!refusal || saved.through >= request.first_number)
+    parts_.after_commit([&network = parts_.network, client, saved] { reply(network, client, saved); });
   if (!refusal) return;
   connection->refused = true;
   parts_.reply_after_commit(client, std::move(*refusal));
@@ -351,7 +382,7 @@ void IngressDesk::tell_progress(ClientId client, const protocol::GetProgress& re
     answer.dicts.push_back(ports_[federate].dicts);
     answer.known_ids.push_back(tables_.known_ids.count_on(federate));
   }
-  const history::Session& known = tables_.sessions.at(connection->session);
+  const history::Session& known = *connection->held;
   if (SessionShares::places_for(request.queues) > room_for(known) + SessionShares::places_for(known.queues))
     return parts_.reply_after_commit(client, out_of_room(known.owner));
   history::Session more = same_as(known);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <unordered_map>
 
 #include "protocol/client_frames.hpp"
 #include "protocol/permit.hpp"
@@ -61,12 +62,14 @@ class IngressDesk {
     Time heard_at = Time::min();
     ClientId client = 0;
     std::vector<std::uint32_t> dicts;
+    const history::Tenure* tenure = nullptr;  // If it is in a seat.
   };
 
   struct Connection {
     std::string session;
     std::uint64_t holder = 0;
     std::vector<protocol::Unsaved> unsaved;
+    const history::Session* held = nullptr;  // Null once it is closed, or another connection has opened it.
     bool refused = false;
     Caller caller;
   };
@@ -105,13 +108,16 @@ class IngressDesk {
   /// Only a commit shows that this leader has not been deposed, and knows who holds what.
   void reply_if_leading(ClientId client, protocol::Reply answer) const;
   void record(const history::Session& session);
+  void record_saved(const history::Session& before, std::uint64_t through,
+                    std::vector<history::PortCount> ports, std::vector<history::SavedId> ids);
+  void evict_holder(const std::string& session);
 
   LeaderParts parts_;
   order::Engine& engine_;
   Tables& tables_;
   Time opened_at_ = engine_.now();
   std::vector<Port> ports_;  // By federate.
-  std::map<ClientId, Connection> connections_;
+  std::unordered_map<ClientId, Connection> connections_;
   std::map<std::string, ClientId> holders_;
 };
 

@@ -37,10 +37,9 @@ std::optional<std::string> fault_in_signing(const order::State& state, const pro
       port, to_text(tenure.last), tenure.forced_by);
 }
 
-std::optional<std::string> fault_in_holder(const order::State& state, const protocol::ItemView& item,
-                                           const std::string& session) {
+std::optional<std::string> fault_in_holder(const order::State& state, const history::Tenure& tenure,
+                                           const protocol::ItemView& item, const std::string& session) {
   const FederateSpec& port = state.spec.federates[item.federate];
-  const history::Tenure& tenure = state.tenures.at(item.federate);
   if (!item.tenure) {
     return fmt::format("{} is in a seat of {}. Take a seat, and open its ports after that", port.name,
                        port.seat.value().pool);

@@ -88,6 +88,7 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   forget(client);
   Feed& kept = feeds_.emplace(client, std::move(feed)).first->second;
   out_of_step_[client] = &kept;
+  if (kept.tenure != nullptr) holders_[kept.tenure->federate].insert(client);
   if (until != Tag::never()) end_after_open_entry(client);
   for (const Channel channel : kept.reading.channels()) state_.channels[channel].subscribed = true;
   readers_.resize(parts_.spec.own_channels());
@@ -114,6 +115,8 @@ void Subscriptions::forget(ClientId client) {
   fall_out_of_step(found->second);
   out_of_step_.erase(client);
   past_holders_.erase(client);
+  std::erase(gathering_, &found->second);
+  if (const history::Tenure* tenure = found->second.tenure) holders_[tenure->federate].erase(client);
   feeds_.erase(found);
 }
 
@@ -280,7 +283,7 @@ std::optional<std::size_t> Subscriptions::share(Index index) {
       if (!takes_part(*feed, index) || ++feed->taken <= feed->place.cursor.taken ||
           !feed->covers(emit.channel, emit.tag, index))
         continue;
-      if (feed->unsent.empty()) gathering_.push_back(feed->client);
+      if (feed->unsent.empty()) gathering_.push_back(feed);
       feed->unsent.add(emit.channel, emit.tag, emit.payload, {index, feed->taken});
       feed->last_tag = emit.tag.time;
       bytes += emit.payload.size();
@@ -341,9 +344,8 @@ Duration Subscriptions::poll(Duration now, std::optional<Index> stopped_after) {
   advance_head();
   Duration wake = take_turns(now, stopped_after, 2 * (head_ - old_head));
   if (durable_places_.advance()) wake = now;
-  for (const ClientId client : gathering_) {
-    const auto found = feeds_.find(client);
-    if (found != feeds_.end() && !found->second.unsent.empty()) speak(found->second, now, stopped_after);
+  for (Feed* const feed : gathering_) {
+    if (!feed->unsent.empty()) speak(*feed, now, stopped_after);
   }
   gathering_.clear();
   end_feeds_of_past_holders();
@@ -385,11 +387,14 @@ Duration Subscriptions::take_turns(Duration now, std::optional<Index> stopped_af
 }
 
 void Subscriptions::bound_feeds_of_past_holders() {
-  if (std::exchange(sign_ons_seen_, state_.sign_ons) == state_.sign_ons) return;
-  for (auto& [client, feed] : feeds_) {
-    if (feed.tenure == nullptr || feed.tenure->first == feed.since) continue;
-    feed.until = std::exchange(feed.tenure, nullptr)->first;
-    end_after_open_entry(client);
+  for (const std::uint32_t port : std::exchange(state_.new_tenures, {})) {
+    std::erase_if(holders_[port], [this](ClientId client) {
+      Feed& feed = feeds_.at(client);
+      if (feed.tenure->first == feed.since) return false;
+      feed.until = std::exchange(feed.tenure, nullptr)->first;
+      end_after_open_entry(client);
+      return true;
+    });
   }
 }
 

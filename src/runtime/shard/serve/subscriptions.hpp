@@ -2,6 +2,7 @@
 
 #include <map>
 #include <queue>
+#include <set>
 
 #include "protocol/client_frames.hpp"
 #include "shard/lead/leader_parts.hpp"
@@ -119,12 +120,12 @@ class Subscriptions {
   std::map<ClientId, Feed> feeds_;
   std::map<ClientId, Feed*> out_of_step_;
   std::size_t channels_in_step_ = 0;
-  std::vector<ClientId> gathering_;  // Those that a pass has given messages in this poll.
+  std::vector<Feed*> gathering_;  // Those that a pass has given messages in this poll.
   std::priority_queue<Heartbeat, std::vector<Heartbeat>, std::greater<>> heartbeats_;
   std::uint64_t pass_ = 0;
-  std::vector<std::vector<Feed*>> readers_;  // By channel.
-  Index head_ = 1;                           // The next entry of the shared pass.
-  std::uint64_t sign_ons_seen_ = 0;
+  std::vector<std::vector<Feed*>> readers_;              // By channel.
+  Index head_ = 1;                                       // The next entry of the shared pass.
+  std::map<std::uint32_t, std::set<ClientId>> holders_;  // By their seat's first port.
   std::map<ClientId, Index> past_holders_;  // With the last entry that may have a message for each.
   ClientId next_turn_ = 0;  // Where the last poll left off, if it did not get through them all.
 };
