@@ -19,7 +19,8 @@ inline Instant instant_in(Duration wait) { return Instant{later_by(steady_now().
 
 /// From half of it to all of it, so that a fleet does not call all at once.
 inline Duration jittered(Duration wait) {
-  return wait / 2 + Duration{random_number() % static_cast<std::uint64_t>(wait.count() / 2 + 1)};
+  thread_local std::minstd_rand random{random_number()};
+  return Duration{std::uniform_int_distribution{wait.count() / 2, wait.count()}(random)};
 }
 
 class Alarm;

@@ -50,6 +50,9 @@ class Call {
 
 /// By then TCP has resent once in vain.
 inline constexpr Duration dead_line = std::chrono::milliseconds{500};
+/// A call that a host has taken gets this long before others are dialled too. When a whole fleet calls, each
+/// handshake waits for hundreds, and more calls would only lengthen the queues.
+inline constexpr Duration head_start = std::chrono::milliseconds{300};
 /// A host that has not answered by then is dialled again.
 inline constexpr Duration redial = std::chrono::milliseconds{150};
 

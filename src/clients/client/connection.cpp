@@ -107,6 +107,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   Bytes keyless_hello;  // It goes alone: only the answer shows who has taken the call.
   bool paused = false;
   bool refused = false;
+  bool has_spoken = false;
   Instant heard_at = steady_now();
   std::optional<protocol::Welcome> welcome;
 
@@ -139,6 +140,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   }
 
   void receive(std::size_t bytes) {
+    has_spoken = true;
     heard_at = steady_now();
     if (session_) {
       decrypt(bytes);
@@ -246,6 +248,8 @@ bool Connection::reached() const { return socket_->connected(); }
 std::shared_ptr<const trust::Peer> Connection::peer() const { return socket_->peer(); }
 
 tcp::socket& Connection::socket() { return socket_->socket(); }
+
+bool Connection::has_spoken() const { return socket_->has_spoken; }
 
 bool Connection::refused() const { return socket_->refused; }
 

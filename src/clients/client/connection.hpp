@@ -37,6 +37,8 @@ class Connection final : public Call {
   /// Null without certificates, and until the handshake is complete.
   [[nodiscard]] std::shared_ptr<const trust::Peer> peer() const;
   boost::asio::ip::tcp::socket& socket();
+  /// Whether the node itself has sent anything, and not just its host.
+  [[nodiscard]] bool has_spoken() const;
   /// Whether it closed over a certificate, or because the node would not have it.
   [[nodiscard]] bool refused() const;
   /// Valid once a frame has come.

@@ -10,6 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration between_calls = 50ms;
+constexpr Duration head_start_once_heard = 2s;
 constexpr Duration overdue = 1s;
 constexpr Duration between_probes = 1s;
 constexpr Duration between_idle_probes = 15s;
@@ -98,7 +99,13 @@ void DirectoryLink::tick() {
     if (asked.limit.gives_up_on(*asked.connection, std::min(waited, asked.connection->silence())))
       drop(*chosen_, "");
   }
-  if (!chosen_) call((first_ + calls_++) % candidates_.size());
+  const auto may_soon_answer = [](const Candidate& other) {
+    if (!other.connection || !other.connection->reached()) return false;
+    return other.connection->silence() <
+           (other.connection->has_spoken() ? head_start_once_heard : head_start);
+  };
+  if (!chosen_ && std::ranges::none_of(candidates_, may_soon_answer))
+    call((first_ + calls_++) % candidates_.size());
   const auto is_awaited = [](const Pending& pending) { return pending.answered != nullptr; };
   if (waited > overdue && (!topology_ || std::ranges::any_of(pending_, is_awaited)))
     handlers_.troubled(trouble());

@@ -30,12 +30,20 @@ std::shared_ptr<trust::Credentials> load_credentials(const std::filesystem::path
   };
   try {
     const auto no_fork = hold_off_forks();
+    // Many threads at once would spend their time on OpenSSL's locks.
+    static std::mutex loading;
+    const std::scoped_lock one_at_a_time(loading);
     std::unique_ptr<trust::Credentials, decltype(destroy)> loaded{new trust::Credentials{identity}};
     trust::release_thread();
     return loaded;
   } catch (const Error& error) {
     throw ClientError(error.what());
   }
+}
+
+/// For a wait that may be called off. Thousands of them may be under way in one process.
+Instant next_look(Instant began, Duration least) {
+  return instant_in(std::clamp<Duration>((steady_now() - began) / 2, least, 500ms));
 }
 
 /// Types match by their fields, not by their C++ names, so a client may declare its own.
@@ -70,7 +78,8 @@ Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, const
   const std::future<void> ready = ready_.get_future();
   run([&] { begin(seeds); });
   const Instant deadline = instant_in(options_.timeout);
-  while (ready.wait_for(10ms) != std::future_status::ready) {
+  const Instant began = steady_now();
+  while (ready.wait_until(std::min(deadline, next_look(began, 10ms))) != std::future_status::ready) {
     const bool gives_up = give_up.stop_requested() || thread_gives_up.stop_requested();
     if (steady_now() < deadline && !gives_up && !shut_out_) continue;
     const std::string trouble = run([&] { return directory_->trouble(); });
@@ -150,11 +159,11 @@ void Hub::require_operator() const {
 
 bool Hub::within_timeout(const std::function<bool(Instant)>& came_by) {
   constexpr int parts = 8;
-  const Duration between_looks = thread_gives_up.stop_possible() ? 50ms : forever;
+  const Instant began = steady_now();
   for (int part = 0; part < parts; ++part) {
     const Instant end = instant_in(options_.timeout / parts);
     do {
-      if (came_by(std::min(end, instant_in(between_looks)))) return true;
+      if (came_by(thread_gives_up.stop_possible() ? std::min(end, next_look(began, 50ms)) : end)) return true;
       if (thread_gives_up.stop_requested()) return false;
     } while (steady_now() < end);
     run([] {});

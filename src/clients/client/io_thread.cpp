@@ -9,7 +9,8 @@
 namespace tw::client {
 namespace {
 
-constexpr int most_handlers_in_turn = 4096;
+/// Handshakes must not hold up the clients that are at work.
+constexpr Duration longest_run_of_handlers = std::chrono::milliseconds{1};
 constexpr std::size_t most_sockets_in_turn = 512;
 
 }  // namespace
@@ -39,6 +40,7 @@ void IoThread::run() {
   while (!io.stopped()) {
     const Instant began = steady_now();
     const bool had_work = turn();
+    if (is_behind_) continue;
     // Half of a node's, since a reading and its command each pass here.
     const Duration gathering = net::gathering_for(clients) / 2;
     if (!had_work || gathering == Duration{}) {
@@ -53,8 +55,9 @@ void IoThread::run() {
 }
 
 bool IoThread::turn() {
-  int handlers = 0;
-  while (handlers < most_handlers_in_turn && io.poll_one() > 0) ++handlers;
+  is_behind_ = false;
+  for (const Instant end = instant_in(longest_run_of_handlers); !is_behind_ && io.poll_one() > 0;)
+    is_behind_ = steady_now() > end;
   std::array<epoll_event, most_sockets_in_turn> events;  // NOLINT(*-member-init): the kernel fills it.
   const int count = std::max(0, ::epoll_wait(sockets_, events.data(), events.size(), 0));
   for (const epoll_event& event : std::span{events}.first(count)) {

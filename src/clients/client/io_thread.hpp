@@ -58,6 +58,9 @@ class IoThread {
     if (!member.is_linked()) stirred_.push_back(member);
   }
 
+  /// It has yet to handle some of what has come, so silence proves nothing.
+  [[nodiscard]] bool is_behind() const { return is_behind_; }
+
   const detail::HomeProcess home;
   boost::asio::io_context io{1};
   net::DatagramReader reader{8, net::Tunnel::max_datagram_bytes};
@@ -83,6 +86,7 @@ class IoThread {
   int sockets_;
   boost::asio::posix::stream_descriptor awaited_sockets_{io};  // The same, until the thread is busy.
   bool awaits_sockets_ = false;
+  bool is_behind_ = false;
   boost::intrusive::list<Member, boost::intrusive::constant_time_size<false>> stirred_;
   std::thread thread_;
 };

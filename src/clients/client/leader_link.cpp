@@ -15,6 +15,7 @@ constexpr Duration stuck_leader = 10s;
 /// A search that lasts longer is an outage and not a failover, and any deposed leader has stepped down.
 constexpr Duration long_search = 1s;
 constexpr Duration slow_retry = 100ms;
+constexpr Duration retry_in_outage = 300ms;
 /// A busy link needs no ping but for the clock.
 constexpr Duration between_clock_samples = 250ms;
 constexpr Duration first_review = 10ms;
@@ -108,6 +109,14 @@ void LeaderLink::note_silence() {
   silent_since_ = searching() ? std::max(seen, now - leader_silence()) : Instant::max();
 }
 
+bool LeaderLink::can_wait(const Copy& copy) const {
+  if (options_.tunnels == nullptr || options_.tunnels->is_ready(copy.node)) return false;
+  return steady_now() - content_at_ < head_start && std::ranges::any_of(copies_, [this](const Copy& other) {
+           return other.connection && other.state.empty() && other.asked &&
+                  (term_ == 0 || !options_.tunnels->is_ready(other.node));
+         });
+}
+
 void LeaderLink::tick() {
   if (topology_.outdated && !std::exchange(told_outdated_, true)) {
     protocol::Reply refusal = protocol::Refused{.reason = outdated_client};
@@ -138,13 +147,16 @@ void LeaderLink::tick() {
     if (copies_[copy].is_guess && !guesses) continue;
     keep_spare(copy);
     // If a whole fleet asked round whenever its leader or its own host was busy, they would be busier still.
-    const bool would_tell = leader_ && !outage && watch_ && watch_->covers(copies_[copy].node);
-    if (copy == leader_ || would_tell) continue;
+    const bool would_tell = !outage && watch_ && watch_->covers(copies_[copy].node);
+    if (copy == leader_ || would_tell || can_wait(copies_[copy])) continue;
     const Call* const probe = copies_[copy].connection.get();
     if (probe != nullptr && copies_[copy].limit.gives_up_on(*probe, probe->silence())) drop(copy, "");
     ask(copy);
   }
-  alarm_.set(outage ? slow_retry : std::min(slow_retry, options_.patience / 5));
+  alarm_.set(
+      outage && watch_
+          ? jittered(retry_in_outage)
+          : std::min(slow_retry, std::max<Duration>(options_.patience, searched_at_ - content_at_) / 5));
   if (outage && handlers_.troubled) handlers_.troubled(trouble());
 }
 

@@ -94,6 +94,8 @@ class LeaderLink {
   [[nodiscard]] Duration leader_silence() const;
   void note_silence();
   void end_idleness();
+  /// Asking it would take a handshake, while a first call or another handshake is under way.
+  [[nodiscard]] bool can_wait(const Copy& copy) const;
   [[nodiscard]] Instant clock_due() const;
   /// Sets the alarm for when the leader will have been silent too long, so it never rings under traffic.
   void await_silence(Instant now, Duration silence);

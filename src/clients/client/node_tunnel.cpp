@@ -104,7 +104,7 @@ Duration NodeTunnel::dead_air() const {
 
 bool NodeTunnel::is_stuck() const {
   if (tunnel_ && tunnel_->courier().unanswered_since() > steady_time() - redial) return false;
-  if (!connection_) return false;
+  if (!connection_ || thread_.is_behind()) return false;
   if (!connection_->reached()) return dead_air() >= redial;
   return dead_air() >= (tunnel_ && !has_had_datagram_ ? dead_line : longest_silence_);
 }

@@ -7,12 +7,13 @@ namespace {
 
 /// Tunnels to followers are dialled this late, so that a fleet's handshakes with its leaders come first.
 constexpr Duration between_watch_reviews = std::chrono::seconds{4};
+constexpr Duration first_review_of_bulk = std::chrono::seconds{8};
 
 }  // namespace
 
 void TakeoverWatch::follow(NodeId leader, const std::vector<NodeId>& holders) {
   if (leader == leader_ && holders == holders_) return;
-  if (holders_.empty()) alarm_.set(jittered(between_watch_reviews));
+  if (holders_.empty()) alarm_.set(jittered(is_realtime_ ? between_watch_reviews : first_review_of_bulk));
   leader_ = leader;
   holders_ = holders;
   std::erase_if(questions_, [&](const auto& asked) {

@@ -17,8 +17,8 @@ class TakeoverWatch {
   /// `asked_at` is a boot time.
   using Listener = std::function<void(NodeId leader, const protocol::ShardStatus& status, Duration asked_at)>;
 
-  TakeoverWatch(boost::asio::io_context& io, Tunnels& tunnels, ShardId shard)
-      : tunnels_(tunnels), shard_(shard), alarm_(io, [this] { review(); }) {}
+  TakeoverWatch(boost::asio::io_context& io, Tunnels& tunnels, ShardId shard, bool is_realtime)
+      : tunnels_(tunnels), shard_(shard), is_realtime_(is_realtime), alarm_(io, [this] { review(); }) {}
 
   void listen(const void* owner, Listener listener) { listeners_[owner] = std::move(listener); }
   void forget(const void* owner) { listeners_.erase(owner); }
@@ -34,6 +34,7 @@ class TakeoverWatch {
 
   Tunnels& tunnels_;
   ShardId shard_;
+  bool is_realtime_;
   NodeId leader_ = none;
   std::vector<NodeId> holders_;
   std::map<NodeId, std::unique_ptr<Call>> questions_;

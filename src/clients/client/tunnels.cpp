@@ -53,7 +53,9 @@ bool Tunnels::is_ready(NodeId node) const {
 
 std::shared_ptr<TakeoverWatch> Tunnels::watch(ShardId shard) {
   std::shared_ptr<TakeoverWatch> shared = watches_[shard].lock();
-  if (!shared) watches_[shard] = shared = std::make_shared<TakeoverWatch>(thread_.io, *this, shard);
+  if (!shared)
+    watches_[shard] = shared =
+        std::make_shared<TakeoverWatch>(thread_.io, *this, shard, topology_.shards.at(shard).realtime);
   return shared;
 }
 

@@ -165,7 +165,9 @@ protocol::Answer Directory::answer(const protocol::Question& question) {
   try {
     return std::visit(
         Overloaded{
-            [&](const protocol::Describe&) -> Answer { return overview(); },
+            [&](const protocol::Describe&) -> Answer {
+              return overview_ ? *overview_ : overview_.emplace(overview());
+            },
             [&](const protocol::FindPorts& find) -> Answer { return find_ports(find.patterns); },
             [&](const protocol::FindSubscriber& find) -> Answer { return find_subscriber(find.name); },
             [&](const protocol::FindFederates& find) -> Answer { return find_federates(find.pattern); },

@@ -33,8 +33,9 @@ class Directory {
 
   const Plan& plan_;
   NameTable table_{plan_};
-  std::size_t may_step_over_ = 0;  // Keys that the ranges of this question may still pass by.
-  std::unique_ptr<Names> names_;   // Built at the first question, since most nodes are never asked one.
+  std::size_t may_step_over_ = 0;               // Keys that the ranges of this question may still pass by.
+  std::optional<protocol::Overview> overview_;  // It takes a pass over every federate, and each client asks.
+  std::unique_ptr<Names> names_;  // Built at the first question, since most nodes are never asked one.
 };
 
 }  // namespace tw::directory
