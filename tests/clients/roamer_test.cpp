@@ -105,7 +105,7 @@ TEST_F(Roaming, AVehicleStandsWhileOneSeatThatCountsIsLostAndStaysOutOfAFullZone
   ASSERT_EQ(command({"force-off", "moves[C]"}).exit_code(), 0);
   await_free("near[1]", 1);
   const Rider other{client, "near[1]", "AGV-2"};
-  ASSERT_EQ(command({"readmit", "AGV-1"}).exit_code(), 0);
+  ASSERT_EQ(command({"readmit", "--holder=AGV-1"}).exit_code(), 0);
   const Duration lapsed = boot_time() + 2s;
   ASSERT_TRUE(vehicle.drive_until(
       [&] { return boot_time() > lapsed && vehicle.trouble.find("is full") != std::string::npos; }));
