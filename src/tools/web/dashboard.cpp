@@ -1,7 +1,6 @@
 #include "web/dashboard.hpp"
 
 #include "base/json.hpp"
-#include "health/fleet.hpp"
 #include "operate/why.hpp"
 
 namespace tw::web {
@@ -28,11 +27,17 @@ nlohmann::ordered_json fleet_excerpt(health::FleetReport report, const std::stri
 Dashboard::Inquirer::Inquirer(boost::asio::io_context& /*io*/, const Site& site)
     : federation_({site.address.text()}, site.client_options()) {}
 
+const health::FleetReport& Dashboard::Inquirer::fleet() {
+  if (client::steady_now() >= fleet_stale_at_) {
+    fleet_ = health::report_on(federation_.fleet());
+    fleet_stale_at_ = client::instant_in(std::chrono::seconds{1});
+  }
+  return fleet_;
+}
+
 Response Dashboard::Inquirer::answer(const Request& request) {
   if (request.path == "/api/fleet") {
-    return {
-        .body = json_line(fleet_excerpt(health::report_on(federation_.fleet()), request.parameter("name"))),
-        .type = json_type};
+    return {.body = json_line(fleet_excerpt(fleet(), request.parameter("name"))), .type = json_type};
   }
   return {.body = json_line(operate::to_json(operate::why(federation_, request.parameter("federate")))),
           .type = json_type};

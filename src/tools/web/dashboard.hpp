@@ -1,5 +1,6 @@
 #pragma once
 
+#include "health/fleet.hpp"
 #include "web/desk.hpp"
 
 namespace tw::web {
@@ -21,7 +22,12 @@ class Dashboard {
     Response answer(const Request& request);
 
    private:
+    /// All viewers share it, so that their number costs the shards nothing.
+    const health::FleetReport& fleet();
+
     client::Operator federation_;
+    health::FleetReport fleet_;
+    client::Instant fleet_stale_at_{};
   };
 
   Site site_;
