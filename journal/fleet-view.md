@@ -33,3 +33,18 @@ A shard told only the name of the one federate that had missed its budget longes
 ## From the outside
 
 The outside check now runs vehicles with spools through seats, sign-offs and force-offs under its faults. Its first run found a gap in the bar: `force-off` of a port that had just parked reported success, and barred nothing.
+
+After that it passed with seeds 1, 7, 11 and 12 on three to five nodes. The longest run had 45 faults, 7,013 moves and 128 tenures. Bugs were then planted in the program, one at a time.
+
+| Planted | Reported as |
+|---|---|
+| A checkpoint's named session is not restored | `session`: line 1 came again |
+| A repeated sign-on is announced again | `sign-off` |
+| A seat's next holder gets the last one's instance | `seat`. Two earlier tries passed: one touched only logged states, and the other skipped one of two places that drop the instance |
+| A spool trusts its own count after a crash | `spool`: a move billed twice |
+| A correction lacks its first tag | `correction` |
+
+## With 3,000 vehicles
+
+Three nodes held 1,000 seats each, for 60 publishers, on a host with a load of about 40. `fleet` took 44 to 85 ms in all. Each shard's thread spent 0.4 to 0.9 ms of processor time on its answer, so the page asks at most once a second for all its viewers. The brakes' lag was not measured beside it.
+`certify --clients` took 5.3 s for 3,000 names in a folder in memory, and 0.6 s when run again.

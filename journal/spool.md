@@ -24,6 +24,8 @@ These sessions have no home shard. A client is no part of a backup's cut, so a r
 
 A change that removes a seat drops its counts, which would read as zero. So a session saves one empty item before any move is bound to it. No trace then means that the count is lost, and the moves in doubt are set aside for a person.
 
+At first only a new id told the spool of a restore. Folders that are put back from copies keep their id, so it would have sent them nothing. It now checks the count of its latest saved session whenever it connects or signs on.
+
 ## What was run
 
 A model of a shard takes a vehicle through eight moves, parking, a restore and pruning. The power fails before and after each sync and each request, through a layer under SQLite that undoes all unsynced writes. Each point is tried alone, with a force-off, and with a second cut during the recovery.

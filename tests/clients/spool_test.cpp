@@ -96,6 +96,31 @@ to = "ledger"
   EXPECT_EQ(billed(), 111);
 }
 
+TEST_F(Spools, FoldersThatArePutBackFromABackupAreSentWhatTheyLack) {
+  launch(1, metered_seats);
+  Spool<Move> spool = open_spool();
+  const auto work_a_shift = [&](std::int64_t amount) {
+    spool.publish({amount});
+    spool.sign_off();
+    spool.flush(long_enough);
+  };
+  work_a_shift(1);
+  spool.publish({10});
+  spool.flush(long_enough);
+  kill_node(0);
+  std::filesystem::copy(folder_ / "tagwarden-data", folder_ / "backup",
+                        std::filesystem::copy_options::recursive);
+  run_all();
+  work_a_shift(100);
+  work_a_shift(1'000);
+  kill_node(0);
+  std::filesystem::remove_all(folder_ / "tagwarden-data");
+  std::filesystem::rename(folder_ / "backup", folder_ / "tagwarden-data");
+  vouch_for(0);
+  work_a_shift(10'000);
+  EXPECT_EQ(billed(), 11'111);
+}
+
 TEST_F(Spools, AMoveThatTurnsUpAfterAForceOffIsACorrection) {
   launch(3, metered_seats);
   Client client = connect();

@@ -17,7 +17,7 @@ class PortOfSpool final : public SpoolDestination {
                                     : shard_of_pool(hub_->topology().shards, options.pool)),
         identity_{hub_->topology().federation, hub_->topology().origin,
                   found.schemas.at(found.ports.at(0).schema),
-                  found.ports.at(0).ingress == protocol::Ingress::client_tags} {
+                  found.ports.at(0).ingress == protocol::Ingress::client_tags, hub_->topology().generation} {
     for (const protocol::PortEntry& port : found.ports) shards_[port.name] = port.shard;
   }
 

@@ -12,6 +12,7 @@ class SpoolDestination {
     Duration origin{};  // Since the Unix epoch.
     Schema schema;
     bool client_tags = false;
+    std::uint32_t generation = 0;
   };
 
   struct Tenure {

@@ -25,7 +25,7 @@ void create_tables(Database& database) {
   database.run("PRAGMA user_version = 1");
   database.run("CREATE TABLE head (one INTEGER PRIMARY KEY, encoded BLOB)");
   database.run(
-      "CREATE TABLE sessions (name TEXT PRIMARY KEY, port TEXT, bound INTEGER DEFAULT 0, "
+      "CREATE TABLE sessions (name TEXT PRIMARY KEY, generation INTEGER, port TEXT, bound INTEGER DEFAULT 0, "
       "saved INTEGER DEFAULT 0, restored INTEGER DEFAULT 0, settled INTEGER DEFAULT 0)");
   database.run(
       "CREATE TABLE messages (number INTEGER PRIMARY KEY AUTOINCREMENT, made INTEGER, payload BLOB, "
@@ -124,15 +124,30 @@ void SpoolFile::meet(std::uint64_t federation, Duration origin, const Schema& sc
       throw ClientError(name_ + " has since been sent to a federation that was restored from this one");
     head.origin = origin;
     head.federations.push_back(federation);
-    head.may_be_signed_on = true;
-    database_.run("UPDATE sessions SET restored = 1, settled = 0");
+    unsettle_all(head);
   });
+}
+
+void SpoolFile::unsettle_all(Head& head) {
+  head.may_be_signed_on = true;
+  database_.run("UPDATE sessions SET restored = 1, settled = 0");
+}
+
+void SpoolFile::note_rollback() {
+  change([&](Head& head) { unsettle_all(head); });
+}
+
+std::vector<SpoolFile::Session> SpoolFile::latest_saved() {
+  return sessions(
+      "SELECT name, port, bound, saved, restored, generation FROM sessions WHERE EXISTS "
+      "(SELECT 1 FROM messages WHERE session = name AND place <= saved) ORDER BY rowid DESC LIMIT 1");
 }
 
 void SpoolFile::begin(const Session& session) {
   change([&](Head& head) {
     head.may_be_signed_on = true;
-    database_.run("INSERT INTO sessions (name) VALUES (?)", {session.name});
+    database_.run("INSERT INTO sessions (name, generation) VALUES (?, ?)",
+                  {session.name, session.generation});
   });
 }
 
@@ -178,14 +193,16 @@ void SpoolFile::note_saved(Session& session, Duration now) {
 std::vector<SpoolFile::Session> SpoolFile::sessions(std::string_view sql) {
   std::vector<Session> found;
   database_.run(sql, {}, [&](Database::Row row) {
-    found.push_back({row.text(0), row.text(1), row.number(2), row.number(3), row.number(4) != 0});
+    found.push_back(
+        {row.text(0), row.text(1), row.number(2), row.number(3), row.number(4) != 0, row.number(5)});
     return true;
   });
   return found;
 }
 
 std::vector<SpoolFile::Session> SpoolFile::unsettled() {
-  return sessions("SELECT name, port, bound, saved, restored FROM sessions WHERE NOT settled ORDER BY rowid");
+  return sessions(
+      "SELECT name, port, bound, saved, restored, generation FROM sessions WHERE NOT settled ORDER BY rowid");
 }
 
 std::int64_t SpoolFile::settle(const Session& session, std::int64_t count, Duration now) {
@@ -245,7 +262,7 @@ Bytes SpoolFile::discard(std::int64_t number) {
 std::vector<SpoolFile::Session> SpoolFile::prune(Duration saved_before) {
   database_.run("DELETE FROM messages WHERE saved_at < ?", {saved_before.count()});
   return sessions(
-      "SELECT name, port, bound, saved, restored FROM sessions WHERE settled AND NOT EXISTS "
+      "SELECT name, port, bound, saved, restored, generation FROM sessions WHERE settled AND NOT EXISTS "
       "(SELECT 1 FROM messages WHERE session = name)");
 }
 

@@ -35,6 +35,7 @@ class SpoolFile {
     std::int64_t bound = 0;
     std::int64_t saved = 0;
     bool restored = false;  // It was last used with a federation from before a restore.
+    std::int64_t generation = 0;
   };
 
   /// Throws ClientError if the file is for another destination, or another type.
@@ -50,6 +51,11 @@ class SpoolFile {
   /// Throws ClientError for a federation or a type that the messages are not for. With a restored federation,
   /// every session is unsettled again.
   void meet(std::uint64_t federation, Duration origin, const Schema& schema);
+
+  /// The federation has lost messages that it had saved, so every session is unsettled again.
+  void note_rollback();
+  /// The latest that still has a saved message here, if any has.
+  std::vector<Session> latest_saved();
 
   void begin(const Session& session);
   /// The first few that no session has.
@@ -77,6 +83,7 @@ class SpoolFile {
   /// Saves the head that `edit` leaves, in one commit with whatever else it does.
   void change(const std::function<void(Head&)>& edit);
   void take_type(Head& head, const Schema& schema) const;
+  void unsettle_all(Head& head);
   void mark_saved(const Session& session, std::int64_t count, Duration now);
   std::vector<Session> sessions(std::string_view sql);
 

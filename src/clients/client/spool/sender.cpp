@@ -105,22 +105,38 @@ void SpoolSender::attach(std::shared_ptr<SpoolDestination> destination) {
     destination_.swap(destination);
     changed_.notify_all();
   }
-  for (const SpoolFile::Session& session : locked(&SpoolFile::unsettled)) settle(session);
+  settle_all();
   prune();
 }
 
-void SpoolSender::settle(const SpoolFile::Session& session) {
-  std::optional<std::int64_t> count = 0;
-  if (session.bound > 0) count = destination_->final_count(session.name, session.port);
+void SpoolSender::settle_all() {
+  // Nodes whose folders were all put back from copies are still the same federation.
+  for (const SpoolFile::Session& session : locked(&SpoolFile::latest_saved)) {
+    if (final_count(session).value_or(session.saved) < session.saved) locked(&SpoolFile::note_rollback);
+  }
+  for (const SpoolFile::Session& session : locked(&SpoolFile::unsettled)) settle(session);
+  has_parked_ = false;
+}
+
+std::optional<std::int64_t> SpoolSender::final_count(const SpoolFile::Session& session) {
+  if (session.bound == 0) return 0;
+  if (const std::optional<std::uint64_t> count = destination_->final_count(session.name, session.port))
+    return count;
   // A backup has no trace of a session that began after it.
-  if (!count && session.restored && destination_->has_port(session.port)) count = 0;
+  const bool is_unchanged = destination_->identity().generation <= session.generation;
+  if (is_unchanged || (session.restored && destination_->has_port(session.port))) return 0;
+  return std::nullopt;
+}
+
+void SpoolSender::settle(const SpoolFile::Session& session) {
+  const std::optional<std::int64_t> count = final_count(session);
   if (count > session.bound) {
     throw ClientError(
         fmt::format("the federation has more of its messages than {} has sent, so that is an old copy of a "
                     "spool. Sending from it could repeat them",
                     options_.file.string()));
   }
-  if (!count || (count < session.saved && !session.restored)) {
+  if (!count) {
     const std::string reason =
         fmt::format("it was sent to {}, whose count the federation no longer has, so it may be saved or not",
                     session.port);
@@ -144,6 +160,7 @@ void SpoolSender::prune() {
 SpoolFile::Session SpoolSender::begin_session() {
   SpoolFile::Session session{
       fmt::format("{}{:016x}{:016x}", protocol::spool_prefix, random_number(), random_number())};
+  session.generation = destination_->identity().generation;
   locked(&SpoolFile::begin, session);
   destination_->begin(session.name);
   return session;
@@ -160,6 +177,7 @@ bool SpoolSender::work() {
   lock.unlock();
 
   if (!shift_ && (wanted == Sign::on || !messages.empty())) {
+    if (has_parked_) settle_all();
     SpoolFile::Session session = begin_session();
     SpoolDestination::Tenure tenure = destination_->sign_on();
     session.port = tenure.port;
@@ -226,6 +244,7 @@ void SpoolSender::sign_off(Sign why) {
   const SpoolFile::Session session = shift_ ? shift_->session : begin_session();
   shift_.reset();
   destination_->sign_off(why);
+  has_parked_ = true;
   locked(&SpoolFile::note_signed_off);
   locked(&SpoolFile::settle, session, session.saved, wall_time());
 }

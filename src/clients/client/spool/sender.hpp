@@ -51,6 +51,9 @@ class SpoolSender {
   /// Since the Unix epoch, and by the federation's clock once there has been a connection.
   [[nodiscard]] Duration wall_time() const;
   void report(const std::string& trouble) const;
+  /// There is none if a change may have dropped it.
+  std::optional<std::int64_t> final_count(const SpoolFile::Session& session);
+  void settle_all();
   void settle(const SpoolFile::Session& session);
   SpoolFile::Session begin_session();
   void sign_off(Sign why);
@@ -62,6 +65,7 @@ class SpoolSender {
 
   const SpoolOptions options_;
   std::optional<Shift> shift_;  // While it is signed on.
+  bool has_parked_ = false;     // So it has had no session that a rollback would have broken.
   Duration pause_{};
   Duration prune_at_{};
 

@@ -168,7 +168,7 @@ struct Terminal final : SpoolDestination {
   void restore(const Ledger& backup) {
     ledger = backup;
     under_way.clear();
-    ++known_as.federation;
+    known_as.federation += keeps_id_when_restored ? 0 : 1;
   }
 
   void pass() const {
@@ -179,6 +179,7 @@ struct Terminal final : SpoolDestination {
 
   Power& power;
   Identity known_as{.federation = 1, .schema = schema_of<Move>(), .client_tags = true};
+  bool keeps_id_when_restored = false;
   mutable Time clock{};
   Ledger ledger;
   std::string session;
@@ -257,11 +258,12 @@ struct Vehicle {
 };
 
 TEST(Spool, EachMoveIsBilledOnceAndInOrderWhereverThePowerFails) {
-  const auto points_in_life = [](std::set<int> cuts, bool forced_off) {
+  const auto points_in_life = [](std::set<int> cuts, bool forced_off, bool keeps_id = false) {
     SCOPED_TRACE(testing::PrintToString(cuts) + (forced_off ? ", forced off" : ""));
     Vehicle vehicle;
     vehicle.power.cuts = std::move(cuts);
     vehicle.forced_off_when_dark = forced_off;
+    vehicle.terminal->keeps_id_when_restored = keeps_id;
     vehicle.live();
     EXPECT_THAT(vehicle.terminal->ledger.numbers(), ElementsAre(1, 2, 3, 4, 5, 6, 7, 8));
     EXPECT_NE(vehicle.terminal->ledger.sign, Sign::on);
@@ -278,6 +280,7 @@ TEST(Spool, EachMoveIsBilledOnceAndInOrderWhereverThePowerFails) {
   for (int cut = 1; cut <= points && !HasFailure(); ++cut) {
     points_in_life({cut}, false);
     points_in_life({cut}, true);
+    points_in_life({cut}, cut % 3 == 0, true);
     // And again during the recovery.
     for (int later = 1 + cut % 20; later <= 40; later += 20)
       points_in_life({cut, cut + later}, later % 3 == 0);
@@ -349,6 +352,7 @@ TEST(Spool, SetsAsideAMoveInDoubtWhoseCountIsGoneAndOneThatIsDamaged) {
   vehicle.terminal->ledger.sign = Sign::forced;
   EXPECT_THROW(vehicle.drain(), MessageRefused);
   vehicle.terminal->ledger.counts.clear();
+  ++vehicle.terminal->known_as.generation;
   const Bytes marked = to_bytes(Move{0x4141414141414141});
   vehicle.spool->add({&marked, 1});
   vehicle.move_through(4);
