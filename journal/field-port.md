@@ -30,6 +30,20 @@ If carriers wander, the zones even out and the test gets easier. They swap in pa
 
 A spool tags a move when it takes it, so the seed no longer says which statement has it, or at which tariff. Having the vehicles report their tags would let one bug cancel another. Instead each statement lists its moves with their tags, and the check holds that list against the seed: each once, in order, never early, and at its price.
 
+## A dead spot
+
+Each run lasted 12 s, on a host with a load of 20 to 30, and cut the radios of four vehicles for 300 ms each. A cut costs its own vehicle about 27 decisions.
+
+| Vehicles | `delivery` | Decisions missed | Fail-safe stops |
+|---|---|---|---|
+| 30 | 12 ms | 107 | 5 |
+| 90, of which one that was cut was parked | 3 ms | 84 | 13 |
+| 90 | 3 ms | 115 | 46 |
+| 90 | 3 ms | 7,486 | 2,909 |
+
+The last run was not traced. A vehicle that was under way stopped 32 to 44 ms into the cut, and was served 3 to 7 ms after it.
+With a `delivery` of 3 ms the zone waits 23 ms for the silent seat, for the first 100 ms. The other stops are probably neighbours whose command needed a repeat just then: a watchdog goes by the most that a command can have aged, so it can fire for one that is on time. With 12 ms, about one pose in 400 came after the zone's wait in calm. That trade has not been measured on a quiet host.
+
 ## What the first runs found
 
 | Seen | Cause |
@@ -39,4 +53,4 @@ A spool tags a move when it takes it, so the seed no longer says which statement
 | Each timed subscription took a file of 256 KiB | That would be 3 GB for five minutes of crossings. The subscriptions of a client thread now share one. |
 | A gap of 4 s at a seat that was vacant for most of it | A miss at the end of one tenure ran on to the next holder's first command. |
 
-A zone makes a step for each free-running track, and times out each silent seat at every one. So an overloaded host logs timeouts as the square of a zone's size: 2.2 million in 12 s for 300 vehicles, at a load of 60. That is not mended.
+A zone makes a step for each free-running track, and times out each silent seat at every one. So an overloaded host logs timeouts as the square of a zone's size: 2.2 million in 12 s for 300 vehicles, at a load of 60. A timeout has since become cheaper, but their number is the same.

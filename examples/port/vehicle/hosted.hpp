@@ -43,7 +43,7 @@ class Hosted {
   void drive(tw::Time now) {
     vehicle_.drive(now);
     for (const Spell& fault : duty_.faults) {
-      if (fault.part == "radio") watch_dead_spot(fault, now - machine_.began);
+      if (fault.part == "radio" && duty_.works_at(now)) watch_dead_spot(fault, now - machine_.began);
     }
     if (now < settle_at_) return;
     settle_at_ = now + tick;
