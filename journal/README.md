@@ -28,6 +28,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Witnessed logs](witnessed-logs.md) | How is a backup that has run elsewhere told from the original? |
 | [Vacant places](vacancy.md) | How can a second node restart while one is dead, if any disk may be old? |
 | [Moving copies](moving.md) | Where does a lost node's copy go, and how is it found there? |
+| [The list of nodes](node-list.md) | How is a node added or retired without a new plan? |
 | [Failover](failover.md) | How does a follower get ready within 100 ms? |
 | [Backlog](backlog.md), [the quota](quota.md) | Where do messages wait, and what bounds them? |
 | [Overtaking](overtaking.md), [catching up](catching-up.md), [overload](overload.md) | How does live work go on behind an outage, or under too much load? |

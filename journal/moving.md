@@ -1,7 +1,7 @@
 # Finding a copy that has moved
 
 **The problem.** A [vacant place](vacancy.md) can be given to another node. But addresses were frozen in the plan: in each shard, in each link, in the stop decider's line, in clients and in every tool.
-A node also knew at its start all that it would ever run. The code is in `shard/move`, `model/spares` and `node/holdings`.
+A node also knew at its start all that it would ever run. The code is in `shard/move`, `model/node_map` and `node/holdings`.
 
 ## Where a copy may go
 
@@ -25,7 +25,7 @@ A frame of the consensus has one more byte, for which copies its sender takes th
 ## Going back
 
 Without a way back, a rolling reboot would empty each node in turn. The leader evicts the spare's copy, and does not answer it until the planned node is named, since its claim would otherwise end the vacancy first.
-A fourth copy that fills before the third is dropped would spare the shard a moment with two. It needs a role that neither votes nor counts, and was not built.
+The planned node is [filled first](node-list.md), so the shard has two copies only while the place changes hands.
 
 The lead does not go to a spare that has taken the planned leader's place. That would be a second handover for each loss, and would spread no load: every node already leads something.
 

@@ -1,4 +1,4 @@
-// An operator's commands, when the first node to answer has a replaced node's old address.
+// An operator's commands, when the other nodes' files have a replaced node's old address.
 
 #include "client/operator.hpp"
 #include "clients/fixture.hpp"
@@ -66,7 +66,10 @@ class MovedNode : public BooksTest {
     await("its copies", [&] {
       return start({"status", "--copies", "--connect", address_}).exit_code() == 0;
     });
-    expect_stale_directory(unaware, node);
+    await("word of its address", [&] {
+      client::Operator asker{{addresses_[unaware]}, {.timeout = long_enough}};
+      return asker.outline().nodes[node].address() == address_;
+    });
   }
 
   void misplace_in_cluster_file(NodeId node, std::uint16_t port) {
@@ -122,7 +125,7 @@ class MovedNode : public BooksTest {
   std::string address_;
 };
 
-TEST_F(MovedNode, IsFoundThroughTheNodesThatItSharesShardsWith) {
+TEST_F(MovedNode, IsFoundThroughANodeThatSharesNoShardWithIt) {
   replace_elsewhere(with_shards, without_shards);
   expect_to_be_seen_and_stopped(with_shards, "--connect=" + addresses_[without_shards]);
 }
@@ -213,6 +216,17 @@ TEST_F(MovedNode, HasEndedIfEveryAddressRefuses) {
   kill_node(without_shards);
   Program& stop = command({"stop", "--timeout=90s"});
   EXPECT_EQ(stop.exit_code(), 0) << stop.err();
+}
+
+TEST_F(MovedNode, CanBeDrainedAfterItHasSwappedAddressesWithAnother) {
+  Cluster cluster = config::read_cluster(folder_ / "cluster.toml");
+  std::swap(cluster.nodes[without_shards].port, cluster.nodes[also_without_shards].port);
+  write("cluster.toml", config::cluster_file_text(cluster));
+  for (const NodeId node : {without_shards, also_without_shards}) kill_node(node);
+  for (const NodeId node : {without_shards, also_without_shards}) run_node(node);
+  await_health();
+  EXPECT_EQ(command({"drain", fmt::format("node{}", without_shards), "--timeout=90s"}).exit_code(), 0);
+  EXPECT_TRUE(exists(folder_ / fmt::format("tagwarden-data/node{}/drained", without_shards)));
 }
 
 TEST_F(MovedNode, CanBeDrained) {

@@ -4,7 +4,7 @@
 #include "audit/verifier.hpp"
 #include "base/error.hpp"
 #include "config/load.hpp"
-#include "model/spares.hpp"
+#include "model/node_map.hpp"
 #include "shard/worker/envelope.hpp"
 
 namespace tw::sim {
@@ -69,11 +69,17 @@ class Cluster::Witness final : public shard::Observer {
   void warn(const ShardSpec& shard, const std::string& text) override {
     cluster_.happenings.warnings.push_back({cluster_.now(), node_, shard.id, text});
   }
+  void nodes_decided(const NodeList& list) override { cluster_.on_decided(node_, list); }
   void clock_alarm(const skew::Alarm& alarm) override {
     cluster_.happenings.clock_alarms.push_back({node_, alarm});
   }
   void halted(const ShardSpec& shard, const std::string& reason) override {
-    cluster_.happenings.halts.push_back({cluster_.now(), node_, shard.id, reason});
+    // A filled log that the others have trimmed away before it gets its place is refilled.
+    const bool is_outdated = cluster_.host(node_).log(shard.id)->ballot().incarnation == 0 &&
+                             reason.starts_with("no other disk knows") &&
+                             cluster_.host(node_).log(shard.id)->ballot().wrote_as == 0;
+    (is_outdated ? cluster_.happenings.warnings : cluster_.happenings.halts)
+        .push_back({cluster_.now(), node_, shard.id, reason});
     cluster_.host(node_).repair_if_damaged(shard.id);
   }
 
@@ -129,6 +135,32 @@ void Cluster::lose_power(NodeId node) {
   forget_process(node);
 }
 
+void Cluster::on_decided(NodeId node, const NodeList& list) {
+  if (nodes_.list().version == 0) gossip();
+  if (list.version > nodes_.list().version) nodes_ = NodeMap{with_nodes(plan_.cluster, list), list};
+  for (NodeId added = hosts_.size(); added < nodes_.cluster().nodes.size(); ++added) {
+    Surroundings& around = *this;
+    witnesses_.push_back(std::make_unique<Witness>(*this, added));
+    Host& fresh = hosts_.emplace_back(added, plan_, catalog_, timeline, around);
+    fresh.takes_copies = true;
+    fresh.learn(list);
+  }
+  timeline.after(timeline.between(0ms, 20ms), [this, node, list] {
+    if (host(node).running()) host(node).learn(list);
+  });
+}
+
+// Far slower than real nodes, so that they go by different lists for long.
+void Cluster::gossip() {
+  timeline.after(timeline.between(0ms, 60ms), [this] {
+    Host& asker = host(timeline.below(hosts_.size()));
+    const Host& asked = host(timeline.below(hosts_.size()));
+    if (asker.running() && !asker.paused() && asked.running() && !asked.paused())
+      asker.learn(asked.nodes().list());
+    gossip();
+  });
+}
+
 void Cluster::forget_process(NodeId node) {
   if (wires) wires->hang_up(node);
   for (auto& [shard, nodes] : serving_) std::erase(nodes, node);
@@ -144,7 +176,7 @@ void Cluster::tell_peers(NodeId node, void (shard::Worker::*event)(WorkerAddress
   for (NodeId peer = 0; peer < hosts_.size(); ++peer) {
     if (peer == node) continue;
     fabric.carry(node, peer, [this, node, peer, event] {
-      for (std::uint32_t worker = 0; worker <= plan_.cluster.nodes[node].threads; ++worker) {
+      for (std::uint32_t worker = 0; worker <= nodes_.cluster().nodes[node].threads; ++worker) {
         host(peer).post_to_all([=](shard::Worker& told) { (told.*event)({node, worker}); });
       }
     });
@@ -200,7 +232,7 @@ void Cluster::send(WorkerAddress from, WorkerAddress to, Bytes frame) {
 
 std::vector<WorkerAddress> Cluster::possible_holders(ShardId shard) const {
   const std::vector<WorkerAddress>& planned = plan_.shards.at(shard).copies;
-  return hosts_.front().takes_copies ? tw::possible_holders(plan_.cluster, planned) : planned;
+  return hosts_.front().takes_copies ? nodes_.sites_of(shard, planned).all() : planned;
 }
 
 shard::ClientId Cluster::connect(ShardId shard, NodeId node, ReplyHandler handler) {

@@ -67,6 +67,8 @@ class Cluster : private Surroundings {
   [[nodiscard]] const Plan& plan() const { return plan_; }
   [[nodiscard]] Placement find(std::string_view federate) const;
   Host& host(NodeId node) { return hosts_.at(node); }
+  /// By the latest list that was decided. Each of its nodes has a host, and those that run tell each other.
+  [[nodiscard]] const NodeMap& nodes() const { return nodes_; }
   [[nodiscard]] Time now() const { return timeline.now(); }
   void run_until(Time end) { timeline.run_until(end); }
   void run_for(Duration duration) { run_until(now() + duration); }
@@ -88,7 +90,7 @@ class Cluster : private Surroundings {
   /// The node that most lately began to serve the shard, if it still believes that it does.
   [[nodiscard]] std::optional<NodeId> leader_of(ShardId shard) const;
 
-  /// The planned ones, and the spares if hosts take copies.
+  /// The homes, and the others if hosts take copies.
   [[nodiscard]] std::vector<WorkerAddress> possible_holders(ShardId shard) const;
   shard::ClientId connect(ShardId shard, NodeId node, ReplyHandler handler);
   /// `permit` outlives the cluster's run.
@@ -152,11 +154,14 @@ class Cluster : private Surroundings {
   void send(shard::ClientId to, Bytes frame) override;
   shard::Observer& observer(NodeId node) override;
   void tell_peers(NodeId node, void (shard::Worker::*event)(WorkerAddress));
+  void on_decided(NodeId node, const NodeList& list);
+  void gossip();
   void forget_process(NodeId node);
   void tell_of_attendance();
   std::optional<protocol::ShardStatus> status_after(ShardId shard, const protocol::Request& request);
 
   Plan plan_;
+  NodeMap nodes_{plan_.cluster};
   abi::Catalog catalog_;
   std::vector<std::unique_ptr<Witness>> witnesses_;
   std::deque<Host> hosts_;

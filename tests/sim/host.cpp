@@ -2,7 +2,7 @@
 
 #include "base/error.hpp"
 #include "model/complete_readers.hpp"
-#include "model/spares.hpp"
+#include "model/node_map.hpp"
 #include "shard/incidents/incident_store.hpp"
 
 namespace tw::sim {
@@ -36,7 +36,7 @@ class Host::Thread final : public Clock, public shard::Network, public shard::Lo
         worker(self_, catalog, host.shelf, *this, *host.node_clock_, *this, host.around_.observer(host.id_),
                host.takes_copies ? this : nullptr) {}
 
-  [[nodiscard]] const tw::Cluster& cluster() const override { return host_.plan_.cluster; }
+  [[nodiscard]] const NodeMap& nodes() const override { return *known_nodes; }
   [[nodiscard]] const Arithmetic& arithmetic() const override { return arithmetic_; }
   [[nodiscard]] std::uint64_t free_bytes() const override { return storage::SimDisk::unlimited; }
   void take(const ShardSpec& planned, std::uint32_t copy) override { host_.take(planned, copy); }
@@ -103,6 +103,7 @@ class Host::Thread final : public Clock, public shard::Network, public shard::Lo
   Time repeated_since_{};
 
  public:
+  std::shared_ptr<const NodeMap> known_nodes = host_.nodes_;
   bool in_turn = false;
   Time free_at = Time::min();  // While it works, its clock runs ahead of the timeline to here.
   shard::Worker worker;
@@ -159,6 +160,7 @@ struct Host::Process {
   // Jobs for the disks of copies that have moved away may still be on the timeline.
   std::vector<Volumes::node_type> former_volumes;
   std::vector<std::map<ShardId, Copy>::node_type> former_copies;
+  std::set<ShardId> expected;  // It has a copy, or may be given one.
   std::map<ShardId, Copy> copies;
   std::map<std::uint32_t, Thread> threads;  // They use the logs, so they go first.
 };
@@ -185,21 +187,37 @@ void Host::start(const shard::ReplicaOptions& options) {
   if (module.id != unknown_code) options_.codes = &process_->code;
   try {
     for (const auto& [shard, volume] : volumes_) open(shard);
-    for (const ShardSpec& shard : plan_.shards) {
-      const std::vector<WorkerAddress> holders = possible_holders(plan_.cluster, shard.copies);
-      if (takes_copies && !volumes_.contains(shard.id) &&
-          std::ranges::count(holders, id_, &WorkerAddress::node) > 0)
-        thread_for(shard).worker.stand_by(shard);
-    }
+    stand_by_for_new_shards();
   } catch (const Error&) {
     kill();
     throw;
   }
 }
 
+void Host::stand_by_for_new_shards() {
+  for (const ShardSpec& shard : plan_.shards) {
+    if (takes_copies && !process_->expected.contains(shard.id) &&
+        nodes_->homes_of(shard.id, shard.copies).may_go_to(id_))
+      thread_for(shard).worker.stand_by(shard);
+  }
+}
+
+void Host::learn(const NodeList& list) {
+  if (list.version <= nodes_->list().version) return;
+  nodes_ = std::make_shared<NodeMap>(with_nodes(plan_.cluster, list), list);
+  if (!running()) return;
+  stand_by_for_new_shards();
+  for (auto& [number, thread] : process_->threads) {
+    post(number, [&thread = thread, nodes = nodes_](shard::Worker& worker) {
+      thread.known_nodes = nodes;
+      worker.follow_nodes();
+    });
+  }
+}
+
 Host::Thread& Host::thread_for(const ShardSpec& shard) {
-  const std::vector<WorkerAddress> holders = possible_holders(plan_.cluster, shard.copies);
-  const std::uint32_t worker = std::ranges::find(holders, id_, &WorkerAddress::node)->worker;
+  process_->expected.insert(shard.id);
+  const std::uint32_t worker = nodes_->worker_on(id_, shard.copies).worker;
   return process_->threads.try_emplace(worker, *this, worker, process_->code.catalog()).first->second;
 }
 
@@ -220,6 +238,7 @@ void Host::give_up(const ShardSpec& shard) {
 }
 
 void Host::replace_folder() {
+  if (id_ < plan_.cluster.nodes.size()) nodes_ = std::make_shared<NodeMap>(plan_.cluster);
   volumes_.clear();
   for (const ShardSpec& shard : plan_.shards) {
     if (std::ranges::count(shard.copies, id_, &WorkerAddress::node) > 0) volumes_[shard.id];

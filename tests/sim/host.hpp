@@ -63,6 +63,10 @@ class Host {
   [[nodiscard]] Volumes back_up() const;
   void put_back(const Volumes& backup);
 
+  /// As a node does when it hears of a later list. It keeps that on its disk.
+  void learn(const NodeList& list);
+  [[nodiscard]] const NodeMap& nodes() const { return *nodes_; }
+
   Volumes& volumes() { return volumes_; }
   /// Null unless it runs a copy of that shard.
   storage::Log* log(ShardId shard);
@@ -107,6 +111,7 @@ class Host {
   template <class Event>
   void schedule(Time time, Event event);
   Thread& thread_for(const ShardSpec& shard);
+  void stand_by_for_new_shards();
   void open(ShardId shard);
   void take(const ShardSpec& shard, replication::CopyId copy);
   void give_up(const ShardSpec& shard);
@@ -125,6 +130,7 @@ class Host {
   Timeline& timeline_;
   Surroundings& around_;
   Volumes volumes_;
+  std::shared_ptr<const NodeMap> nodes_ = std::make_shared<NodeMap>(plan_.cluster);
   shard::ReplicaOptions options_;
   std::optional<skew::NodeClock> node_clock_;
   std::unique_ptr<Process> process_;

@@ -1,4 +1,4 @@
-tagwarden_library(simulation USES tw_sim tw_random_federation tw_plan tw_client)
+tagwarden_library(simulation USES tw_sim tw_random_federation tw_plan tw_client tw_apply)
 
 add_executable(tagwarden-sim main.cpp)
 target_link_libraries(tagwarden-sim PRIVATE tw_simulation CLI11::CLI11)
@@ -24,9 +24,11 @@ math(EXPR last_cramped "1000000 + ${seeds} / 5")
 add_test(NAME simulation.cramped COMMAND tagwarden-sim --seeds 1000000..${last_cramped} --jobs ${cores})
 math(EXPR last_lost "1000000000 + ${seeds} / 20")
 add_test(NAME simulation.lost_nodes COMMAND tagwarden-sim --seeds 1000000000..${last_lost} --jobs ${cores})
+math(EXPR last_edited "2000000000 + ${seeds} / 20")
+add_test(NAME simulation.node_edits COMMAND tagwarden-sim --seeds 2000000000..${last_edited} --jobs ${cores})
 math(EXPR last_fleet "5000000 + ${seeds} / 3")
 add_test(NAME simulation.fleet COMMAND tagwarden-sim --seeds 5000000..${last_fleet} --jobs ${cores})
-set_tests_properties(simulation.seeds simulation.cramped simulation.fleet simulation.lost_nodes
+set_tests_properties(simulation.seeds simulation.cramped simulation.fleet simulation.lost_nodes simulation.node_edits
                      PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
 
 # Recovery then contradicts what was let out, and each witness must notice.

@@ -7,6 +7,7 @@
 #include "simulation/hold_check.hpp"
 #include "simulation/incident_check.hpp"
 #include "simulation/lost_nodes.hpp"
+#include "simulation/node_edits.hpp"
 #include "simulation/operator.hpp"
 #include "simulation/room_check.hpp"
 #include "simulation/stop_check.hpp"
@@ -188,6 +189,7 @@ class Run {
 
 Outcome run_seed(std::uint64_t seed, Detail detail, Disks disks) {
   try {
+    if (seed >= first_seed_with_node_edits) return run_with_node_edits(seed, detail);
     if (seed >= first_seed_with_spares) return run_with_lost_nodes(seed, detail);
     if (seed % 100 == 50 && disks != Disks::lying) return run_endless(seed);
     return Run{seed, detail, disks}.run();

@@ -92,7 +92,9 @@ Scenario make_scenario(std::uint64_t seed) {
   if (cramped)
     cramp(federation, reserve == 0 || dice.one_in(2) ? std::optional{room_bytes} : std::nullopt, all_bulk);
 
-  const Cluster cluster{.nodes = std::vector<NodeSpec>(nodes),
+  std::vector<NodeSpec> named(nodes);
+  for (NodeId node = 0; node < nodes; ++node) named[node].name = fmt::format("node{}", node);
+  const Cluster cluster{.nodes = std::move(named),
                         .copies = has_spares ? 3 : dice.pick({1U, 2U, 3U, 3U, 3U, 3U})};
   plan::Outcome planned = plan::make_plan(federation, cluster);
   if (!planned.plan) {

@@ -26,6 +26,8 @@ inline constexpr std::uint64_t first_cramped_seed = 1'000'000;
 inline constexpr std::uint64_t first_fleet_seed = 5'000'000;  // One in eight of those is cramped too.
 /// From here on, seeds are not cramped, and have nodes to spare, which they lose.
 inline constexpr std::uint64_t first_seed_with_spares = 1'000'000'000;
+/// From here on, nodes are added and retired.
+inline constexpr std::uint64_t first_seed_with_node_edits = 2'000'000'000;
 
 Scenario make_scenario(std::uint64_t seed);
 

@@ -24,7 +24,7 @@ struct World {
   }
 
   [[nodiscard]] const std::vector<ShardSpec>& shards() const { return cluster.plan().shards; }
-  [[nodiscard]] NodeId nodes() const { return static_cast<NodeId>(cluster.plan().cluster.nodes.size()); }
+  [[nodiscard]] NodeId nodes() const { return static_cast<NodeId>(cluster.nodes().cluster().nodes.size()); }
   [[nodiscard]] Time now() const { return cluster.now(); }
   Time local_time(NodeId node) { return now() + cluster.host(node).time_offset(); }
   sim::Module module(CodeId version) { return {version, attach(scenario, devices, version)}; }

@@ -80,8 +80,9 @@ TEST_P(Formats, AreReadWithTheFieldsThatTheyWereWrittenWith) {
   const std::string since_format_2 = GetParam() < 2 ? "" : Layouts::of<node::LastArithmetic>(GetParam());
   const std::string since_format_3 =
       GetParam() < 3 ? "" : Layouts::of<node::LastClock, history::CarriedPiece>(GetParam());
+  const std::string since_format_4 = GetParam() < 4 ? "" : Layouts::of<KnownNodes>(GetParam());
   const std::string now =
-      since_format_2 + since_format_3 +
+      since_format_2 + since_format_3 + since_format_4 +
       Layouts::of<folder::Label, Plan, folder::NodePlan, storage::State, storage::SegmentHeader,
                   history::BatchHeader, history::Note, history::IncidentPage, gather::Reading, change::Export,
                   change::Manifest, change::Seed>(GetParam());

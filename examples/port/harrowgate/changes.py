@@ -1,8 +1,9 @@
-"""Changes a braking margin, a maxwait, the tariff and the guards' code with `tagwarden apply`."""
+"""Changes a margin, a maxwait, the tariff, the guards' code and the nodes with `tagwarden apply`."""
 
 import dataclasses
 import json
 import re
+import socket
 import subprocess
 import threading
 import time
@@ -16,6 +17,7 @@ from .processes import TAGWARDEN
 
 SECONDS = {"ns": 1e-9, "us": 1e-6, "ms": 1e-3, "s": 1, "min": 60, "h": 3600, "d": 86400}
 SPREAD_OF_AN_ENDLESS_RUN_S = 10
+SHORTEST_RUN_WITH_MOVES_S = 60
 
 
 @dataclass(frozen=True)
@@ -98,6 +100,21 @@ class Changes:
         earlier = self.edits.surcharges
         return dataclasses.replace(self.edits, surcharges=(*earlier, (0, 100 * (len(earlier) + 1))))
 
+    def _another_node(self) -> Edits:
+        cluster = self._home.data / "cluster.toml"
+        number = max(map(int, re.findall(r"node(\d+)", cluster.read_text()))) + 1
+        with socket.socket() as free, cluster.open("a") as file:
+            free.bind(("127.0.0.1", 0))
+            port = free.getsockname()[1]
+            file.write(f'[[node]]\nname = "node{number}"\nhost = "127.0.0.1"\nport = {port}\n')
+        return self.edits
+
+    def _without_oldest_node(self) -> Edits:
+        cluster = self._home.data / "cluster.toml"
+        settings, _, *others = cluster.read_text().split("[[node]]")
+        cluster.write_text("[[node]]".join([settings, *others]))
+        return self.edits
+
     def _make(self, setting: str, edits: Edits) -> None:
         began = time.monotonic()
         result = self._apply(edits, "--trial=500ms")
@@ -115,9 +132,11 @@ class Changes:
             "margin": self._wider_margin, "maxwait": self._other_maxwait, "tariff": self._higher_tariff,
             "code": lambda: dataclasses.replace(self.edits, module="port_next.so"),
             "code again": lambda: dataclasses.replace(self.edits, module=Edits.module)}
+        if spread_s >= SHORTEST_RUN_WITH_MOVES_S:
+            steps = {"new node": self._another_node, "retirement": self._without_oldest_node} | steps
         for number, (setting, edit) in enumerate(steps.items(), 1):
             try:
-                if self._ended.wait(began + spread_s * number / 8 - time.monotonic()):
+                if self._ended.wait(began + spread_s * number / (len(steps) + 3) - time.monotonic()):
                     raise Refusal("the run ended first")
                 self._make(setting, edit())
             except Refusal as refusal:

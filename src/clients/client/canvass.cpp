@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <atomic>
+#include <set>
 
 #include "client/turnstile.hpp"
 
@@ -28,9 +29,8 @@ void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration 
   const auto start = [&](std::size_t i) {
     const auto on_frame = [&, i](ByteView frame) {
       if (errands[i].answer) return;
-      if (const NodeId met = connections[i]->welcome().node;
-          met != errands[i].node && !errands[i].is_for_any) {
-        errands[i].met = met;
+      errands[i].met = connections[i]->welcome().node;
+      if (errands[i].met != errands[i].node && !errands[i].is_for_any) {
         errands[i].failure = "another node has its address";
         return finish(i);
       }
@@ -70,6 +70,30 @@ void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration 
     turnstile.reset();
     connections.clear();
   });
+}
+
+std::vector<NodeId> look_at_seeds(Hub& hub, const std::vector<Errand>& errands, Duration timeout) {
+  std::set<NodeId> missing;
+  for (const Errand& errand : errands) {
+    if (!errand.answer) missing.insert(errand.node);
+  }
+  if (missing.empty()) return {};
+  std::vector<Errand> calls;
+  for (const Address& seed : hub.run([&] { return hub.directory().unlisted_seeds(); })) {
+    Errand& call = calls.emplace_back(
+        make_errand(none, protocol::DirectoryPurpose{}, protocol::Question{protocol::GetNodeChanges{}}));
+    call.address = seed;
+    call.is_for_any = true;
+  }
+  canvass(hub, calls, timeout);
+  std::vector<NodeId> found;
+  for (const Errand& call : calls) {
+    const NodeId node = call.met.value_or(none);
+    if (missing.erase(node) == 0) continue;
+    hub.run([&] { hub.directory().correct(node, call.address.value()); });
+    found.push_back(node);
+  }
+  return found;
 }
 
 void raise_open_file_limit() {

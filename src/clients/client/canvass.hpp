@@ -19,7 +19,7 @@ struct Errand {
   std::optional<Bytes> answer;  // The first frame back.
   std::string failure = "no answer";
   bool closed = false;        // The call failed, or the node hung up.
-  std::optional<NodeId> met;  // Another node, which has moved to that address. Its answer was not taken.
+  std::optional<NodeId> met;  // The node that is at that address.
 };
 
 template <class Message>
@@ -32,6 +32,10 @@ Errand make_errand(NodeId node, Connection::Purpose purpose, const Message& mess
 /// Runs the errands side by side, and returns when each is answered or has failed, or when all have begun and
 /// none has been answered for `timeout`. Nodes that have answered get `linger` more to hang up.
 void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration linger = {});
+
+/// Looks for the nodes whose errands got no answer at the seeds that the directory does not list, as behind
+/// forwarded ports. Returns those that it finds, whose addresses the hub then takes.
+std::vector<NodeId> look_at_seeds(Hub& hub, const std::vector<Errand>& errands, Duration timeout);
 
 /// With more handshakes under way, each could take so long that it was given up and begun again.
 inline constexpr std::size_t most_handshakes = 32;

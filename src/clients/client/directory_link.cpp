@@ -30,6 +30,15 @@ void check(const protocol::Overview& overview) {
   }
 }
 
+protocol::NodeChanges as_changes(const protocol::Overview& overview) {
+  protocol::NodeChanges all{.version = overview.nodes_version};
+  for (NodeId node = 0; node < overview.nodes.size(); ++node)
+    all.nodes.push_back({node, overview.nodes[node]});
+  for (ShardId shard = 0; shard < overview.shards.size() && all.version > 0; ++shard)
+    all.shards.push_back({shard, overview.shards[shard].copies, overview.shards[shard].spares});
+  return all;
+}
+
 }  // namespace
 
 DirectoryLink::DirectoryLink(boost::asio::io_context& io, const std::vector<Address>& seeds,
@@ -61,16 +70,30 @@ std::vector<Address> DirectoryLink::unlisted_seeds() const {
   return {unlisted.begin(), unlisted.end()};
 }
 
-void DirectoryLink::correct(NodeId node, const Address& address) {
-  corrections_[node] = {topology().address_of(node), address};
-  apply_corrections();
+void DirectoryLink::correct(NodeId node, const Address& seed) {
+  corrections_[{node, topology_->address_of(node)}] = seed;
+  topology_->nodes[node].host = seed.host;
+  topology_->nodes[node].port = seed.port;
 }
 
-void DirectoryLink::apply_corrections() {
-  for (const auto& [node, correction] : corrections_) {
-    if (topology_->address_of(node) != correction.wrong) continue;
-    topology_->nodes[node].host = correction.right.host;
-    topology_->nodes[node].port = correction.right.port;
+void DirectoryLink::probe() {
+  const auto is_probe = [](const Pending& pending) { return !pending.answered; };
+  if (steady_now() - probed_at_ < between_probes / 4 || std::ranges::any_of(pending_, is_probe)) return;
+  probed_at_ = steady_now();
+  ask(protocol::GetNodeChanges{digest_}, nullptr);
+}
+
+void DirectoryLink::take(const protocol::NodeChanges& changes) {
+  if (std::exchange(digest_, changes.digest) == changes.digest && changes.nodes.empty()) return;
+  topology_->take(changes);
+  std::set<Address> known;
+  for (const Candidate& candidate : candidates_) known.insert(candidate.address);
+  for (const auto& [id, node] : changes.nodes) {
+    if (!node.retired && known.insert({node.host, node.port}).second)
+      candidates_.push_back({.address = {node.host, node.port}});
+  }
+  for (const auto& [listed, seed] : corrections_) {
+    if (topology_->address_of(listed.first) == listed.second) correct(listed.first, seed);
   }
 }
 
@@ -90,9 +113,9 @@ void DirectoryLink::tick() {
   if (topology_ && topology_->outdated) return;
   const Duration waited = steady_now() - waiting_since_;
   if (chosen_ && pending_.empty()) {
-    // Only this node would tell of a stop, so it must not freeze unnoticed. Any answer will do.
-    const Duration spacing = awaits_exit_ ? between_probes : between_idle_probes;
-    return waited < spacing ? alarm_.set(spacing - waited) : ask(protocol::FindPorts{}, nullptr);
+    // Only this node would tell of a stop, so it must not freeze unnoticed.
+    const Duration left = probed_at_ + (awaits_exit_ ? between_probes : between_idle_probes) - steady_now();
+    return left > 0s ? alarm_.set(left) : probe();
   }
   if (chosen_) {
     Candidate& asked = candidates_[*chosen_];
@@ -139,36 +162,27 @@ void DirectoryLink::on_answer(std::size_t candidate, protocol::Answer answer) {
     const Pending pending = std::move(pending_.front());
     pending_.pop_front();
     waiting_since_ = steady_now();
-    if (pending.answered) pending.answered(std::move(answer));
+    if (pending.answered) return pending.answered(std::move(answer));
+    if (const auto* changes = std::get_if<protocol::NodeChanges>(&answer)) take(*changes);
   }
 }
 
 void DirectoryLink::adopt(std::size_t candidate, protocol::Overview overview) {
   check(overview);
-  if (topology_ && overview.nodes.size() != topology_->nodes.size())
-    throw DecodeError("the nodes have changed");
   chosen_ = candidate;
   candidates_[candidate].failure.clear();
   candidates_[candidate].limit.expect(boot_time() - candidates_[candidate].called_at);
-  std::set<Address> known;
   for (std::size_t other = 0; other < candidates_.size(); ++other) {
     if (other != candidate) candidates_[other].connection.reset();
-    known.insert(candidates_[other].address);
   }
-  for (const protocol::NodeEntry& node : overview.nodes) {
-    if (known.insert({node.host, node.port}).second)
-      candidates_.push_back({.address = {node.host, node.port}});
-  }
-
   Connection& connection = *candidates_[candidate].connection;
   for (const Pending& pending : pending_) connection.send(pending.question);
-  if (topology_) {
-    topology_->nodes = std::move(overview.nodes);
-    return apply_corrections();
-  }
+  const protocol::NodeChanges all = as_changes(overview);
+  if (topology_) return take(all);
   const protocol::Welcome& welcome = connection.welcome();
   topology_ = Topology{std::move(overview), welcome.federation, welcome.plan,
                        welcome.origin,      credentials_,       welcome.generation};
+  take(all);
   handlers_.ready({candidates_[candidate].called_at, boot_time(), welcome.now});
 }
 

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <functional>
-#include <map>
 #include <memory>
 #include <vector>
 
@@ -27,7 +26,7 @@ class DirectoryLink {
   DirectoryLink(boost::asio::io_context& io, const std::vector<Address>& seeds,
                 std::shared_ptr<trust::Credentials> credentials, Handlers handlers);
 
-  /// Valid after `ready`. Only node addresses change later.
+  /// Valid after `ready`. Only the nodes, and where the shards belong, change later.
   [[nodiscard]] const Topology& topology() const { return *topology_; }
 
   /// The question is asked again of other nodes until one answers.
@@ -38,8 +37,10 @@ class DirectoryLink {
 
   /// The seeds that the topology has for no node.
   [[nodiscard]] std::vector<Address> unlisted_seeds() const;
-  /// The node has answered there. A directory that gives its earlier address does not undo that.
-  void correct(NodeId node, const Address& address);
+  /// Asks now whether the nodes have changed, unless it has only just done so.
+  void probe();
+  /// The node answers at that seed, for as long as the directory gives the address that it gives now.
+  void correct(NodeId node, const Address& seed);
 
   [[nodiscard]] std::string trouble() const;
   /// The node that answers. Only while one does.
@@ -60,18 +61,13 @@ class DirectoryLink {
     std::function<void(protocol::Answer)> answered;  // Null for a probe.
   };
 
-  struct Correction {
-    Address wrong;
-    Address right;
-  };
-
   /// Nobody is waiting, so a fleet need not crowd the nodes that have just come back.
   [[nodiscard]] bool is_idle() const { return topology_ && pending_.empty() && !awaits_exit_; }
   void tick();
   void call(std::size_t candidate);
   void on_answer(std::size_t candidate, protocol::Answer answer);
   void adopt(std::size_t candidate, protocol::Overview overview);
-  void apply_corrections();
+  void take(const protocol::NodeChanges& changes);
   void drop(std::size_t candidate, const std::string& failure);
 
   boost::asio::io_context& io_;
@@ -83,7 +79,9 @@ class DirectoryLink {
   std::size_t calls_ = 0;  // Since the search began; candidates are called in turn.
   std::size_t first_ = 0;
   std::optional<Topology> topology_;
-  std::map<NodeId, Correction> corrections_;
+  std::map<std::pair<NodeId, Address>, Address> corrections_;
+  std::uint64_t digest_ = 0;  // Of the last changes from the chosen node.
+  Instant probed_at_ = steady_now();
   std::deque<Pending> pending_;
   Instant waiting_since_ = steady_now();
   bool awaits_exit_ = false;

@@ -264,6 +264,10 @@ std::jthread keep_trying(std::function<bool()> attempt, std::function<void(const
 
 protocol::StoredPlan Hub::fetch_plan() { return ask<protocol::StoredPlan>(protocol::GetPlan{}); }
 
+KnownNodes Hub::fetch_nodes() {
+  return ask<protocol::NodeGossip>(protocol::NodeGossip{topology().plan}).known.value_or(KnownNodes{});
+}
+
 std::unique_ptr<LeaderLink> Hub::link_to(ShardId shard, LeaderLink::Handlers handlers) {
   handlers.troubled = [this](const std::string& trouble) { report(trouble); };
   handlers.clock = [this](const ClockSample& sample) { compare_clocks(sample); };

@@ -29,7 +29,7 @@ class Hub {
   [[nodiscard]] const ClientOptions& options() const { return options_; }
   IoThread& thread() { return *thread_; }
   boost::asio::io_context& io() { return io_; }
-  /// Its nodes are for the hub's thread alone.
+  /// Its nodes, and those of each shard, are for the hub's thread alone.
   [[nodiscard]] const Topology& topology() const { return directory_->topology(); }
 
   [[nodiscard]] const detail::HomeProcess& home() const { return home_; }
@@ -74,6 +74,7 @@ class Hub {
   protocol::Ports find_ports(const protocol::Question& question, const Schema* expected, const Facts& facts);
   protocol::Federates find_federates(const std::string& pattern);
   protocol::StoredPlan fetch_plan();
+  KnownNodes fetch_nodes();
 
   [[nodiscard]] bool is_outdated() const { return std::atomic_ref{topology().outdated}; }
   /// After a change, a hub's numbers mean nothing. This gives one for the next generation, on the same

@@ -38,7 +38,7 @@ std::optional<std::string> find_name_unknown_to(const protocol::Ports& found, co
 /// The answers of the hub's own node, and of those that may lead the shard with the table of names.
 std::vector<protocol::Ports> ask_keepers_of_names(Hub& hub, const protocol::Question& question) {
   const std::vector<protocol::ShardEntry>& shards = hub.topology().shards;
-  const protocol::ShardEntry& keeper = shards.at(decider_among(shards));
+  const protocol::ShardEntry keeper = hub.run([&] { return shards.at(decider_among(shards)); });
   std::vector<NodeId> nodes = keeper.copies;
   std::ranges::copy(keeper.spares, std::back_inserter(nodes));
   std::vector<Errand> errands;

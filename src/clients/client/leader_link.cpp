@@ -31,9 +31,7 @@ LeaderLink::LeaderLink(boost::asio::io_context& io, const Topology& topology, Sh
       options_(options),
       handlers_(std::move(handlers)),
       alarm_(io, [this] { tick(); }) {
-  for (const NodeId node : topology.shards.at(shard).copies) copies_.push_back({.node = node});
-  for (const NodeId node : topology.shards.at(shard).spares)
-    copies_.push_back({.node = node, .is_guess = true});
+  follow_nodes();
   if (options_.tunnels != nullptr) {
     watch_ = options_.tunnels->watch(shard);
     watch_->listen(this, std::bind_front(&LeaderLink::on_takeover, this));
@@ -44,6 +42,19 @@ LeaderLink::LeaderLink(boost::asio::io_context& io, const Topology& topology, Sh
 
 LeaderLink::~LeaderLink() {
   if (watch_) watch_->forget(this);
+}
+
+// Calls know their copy by its position, so none is ever taken out.
+void LeaderLink::follow_nodes() {
+  nodes_version_ = topology_.nodes_version;
+  const protocol::ShardEntry& shard = topology_.shards.at(shard_);
+  for (const std::vector<NodeId>& nodes : {shard.copies, shard.spares}) {
+    for (const NodeId node : nodes) {
+      if (std::ranges::count(copies_, node, &Copy::node) == 0)
+        copies_.push_back({.node = node, .is_guess = true});
+    }
+  }
+  for (const NodeId home : shard.copies) learn_of(home);
 }
 
 void LeaderLink::send(const protocol::Request& request) {
@@ -118,6 +129,7 @@ bool LeaderLink::can_wait(const Copy& copy) const {
 }
 
 void LeaderLink::tick() {
+  if (nodes_version_ != topology_.nodes_version) follow_nodes();
   if (topology_.outdated && !std::exchange(told_outdated_, true)) {
     protocol::Reply refusal = protocol::Refused{.reason = outdated_client};
     handlers_.reply(refusal);
@@ -157,6 +169,7 @@ void LeaderLink::tick() {
       outage && watch_
           ? jittered(retry_in_outage)
           : std::min(slow_retry, std::max<Duration>(options_.patience, searched_at_ - content_at_) / 5));
+  if (outage && options_.tunnels != nullptr) options_.tunnels->ask_for_nodes();
   if (outage && handlers_.troubled) handlers_.troubled(trouble());
 }
 
@@ -233,6 +246,7 @@ void LeaderLink::on_frame(std::size_t copy, ByteView frame) {
 void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status) {
   copies_[copy].asked = false;
   answered_at_ = steady_now();
+  for (Copy& other : copies_) other.is_guess |= status.serving && topology_.nodes[other.node].retired;
   learn_of(copies_[copy].node);
   for (const NodeId holder : status.holders) learn_of(holder);
   const std::string state = status.detail.empty() ? status.role : status.role + ", " + status.detail;
@@ -274,8 +288,13 @@ void LeaderLink::on_takeover(NodeId node, const protocol::ShardStatus& status, D
 
 void LeaderLink::watch_followers(const protocol::ShardStatus& status) {
   if (!watch_) return;
-  watch_->follow(copies_[leader_.value()].node,
-                 status.holders.empty() ? topology_.shards[shard_].copies : status.holders);
+  if (status.nodes_version > topology_.nodes_version) options_.tunnels->ask_for_nodes();
+  // A home that has no copy is about to get one, and may then lead within a second.
+  std::vector<NodeId> nodes = topology_.shards[shard_].copies;
+  for (const NodeId holder : status.holders) {
+    if (holder < topology_.nodes.size() && std::ranges::count(nodes, holder) == 0) nodes.push_back(holder);
+  }
+  watch_->follow(copies_[leader_.value()].node, nodes, status.holders);
 }
 
 void LeaderLink::learn_of(NodeId holder) {

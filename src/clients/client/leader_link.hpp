@@ -100,6 +100,7 @@ class LeaderLink {
   /// Sets the alarm for when the leader will have been silent too long, so it never rings under traffic.
   void await_silence(Instant now, Duration silence);
   void tick();
+  void follow_nodes();
   void learn_of(NodeId holder);
   void ask(std::size_t copy);
   void dial(std::size_t copy, bool as_spare = false);
@@ -119,6 +120,7 @@ class LeaderLink {
   Handlers handlers_;
   std::shared_ptr<TakeoverWatch> watch_;  // Only with tunnels.
   std::vector<Copy> copies_;
+  std::uint64_t nodes_version_ = 0;
   std::optional<std::size_t> leader_;
   Term term_ = 0;
   std::uint32_t dialled_ = 0;

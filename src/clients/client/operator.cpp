@@ -4,11 +4,11 @@
 
 #include <numeric>
 #include <ranges>
+#include <set>
 #include <thread>
 
 #include "base/overloaded.hpp"
 #include "client/canvass.hpp"
-#include "client/moved_nodes.hpp"
 
 namespace tw::client {
 namespace {
@@ -56,20 +56,59 @@ Survey Operator::survey() {
   Survey survey = outline();
   std::vector<NodeId> nodes(survey.nodes.size());
   std::iota(nodes.begin(), nodes.end(), 0);
-  update(survey, nodes, false);
+  std::vector<ShardId> shards(survey.shards.size());
+  std::iota(shards.begin(), shards.end(), 0);
+  look_for_copies(survey, nodes, shards);
   return survey;
+}
+
+Survey Operator::survey(const std::vector<ShardId>& shards, std::uint64_t nodes_version) {
+  const Instant deadline = instant_in(hub_->options().timeout);
+  while (hub_->run([&] { return hub_->topology().nodes_version; }) < nodes_version) {
+    if (steady_now() > deadline) throw Unavailable("the node that answers has yet to get the list of nodes");
+    hub_->run([&] { hub_->directory().probe(); });
+    std::this_thread::sleep_for(std::chrono::milliseconds{50});
+  }
+  Survey survey = outline();
+  std::set<NodeId> nodes;
+  for (const ShardId id : shards) {
+    const ShardState& shard = survey.shards.at(id);
+    nodes.insert(shard.planned.begin(), shard.planned.end());
+    nodes.insert(shard.spares.begin(), shard.spares.end());
+  }
+  look_for_copies(survey, {nodes.begin(), nodes.end()}, shards, true);
+  return survey;
+}
+
+// A call to a host that is gone would last for the whole timeout, so a retired node is asked only if need be.
+void Operator::look_for_copies(Survey& survey, std::vector<NodeId> nodes, const std::vector<ShardId>& shards,
+                               bool brief) {
+  const auto is_retired = [&](NodeId node) { return survey.nodes[node].entry.retired; };
+  std::erase_if(nodes, is_retired);
+  update(survey, nodes, brief);
+  std::set<NodeId> rest;
+  for (const ShardId id : shards) {
+    const ShardState& shard = survey.shards[id];
+    for (const CopyState& copy : shard.copies) rest.insert(copy.node);
+    if (std::ranges::none_of(shard.copies, &CopyState::sound))
+      rest.insert(shard.spares.begin(), shard.spares.end());
+  }
+  std::erase_if(rest, std::not_fn(is_retired));
+  if (!rest.empty()) update(survey, {rest.begin(), rest.end()}, brief);
 }
 
 Survey Operator::outline() {
   const Topology topology = hub_->run([&] { return hub_->topology(); });
   Survey survey{.name = topology.name, .federation = topology.federation};
-  for (const protocol::NodeEntry& node : topology.nodes) survey.nodes.push_back({node, "not asked"});
+  for (const protocol::NodeEntry& node : topology.nodes)
+    survey.nodes.push_back({.entry = node, .failure = "not asked", .is_gone = node.retired});
   for (const protocol::ShardEntry& entry : topology.shards) {
     ShardState& shard = survey.shards.emplace_back(ShardState{.pinned = entry.pinned,
                                                               .realtime = entry.realtime,
                                                               .federates = entry.federates,
                                                               .senders = entry.senders,
-                                                              .planned = entry.copies});
+                                                              .planned = entry.copies,
+                                                              .spares = entry.spares});
     for (const NodeId node : entry.copies) shard.copies.push_back({.node = node});
   }
   return survey;
@@ -94,14 +133,14 @@ void Operator::update(Survey& survey, const std::vector<NodeId>& nodes, bool bri
     }
     return errands;
   };
-  ask(find_moved_nodes(*hub_, ask(nodes), hub_->options().timeout));
+  ask(look_at_seeds(*hub_, ask(nodes), hub_->options().timeout));
   take_answers(survey, std::move(answers));
 }
 
 void Operator::tell(NodeId node, const protocol::Question& order) {
   // Another node that has moved to its address would obey too.
   std::vector errands{
-      make_errand(node, protocol::DirectoryPurpose{}, protocol::Question{protocol::FindNodes{}})};
+      make_errand(node, protocol::DirectoryPurpose{}, protocol::Question{protocol::GetNodeChanges{}})};
   canvass(*hub_, errands, hub_->options().timeout);
   if (errands[0].answer) {
     errands = {make_errand(node, protocol::DirectoryPurpose{}, order)};
@@ -128,6 +167,8 @@ std::optional<protocol::Explanation> Operator::explain(ShardId shard, NodeId lea
 }
 
 protocol::StoredPlan Operator::fetch_plan() { return hub_->fetch_plan(); }
+
+KnownNodes Operator::fetch_nodes() { return hub_->fetch_nodes(); }
 
 std::map<ShardId, protocol::Reply> Operator::ask_leaders(const std::map<ShardId, protocol::Request>& requests,
                                                          Duration patience) {

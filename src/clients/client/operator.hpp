@@ -22,6 +22,8 @@ class Operator {
 
   /// Asks every node at once. Those that are silent for the timeout count as unreachable.
   Survey survey();
+  /// Asks briefly, and only the nodes that may have those shards. It first waits for that list of nodes.
+  Survey survey(const std::vector<ShardId>& shards, std::uint64_t nodes_version);
   /// The nodes and shards, with nobody asked yet.
   Survey outline();
   /// Asks just those nodes. `brief` spares their leaders a pass over the federates.
@@ -36,6 +38,7 @@ class Operator {
   std::optional<protocol::Explanation> explain(ShardId shard, NodeId leader, const protocol::Explain& asked);
 
   protocol::StoredPlan fetch_plan();
+  KnownNodes fetch_nodes();
   /// Sends each shard's request to the copy that is likeliest to lead it, all side by side. Only leaders'
   /// replies are returned. For the other shards, the next call tries another copy.
   std::map<ShardId, protocol::Reply> ask_leaders(const std::map<ShardId, protocol::Request>& requests,
@@ -69,6 +72,9 @@ class Operator {
   Posts fleet();
 
  private:
+  void look_for_copies(Survey& survey, std::vector<NodeId> nodes, const std::vector<ShardId>& shards,
+                       bool brief = false);
+
   struct Parole;
   /// These two ask the leaders in `state`, and return how many federates they took a stage further.
   std::size_t request_releases(const Survey& state, std::vector<Parole>& paroles);

@@ -8,7 +8,6 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "client/canvass.hpp"
-#include "client/moved_nodes.hpp"
 #include "client/stop_tally.hpp"
 #include "client/turnstile.hpp"
 #include "model/stop_plan.hpp"
@@ -297,33 +296,69 @@ std::vector<Errand> call_to_exit(Hub& hub, std::vector<Errand> calls, bool await
   return remaining;
 }
 
-/// A node has ended only if nothing runs at any address that it may have.
-void tell_nodes_to_exit(Hub& hub, std::future<Search> roll, bool awaits, StopResult& result) {
-  const std::vector<protocol::NodeEntry> nodes = hub.run([&] { return hub.topology().nodes; });
-  const auto exit_call = [&](NodeId node) {
-    Errand call = make_errand(node, protocol::DirectoryPurpose{},
-                              protocol::Question{protocol::Exit{{result.tag, result.ending}}});
-    call.is_for_any = true;
-    return call;
-  };
-  roll.wait();
-  std::vector<Errand> listed;
-  listed.reserve(nodes.size());
-  for (NodeId node = 0; node < nodes.size(); ++node) listed.push_back(exit_call(node));
-  std::set<NodeId> remaining;
-  for (const Errand& call : call_to_exit(hub, std::move(listed), awaits)) remaining.insert(call.node);
+bool has_shards(const Topology& topology, NodeId node) {
+  return std::ranges::any_of(topology.shards, [node](const protocol::ShardEntry& shard) {
+    return std::ranges::count(shard.copies, node) > 0;
+  });
+}
 
-  Search search = roll.get();
-  std::vector<Errand> unlisted;
-  unlisted.reserve(search.elsewhere.size());
-  for (const auto& [address, suspects] : search.elsewhere)
-    unlisted.emplace_back(exit_call(*suspects.begin())).address = address;
-  for (const Errand& call : call_to_exit(hub, std::move(unlisted), awaits))
-    remaining.merge(search.elsewhere.at(call.address.value()));
-  if (!awaits) return;
-  for (const NodeId node : search.untraceable) {
-    if (remaining.insert(node).second) result.untraceable.push_back(nodes[node].name);
+using Addresses = std::map<NodeId, Address>;
+
+/// A node that has moved and reaches no other is still listed where it was.
+std::set<Address> possible_addresses(const protocol::NodeEntry& node, const StopOptions& options) {
+  std::set<Address> all{{node.host, node.port}};
+  if (const auto filed = options.cluster_file.find(node.name); filed != options.cluster_file.end())
+    all.insert(Address::parse(filed->second));
+  return all;
+}
+
+/// Where each node answers, if it does.
+Addresses find_nodes(Hub& hub, const StopOptions& options) {
+  const std::vector<protocol::NodeEntry> nodes = hub.run([&] { return hub.topology().nodes; });
+  const protocol::Question any = protocol::GetNodeChanges{};
+  std::vector<Errand> errands;
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    for (const Address& address : possible_addresses(nodes[node], options))
+      errands.emplace_back(make_errand(node, protocol::DirectoryPurpose{}, any)).address = address;
   }
+  canvass(hub, errands, exit_wait);
+  Addresses found;
+  for (const Errand& errand : errands) {
+    if (errand.answer && errand.address) found[errand.node] = *errand.address;
+  }
+  for (const NodeId node : look_at_seeds(hub, errands, exit_wait))
+    found[node] = hub.run([&] { return hub.topology().address_of(node); });
+  return found;
+}
+
+/// A node has ended only if nothing runs at any address that it may have.
+void tell_nodes_to_exit(Hub& hub, const Addresses& found, const StopOptions& options, StopResult& result) {
+  const Topology topology = hub.run([&] { return hub.topology(); });
+  const std::vector<protocol::NodeEntry>& nodes = topology.nodes;
+  const std::vector<Address> unlisted = hub.run([&] { return hub.directory().unlisted_seeds(); });
+  std::set<NodeId> remaining;
+  std::map<Address, std::set<NodeId>> suspects;
+  for (const auto& [node, address] : found) suspects[address].insert(node);
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    if (found.contains(node) || nodes[node].retired) continue;
+    for (const Address& address : possible_addresses(nodes[node], options)) suspects[address].insert(node);
+    if (has_shards(topology, node)) continue;
+    // No shard would show that it is out of touch, so it may be anywhere.
+    for (const Address& seed : unlisted) suspects[seed].insert(node);
+    if (options.cluster_file.contains(nodes[node].name) || !options.await_exit) continue;
+    remaining.insert(node);
+    result.untraceable.push_back(nodes[node].name);
+  }
+  std::vector<Errand> calls;
+  for (const auto& [address, there] : suspects) {
+    Errand& call =
+        calls.emplace_back(make_errand(*there.begin(), protocol::DirectoryPurpose{},
+                                       protocol::Question{protocol::Exit{{result.tag, result.ending}}}));
+    call.address = address;
+    call.is_for_any = true;
+  }
+  for (const Errand& call : call_to_exit(hub, std::move(calls), options.await_exit))
+    remaining.merge(suspects.at(call.address.value()));
   for (const NodeId node : remaining) result.remaining.push_back(nodes[node].name);
 }
 
@@ -336,14 +371,11 @@ StopResult coordinate(Hub& hub, const StopOptions& options) {
         return new Coordinator{hub, options, promise};
       }),
       on_hub_thread};
-  // A refusal at a stale address would pass for a node that has ended. Its peers know better, until they
-  // exit.
-  std::future<Search> roll =
-      std::async(std::launch::async, [&] { return call_the_roll(hub, exit_wait, options.cluster_file); });
+  std::future<Addresses> found = std::async(std::launch::async, [&] { return find_nodes(hub, options); });
   std::optional<StopResult> result = future.get();
   if (!result || result->ending == Ending::called_off || !options.exit_nodes)
     return result.value_or(StopResult{});
-  tell_nodes_to_exit(hub, std::move(roll), options.await_exit, *result);
+  tell_nodes_to_exit(hub, found.get(), options, *result);
   return *result;
 }
 

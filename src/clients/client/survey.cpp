@@ -46,7 +46,7 @@ std::pair<std::uint64_t, std::vector<ShardId>> Survey::settings() const {
 
 bool Survey::copies_current() const {
   return std::ranges::all_of(shards, &ShardState::copies_current) &&
-         std::ranges::none_of(nodes, [](const NodeState& node) { return node.failure.has_value(); });
+         std::ranges::none_of(nodes, [](const NodeState& node) { return node.failure && !node.is_gone; });
 }
 
 namespace {
@@ -70,7 +70,7 @@ void follow_moves(Survey& survey, const ToldCopies& told) {
   }
   for (const auto& [id, status] : best) {
     ShardState& shard = survey.shards[id];
-    const std::vector<NodeId> holders = status->holders.empty() ? shard.planned : status->holders;
+    const std::vector<NodeId>& holders = status->holders;
     if (holders.size() != shard.copies.size() || std::ranges::max(holders) >= survey.nodes.size()) continue;
     const CopyState* leader = shard.leader();
     if (leader != nullptr && !told.contains(leader->node) && authority(&*leader->status) > authority(status))
@@ -98,8 +98,10 @@ void take_answers(Survey& survey, std::map<NodeId, NodeAnswer> answers) {
     }
   }
   follow_moves(survey, told);
+  for (NodeState& node : survey.nodes) node.is_gone = node.entry.retired;
   for (ShardId shard = 0; shard < survey.shards.size(); ++shard) {
     for (CopyState& copy : survey.shards[shard].copies) {
+      survey.nodes[copy.node].is_gone = false;
       const auto copies = told.find(copy.node);
       if (copies == told.end()) continue;
       const auto found = std::ranges::find(copies->second, shard, &protocol::CopyStatus::shard);

@@ -29,11 +29,12 @@ struct CopyState {
 
 struct ShardState {
   bool pinned = false;
-  std::vector<CopyState> copies;  // The planned leader first.
+  std::vector<CopyState> copies;  // Only the first may lead a pinned shard.
   bool realtime = false;
   std::uint32_t federates = 0;
   std::vector<ShardId> senders;
-  std::vector<NodeId> planned{};  // Where `copies` would be if none had moved.
+  std::vector<NodeId> planned{};  // The homes of the copies, the leader's first.
+  std::vector<NodeId> spares{};   // The other nodes that may have one.
 
   /// Null if that node has none.
   [[nodiscard]] const CopyState* copy_on(NodeId node) const;
@@ -50,6 +51,8 @@ struct NodeState {
   bool drained = false;
   std::uint64_t process = 0;
   Duration uptime{};
+  bool is_gone =
+      false;  // It is retired, and has no copy left. It stays only so that the others keep their numbers.
 
   [[nodiscard]] std::string address() const { return Address{entry.host, entry.port}.text(); }
 };

@@ -11,21 +11,27 @@ constexpr Duration first_review_of_bulk = std::chrono::seconds{8};
 
 }  // namespace
 
-void TakeoverWatch::follow(NodeId leader, const std::vector<NodeId>& holders) {
-  if (leader == leader_ && holders == holders_) return;
-  if (holders_.empty()) alarm_.set(jittered(is_realtime_ ? between_watch_reviews : first_review_of_bulk));
+void TakeoverWatch::follow(NodeId leader, const std::vector<NodeId>& watched,
+                           const std::vector<NodeId>& holders) {
+  if (leader == leader_ && watched == watched_ && holders == holders_) return;
+  if (watched_.empty()) {
+    alarm_.set(jittered(is_realtime_ ? between_watch_reviews : first_review_of_bulk));
+  } else if (watched != watched_) {
+    alarm_.set(jittered(between_watch_reviews / 4));
+  }
   leader_ = leader;
+  watched_ = watched;
   holders_ = holders;
   std::erase_if(questions_, [&](const auto& asked) {
-    return asked.first == leader || std::ranges::count(holders, asked.first) == 0;
+    return asked.first == leader || std::ranges::count(watched, asked.first) == 0;
   });
-  for (const NodeId node : holders_) {
+  for (const NodeId node : watched_) {
     if (tunnels_.is_ready(node)) ask(node);
   }
 }
 
 void TakeoverWatch::review() {
-  for (const NodeId node : holders_) ask(node);
+  for (const NodeId node : watched_) ask(node);
   alarm_.set(jittered(between_watch_reviews));
 }
 

@@ -23,8 +23,8 @@ class TakeoverWatch {
   void listen(const void* owner, Listener listener) { listeners_[owner] = std::move(listener); }
   void forget(const void* owner) { listeners_.erase(owner); }
 
-  /// Says where the copies are now.
-  void follow(NodeId leader, const std::vector<NodeId>& holders);
+  /// Says where the copies are now. The `watched` nodes are those, and any that may get one.
+  void follow(NodeId leader, const std::vector<NodeId>& watched, const std::vector<NodeId>& holders);
   /// Whether that copy would tell of its own accord.
   [[nodiscard]] bool covers(NodeId node) const { return questions_.contains(node); }
 
@@ -36,6 +36,7 @@ class TakeoverWatch {
   ShardId shard_;
   bool is_realtime_;
   NodeId leader_ = none;
+  std::vector<NodeId> watched_;
   std::vector<NodeId> holders_;
   std::map<NodeId, std::unique_ptr<Call>> questions_;
   std::map<const void*, Listener> listeners_;

@@ -12,7 +12,7 @@ namespace tw::client {
 /// That is how a client works through forwarded ports.
 class Tunnels {
  public:
-  Tunnels(IoThread& thread, const DirectoryLink& directory, BadRadio radio)
+  Tunnels(IoThread& thread, DirectoryLink& directory, BadRadio radio)
       : thread_(thread), directory_(directory), radio_(std::move(radio)) {}
 
   std::unique_ptr<Call> call(NodeId node, ShardId shard, Call::Handlers handlers) {
@@ -21,6 +21,8 @@ class Tunnels {
   /// Whether a call to that node would need no handshake.
   [[nodiscard]] bool is_ready(NodeId node) const;
   std::shared_ptr<TakeoverWatch> watch(ShardId shard);
+  /// The nodes, or their addresses, may have changed.
+  void ask_for_nodes() { directory_.probe(); }
 
   /// Until then a subscription keeps the clock, so publishers need not.
   Instant clock_kept_until{};
@@ -37,7 +39,7 @@ class Tunnels {
   void identify_seeds();
 
   IoThread& thread_;
-  const DirectoryLink& directory_;
+  DirectoryLink& directory_;
   const Topology& topology_ = directory_.topology();
   BadRadio radio_;
   std::map<NodeId, Node> nodes_;

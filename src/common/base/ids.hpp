@@ -6,7 +6,7 @@
 
 namespace tw {
 
-using NodeId = std::uint32_t;   // Position in the cluster file.
+using NodeId = std::uint32_t;   // Position in the cluster file of the plan. Added nodes follow.
 using ShardId = std::uint32_t;  // Position in the plan.
 using Index = std::uint64_t;    // Position in a shard's log, from 1. Zero is "before the first entry".
 using Term = std::uint64_t;

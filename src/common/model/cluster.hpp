@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -19,6 +20,7 @@ struct NodeSpec {
   std::uint32_t threads = 1;   // For shards with deadlines. Bulk shards have one more.
   std::uint16_t web_port = 0;  // For its page and its metrics. Zero: it serves neither.
   std::string rack{};          // Nodes that may fail together have the same. Empty for none.
+  bool retired = false;        // No plan or file has one. See node_list.hpp.
 
   static constexpr std::size_t format_3_fields = 5;
 
@@ -39,9 +41,23 @@ struct Cluster {
 
   /// Puts the numbers that were `planned` in place of each `auto_threads`.
   void take_threads_from(const Cluster& planned) {
-    for (std::size_t node = 0; node < nodes.size() && node < planned.nodes.size(); ++node) {
-      if (nodes[node].threads == auto_threads) nodes[node].threads = planned.nodes[node].threads;
+    for (NodeSpec& node : nodes) {
+      const NodeId same = planned.find(node.name);
+      if (same != none && node.threads == auto_threads) node.threads = planned.nodes[same].threads;
     }
+  }
+
+  /// `none` if no node has that name.
+  [[nodiscard]] NodeId find(std::string_view name) const {
+    const auto found = std::ranges::find(nodes, name, &NodeSpec::name);
+    return found == nodes.end() ? none : static_cast<NodeId>(found - nodes.begin());
+  }
+
+  /// As a cluster file would have it. That gives the nodes other numbers.
+  [[nodiscard]] Cluster without_retired() const {
+    Cluster rest = *this;
+    std::erase_if(rest.nodes, [](const NodeSpec& node) { return node.retired; });
+    return rest;
   }
 };
 

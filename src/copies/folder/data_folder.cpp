@@ -154,7 +154,7 @@ void DataFolder::make(const fs::path& path, const Kit& kit, const Identity& iden
   const Lock lock{path};
   check_unused(path);
 
-  Label label{identity, part.node, part.cluster.nodes[part.node].name};
+  Label label{identity, part.node, kit.node_name()};
   for (const ShardSpec& shard : part.shards) {
     label.shards.push_back(shard.id);
     const fs::path directory = path / log_directory(shard.id);
@@ -163,6 +163,8 @@ void DataFolder::make(const fs::path& path, const Kit& kit, const Identity& iden
   }
   write_file(path / plan_file, *kit.whole);
   store(path / node_plan_file, part, seed_of(identity, part.node));
+  if (kit.known.list.version > 0 || !kit.known.addresses.empty())
+    store(path / nodes_file, kit.known, seed_of(identity, part.node));
   store(path / label_file, label, 0);
 }
 
@@ -202,6 +204,10 @@ OpenedLog DataFolder::open_log(ShardId shard, storage::LogOptions options,
   auto log = storage::open_log(directory, options, on_thread_start);
   const Origin origin = log->ballot().term > 0 ? Origin::restarted : take_origin(directory);
   return {std::move(log), origin};
+}
+
+void DataFolder::store_nodes(const KnownNodes& known) const {
+  store(path() / nodes_file, known, seed_of(identity(), node()));
 }
 
 bool DataFolder::drained() const { return fs::exists(path() / drained_file); }

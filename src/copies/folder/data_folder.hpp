@@ -56,6 +56,7 @@ class FolderView {
   [[nodiscard]] Plan load_plan() const;
   /// Its `shards` are those of `shard_ids`, and its `spares` all others that the node may be given.
   [[nodiscard]] NodePlan load_node_plan() const;
+  [[nodiscard]] KnownNodes load_nodes() const;
 
   [[nodiscard]] std::filesystem::path log_path(ShardId shard) const;
   /// Ties a log to this federation, generation and shard.
@@ -81,6 +82,9 @@ std::filesystem::path earlier_generation(const std::filesystem::path& folder, st
 /// Each path is a node's folder or holds nodes' folders. Returns them all, by node. Throws Error if a path
 /// has none, or if they are of different federations.
 std::vector<FolderView> find_folders(const std::vector<std::filesystem::path>& paths);
+
+/// The latest that any of those folders has.
+NodeList latest_node_list(const std::vector<FolderView>& folders);
 
 /// The folders of each generation that those nodes still keep, oldest first. The last are `paths` themselves.
 std::vector<std::vector<std::filesystem::path>> find_generations(
@@ -126,6 +130,8 @@ class DataFolder : public FolderView {
   /// One thread at a time may call these two.
   void take_copy(const ShardSpec& planned, std::uint32_t copy) const;
   void give_up_copy(ShardId shard) const;
+
+  void store_nodes(const KnownNodes& known) const;
 
   /// An operator has taken leadership off this node.
   [[nodiscard]] bool drained() const;

@@ -13,6 +13,7 @@ namespace tw::folder {
 inline constexpr const char* label_file = "tagwarden-folder";  // Written last: it makes the folder one.
 inline constexpr const char* plan_file = "plan";
 inline constexpr const char* node_plan_file = "node-plan";
+inline constexpr const char* nodes_file = "nodes";  // Only once a node has been added, retired or moved.
 inline constexpr const char* lock_file = "tagwarden-lock";  // Made first: it claims the directory.
 inline constexpr const char* frozen_file = "frozen";        // A change has read it, so it must not run on.
 inline constexpr const char* changing_file = "changing";    // These three are of `apply --stop`.

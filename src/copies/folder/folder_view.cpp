@@ -2,6 +2,7 @@
 #include <set>
 
 #include "folder/files.hpp"
+#include "storage/followed_folders.hpp"
 #include "storage/state_file.hpp"
 
 namespace tw::folder {
@@ -28,6 +29,19 @@ std::vector<fs::path> folders_at(const fs::path& path) {
   }
   if (found.empty()) throw Error("{} is not a node's data folder, and holds none", path.string());
   return found;
+}
+
+/// Those that the list of nodes has brought to the node since its part was cut from the plan.
+void add_later_shards(const FolderView& folder, std::vector<ShardSpec>& shards) {
+  std::set<ShardId> lacking{folder.shard_ids().begin(), folder.shard_ids().end()};
+  const KnownNodes known = folder.load_nodes();
+  for (const ShardHomes& shard : known.list.shards) {
+    if (shard.may_go_to(folder.node())) lacking.insert(shard.shard);
+  }
+  for (const ShardSpec& shard : shards) lacking.erase(shard.id);
+  if (lacking.empty()) return;
+  Plan plan = folder.load_plan();
+  for (const ShardId shard : lacking) shards.push_back(std::move(plan.shards.at(shard)));
 }
 
 }  // namespace
@@ -61,11 +75,23 @@ NodePlan FolderView::load_node_plan() const {
         spare_shards(part.cluster.nodes.size() > 3 ? load_plan() : Plan{}, node_);  // Before format 4.
   std::vector<ShardSpec> all = std::exchange(part.shards, {});
   std::ranges::move(std::exchange(*part.spares, {}), std::back_inserter(all));
+  add_later_shards(*this, all);
   std::ranges::sort(all, {}, &ShardSpec::id);
   for (ShardSpec& shard : all)
     (std::ranges::binary_search(shard_ids_, shard.id) ? part.shards : *part.spares)
         .push_back(std::move(shard));
   return part;
+}
+
+KnownNodes FolderView::load_nodes() const {
+  if (!fs::exists(storage::present_path(path_ / nodes_file))) return {};
+  return load<KnownNodes>(path_ / nodes_file, seed_of(identity_, node_));
+}
+
+NodeList latest_node_list(const std::vector<FolderView>& folders) {
+  KnownNodes latest;
+  for (const FolderView& folder : folders) latest.merge(folder.load_nodes());
+  return latest.list;
 }
 
 fs::path FolderView::log_path(ShardId shard) const { return path_ / log_directory(shard); }

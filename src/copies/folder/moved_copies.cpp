@@ -2,7 +2,7 @@
 
 #include "folder/files.hpp"
 #include "folder/incident_logs.hpp"
-#include "model/spares.hpp"
+#include "model/node_map.hpp"
 #include "storage/followed_folders.hpp"
 
 namespace tw::folder {

@@ -1,7 +1,7 @@
 #include "folder/pack.hpp"
 
 #include "folder/files.hpp"
-#include "model/spares.hpp"
+#include "model/node_map.hpp"
 
 namespace tw::folder {
 namespace {
@@ -60,16 +60,16 @@ std::uint64_t fingerprint_without_names(const Plan& plan) {
   return sum;
 }
 
-// A node runs the plan's names without asking, so no folder may be made with others.
 std::vector<ShardSpec> spare_shards(const Plan& plan, NodeId node) {
+  const NodeMap nodes{plan.cluster};
   std::vector<ShardSpec> shards;
   for (const ShardSpec& shard : plan.shards) {
-    if (std::ranges::count(spares_of(plan.cluster, shard.copies), node, &WorkerAddress::node) > 0)
-      shards.push_back(shard);
+    if (std::ranges::count(nodes.homes_of(shard.id, shard.copies).spares, node) > 0) shards.push_back(shard);
   }
   return shards;
 }
 
+// A node runs the plan's names without asking, so no folder may be made with others.
 std::uint64_t fingerprint(const Plan& plan) {
   std::uint64_t sum = fingerprint_without_names(plan);
   for (const ShardSpec& shard : plan.shards) {
@@ -93,11 +93,13 @@ Packer::Packer(const Plan& plan, std::uint64_t stored_fingerprint)
   }
 }
 
-Kit Packer::kit_for(NodeId node) const {
-  if (node >= shards_of_.size()) throw Error("the plan has no node {}", node);
-  Kit kit{{plan_.name, fingerprint_, node, plan_.cluster, {}, legend_, plan_.plain_math, stops_}, whole_};
-  for (const ShardId shard : shards_of_[node]) kit.part.shards.push_back(plan_.shards[shard]);
+Kit Packer::kit_for(NodeId node, const KnownNodes& known) const {
+  if (node >= shards_of_.size() + known.list.added.size()) throw Error("the plan has no node {}", node);
+  Kit kit{
+      {plan_.name, fingerprint_, node, plan_.cluster, {}, legend_, plan_.plain_math, stops_}, whole_, known};
   kit.part.spares = spare_shards(plan_, node);
+  if (node >= shards_of_.size()) return kit;
+  for (const ShardId shard : shards_of_[node]) kit.part.shards.push_back(plan_.shards[shard]);
   return kit;
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "model/known_nodes.hpp"
 #include "model/legend.hpp"
 #include "model/stop_plan.hpp"
 
@@ -35,6 +36,11 @@ std::vector<ShardSpec> spare_shards(const Plan& plan, NodeId node);
 struct Kit {
   NodePlan part;
   SharedBytes whole;  // The file of the whole plan, which a node reads only when a client asks for a name.
+  KnownNodes known{};
+
+  [[nodiscard]] std::string node_name() const {
+    return with_nodes(part.cluster, known.list).nodes.at(part.node).name;
+  }
 };
 
 /// Covers all of the plan but what may change: hosts, ports, time limits, the marks of rows and the places in
@@ -50,7 +56,7 @@ class Packer {
   /// A stored plan keeps the fingerprint that it was given, which a later format would not arrive at.
   Packer(const Plan& plan, std::uint64_t stored_fingerprint);
 
-  [[nodiscard]] Kit kit_for(NodeId node) const;
+  [[nodiscard]] Kit kit_for(NodeId node, const KnownNodes& known = {}) const;
   /// Writes the whole plan, and a part for each node, into a folder that is created if need be.
   void write(const std::filesystem::path& pack) const;
 

@@ -47,6 +47,10 @@ struct Settings {
   /// this is longer than a pause or a cut usually lasts.
   Duration vacate_after = std::chrono::seconds{3};
   Holder holder{};  // Where this copy is.
+  /// Whether the lead belongs where that copy is.
+  std::function<bool(CopyId, Holder)> is_meant_to_lead = [](CopyId copy, Holder at) {
+    return copy == 0 && !at;
+  };
   /// How late a leader may be before its heir takes over. With zero, the shard has no heir.
   Duration heir_wait{};
   /// How late it may be again and again. It is less than that wait.

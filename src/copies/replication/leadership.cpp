@@ -166,7 +166,8 @@ const Leadership::Follower* Leadership::successor(bool retiring) const {
   if (retiring && has_warm_heir() && is_fit_to_lead(*heir_)) return heir_;
   for (const Follower& peer : followers_) {
     if (!is_fit_to_lead(peer)) continue;
-    const bool planned = peer.id == 0 && !local_.places()[0].holder && local_.now() - peer.unfit_at >= proven;
+    const bool planned = local_.settings().is_meant_to_lead(peer.id, local_.places()[peer.id].holder) &&
+                         local_.now() - peer.unfit_at >= proven;
     const bool disk_trouble = !local_.has_room() && peer.counted > local_.log().synced();
     if ((planned && is_punctual_now(peer) && !limps(peer)) || retiring || disk_trouble) return &peer;
   }

@@ -58,6 +58,10 @@ TEST(RandomFaults, NorWhilePlacesAreVacatedAndFilled) {
   EXPECT_GT(all.moves, 0);
 }
 
+TEST(RandomFaults, NorWhenANewHolderWasFilledBeforeItGotItsPlace) {
+  EXPECT_GT(run_seeds(sim::Backups::untouched, 300, sim::Repairs::filled_first).moves, 0);
+}
+
 TEST(RandomFaults, NorWhenABenchHasVacatedPlacesToo) {
   run_seeds(sim::Backups::tried_out, 500, sim::Repairs::quick);
 }

@@ -20,6 +20,7 @@
 #include "history/relayed.hpp"
 #include "history/settings.hpp"
 #include "history/tenure.hpp"
+#include "model/node_list.hpp"
 #include "tagwarden/bytes.hpp"
 #include "tagwarden/time.hpp"
 
@@ -465,6 +466,7 @@ struct Checkpoint {
   ShardSettings settings;
   Edition edition;
   std::vector<Absence> absences;
+  NodeList nodes;
 
   static constexpr std::size_t format_1_fields = 13;
   static constexpr std::size_t format_2_fields = 16;
@@ -542,13 +544,14 @@ struct Claim {
 
 /// The leader has given one copy's place to another node. Only the ballots say where the copies are.
 struct Move {
-  enum class Cause : std::uint8_t { silence, node_back };
+  enum class Cause : std::uint8_t { silence, node_back, new_home };
 
   NodeId from = 0;
   NodeId to = 0;
   Cause cause = Cause::silence;
 
   [[nodiscard]] std::string_view cause_text() const {
+    if (cause == Cause::new_home) return "nodes changed";
     return cause == Cause::silence ? "node silent" : "node back";
   }
 };
@@ -566,11 +569,11 @@ struct Dropped {
 };
 
 /// A note is stored under its position here.
-using Note =
-    std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress, Ceiling, Skip,
-                 StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session, SubscriberPosition,
-                 Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage, Stall, Overtaken, Lease,
-                 Holding, NewCode, Remake, Stops, FarFrontier, Lead, Saved, Anchor, Claim, Tenure,
-                 NewSettings, ShardSettings, Edition, Move, Dropped, CodeSpans, Absence, Involved, Published>;
+using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress,
+                          Ceiling, Skip, StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session,
+                          SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage,
+                          Stall, Overtaken, Lease, Holding, NewCode, Remake, Stops, FarFrontier, Lead, Saved,
+                          Anchor, Claim, Tenure, NewSettings, ShardSettings, Edition, Move, Dropped,
+                          CodeSpans, Absence, Involved, Published, NodeList>;
 
 }  // namespace tw::history

@@ -13,9 +13,9 @@
 #include "config/suggest.hpp"
 #include "model/complete_readers.hpp"
 #include "model/member_name.hpp"
+#include "model/node_map.hpp"
 #include "model/pools.hpp"
 #include "model/session_homes.hpp"
-#include "model/spares.hpp"
 #include "model/stop_plan.hpp"
 #include "plan/lookup.hpp"
 
@@ -186,8 +186,7 @@ protocol::Overview Directory::overview() const {
   for (const ShardSpec& shard : plan_.shards) {
     protocol::ShardEntry& entry = overview.shards.emplace_back();
     for (const WorkerAddress copy : shard.copies) entry.copies.push_back(copy.node);
-    for (const WorkerAddress spare : spares_of(plan_.cluster, shard.copies))
-      entry.spares.push_back(spare.node);
+    entry.spares = spares_of(plan_.cluster, entry.copies);
     entry.pinned = shard.pinned;
     entry.realtime = shard.realtime;
     entry.federates = shard.federates.size();

@@ -44,9 +44,7 @@ void Detours::on_peer_frame(WorkerAddress from, ByteView frame) {
   if (frame.empty() || frame.front() != detour_mark) return receiver_.on_peer_frame(from, frame);
   Label label;
   decode(frame, label);
-  const std::vector<NodeSpec>& nodes = station_.cluster.nodes;
-  if (label.far.node >= nodes.size() || label.far.node == station_.node ||
-      label.far.worker > nodes[label.far.node].python_worker())
+  if (label.far.node == station_.node || !station_.nodes.get()->has(label.far))
     throw DecodeError("a detour names none of the cluster's other workers");
   if (label.leg == Label::Leg::first) return pass_on(from, label.far, frame);
   if (label.leg == Label::Leg::second) return receiver_.on_peer_frame(label.far, frame);

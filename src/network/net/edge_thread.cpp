@@ -248,12 +248,11 @@ void EdgeThread::open_call(Client& client, std::uint32_t number, ShardId shard) 
   const auto refuse = [&](const std::string& reason) {
     send(client, {number, CallWord::close}, to_bytes(reason));
   };
-  const auto found = client.destinations.find(shard);
-  if (found == client.destinations.end())
-    return refuse(fmt::format("the node runs no copy of shard {}", shard));
+  const std::optional<Destination> found = client.destinations(shard);
+  if (!found) return refuse(fmt::format("the node runs no copy of shard {}", shard));
   if (client.calls.size() >= max_calls_in_tunnel)
     return refuse(fmt::format("this client has {} calls to the node already", max_calls_in_tunnel));
-  const auto& [desk, permit] = found->second;
+  const auto& [desk, permit] = *found;
   const auto shared = std::make_shared<SharedCall>(this, shard, permit, client.holder, client.unhandled,
                                                    client.unacknowledged);
   const shard::ClientId id = ++last_call_;

@@ -17,7 +17,8 @@ struct Destination {
   BatchTaker* desk = nullptr;
   std::shared_ptr<const protocol::Permit> permit;
 };
-using Destinations = std::map<ShardId, Destination>;
+/// Gives none for a shard that the node cannot have. It is called on the edge's threads.
+using Destinations = std::function<std::optional<Destination>(ShardId)>;
 
 /// Each tunnel of one certificate's holder has this.
 struct HolderShare {

@@ -206,11 +206,12 @@ std::optional<std::string> Listener::objection_to(ByteView frame, const trust::P
     return "the two nodes were created from different plans, or one has missed a change";
   if (peer->to.node != station_.node) {
     return fmt::format("the address is node {}'s, but the caller's cluster file gives it to another",
-                       station_.cluster.nodes[station_.node].name);
+                       station_.spec_of(station_.node).name);
   }
-  const auto& nodes = station_.cluster.nodes;
-  if (peer->from.node == station_.node || peer->from.node >= nodes.size() ||
-      peer->from.worker > nodes[peer->from.node].python_worker()) {
+  const std::shared_ptr<const NodeMap> map = station_.nodes.get();
+  const auto& nodes = map->cluster().nodes;
+  if (peer->from.node == station_.node || !map->has(peer->from)) {
+    station_.met_unknown_node();
     return "the caller is none of the cluster's other workers";
   }
   const std::string& claimed = nodes[peer->from.node].name;

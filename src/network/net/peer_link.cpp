@@ -64,15 +64,15 @@ void PeerLink::keep_connected() {
 }
 
 /// How long a round trip may take before it is better to start afresh than to wait for TCP's retry.
-Duration PeerLink::patience() const { return std::max<Duration>(200ms, 4 * station_.cluster.hop); }
+Duration PeerLink::patience() const {
+  return std::max<Duration>(200ms, 4 * station_.nodes.get()->cluster().hop);
+}
 
 void PeerLink::call() {
   phase_ = Phase::connecting;
   wanted_ = false;
   called_at_ = std::chrono::steady_clock::now();
-  const NodeSpec& node = station_.cluster.nodes.at(peer_.node);
-  host_ = node.host;
-  port_ = node.port;
+  const NodeSpec node = station_.spec_of(peer_.node);
   const auto connected = [this](Tcp::socket socket) {
     phase_ = Phase::greeting;
     if (station_.dialer) return secure(std::move(socket));
@@ -105,7 +105,7 @@ void PeerLink::secure(Tcp::socket socket) {
 void PeerLink::on_secured(Dialer::Outcome outcome) {
   if (!outcome.stream) return fail_attempt(outcome.failure, outcome.refusal);
   const std::string& name = outcome.stream->peer()->name;
-  if (name != station_.cluster.nodes.at(peer_.node).name)
+  if (name != station_.spec_of(peer_.node).name)
     return fail_attempt(fmt::format("the certificate at that address is node {}'s", name), true);
   greet(std::move(*outcome.stream));
 }
@@ -119,20 +119,16 @@ void PeerLink::greet(Stream stream) {
   }
   lacked_socket_ = false;
   greeted_at_ = station_.now();
-  const NodeSpec& own = station_.cluster.nodes[self_.node];
-  attempt_->greet(
-      to_bytes(protocol::Hello{.federation = station_.federation,
-                               .purpose = protocol::PeerPurpose{station_.plan, self_, peer_,
-                                                                station_.arithmetic, own.host, own.port}}));
+  attempt_->greet(to_bytes(
+      protocol::Hello{.federation = station_.federation,
+                      .purpose = protocol::PeerPurpose{station_.plan, self_, peer_, station_.arithmetic}}));
 }
 
-void PeerLink::answer(const protocol::PeerPurpose& caller, Stream stream) {
+void PeerLink::answer(Stream stream) {
   // When two calls cross, the lower address's wins; but not twice, since it may be going to a wrong place.
   if (phase_ == Phase::greeting && self_ < peer_ && !std::exchange(turned_away_, true)) return;
   end_attempt();
   phase_ = Phase::answering;
-  host_ = caller.host;
-  port_ = caller.port;
   begin_attempt(std::move(stream));
   attempt_->greet(to_bytes(protocol::HelloReply{station_.welcome()}));
 }
@@ -195,7 +191,7 @@ std::optional<std::string> PeerLink::objection_to(ByteView reply) const {
     return "another node answers at that address";
   }
   // It read its clock between our two readings, however long the exchange took.
-  const Duration limit = most_clock_error + station_.cluster.max_skew;
+  const Duration limit = most_clock_error + station_.nodes.get()->cluster().max_skew;
   const Time now = station_.now();
   const Time wall = std::clamp(welcome.now, -forever / 2, forever / 2) -
                     std::clamp(welcome.correction, -forever / 4, forever / 4);
@@ -227,7 +223,6 @@ void PeerLink::establish(ByteView secret) {
     station_.warn(fmt::format("reached {}", station_.describe(peer_.node)));
   }
   watch_certificates();
-  station_.linked(peer_.node, host_, port_);
   receiver_.on_peer_connected(peer_);
 }
 
@@ -262,7 +257,8 @@ void PeerLink::fail_attempt(const std::string& reason, bool refusal) {
   if (ours) {
     refused_ = refusal;
     failing_since_ = failing_since_.value_or(called_at_);
-    const bool lasting = std::chrono::steady_clock::now() - *failing_since_ > quiet_failures;
+    const bool lasting = std::chrono::steady_clock::now() - *failing_since_ > quiet_failures &&
+                         std::ranges::count(station_.nodes.get()->list().retired, peer_.node) == 0;
     if ((refusal || lasting) && std::exchange(last_failure_, reason) != reason) {
       station_.warn(fmt::format("cannot reach {}: {}", station_.describe(peer_.node), reason));
     }

@@ -34,8 +34,9 @@ class PeerLink {
   }
   /// Connects now and after every loss, whether or not there is anything to send.
   void keep_connected();
+  void stop_keeping() { kept_ = false; }
   /// Takes a call from the peer, whose Hello has been checked.
-  void answer(const protocol::PeerPurpose& caller, Stream stream);
+  void answer(Stream stream);
 
   [[nodiscard]] bool is_connected() const { return connection_ != nullptr; }
   /// A call has failed since it was last connected.
@@ -84,8 +85,6 @@ class PeerLink {
   Receiver& receiver_;
   WorkerAddress self_;
   WorkerAddress peer_;
-  std::string host_;  // Where the process of the latest attempt is.
-  std::uint16_t port_ = 0;
   std::shared_ptr<Conduit> connection_;
   std::uint64_t connection_number_ = 0;  // That of the attempt which made it.
   std::shared_ptr<Conduit> replaced_;    // Left for the peer to close, once it has changed over.

@@ -12,7 +12,7 @@ void Station::secure_with(std::shared_ptr<trust::Credentials> own) {
 }
 
 std::string Station::describe(NodeId other) const {
-  const NodeSpec& spec = cluster.nodes.at(other);
+  const NodeSpec spec = spec_of(other);
   return fmt::format("node {} ({}:{})", spec.name, spec.host, spec.port);
 }
 

@@ -4,7 +4,8 @@
 #include <set>
 #include <string>
 
-#include "model/cluster.hpp"
+#include "base/latest.hpp"
+#include "model/node_map.hpp"
 #include "protocol/handshake.hpp"
 #include "protocol/permit.hpp"
 #include "trust/credentials.hpp"
@@ -20,7 +21,7 @@ struct Station {
   std::uint32_t generation = 0;
   NodeId node = 0;
   Duration origin{};
-  Cluster cluster;
+  Latest<NodeMap> nodes;
   Arithmetic arithmetic;
   std::set<NodeId> computing_alike;  // The nodes that must, since they make the same steps as this one.
   std::function<Time()> now;         // By the wall clock.
@@ -28,8 +29,8 @@ struct Station {
   std::function<void(const std::string&)> warn;
   /// A link was refused, since the peer's wall clock reads that now, give or take the bound.
   std::function<void(NodeId, Time wall, Duration bound)> met_far_clock = [](NodeId, Time, Duration) {};
-  /// A link has come up to a process of that node, which is at that address.
-  std::function<void(NodeId, const std::string& host, std::uint16_t port)> linked = [](auto&&...) {};
+  /// A node has called that `nodes` lacks, so there may be a later list.
+  std::function<void()> met_unknown_node = [] {};
   std::shared_ptr<trust::Credentials> credentials;  // These two are null on a node without certificates.
   std::shared_ptr<Dialer> dialer;
 
@@ -40,6 +41,7 @@ struct Station {
     const Duration ahead = correction();
     return {federation, plan, node, origin, now() + ahead, generation, ahead};
   }
+  [[nodiscard]] NodeSpec spec_of(NodeId any) const { return nodes.get()->cluster().nodes.at(any); }
   /// "node berth (10.0.0.2:7400)"
   [[nodiscard]] std::string describe(NodeId other) const;
 };

@@ -18,12 +18,18 @@ void Transport::add_neighbour(Transport& neighbour) {
   neighbours_[neighbour.self_.worker].transport = &neighbour;
 }
 
-void Transport::keep_connected(WorkerAddress peer) { link_to(peer).keep_connected(); }
+void Transport::keep_connected(WorkerAddress peer) {
+  if (station_.nodes.get()->has(peer) && !station_.spec_of(peer.node).retired) link_to(peer).keep_connected();
+}
+
+void Transport::keep_none_connected() {
+  for (auto& [peer, link] : links_) link.stop_keeping();
+}
 
 void Transport::answer_peer(const protocol::PeerPurpose& caller, Stream stream) {
   loop_.post([this, caller, stream = std::move(stream)]() mutable {
     stream.seat = {};  // From here on it is among the node's own descriptors.
-    link_to(caller.from).answer(caller, std::move(stream));
+    link_to(caller.from).answer(std::move(stream));
   });
 }
 
@@ -41,9 +47,10 @@ void Transport::answer_client(ShardId shard, Stream stream, std::shared_ptr<cons
 void Transport::send(WorkerAddress to, ByteView head, const SharedBytes& body) {
   const auto lock = deputy_.hold_off();
   if (to.node != self_.node) {
-    if (to.node >= station_.cluster.nodes.size()) return;
+    const auto known = links_.find(to);
+    if (known == links_.end() && !station_.nodes.get()->has(to)) return;
     const Flow flow = flow_of_(head);
-    PeerLink& link = link_to(to);
+    PeerLink& link = known == links_.end() ? link_to(to) : known->second;
     link.send(flow, head, body);
     if (link.is_cut_off() && may_take_detour(flow)) detours_.send(to, flow, head, body);
     return;

@@ -24,6 +24,8 @@ class Transport final : public shard::Network {
   void add_neighbour(Transport& neighbour);
   /// Stays connected to a worker of another node, so that the first frame to it waits for no handshake.
   void keep_connected(WorkerAddress peer);
+  /// Links that are up stay so, but none is made again until there is something to send.
+  void keep_none_connected();
 
   /// These two take a call whose Hello has been checked. Any thread may call them.
   void answer_peer(const protocol::PeerPurpose& caller, Stream stream);

@@ -108,15 +108,21 @@ class Network : public testing::Test {
     for (NodeId id = 0; id < nodes_.size(); ++id) {
       cluster_.nodes.push_back({fmt::format("n{}", id), "127.0.0.1", nodes_[id].emplace(id).listener.port()});
     }
-    for (auto& node : nodes_) node->station.cluster = cluster_;
+    for (auto& node : nodes_) node->station.nodes.set(NodeMap{cluster_});
   }
 
   TestNode& node(NodeId id) { return *nodes_[id]; }
 
+  void misdirect(NodeId caller, NodeId called, std::uint16_t port) {
+    Cluster believed = cluster_;
+    believed.nodes[called].port = port;
+    node(caller).station.nodes.set(NodeMap{believed});
+  }
+
   void restart(NodeId id) {
     nodes_[id].emplace(id);
     cluster_.nodes[id].port = node(id).listener.port();
-    node(id).station.cluster = cluster_;
+    node(id).station.nodes.set(NodeMap{cluster_});
   }
 
   void run_until(const std::function<bool()>& done) {
@@ -237,8 +243,8 @@ TEST_F(Network, OneRoundReadsAllThatHasArrived) {
 
 TEST_F(Network, FramesBetweenShardsGoRoundABrokenPath) {
   const Tcp::acceptor silent{io_, {asio::ip::address_v4::loopback(), 0}};
-  node(0).station.cluster.nodes[1].port = node(1).station.cluster.nodes[0].port =
-      silent.local_endpoint().port();
+  misdirect(0, 1, silent.local_endpoint().port());
+  misdirect(1, 0, silent.local_endpoint().port());
   connect(0, 2);
   connect(1, 2);
   run_until([&] {
@@ -355,7 +361,7 @@ TEST_F(Network, AnotherPlanIsNamed) {
 }
 
 TEST_F(Network, AnAddressThatIsAnotherNodesIsNamed) {
-  node(0).station.cluster.nodes[1].port = cluster_.nodes[2].port;
+  misdirect(0, 1, cluster_.nodes[2].port);
   EXPECT_THAT(complaint(), AllOf(HasSubstr("node n1"), HasSubstr("is node n2's")));
 }
 
@@ -550,7 +556,7 @@ INSTANTIATE_TEST_SUITE_P(Keys, EitherNetwork, testing::Bool());
 
 TEST_P(EitherNetwork, DatagramsHideTheirFramesAndForgedOrReplayedOnesChangeNothing) {
   Middleman middleman{cluster_.nodes[1].port};
-  node(0).station.cluster.nodes[1].port = middleman.port();
+  misdirect(0, 1, middleman.port());
   const std::string secret(5000, 's');
   std::vector<Bytes> recorded;
   std::size_t carriers = 0;
@@ -595,7 +601,7 @@ TEST_P(EitherNetwork, SignsAreRepeatedWhileTheirWorkerTakesNoTurn) {
 
 TEST_F(SecureNetwork, SignsAreRepeatedOverTcpToo) {
   Middleman middleman{cluster_.nodes[1].port};
-  node(0).station.cluster.nodes[1].port = middleman.port();
+  misdirect(0, 1, middleman.port());
   const auto relay = [&] { middleman.relay([](const Bytes& /*datagram*/) { return std::vector<Bytes>{}; }); };
   run_until([&] {
     relay();
@@ -613,7 +619,7 @@ TEST_F(SecureNetwork, SignsAreRepeatedOverTcpToo) {
 
 TEST_F(SecureNetwork, WhereDatagramsAreBlockedFramesStillArriveAndTheCauseIsNamed) {
   Middleman middleman{cluster_.nodes[1].port};
-  node(0).station.cluster.nodes[1].port = middleman.port();
+  misdirect(0, 1, middleman.port());
   run_until([&] {
     middleman.relay([](const Bytes& /*datagram*/) { return std::vector<Bytes>{}; });
     node(0).send(1, "ping");

@@ -8,8 +8,10 @@
 #include "apply/survey_watch.hpp"
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "change/change.hpp"
 #include "change/misfits.hpp"
 #include "change/successor.hpp"
+#include "cli/apply_nodes.hpp"
 #include "cli/connect.hpp"
 #include "cli/drop_options.hpp"
 #include "config/load.hpp"
@@ -53,6 +55,15 @@ struct Application {
   apply::Outcome outcome;
   bool dry_run = false;
   std::optional<change::Review> review;  // Of a change that takes a stop, as it was foreseen.
+  std::string of_nodes{};                // What came of the cluster file, unless all its copies have moved.
+
+  void take_nodes(const apply::Outcome& made) {
+    if (made.kind == apply::Outcome::Kind::in_force) return;
+    outcome.kind = made.kind;
+    outcome.reason = made.reason;
+    std::ranges::copy(made.behind, std::back_inserter(outcome.behind));
+    of_nodes = describe_node_outcome(made);
+  }
 
   [[nodiscard]] std::string_view result() const {
     constexpr std::array kinds{"in force", "decided", "refused", "unavailable", "unknown", "went back"};
@@ -95,6 +106,7 @@ std::string closing_line(const Application& application) {
     return "The change is made, but not every shard runs yet";
   if (application.dry_run)
     return fmt::format("This was a dry run. Version {} stays in force", outcome.version);
+  if (!application.of_nodes.empty()) return application.of_nodes;
   switch (outcome.kind) {
     case Kind::in_force:
       return fmt::format("Version {} of the settings is in force{}", outcome.version, from);
@@ -225,7 +237,14 @@ bool comes_up(const ConnectOptions& connect) {
 }
 
 Application apply_with_stop(const ApplyOptions& options, const Plan& stored, const client::Survey& survey) {
-  const config::Prepared after = change::prepare_successor(stored, options.file, stored.cluster_as_given());
+  Cluster cluster = stored.cluster_as_given().without_retired();
+  for (const client::NodeState& node : survey.nodes) {
+    const NodeId id = cluster.find(node.entry.name);
+    if (id == none) continue;
+    cluster.nodes[id].host = node.entry.host;
+    cluster.nodes[id].port = node.entry.port;
+  }
+  const config::Prepared after = change::prepare_successor(stored, options.file, cluster);
   const apply::Nodes nodes{survey, options.connect.identity(), options.connect.timeout()};
   apply::StoppedChange change{survey, nodes, after, options.file, options.drops};
   Application application{.dry_run = options.dry_run, .review = change.foresee()};
@@ -254,20 +273,28 @@ Application apply_file(const ApplyOptions& options) {
   if (!loaded.federation)
     throw Error("the federation file is refused:\n{}", config::describe(loaded.problems));
   remark_on_time_limits(stored, *loaded.federation);
+  std::optional<NodeChange> nodes;
+  if (const std::string& cluster = options.connect.cluster_file(); !cluster.empty())
+    nodes.emplace(federation, coordinator, stored, *loaded.federation, config::read_cluster(cluster));
   change::Fit fit = change::fit_of(stored, std::move(*loaded.federation));
   fmt::print(stderr, "{}{}", config::describe(loaded.problems), config::describe(fit.warnings));
   const client::Survey survey = federation.survey();
   const apply::CodeByType wanted = apply::code_of(loaded.catalog);
   const std::set<std::string> outdated = nodes_with_outdated_devices(stored, survey, wanted);
   const std::size_t of_the_federation = fit.fixed_misfits.size();
-  if (const std::string& cluster = options.connect.cluster_file(); !cluster.empty())
-    std::ranges::move(change::misfits(stored.cluster, config::read_cluster(cluster)),
-                      std::back_inserter(fit.fixed_misfits));
+  if (nodes) std::ranges::copy(nodes->edit().obstacles(), std::back_inserter(fit.fixed_misfits));
+  const bool edits_nodes = nodes && !nodes->edit().differences().empty();
+  const auto with_stop = [&] {
+    if (edits_nodes)
+      return Application{.obstacles = {"Nodes are not added or retired in a stop. Apply the cluster file "
+                                       "with the earlier federation file first."}};
+    return apply_with_stop(options, change::with_nodes_in_force(stored, nodes_in_force(coordinator)), survey);
+  };
   if (fit.fixed_misfits.size() > of_the_federation) {
     fit.fixed_misfits.emplace_back(
         "Such an edit of the cluster file takes `tagwarden stop` and `tagwarden change`.");
   } else if (options.may_stop && (of_the_federation > 0 || !outdated.empty())) {
-    return apply_with_stop(options, stored, survey);
+    return with_stop();
   }
 
   Application application{.obstacles = with_way_out(std::move(fit.fixed_misfits)),
@@ -276,6 +303,7 @@ Application apply_file(const ApplyOptions& options) {
   if (!application.obstacles.empty()) return application;
   const apply::Edit edit{stored, *in_force, fit.plan, options.drops.backlog};
   application.differences = edit.differences();
+  if (nodes) std::ranges::copy(nodes->edit().differences(), std::back_inserter(application.differences));
   application.obstacles = apply::try_params(edit, fit.plan, loaded.catalog);
   const apply::CodeEdit code{stored, in_force->shared.code, apply::running_code(stored, survey), wanted};
   list_modules(code, loaded.catalog, application.differences);
@@ -300,6 +328,10 @@ Application apply_file(const ApplyOptions& options) {
     application.outcome =
         apply::deploy({stored, *in_force, fit.plan, code, options.drops.backlog}, coordinator, watch, author);
   }
+  // With no edit at all, it waits for the moves of the last one.
+  if (nodes && application.outcome.kind <= apply::Outcome::Kind::decided &&
+      (edits_nodes || application.differences.empty()))
+    application.take_nodes(nodes->make(options.connect.timeout()));
   return application;
 }
 
@@ -307,8 +339,8 @@ Application apply_file(const ApplyOptions& options) {
 
 void add_apply(CLI::App& app) {
   const auto options = std::make_shared<ApplyOptions>();
-  CLI::App& command =
-      *app.add_subcommand("apply", "Put a file's settings and code in force while the federation runs");
+  CLI::App& command = *app.add_subcommand(
+      "apply", "Put a file's settings and code, and the cluster file's nodes, in force with no stop");
   command.add_option("federation", options->file, "The edited federation file")
       ->required()
       ->type_name("FILE");

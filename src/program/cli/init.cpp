@@ -7,13 +7,13 @@ namespace tw::cli {
 void add_init(CLI::App& app) {
   const auto options = std::make_shared<node::InitOptions>();
   CLI::App& command = *app.add_subcommand("init", "Create a federation's data folders, and print its ticket");
-  allow_in_place_of(
-      command, add_federation_options(command, options->federation, options->data),
-      command
-          .add_option(
-              "--pack", options->pack,
-              "In place of the file: a folder that pack wrote; with --replace, also another node's folder")
-          ->type_name("DIR"));
+  CLI::Option* file = add_federation_options(command, options->federation, options->data)->required(false);
+  command
+      .add_option(
+          "--pack", options->pack,
+          "In place of the file: a folder that pack wrote; with --replace, also another node's folder")
+      ->type_name("DIR")
+      ->excludes(file);
   command.add_option("--cluster", options->cluster, "The cluster file")->required()->type_name("FILE");
   command.add_option("--name", options->names, "A node to make the folder of; may be repeated [all]")
       ->type_name("NODE")
@@ -23,7 +23,10 @@ void add_init(CLI::App& app) {
   CLI::Option* join = command.add_option("--join", options->join, "Make more folders of a new federation")
                           ->type_name("TICKET")
                           ->excludes(start_in);
-  command.add_option("--replace", options->replace, "Make an empty folder to stand in for a lost one")
+  command
+      .add_option("--replace", options->replace,
+                  "Make an empty folder to stand in for a lost one. With no file or --pack, it asks the "
+                  "running nodes")
       ->type_name("TICKET")
       ->excludes(start_in, join)
       ->needs("--name");
@@ -31,6 +34,8 @@ void add_init(CLI::App& app) {
 
 Exit codes: 0 created; 1 an error.)");
   command.callback([options] {
+    if (options->federation.empty() && options->pack.empty() && options->replace.empty())
+      throw CLI::RequiredError("a federation file or --pack");
     os::use_plain_math();
     fmt::print("{}\n", node::to_ticket(node::init(*options)));
   });

@@ -6,12 +6,14 @@
 #include "cli/run_options.hpp"
 #include "gather/usage.hpp"
 #include "node/container_init.hpp"
+#include "node/join.hpp"
 
 namespace tw::cli {
 
 void add_node(CLI::App& app) {
   const auto options = std::make_shared<node::Options>();
-  CLI::App& command = *app.add_subcommand("node", "Run one node of a federation that init has created");
+  CLI::App& command = *app.add_subcommand(
+      "node", "Run one node of a federation that init has created, or a new node that apply adds");
   allow_in_place_of(command, add_federation_options(command, options->federation, options->data),
                     command
                         .add_option("--module", options->modules,
@@ -64,8 +66,9 @@ Exit codes: 0 after a stop, SIGTERM, SIGHUP or Ctrl-C; 1 it could not start, or 
     const bool supervised = options->status_fd || std::getenv("NOTIFY_SOCKET") != nullptr;
     node::keep_container_until_devices_stop(options->data / options->name, supervised);
     discard_closed_output();
-    compute_as_in(options->data / options->name);
     if (options->cluster.empty()) options->cluster = options->data / "cluster.toml";
+    node::join_if_new(*options);
+    compute_as_in(options->data / options->name);
     if (options->measure) options->releases = gather::releases_in(options->data / options->name);
     if (const int code = node::run(*options)) throw CLI::RuntimeError(code);
   });

@@ -55,7 +55,8 @@ std::vector<std::string> in_safe_order(const client::Survey& survey) {
   }
   std::vector<std::string> names;
   for (NodeId node = 0; node < survey.nodes.size(); ++node) {
-    if (!last.contains(node)) names.push_back(survey.nodes[node].entry.name);
+    if (!last.contains(node) && !survey.nodes[node].entry.retired)
+      names.push_back(survey.nodes[node].entry.name);
   }
   for (const NodeId node : last) names.push_back(survey.nodes[node].entry.name);
   return names;

@@ -64,7 +64,8 @@ bool warn_of_kept_code(const client::Survey& survey, const std::string& disk_of)
 }
 
 bool could_lose_a_disk(const client::Survey& survey, const std::string& disk_of) {
-  return !warn_of_only_copies(survey, disk_of) && survey.copies_current() &&
+  return !warn_of_only_copies(survey, disk_of) &&
+         std::ranges::all_of(survey.shards, &client::ShardState::copies_current) &&
          !warn_of_kept_code(survey, disk_of);
 }
 

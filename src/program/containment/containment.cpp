@@ -69,15 +69,18 @@ Containment::Guard::~Guard() {
   owner_.watches_.erase(watch_);
 }
 
+void Containment::watch_over(const ShardSpec& shard) {
+  const std::lock_guard lock{mutex_};
+  for (const FederateSpec& federate : shard.federates) {
+    time_limits_[federate.id] = federate.time_limit;
+    if (shard.types[federate.type].python) in_python_.insert(federate.id);
+  }
+}
+
 Containment::Containment(Legacy& legacy, std::span<const ShardSpec* const> shards,
                          abi::Interpreter* interpreter, bool realtime)
     : legacy_(legacy), gil_(dynamic_cast<InterpreterLock*>(interpreter)) {
-  for (const ShardSpec* shard : shards) {
-    for (const FederateSpec& federate : shard->federates) {
-      time_limits_[federate.id] = federate.time_limit;
-      if (shard->types[federate.type].python) in_python_.insert(federate.id);
-    }
-  }
+  for (const ShardSpec* shard : shards) watch_over(*shard);
   Trap::install(legacy, interpreter);
   watchdog_ = std::jthread{[this, realtime](const std::stop_token& stop) {
     ::pthread_setname_np(::pthread_self(), "watchdog");

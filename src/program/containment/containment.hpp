@@ -47,6 +47,9 @@ class Containment {
   Containment(Legacy& legacy, std::span<const ShardSpec* const> shards, abi::Interpreter* interpreter,
               bool realtime);
 
+  /// For a shard that it was not made with. Any thread may call it.
+  void watch_over(const ShardSpec& shard);
+
   Legacy& legacy() { return legacy_; }
   /// The main thread calls this a few times a second.
   void still_alive() { heard_ = true; }

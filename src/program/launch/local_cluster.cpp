@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/text.hpp"
+#include "change/compare.hpp"
 #include "change/live_settings.hpp"
 #include "config/limits.hpp"
 #include "config/load.hpp"
@@ -107,7 +108,7 @@ LocalCluster::LocalCluster(const Options& options) : options_(options) {
     start_ = std::max<Time>(Time{}, std::chrono::ceil<std::chrono::milliseconds>(ready - origin()));
   for (const std::string& spec : options.faults) faults_.push_back(node::parse_fault(spec, start_, plan_));
 
-  write_file(cluster_file(), config::cluster_file_text(plan_.cluster_as_given()));
+  write_file(cluster_file(), config::cluster_file_text(plan_.cluster_as_given().without_retired()));
   fs::remove_all(releases());
   if (!is_new_) return;
   const folder::Packer packer{plan_};
@@ -150,17 +151,31 @@ Cluster LocalCluster::shaped(Cluster cluster) const {
 void LocalCluster::load_existing(const std::vector<folder::FolderView>& folders) {
   identity_ = folders.front().identity();
   plan_ = folders.front().load_plan();
+  nodes_ = folder::latest_node_list(folders);
+  const Cluster current = with_nodes(plan_.cluster, nodes_).without_retired();
+  std::vector<std::string> edits;
+  for (const change::Edit& edit : change::compare(current, shaped(current))) {
+    if (edit.kind == "node added" || edit.kind == "node removed")
+      edits.push_back(edit.kind + ": " + edit.name);
+  }
+  if (!edits.empty()) {
+    throw Error("{}\nOr leave --nodes out, and add or retire nodes with `tagwarden apply`.",
+                node::describe_misfits(edits, "the cluster"));
+  }
+  node::require_fit(shaped(current), current);
   // Unlike a node, this has every log at hand, so it can tell an edit that was never applied.
   const node::Code code =
       options_.follows_change
           ? node::Code{}
-          : node::load_fitting(options_.federation, shaped(plan_.cluster),
+          : node::load_fitting(options_.federation,
                                change::with_edition(plan_, change::latest_edition(plan_, folders)));
   if (!code.live_edits.empty()) {
     throw Error("{}\nOr start with the earlier file, and make the edit live with `tagwarden apply`.",
                 node::describe_misfits(code.live_edits, options_.federation.string() + " or its module"));
   }
+  plan_.cluster = with_nodes(plan_.cluster, nodes_);
   for (NodeId node = 0; node < plan_.cluster.nodes.size(); ++node) {
+    if (is_gone(node)) continue;
     if (!folder::is_data_folder(folder_of(node))) {
       throw Error("{} is missing. `tagwarden init --replace {} --name {}` makes an empty one to be refilled",
                   folder_of(node).string(), node::to_ticket(identity_), plan_.cluster.nodes[node].name);
@@ -176,8 +191,9 @@ void LocalCluster::load_existing(const std::vector<folder::FolderView>& folders)
 void LocalCluster::reserve_ports() {
   const Cluster last = config::load_cluster(cluster_file()).cluster.value_or(Cluster{});
   for (NodeSpec& node : plan_.cluster.nodes) {
-    const std::size_t position = ports_.size() / 2;
-    const NodeSpec before = position < last.nodes.size() ? last.nodes[position] : NodeSpec{};
+    if (node.retired) continue;
+    const NodeId position = last.find(node.name);
+    const NodeSpec before = position != none ? last.nodes[position] : NodeSpec{};
     node.host = "127.0.0.1";
     node.port = ports_.emplace_back(io_, before.port).number();
     node.web_port = ports_.emplace_back(io_, before.web_port).number();
@@ -188,6 +204,15 @@ void LocalCluster::certify() const {
   std::vector<std::string> names;
   std::ranges::transform(plan_.cluster.nodes, std::back_inserter(names), &NodeSpec::name);
   trust::Authority{trust::keys_beside(cluster_file())}.provide_for(names);
+}
+
+void LocalCluster::certify(const std::string& name) const {
+  trust::Authority{trust::keys_beside(cluster_file())}.provide_for(std::vector{name});
+}
+
+bool LocalCluster::is_gone(NodeId node) const {
+  return plan_.cluster.nodes[node].retired && (!folder::is_data_folder(folder_of(node)) ||
+                                               folder::FolderView{folder_of(node)}.shard_ids().empty());
 }
 
 fs::path LocalCluster::operator_identity() const {
@@ -203,14 +228,13 @@ std::optional<Time> LocalCluster::stop() const {
 std::vector<std::string> LocalCluster::addresses() const {
   std::vector<std::string> addresses;
   addresses.reserve(plan_.cluster.nodes.size());
-  for (const NodeSpec& node : plan_.cluster.nodes)
+  for (const NodeSpec& node : plan_.cluster.without_retired().nodes)
     addresses.push_back(fmt::format("{}:{}", node.host, node.port));
   return addresses;
 }
 
-std::vector<std::string> LocalCluster::arguments(NodeId node) const {
-  std::vector<std::string> arguments{"node", fs::absolute(options_.federation),
-                                     "--name=" + plan_.cluster.nodes[node].name,
+std::vector<std::string> LocalCluster::arguments(NodeId node, const std::string& name) const {
+  std::vector<std::string> arguments{"node", fs::absolute(options_.federation), "--name=" + name,
                                      "--data=" + options_.data.string(), "--releases=" + releases().string()};
   if (options_.verify) arguments.push_back("--bookmarks=" + bookmarks().string());
   if (!is_new_) arguments.push_back("--resume-at=" + to_text(start_));
@@ -228,8 +252,10 @@ std::vector<std::string> LocalCluster::arguments(NodeId node) const {
 
 void LocalCluster::wipe(NodeId node) const {
   fs::remove_all(folder_of(node));
-  const folder::Packer packer{plan_, identity_.plan_fingerprint};
-  folder::DataFolder::create_replacement(folder_of(node), packer.kit_for(node), identity_);
+  Plan stored = plan_;
+  stored.cluster = NodeMap{plan_.cluster, nodes_}.planned_cluster();
+  const folder::Packer packer{stored, identity_.plan_fingerprint};
+  folder::DataFolder::create_replacement(folder_of(node), packer.kit_for(node, {nodes_}), identity_);
 }
 
 }  // namespace tw::launch

@@ -14,6 +14,7 @@ class LocalCluster {
   /// Throws Error, and has then created no federation.
   explicit LocalCluster(const Options& options);
 
+  /// Its cluster has the nodes that were added before this run too.
   [[nodiscard]] const Plan& plan() const { return plan_; }
   /// What this run takes from the wall clock to tell the time.
   [[nodiscard]] Duration origin() const { return Duration{identity_.origin_ns} - ahead_; }
@@ -30,7 +31,11 @@ class LocalCluster {
   [[nodiscard]] std::filesystem::path operator_identity() const;
 
   /// The arguments of the `tagwarden node` that runs this node.
-  [[nodiscard]] std::vector<std::string> arguments(NodeId node) const;
+  [[nodiscard]] std::vector<std::string> arguments(NodeId node, const std::string& name) const;
+  /// It is retired, and has handed all its copies over.
+  [[nodiscard]] bool is_gone(NodeId node) const;
+  /// For a node that is added while it runs.
+  void certify(const std::string& name) const;
   /// Gives a dead node an empty disk. Any thread may call it.
   void wipe(NodeId node) const;
 
@@ -48,6 +53,7 @@ class LocalCluster {
   boost::asio::io_context io_;
   std::vector<ReservedPort> ports_;
   Plan plan_;
+  NodeList nodes_;
   folder::Identity identity_;
   bool is_new_ = true;
   Duration ahead_{};  // Of the wall clock, since the logs are.

@@ -31,9 +31,11 @@ class Supervisor {
   enum class Phase : std::uint8_t { running, stopping, dismissing };
 
   struct Member {
-    Member(asio::io_context& io, std::vector<std::string> arguments, NodeProcess::Handlers handlers)
-        : process(io, std::move(arguments), std::move(handlers)) {}
+    Member(std::string its_name, asio::io_context& io, std::vector<std::string> arguments,
+           NodeProcess::Handlers handlers)
+        : name(std::move(its_name)), process(io, std::move(arguments), std::move(handlers)) {}
 
+    std::string name;
     NodeProcess process;
     bool ready = false;
     int pauses = 0;       // Faults that keep it paused.
@@ -49,6 +51,8 @@ class Supervisor {
     Duration used{};
   };
 
+  Member& add_member(const std::string& name);
+  void start_new_nodes(const NodeList& list);
   void on_bulletin(NodeId node, const node::Bulletin& bulletin);
   void on_exit(NodeId node, int wait_status);
   void on_changed(NodeId node);
@@ -71,9 +75,7 @@ class Supervisor {
 
   [[nodiscard]] Time now() const { return os::wall_time() - cluster_.origin(); }
   [[nodiscard]] CpuReading read_cpu() const;
-  [[nodiscard]] const std::string& name(NodeId node) const {
-    return cluster_.plan().cluster.nodes[node].name;
-  }
+  [[nodiscard]] const std::string& name(NodeId node) const { return members_[node].name; }
   void at(Time time, std::function<void()> action);
   void say(const std::string& text) const;
 
@@ -94,18 +96,36 @@ class Supervisor {
 Supervisor::Supervisor(const LocalCluster& cluster, const Options& options, Duration launched)
     : cluster_(cluster), options_(options), launched_(launched) {
   for (NodeId node = 0; node < cluster.plan().cluster.nodes.size(); ++node) {
-    members_.emplace_back(io_, cluster.arguments(node),
-                          NodeProcess::Handlers{std::bind_front(&Supervisor::on_bulletin, this, node),
-                                                std::bind_front(&Supervisor::on_exit, this, node)});
+    add_member(cluster.plan().cluster.nodes[node].name).ready = cluster.is_gone(node);
     for (const node::Fault& fault : cluster.faults()) {
       if (fault.takes_out(node) && fault.kind != Kind::wipe) schedule(fault, node, {});
     }
   }
 }
 
+Supervisor::Member& Supervisor::add_member(const std::string& name) {
+  const auto node = static_cast<NodeId>(members_.size());
+  return members_.emplace_back(name, io_, cluster_.arguments(node, name),
+                               NodeProcess::Handlers{std::bind_front(&Supervisor::on_bulletin, this, node),
+                                                     std::bind_front(&Supervisor::on_exit, this, node)});
+}
+
+void Supervisor::start_new_nodes(const NodeList& list) {
+  for (const NodeSpec& node : list.added) {
+    if (phase_ != Phase::running || std::ranges::count(members_, node.name, &Member::name) > 0) continue;
+    cluster_.certify(node.name);
+    Member& member = add_member(node.name);
+    member.ready = true;  // The run goes on if it fails.
+    member.process.start();
+    say(node.name + " is added");
+  }
+}
+
 Outcome Supervisor::run() {
   await_signal();
-  for (Member& member : members_) member.process.start();
+  for (Member& member : members_) {
+    if (!member.ready) member.process.start();
+  }
   at(cluster_.start(), [this] { first_cpu_ = read_cpu(); });
   if (const auto time = cluster_.stop()) at(*time, [this, time] { stop(Tag{*time}); });
   while (!finished()) io_.run_one();
@@ -124,6 +144,7 @@ void Supervisor::on_bulletin(NodeId node, const node::Bulletin& bulletin) {
   if (const auto* stopped = std::get_if<protocol::StopOutcome>(&bulletin)) {
     if (!outcome_.stop) on_stopped({stopped->ending, stopped->tag});
   }
+  if (const auto* list = std::get_if<NodeList>(&bulletin)) start_new_nodes(*list);
   if (!std::holds_alternative<node::Ready>(bulletin)) return;
   members_[node].ready = true;
   if (outcome_.got_ready || !std::ranges::all_of(members_, &Member::ready)) return;

@@ -13,6 +13,6 @@ namespace tw::node {
 struct Ready {};
 
 /// Counters come a few times a second and at exit. They cover the whole process.
-using Bulletin = std::variant<Ready, shard::Counters, protocol::StopOutcome>;
+using Bulletin = std::variant<Ready, shard::Counters, protocol::StopOutcome, NodeList>;
 
 }  // namespace tw::node

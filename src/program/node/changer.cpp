@@ -89,7 +89,7 @@ class Changer {
       const auto today = std::ranges::find(filed.nodes, node.name, &NodeSpec::name);
       if (today != filed.nodes.end()) node = {node.name, today->host, today->port};
     }
-    station_.cluster = filed;
+    station_.nodes.set(NodeMap{filed});
     station_.node = find_node(filed, options.name);
     if (auto credentials = load_credentials(options)) station_.secure_with(std::move(credentials));
     identify(station_, order_.before);

@@ -36,7 +36,7 @@ void CodeReceiver::take(CodeId code, ByteView file, bool only_keeps) {
 
 // Whoever missed the code looks for it again, and then the next node is asked.
 void CodeReceiver::fetch(CodeId code) {
-  const std::vector<NodeSpec> nodes = setup_.station.cluster.nodes;
+  const std::vector<NodeSpec> nodes = setup_.station.nodes.get()->cluster().without_retired().nodes;
   asked_ = (asked_ + 1) % nodes.size();
   const NodeSpec& peer = nodes[asked_];
   try {

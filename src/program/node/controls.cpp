@@ -14,11 +14,9 @@ constexpr Duration longest_patience = std::chrono::seconds{5};
 }  // namespace
 
 Controls::Controls(const folder::DataFolder& folder, std::map<std::uint32_t, WorkerThread>& workers,
-                   const std::map<ShardId, WorkerThread*>& worker_of, const Holdings& holdings,
-                   std::function<void()> restart)
+                   const Holdings& holdings, std::function<void()> restart)
     : folder_(folder),
       workers_(workers),
-      worker_of_(worker_of),
       holdings_(holdings),
       restart_(std::move(restart)),
       process_(os::wall_time().count()),
@@ -62,7 +60,7 @@ protocol::NodeStatus Controls::status(const protocol::GetNode& asked) const {
   }
   protocol::NodeStatus status = without_copies();
   for (const auto& [shard, which] : holdings_.all()) {
-    if (!worker_of_.contains(shard)) continue;
+    if (!holdings_.worker_of(shard)) continue;
     protocol::CopyStatus& copy = status.copies.emplace_back(protocol::CopyStatus{.shard = shard});
     if (const auto found = told.find(shard); found != told.end()) copy.status = std::move(found->second);
     // A copy goes on writing and syncing the file that it has open.

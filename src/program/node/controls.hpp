@@ -16,10 +16,9 @@ class WorkerThread;
 /// for the workers and the disk.
 class Controls {
  public:
-  /// The maps are complete before the first call, and do not change afterwards.
+  /// `workers` is complete before the first call, and does not change afterwards.
   Controls(const folder::DataFolder& folder, std::map<std::uint32_t, WorkerThread>& workers,
-           const std::map<ShardId, WorkerThread*>& worker_of, const Holdings& holdings,
-           std::function<void()> restart);
+           const Holdings& holdings, std::function<void()> restart);
 
   /// Nothing if the question is for the directory. Throws Error.
   std::optional<protocol::NodeStatus> answer(const protocol::Question& question);
@@ -30,7 +29,6 @@ class Controls {
  private:
   const folder::DataFolder& folder_;
   std::map<std::uint32_t, WorkerThread>& workers_;
-  const std::map<ShardId, WorkerThread*>& worker_of_;
   const Holdings& holdings_;
   std::function<void()> restart_;
   std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();

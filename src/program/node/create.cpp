@@ -5,6 +5,7 @@
 
 #include "config/load.hpp"
 #include "node/fit.hpp"
+#include "node/join.hpp"
 #include "node/setup.hpp"
 #include "os/system_clock.hpp"
 #include "storage/fresh_mount.hpp"
@@ -24,7 +25,7 @@ folder::Identity choose_identity(const InitOptions& options, std::uint64_t plan_
     throw Error(
         "these files give another plan than the ticket's. Use the same federation file, cluster file, "
         "module and version of tagwarden as when the federation was created, before any `apply`. Or, with "
-        "--replace, give --pack "
+        "--replace, leave the federation file out, so that the running nodes are asked, or give --pack "
         "a folder that holds the file `plan` from any other node's folder");
   }
   // A folder that claims to be new would vote at once, and could outvote the copy that has the history.
@@ -36,10 +37,11 @@ folder::Identity choose_identity(const InitOptions& options, std::uint64_t plan_
   return identity;
 }
 
-std::vector<folder::Kit> kits_from(const folder::Packer& packer, const std::set<NodeId>& nodes) {
+std::vector<folder::Kit> kits_from(const folder::Packer& packer, const std::set<NodeId>& nodes,
+                                   const KnownNodes& known = {}) {
   std::vector<folder::Kit> kits;
   kits.reserve(nodes.size());
-  for (const NodeId node : nodes) kits.push_back(packer.kit_for(node));
+  for (const NodeId node : nodes) kits.push_back(packer.kit_for(node, known));
   return kits;
 }
 
@@ -53,8 +55,17 @@ std::vector<folder::Kit> gather_kits(const InitOptions& options, const Cluster& 
   if (!options.replace.empty()) {
     const std::uint64_t fingerprint = parse_ticket(options.replace).plan_fingerprint;
     const Plan plan = folder::read_plan(options.pack, fingerprint);
-    require_fit(cluster, plan.cluster);
-    return kits_from(folder::Packer{plan, fingerprint}, nodes);
+    const KnownNodes known =
+        folder::is_data_folder(options.pack) ? folder::FolderView{options.pack}.load_nodes() : KnownNodes{};
+    const Cluster all = with_nodes(plan.cluster, known.list);
+    require_fit(cluster, all);
+    std::set<NodeId> numbers;
+    for (const NodeId node : nodes) {
+      const std::string& name = cluster.nodes[node].name;
+      if (all.find(name) == none) throw Error("{} knows of no node {}", options.pack.string(), name);
+      numbers.insert(all.find(name));
+    }
+    return kits_from(folder::Packer{plan, fingerprint}, numbers, known);
   }
   std::vector<folder::Kit> kits;
   for (const NodeId node : nodes) {
@@ -84,6 +95,12 @@ folder::Identity parse_ticket(const std::string& ticket) {
   }
 }
 
+std::string describe_missing_folder(const std::filesystem::path& path) {
+  return path.string() +
+         " is not a node's data folder. `tagwarden init` creates one for a new federation, and "
+         "`tagwarden init --replace` one that stands in for a lost disk";
+}
+
 folder::Identity init(const InitOptions& options) {
   const Cluster cluster = config::read_cluster(options.cluster);
   std::set<NodeId> nodes;
@@ -96,13 +113,19 @@ folder::Identity init(const InitOptions& options) {
     }
   }
 
+  if (options.federation.empty() && options.pack.empty()) {
+    const folder::Identity identity = parse_ticket(options.replace);
+    for (const std::string& name : options.names)
+      replace_from_running_nodes({.cluster = options.cluster, .data = options.data, .name = name}, identity);
+    return identity;
+  }
   const std::vector<folder::Kit> kits = gather_kits(options, cluster, nodes);
   const folder::Identity identity =
       choose_identity(options, kits.front().part.plan_fingerprint, nodes.size() == cluster.nodes.size());
   const auto create =
       options.replace.empty() ? folder::DataFolder::create : folder::DataFolder::create_replacement;
   storage::make_directory(options.data);
-  for (const folder::Kit& kit : kits) create(options.data / cluster.nodes[kit.part.node].name, kit, identity);
+  for (const folder::Kit& kit : kits) create(options.data / kit.node_name(), kit, identity);
   return identity;
 }
 

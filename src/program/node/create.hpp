@@ -15,9 +15,11 @@ std::string to_ticket(const folder::Identity& identity);
 /// Throws Error.
 folder::Identity parse_ticket(const std::string& ticket);
 
+std::string describe_missing_folder(const std::filesystem::path& path);
+
 /// The command line of `tagwarden init`.
 struct InitOptions {
-  std::filesystem::path federation;  // Empty: the parts are taken from `pack`.
+  std::filesystem::path federation;  // Empty: the parts are taken from `pack`, or else from running nodes.
   std::filesystem::path pack;
   std::filesystem::path cluster;
   std::filesystem::path data;

@@ -1,7 +1,5 @@
 #include "node/descriptors.hpp"
 
-#include "model/spares.hpp"
-
 #include <sys/resource.h>
 
 #include <set>
@@ -19,12 +17,12 @@ constexpr std::size_t for_page = 160;  // Its server keeps to 128 connections.
 
 }  // namespace
 
-net::CallerLimits room_for_callers(const Cluster& cluster, NodeId self, std::span<const ShardSpec> shards,
+net::CallerLimits room_for_callers(const NodeMap& nodes, NodeId self, std::span<const ShardSpec> shards,
                                    const StopPlan& stops) {
+  const Cluster& cluster = nodes.cluster();
   std::set<std::pair<std::uint32_t, WorkerAddress>> links;
   for (const ShardSpec& shard : shards) {
-    const std::vector<WorkerAddress> holders = possible_holders(cluster, shard.copies);
-    const std::uint32_t worker = std::ranges::find(holders, self, &WorkerAddress::node)->worker;
+    const std::uint32_t worker = nodes.worker_on(self, shard.copies).worker;
     const auto link_to = [&](const std::vector<WorkerAddress>& copies) {
       for (const WorkerAddress copy : copies) {
         if (copy.node != self) links.emplace(worker, copy);

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "model/cluster.hpp"
+#include "model/node_map.hpp"
 #include "model/shard_spec.hpp"
 #include "model/stop_plan.hpp"
 #include "net/seats.hpp"
@@ -11,7 +11,7 @@ namespace tw::node {
 
 /// What the process's limit of open files leaves to callers, on a node with copies of these shards. Throws
 /// Error if the limit is too low for the node itself.
-net::CallerLimits room_for_callers(const Cluster& cluster, NodeId self, std::span<const ShardSpec> shards,
+net::CallerLimits room_for_callers(const NodeMap& nodes, NodeId self, std::span<const ShardSpec> shards,
                                    const StopPlan& stops);
 
 }  // namespace tw::node

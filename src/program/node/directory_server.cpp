@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "folder/files.hpp"
 #include "net/listener.hpp"
+#include "node/create.hpp"
 
 namespace tw::node {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 bool is_for_anyone(const protocol::Question& question) {
   return std::holds_alternative<protocol::Describe>(question) ||
          std::holds_alternative<protocol::GetLastChange>(question) ||
+         std::holds_alternative<protocol::GetNodeChanges>(question) ||
          std::holds_alternative<protocol::FindPorts>(question) ||
          std::holds_alternative<protocol::FindSubscriber>(question);
 }
@@ -17,7 +19,7 @@ bool is_for_anyone(const protocol::Question& question) {
 }  // namespace
 
 DirectoryServer::DirectoryServer(const Setup& setup, Controls& controls, Monitor& monitor, CodeReceiver& code,
-                                 ChangeDesk& changes, OnExit on_exit)
+                                 ChangeDesk& changes, Gossip::Adopt adopt, OnExit on_exit)
     : setup_(setup),
       controls_(controls),
       monitor_(monitor),
@@ -25,6 +27,7 @@ DirectoryServer::DirectoryServer(const Setup& setup, Controls& controls, Monitor
       changes_(changes),
       on_exit_(std::move(on_exit)),
       clients_(loop_, station_),
+      gossip_(loop_.io(), station_, setup.known, setup.planned, std::move(adopt)),
       thread_([this] {
         while (!quitting_) loop_.turn(forever);
       }) {}
@@ -43,33 +46,23 @@ void DirectoryServer::answer(net::Stream stream) {
   });
 }
 
-void DirectoryServer::pass_on(net::Stream stream, std::vector<ShardId> shards, TakeCall take) {
-  const SharedPermit simple = simple_permit(stream.peer());
-  auto job = [this, simple, stream = std::move(stream), shards = std::move(shards),
-              take = std::move(take)]() mutable {
-    std::map<ShardId, SharedPermit> permits;
+void DirectoryServer::pass_on(net::Stream stream, TakeCall take) {
+  if (const SharedPermit simple = simple_permit(stream.peer()))
+    return take(std::move(stream), [simple](ShardId /*any*/) { return simple; });
+  loop_.post([this, stream = std::move(stream), take = std::move(take)]() mutable {
+    PermitOf permits;
     try {
-      if (!simple && !permits_) permits_.emplace(directory(), station_.warn);
-      for (const ShardId shard : shards)
-        permits[shard] = simple ? simple : permits_->find(*stream.peer(), shard);
+      if (!permits_) permits_.emplace(directory(), station_.warn);
+      permits = permits_->find(*stream.peer());
     } catch (const std::exception& error) {
       return net::reject(std::move(stream), error.what());
     }
     take(std::move(stream), std::move(permits));
-  };
-  if (simple) return job();
-  loop_.post(std::move(job));
+  });
 }
 
-void DirectoryServer::note_address(NodeId node, std::string host, std::uint16_t port) {
-  loop_.post([this, node, host = std::move(host), port] {
-    NodeSpec& known = nodes_.at(node);
-    if (port == 0 || (known.host == host && known.port == port)) return;
-    known.host = host;
-    known.port = port;
-    // They ask for the addresses only as they connect.
-    clients_.disconnect_all("a node has moved");
-  });
+void DirectoryServer::with_gossip(std::function<void(Gossip&)> work) {
+  loop_.post([this, work = std::move(work)] { work(gossip_); });
 }
 
 void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool operates) {
@@ -89,15 +82,16 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool
     }
     if (const auto* asked = std::get_if<protocol::GetReading>(&question))
       return clients_.send(client, to_bytes(protocol::Answer{monitor_.read(*asked)}));
-    if (const auto* asked = std::get_if<protocol::FindNodes>(&question))
-      return clients_.send(client, to_bytes(find(*asked)));
-    if (const auto* stated = std::get_if<protocol::StateAddress>(&question))
-      return clients_.send(client, to_bytes(hear(*stated)));
+    if (const auto* asked = std::get_if<protocol::GetNodeChanges>(&question))
+      return clients_.send(client, to_bytes(protocol::Answer{gossip_.changes_since(asked->digest)}));
+    if (const auto* told = std::get_if<protocol::NodeGossip>(&question))
+      return clients_.send(client, to_bytes(protocol::Answer{gossip_.answer(*told)}));
     if (const std::optional<protocol::Answer> done = transfer(client, question))
       return clients_.send(client, to_bytes(*done));
     if (std::holds_alternative<protocol::GetPlan>(question)) {
       protocol::StoredPlan plan{setup_.folder.identity().plan_fingerprint,
-                                folder::read_file(setup_.folder.path() / folder::plan_file)};
+                                folder::read_file(setup_.folder.path() / folder::plan_file),
+                                to_ticket(setup_.folder.identity())};
       return clients_.send(client, to_bytes(protocol::Answer{std::move(plan)}));
     }
     // These are read first, so that the names are at least as new.
@@ -110,38 +104,13 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool
       ports->has_all_names = has_all_names;
       ports->is_claiming_names = is_claiming;
     }
-    if (auto* overview = std::get_if<protocol::Overview>(&answer)) {
-      for (NodeId node = 0; node < overview->nodes.size(); ++node) {
-        overview->nodes[node].host = nodes_.at(node).host;
-        overview->nodes[node].port = nodes_.at(node).port;
-      }
-    }
+    if (auto* overview = std::get_if<protocol::Overview>(&answer)) overview->take(gossip_.changes_since(0));
   } catch (const DecodeError& error) {
     answer = protocol::Unknown{std::string{"the question is malformed: "} + error.what()};
   } catch (const std::exception& error) {
     answer = protocol::Unknown{error.what()};
   }
   clients_.send(client, to_bytes(answer));
-}
-
-protocol::Answer DirectoryServer::find(const protocol::FindNodes& asked) const {
-  if (asked.nodes.size() > nodes_.size()) throw Error("there are only {} nodes", nodes_.size());
-  protocol::Whereabouts found{station_.node};
-  for (const NodeId node : asked.nodes) {
-    if (node >= nodes_.size()) throw Error("there is no node {}", node);
-    const auto stated = unlinked_.find(node);
-    const NodeSpec& known = nodes_[node];
-    found.nodes.push_back(
-        stated != unlinked_.end() ? stated->second : protocol::NodeEntry{known.name, known.host, known.port});
-  }
-  return found;
-}
-
-protocol::Answer DirectoryServer::hear(const protocol::StateAddress& stated) {
-  if (stated.plan != station_.plan) throw Error("that node runs another plan");
-  if (stated.node >= nodes_.size()) throw Error("there is no node {}", stated.node);
-  unlinked_[stated.node] = {nodes_[stated.node].name, stated.host, stated.port};
-  return protocol::Whereabouts{station_.node};
 }
 
 std::optional<protocol::Answer> DirectoryServer::transfer(net::ClientTable::Id client,

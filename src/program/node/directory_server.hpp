@@ -7,6 +7,7 @@
 #include "node/change_desk.hpp"
 #include "node/code_receiver.hpp"
 #include "node/controls.hpp"
+#include "node/gossip.hpp"
 #include "node/monitor.hpp"
 #include "node/permits.hpp"
 #include "node/setup.hpp"
@@ -17,29 +18,27 @@ namespace tw::node {
 class DirectoryServer {
  public:
   using OnExit = std::function<void(const protocol::StopOutcome&, bool for_change)>;
-  using TakeCall = std::function<void(net::Stream, std::map<ShardId, SharedPermit>)>;
+  using TakeCall = std::function<void(net::Stream, PermitOf)>;
 
-  /// `on_exit` is called on the server's thread.
+  /// `adopt` and `on_exit` are called on the server's thread.
   DirectoryServer(const Setup& setup, Controls& controls, Monitor& monitor, CodeReceiver& code,
-                  ChangeDesk& changes, OnExit on_exit);
+                  ChangeDesk& changes, Gossip::Adopt adopt, OnExit on_exit);
   ~DirectoryServer();
   DirectoryServer(const DirectoryServer&) = delete;
   DirectoryServer& operator=(const DirectoryServer&) = delete;
 
   /// Takes a call whose Hello has been checked. Any thread may call it.
   void answer(net::Stream stream);
-  /// Works out what a caller may do on each of those shards, and then hands its call to `take`, which may be
+  /// Works out what a caller may do, and then hands its call to `take`, which may be
   /// on the server's thread. Any thread may call it.
-  void pass_on(net::Stream stream, std::vector<ShardId> shards, TakeCall take);
-  /// Clients are told of that node's address from now on. Any thread may call it.
-  void note_address(NodeId node, std::string host, std::uint16_t port);
+  void pass_on(net::Stream stream, TakeCall take);
+  /// Runs that on the server's thread. Any thread may call it.
+  void with_gossip(std::function<void(Gossip&)> work);
   /// The node leads the shard that keeps the table of names, or has ceased to. Any thread may call it.
   void set_has_all_names(bool has) { has_all_names_ = has; }
 
  private:
   void on_frame(net::ClientTable::Id client, ByteView frame, bool operates);
-  [[nodiscard]] protocol::Answer find(const protocol::FindNodes& asked) const;
-  protocol::Answer hear(const protocol::StateAddress& stated);
   /// None for a question that is not about files or changes.
   std::optional<protocol::Answer> transfer(net::ClientTable::Id client, const protocol::Question& question);
   directory::Directory& directory();
@@ -54,8 +53,7 @@ class DirectoryServer {
   OnExit on_exit_;
   net::EventLoop loop_;
   net::ClientTable clients_;
-  std::vector<NodeSpec> nodes_ = station_.cluster.nodes;  // With the addresses that they last stated.
-  std::map<NodeId, protocol::NodeEntry> unlinked_;        // No client but an operator calls these.
+  Gossip gossip_;
   std::optional<Plan> plan_;
   std::optional<directory::Directory> directory_;
   std::shared_ptr<const shard::Claims> claims_;  // Those that it has been given.

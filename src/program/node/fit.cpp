@@ -60,11 +60,10 @@ abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
   return catalog;
 }
 
-Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, Plan plan, bool runs_python) {
-  require_fit(cluster, plan.cluster);
+Code load_fitting(const std::filesystem::path& file, Plan plan, bool runs_python) {
   const abi::Catalog planned = planned_python_types(plan);
-  config::LoadedFederation loaded =
-      config::load_federation(file, cluster, &plan, runs_python ? nullptr : &planned, config::Purpose::start);
+  config::LoadedFederation loaded = config::load_federation(
+      file, plan.cluster, &plan, runs_python ? nullptr : &planned, config::Purpose::start);
   if (!loaded.federation) throw Error("{}", config::describe(loaded.problems));
   Code code{std::move(loaded.catalog)};
   for (const FederateDecl& federate : loaded.federation->federates)

@@ -14,7 +14,7 @@ namespace tw::node {
 
 std::string describe_misfits(std::span<const std::string> misfits, const std::string& what);
 
-/// Throws Error if they differ.
+/// Throws Error if they differ in more than which nodes they have, since the file may be of any version.
 void require_fit(const Cluster& cluster, const Cluster& before);
 /// Loads modules. Throws Error if their types are not those of these shards.
 abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
@@ -26,10 +26,9 @@ struct Code {
   std::vector<std::string> live_edits;  // How the file differs from the plan in what `apply` changes.
 };
 
-/// Loads the federation file and its module. Throws Error if they, or the cluster, do not fit the plan.
+/// Loads the federation file and its module. Throws Error if they do not fit the plan.
 /// Live settings may differ, since the file may be of any version.
 /// Unless it `runs_python`, a node takes the Python types on trust from the plan, and needs no Python.
-Code load_fitting(const std::filesystem::path& file, const Cluster& cluster, Plan plan,
-                  bool runs_python = true);
+Code load_fitting(const std::filesystem::path& file, Plan plan, bool runs_python = true);
 
 }  // namespace tw::node

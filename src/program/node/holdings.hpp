@@ -7,10 +7,16 @@
 
 namespace tw::node {
 
-/// The copies that a node has now. Any thread may call it.
+/// The copies that a node has now, and the shards that it may be given one of. Any thread may call it.
 class Holdings {
  public:
   Holdings(const folder::DataFolder& folder, std::span<const ShardSpec> held);
+
+  /// From now on that worker has a copy of the shard, or may be given one. `planned` outlives this.
+  void expect(const ShardSpec& planned, std::uint32_t worker);
+  [[nodiscard]] std::optional<std::uint32_t> worker_of(ShardId shard) const;
+  [[nodiscard]] std::vector<const ShardSpec*> expected() const;
+  [[nodiscard]] std::vector<const ShardSpec*> held() const;
 
   /// By shard: which of its copies this is.
   [[nodiscard]] std::map<ShardId, std::uint32_t> all() const;
@@ -23,6 +29,8 @@ class Holdings {
   std::mutex disk_mutex_;
   mutable std::mutex mutex_;
   std::map<ShardId, std::uint32_t> copies_;
+  std::map<ShardId, const ShardSpec*> specs_;
+  std::map<ShardId, std::uint32_t> workers_;
 };
 
 }  // namespace tw::node

@@ -62,7 +62,7 @@ std::uint64_t peak_rss_bytes(pid_t process) {
 Meter::Meter(const fs::path& folder, const net::Station& station, Duration began)
     : writer_(folder),
       origin_(station.origin),
-      interface_(interface_with(station.cluster.nodes[station.node].host)),
+      interface_(interface_with(station.spec_of(station.node).host)),
       reading_{.process_began = began - origin_} {
   read();
 }

@@ -13,7 +13,7 @@ Monitor::~Monitor() {
 }
 
 void Monitor::serve(const Options& options) {
-  const NodeSpec& self = setup_.station.cluster.nodes[setup_.station.node];
+  const NodeSpec self = setup_.station.spec_of(setup_.station.node);
   if (self.web_port == 0) return;
   if (!setup_.station.credentials) {
     throw Error("{} has a web_port, and that needs keys. Make them with `tagwarden certify --cluster {}`",
@@ -28,6 +28,7 @@ void Monitor::serve(const Options& options) {
                 .topology = {{}, station.federation, station.plan, station.origin, station.credentials},
                 .identity = identity_of(options),
                 .load_plan = [this] { return setup_.load_plan(); },
+                .nodes = [&station] { return station.nodes.get(); },
                 .now = station.now,
                 .warn = station.warn});
   const auto guarded = [this](const web::Request& request, const web::Respond& respond) {
@@ -46,13 +47,6 @@ void Monitor::serve(const Options& options) {
   spdlog::info("its page is at {0}/ and its metrics at {0}/metrics", server_->address());
 }
 
-std::vector<const ShardSpec*> Monitor::held_shards() const {
-  std::vector<const ShardSpec*> shards = setup_.possible_shards();
-  std::erase_if(shards,
-                [held = holdings_.all()](const ShardSpec* shard) { return !held.contains(shard->id); });
-  return shards;
-}
-
 metrics::Figures Monitor::figures() const {
   metrics::Figures figures;
   for (const auto& [number, worker] : workers_) worker.recorder().add_to(figures, net::monotonic());
@@ -63,7 +57,7 @@ protocol::Reading Monitor::read(const protocol::GetReading& asked) {
   metrics::Figures now = figures();
   protocol::Reading reading{controls_.without_copies(), std::move(now.counts),
                             now.traffic.data_bytes + now.traffic.progress_bytes + now.traffic.copy_bytes};
-  for (const ShardSpec* held : held_shards()) {
+  for (const ShardSpec* held : holdings_.held()) {
     const ShardSpec& shard = *held;
     protocol::CopyStatus& copy = reading.status.copies.emplace_back(protocol::CopyStatus{.shard = shard.id});
     if (now.copies.contains(shard.id)) copy.status = std::move(now.copies[shard.id]);
@@ -80,7 +74,8 @@ web::Response Monitor::scrape() const {
                                 .drained = controls_.without_copies().drained,
                                 .certificate_left = setup_.station.credentials->time_left()};
   std::vector<ShardSpec> shards;
-  for (const ShardSpec* held : held_shards()) shards.push_back(*held);
+  for (const ShardSpec* held : holdings_.held())
+    shards.emplace_back(*held).copies = setup_.station.nodes.get()->sites_of(held->id, held->copies).homes;
   return {.body = metrics::exposition(node, setup_.legend, shards, figures()),
           .type = "text/plain; version=0.0.4; charset=utf-8"};
 }

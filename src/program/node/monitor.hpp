@@ -26,7 +26,6 @@ class Monitor {
   protocol::Reading read(const protocol::GetReading& asked);
 
  private:
-  [[nodiscard]] std::vector<const ShardSpec*> held_shards() const;
   [[nodiscard]] metrics::Figures figures() const;
   [[nodiscard]] web::Response scrape() const;
 

@@ -13,10 +13,9 @@
 #include "client/address.hpp"
 #include "client/stop.hpp"
 #include "containment/dismissal.hpp"
-#include "model/spares.hpp"
+#include "model/node_map.hpp"
 #include "net/edge.hpp"
 #include "net/listener.hpp"
-#include "node/address_announcer.hpp"
 #include "node/arithmetic.hpp"
 #include "node/bulletin.hpp"
 #include "node/changer.hpp"
@@ -29,6 +28,7 @@
 #include "node/logging.hpp"
 #include "node/meter.hpp"
 #include "node/monitor.hpp"
+#include "node/node_news.hpp"
 #include "node/service_manager.hpp"
 #include "node/setup.hpp"
 #include "node/worker_thread.hpp"
@@ -68,6 +68,8 @@ class Node final : Overseer {
   void await_signal();
   void tick();
   void review_names();
+  void start_gossip();
+  void review_nodes();
   void tell(const Bulletin& bulletin);
   void tell_counters();
   void tell_of_correction();
@@ -86,6 +88,7 @@ class Node final : Overseer {
   void shard_serving(ShardId shard, bool serving) override;
   void shard_halted(ShardId shard, std::string reason) override;
   void superseded(bool by_earlier) override;
+  void nodes_decided(const NodeList& list) override;
   void see_stop_through(Tag earliest, std::uint64_t number) override;
   void memory_suspect(Duration delay) override;
 
@@ -96,16 +99,15 @@ class Node final : Overseer {
   net::asio::posix::stream_descriptor signals_;
   std::uint64_t signal_count_ = 0;
   Setup setup_;
-  const NodeSpec& self_;
+  const NodeSpec self_;
   containment::Containment containment_;
   FailSafes fail_safes_;
   net::Listener listener_;
   Holdings holdings_{setup_.folder, setup_.shards};
   net::Edge edge_{setup_.station, edge_threads(),
-                  options_.realtime&& std::ranges::any_of(setup_.shards, &ShardSpec::realtime)};
+                  options_.realtime&& setup_.is_to_hold(&ShardSpec::realtime)};
   std::map<std::uint32_t, WorkerThread> workers_;
-  std::map<ShardId, WorkerThread*> worker_of_;  // For the shards whose logs are open, and the spares.
-  Controls controls_{setup_.folder, workers_, worker_of_, holdings_, [this] {
+  Controls controls_{setup_.folder, workers_, holdings_, [this] {
                        containment_.legacy().note_request();
                        loop_.post([this] { restart("as an operator asks"); });
                      }};
@@ -115,12 +117,12 @@ class Node final : Overseer {
   DirectoryServer directory_;
   std::optional<Drivers> drivers_;
   std::optional<Meter> meter_;
-  std::optional<AddressAnnouncer> announcer_;
   ServiceManager service_;
 
   std::size_t ready_workers_ = 0;
   std::size_t running_workers_ = 0;
   std::set<ShardId> halted_;
+  std::uint64_t nodes_version_ = 0;  // That it has told of.
   bool leads_first_shard_ = false;
   bool corrected_ = false;
   bool stopped_ = false;
@@ -137,15 +139,18 @@ Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging
       logging_(logging),
       signals_(loop_.io(), containment::heed_dismissal(legacy.began_in_terminal())),
       setup_(options, legacy),
-      self_(setup_.station.cluster.nodes[setup_.station.node]),
+      self_(setup_.station.spec_of(setup_.station.node)),
       containment_(legacy, setup_.possible_shards(), setup_.catalog.interpreter, options.realtime),
       fail_safes_(setup_, options.realtime, containment_, *this),
-      listener_(loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this),
-                room_for_callers(setup_.station.cluster, setup_.station.node, setup_.shards, setup_.stops)),
-      directory_(setup_, controls_, monitor_, code_receiver_, changes_,
-                 [this](const protocol::StopOutcome& outcome, bool for_change) {
-                   loop_.post([=, this] { on_stopped(outcome, for_change); });
-                 }) {}
+      listener_(
+          loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this),
+          room_for_callers(*setup_.station.nodes.get(), setup_.station.node, setup_.shards, setup_.stops)),
+      directory_(
+          setup_, controls_, monitor_, code_receiver_, changes_,
+          [this](const KnownNodes& known) { take_up(known, setup_, holdings_, containment_, workers_); },
+          [this](const protocol::StopOutcome& outcome, bool for_change) {
+            loop_.post([=, this] { on_stopped(outcome, for_change); });
+          }) {}
 
 void Node::on_stopped(const protocol::StopOutcome& outcome, bool for_change) {
   if (outcome.ending == protocol::Ending::outage) {
@@ -169,7 +174,7 @@ void Node::on_stopped(const protocol::StopOutcome& outcome, bool for_change) {
 
 std::optional<int> Node::run() {
   if (options_.measure) meter_.emplace(setup_.folder.path(), setup_.station, began_);
-  setup_.station.linked = std::bind_front(&DirectoryServer::note_address, &directory_);
+  setup_.station.met_unknown_node = [this] { directory_.with_gossip(&Gossip::ask_soon); };
   edge_.claim(listener_.address());
   open_shards();
   monitor_.serve(options_);
@@ -183,7 +188,7 @@ std::optional<int> Node::run() {
       setup_.shards, setup_.catalog, setup_.station.node, client::Address{self_.host, self_.port}.text(),
       identity_of(options_), [this] { return setup_.now(); }, containment_.legacy(),
       static_cast<Overseer&>(*this));
-  if (setup_.shards.empty()) announcer_.emplace(loop_.io(), setup_.station, setup_.stops.copies);
+  start_gossip();
   await_signal();
   tick();
 
@@ -222,21 +227,22 @@ void Node::open_shards() {
                                   setup_.clock,
                                   setup_.stops,
                                   holdings_};
-  const auto worker_for = [&](const ShardSpec& spec) -> WorkerThread& {
-    const std::vector<WorkerAddress> holders = possible_holders(setup_.station.cluster, spec.copies);
-    const std::uint32_t number =
-        std::ranges::find(holders, setup_.station.node, &WorkerAddress::node)->worker;
-    return workers_.try_emplace(number, surroundings, number).first->second;
-  };
-  for (const ShardSpec& spare : setup_.spares) {
-    worker_of_[spare.id] = &worker_for(spare);
-    worker_of_[spare.id]->stand_by(spare);
+  const std::shared_ptr<const NodeMap> nodes = setup_.station.nodes.get();
+  // A later list of nodes may bring it a shard of any kind.
+  if (setup_.stops.copies.size() == replication::max_copies) {
+    for (std::uint32_t number = 0; number <= (setup_.runs_python ? self_.python_worker() : self_.threads);
+         ++number)
+      workers_.try_emplace(number, surroundings, number);
   }
+  const auto give = [&](const ShardSpec& spec, void (WorkerThread::*how)(const ShardSpec&)) {
+    const std::uint32_t number = nodes->worker_on(setup_.station.node, spec.copies).worker;
+    (workers_.try_emplace(number, surroundings, number).first->second.*how)(spec);
+    holdings_.expect(spec, number);
+  };
+  for (const ShardSpec& spare : setup_.spares) give(spare, &WorkerThread::stand_by);
   for (const ShardSpec& spec : setup_.shards) {
-    WorkerThread& worker = worker_for(spec);
     try {
-      worker.open(spec);
-      worker_of_[spec.id] = &worker;
+      give(spec, &WorkerThread::open);
     } catch (const storage::Damaged& damage) {
       on_halted(spec.id, fmt::format("{}. It has no other copy to repair this from", damage.what()));
     }
@@ -254,14 +260,12 @@ std::optional<std::string> Node::route(const protocol::Hello& hello, net::Stream
                    return std::nullopt;
                  },
                  [&](const protocol::ShardPurpose& client) -> Objection {
-                   const auto worker = worker_of_.find(client.shard);
-                   if (worker == worker_of_.end())
-                     return fmt::format("{} runs no copy of shard {}", self_.name, client.shard);
-                   directory_.pass_on(
-                       std::move(stream), {client.shard},
-                       [to = worker->second, shard = client.shard](net::Stream call, const auto& permits) {
-                         to->transport().answer_client(shard, std::move(call), permits.at(shard));
-                       });
+                   const std::optional<std::uint32_t> worker = holdings_.worker_of(client.shard);
+                   if (!worker) return fmt::format("{} runs no copy of shard {}", self_.name, client.shard);
+                   directory_.pass_on(std::move(stream), [&to = workers_.at(*worker), shard = client.shard](
+                                                             net::Stream call, const PermitOf& permits) {
+                     to.transport().answer_client(shard, std::move(call), permits(shard));
+                   });
                    return std::nullopt;
                  },
                  [&](protocol::TunnelPurpose) -> Objection {
@@ -276,18 +280,42 @@ std::optional<std::string> Node::route(const protocol::Hello& hello, net::Stream
 }
 
 void Node::pass_to_edge(net::Stream stream) {
-  std::vector<ShardId> shards;
-  net::Destinations destinations;
-  for (const auto& [shard, worker] : worker_of_) {
-    shards.push_back(shard);
-    destinations[shard].desk = &worker->transport().tunnel_desk();
+  directory_.pass_on(std::move(stream), [this](net::Stream call, PermitOf permits) {
+    edge_.answer(std::move(call),
+                 [this, permits = std::move(permits)](ShardId shard) -> std::optional<net::Destination> {
+                   const std::optional<std::uint32_t> worker = holdings_.worker_of(shard);
+                   if (!worker) return std::nullopt;
+                   return net::Destination{&workers_.at(*worker).transport().tunnel_desk(), permits(shard)};
+                 });
+  });
+}
+
+void Node::start_gossip() {
+  std::set<NodeId> neighbours;
+  for (const ShardSpec& shard : setup_.shards) {
+    for (const NodeId home : setup_.station.nodes.get()->homes_of(shard.id, shard.copies).homes)
+      neighbours.insert(home);
   }
-  directory_.pass_on(
-      std::move(stream), std::move(shards),
-      [this, destinations = std::move(destinations)](net::Stream call, const auto& permits) mutable {
-        for (auto& [shard, destination] : destinations) destination.permit = permits.at(shard);
-        edge_.answer(std::move(call), std::move(destinations));
-      });
+  neighbours.erase(setup_.station.node);
+  directory_.with_gossip([neighbours](Gossip& gossip) {
+    gossip.start({neighbours.begin(), neighbours.end()});
+  });
+}
+
+void Node::nodes_decided(const NodeList& list) {
+  directory_.with_gossip([list](Gossip& gossip) { gossip.hear({list}); });
+}
+
+void Node::review_nodes() {
+  const std::shared_ptr<const NodeMap> nodes = setup_.station.nodes.get();
+  if (std::exchange(nodes_version_, nodes->list().version) != nodes->list().version) tell(nodes->list());
+  const bool is_ready = ready_workers_ > workers_.size();
+  if (leaving_ || !is_ready || !nodes->cluster().nodes[setup_.station.node].retired ||
+      !holdings_.all().empty())
+    return;
+  spdlog::info("{} is retired and has no copies left, so it ends. Its folder can be deleted", self_.name);
+  stay_down();
+  retire();
 }
 
 void Node::await_signal() {
@@ -346,7 +374,7 @@ void Node::tick() {
   } catch (const std::exception& error) {
     spdlog::warn("it cannot note that a change has lapsed: {}", error.what());
   }
-  if (announcer_) announcer_->poll();
+  review_nodes();
   review_names();
   // One node sees an agreed stop through, unless the process that started the nodes does.
   if (options_.stop_at && !options_.status_fd && leads_first_shard_ && setup_.now() > *options_.stop_at) {
@@ -384,8 +412,7 @@ void Node::tell_of_correction() {
   const Duration correction = std::chrono::round<std::chrono::milliseconds>(setup_.clock.correction());
   if (correction == Duration{} && std::exchange(corrected_, false))
     spdlog::info("this node's time is that of its host's clock again");
-  if (std::chrono::abs(correction) <= setup_.station.cluster.max_skew || std::exchange(corrected_, true))
-    return;
+  if (std::chrono::abs(correction) <= setup_.planned.max_skew || std::exchange(corrected_, true)) return;
   spdlog::warn("this node's time is {} {} its host's clock, which has stepped or is behind the logs",
                to_text(std::chrono::abs(correction)), correction > Duration{} ? "ahead of" : "behind");
 }
@@ -446,7 +473,7 @@ void Node::worker_ready() {
   loop_.post([this] {
     if (++ready_workers_ <= workers_.size() || leaving_) return;
     spdlog::info("ready on {}:{} with copies of {} shards; the federation's ticket is {}", setup_.listen_host,
-                 self_.port, worker_of_.size() - setup_.spares.size(), to_ticket(setup_.folder.identity()));
+                 self_.port, holdings_.all().size() - halted_.size(), to_ticket(setup_.folder.identity()));
     tell(Ready{});
     if (meter_) meter_->ready();
   });

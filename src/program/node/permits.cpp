@@ -37,13 +37,15 @@ SharedPermit simple_permit(const trust::Peer* peer) {
   return std::make_shared<protocol::Permit>(without_named_ports(*peer));
 }
 
-SharedPermit Permits::find(const trust::Peer& peer, ShardId shard) {
+PermitOf Permits::find(const trust::Peer& peer) {
   if (known_.size() > most_known) known_.clear();
   std::shared_ptr<const ByShard>& permits = known_[peer.fingerprint];
   if (!permits) permits = std::make_shared<ByShard>(resolve(peer));
-  const auto found = permits->find(shard);
-  if (found == permits->end()) return std::make_shared<protocol::Permit>(without_named_ports(peer));
-  return {permits, &found->second};
+  return
+      [permits, blank = std::make_shared<const protocol::Permit>(without_named_ports(peer))](ShardId shard) {
+        const auto found = permits->find(shard);
+        return found == permits->end() ? blank : SharedPermit{permits, &found->second};
+      };
 }
 
 Permits::ByShard Permits::resolve(const trust::Peer& peer) {

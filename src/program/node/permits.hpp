@@ -10,6 +10,8 @@
 namespace tw::node {
 
 using SharedPermit = std::shared_ptr<const protocol::Permit>;
+/// One caller's, on any shard. Any thread may call it.
+using PermitOf = std::function<SharedPermit(ShardId)>;
 
 /// The permit of a caller whose grants name no port, so that it needs no plan. Otherwise null.
 /// `peer` is null on a node without certificates.
@@ -22,7 +24,7 @@ class Permits {
   Permits(directory::Directory& directory, std::function<void(const std::string&)> warn)
       : directory_(directory), warn_(std::move(warn)) {}
 
-  SharedPermit find(const trust::Peer& peer, ShardId shard);
+  PermitOf find(const trust::Peer& peer);
 
  private:
   using ByShard = std::map<ShardId, protocol::Permit>;

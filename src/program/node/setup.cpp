@@ -6,6 +6,7 @@
 #include "config/load.hpp"
 #include "net/listener.hpp"
 #include "node/arithmetic.hpp"
+#include "node/create.hpp"
 #include "node/fit.hpp"
 #include "node/identity.hpp"
 #include "node/logging.hpp"
@@ -32,8 +33,9 @@ Cluster choose_cluster(const Options& options, const std::optional<LastStart>& l
     Cluster cluster = config::read_cluster(options.cluster);
     require_fit(cluster, last->cluster);
     // Its new address may be that of a host to which it has yet to be moved.
-    cluster.nodes[find_node(cluster, options.name)] =
-        last->cluster.nodes[find_node(last->cluster, options.name)];
+    std::erase_if(cluster.nodes, [&](const NodeSpec& node) { return node.name == options.name; });
+    if (const NodeId self = last->cluster.find(options.name); self != none)
+      cluster.nodes.push_back(last->cluster.nodes[self]);
     return cluster;
   } catch (const Error& refusal) {
     warn_of_fallback("cluster", refusal);
@@ -41,21 +43,17 @@ Cluster choose_cluster(const Options& options, const std::optional<LastStart>& l
   }
 }
 
-net::Station locate(const Options& options, const std::optional<LastStart>& last) {
-  net::Station station{.cluster = choose_cluster(options, last)};
-  station.node = find_node(station.cluster, options.name);
+net::Station secured_station(const Options& options, const Cluster& filed) {
+  // A node that is being retired may be missing from the file, and must still hand its copies over.
+  if (!folder::is_data_folder(options.data / options.name)) find_node(filed, options.name);
+  net::Station station;
   if (auto credentials = load_credentials(options)) station.secure_with(std::move(credentials));
   return station;
 }
 
 folder::DataFolder lock_folder(const Options& options) {
   const std::filesystem::path path = options.data / options.name;
-  if (!folder::is_data_folder(path)) {
-    throw Error(
-        "{} is not a node's data folder. `tagwarden init` creates one for a new federation, and "
-        "`tagwarden init --replace` one that stands in for a lost disk",
-        path.string());
-  }
+  if (!folder::is_data_folder(path)) throw Error("{}", describe_missing_folder(path));
   return folder::DataFolder{path, {.node_name = options.name}};
 }
 
@@ -73,36 +71,33 @@ void warn_if_out_of_reach(const std::string& listen_host, const Cluster& cluster
 
 /// A node that has no Python shard may have no Python.
 bool can_run(const Setup& setup, const ShardSpec& spare, const abi::Catalog& catalog) {
-  return (!spare.runs_python() || std::ranges::any_of(setup.shards, &ShardSpec::runs_python)) &&
+  return (!spare.runs_python() || setup.runs_python) &&
          change::misfits(std::span{&spare, 1}, catalog).empty();
 }
 
 void claim_names(Setup& setup, const abi::Catalog& catalog) {
-  std::vector<const ShardSpec*> leadable;
-  for (const ShardSpec& shard : setup.shards) {
-    if (!shard.pinned || shard.copies.front().node == setup.station.node) leadable.push_back(&shard);
-  }
+  std::vector<const ShardSpec*> possible;
+  possible.reserve(setup.shards.size());
+  for (const ShardSpec& shard : setup.shards) possible.push_back(&shard);
   for (const ShardSpec& spare : setup.spares) {
-    if (!spare.pinned && can_run(setup, spare, catalog)) leadable.push_back(&spare);
+    if (can_run(setup, spare, catalog)) possible.push_back(&spare);
   }
-  setup.names.claim(catalog, leadable);
+  setup.claim_names(catalog, std::move(possible));
 }
 
-Code load_files(const Options& options, const Setup& setup, const Cluster& planned) {
+Code load_files(const Options& options, const Setup& setup) {
   Code code;
   if (options.federation.empty()) {
-    require_fit(setup.station.cluster, planned);
     code.catalog = load_fitting_module(options.modules, setup.shards);
   } else {
-    code = load_fitting(options.federation, setup.station.cluster, setup.folder.load_plan(),
-                        std::ranges::any_of(setup.shards, &ShardSpec::runs_python));
+    code = load_fitting(options.federation, setup.folder.load_plan(), setup.runs_python);
   }
   return code;
 }
 
-Code load_files_or_release(const Options& options, const Setup& setup, const Cluster& planned) {
+Code load_files_or_release(const Options& options, const Setup& setup) {
   try {
-    Code code = load_files(options, setup, planned);
+    Code code = load_files(options, setup);
     if (!setup.release || !setup.release->replaces(code.catalog)) return code;
   } catch (const Error& refusal) {
     if (!setup.release) throw;
@@ -110,12 +105,13 @@ Code load_files_or_release(const Options& options, const Setup& setup, const Clu
   }
   spdlog::info(
       "its files are not those of the last `apply --stop`, so it runs the modules which that brought");
-  const bool runs_python = std::ranges::any_of(setup.shards, &ShardSpec::runs_python);
-  return {load_release(setup.release->modules, setup.folder.path(), home_of_code(options), runs_python)};
+  return {
+      load_release(setup.release->modules, setup.folder.path(), home_of_code(options), setup.runs_python)};
 }
 
-Code load_code(const Options& options, Setup& setup, const Cluster& planned) {
-  Code code = load_files_or_release(options, setup, planned);
+Code load_code(const Options& options, Setup& setup) {
+  require_fit(setup.filed, setup.station.nodes.get()->cluster());
+  Code code = load_files_or_release(options, setup);
   if (!code.live_edits.empty()) {
     spdlog::warn(
         "{} was edited after the federation was created: {}. A start changes no setting. Those of the last "
@@ -129,9 +125,9 @@ Code load_code(const Options& options, Setup& setup, const Cluster& planned) {
   return code;
 }
 
-Code choose_code(const Options& options, Setup& setup, const Cluster& planned) {
+Code choose_code(const Options& options, Setup& setup) {
   try {
-    return load_code(options, setup, planned);
+    return load_code(options, setup);
   } catch (const std::exception& refusal) {
     if (!setup.last_start) throw;
     warn_of_fallback("code and time limits", refusal);
@@ -152,14 +148,13 @@ std::vector<CodeId> choose_stood_in_for(const Options& options, const abi::Catal
   return {};
 }
 
-void set_time_limits(std::vector<ShardSpec>& shards, const std::vector<Duration>& limits) {
+void set_time_limits(ShardSpec& shard, const std::vector<Duration>& limits) {
   if (limits.empty()) return;
-  for (ShardSpec& shard : shards) {
-    for (FederateSpec& federate : shard.federates) federate.time_limit = limits[federate.id];
-  }
+  for (FederateSpec& federate : shard.federates) federate.time_limit = limits[federate.id];
 }
 
-std::vector<Fault> read_faults(const Options& options, const Plan& plan) {
+std::vector<Fault> read_faults(const Options& options, Plan plan, const Cluster& cluster) {
+  plan.cluster = cluster;
   std::vector<Fault> faults;
   for (const std::string& spec : options.faults) {
     faults.push_back(parse_fault(spec, options.resume_at.value_or(Time{}), plan));
@@ -200,31 +195,38 @@ NodeId find_node(const Cluster& cluster, const std::string& name) {
 
 Setup::Setup(const Options& options, containment::Legacy& legacy)
     : last_start(last_start_of(legacy)),
-      station(locate(options, last_start)),
-      folder(lock_folder(options)),
-      listen_host(choose_host(options, station.cluster.nodes[station.node])) {
-  warn_if_out_of_reach(listen_host, station.cluster);
-  identify(station, folder.identity());
+      filed(choose_cluster(options, last_start)),
+      station(secured_station(options, filed)),
+      folder(lock_folder(options)) {
   folder::NodePlan part = folder.load_node_plan();
+  planned = std::move(part.cluster);
+  station.node = folder.node();
+  station.nodes.set(map_of(known));
+  const Cluster cluster = station.nodes.get()->cluster();
+  listen_host = choose_host(options, cluster.nodes[station.node]);
+  warn_if_out_of_reach(listen_host, cluster);
+  identify(station, folder.identity());
   shards = std::move(part.shards);
   spares = std::move(part.spares.value());
   name = std::move(part.name);
   legend = std::move(part.legend);
   stops = std::move(part.stops);
-  station.cluster.take_threads_from(part.cluster);
-  Code code = choose_code(options, *this, part.cluster);
+  runs_python = is_to_hold(&ShardSpec::runs_python);
+  filed.take_threads_from(cluster);
+  Code code = choose_code(options, *this);
   catalog = std::move(code.catalog);
+  time_limits = std::move(code.time_limits);
   std::erase_if(spares, [this](const ShardSpec& spare) { return !can_run(*this, spare, catalog); });
-  set_time_limits(shards, code.time_limits);
-  set_time_limits(spares, code.time_limits);
-  legacy.set_start(to_bytes(LastStart{station.cluster, modules_of(catalog), std::move(code.time_limits)}));
+  for (ShardSpec& shard : shards) set_time_limits(shard, time_limits);
+  for (ShardSpec& spare : spares) set_time_limits(spare, time_limits);
+  legacy.set_start(to_bytes(LastStart{filed, modules_of(catalog), time_limits}));
   last_start.reset();
   codes.emplace(catalog,
                 folder::KeptCode::Options{.folders = {folder.path()},
                                           .stood_in_for = choose_stood_in_for(options, catalog, legacy),
                                           .notes_use = true,
                                           .warn = [](const std::string& text) { spdlog::warn("{}", text); }});
-  if (!options.faults.empty()) faults = read_faults(options, folder.load_plan());
+  if (!options.faults.empty()) faults = read_faults(options, folder.load_plan(), cluster);
   ::malloc_trim(0);  // The rest of the federation is not needed again.
 
   station.correction = [this] { return clock.correction(); };
@@ -259,9 +261,37 @@ std::vector<CodeId> Setup::modules_so_far() const {
   return all;
 }
 
+bool Setup::is_to_hold(const std::function<bool(const ShardSpec&)>& is_such) const {
+  const std::shared_ptr<const NodeMap> nodes = station.nodes.get();
+  return std::ranges::any_of(shards, is_such) || std::ranges::any_of(spares, [&](const ShardSpec& spare) {
+           return is_such(spare) &&
+                  std::ranges::count(nodes->homes_of(spare.id, spare.copies).homes, station.node) > 0;
+         });
+}
+
+NodeMap Setup::map_of(const KnownNodes& nodes) const {
+  Cluster all = nodes.locate(planned, filed);
+  NodeSpec& self = all.nodes.at(station.node);
+  const NodeId entry = filed.find(self.name);
+  NodeAddress::of(entry != none ? filed.nodes[entry] : known.locate(planned, filed).nodes[station.node])
+      .give_to(self);
+  return NodeMap{std::move(all), nodes.list};
+}
+
+const ShardSpec* Setup::add_spare(ShardSpec spare) {
+  if (!can_run(*this, spare, catalog)) return nullptr;
+  set_time_limits(spare, time_limits);
+  return &later_spares.emplace_back(std::move(spare));
+}
+
+void Setup::claim_names(const abi::Catalog& code, std::vector<const ShardSpec*> possible) {
+  std::erase_if(possible, [this](const ShardSpec* shard) { return !shard->may_be_led_by(station.node); });
+  names.claim(code, possible);
+}
+
 Plan Setup::load_plan() const {
   Plan plan = folder.load_plan();
-  plan.cluster = station.cluster;
+  plan.cluster = station.nodes.get()->planned_cluster();
   return plan;
 }
 

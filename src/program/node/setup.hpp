@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "containment/legacy.hpp"
 #include "folder/data_folder.hpp"
 #include "folder/kept_code.hpp"
@@ -27,6 +29,14 @@ struct Setup {
   [[nodiscard]] std::vector<const ShardSpec*> possible_shards() const;
   /// The modules that this process and those before a release were started with.
   [[nodiscard]] std::vector<CodeId> modules_so_far() const;
+  /// It has a copy of such a shard at its start, or is the home of one.
+  [[nodiscard]] bool is_to_hold(const std::function<bool(const ShardSpec&)>& is_such) const;
+  /// With the addresses of the cluster file, where those still hold. Throws Error.
+  [[nodiscard]] NodeMap map_of(const KnownNodes& nodes) const;
+  /// For a shard that it may be given by a later list of nodes. Null if it cannot run that.
+  const ShardSpec* add_spare(ShardSpec spare);
+  /// Those of the types that it may lead in these shards. Throws Error.
+  void claim_names(const abi::Catalog& code, std::vector<const ShardSpec*> possible);
   /// The stored plan, with today's addresses.
   [[nodiscard]] Plan load_plan() const;
 
@@ -38,16 +48,22 @@ struct Setup {
 
   std::optional<LastStart> last_start;
   skew::NodeClock clock;
+  Cluster filed;  // The cluster file.
   net::Station station;
   folder::DataFolder folder;
   std::optional<Release> release = release_in(folder);
+  Cluster planned;
+  KnownNodes known = folder.load_nodes();  // At its start.
   std::string listen_host;
   abi::Catalog catalog;
   Names names{folder};
   std::optional<folder::KeptCode> codes;
   std::vector<ShardSpec> shards;  // Those with a copy on this node at its start.
   std::vector<ShardSpec> spares;  // The others that it may be given, and has the code for.
-  std::string name;               // The federation's.
+  std::deque<ShardSpec> later_spares;
+  std::vector<Duration> time_limits;  // As in Code.
+  bool runs_python = false;
+  std::string name;  // The federation's.
   Legend legend;
   StopPlan stops;
   std::vector<Fault> faults;

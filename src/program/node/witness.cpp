@@ -60,17 +60,17 @@ void Witness::warn(const ShardSpec& shard, const std::string& text) {
 }
 
 void Witness::moved(const ShardSpec& shard, const history::Move& move) {
-  const std::vector<NodeSpec>& nodes = around_.station.cluster.nodes;
-  spdlog::info("shard {}: the copy on {} moves to {} ({})", shard.id, nodes[move.from].name,
-               nodes[move.to].name, move.cause_text());
+  const std::shared_ptr<const NodeMap> nodes = around_.station.nodes.get();
+  spdlog::info("shard {}: the copy on {} moves to {} ({})", shard.id, nodes->name_of(move.from),
+               nodes->name_of(move.to), move.cause_text());
 }
 
 void Witness::clock_alarm(const skew::Alarm& alarm) {
-  const Cluster& cluster = around_.station.cluster;
+  const std::shared_ptr<const NodeMap> nodes = around_.station.nodes.get();
   spdlog::log(alarm.raised ? spdlog::level::warn : spdlog::level::info,
               "{}: {} is {} this host, {} max_skew of {}", alarm.raised ? "clock alarm" : "clock alarm over",
-              cluster.nodes.at(alarm.peer.node).name, skew::to_text(alarm.peer.offset),
-              alarm.raised ? "past" : "within", to_text(cluster.max_skew));
+              nodes->name_of(alarm.peer.node), skew::to_text(alarm.peer.offset),
+              alarm.raised ? "past" : "within", to_text(nodes->cluster().max_skew));
 }
 
 void Witness::clock_far_off(bool far_off) {

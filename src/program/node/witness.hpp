@@ -53,6 +53,7 @@ class Witness final : public shard::Observer {
   void unbarred(const ShardSpec& shard, std::uint32_t federate) override;
   void warn(const ShardSpec& shard, const std::string& text) override;
   void moved(const ShardSpec& shard, const history::Move& move) override;
+  void nodes_decided(const NodeList& list) override { around_.overseer.nodes_decided(list); }
   void clock_alarm(const skew::Alarm& alarm) override;
   void clock_far_off(bool far_off) override;
   void halted(const ShardSpec& shard, const std::string& reason) override { on_halted_(shard, reason); }

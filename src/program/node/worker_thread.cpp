@@ -3,7 +3,7 @@
 #include "base/random.hpp"
 #include "model/complete_readers.hpp"
 #include "model/heir_timing.hpp"
-#include "model/spares.hpp"
+#include "model/node_map.hpp"
 #include "net/flow.hpp"
 #include "node/logging.hpp"
 #include "order/code.hpp"
@@ -42,12 +42,34 @@ WorkerThread::~WorkerThread() { quit(); }
 void WorkerThread::open(const ShardSpec& spec) {
   copies_.open(spec);
   witness_.recorder().add(spec);
-  realtime_ = realtime_ || (spec.realtime && around_.options.realtime);
+  want_priority_for(spec);
 }
 
 void WorkerThread::stand_by(const ShardSpec& spec) {
   worker_->stand_by(spec);
-  realtime_ = realtime_ || (spec.realtime && around_.options.realtime);
+  want_priority_for(spec);
+}
+
+void WorkerThread::want_priority_for(const ShardSpec& spec) {
+  wants_priority_ = wants_priority_ || (spec.realtime && around_.options.realtime);
+}
+
+bool WorkerThread::ask_for_priority() {
+  if (!wants_priority_ || std::exchange(has_asked_for_priority_, true)) return false;
+  realtime_ = os::set_priority(os::Priority::worker);
+  if (!realtime_)
+    spdlog::info("real-time priority is not permitted here, so deadlines will be kept less closely");
+  return realtime_;
+}
+
+void WorkerThread::follow_nodes(std::vector<const ShardSpec*> spares) {
+  loop_.post([this, nodes = around_.station.nodes.get(), spares = std::move(spares)] {
+    nodes_ = nodes;
+    for (const ShardSpec* spare : spares) stand_by(*spare);
+    worker_->follow_nodes();
+    transport_.keep_none_connected();
+    for (const auto& [id, copy] : copies_.all()) connect_ahead(*copy.spec, copy.opened.log->ballot().places);
+  });
 }
 
 std::uint64_t WorkerThread::free_bytes() const {
@@ -232,9 +254,12 @@ void WorkerThread::connect_ahead(const ShardSpec& spec, const Places& places) {
     if (peer.node != self_.node) transport_.keep_connected(peer);
   };
   for (std::size_t copy = 0; copy < spec.copies.size(); ++copy) connect(holder_of(spec.copies, places, copy));
-  if (spec.copies.front() != self_ && heir_timing(spec).wait == Duration{}) return;
-  for (const OutboundLinkSpec& link : spec.outbound) connect(link.copies.front());
-  for (const InboundLinkSpec& link : spec.inbound) connect(link.copies.front());
+  const auto first_home = [this](ShardId shard, const std::vector<WorkerAddress>& planned) {
+    return nodes_->sites_of(shard, planned).homes.front();
+  };
+  if (first_home(spec.id, spec.copies) != self_ && heir_timing(spec).wait == Duration{}) return;
+  for (const OutboundLinkSpec& link : spec.outbound) connect(first_home(link.to, link.copies));
+  for (const InboundLinkSpec& link : spec.inbound) connect(first_home(link.from, link.copies));
 }
 
 Duration WorkerThread::longest_nap() const {
@@ -244,15 +269,12 @@ Duration WorkerThread::longest_nap() const {
 }
 
 void WorkerThread::loop() {
-  if (realtime_ && !os::set_priority(os::Priority::worker)) {
-    spdlog::info("real-time priority is not permitted here, so deadlines will be kept less closely");
-    realtime_ = false;
-  }
   os::PriorityGovernor governor;
-  bool raised = realtime_;
+  bool raised = false;
   Duration woke = clock_.monotonic();
   Duration published{};
   while (true) {
+    if (ask_for_priority()) raised = true;
     loop_.receive();
     if (quitting_) return;
     restart_damaged_copies();

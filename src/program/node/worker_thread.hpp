@@ -31,6 +31,8 @@ class WorkerThread final : net::Receiver, shard::Lodging {
   /// Ends the thread after its current round.
   void quit();
 
+  /// The station has another map, by which this worker may be given those shards too.
+  void follow_nodes(std::vector<const ShardSpec*> spares);
   void set_drained(bool drained);
   /// Any thread may call it. The answer never comes if the worker is stuck or has ended.
   std::future<std::map<ShardId, protocol::ShardStatus>> ask_status(bool brief);
@@ -47,6 +49,9 @@ class WorkerThread final : net::Receiver, shard::Lodging {
   void run();
   void add(const StoredCopy& copy);
   void connect_ahead(const ShardSpec& spec, const Places& places);
+  void want_priority_for(const ShardSpec& spec);
+  /// Returns whether it has only now been granted.
+  bool ask_for_priority();
   [[nodiscard]] Duration longest_nap() const;
   void loop();
   void restart_damaged_copies();
@@ -62,7 +67,7 @@ class WorkerThread final : net::Receiver, shard::Lodging {
                        const protocol::Permit& permit) override;
   void on_client_closed(shard::ClientId client, ShardId shard) override;
 
-  [[nodiscard]] const Cluster& cluster() const override { return around_.station.cluster; }
+  [[nodiscard]] const NodeMap& nodes() const override { return *nodes_; }
   [[nodiscard]] const Arithmetic& arithmetic() const override { return around_.station.arithmetic; }
   [[nodiscard]] std::uint64_t free_bytes() const override;
   void take(const ShardSpec& planned, std::uint32_t copy) override;
@@ -74,6 +79,7 @@ class WorkerThread final : net::Receiver, shard::Lodging {
 
   Surroundings around_;
   WorkerAddress self_;
+  std::shared_ptr<const NodeMap> nodes_ = around_.station.nodes.get();
   net::EventLoop loop_;
   net::Transport transport_;
   os::SystemClock clock_;
@@ -87,7 +93,9 @@ class WorkerThread final : net::Receiver, shard::Lodging {
   std::optional<history::Bookmarks> bookmarks_;
   std::optional<shard::Worker> worker_;  // It holds the users' objects, so it ends on the guarded thread.
 
-  bool realtime_ = false;
+  bool wants_priority_ = false;
+  bool has_asked_for_priority_ = false;
+  bool realtime_ = false;  // It was granted.
   bool drained_ = around_.folder.drained();
   bool retiring_ = false;
   bool quitting_ = false;

@@ -194,10 +194,16 @@ struct TakeSeat {
 /// The answer is a brief ShardStatus, as soon as this copy serves.
 struct AwaitServing {};
 
+/// For the shard that decides stops. It logs the `wanted` list if that is the next version. The answer is the
+/// NodeList that is then committed.
+struct EditNodes {
+  std::optional<NodeList> wanted;
+};
+
 using Request = std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt,
                              Release, GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards,
                              ForceOff, GetSettings, ProposeSettings, HoldForSettings, DecideSettings,
-                             TakeSeat, AwaitServing, GetFleet, TellClock, Readmit>;
+                             TakeSeat, AwaitServing, GetFleet, TellClock, Readmit, EditNodes>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {
@@ -377,9 +383,11 @@ struct ShardStatus {
   ClockStatus clock;
   std::uint64_t quota_bytes = 0;
   bool disk_full = false;
-  std::vector<NodeId> behind;      // As a leader sees it: the copies that are not current.
-  std::vector<NodeId> holders;     // Of its copies in order, if any is away from its planned node.
-  NodeId vacant = none;            // As a leader sees it: the node whose copy has lost its place.
+  std::vector<NodeId> behind;       // As a leader sees it: the copies that are not current.
+  std::vector<NodeId> holders;      // Of its copies, in order.
+  std::uint64_t nodes_version = 0;  // Of the list of nodes that it goes by.
+  NodeId vacant = none;             // As a leader sees it: the node whose copy has lost its place.
+  NodeId filling = none;           // As a leader sees it: the node that is being filled, to take a copy over.
   NodeId heir = none;              // As a leader sees it, if that copy is warm.
   bool lacks_spare = false;        // That copy is due to move, and no node has offered to take it.
   std::string damage;              // What is wrong with its log, until that is repaired.
@@ -449,6 +457,6 @@ struct PortProgress {
 
 using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,
                            Acknowledged, ShardStatus, PortProgress, Explanation, Epoch, ShardsListed, Tenures,
-                           SettingsInForce, Proposed, Decided, SeatTaken, Fleet, Readmitted>;
+                           SettingsInForce, Proposed, Decided, SeatTaken, Fleet, Readmitted, NodeList>;
 
 }  // namespace tw::protocol

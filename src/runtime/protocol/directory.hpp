@@ -9,6 +9,7 @@
 
 #include "base/ids.hpp"
 #include "history/excerpt.hpp"
+#include "model/known_nodes.hpp"
 #include "protocol/client_messages.hpp"
 #include "protocol/counts.hpp"
 #include "tagwarden/schema.hpp"
@@ -77,18 +78,19 @@ struct GetReading {
   std::vector<PageCursor> incidents;
 };
 
-/// The answer is Whereabouts. Unlike Describe, it does not make the node load the plan.
-struct FindNodes {
-  std::vector<NodeId> nodes;
+/// The answer is NodeChanges. Unlike Describe, it does not make the node load the plan.
+struct GetNodeChanges {
+  std::uint64_t digest = 0;  // From the last answer.
 };
 
-/// A node with no shards has no links, so it tells the copies of the shard that decides stops where it is.
-/// They pass that on in Whereabouts. The answer is one with no nodes.
-struct StateAddress {
-  std::uint64_t plan = 0;
-  NodeId node = 0;
-  std::string host;
-  std::uint16_t port = 0;
+/// From one node to another, and the answer too.
+struct NodeGossip {
+  std::uint64_t plan = 0;           // As in the Welcome.
+  std::uint64_t digest = 0;         // Of what the sender knows. Zero if that is only the plan.
+  std::optional<KnownNodes> known;  // If the receiver may lack some of it.
+  NodeId from = none;
+  NodeAddress receiver{};           // In an answer: where its sender would call the asker,
+  NodeAddress receiver_at_first{};  // and where its plan or the list has that.
 };
 
 /// The answer is a StoredPlan.
@@ -133,17 +135,18 @@ struct GetLastChange {
 };
 
 using Question = std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain,
-                              Restart, GetReading, FindNodes, StateAddress, GetPlan, Upload, TakeCode,
+                              Restart, GetReading, GetNodeChanges, NodeGossip, GetPlan, Upload, TakeCode,
                               Download, ForeseeChange, PrepareChange, GetLastChange>;
 
 struct NodeEntry {
   std::string name;
   std::string host;
   std::uint16_t port = 0;
+  bool retired = false;
 };
 
 struct ShardEntry {
-  std::vector<NodeId> copies;  // The planned leader first.
+  std::vector<NodeId> copies;  // Their homes, the leader's first.
   bool pinned = false;
   bool realtime = false;
   std::uint32_t federates = 0;
@@ -154,12 +157,29 @@ struct ShardEntry {
   std::vector<std::string> pools{};
 };
 
+/// All that has changed since the plan was made. It has only the digest if the asker has the same.
+struct NodeChanges {
+  struct Node {
+    NodeId id = 0;
+    NodeEntry entry;
+  };
+
+  std::uint64_t digest = 0;
+  std::uint64_t version = 0;
+  std::vector<Node> nodes{};  // By id.
+  std::vector<ShardHomes> shards{};
+};
+
 /// The federation's id and origin are in the handshake's Welcome.
 struct Overview {
   std::string name;
   std::vector<NodeEntry> nodes;    // By NodeId.
   std::vector<ShardEntry> shards;  // By ShardId.
   std::vector<ShardId> session_homes;
+  std::uint64_t nodes_version = 0;  // Of the NodeList.
+
+  /// Ignores those of an earlier list. Throws DecodeError, and has then changed nothing.
+  void take(const NodeChanges& changes);
 };
 
 /// Who may write an output from outside, and who then chooses the tags.
@@ -225,15 +245,11 @@ struct Reading {
   std::vector<IncidentNews> incidents;
 };
 
-struct Whereabouts {
-  NodeId told_by = 0;
-  std::vector<NodeEntry> nodes;  // In the order asked.
-};
-
 /// The file `plan` of the node's folder.
 struct StoredPlan {
   std::uint64_t fingerprint = 0;
   Bytes file;
+  std::string ticket{};
 };
 
 /// The question was malformed or named something that does not exist.
@@ -261,7 +277,7 @@ struct LastChange {
   std::vector<Session> sessions;
 };
 
-using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading, Whereabouts,
-                            StoredPlan, Taken, FilePiece, LastChange>;
+using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading, NodeChanges,
+                            StoredPlan, Taken, FilePiece, LastChange, NodeGossip>;
 
 }  // namespace tw::protocol

@@ -31,9 +31,6 @@ struct PeerPurpose {
   WorkerAddress from;
   WorkerAddress to;
   Arithmetic arithmetic;
-  /// Where the caller is to be reached, by its own cluster file. A replacement may have moved.
-  std::string host;
-  std::uint16_t port = 0;
 };
 
 /// A client calls this node's copy of a shard. The frames are those of client_messages.hpp.

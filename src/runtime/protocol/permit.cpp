@@ -97,6 +97,7 @@ ShardStatus Permit::censor(ShardStatus status) const {
           .term = status.term,
           .clock = {.bearing = status.clock.bearing},
           .holders = std::move(status.holders),
+          .nodes_version = status.nodes_version,
           .serving = status.serving,
           .now = status.now,
           .earlier_leads = std::move(status.earlier_leads)};

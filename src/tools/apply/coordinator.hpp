@@ -52,13 +52,14 @@ class Coordinator {
   void claim(history::Claim more) { claim_ = std::move(more); }
   /// `author` is random. An edit with no differences only waits for the version that it is based on.
   Outcome apply(const Edit& edit, std::uint64_t author);
+  /// None if it is out of reach.
+  std::optional<protocol::Reply> ask_decider(const protocol::Request& request);
 
  private:
   using Accepts = std::function<bool(const protocol::Reply&)>;
 
   /// Asks each shard again until its reply is accepted. Returns those replies.
   Leaders::Replies insist(Leaders::Requests requests, Duration patience, const Accepts& accepts);
-  std::optional<protocol::Reply> ask_decider(const protocol::Request& request);
   /// Returns the shards that are not yet at that version.
   std::vector<ShardId> await(const std::vector<ShardId>& shards, std::uint64_t version);
   /// Returns why not all of them hold.

@@ -52,7 +52,7 @@ std::vector<std::string> Nodes::call_each(const std::function<void(NodeId, clien
   boost::asio::thread_pool callers{std::min(calls_at_once, survey_.nodes.size())};
   bool is_first = true;
   for (NodeId node = 0; node < survey_.nodes.size(); ++node) {
-    if (survey_.nodes[node].failure) continue;
+    if (survey_.nodes[node].failure || survey_.nodes[node].is_gone) continue;
     if (std::exchange(is_first, false)) {
       visit(node);
       if (!objections[node].empty()) break;

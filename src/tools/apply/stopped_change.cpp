@@ -20,7 +20,7 @@ StoppedChange::StoppedChange(const client::Survey& survey, const Nodes& nodes, c
       order_.modules.push_back({source.id, source.main().lexically_relative(home)});
   }
   for (const client::NodeState& node : survey.nodes) {
-    if (!node.failure) order_.nodes.push_back(node.entry);
+    if (!node.failure && !node.is_gone) order_.nodes.push_back(node.entry);
   }
   // The one that combines runs every migration, and only a node with a Python shard is sure to have Python.
   const auto python = std::ranges::find_if(after.plan.shards, &ShardSpec::runs_python);
@@ -33,9 +33,11 @@ StoppedChange::StoppedChange(const client::Survey& survey, const Nodes& nodes, c
 change::Review StoppedChange::foresee() {
   change::Review review{.running = true};
   for (const client::NodeState& node : survey_.nodes) {
+    if (node.is_gone) continue;
     if (node.failure)
       review.obstacles.push_back(
           fmt::format("every node must be up, and {} is not: {}", node.entry.name, *node.failure));
+    if (node.entry.retired) review.obstacles.push_back(node.entry.name + " has yet to finish retiring");
   }
   if (review.refused()) return review;
   std::vector<change::Export> exports(survey_.nodes.size());

@@ -47,7 +47,7 @@ std::optional<std::string> SurveyWatch::harm_in(const client::Survey& survey) co
   if (!harm.passing.empty()) return harm.passing.front();
   for (NodeId node = 0; node < before_.nodes.size(); ++node) {
     const client::NodeState& then = before_.nodes[node];
-    if (!then.failure && survey.nodes.at(node).process != then.process)
+    if (!then.failure && !then.entry.retired && survey.nodes.at(node).process != then.process)
       return then.entry.name + " has restarted";
   }
   return std::nullopt;

@@ -8,7 +8,7 @@
 
 #include "audit/copies_at_hand.hpp"
 #include "folder/data_folder.hpp"
-#include "model/spares.hpp"
+#include "model/node_map.hpp"
 
 namespace tw::audit {
 namespace {
@@ -91,14 +91,24 @@ class StoredCopy final : public Copy {
 
 }  // namespace
 
+struct StoredHistory::Layout {
+  std::vector<folder::FolderView> folders;
+  NodeMap nodes;
+};
+
 StoredHistory::StoredHistory(const std::vector<std::filesystem::path>& paths, bool compare_copies)
     : paths_(paths) {
   const std::vector<folder::FolderView> folders = folder::find_folders(paths);
   plan_ = folders.front().load_plan();
+  planned_ = plan_.cluster;
+  plan_.cluster = with_nodes(planned_, folder::latest_node_list(folders));
+  read_in_.resize(plan_.shards.size());
   std::vector<std::vector<std::unique_ptr<Copy>>> copies(plan_.shards.size());
   for (const folder::FolderView& folder : folders) {
-    for (const ShardId shard : folder.shard_ids())
+    for (const ShardId shard : folder.shard_ids()) {
       copies.at(shard).push_back(std::make_unique<StoredCopy>(folder, shard));
+      read_in_[shard].insert(folder.path());
+    }
   }
   readers_.reserve(plan_.shards.size());
   for (const ShardSpec& shard : plan_.shards)
@@ -140,26 +150,40 @@ bool StoredHistory::read_some(ShardId shard, const Consumer& consume) {
   return true;
 }
 
-void StoredHistory::add_spares() {
-  const std::vector<folder::FolderView> folders = folder::find_folders(paths_);
-  for (const ShardSpec& shard : plan_.shards) {
-    for (const WorkerAddress holder : possible_holders(plan_.cluster, shard.copies)) {
-      for (const folder::FolderView& folder :
-           std::ranges::equal_range(folders, holder.node, {}, &folder::FolderView::node)) {
-        if (!std::ranges::binary_search(folder.shard_ids(), shard.id))
-          readers_[shard.id].add(std::make_unique<StoredCopy>(folder, shard.id, true));
-      }
+StoredHistory::Layout StoredHistory::read_layout() const {
+  std::vector<folder::FolderView> folders = folder::find_folders(paths_);
+  const NodeList list = folder::latest_node_list(folders);
+  return {std::move(folders), NodeMap{with_nodes(planned_, list), list}};
+}
+
+std::shared_ptr<const StoredHistory::Layout> StoredHistory::layout() {
+  const std::lock_guard lock{layout_mutex_};
+  if (std::chrono::steady_clock::now() < layout_due_) return layout_;
+  layout_due_ = std::chrono::steady_clock::now() + std::chrono::seconds{1};
+  try {
+    layout_ = std::make_shared<const Layout>(read_layout());
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): a folder is being wiped or made.
+  }
+  return layout_;
+}
+
+void StoredHistory::add_spares(ShardId shard, const Layout& layout) {
+  for (const NodeId node : layout.nodes.homes_of(shard, plan_.shards[shard].copies).all()) {
+    for (const folder::FolderView& folder :
+         std::ranges::equal_range(layout.folders, node, {}, &folder::FolderView::node)) {
+      if (read_in_[shard].insert(folder.path()).second)
+        readers_[shard].add(std::make_unique<StoredCopy>(folder, shard, true));
     }
   }
 }
 
 void StoredHistory::follow(Consumer consume) {
-  add_spares();
   ::mallopt(M_MMAP_THRESHOLD, mapped_from_bytes);
   following_ = true;
   followers_ = in_parallel([this, consume = std::move(consume)](ShardId first, ShardId stride) {
     ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), low_priority);
     auto looked = std::chrono::steady_clock::now();
+    std::shared_ptr<const Layout> known;
     while (following_) {
       bool more = false;
       for (ShardId shard = first; shard < readers_.size(); shard += stride) more |= read_some(shard, consume);
@@ -170,7 +194,12 @@ void StoredHistory::follow(Consumer consume) {
       }
       std::this_thread::sleep_until(looked + follow_every);
       looked = std::chrono::steady_clock::now();
-      for (ShardId shard = first; shard < readers_.size(); shard += stride) readers_[shard].look(false);
+      const std::shared_ptr<const Layout> latest = layout();
+      for (ShardId shard = first; shard < readers_.size(); shard += stride) {
+        if (latest != known) add_spares(shard, *latest);
+        readers_[shard].look(false);
+      }
+      known = latest;
     }
   });
 }
@@ -178,6 +207,11 @@ void StoredHistory::follow(Consumer consume) {
 Violations StoredHistory::finish(const Consumer& consume) {
   stop_following();
   for (std::future<void>& follower : followers_) follower.get();
+  if (!followers_.empty()) {
+    const Layout last = read_layout();
+    plan_.cluster = last.nodes.cluster();
+    for (ShardId shard = 0; shard < readers_.size(); ++shard) add_spares(shard, last);
+  }
   followers_.clear();
   auto running = in_parallel([&](ShardId first, ShardId stride) {
     for (ShardId shard = first; shard < readers_.size(); shard += stride) readers_[shard].look(true);

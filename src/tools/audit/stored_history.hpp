@@ -4,6 +4,8 @@
 #include <filesystem>
 #include <functional>
 #include <future>
+#include <mutex>
+#include <set>
 #include <vector>
 
 #include "audit/committed.hpp"
@@ -21,6 +23,7 @@ class StoredHistory {
   StoredHistory(const std::vector<std::filesystem::path>& paths, bool compare_copies);
   ~StoredHistory() { stop_following(); }
 
+  /// Its cluster has the nodes that were added too.
   [[nodiscard]] const Plan& plan() const { return plan_; }
 
   /// Leaves a shard unread.
@@ -43,10 +46,21 @@ class StoredHistory {
   [[nodiscard]] std::vector<std::future<void>> in_parallel(const Work& work) const;
   bool read_some(ShardId shard, const Consumer& consume);
 
-  void add_spares();
+  /// The folders, and which may have each shard. Both change when a node is added.
+  struct Layout;
+  [[nodiscard]] Layout read_layout() const;
+  /// At most a second old. Null if it could not be read yet.
+  std::shared_ptr<const Layout> layout();
+  void add_spares(ShardId shard, const Layout& layout);
 
   std::vector<std::filesystem::path> paths_;
   Plan plan_;
+  Cluster planned_;
+  std::vector<std::set<std::filesystem::path>>
+      read_in_;  // For each shard, the folders that it is looked for in.
+  std::mutex layout_mutex_;
+  std::shared_ptr<const Layout> layout_;
+  std::chrono::steady_clock::time_point layout_due_;
   std::vector<CommittedReader> readers_;
   std::atomic<bool> following_ = false;
   std::vector<std::future<void>> followers_;

@@ -19,6 +19,7 @@ constexpr const char* local_pack = "change.pack";
 
 Cluster new_cluster(const Options& options, Cluster stored) {
   if (!options.cluster.empty()) return config::read_cluster(options.cluster);
+  stored = stored.without_retired();
   if (options.nodes && *options.nodes != stored.nodes.size()) {
     const std::uint32_t threads = stored.nodes.front().threads;
     stored.nodes = config::local_cluster(*options.nodes).nodes;
@@ -42,10 +43,20 @@ void require_every_node(const Cluster& cluster, const std::vector<Export>& expor
   for (const std::string& name : options.without) {
     if (absent.erase(name) == 0) throw Error("--without: {} is not a node that is missing", name);
   }
+  for (const NodeSpec& node : cluster.nodes) {
+    if (node.retired) absent.erase(node.name);
+  }
   if (!absent.empty()) {
     throw Error("the data of node {0} is missing. If it is lost for good, say --without {0}",
                 *absent.begin());
   }
+}
+
+/// Gives the plan that is ending, and its file, the nodes that were added, since its records name them.
+void add_nodes(Plan& plan, Bytes& file, const folder::Identity& identity, const NodeList& list) {
+  if (list.version == 0) return;
+  plan = with_nodes_in_force(std::move(plan), list);
+  file = folder::pack_bytes(to_bytes(plan), identity.plan_fingerprint);
 }
 
 void add_records(Export& saved, const folder::FolderView& folder, const Progress& progress) {
@@ -180,6 +191,8 @@ std::pair<Plan, Bytes> ending_plan(const std::vector<Export>& exports) {
   Bytes file = holder->plan;
   auto plan =
       folder::unpack<Plan>(file, holder->identity.plan_fingerprint, "the export of " + holder->folder.node);
+  const auto version = [](const Export& each) { return each.nodes.version; };
+  add_nodes(plan, file, holder->identity, std::ranges::max_element(exports, {}, version)->nodes);
   return {std::move(plan), std::move(file)};
 }
 
@@ -201,7 +214,9 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
       held.emplace_back(view.path(), folder::Expected{.may_be_frozen = true});
     }
   }
-  const Plan before = folders.front().load_plan();
+  Plan before = folders.front().load_plan();
+  Bytes plan_file = folder::read_file(folders.front().path() / folder::plan_file);
+  add_nodes(before, plan_file, folders.front().identity(), folder::latest_node_list(folders));
   options.progress(fmt::format("reading the folders of {} nodes, and planning {}", folders.size(),
                                options.federation.string()));
   std::vector<Export> exports;
@@ -212,8 +227,7 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
   require_every_node(before.cluster, exports, options);
   for (std::size_t node = 0; node < folders.size() && !options.dry_run; ++node)
     add_records(exports[node], folders[node], options.progress);
-  const std::vector<WrappedPieces> records = take_records(
-      exports, before, folder::read_file(folders.front().path() / folder::plan_file), after.plan);
+  const std::vector<WrappedPieces> records = take_records(exports, before, std::move(plan_file), after.plan);
   Carried carried = carry_exports(before, exports, after, records, options);
   review = std::move(carried.review);
   if (options.dry_run || carried.seeds.empty()) return false;
@@ -225,6 +239,18 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
 }
 
 }  // namespace
+
+Plan with_nodes_in_force(Plan plan, const NodeList& list) {
+  // Those that took the planner's number of threads go on doing so.
+  const std::uint32_t chosen =
+      plan.auto_threaded.empty() ? auto_threads : plan.cluster.nodes[plan.auto_threaded.front()].threads;
+  for (NodeId node = plan.cluster.nodes.size(); const NodeSpec& added : list.added) {
+    if (added.threads == chosen) plan.auto_threaded.push_back(node);
+    ++node;
+  }
+  plan.cluster = with_nodes(plan.cluster, list);
+  return plan;
+}
 
 Review change_in_place(const fs::path& data, const Options& options) {
   const storage::Descriptor lock =

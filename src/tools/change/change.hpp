@@ -43,4 +43,7 @@ Combined combine(const std::vector<std::filesystem::path>& exports, const std::f
 Combined combine(std::vector<Export> exports, const config::Prepared& after,
                  const std::filesystem::path& pack, const Options& options);
 
+/// Its cluster gains the added nodes, and marks the retired ones.
+Plan with_nodes_in_force(Plan plan, const NodeList& list);
+
 }  // namespace tw::change

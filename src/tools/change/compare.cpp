@@ -221,10 +221,11 @@ void compare_wholes(const Lineage& lineage, Purpose purpose, std::vector<Edit>& 
 }  // namespace
 
 std::vector<Edit> compare(const Cluster& before, const Cluster& after) {
-  static const auto node_fields = Fields<NodeSpec>{}
-                                      .call(&NodeSpec::threads, "threads")
-                                      .call(&NodeSpec::rack, "rack")
-                                      .leave_out(&NodeSpec::host, &NodeSpec::port, &NodeSpec::web_port);
+  static const auto node_fields =
+      Fields<NodeSpec>{}
+          .call(&NodeSpec::threads, "threads")
+          .call(&NodeSpec::rack, "rack")
+          .leave_out(&NodeSpec::host, &NodeSpec::port, &NodeSpec::web_port, &NodeSpec::retired);
   static const auto fields = Fields<Cluster>{}
                                  .call(&Cluster::copies, "copies")
                                  .call(&Cluster::hop, "hop")

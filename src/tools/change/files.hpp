@@ -22,6 +22,7 @@ struct Export {
   std::vector<SavedShard> shards;
   std::vector<SavedRecords> records;
   std::vector<EarlierRecords> left_behind;
+  NodeList nodes{};
 
   static constexpr std::size_t format_2_fields = 4;
   static constexpr std::size_t format_3_fields = 5;

@@ -65,6 +65,10 @@ Fit fit_of(Plan stored, Federation federation) {
 
 std::vector<std::string> misfits(const Cluster& stored, Cluster cluster) {
   cluster.take_threads_from(stored);
+  const std::vector<NodeSpec> filed = std::exchange(cluster.nodes, stored.nodes);
+  for (const NodeSpec& node : filed) {
+    if (const NodeId same = stored.find(node.name); same != none) cluster.nodes[same] = node;
+  }
   return in_words(compare(stored, cluster));
 }
 

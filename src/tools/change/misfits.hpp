@@ -20,6 +20,7 @@ struct Fit {
 /// then compared as for a change. Throws Error if it cannot be planned.
 Fit fit_of(Plan stored, Federation federation);
 
+/// Which nodes it has, and in which order, does not count.
 std::vector<std::string> misfits(const Cluster& stored, Cluster cluster);
 std::vector<std::string> misfits(std::span<const ShardSpec> stored, const abi::Catalog& code);
 

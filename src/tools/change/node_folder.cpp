@@ -26,7 +26,8 @@ void remove_durably(const fs::path& path) {
 /// The plans and the logs. Whatever else is there is not ours to move.
 void move_contents(const fs::path& from, const fs::path& to) {
   for (const std::string& name : storage::open_disk(from)->list()) {
-    if (name.starts_with("shard-") || name == folder::plan_file || name == folder::node_plan_file)
+    if (name.starts_with("shard-") || name == folder::plan_file || name == folder::node_plan_file ||
+        name == folder::nodes_file)
       fs::rename(from / name, to / name);
   }
   sync_names(to);
@@ -132,6 +133,7 @@ bool thaw(const fs::path& folder) {
 
 Export read_folder(const folder::FolderView& folder, const OldCode& code, CodeStore* kept, bool running) {
   Export saved{folder.identity(), {folder.node_name()}};
+  saved.nodes = folder.load_nodes().list;
   const std::unique_ptr<Shelf> shelf = storage::open_shelf(folder.path());
   for (const ShardSpec& shard : folder.load_node_plan().shards) {
     if (shard.id == 0) saved.plan = folder::read_file(folder.path() / folder::plan_file);

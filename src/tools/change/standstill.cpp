@@ -4,7 +4,7 @@
 #include <tuple>
 
 #include "base/text.hpp"
-#include "model/spares.hpp"
+#include "model/node_map.hpp"
 #include "model/stop_plan.hpp"
 #include "replication/witness.hpp"
 

@@ -135,7 +135,7 @@ Json machines(const Plan& plan, const std::vector<report::Tally>& tallies,
   }
   Json json{{"missing", Json::array()}};
   for (const NodeSpec& node : plan.cluster.nodes) {
-    if (!each.contains(node.name)) json["missing"].push_back(node.name);
+    if (!node.retired && !each.contains(node.name)) json["missing"].push_back(node.name);
   }
   for (const auto& [key, example] : each.front().items()) {
     std::vector<std::pair<double, std::string>> values;

@@ -65,6 +65,7 @@ Summary sum_up(const std::filesystem::path& node_folder) {
                               std::move(findings.violations), findings.pending, reader.digests.take(),
                               audit::lacks_log(folder.log_path(id))});
   }
+  summary.nodes = folder.load_nodes().list;
   return summary;
 }
 

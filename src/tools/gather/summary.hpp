@@ -30,6 +30,7 @@ struct Summary {
   audit::Violations damage;
   ReleaseColumns releases;
   std::vector<Reading> readings;
+  NodeList nodes{};
 };
 
 // Each throws Error.

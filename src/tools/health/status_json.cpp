@@ -44,7 +44,9 @@ class StatusJson {
       report["classes"].push_back(
           {{"name", each.federate_class}, {"decisions", each.decisions}, {"informed", each.informed}});
     }
-    for (NodeId node = 0; node < survey_.nodes.size(); ++node) report["nodes"].push_back(node_json(node));
+    for (NodeId node = 0; node < survey_.nodes.size(); ++node) {
+      if (!survey_.nodes[node].is_gone) report["nodes"].push_back(node_json(node));
+    }
     for (ShardId shard = 0; shard < survey_.shards.size(); ++shard)
       report["shards"].push_back(shard_json(shard));
     return report;
@@ -74,6 +76,7 @@ class StatusJson {
             {"up", !failure},
             {"failure", failure ? Json(*failure) : Json()},
             {"drained", survey_.nodes[node].drained},
+            {"retired", survey_.nodes[node].entry.retired},
             {"uptime_ns", failure ? Json() : Json(survey_.nodes[node].uptime.count())},
             {"safe_to_restart", !risks_[node]},
             {"restart_risk", risks_[node] ? Json(*risks_[node]) : Json()},

@@ -6,6 +6,7 @@
 
 #include "base/text.hpp"
 #include "client/stop_tally.hpp"
+#include "health/moves.hpp"
 #include "health/table.hpp"
 #include "history/tenure_text.hpp"
 #include "operate/text.hpp"
@@ -115,12 +116,16 @@ class Report {
     for (ShardId shard = 0; shard < survey_.shards.size(); ++shard) add_shard(shard);
     const auto risks = client::restart_risks(survey_);
     const auto clocks = client::clocks(survey_);
-    for (NodeId node = 0; node < survey_.nodes.size(); ++node) add_node(node, risks[node], clocks[node]);
-    const auto up = std::ranges::count_if(survey_.nodes, [](const auto& node) { return !node.failure; });
-    return fmt::format("{}: {}\n{} of {} up, {} of {} led, {}\n", survey_.name,
-                       verdict_.healthy() ? "healthy" : "NOT HEALTHY", up,
-                       count_of(survey_.nodes.size(), "node"), leaders_,
-                       count_of(survey_.shards.size(), "shard"), count_of(federates_, "federate")) +
+    for (NodeId node = 0; node < survey_.nodes.size(); ++node) {
+      if (!survey_.nodes[node].is_gone) add_node(node, risks[node], clocks[node]);
+    }
+    const auto up =
+        std::ranges::count_if(survey_.nodes, [](const auto& node) { return !node.failure && !node.is_gone; });
+    return fmt::format(
+               "{}: {}\n{} of {} up, {} of {} led, {}\n", survey_.name,
+               verdict_.healthy() ? "healthy" : "NOT HEALTHY", up,
+               count_of(std::ranges::count(survey_.nodes, false, &client::NodeState::is_gone), "node"),
+               leaders_, count_of(survey_.shards.size(), "shard"), count_of(federates_, "federate")) +
            settings_text(survey_) + troubles_text(verdict_, most) + budgets_text(verdict_, most) +
            informed_text(verdict_, most / 2) + slow_hops_text(survey_) + nodes_.text(most) +
            shards_.text(most) + takeovers_.text(most / 2) + moves_.text(most) + pools_.text(most) +
@@ -140,7 +145,8 @@ class Report {
       weight = std::chrono::abs(clock->host_ahead());
     }
     weight += (risk ? 1h : 0h) + (node.drained ? 2h : 0h) + (node.failure ? 4h : 0h);
-    const std::string up = node.drained ? "drained" : "up";
+    std::string up = node.drained ? "drained" : "up";
+    if (node.entry.retired) up = "retiring";
     nodes_.add(
         {name_of(id), node.address(), node.failure ? "DOWN" : up, node.failure ? "-" : rough(node.uptime),
          std::to_string(led_[id]), offset, risk ? "no: " + *risk : "yes"},
@@ -157,7 +163,7 @@ class Report {
     Cells cells{std::to_string(id),
                 fmt::format("{}{}", shard.realtime ? "realtime" : "bulk", shard.pinned ? ",pinned" : ""),
                 std::to_string(shard.federates), fmt::format("{}", fmt::join(holders, ","))};
-    add_moves(id);
+    for (const Move& move : moves_of(survey_, id)) moves_.add({move.text}, move.is_vacancy ? 1h : 0h);
     const client::CopyState* leader = shard.leader();
     if (leader == nullptr) {
       cells.insert(cells.end(), {"NONE", "-", "-", "-", "-", "-", "-"});
@@ -192,22 +198,6 @@ class Report {
       table.add({name + ' ' + history::describe(tenure)},
                 tenure.sign == Sign::forced ? forever : tenure.last.time);
     return table.text(most);
-  }
-
-  void add_moves(ShardId id) {
-    const client::ShardState& shard = survey_.shards[id];
-    for (std::size_t copy = 0; copy < shard.planned.size(); ++copy) {
-      const NodeId home = shard.planned[copy];
-      if (home == shard.copies[copy].node) continue;
-      moves_.add({fmt::format("shard {}: the copy of {} is on {}, since that node fell silent{}", id,
-                              name_of(home), name_of(shard.copies[copy].node),
-                              survey_.nodes[home].failure ? "" : ". It is to go back")});
-    }
-    const client::CopyState* leader = shard.leader();
-    if (leader == nullptr || leader->status->vacant >= survey_.nodes.size()) return;
-    moves_.add({fmt::format("shard {}: the place of {} is vacant{}", id, name_of(leader->status->vacant),
-                            leader->status->lacks_spare ? ", and no spare node offers to take it" : "")},
-               1h);
   }
 
   void add_holds(ShardId id, const protocol::ShardStatus& status) {

@@ -342,7 +342,7 @@ Verdict judge(const client::Survey& survey, const FederateName& federate_name) {
       federate_name};
   for (NodeId id = 0; id < survey.nodes.size(); ++id) {
     const client::NodeState& node = survey.nodes[id];
-    if (!node.failure) continue;
+    if (!node.failure || node.is_gone) continue;
     judge.add(node.entry.name,
               {.kind = Kind::unreachable,
                .text = fmt::format("{} is UNREACHABLE: {}", node.entry.name, *node.failure),

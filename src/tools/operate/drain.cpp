@@ -19,7 +19,7 @@ constexpr Duration first_remark = 2s;
 
 /// A spare that stands in for the planned leader does not.
 bool gets_lead_back(const client::ShardState& shard, NodeId node) {
-  return shard.copies.front().node == node && shard.planned.front() == node;
+  return shard.copy_on(node) != nullptr && shard.planned.front() == node;
 }
 
 }  // namespace
@@ -158,7 +158,7 @@ Lines Neighbourhood::await_handback(Duration limit, bool bulk_too) {
     Lines lines;
     for (const ShardId shard : shards_) {
       if (!bulk_too && !survey_.shards[shard].realtime) continue;
-      const client::CopyState& planned = survey_.shards[shard].copies.front();
+      const client::CopyState& planned = *survey_.shards[shard].copy_on(node_);
       if (gets_lead_back(survey_.shards[shard], node_) && !leads(shard) &&
           (bulk_too || !planned.has_unfit_code()))
         lines.push_back(fmt::format("it does not lead shard {} yet", shard));
@@ -169,7 +169,7 @@ Lines Neighbourhood::await_handback(Duration limit, bool bulk_too) {
 
 DrainResult drain(client::Operator& federation, const std::string& node, Duration limit, Progress progress) {
   Neighbourhood around{federation, node, std::move(progress)};
-  around.look();  // This finds it, if it has moved.
+  around.look();
   around.set_drained(true);
   Lines obstacles = around.await_handover(limit);
   if (obstacles.empty()) obstacles = around.watch_for_overload(trial);

@@ -146,7 +146,9 @@ Duration long_enough_to_starve(const client::Survey& survey, Duration trial, Dur
 RestartResult rolling_restart(client::Operator& federation, const RestartOptions& options) {
   std::vector<std::string> names = options.nodes;
   if (names.empty()) {
-    for (const client::NodeState& node : federation.outline().nodes) names.push_back(node.entry.name);
+    for (const client::NodeState& node : federation.outline().nodes) {
+      if (!node.entry.retired) names.push_back(node.entry.name);
+    }
   }
   for (const std::string& name : names) {
     std::vector<std::string> outages = Neighbourhood{federation, name, {}}.outages();

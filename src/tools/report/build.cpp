@@ -92,7 +92,7 @@ Json build(const Plan& plan, const audit::Graph& graph, const std::vector<Tally>
 
   Json json{
       {"federates", federates},
-      {"nodes", plan.cluster.nodes.size()},
+      {"nodes", plan.cluster.without_retired().nodes.size()},
       {"copies", copies},
       {"seconds", in_seconds(length)},
       {"started_ns", run.started.count()},

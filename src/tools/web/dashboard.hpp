@@ -20,6 +20,7 @@ class Dashboard {
    public:
     Inquirer(boost::asio::io_context& io, const Site& site);
     Response answer(const Request& request);
+    [[nodiscard]] static bool is_outdated() { return false; }
 
    private:
     /// All viewers share it, so that their number costs the shards nothing.

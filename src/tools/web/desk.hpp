@@ -41,7 +41,7 @@ class Desk {
   Response answer_now(const Request& request) {
     forget_.set(memory);
     try {
-      if (!clerk_) clerk_.emplace(io_, site_);
+      if (!clerk_ || clerk_->is_outdated()) clerk_.emplace(io_, site_);
       return clerk_->answer(request);
     } catch (const Unavailable& error) {
       return {Status::unavailable, error.what()};

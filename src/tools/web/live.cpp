@@ -2,6 +2,7 @@
 
 #include "base/units.hpp"
 #include "health/bouts.hpp"
+#include "health/moves.hpp"
 #include "model/member_name.hpp"
 #include "report/lags.hpp"
 #include "report/spans.hpp"
@@ -155,14 +156,15 @@ Json nodes_json(const client::Survey& survey, const Trend& trend, const health::
   Json all = Json::array();
   for (NodeId id = 0; id < survey.nodes.size(); ++id) {
     const client::NodeState& node = survey.nodes[id];
-    if (node.failure) {
-      all.push_back({{"state", "down"}, {"note", *node.failure}});
+    if (node.failure || node.is_gone) {
+      all.push_back({{"state", node.is_gone ? "gone" : "down"}, {"note", node.failure.value_or("")}});
       continue;
     }
     const NodeSummary& summary = summaries[id];
     const protocol::ClockStatus clock = clocks[id].value_or(protocol::ClockStatus{});
     const history::Offset offset = clock.bearing.offset;
     const char* state = node.drained ? "drained" : "up";
+    if (node.entry.retired) state = "retiring";
     all.push_back({{"state", summary.trouble == nullptr ? state : "troubled"},
                    {"note", summary.trouble == nullptr ? "" : summary.trouble->text},
                    {"restart_risk", risks[id].value_or("")},
@@ -174,6 +176,14 @@ Json nodes_json(const client::Survey& survey, const Trend& trend, const health::
                    {"quota_used", rounded(summary.quota_used)},
                    {"skew_ms", offset.bound == forever ? Json() : Json(rounded(in_ms(clock.host_ahead())))},
                    {"sent_per_second", std::lround(trend.sent_bytes_per_second(id))}});
+  }
+  return all;
+}
+
+Json moves_json(const client::Survey& survey) {
+  Json all = Json::array();
+  for (ShardId shard = 0; shard < survey.shards.size(); ++shard) {
+    for (const health::Move& move : health::moves_of(survey, shard)) all.push_back(move.text);
   }
   return all;
 }

@@ -83,6 +83,7 @@ Json outline(const Plan& plan, const audit::Graph& graph, const Legend& legend) 
   for (const Legend::NamedBudget& budget : legend.budgets)
     json["budgets"].push_back({{"name", budget.name}, {"within_ms", in_ms(budget.within)}});
   for (const NodeSpec& node : plan.cluster.nodes) json["nodes"].push_back(node.name);
+  json["node_count"] = plan.cluster.without_retired().nodes.size();
   return json;
 }
 

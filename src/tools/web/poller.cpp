@@ -44,6 +44,7 @@ void Poller::on_tick() {
 void Poller::ask(NodeId node) {
   Line& line = lines_[node];
   if (line.asked_at) return;
+  if (listener_.is_gone(node)) return fail(node, "it is retired");
   if (!line.connection) {
     line.connection = std::make_unique<client::Connection>(
         io_, topology_.address_of(node), protocol::DirectoryPurpose{}, topology_.credentials, &topology_,
@@ -55,6 +56,7 @@ void Poller::ask(NodeId node) {
 }
 
 void Poller::on_frame(NodeId node, ByteView frame) {
+  if (lines_[node].connection->welcome().node != node) return fail(node, "another node has its address");
   auto answer = from_bytes<protocol::Answer>(frame);
   auto* reading = std::get_if<protocol::Reading>(&answer);
   if (reading == nullptr) {

@@ -11,6 +11,8 @@ class Poller {
   class Listener {
    public:
     virtual ~Listener() = default;
+    /// Such a node is not asked.
+    [[nodiscard]] virtual bool is_gone(NodeId node) const = 0;
     virtual protocol::GetReading question_for(NodeId node) = 0;
     /// Returns whether to ask that node again soon.
     virtual bool on_reading(NodeId node, protocol::Reading reading) = 0;

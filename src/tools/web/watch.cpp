@@ -3,7 +3,7 @@
 #include "base/json.hpp"
 #include "base/units.hpp"
 #include "health/schedule.hpp"
-#include "model/spares.hpp"
+#include "model/node_map.hpp"
 #include "model/stop_plan.hpp"
 #include "order/settings.hpp"
 #include "trust/web_keys.hpp"
@@ -28,10 +28,18 @@ Watch::Watch(boost::asio::io_context& io, const Site& site)
       next_pages_(survey_.nodes.size()),
       trend_(survey_.nodes.size(), site.now()),
       poller_(io, topology(), *this) {
+  if (survey_.nodes.size() != nodes_->cluster().nodes.size()) throw Unavailable("The nodes are changing.");
+  plan_.cluster = nodes_->cluster();
   for (const ShardSpec& shard : plan_.shards) {
-    for (const WorkerAddress copy : possible_holders(plan_.cluster, shard.copies))
-      next_pages_[copy.node][shard.id] = 0;
+    for (const NodeId node : nodes_->homes_of(shard.id, shard.copies).all()) next_pages_[node][shard.id] = 0;
   }
+}
+
+// If no other node knows of one of its shards, it may still have that.
+bool Watch::is_gone(NodeId node) const {
+  return survey_.nodes[node].is_gone && std::ranges::all_of(next_pages_[node], [this](const auto& shard) {
+           return survey_.shards[shard.first].leader() != nullptr;
+         });
 }
 
 client::Topology Watch::topology() const {
@@ -167,6 +175,7 @@ Json Watch::live() {
           {"informed", informed_json(verdict)},
           {"has_fleet", has_fleet(survey_)},
           {"nodes", nodes_json(survey_, trend_, verdict)},
+          {"moves", moves_json(survey_)},
           {"elsewhere", elsewhere()},
           {"incidents", archive_.incidents()},
           {"takeovers", archive_.takeovers()},
@@ -178,6 +187,7 @@ Response Watch::answer(const Request& request) {
   if (request.path == "/api/live") {
     Json json = live();
     json["process"] = std::to_string(site_.process);
+    json["nodes_version"] = nodes_->list().version;
     json["settings_version"] = settings_version_;
     return reply(json);
   }

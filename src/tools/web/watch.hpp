@@ -16,6 +16,7 @@ struct Site {
   client::Topology topology;  // Its nodes and shards need not be filled in.
   std::filesystem::path identity;
   std::function<Plan()> load_plan;
+  std::function<std::shared_ptr<const NodeMap>()> nodes;
   std::function<Time()> now;
   std::function<void(const std::string&)> warn;
 
@@ -31,8 +32,10 @@ class Watch final : Poller::Listener {
   Watch(boost::asio::io_context& io, const Site& site);
 
   Response answer(const Request& request);
+  [[nodiscard]] bool is_outdated() const { return site_.nodes() != nodes_; }
 
  private:
+  [[nodiscard]] bool is_gone(NodeId node) const override;
   protocol::GetReading question_for(NodeId node) override;
   bool on_reading(NodeId node, protocol::Reading reading) override;
   void on_failure(NodeId node, const std::string& cause) override;
@@ -47,6 +50,7 @@ class Watch final : Poller::Listener {
   Json live();
 
   const Site& site_;
+  std::shared_ptr<const NodeMap> nodes_ = site_.nodes();
   Plan plan_;  // As this version of the settings has it.
   std::uint64_t settings_version_ = 0;
   audit::Graph graph_{plan_};

@@ -16,7 +16,8 @@ class RandomFaults {
  public:
   RandomFaults(std::uint64_t seed, Backups backups, Repairs repairs, Heirs heirs)
       : has_benches_(backups == Backups::tried_out),
-        repairs_quickly_(repairs == Repairs::quick),
+        repairs_(repairs),
+        repairs_quickly_(repairs != Repairs::usual),
         random_(~seed),
         group_({.copies = one_in(8) ? 2U : 3U,
                 .pinned = one_in(5),
@@ -163,8 +164,21 @@ class RandomFaults {
     newcomers_.insert(copy);
     losses_.insert(copy);
     group_.power_off(copy);
-    if (true_place(copy).stage == Place::Stage::vacant) group_.member(copy).log = {};
+    if (true_place(copy).stage == Place::Stage::vacant) group_.member(copy).log = first_log_of_holder(copy);
     start(copy);
+  }
+
+  /// It has what a leader had committed a moment ago, from where that one's log begins.
+  MemoryLog first_log_of_holder(CopyId copy) {
+    const std::optional<CopyId> leader = group_.leader();
+    if (repairs_ != Repairs::filled_first || !leader) return {};
+    MemoryLog::Image filled = group_.member(*leader).log.contents();
+    const Index lag = pick({0, 3, 100});
+    while (!filled.entries.empty() && filled.last() + lag > group_[*leader].committed())
+      filled.entries.pop_back();
+    filled.ballot = {.term = filled.entries.empty() ? filled.base_term : filled.entries.back().term,
+                     .voted_for = copy};
+    return MemoryLog{std::move(filled)};
   }
 
   /// A former holder thaws for a while, with the true one out of reach.
@@ -462,11 +476,16 @@ class RandomFaults {
       states +=
           fmt::format("\n  role {}, term {}, log {}..{}, committed {}: {}", static_cast<int>(status.role),
                       group_[copy].term(), log.first(), log.last(), group_[copy].committed(), status.detail);
+      states += group_.member(copy).holder ? "\n    away; places" : "\n    as planned; places";
+      for (const Place& place : log.ballot().places)
+        states += fmt::format(" {}/{}/{}", count_of(place.start), static_cast<int>(place.stage),
+                              place.holder ? "away" : "planned");
     }
     throw Error("the shard did not recover:{}", states);
   }
 
   bool has_benches_;
+  Repairs repairs_;
   bool repairs_quickly_;
   std::mt19937_64 random_;
   Group group_;

@@ -6,8 +6,9 @@ namespace tw::replication::sim {
 
 enum class Backups : std::uint8_t { untouched, tried_out };
 
-/// With `quick`, a place is given up within an ordinary fault, and often given to another machine.
-enum class Repairs : std::uint8_t { usual, quick };
+/// With `quick`, a place is given up within an ordinary fault, and often given to another machine. With
+/// `filled_first`, that machine has some of the committed entries already.
+enum class Repairs : std::uint8_t { usual, quick, filled_first };
 
 enum class Heirs : std::uint8_t { off, on };
 

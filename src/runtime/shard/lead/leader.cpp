@@ -49,7 +49,7 @@ Leader::Leader(const LeaderContext& context, std::unique_ptr<Replayer> replayed,
                   sinks_.close_outdated();
                   runner_.wake();
                 }),
-      requests_(parts_, state_, admission_, subscriptions_, stops_, settings_),
+      requests_(parts_, state_, admission_, subscriptions_, stops_, settings_, tables_.nodes),
       runner_(parts_, engine_, cycle_, clock_log_, admission_, stops_),
       sealer_(parts_, engine_, gate_, cycle_, subscriptions_) {
   gate_.after_commit([this, started = copy_.clock.started()] {

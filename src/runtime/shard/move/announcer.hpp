@@ -7,7 +7,7 @@
 
 namespace tw::shard {
 
-/// Says where a shard's copies are, for as long as any is away from its planned node. A leader tells every
+/// Says where a shard's copies are, for as long as any is away from its home. A leader tells every
 /// worker that may hold a copy of this shard or of a linked one. Any other copy tells its peers.
 class Announcer {
  public:
@@ -20,10 +20,11 @@ class Announcer {
   void poll(Duration now, bool has_joined, bool leads);
 
  private:
+  [[nodiscard]] std::set<WorkerAddress> copies_and_homes() const;
   [[nodiscard]] std::set<WorkerAddress> all_concerned() const;
 
   const CopyContext& copy_;
-  Whereabouts told_;
+  Whereabouts told_{copy_.log.ballot().places};
   std::set<WorkerAddress> audience_;
   std::set<WorkerAddress> astray_;
   bool led_ = false;

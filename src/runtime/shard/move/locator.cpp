@@ -1,6 +1,6 @@
 #include "shard/move/locator.hpp"
 
-#include "model/spares.hpp"
+#include "model/node_map.hpp"
 #include "replication/messages.hpp"
 
 namespace tw::shard {
@@ -16,7 +16,7 @@ void Locator::watch(ShardId shard, const std::vector<WorkerAddress>& planned) {
 }
 
 void Locator::watch(const ShardSpec& planned, bool is_held) {
-  lodgers_[planned.id] = {&planned, !is_held};
+  lodgers_[planned.id] = {&planned, !is_held, is_held && fills_first(planned.id)};
   watch(planned.id, planned.copies);
   for (const OutboundLinkSpec& link : planned.outbound) watch(link.to, link.copies);
   for (const InboundLinkSpec& link : planned.inbound) watch(link.from, link.copies);
@@ -25,12 +25,7 @@ void Locator::watch(const ShardSpec& planned, bool is_held) {
 bool Locator::hear(ShardId shard, const Whereabouts& news) {
   const auto known = known_.find(shard);
   if (known == known_.end()) return false;
-  const std::vector<WorkerAddress> spares = spares_of(lodging_.cluster(), known->second.planned);
-  const auto is_stranger = [&](const Place& place) {
-    return place.holder && std::ranges::count(spares, *place.holder) == 0;
-  };
-  if (spares.empty() || !replication::are_possible(news.places) ||
-      std::ranges::any_of(news.places, is_stranger))
+  if (known->second.planned.size() != news.places.size() || !replication::are_possible(news.places))
     throw DecodeError("a copy cannot have moved there");
   Places& places = known->second.places;
   if (!news.is_sure) return false;
@@ -38,27 +33,55 @@ bool Locator::hear(ShardId shard, const Whereabouts& news) {
   return before != places;
 }
 
+Sites Locator::sites_of(ShardId shard) const {
+  return lodging_.nodes().sites_of(shard, known_.at(shard).planned);
+}
+
+std::vector<WorkerAddress> Locator::likely_holders(ShardId shard) const {
+  const auto& [planned, places] = known_.at(shard);
+  std::vector<WorkerAddress> all = sites_of(shard).homes;
+  for (std::size_t copy = 0; copy < planned.size(); ++copy) {
+    const WorkerAddress holder = holder_of(planned, places, copy);
+    if (places[copy].start != 0 && std::ranges::count(all, holder) == 0) all.push_back(holder);
+  }
+  return all;
+}
+
+std::uint32_t Locator::named_copy(ShardId shard, const Places& news) const {
+  const std::vector<WorkerAddress>& planned = known_.at(shard).planned;
+  const Places places = later_of(places_of(shard), news);
+  for (std::uint32_t copy = 0; copy < planned.size(); ++copy) {
+    if (places[copy].start != 0 && holder_of(planned, places, copy) == self_) return copy;
+  }
+  return none;
+}
+
 void Locator::take_if_named(ShardId shard, const Places& news) {
   const auto lodger = lodgers_.find(shard);
-  if (lodger == lodgers_.end() || !lodger->second.is_absent) return;
-  const ShardSpec& planned = *lodger->second.planned;
-  const Places places = later_of(places_of(shard), news);
-  for (std::uint32_t copy = 0; copy < planned.copies.size(); ++copy) {
-    if (places[copy].start == 0 || holder_of(planned.copies, places, copy) != self_) continue;
-    lodger->second.is_absent = false;
-    return lodging_.take(planned, copy);
-  }
+  const std::uint32_t copy = lodger == lodgers_.end() ? none : named_copy(shard, news);
+  if (copy == none) return;
+  lodger->second.fills_first = false;
+  if (std::exchange(lodger->second.is_absent, false)) lodging_.take(*lodger->second.planned, copy);
 }
 
 void Locator::answer(WorkerAddress from, ShardId shard, const Invitation& invitation, std::size_t copies) {
-  if (may_hold(shard) && lodgers_.at(shard).is_absent &&
-      invitation.arithmetic.differences_from(lodging_.arithmetic()).empty() &&
-      lodging_.free_bytes() / 2 > invitation.stored_bytes + least_free_bytes / 2)
-    send_move(network_, from, shard, Offer{copies});
+  if (!may_hold(shard) || !lodgers_.at(shard).is_absent ||
+      invitation.nodes_version != lodging_.nodes().list().version ||
+      !invitation.arithmetic.differences_from(lodging_.arithmetic()).empty() ||
+      lodging_.free_bytes() / 2 <= invitation.stored_bytes + least_free_bytes / 2)
+    return;
+  // One at a time, so that a new node does not take all its copies at once.
+  const bool is_busy =
+      std::ranges::any_of(lodgers_, [](const auto& each) { return each.second.fills_first; });
+  Lodger& lodger = lodgers_.at(shard);
+  if (is_busy || invitation.to_fill >= lodger.planned->copies.size())
+    return send_move(network_, from, shard, Offer{copies});
+  lodger = {.planned = lodger.planned, .fills_first = true};
+  lodging_.take(*lodger.planned, invitation.to_fill);
 }
 
 void Locator::redirect(WorkerAddress from, ShardId shard) {
-  if (may_hold(shard) && has_moved(places_of(shard)))
+  if (may_hold(shard) && likely_holders(shard).size() > known_.at(shard).planned.size())
     send_move(network_, from, shard, Whereabouts{places_of(shard), true});
 }
 

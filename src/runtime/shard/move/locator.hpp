@@ -20,6 +20,13 @@ class Locator {
   [[nodiscard]] bool may_hold(ShardId shard) const { return lodgers_.contains(shard); }
   /// The latest that it is sure of.
   [[nodiscard]] const Places& places_of(ShardId shard) const { return known_.at(shard).places; }
+  [[nodiscard]] Sites sites_of(ShardId shard) const;
+  /// The homes, and then those that the places name.
+  [[nodiscard]] std::vector<WorkerAddress> likely_holders(ShardId shard) const;
+  /// The worker has been given a copy of that shard, but not its place.
+  [[nodiscard]] bool fills_first(ShardId shard) const {
+    return may_hold(shard) && lodgers_.at(shard).fills_first;
+  }
 
   /// Returns whether `places_of` has changed. Throws DecodeError.
   bool hear(ShardId shard, const Whereabouts& news);
@@ -30,6 +37,8 @@ class Locator {
   void answer(WorkerAddress from, ShardId shard, const Invitation& invitation, std::size_t copies);
   /// That worker has asked this one a question for the shard's leader.
   void redirect(WorkerAddress from, ShardId shard);
+  /// The copy whose place this worker has, or `none`.
+  [[nodiscard]] std::uint32_t named_copy(ShardId shard, const Places& news) const;
 
  private:
   struct Known {
@@ -39,6 +48,7 @@ class Locator {
   struct Lodger {
     const ShardSpec* planned = nullptr;
     bool is_absent = false;  // The worker has no copy, and the owner is neither making nor deleting one.
+    bool fills_first = false;
   };
 
   WorkerAddress self_;

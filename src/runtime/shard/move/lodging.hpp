@@ -1,7 +1,7 @@
 #pragma once
 
 #include "model/arithmetic.hpp"
-#include "model/cluster.hpp"
+#include "model/node_map.hpp"
 #include "model/shard_spec.hpp"
 
 namespace tw::shard {
@@ -11,7 +11,8 @@ class Lodging {
  public:
   virtual ~Lodging() = default;
 
-  [[nodiscard]] virtual const Cluster& cluster() const = 0;
+  /// Whenever it is another, the owner calls `Worker::follow_nodes`.
+  [[nodiscard]] virtual const NodeMap& nodes() const = 0;
   [[nodiscard]] virtual const Arithmetic& arithmetic() const = 0;
   [[nodiscard]] virtual std::uint64_t free_bytes() const = 0;
 

@@ -8,6 +8,7 @@
 #include "model/arithmetic.hpp"
 #include "shard/worker/envelope.hpp"
 #include "shard/worker/environment.hpp"
+#include "storage/log.hpp"
 
 namespace tw::shard {
 
@@ -21,13 +22,37 @@ struct Whereabouts {
 struct Invitation {
   Arithmetic arithmetic;
   std::uint64_t stored_bytes = 0;
+  std::uint64_t nodes_version = 0;  // Two that differ in it may differ on where the copy belongs.
+  std::uint32_t to_fill = none;     // The worker is to begin filling that copy, which another still holds.
 };
 
 struct Offer {
   std::uint64_t copies = 0;  // That the worker has already.
 };
 
-using MoveMessage = std::variant<Whereabouts, Invitation, Offer>;
+/// From a worker that is filling a copy.
+struct FillRequest {
+  std::uint32_t copy = 0;
+  Index after = 0;
+};
+
+/// The answer. They are all committed.
+struct FillPortion {
+  struct Entry {
+    Term term = 0;
+    Index needed_from = 0;
+    bool thin = false;
+    Bytes payload;
+  };
+
+  Index asked_after = 0;
+  storage::Position previous;  // Later than that, if the leader's log no longer reaches back so far.
+  std::vector<Entry> entries;
+  bool is_all = false;   // No more were committed.
+  Index first_kept = 0;  // In the leader's log.
+};
+
+using MoveMessage = std::variant<Whereabouts, Invitation, Offer, FillRequest, FillPortion>;
 
 inline void send_move(Network& network, WorkerAddress to, ShardId shard, const MoveMessage& message) {
   network.send(to, to_other_copy(Envelope::Kind::move, shard, message), nullptr);

@@ -1,6 +1,6 @@
 #include "shard/move/mover.hpp"
 
-#include "model/spares.hpp"
+#include "model/node_map.hpp"
 #include "shard/move/lodging.hpp"
 
 namespace tw::shard {
@@ -10,6 +10,8 @@ using replication::CopyId;
 
 /// Invitations go out for this long before a copy moves, since the first may only set off a call.
 constexpr Duration offer_lasts = std::chrono::seconds{1};
+/// Ample for the few syncs that it takes.
+constexpr Duration change_of_hands = std::chrono::milliseconds{400};
 
 }  // namespace
 
@@ -20,47 +22,74 @@ void Mover::on_offer(WorkerAddress from, const Offer& offer) {
   offered.last = now;
 }
 
+void Mover::on_request(WorkerAddress from, const FillRequest& request) {
+  if (!consensus_.leading() || request.copy >= copy_.spec.copies.size() || home_of(request.copy) != from ||
+      !may_hold(request.copy, from))
+    return;
+  if (!filler_) filler_.emplace(copy_, request.copy, from);
+  if (filler_->home() == from) filler_->on_request(request.after, consensus_.committed());
+}
+
 std::optional<history::Move> Mover::inspect(Duration now, const replication::Status& status,
                                             std::uint64_t stored_bytes) {
+  using Cause = history::Move::Cause;
   stored_bytes_ = stored_bytes;
-  steps_aside_ = lacks_offers_ = false;
+  lacks_offers_ = false;
   std::erase_if(offers_, [&](const auto& offer) { return now - offer.second.last > offer_lasts; });
-  if (copy_.options.lodging == nullptr || status.role != replication::Role::leader) return std::nullopt;
+  const bool leads = status.role == replication::Role::leader;
+  if (filler_ && !(leads && filler_->is_heard() && home_of(filler_->copy()) == filler_->home() &&
+                   may_hold(filler_->copy(), filler_->home())))
+    filler_.reset();
+  steps_aside_ = steps_aside_ && filler_;
+  if (copy_.options.lodging == nullptr || !leads) return std::nullopt;
+  if (status.vacancy && filler_ && filler_->copy() == status.vacancy->copy) {
+    const CopyId copy = status.vacancy->copy;
+    filler_.reset();
+    return move(copy, home_of(copy), has_new_home(copy) ? Cause::new_home : Cause::node_back);
+  }
+  if (is_urgent(now)) return std::nullopt;
   if (status.vacancy) return fill(*status.vacancy, now);
   if (status.current_copies == copy_.spec.copies.size()) send_home(now);
   return std::nullopt;
 }
 
+WorkerAddress Mover::home_of(CopyId copy) const {
+  return copy_.sites.goals_from(copy_.spec.copies, copy_.options.lodging->nodes().cluster())[copy];
+}
+
 bool Mover::may_hold(CopyId copy, WorkerAddress worker) const {
-  const Cluster& cluster = copy_.options.lodging->cluster();
+  const Cluster& cluster = copy_.options.lodging->nodes().cluster();
   const std::vector<WorkerAddress>& holders = copy_.spec.copies;
   for (CopyId other = 0; other < holders.size(); ++other) {
+    if (holders[other].node >= cluster.nodes.size()) return false;  // Its list of nodes is out of date.
     if (other != copy && !cluster.may_share_a_shard(worker.node, holders[other].node)) return false;
   }
   return worker != holders[copy];
 }
 
-// Its planned worker comes first.
 std::vector<WorkerAddress> Mover::candidates_for(CopyId copy) const {
-  std::vector<WorkerAddress> all = spares_of(copy_.options.lodging->cluster(), copy_.planned.copies);
-  all.insert(all.begin(), copy_.planned.copies[copy]);
+  std::vector<WorkerAddress> all = copy_.sites.spares;
+  all.insert(all.begin(), copy_.sites.homes.begin(), copy_.sites.homes.end());
   std::erase_if(all, [&](WorkerAddress worker) { return !may_hold(copy, worker); });
   return all;
 }
 
 std::optional<history::Move> Mover::fill(replication::Vacancy vacancy, Duration now) {
-  const WorkerAddress home = copy_.planned.copies[vacancy.copy];
-  if (std::exchange(evicted_, std::nullopt) == vacancy.copy && is_home_ready(vacancy.copy, now))
-    return move(vacancy.copy, home, history::Move::Cause::node_back);
+  const WorkerAddress home = home_of(vacancy.copy);
   // The shards of one node take turns, so that they do not all fill at once, and each offer counts those
   // before.
   constexpr std::uint32_t turns = 8;
   const Duration patience =
-      copy_.options.repair_after + copy_.spec.id % turns * copy_.options.repair_after / 30;
+      (has_new_home(vacancy.copy) ? copy_.options.vacate_after : copy_.options.repair_after) +
+      copy_.spec.id % turns * copy_.options.repair_after / 30;
   if (vacancy.silence < patience - offer_lasts) return std::nullopt;
   std::vector<WorkerAddress> candidates = candidates_for(vacancy.copy);
   for (const WorkerAddress worker : candidates) invite(worker);
   if (vacancy.silence < patience) return std::nullopt;
+  // The home may only be slower to answer than a spare.
+  const auto is_fresh = [now](const auto& offer) { return now - offer.second.since < 2 * offer_lasts; };
+  if (has_new_home(vacancy.copy) && !offers_.contains(home) && std::ranges::all_of(offers_, is_fresh))
+    return std::nullopt;
   const bool had_any = !candidates.empty();
   std::erase_if(candidates, [&](WorkerAddress worker) { return !offers_.contains(worker); });
   lacks_offers_ = had_any && candidates.empty();
@@ -69,37 +98,45 @@ std::optional<history::Move> Mover::fill(replication::Vacancy vacancy, Duration 
   return move(vacancy.copy, std::ranges::min(candidates, {}, burden), history::Move::Cause::silence);
 }
 
+bool Mover::has_new_home(CopyId copy) const {
+  const NodeId holder = copy_.spec.copies[copy].node;
+  return std::ranges::count(copy_.sites.left, holder) > 0 ||
+         std::ranges::count(copy_.options.lodging->nodes().list().retired, holder) > 0;
+}
+
+// A node that has been away may soon fail again. A new one needs only a moment, for clients to hear of it.
 bool Mover::is_home_ready(CopyId copy, Duration now) const {
-  const WorkerAddress home = copy_.planned.copies[copy];
-  const auto offer = offers_.find(home);
-  return offer != offers_.end() && now - offer->second.since >= 2 * copy_.options.repair_after &&
-         may_hold(copy, home);
+  const auto offer = offers_.find(home_of(copy));
+  const Duration trial = has_new_home(copy) ? copy_.options.repair_after / 8 : 2 * copy_.options.repair_after;
+  return offer != offers_.end() && now - offer->second.since >= trial;
 }
 
 void Mover::send_home(Duration now) {
-  evicted_.reset();
+  if (std::ranges::is_permutation(copy_.spec.copies, copy_.sites.homes)) return;
+  CopyId next = filler_ ? filler_->copy() : none;
   for (CopyId copy = 0; copy < copy_.spec.copies.size(); ++copy) {
-    if (!may_hold(copy, copy_.planned.copies[copy])) continue;
-    invite(copy_.planned.copies[copy]);
-    if (evicted_ || !is_home_ready(copy, now)) continue;
-    if (copy_.spec.copies[copy] == copy_.self) {
-      steps_aside_ = true;
-    } else {
-      consensus_.evict(copy);
-      evicted_ = copy;
-    }
+    if (!may_hold(copy, home_of(copy))) continue;
+    if (next == none && is_home_ready(copy, now)) next = copy;
+    invite(home_of(copy), copy == next ? copy : none);
   }
+  if (!filler_ || !filler_->is_level()) return;
+  steps_aside_ = next == copy_.options.copy;
+  if (steps_aside_) return;
+  consensus_.evict(next);
+  urgent_until_ = now + change_of_hands;
 }
 
-void Mover::invite(WorkerAddress worker) {
+void Mover::invite(WorkerAddress worker, CopyId to_fill) {
+  const Lodging& lodging = *copy_.options.lodging;
   send_move(copy_.network, worker, copy_.spec.id,
-            Invitation{copy_.options.lodging->arithmetic(), stored_bytes_});
+            Invitation{lodging.arithmetic(), stored_bytes_, lodging.nodes().list().version, to_fill});
 }
 
 history::Move Mover::move(CopyId copy, WorkerAddress to, history::Move::Cause cause) {
   const NodeId from = copy_.spec.copies[copy].node;
-  consensus_.name_holder(to == copy_.planned.copies[copy] ? Holder{} : to);
+  consensus_.name_holder(copy_.as_holder(copy, to));
   offers_.erase(to);
+  urgent_until_ = copy_.monotonic() + change_of_hands;
   return {from, to.node, cause};
 }
 

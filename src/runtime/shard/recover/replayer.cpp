@@ -97,6 +97,7 @@ void Replayer::feed(const storage::Entry& entry) {
         if (!check_) order::follow_applied(state_, settings);
       },
       [&](const history::Edition& edition) { tables_.edition = edition; },
+      [&](const NodeList& nodes) { tables_.nodes = nodes; },
       [&](const history::Lease& lease) { tables_.lease = lease; },
       [&](const history::Remake& remake) { tables_.remake = remake; },
       [&](const history::Stops& stops) { tables_.stops = stops; },

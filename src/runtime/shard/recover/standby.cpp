@@ -21,7 +21,8 @@ void Standby::on_leader_suspected(Duration now) {
   if (!has_heir() || rebuilder_.next()) ready_until_ = now + stay_ready_for;
 }
 
-bool Standby::poll(Duration now) {
+bool Standby::poll(Duration now, bool is_first_home) {
+  is_first_home_ = is_first_home;
   // A leader with no entry yet is still replaying. If that outlasts its term, the next must not start afresh.
   const bool unserved = log_.term_at(log_.last()) < consensus_.term();
   unserved_since_ = unserved ? std::min(unserved_since_, now) : forever;
@@ -29,7 +30,7 @@ bool Standby::poll(Duration now) {
   if (now >= suspects_leader_at() && !spec_.pinned) ready_until_ = now + stay_ready_for;
   // Where there is an heir, the leader says when the planned one is to get ready.
   // Otherwise that gets the shard back as soon as it is ready, so it replays unless it has enough to do.
-  const bool wants_it_back = planned_ && !has_heir() && (!hurried_ || spec_.pinned);
+  const bool wants_it_back = is_first_home && !has_heir() && (!hurried_ || spec_.pinned);
   // A replay that began later might start from a round that is past the release.
   const bool watches = rebuilder_.awaits_release() && !spec_.pinned;
   // What it has yet to be sent may say that the code of its last snapshots has been quarantined.
@@ -42,7 +43,7 @@ bool Standby::poll(Duration now) {
   }
   if (!watches && (is_too_early || !(may_have_to_lead || rebuilder_.wants_trial()))) {
     rebuilder_.abandon();
-    consensus_.set_ready_to_lead(!planned_ || (has_heir() && !hurried_));
+    consensus_.set_ready_to_lead(!is_first_home || (has_heir() && !hurried_));
     warm_until_ = Duration::min();
     consensus_.set_cold(true);
     return false;
@@ -60,7 +61,7 @@ void Standby::review_warmth(Duration now) {
   if (rebuilder_.next() > log_.last()) warm_until_ = now + 2 * heir_wait_;
   const bool cold = now >= warm_until_ || !rebuilder_.next();
   if (cold && rebuilder_.is_overtaken()) rest(now + rest_when_behind);
-  consensus_.set_ready_to_lead(!planned_ || !hurried_);
+  consensus_.set_ready_to_lead(!is_first_home_ || !hurried_);
   consensus_.set_cold(cold);
 }
 

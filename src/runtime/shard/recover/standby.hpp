@@ -14,10 +14,9 @@ class Standby {
   /// An heir begins no entry after this long.
   static constexpr Duration portion = std::chrono::microseconds{200};
 
-  Standby(const ShardSpec& spec, WorkerAddress self, const storage::Log& log,
-          replication::Consensus& consensus, Rebuilder& rebuilder, Duration now)
+  Standby(const ShardSpec& spec, const storage::Log& log, replication::Consensus& consensus,
+          Rebuilder& rebuilder, Duration now)
       : spec_(spec),
-        planned_(self == spec.copies.front()),
         heir_wait_(heir_timing(spec).wait),
         log_(log),
         consensus_(consensus),
@@ -33,8 +32,8 @@ class Standby {
   }
 
   /// Replays a little if there is cause, and tells the consensus how ready this copy is. Returns whether
-  /// there is more.
-  bool poll(Duration now);
+  /// there is more. `is_first_home` says that the lead belongs on this worker.
+  bool poll(Duration now, bool is_first_home);
 
   [[nodiscard]] bool has_entries_to_replay() const;
   /// Replays a portion of those. Returns how long it can wait.
@@ -46,7 +45,7 @@ class Standby {
   void rest(Duration until);
 
   const ShardSpec& spec_;
-  bool planned_;  // This is the planned leader.
+  bool is_first_home_ = false;  // As of the last poll.
   Duration heir_wait_;
   const storage::Log& log_;
   replication::Consensus& consensus_;

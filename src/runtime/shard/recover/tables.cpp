@@ -53,6 +53,7 @@ void Tables::save(history::Checkpoint& checkpoint) const {
   checkpoint.claims = claims;
   checkpoint.settings = settings;
   checkpoint.edition = edition;
+  checkpoint.nodes = nodes;
   checkpoint.remake = remake;
   checkpoint.stops = stops;
 }
@@ -87,6 +88,7 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   claims = checkpoint.claims;
   settings = checkpoint.settings;
   edition = checkpoint.edition;
+  nodes = checkpoint.nodes;
   remake = checkpoint.remake;
   stops = checkpoint.stops;
 }

@@ -56,6 +56,7 @@ struct Tables {
   std::vector<TypeFacts> claims;
   history::ShardSettings settings;
   history::Edition edition;
+  NodeList nodes;
   std::vector<Index> last_snapshots;  // For each federate; 0 if it has none.
   /// The entries in which federates left earlier code, until a committed round has saved them since.
   std::map<std::uint32_t, Index> moved_at;

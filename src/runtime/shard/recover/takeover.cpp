@@ -20,7 +20,7 @@ Takeover::Takeover(const CopyContext& copy, replication::Consensus& consensus, c
       roll_(copy.spec, copy.self, copy.options.codes, copy.network),
       rebuilder_(copy.spec, catalog, copy.options.codes, upkeep.shelf(), copy.log, copy.clock.source(),
                  copy.observer),
-      standby_(copy.planned, copy.self, copy.log, consensus, rebuilder_, copy.monotonic()),
+      standby_(copy.planned, copy.log, consensus, rebuilder_, copy.monotonic()),
       clock_check_(copy.spec, copy.self.node, copy.log, copy.clock, copy.network) {}
 
 void Takeover::on_code_report(WorkerAddress from, CodeReport report) {
@@ -56,7 +56,7 @@ Duration Takeover::pursue_claim() {
 
 bool Takeover::stand_by() {
   bool more = false;
-  copy_.long_work.replay([&] { more = standby_.poll(copy_.monotonic()); });
+  copy_.long_work.replay([&] { more = standby_.poll(copy_.monotonic(), copy_.is_first_home()); });
   review_reluctance();
   return more;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "shard/lead/admission.hpp"
+#include "shard/move/node_desk.hpp"
 #include "shard/serve/subscriptions.hpp"
 #include "shard/settings/settings_keeper.hpp"
 #include "shard/stop/stop_keeper.hpp"
@@ -11,13 +12,14 @@ namespace tw::shard {
 class Requests {
  public:
   Requests(const LeaderParts& parts, order::State& state, Admission& admission, Subscriptions& subscriptions,
-           StopKeeper& stops, SettingsKeeper& settings)
+           StopKeeper& stops, SettingsKeeper& settings, NodeList& nodes)
       : parts_(parts),
         state_(state),
         admission_(admission),
         subscriptions_(subscriptions),
         stops_(stops),
-        settings_(settings) {}
+        settings_(settings),
+        nodes_(parts, nodes) {}
 
   /// `answer` sends the client the shard's status.
   void serve(ClientId client, const protocol::Request& request, const protocol::Permit& permit,
@@ -37,6 +39,7 @@ class Requests {
   Subscriptions& subscriptions_;
   StopKeeper& stops_;
   SettingsKeeper& settings_;
+  NodeDesk nodes_;
   bool has_released_ = false;
 };
 

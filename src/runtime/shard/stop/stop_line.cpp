@@ -1,6 +1,5 @@
 #include "shard/stop/stop_line.hpp"
 
-#include "model/spares.hpp"
 #include "shard/worker/envelope.hpp"
 
 namespace tw::shard {
@@ -16,21 +15,21 @@ constexpr Duration long_wait = 30s;
 
 }  // namespace
 
-void StopLine::open(const StopPlan& plan, std::vector<WorkerAddress> spares, std::optional<Time> resume_at,
-                    std::uint64_t seed) {
+void StopLine::open(const StopPlan& plan, std::optional<Time> resume_at, std::uint64_t seed) {
   if (!copies_.empty() || plan.copies.empty()) return;
   decider_ = plan.decider;
-  planned_ = copies_ = plan.copies;
-  everywhere_ = std::move(spares);
-  everywhere_.insert(everywhere_.end(), planned_.begin(), planned_.end());
+  everywhere_ = copies_ = plan.copies;
   likeliest_ = copies_.front();
   resume_at_ = resume_at;
   first_serial_ = next_serial_ = seed / 2;
   ask();
 }
 
-void StopLine::relocate(ShardId shard, const Places& places) {
-  if (shard == decider_ && !planned_.empty()) copies_ = likely_holders(planned_, places);
+void StopLine::relocate(std::vector<WorkerAddress> likely, std::vector<WorkerAddress> possible) {
+  copies_ = std::move(likely);
+  everywhere_ = std::move(possible);
+  if (std::ranges::count(copies_, likeliest_) == 0) likeliest_ = copies_.front();
+  std::erase_if(in_reach_, [this](WorkerAddress peer) { return std::ranges::count(copies_, peer) == 0; });
 }
 
 void StopLine::ask() {

@@ -6,7 +6,6 @@
 #include <optional>
 #include <set>
 
-#include "base/places.hpp"
 #include "model/stop_plan.hpp"
 #include "shard/worker/environment.hpp"
 
@@ -31,10 +30,13 @@ class StopLine {
   explicit StopLine(Network& network) : network_(network) {}
 
   /// Only the first call counts. `seed` is different at every start.
-  void open(const StopPlan& plan, std::vector<WorkerAddress> spares, std::optional<Time> resume_at,
-            std::uint64_t seed);
-  /// Of any shard.
-  void relocate(ShardId shard, const Places& places);
+  void open(const StopPlan& plan, std::optional<Time> resume_at, std::uint64_t seed);
+  /// None until it is open.
+  [[nodiscard]] std::optional<ShardId> decider() const {
+    return copies_.empty() ? std::nullopt : std::optional{decider_};
+  }
+  /// Where the decider's copies are thought to be, and where to search for them.
+  void relocate(std::vector<WorkerAddress> likely, std::vector<WorkerAddress> possible);
   /// The workers that may lead the decider.
   [[nodiscard]] std::span<const WorkerAddress> holders() const {
     return is_searching_ ? everywhere_ : copies_;
@@ -63,10 +65,9 @@ class StopLine {
  private:
   Network& network_;
   ShardId decider_ = 0;
-  std::vector<WorkerAddress> planned_;
   std::vector<WorkerAddress> copies_;
-  std::vector<WorkerAddress> everywhere_;  // The planned holders and the spares.
-  std::set<WorkerAddress> in_reach_;       // Any of those would say where the decider has moved to.
+  std::vector<WorkerAddress> everywhere_;
+  std::set<WorkerAddress> in_reach_;  // Any of those would say where the decider has moved to.
   bool is_searching_ = false;
   WorkerAddress likeliest_;
   std::optional<Time> resume_at_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "model/node_map.hpp"
 #include "shard/clock/host_clock.hpp"
 #include "shard/stop/stop_line.hpp"
 #include "shard/worker/environment.hpp"
@@ -13,6 +14,7 @@ namespace tw::shard {
 struct CopyContext {
   const ShardSpec& spec;  // With the addresses that are in force.
   const ShardSpec& planned;
+  const Sites& sites;  // By the list of nodes that is in force.
   WorkerAddress self;
   ReplicaOptions options;
   storage::Log& log;
@@ -25,6 +27,11 @@ struct CopyContext {
   Observer& observer;
 
   [[nodiscard]] Duration monotonic() const { return clock.source().monotonic(); }
+  [[nodiscard]] Holder as_holder(replication::CopyId copy, WorkerAddress worker) const {
+    return worker == planned.copies[copy] ? Holder{} : worker;
+  }
+  /// The lead belongs here.
+  [[nodiscard]] bool is_first_home() const { return self == sites.homes.front(); }
   [[nodiscard]] bool decides_stops() const { return spec.id == options.stop_plan.decider; }
 };
 

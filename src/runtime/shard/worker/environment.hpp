@@ -106,6 +106,8 @@ class Observer {
   virtual void warn(const ShardSpec& /*shard*/, const std::string& /*text*/) {}
   /// This copy leads, and has given the place of another to a different node.
   virtual void moved(const ShardSpec& /*shard*/, const history::Move& /*move*/) {}
+  /// This copy leads the shard that keeps the list, and that is committed.
+  virtual void nodes_decided(const NodeList& /*list*/) {}
   virtual void clock_alarm(const skew::Alarm& /*alarm*/) {}
   /// The worker has begun to stand aside because its host's clock is far off, or has ceased to.
   virtual void clock_far_off(bool /*far_off*/) {}

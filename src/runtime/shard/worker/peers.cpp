@@ -4,7 +4,7 @@
 
 #include "base/error.hpp"
 #include "model/heir_timing.hpp"
-#include "model/spares.hpp"
+#include "model/node_map.hpp"
 #include "replication/messages.hpp"
 #include "shard/move/lodging.hpp"
 
@@ -30,8 +30,11 @@ Peers::Peers(const CopyContext& copy, std::function<bool()> may_drop_log,
   all.may_drop_log = std::move(may_drop_log);
   if (const Lodging* lodging = copy.options.lodging)
     all.name_of = [this, lodging](replication::CopyId peer) {
-      return lodging->cluster().nodes[address_of(peer).node].name;
+      return lodging->nodes().name_of(address_of(peer).node);
     };
+  all.is_meant_to_lead = [this](replication::CopyId peer, Holder holder) {
+    return holder.value_or(copy_.planned.copies[peer]) == copy_.sites.homes.front();
+  };
   all.before_handover = std::move(before_handover);
   consensus_ =
       replication::make_consensus(all, copy.log, std::bind_front(&Peers::send, this), copy.monotonic());
@@ -51,7 +54,7 @@ replication::Settings Peers::settings() const {
           .uses_spare_time = true,
           .fails_over_quickly = spec.realtime && !spec.pinned,
           .vacate_after = copy_.options.vacate_after,
-          .holder = copy_.self == copy_.planned.copies[self_] ? Holder{} : copy_.self,
+          .holder = copy_.as_holder(self_, copy_.self),
           .heir_wait = heir.wait,
           .tolerance = heir.tolerance};
 }
@@ -115,12 +118,11 @@ void Peers::describe(protocol::ShardStatus& status) const {
   status.leader = leader ? address_of(*leader).node : none;
   status.term = consensus_->term();
   status.committed = consensus_->committed();
+  if (copy_.options.lodging != nullptr) status.nodes_version = copy_.options.lodging->nodes().list().version;
   status.current_copies = own.current_copies;
   if (own.heir) status.heir = address_of(*own.heir).node;
   if (own.vacancy) status.vacant = address_of(own.vacancy->copy).node;
-  if (copy_.spec.copies != copy_.planned.copies) {
-    for (const WorkerAddress holder : copy_.spec.copies) status.holders.push_back(holder.node);
-  }
+  for (const WorkerAddress holder : copy_.spec.copies) status.holders.push_back(holder.node);
   for (const replication::CopyId behind : own.behind) status.behind.push_back(address_of(behind).node);
 }
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "model/spares.hpp"
+#include "model/node_map.hpp"
 #include "shard/move/lodging.hpp"
 
 namespace tw::shard {
@@ -21,8 +21,11 @@ Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions
                  const abi::Catalog& catalog, Shelf& shelf, storage::Log& log, HostClock& clock,
                  Network& network, StopLine& stop_line, Presence& presence, Observer& observer)
     : spec_(as_placed(spec, log.ballot().places, options.copy, self)),
+      sites_(options.lodging != nullptr ? options.lodging->nodes().sites_of(spec.id, spec.copies)
+                                        : Sites{spec.copies}),
       long_work_(presence, clock.source(), spec.heartbeat()),
-      copy_{spec_, spec, self, options, log, long_work_, counters_, clock, network, stop_line, observer},
+      copy_{spec_,      spec,      sites_, self,    options,   log,
+            long_work_, counters_, clock,  network, stop_line, observer},
       peers_(
           copy_, [this] { return upkeep_.has_kept_incidents(); },
           [this] {
@@ -30,11 +33,13 @@ Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions
           }),
       upkeep_(copy_, consensus_, shelf),
       takeover_(copy_, consensus_, catalog, upkeep_),
-      clients_(copy_, std::bind_front(&Replica::status, this)) {}
+      clients_(copy_, std::bind_front(&Replica::status, this)) {
+  if (options.fills_first) filling_.emplace(copy_);
+}
 
 void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteView message) {
   using Kind = Envelope::Kind;
-  if (halted_) return;
+  if (halted_ || filling_) return;
   if (envelope.between_shards()) {
     if (leader_) leader_->on_link_frame(from, envelope, message);
   } else if (envelope.kind == Kind::stop_question) {
@@ -60,9 +65,7 @@ void Replica::on_copy_frame(WorkerAddress from, const Envelope& envelope, ByteVi
   const replication::CopyId sender =
       envelope.is_of_consensus() ? peers_.sender_of(from, envelope) : peers_.other_copy_at(from);
   if (sender == none) {
-    const Lodging* lodging = copy_.options.lodging;
-    if (lodging == nullptr ||
-        std::ranges::count(possible_holders(lodging->cluster(), copy_.planned.copies), from) == 0)
+    if (copy_.options.lodging == nullptr || spec_.copies.size() < replication::max_copies)
       throw DecodeError("the sender holds no other copy of that shard");
     return announcer_.on_stray_frame(from);
   }
@@ -91,14 +94,31 @@ bool Replica::is_displaced_by(const Places& places) const {
          holder_of(copy_.planned.copies, places, own) != copy_.self;
 }
 
-void Replica::relocate(ShardId linked, const Places& places) {
-  for (std::size_t link = 0; link < spec_.outbound.size(); ++link) {
-    if (spec_.outbound[link].to == linked)
-      spec_.outbound[link].copies = likely_holders(copy_.planned.outbound[link].copies, places);
+void Replica::take_its_place() {
+  if (filling_ && !halted_) filling_->finish();
+  filling_.reset();
+}
+
+void Replica::hear_of(WorkerAddress from, const Places& places) {
+  consensus_.hear_of(places);
+  // A node that was away for long may know none of today's holders, but it tells the homes.
+  if (!have_same_holders(places, copy_.log.ballot().places) && std::ranges::count(spec_.copies, from) == 0 &&
+      has_joined())
+    announcer_.on_stray_frame(from);
+}
+
+void Replica::relocate(const Locator& locator) {
+  sites_ = locator.sites_of(spec_.id);
+  for (OutboundLinkSpec& link : spec_.outbound) link.copies = locator.likely_holders(link.to);
+  for (InboundLinkSpec& link : spec_.inbound) link.copies = locator.likely_holders(link.from);
+}
+
+void Replica::relocate(const Locator& locator, ShardId linked) {
+  for (OutboundLinkSpec& link : spec_.outbound) {
+    if (link.to == linked) link.copies = locator.likely_holders(linked);
   }
-  for (std::size_t link = 0; link < spec_.inbound.size(); ++link) {
-    if (spec_.inbound[link].from == linked)
-      spec_.inbound[link].copies = likely_holders(copy_.planned.inbound[link].copies, places);
+  for (InboundLinkSpec& link : spec_.inbound) {
+    if (link.from == linked) link.copies = locator.likely_holders(linked);
   }
 }
 
@@ -131,12 +151,12 @@ void Replica::set_drained(bool drained) {
 void Replica::on_peer_connected(WorkerAddress peer) {
   announcer_.on_connected(peer);
   if (leader_) leader_->on_reconnect(peer);
-  if (!halted_) takeover_.on_connected(peer);
+  if (!halted_ && !filling_) takeover_.on_connected(peer);
 }
 
 void Replica::on_peer_lost(WorkerAddress peer) {
   const replication::CopyId lost = peers_.other_copy_at(peer);
-  if (halted_ || lost == none) return;
+  if (halted_ || filling_ || lost == none) return;
   if (consensus_.leader() == lost) takeover_.standby().on_leader_suspected(copy_.monotonic());
   consensus_.suspect(lost, copy_.monotonic());
 }
@@ -145,6 +165,10 @@ Duration Replica::poll(Time heard) {
   copy_.log.poll();
   if (!halted_ && copy_.log.failure()) halt(*copy_.log.failure());
   if (halted_) return forever;
+  if (filling_) {
+    const Duration now = copy_.monotonic();
+    return filling_->poll(now) - now;
+  }
   if (upkeep_.is_in_doubt()) {
     const Duration now = copy_.monotonic();
     follow_holders();
@@ -171,6 +195,8 @@ Duration Replica::poll(Time heard) {
   if (now >= upkeep_.inspection_due_at()) {
     inspect(now);
     if (leader_) wait = std::min(wait, leader_->release());  // That may have let it go on.
+  } else if (mover_.is_urgent(now)) {
+    review_places(now, consensus_.status());
   }
   wake = std::min(wake, upkeep_.poll(now, takeover_.rebuilder()));
   if (const Duration at = takeover_.standby().suspects_leader_at(); !leader_ && at > now)
@@ -248,7 +274,7 @@ Duration Replica::keep_warm(bool at_once) {
 }
 
 bool Replica::feed_lagging_copies() {
-  const bool fed = takes_part() && consensus_.catch_up(copy_.monotonic());
+  const bool fed = takes_part() && (consensus_.catch_up(copy_.monotonic()) || mover_.feed());
   step_down_if_deposed();
   return fed;
 }
@@ -294,7 +320,7 @@ void Replica::halt_if_replay_failed() {
 void Replica::retire() {
   retiring_ = true;
   // The next leader must not try code that has just crashed here.
-  if (!halted_) takeover_.review_code(copy_.monotonic());
+  if (!halted_ && !filling_) takeover_.review_code(copy_.monotonic());
   consensus_.retire();
   wind_down_if_last();
 }
@@ -322,9 +348,15 @@ protocol::ShardStatus Replica::status(bool brief) const {
   const skew::ClockWatch& watch = copy_.clock.watch();
   status.clock = {watch.bearing(), watch.alarms(), watch.is_far_off()};
   peers_.describe(status);
+  status.filling = mover_.filling();
   status.lacks_spare = mover_.lacks_offers();
   takeover_.describe(status);
   upkeep_.describe(status);
+  if (filling_) {
+    status.detail =
+        fmt::format("being filled before it gets its place: {} entries so far", copy_.log.synced());
+    status.holders.clear();
+  }
   if (leader_) leader_->describe(status, brief);
   if (halted_) {
     status.role = "halted";

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "shard/move/announcer.hpp"
+#include "shard/move/locator.hpp"
 #include "shard/move/mover.hpp"
 #include "shard/recover/takeover.hpp"
 #include "shard/serve/client_router.hpp"
@@ -25,12 +26,21 @@ class Replica {
     if (leader_) leader_->on_stop_answer(answer);
   }
   void on_offer(WorkerAddress from, const Offer& offer) { mover_.on_offer(from, offer); }
+  void on_request(WorkerAddress from, const FillRequest& request) { mover_.on_request(from, request); }
+  /// Null once it has its place.
+  [[nodiscard]] Filling* filling() { return filling_ ? &*filling_ : nullptr; }
+  void take_its_place();
   /// Of its own shard, on any copy's word.
-  void hear_of(const Places& places) { consensus_.hear_of(places); }
+  void hear_of(WorkerAddress from, const Places& places);
   /// Whether these, which are sure, have given its place to another worker.
   [[nodiscard]] bool is_displaced_by(const Places& places) const;
-  /// Of any shard that it has a link with.
-  void relocate(ShardId linked, const Places& places);
+  /// A replaced disk starts with its planned copy, though the node may since have been named for another.
+  [[nodiscard]] bool is_unwritten_and_not(std::uint32_t named) const {
+    return named != none && named != copy_.options.copy && !has_joined() && copy_.log.ballot().wrote_as == 0;
+  }
+  /// Looks up its homes again, and the shards that it has a link with.
+  void relocate(const Locator& locator);
+  void relocate(const Locator& locator, ShardId linked);
   void on_peer_connected(WorkerAddress peer);
   void on_peer_lost(WorkerAddress peer);
   void on_client_frame(ClientId client, ByteView frame, const protocol::Permit& permit) {
@@ -50,7 +60,7 @@ class Replica {
   bool feed_lagging_copies();
   [[nodiscard]] bool leads() const { return leader_ != nullptr; }
   /// It leads in place of the planned leader.
-  [[nodiscard]] bool is_guest() const { return leader_ && copy_.self != copy_.planned.copies.front(); }
+  [[nodiscard]] bool is_guest() const { return leader_ && !copy_.is_first_home(); }
   [[nodiscard]] bool is_far_behind() const { return leader_ && leader_->is_far_behind(); }
   /// Whether any shard that this thread leads is far behind.
   void set_hurried(bool hurried);
@@ -75,7 +85,7 @@ class Replica {
   [[nodiscard]] const Counters& counters() const { return counters_; }
 
  private:
-  [[nodiscard]] bool takes_part() const { return !halted_ && !upkeep_.is_in_doubt(); }
+  [[nodiscard]] bool takes_part() const { return !halted_ && !filling_ && !upkeep_.is_in_doubt(); }
   void on_copy_frame(WorkerAddress from, const Envelope& envelope, ByteView message);
   /// Tells the parts of any copy that has another holder.
   void follow_holders();
@@ -94,6 +104,7 @@ class Replica {
   void inspect(Duration now);
 
   ShardSpec spec_;
+  Sites sites_;
   Counters counters_;
   LongWork long_work_;
   CopyContext copy_;
@@ -104,6 +115,7 @@ class Replica {
   ClientRouter clients_;
   Announcer announcer_{copy_};
   Mover mover_{copy_, consensus_};
+  std::optional<Filling> filling_;
   std::vector<history::Move> unlogged_moves_;
   std::unique_ptr<Leader> leader_;
   Term leader_term_ = 0;  // The last in which it began to take over.

@@ -31,6 +31,8 @@ struct ReplicaOptions {
   Duration vacate_after = replication::Settings{}.vacate_after;
   /// Of silence, before a copy moves to another node. It outlasts a restart of a node's process.
   Duration repair_after = std::chrono::seconds{15};
+  /// The worker sets it, for a copy that is to be filled before it gets its place.
+  bool fills_first = false;
   /// The worker sets it to its own.
   const Lodging* lodging = nullptr;
   /// It outlives the worker. With none, incidents are kept only for the replay window.

@@ -1,7 +1,7 @@
 #include "shard/worker/worker.hpp"
 
 #include "base/overloaded.hpp"
-#include "model/spares.hpp"
+#include "model/node_map.hpp"
 #include "shard/clock/clock_check.hpp"
 #include "shard/worker/replica.hpp"
 
@@ -27,14 +27,12 @@ Worker::~Worker() = default;
 void Worker::add(const ShardSpec& spec, storage::Log& log, ReplicaOptions options) {
   if (options.copy == none) options.copy = std::ranges::find(spec.copies, self_) - spec.copies.begin();
   options.lodging = lodging_;
+  options.fills_first = locator_ && locator_->fills_first(spec.id);
   order::check_types(spec, catalog_);
   clock_.wound_watch().declare(spec.max_skew);
   clock_.node().declare(spec.max_skew, !clock_witnesses(spec, self_.node).empty());
   const StopPlan& stops = options.stop_plan;
-  stop_line_.open(
-      stops,
-      lodging_ != nullptr ? spares_of(lodging_->cluster(), stops.copies) : std::vector<WorkerAddress>{},
-      options.resume_at, options.seed);
+  stop_line_.open(stops, options.resume_at, options.seed);
   replicas_[spec.id] = std::make_unique<Replica>(spec, self_, options, catalog_, shelf_, log, clock_,
                                                  network_, stop_line_, presence_, observer_);
   Replica& replica = *replicas_.at(spec.id);
@@ -42,41 +40,76 @@ void Worker::add(const ShardSpec& spec, storage::Log& log, ReplicaOptions option
   if (!locator_) return;
   locator_->watch(spec, true);
   locator_->watch(stops.decider, stops.copies);
-  replica.hear_of(locator_->places_of(spec.id));
-  for (const OutboundLinkSpec& link : spec.outbound) replica.relocate(link.to, locator_->places_of(link.to));
-  for (const InboundLinkSpec& link : spec.inbound)
-    replica.relocate(link.from, locator_->places_of(link.from));
-  stop_line_.relocate(stops.decider, locator_->places_of(stops.decider));
+  if (!options.fills_first) replica.hear_of(self_, locator_->places_of(spec.id));
+  replica.relocate(*locator_);
+  relocate_decider();
 }
 
 void Worker::stand_by(const ShardSpec& spec) { locator_.value().watch(spec, false); }
 
-void Worker::on_move_frame(WorkerAddress from, ShardId shard, const MoveMessage& message) {
+void Worker::follow_nodes() {
+  relocate_decider();
+  for (auto& [id, replica] : replicas_) replica->relocate(locator_.value());
+}
+
+void Worker::relocate_decider() {
+  if (const std::optional<ShardId> decider = stop_line_.decider())
+    stop_line_.relocate(locator_->likely_holders(*decider), locator_->sites_of(*decider).all());
+}
+
+void Worker::on_move_frame(WorkerAddress from, ShardId shard, MoveMessage message) {
   if (!locator_) return;
-  std::visit(Overloaded{[&](const Whereabouts& news) { on_whereabouts(shard, news); },
+  Replica* const own = replicas_.contains(shard) ? replicas_.at(shard).get() : nullptr;
+  Filling* const filling = own != nullptr && !own->has_halted() ? own->filling() : nullptr;
+  std::visit(Overloaded{[&](const Whereabouts& news) { on_whereabouts(from, shard, news); },
                         [&](const Invitation& invitation) {
-                          if (takes_copies_ && !retiring_)
-                            locator_->answer(from, shard, invitation, replicas_.size());
+                          if (!takes_copies_ || retiring_) return;
+                          if (filling != nullptr) return filling->on_invitation(from, invitation);
+                          locator_->answer(from, shard, invitation, replicas_.size());
                         },
                         [&](const Offer& offer) {
-                          if (replicas_.contains(shard)) replicas_.at(shard)->on_offer(from, offer);
+                          if (own != nullptr) own->on_offer(from, offer);
+                        },
+                        [&](const FillRequest& request) {
+                          if (own != nullptr) own->on_request(from, request);
+                        },
+                        [&](FillPortion& portion) {
+                          if (filling != nullptr) filling->on_portion(std::move(portion));
                         }},
              message);
 }
 
-void Worker::on_whereabouts(ShardId shard, const Whereabouts& news) {
+void Worker::on_whereabouts(WorkerAddress from, ShardId shard, const Whereabouts& news) {
   if (locator_->hear(shard, news)) {
-    stop_line_.relocate(shard, locator_->places_of(shard));
-    for (auto& [id, replica] : replicas_) replica->relocate(shard, locator_->places_of(shard));
+    if (shard == stop_line_.decider()) relocate_decider();
+    for (auto& [id, replica] : replicas_) replica->relocate(*locator_, shard);
   }
   if (retiring_) return;
-  const auto own = replicas_.find(shard);
-  if (own == replicas_.end()) return locator_->take_if_named(shard, news.places);
-  if (!own->second->is_displaced_by(locator_->places_of(shard))) return own->second->hear_of(news.places);
-  own->second->step_down();
-  former_copies_ += own->second->counters();
-  replicas_.erase(own);
+  locator_->take_if_named(shard, news.places);
+  if (!replicas_.contains(shard)) return;
+  Replica& own = *replicas_.at(shard);
+  if (own.filling() != nullptr) {
+    if (locator_->fills_first(shard)) return;
+    own.take_its_place();
+  }
+  if (own.is_displaced_by(locator_->places_of(shard)) ||
+      own.is_unwritten_and_not(locator_->named_copy(shard, news.places)))
+    return give_up(shard);
+  own.hear_of(from, news.places);
+}
+
+void Worker::give_up(ShardId shard) {
+  replicas_.at(shard)->step_down();
+  former_copies_ += replicas_.at(shard)->counters();
+  replicas_.erase(shard);
   locator_->give_up(shard);
+}
+
+void Worker::give_up_abandoned_filling() {
+  const auto abandoned = std::ranges::find_if(replicas_, [](const auto& each) {
+    return each.second->filling() != nullptr && each.second->filling()->is_abandoned();
+  });
+  if (abandoned != replicas_.end()) give_up(abandoned->first);
 }
 
 void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {
@@ -100,9 +133,8 @@ void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {
                            envelope.kind == Envelope::Kind::settings_question;
   if (locator_ && is_question) locator_->redirect(from, envelope.to);
   if (found != replicas_.end()) return found->second->on_peer_frame(from, envelope, frame);
-  // A spare may be unable to run the shard, and so know nothing of it.
-  if (!locator_ || !(is_question || locator_->may_hold(envelope.to)))
-    throw DecodeError("the frame is for a shard that has no copy here");
+  // Where copies move, the sender may have another list of nodes.
+  if (!locator_) throw DecodeError("the frame is for a shard that has no copy here");
 }
 
 void Worker::on_peer_connected(WorkerAddress peer) {
@@ -194,6 +226,7 @@ Duration Worker::poll() {
     return rest;
   }
   Duration sleep = std::chrono::seconds{1};
+  give_up_abandoned_filling();
   presence_.begin_turn();
   for (auto& [shard, replica] : replicas_) {
     sleep = std::min(sleep, replica->poll(heard_));

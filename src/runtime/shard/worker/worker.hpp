@@ -40,6 +40,8 @@ class Worker {
   void add(const ShardSpec& spec, storage::Log& log, ReplicaOptions options);
   /// It has no copy of that shard, but may be given one. `spec` outlives the worker.
   void stand_by(const ShardSpec& spec);
+  /// Its lodging has another list of nodes.
+  void follow_nodes();
 
   /// Throws DecodeError for a malformed frame, which changes nothing.
   void on_peer_frame(WorkerAddress from, ByteView frame);
@@ -76,8 +78,11 @@ class Worker {
   [[nodiscard]] Counters counters() const;
 
  private:
-  void on_move_frame(WorkerAddress from, ShardId shard, const MoveMessage& message);
-  void on_whereabouts(ShardId shard, const Whereabouts& news);
+  void on_move_frame(WorkerAddress from, ShardId shard, MoveMessage message);
+  void on_whereabouts(WorkerAddress from, ShardId shard, const Whereabouts& news);
+  void relocate_decider();
+  void give_up(ShardId shard);
+  void give_up_abandoned_filling();
   void review_clocks();
   std::vector<Sign> gather_signs(Duration repeat_for);
   /// Returns whether there was anything to do.

@@ -32,7 +32,7 @@ function build(outline) {
   document.title = `${outline.name} · Tagwarden`;
   byId("name").textContent = outline.name;
   byId("size").textContent = [several(outline.federates, "federate"), several(outline.shards, "shard"),
-    several(outline.nodes.length, "node")].join(" · ");
+    several(outline.node_count, "node")].join(" · ");
   parts?.incidents.close();
   const graph = new Graph(outline, explain);
   return { outline, graph, incidents: new Incidents(outline, (edges) => graph.blame(edges)), nodes: new Nodes(outline) };
@@ -99,7 +99,7 @@ function askForToken() {
   byId("token").focus();
 }
 
-const editionOf = (live) => `${live.process} ${live.settings_version}`;
+const editionOf = (live) => `${live.process} ${live.settings_version} ${live.nodes_version}`;
 const isOld = (time) => Date.now() - time > freshForMs;
 
 async function refresh() {

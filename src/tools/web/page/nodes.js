@@ -5,7 +5,7 @@ import { count, duration, short } from "./format.js";
 
 const rowsShown = 12;
 const labels = [...document.querySelectorAll("#node-table th")].slice(2, -2).map((heading) => heading.textContent);
-const worstFirst = ["down", "troubled", "drained", "up"];
+const worstFirst = ["down", "troubled", "retiring", "drained", "up"];
 
 function cells(node) {
   if (node.state === "down") return labels.map(() => "");
@@ -39,7 +39,11 @@ export class Nodes {
   }
 
   show(live) {
-    this.nodes = live.nodes.map((node, id) => ({ ...node, name: this.names[id] }));
+    this.nodes = live.nodes.map((node, id) => ({ ...node, name: this.names[id] })).filter((node) => node.state !== "gone");
+    const more = live.moves.length - rowsShown;
+    const moves = more > 0 ? [...live.moves.slice(0, rowsShown), `and ${count(more)} more`] : live.moves;
+    byId("moves").hidden = moves.length === 0;
+    byId("moves").replaceChildren(...moves.map((text) => html("li", {}, text)));
     const tally = worstFirst.map((state) => [this.nodes.filter((node) => node.state === state).length, state]);
     byId("node-count").textContent =
       tally.filter(([number]) => number > 0).map(([number, state]) => `${count(number)} ${state}`).join(", ") +

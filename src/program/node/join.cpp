@@ -1,0 +1,106 @@
+#include "node/join.hpp"
+
+#include <thread>
+
+#include "client/operator.hpp"
+#include "config/load.hpp"
+#include "folder/packed_file.hpp"
+#include "node/create.hpp"
+#include "node/fit.hpp"
+#include "node/identity.hpp"
+#include "storage/fresh_mount.hpp"
+
+namespace tw::node {
+namespace {
+
+class RunningFederation {
+ public:
+  RunningFederation(const Options& options, const Cluster& filed)
+      : options_(options),
+        operator_(others_in(filed, options.name),
+                  {.timeout = std::chrono::seconds{5}, .identity = identity_of(options)}) {
+    const protocol::StoredPlan stored = operator_.fetch_plan();
+    identity_ = parse_ticket(stored.ticket);
+    plan_ = folder::unpack<Plan>(stored.file, stored.fingerprint, "the running plan");
+  }
+
+  [[nodiscard]] const folder::Identity& identity() const { return identity_; }
+
+  /// `none` if it has no node of that name yet.
+  NodeId look_up() {
+    known_ = operator_.fetch_nodes();
+    const Cluster all = with_nodes(plan_.cluster, known_.list);
+    const NodeId node = all.find(options_.name);
+    if (node != none && all.nodes[node].retired)
+      throw Error("{} is retired for good. A new node needs a new name", options_.name);
+    return node;
+  }
+
+  /// A folder may be missing because its disk is not mounted, so none that may have a copy is replaced
+  /// unasked.
+  bool is_new(NodeId node) {
+    if (node < plan_.cluster.nodes.size()) return false;
+    std::vector<ShardId> shards;
+    for (const ShardHomes& shard : known_.list.shards) {
+      if (std::ranges::count(shard.all(), node) > 0) shards.push_back(shard.shard);
+    }
+    const client::Survey survey = operator_.survey(shards, known_.list.version);
+    return std::ranges::all_of(shards, [&](ShardId shard) {
+      return survey.shards[shard].leader() != nullptr && survey.shards[shard].copy_on(node) == nullptr;
+    });
+  }
+
+  void make_folder(NodeId node) const {
+    const folder::Packer packer{plan_, identity_.plan_fingerprint};
+    storage::make_directory(options_.data);
+    folder::DataFolder::create_replacement(options_.data / options_.name, packer.kit_for(node, known_),
+                                           identity_);
+  }
+
+ private:
+  static std::vector<std::string> others_in(const Cluster& filed, const std::string& name) {
+    std::vector<std::string> addresses;
+    for (const NodeSpec& node : filed.nodes) {
+      if (node.name != name) addresses.push_back(client::Address{node.host, node.port}.text());
+    }
+    return addresses;
+  }
+
+  const Options& options_;
+  client::Operator operator_;
+  folder::Identity identity_;
+  Plan plan_;
+  KnownNodes known_;
+};
+
+}  // namespace
+
+void join_if_new(const Options& options) try {
+  if (!storage::is_vacant(options.data / options.name)) return;
+  const Cluster filed = config::read_cluster(options.cluster);
+  if (filed.find(options.name) == none || filed.nodes.size() < replication::max_copies) return;
+  RunningFederation federation{options, filed};
+  NodeId node = federation.look_up();
+  if (node == none)
+    fmt::print(stderr, "{} waits to be added by `tagwarden apply`, with a cluster file that has it\n",
+               options.name);
+  for (; node == none; node = federation.look_up())
+    std::this_thread::sleep_for(std::chrono::milliseconds{200});
+  if (federation.is_new(node)) federation.make_folder(node);
+} catch (const ClientError& error) {
+  throw Error("{}. A new node needs none, but must reach one in its cluster file: {}",
+              describe_missing_folder(options.data / options.name), error.what());
+}
+
+void replace_from_running_nodes(const Options& options, const folder::Identity& expected) try {
+  RunningFederation federation{options, config::read_cluster(options.cluster)};
+  if (federation.identity() != expected)
+    throw Error("the running nodes have another ticket: {}", to_ticket(federation.identity()));
+  const NodeId node = federation.look_up();
+  if (node == none) throw Error("the federation has no node named \"{}\"", options.name);
+  federation.make_folder(node);
+} catch (const ClientError& error) {
+  throw Error("{}. Without running nodes, give the federation file or --pack", error.what());
+}
+
+}  // namespace tw::node

@@ -1,0 +1,97 @@
+#include "shard/move/filling.hpp"
+
+#include "replication/position.hpp"
+
+namespace tw::shard {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// On top of what the log has grown by, so a filling gains up to 64 MB a second, as a refill does.
+constexpr std::uint64_t fill_portion_bytes = 256 << 10U;
+constexpr Duration between_fill_portions = 4ms;
+constexpr std::uint64_t most_growth_in_a_portion = 4 * fill_portion_bytes;
+constexpr Duration between_portions_once_level = 10ms;
+constexpr Duration fill_retry = 200ms;
+
+}  // namespace
+
+void Filling::on_invitation(WorkerAddress from, const Invitation& invitation) {
+  if (invitation.to_fill == copy_.options.copy) invited_at_ = copy_.monotonic();
+  if (std::exchange(leader_, from) != from) ask_at_ = {};
+}
+
+void Filling::on_portion(FillPortion portion) {
+  storage::Log& log = copy_.log;
+  if (portion.asked_after != log.last()) return;
+  const bool skips = portion.previous.index > log.last();
+  if ((!skips && portion.previous != replication::end_of(log)) ||
+      !std::ranges::is_sorted(portion.entries, {}, &FillPortion::Entry::term) ||
+      (!portion.entries.empty() && portion.entries.front().term < portion.previous.term))
+    throw DecodeError("those entries do not follow the log that is being filled");
+  before_last_portion_ = log.last();
+  if (skips) log.restart_after(portion.previous.index, portion.previous.term);
+  for (FillPortion::Entry& entry : portion.entries) {
+    log.append({log.last() + 1, entry.term, entry.needed_from, entry.thin,
+                std::make_shared<const Bytes>(std::move(entry.payload))});
+  }
+  log.trim_before(std::min(portion.first_kept, log.synced()));
+  ask_at_ = copy_.monotonic() + (portion.is_all ? between_portions_once_level : between_fill_portions);
+}
+
+Duration Filling::poll(Duration now) {
+  const storage::Log& log = copy_.log;
+  if (!leader_ || !log.settled() || log.synced() < before_last_portion_) return now + fill_retry;
+  if (now < ask_at_) return ask_at_;
+  send_move(copy_.network, *leader_, copy_.spec.id, FillRequest{copy_.options.copy, log.last()});
+  return ask_at_ = now + fill_retry;
+}
+
+bool Filling::is_abandoned() const {
+  return copy_.monotonic() - invited_at_ > 2 * copy_.options.vacate_after;
+}
+
+// As at any start, a copy takes no part in the terms that its log already has.
+void Filling::finish() {
+  storage::Ballot ballot = copy_.log.ballot();
+  ballot.term = replication::end_of(copy_.log).term;
+  ballot.voted_for = copy_.options.copy;
+  if (ballot.term > 0) copy_.log.save_ballot(ballot);
+}
+
+void Filler::on_request(Index after, Index committed) {
+  wanted_after_ = after;
+  asked_at_ = copy_.monotonic();
+  if (after < goal_) return;
+  has_all_of_ = std::exchange(goal_set_at_, asked_at_);
+  goal_ = committed;
+}
+
+bool Filler::is_level() const { return has_all_of_ && copy_.monotonic() - *has_all_of_ < fill_retry; }
+
+bool Filler::is_heard() const { return copy_.monotonic() - asked_at_ < 3 * fill_retry; }
+
+bool Filler::feed(Index committed) {
+  storage::Log& log = copy_.log;
+  if (!wanted_after_ || *wanted_after_ > committed) return false;
+  Index last = std::max(*wanted_after_, log.first() - 1);
+  FillPortion portion{*wanted_after_, replication::position_at(log, last)};
+  const std::uint64_t grown = std::min(copy_.counters.logged_bytes - logged_bytes_, most_growth_in_a_portion);
+  std::uint64_t bytes = 0;
+  for (; last < committed && bytes < fill_portion_bytes + grown; ++last) {
+    const std::optional<storage::Entry> entry = log.read(last + 1);
+    if (!entry) break;
+    portion.entries.push_back({entry->term, entry->needed_from, entry->thin, *entry->payload});
+    bytes += entry->payload->size();
+  }
+  portion.is_all = last == committed;
+  if (portion.entries.empty() && !portion.is_all) return false;  // They are on their way from the disk.
+  portion.first_kept = log.first();
+  wanted_after_.reset();
+  logged_bytes_ = copy_.counters.logged_bytes;
+  copy_.counters.copy_bytes += bytes;
+  send_move(copy_.network, home_, copy_.spec.id, std::move(portion));
+  return true;
+}
+
+}  // namespace tw::shard
