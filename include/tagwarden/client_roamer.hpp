@@ -21,6 +21,8 @@ struct RoamerOptions {
   /// Hears in `poll` of each command from a seat that counts, fresh or not.
   std::function<void(const std::string& pool, const Received&, bool fresh)> on_command;
   std::filesystem::path timed_for;  // As in SubscriptionOptions.
+  /// Likewise. A program that calls `poll` after each of these need otherwise call it only once a period.
+  std::function<void()> on_arrival;
 };
 
 /// One ingress port of whichever seats a roamer holds.

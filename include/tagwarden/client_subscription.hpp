@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -56,9 +57,12 @@ struct SubscriptionOptions {
   /// The ports are outputs of this seat, such as "guard.brake". Only the tenure's own messages come, and
   /// `next` throws ClientError once the seat has another holder.
   std::optional<Seat> seat = std::nullopt;
-  /// How long after its tag a message is still of use. A lost one is then repeated in time for that, and not
-  /// as soon as may be, which takes far fewer packets.
+  /// How long after its tag a message is still of use, by Client::age. A lost one is then repeated in time
+  /// for that, and not as soon as may be, which takes far fewer packets.
   std::optional<Duration> deadline = std::nullopt;
+  /// Runs on the client's thread when `next` has more messages, so that one thread can serve many
+  /// subscriptions without asking each. It must not block or throw.
+  std::function<void()> on_arrival = nullptr;
 };
 
 /// Reads committed messages, each once and each port's in tag order, across any failure of nodes or of the

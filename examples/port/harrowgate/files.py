@@ -15,8 +15,8 @@ TEMPLATE = Path(__file__).resolve().parent.parent / "federation.toml.in"
 
 Row = dict[str, object]
 
-# The reserve covers the repeats. Any more would leave the readings no time for theirs.
-ONE_WAY_ON_THE_RADIO = "3ms"
+# One way for the command, and one for the vehicle's doubt of the time. The reserve covers the repeats.
+ROUND_TRIP_ON_THE_RADIO = "6ms"
 SENSOR_TIMERS = {"lidar": "sweep", "radar": "ping", "pose": "sample"}
 
 
@@ -52,7 +52,7 @@ def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, gat
         vehicles=vehicles.substitute(
             {sensor: sensor_keys(layout, sensor, timer) for sensor, timer in SENSOR_TIMERS.items()},
             fusion=fusion_keys(layout, seats), brakes="guard" if seats else "drive", outside=outside,
-            delivery=ONE_WAY_ON_THE_RADIO if radio else "0ms")))
+            delivery=ROUND_TRIP_ON_THE_RADIO if radio else "0ms")))
     return path
 
 

@@ -13,10 +13,17 @@ using Figures = std::map<std::string, std::uint64_t>;
 
 inline void tell_driver(const nlohmann::json& news) { std::cout << news.dump() + '\n' << std::flush; }
 
+/// Says when a vehicle has something to do. Asking each every millisecond would cost more than its work.
+struct Bell {
+  std::atomic<bool> has_commands = false;
+  tw::Time next_reading = tw::Time::min();
+};
+
 class Hosted {
  public:
   /// Waits until a node answers. `decisions` is for the thread that calls `drive`.
-  Hosted(const Terminal& terminal, Duty duty, const tw::ClientThread& thread, DecisionCounts& decisions)
+  Hosted(const Terminal& terminal, Duty duty, const tw::ClientThread& thread, DecisionCounts& decisions,
+         Bell& bell)
       : duty_(std::move(duty)),
         client_(addresses(terminal), {.timeout = tw::forever,
                                       .identity = duty_.identity,
@@ -32,13 +39,16 @@ class Hosted {
                         ++(fresh ? fresh_ : stale_);
                         logbook_.add(pool, command.tag.time, now());
                       },
-                  .timed_for = terminal.data}) {
+                  .timed_for = terminal.data,
+                  .on_arrival = [&bell] { bell.has_commands = true; }}) {
     began_ = tw::boot_time() + machine_.began - now();
   }
 
   [[nodiscard]] tw::Duration origin() const { return origin_.time_since_epoch(); }
   /// All the processes share one host, and so its clock.
   [[nodiscard]] tw::Time now() const { return std::chrono::system_clock::now() - origin_; }
+
+  [[nodiscard]] tw::Time next_reading() const { return machine_.pose.next(); }
 
   void drive(tw::Time now) {
     vehicle_.drive(now);

@@ -15,22 +15,22 @@ namespace {
 /// Vehicles that share their threads. Each gets to work as soon as it has connected.
 class Squad {
  public:
-  [[nodiscard]] bool is_full() const { return connecting_.size() == 125; }
+  [[nodiscard]] bool is_full() const { return connecting_.size() == bells_.size(); }
 
   void commission(const Terminal& terminal, const Duty& duty) {
-    connecting_.emplace_back([this, &terminal, duty] {
-      auto vehicle = std::make_unique<Hosted>(terminal, duty, thread_, decisions_);
+    connecting_.emplace_back([this, &terminal, duty, &bell = bells_.at(connecting_.size())] {
+      auto vehicle = std::make_unique<Hosted>(terminal, duty, thread_, decisions_, bell);
       const std::scoped_lock lock(billing_, driving_);
       if (connected_++ == 0) tell_driver({{"origin", vehicle->origin()}});
-      vehicles_.push_back(std::move(vehicle));
-      vehicles_.back()->retire(retirements_);
+      vehicle->retire(retirements_);
+      vehicles_.push_back({std::move(vehicle), &bell});
     });
   }
 
   void retire(const std::map<std::string, tw::Time>& times) {
     const std::scoped_lock lock(billing_, driving_);
     retirements_.insert(times.begin(), times.end());
-    for (const auto& vehicle : vehicles_) vehicle->retire(times);
+    for (const auto& [vehicle, bell] : vehicles_) vehicle->retire(times);
   }
 
   void stop() {
@@ -42,7 +42,7 @@ class Squad {
     driver_.join();
     clerk_.join();
     const std::scoped_lock lock(driving_);
-    for (const auto& vehicle : vehicles_) vehicle->sum_up(figures_);
+    for (const auto& [vehicle, bell] : vehicles_) vehicle->sum_up(figures_);
     for (const auto& [name, count] : figures_) figures[name] += count;
     figures["never_connected"] += connecting_.size() - connected_;
     for (const auto& [number, own] : decisions_) {
@@ -52,6 +52,11 @@ class Squad {
   }
 
  private:
+  struct Member {
+    std::unique_ptr<Hosted> vehicle;
+    Bell* bell = nullptr;
+  };
+
   std::jthread every(tw::Duration period, void (Squad::*step)()) {
     return std::jthread{[this, period, step](const std::stop_token& stop) {
       while (!stop.stop_requested()) {
@@ -65,19 +70,24 @@ class Squad {
   void drive() {
     const std::scoped_lock lock(driving_);
     if (vehicles_.empty()) return;
-    const tw::Time now = vehicles_.front()->now();
-    for (const auto& vehicle : vehicles_) vehicle->drive(now);
+    const tw::Time now = vehicles_.front().vehicle->now();
+    for (const auto& [vehicle, bell] : vehicles_) {
+      if (!bell->has_commands && now < bell->next_reading) continue;
+      bell->has_commands = false;
+      vehicle->drive(now);
+      bell->next_reading = std::min(vehicle->next_reading(), now + tick);
+    }
   }
 
   void bill() {
     const std::scoped_lock lock(billing_);
     for (auto next = vehicles_.begin(); next != vehicles_.end();) {
-      if (!(*next)->bill((*next)->now())) {
+      if (!next->vehicle->bill(next->vehicle->now())) {
         ++next;
         continue;
       }
       std::unique_lock pause(driving_);
-      const std::unique_ptr<Hosted> retired = std::move(*next);
+      const std::unique_ptr<Hosted> retired = std::move(next->vehicle);
       next = vehicles_.erase(next);
       retired->sum_up(figures_);
       pause.unlock();
@@ -85,6 +95,7 @@ class Squad {
     }
   }
 
+  std::array<Bell, 125> bells_;
   tw::ClientThread thread_;
   DecisionCounts decisions_;
   Figures figures_;
@@ -92,7 +103,7 @@ class Squad {
   // A change of the vehicles or their duties takes both.
   std::mutex driving_;
   std::mutex billing_;
-  std::vector<std::unique_ptr<Hosted>> vehicles_;
+  std::vector<Member> vehicles_;
   std::map<std::string, tw::Time> retirements_;
   std::vector<std::jthread> connecting_;
   std::jthread driver_ = every(1ms, &Squad::drive);

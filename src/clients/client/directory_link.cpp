@@ -110,7 +110,12 @@ std::string DirectoryLink::trouble() const {
 }
 
 void DirectoryLink::tick() {
-  if (topology_ && topology_->outdated) return;
+  if (topology_ && topology_->outdated) {
+    for (const Pending& pending : std::exchange(pending_, {})) {
+      if (pending.answered) pending.answered(protocol::Unknown{outdated_client});
+    }
+    return;
+  }
   const Duration waited = steady_now() - waiting_since_;
   if (chosen_ && pending_.empty()) {
     // Only this node would tell of a stop, so it must not freeze unnoticed.

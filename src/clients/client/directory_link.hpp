@@ -84,7 +84,7 @@ class DirectoryLink {
   Instant probed_at_ = steady_now();
   std::deque<Pending> pending_;
   Instant waiting_since_ = steady_now();
-  bool awaits_exit_ = false;
+  bool awaits_exit_ = true;  // Until there are tunnels, only this link could tell of a change.
   Alarm alarm_;
 };
 

@@ -27,7 +27,8 @@ HeldSeat::HeldSeat(const std::shared_ptr<Hub>& hub, const RoamerOptions& options
                                 {.ports = {commands.name},
                                  .timed_for = options.timed_for,
                                  .seat = seat,
-                                 .deadline = options.schedule.deadline},
+                                 .deadline = options.schedule.deadline,
+                                 .on_arrival = options.on_arrival},
                                 &commands.schema, commands.facts);
   for (const TypedBank& bank : ports)
     ports_.push_back(publisher->raw_ports(seat.name_of(bank.name), bank.schema, bank.facts).at(0));

@@ -271,6 +271,7 @@ KnownNodes Hub::fetch_nodes() {
 std::unique_ptr<LeaderLink> Hub::link_to(ShardId shard, LeaderLink::Handlers handlers) {
   handlers.troubled = [this](const std::string& trouble) { report(trouble); };
   handlers.clock = [this](const ClockSample& sample) { compare_clocks(sample); };
+  directory_->await_exit(!exit_listeners_.empty());
   if (!tunnels_) tunnels_.emplace(*thread_, *directory_, options_.rehearse);
   return std::make_unique<LeaderLink>(
       io_, topology(), shard, LeaderLink::Options{.patience = options_.patience, .tunnels = &*tunnels_},

@@ -462,6 +462,7 @@ class ShardSubscription final : public PiecemealSubscription {
       lane.link->leader()->pause(true);
     }
     lock.unlock();
+    if (last && options_.on_arrival) options_.on_arrival();
     changed_.notify_all();
   }
 

@@ -139,9 +139,13 @@ Duration Courier::arrival_allowing(Duration ack_wait, Duration now) const {
   return now + ack_wait + ack_margin + gauge_.answer_time() * 3 / 2 + last_chance_margin;
 }
 
+bool Courier::fits_in_one_packet() const {
+  return outbox_.held() + usual_heads_bytes <= std::min(most_repeated_bytes, route_.packet_bytes());
+}
+
 Duration Courier::plan_last_chance(Duration now) {
   const Duration answer = gauge_.answer_time();
-  if (arrive_by_ == forever || arrive_by_ < now + answer / 2 || outbox_.held() > most_repeated_bytes ||
+  if (arrive_by_ == forever || arrive_by_ < now + answer / 2 || !fits_in_one_packet() ||
       route_.route() != Route::datagram || outbox_.has_lost())
     return forever;
   // Only a path that has lately lost something is worth a repeat before any answer could have come.
@@ -246,8 +250,7 @@ Route Courier::write_loads(Bytes& out, Duration now) {
     const Duration wait = last_chance - now - gauge_.answer_time() - ack_margin;
     head.ack_within_ms = std::clamp(wait, Duration{}, ack_delay(AckUrgency::lazily)) / 1ms;
     timed_end_ = head.number + 1;
-    // A frame that a repeat pushed into a second packet would be lost twice as often.
-    if (now < wary_until_ && outbox_.held() + usual_heads_bytes <= size) outbox_.repeat_all();
+    if (now < wary_until_) outbox_.repeat_all();
   }
   pack(out, head);
   if (flights_.empty()) answered_at_ = now;

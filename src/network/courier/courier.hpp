@@ -70,6 +70,7 @@ class Courier {
   [[nodiscard]] bool is_in_mid_frame() const {
     return std::ranges::any_of(inbound_, &InboundLane::is_in_mid_frame);
   }
+  [[nodiscard]] Duration answer_time() const { return gauge_.answer_time(); }
   [[nodiscard]] const RouteFinder& route() const { return route_; }
 
  private:
@@ -97,6 +98,7 @@ class Courier {
   void probe(Duration now);
   [[nodiscard]] Duration probe_at() const;
 
+  [[nodiscard]] bool fits_in_one_packet() const;
   [[nodiscard]] Duration next_last_chance() const;
   /// For the unsent frames, or `forever` if they are to be repaired as soon as may be.
   [[nodiscard]] Duration plan_last_chance(Duration now);

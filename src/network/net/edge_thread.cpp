@@ -320,7 +320,7 @@ void EdgeThread::on_worker_word(const CallBatch::Word& word, ByteView body) {
   if (call.is_relaxed && body.front() == receipt_kind) {
     hold_receipt(*client, number, body);
   } else {
-    send(*client, {number}, body, arrival_for(call, body));
+    send(*client, {number}, body, arrival_for(*client, call, body));
   }
   if (call.sent_in_pause) {
     *call.sent_in_pause += word.counted;
@@ -339,7 +339,7 @@ void EdgeThread::on_ping_answered(shard::ClientId pinger, ByteView body) {
     const auto [client, number] = found->second;
     Call& call = client->calls.at(number);
     call.has_pinged = false;
-    send(*client, {number}, body, arrival_for(call, body));
+    send(*client, {number}, body, arrival_for(*client, call, body));
   }
 }
 
@@ -350,13 +350,15 @@ void EdgeThread::note_time(ByteView reply) {
 }
 
 /// Hurrying a message that is late already would only add to the load that made it so.
-Duration EdgeThread::arrival_for(const Call& call, ByteView reply) const {
+Duration EdgeThread::arrival_for(const Client& client, const Call& call, ByteView reply) const {
   if (!call.is_relaxed && !(call.deadline && origin_)) return as_soon_as_may_be;
   const Duration now = monotonic();
   if (call.deadline && origin_ && tw::take(reply, 1).front() == protocol::messages_kind) {
+    // The client knows the time only to within a crossing, and takes the worst.
+    const Duration doubt = client.tunnel.courier().answer_time() / 2;
     std::uint32_t count = 0;
     for (decode(reply, count); count > 0; --count) {
-      const Duration age = now - *origin_ - protocol::take_message(reply).tag.time;
+      const Duration age = now + doubt - *origin_ - protocol::take_message(reply).tag.time;
       if (age < *call.deadline) return now + std::min(*call.deadline - age, unawaited_within);
     }
   }

@@ -122,7 +122,7 @@ class EdgeThread final : public BatchTaker {
   static void release_receipts(Client& client);
   static void count_unacknowledged(Client& client);
   void send(Client& client, CallHead head, ByteView body, Duration arrive_by = as_soon_as_may_be);
-  [[nodiscard]] Duration arrival_for(const Call& call, ByteView reply) const;
+  [[nodiscard]] Duration arrival_for(const Client& client, const Call& call, ByteView reply) const;
   void note_time(ByteView reply);
 
   /// It is looked at before the turn ends.
