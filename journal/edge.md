@@ -54,7 +54,5 @@ A paused subscriber was at first sent nothing more. One that was slow then misse
 
 ## What is left
 
-- The profile is flat on both sides: cache misses in the courier, the cipher's contexts and the kernel. Fewer packets are the lever. After any loss each reading and command gets an acknowledgement of its own.
-- A client that is starved of processor time dials again and resends, which starves it more. TLS sessions are not resumed.
-- Each publish still logs its session's name, and some 50 bytes that have not changed.
-- Bulk traffic goes in single datagrams, without the kernel's segmentation, which will cost more than TCP at an MTU of 1,500.
+Bulk traffic goes in single datagrams, without the kernel's segmentation, which will cost more than TCP at an MTU of 1,500.
+[A vehicle's cost](vehicle-cost.md) takes up the packets, the cache misses and the redialling.
