@@ -8,7 +8,7 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/align/aligned_allocator.hpp>
+#include <boost/align/aligned_allocator_adaptor.hpp>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,9 +19,11 @@ namespace tw::storage {
 
 using SegmentNumber = std::uint64_t;
 
-/// Memory that direct I/O accepts.
-using BlockBuffer =
-    std::vector<std::uint8_t, boost::noinit_adaptor<boost::alignment::aligned_allocator<std::uint8_t, 4096>>>;
+/// Memory that direct I/O accepts. It is cut from an ordinary block, since glibc cannot reuse the holes that
+/// its aligned ones leave.
+using BlockBuffer = std::vector<
+    std::uint8_t,
+    boost::noinit_adaptor<boost::alignment::aligned_allocator_adaptor<std::allocator<std::uint8_t>, 4096>>>;
 
 constexpr std::uint64_t round_down(std::uint64_t value, std::uint64_t unit) { return value - value % unit; }
 constexpr std::uint64_t round_up(std::uint64_t value, std::uint64_t unit) {

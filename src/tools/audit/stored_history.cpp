@@ -1,6 +1,5 @@
 #include "audit/stored_history.hpp"
 
-#include <malloc.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -22,10 +21,6 @@ constexpr std::size_t bytes_a_turn = 256 << 10;
 // pauses between turns. The pauses shrink to nothing as it falls behind.
 constexpr std::chrono::duration<double> longest_pause = std::chrono::milliseconds{3};
 constexpr auto no_pause_after = std::chrono::milliseconds{500};
-
-// Each look at a running log reads through fresh aligned buffers, and glibc's heap cannot reuse their holes.
-// Logs at rest are spared this, since it costs every large entry a mapping of its own.
-constexpr int mapped_from_bytes = 256 << 10;
 
 class StoredCopy final : public Copy {
  public:
@@ -178,7 +173,6 @@ void StoredHistory::add_spares(ShardId shard, const Layout& layout) {
 }
 
 void StoredHistory::follow(Consumer consume) {
-  ::mallopt(M_MMAP_THRESHOLD, mapped_from_bytes);
   following_ = true;
   followers_ = in_parallel([this, consume = std::move(consume)](ShardId first, ShardId stride) {
     ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), low_priority);
