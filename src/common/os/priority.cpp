@@ -5,6 +5,7 @@
 
 #include <fstream>
 #include <limits>
+#include <tuple>
 #include <utility>
 
 namespace tw::os {
@@ -24,6 +25,8 @@ bool set_priority(pthread_t thread, Priority priority) {
   // Threads that this one starts, such as a sink's, get normal priority.
   return ::pthread_setschedparam(thread, policy | SCHED_RESET_ON_FORK, &parameters) == 0;
 }
+
+void make_nicer(int steps) { std::ignore = ::nice(steps); }
 
 Duration idle_time() {
   cpu_set_t allowed{};

@@ -17,6 +17,9 @@ bool set_priority(Priority priority);
 /// The same for another thread, which need not have run yet.
 bool set_priority(pthread_t thread, Priority priority);
 
+/// Raises the niceness of the calling thread alone.
+void make_nicer(int steps);
+
 /// How long the processors that this thread may use have been idle, in all. It moves in steps of 10 ms.
 Duration idle_time();
 

@@ -46,6 +46,9 @@ folder::OpenedLog StoredCopies::open_log(const ShardSpec& spec) const {
     const bool syncs = lane == storage::JobLane::sync;
     ::pthread_setname_np(::pthread_self(), fmt::format("{} {}", syncs ? "sync" : "disk", id).c_str());
     if (realtime && syncs) os::set_priority(os::Priority::sync);
+    // Reserving a segment can take tens of milliseconds, and a node's logs tend to need one together.
+    constexpr int tidy_niceness = 10;
+    if (lane == storage::JobLane::tidy) os::make_nicer(tidy_niceness);
   };
   return around_.folder.open_log(
       spec.id, {.only_copy = spec.copies.size() == 1, .opens_damaged = spec.copies.size() > 1, .wake = wake_},
