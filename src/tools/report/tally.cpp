@@ -1,9 +1,24 @@
 #include "report/tally.hpp"
 
 #include "base/overloaded.hpp"
+#include "base/prefetch.hpp"
 #include "storage/segment.hpp"
 
 namespace tw::report {
+namespace {
+
+/// A tick goes through its trails in order, and each is two misses of the cache away.
+void add_to(std::span<Trail* const> trails, std::size_t place, Time time) {
+  constexpr std::size_t lead = 6;
+  if (place + 2 * lead < trails.size()) {
+    prefetch(trails[place + 2 * lead]);
+    if (const Trail* soon = trails[place + lead]; soon != nullptr && !soon->runs.empty())
+      prefetch(&soon->runs.back());
+  }
+  if (trails[place] != nullptr) trails[place]->add(time);
+}
+
+}  // namespace
 
 void Footprints::forget_before(Time time) {
   for (auto& [federate, trail] : steps) trail.forget_before(time);
@@ -54,15 +69,14 @@ void TallyReader::feed(const storage::Entry& entry) {
           [&](const history::Step& step) {
             last_step_ = step.tag.time;
             holds_.count(step, slice(last_step_).holds);
-            if (Trail* trail = steps_[audit::Wiring::known(step.federate, steps_.size())])
-              trail->add(last_step_);
+            add_to(steps_, audit::Wiring::known(step.federate, steps_.size()), last_step_);
           },
           [&](const history::MaxwaitChange& change) { holds_.set_maxwait(change.federate, change.maxwait); },
           [&](const history::NewSettings& settings) { holds_.take(settings); },
           [&](const history::ShardSettings& settings) { take(settings, sealed); },
           [&](const history::Emit& emit) {
             count(emit);
-            if (Trail* trail = messages_[emit.channel]) trail->add(emit.tag.time);
+            add_to(messages_, emit.channel, emit.tag.time);
           },
           [&](const history::Arrive& arrive) { count(arrive); },
           [&](const history::Timeout& timeout) { count_timeout(timeout); },
