@@ -69,6 +69,9 @@ The kernel's counters showed that in each of three runs of four nodes on one dis
 
 One of those runs also showed a cause outside the product. Something else wrote 1.2 GB in one second, probably the page cache with the build that had just ended. That would strike first runs alone.
 
+Neither explains it all. With both causes removed and the machine to itself, the port was 99.36, 100 and 100% on time, while the probe's p99.9 was 1.7, 2.1 and 1.7 ms. The run that missed was again the first on a fresh machine.
+What is left to suspect is the host's first use of each block or page. That was not traced, and no run of five minutes was made.
+
 ## Overlapping syncs
 
 With syncs of 5 ms, exactly 89.85% of brake decisions were informed in every run. A log had one sync under way at a time, so an entry waited for that and then for its own: 9 ms for each of a yard chain's twelve hops.
@@ -92,6 +95,9 @@ The copies of a shard would all begin a segment at the same entry, so each log c
 | Scale 1, beside two other benchmarks: brakes informed | 89.85% three times | 91.4, 34.5\* and 96.4% |
 | The same: plans on time | 42 to 44% | 97.6, 50.2\* and 100% |
 | The same: cores | 4.0 to 4.3 | 5.1, 5.4\* and 4.7 |
+
+With the machine to itself, and with heirs, the later build had every brake decision and every plan on time in three runs. 99.96 to 99.99% of decisions were informed, on 4.8 to 5.0 cores.
+Syncs of 10 ms were tried only in single small runs on a busy machine. With 150 vehicles every decision was on time, and 89% were informed, since twelve such syncs cannot fit the yard's 100 ms. With `--hop 13ms` all were informed.
 
 The price is CPU on a slow disk, which no longer gathers entries into fewer syncs and acknowledgements. With syncs of 1 ms the cores were 4.2 to 4.3 before, and 4.5, 5.2\* and 4.2 after.
 

@@ -53,7 +53,7 @@ threshold for mapping big blocks took 414 MB to 86 MB at scale 0.3, and the full
 
 That threshold gives every entry over 256 KiB a mapping of its own. Only large shards have such entries, so it made `replay` and `verify` [steep](benchmarks.md#what-the-port-did-not-show). It now holds only while a running log is followed.
 Logs at rest take twice the memory without it: 85 MiB to verify 7.7 GB of the port. Cutting aligned buffers from ordinary blocks, which should leave no such holes, made no difference to the follower: 76 MiB after 200 s at scale 0.5, and 64 MiB with
-neither cure. So the growth did not come back in that run, on a log in memory, and we do not know why. The follower keeps the threshold, which cost it no time that we could measure.
+neither cure. So the growth did not come back in that run, on a log in memory, and we do not know why. The follower kept the threshold until [a larger load showed its cost](three-copies.md#the-reader-in-up).
 
 Nodes read through the same buffers, but do not grow. At scale 0.1 with a subscriber reading the window from disk all the time, three nodes
 levelled off at 70, 68 and 91 MB after 70 s, against 63, 62 and 79 MB with the fixed threshold. One log that took 12 GB while it was
