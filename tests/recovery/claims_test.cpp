@@ -30,14 +30,14 @@ shard::Claims code_that_names(int number, const std::string& name) {
 
 /// They outlive the cluster's workers.
 struct Claimants {
-  static constexpr NodeId nodes = 5;
-  std::array<std::optional<shard::Claimant>, nodes> claimants;
+  static constexpr NodeId node_count = 5;
+  std::array<std::optional<shard::Claimant>, node_count> claimants;
 };
 
 class NamingRelay : public Claimants, public sim::Cluster {
  public:
   explicit NamingRelay(std::uint64_t seed = 1, std::uint32_t copies = 3)
-      : sim::Cluster(relay_file(), catalog_of<Counter, Adder, Recorder>(), nodes, copies, seed) {
+      : sim::Cluster(relay_file(), catalog_of<Counter, Adder, Recorder>(), node_count, copies, seed) {
     outside = {};
     options.snapshot_interval = 100ms;
   }
@@ -53,7 +53,7 @@ class NamingRelay : public Claimants, public sim::Cluster {
   }
 
   void start_all_with(const shard::Claims& code) {
-    for (NodeId node = 0; node < nodes; ++node) start_with(node, code);
+    for (NodeId node = 0; node < node_count; ++node) start_with(node, code);
   }
 
   [[nodiscard]] bool is_refused(NodeId node) const { return !claimants[node]->objections().empty(); }
@@ -89,10 +89,10 @@ class NamingRelay : public Claimants, public sim::Cluster {
   }
 
   std::map<std::string, std::string> used;
-  std::array<int, nodes> takeovers{};
+  std::array<int, node_count> takeovers{};
 
  private:
-  std::array<shard::Claims, nodes> codes_;
+  std::array<shard::Claims, node_count> codes_;
 };
 
 TEST(Claims, LetAColdStartBringNewNames) {
@@ -124,11 +124,11 @@ TEST(Claims, OutliveEveryDiskThatFirstHadThem) {
   NamingRelay relay;
   relay.start_all_with(code_that_names(2, "go"));
   relay.watch(2s);
-  for (NodeId node = 0; node < Claimants::nodes; ++node) {
+  for (NodeId node = 0; node < Claimants::node_count; ++node) {
     relay.start_with(node, {}, true);
     relay.watch(2s);
   }
-  for (NodeId node = 0; node < Claimants::nodes; ++node) {
+  for (NodeId node = 0; node < Claimants::node_count; ++node) {
     relay.kill(node);
     relay.claimants[node].reset();  // Only the log has them now.
   }
@@ -152,11 +152,11 @@ TEST(Claims, GiveNoNumberTwoNamesThroughRandomVersionsCutsAndLostDisks) {
       const auto any_name = [&](const RelayEnd&) {
         return below(2) == 0 ? fmt::format("{}{}", below(2) == 0 ? "go" : "stop", number) : "";
       };
-      const NodeId unlucky = below(Claimants::nodes);
+      const NodeId unlucky = below(Claimants::node_count);
       for (int turn = 0; turn < 12; ++turn) {
         if (below(3) == 0) relay.heal();
-        if (below(3) == 0) relay.isolate(below(Claimants::nodes));
-        const NodeId node = below(Claimants::nodes);
+        if (below(3) == 0) relay.isolate(below(Claimants::node_count));
+        const NodeId node = below(Claimants::node_count);
         if (relay.host(node).running() && below(2) == 0) relay.lose_power(node);
         relay.start_with(node, code_that_names(number, any_name), node == unlucky && below(2) == 0);
         if (!relay.host(node).running()) relay.start_with(node, {});
@@ -164,7 +164,7 @@ TEST(Claims, GiveNoNumberTwoNamesThroughRandomVersionsCutsAndLostDisks) {
       }
       relay.heal();
       relay.watch(2s);
-      for (NodeId node = 0; node < Claimants::nodes; ++node) {
+      for (NodeId node = 0; node < Claimants::node_count; ++node) {
         EXPECT_TRUE(relay.claimants[node]->is_settled());
         refusals += relay.is_refused(node) ? 1 : 0;
         if (relay.is_refused(node)) relay.start_with(node, {});

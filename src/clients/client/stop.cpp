@@ -337,28 +337,26 @@ void tell_nodes_to_exit(Hub& hub, const Addresses& found, const StopOptions& opt
   const std::vector<protocol::NodeEntry>& nodes = topology.nodes;
   const std::vector<Address> unlisted = hub.run([&] { return hub.directory().unlisted_seeds(); });
   std::set<NodeId> remaining;
-  std::map<Address, std::set<NodeId>> suspects;
-  for (const auto& [node, address] : found) suspects[address].insert(node);
+  std::set<std::pair<NodeId, Address>> suspects{found.begin(), found.end()};
   for (NodeId node = 0; node < nodes.size(); ++node) {
     if (found.contains(node) || nodes[node].retired) continue;
-    for (const Address& address : possible_addresses(nodes[node], options)) suspects[address].insert(node);
+    for (const Address& address : possible_addresses(nodes[node], options)) suspects.emplace(node, address);
     if (has_shards(topology, node)) continue;
     // No shard would show that it is out of touch, so it may be anywhere.
-    for (const Address& seed : unlisted) suspects[seed].insert(node);
+    for (const Address& seed : unlisted) suspects.emplace(node, seed);
     if (options.cluster_file.contains(nodes[node].name) || !options.await_exit) continue;
     remaining.insert(node);
     result.untraceable.push_back(nodes[node].name);
   }
   std::vector<Errand> calls;
-  for (const auto& [address, there] : suspects) {
-    Errand& call =
-        calls.emplace_back(make_errand(*there.begin(), protocol::DirectoryPurpose{},
-                                       protocol::Question{protocol::Exit{{result.tag, result.ending}}}));
+  for (const auto& [node, address] : suspects) {
+    Errand& call = calls.emplace_back(make_errand(
+        node, protocol::DirectoryPurpose{}, protocol::Question{protocol::Exit{{result.tag, result.ending}}}));
     call.address = address;
     call.is_for_any = true;
   }
   for (const Errand& call : call_to_exit(hub, std::move(calls), options.await_exit))
-    remaining.merge(suspects.at(call.address.value()));
+    remaining.insert(call.node);
   for (const NodeId node : remaining) result.remaining.push_back(nodes[node].name);
 }
 

@@ -47,7 +47,7 @@ void DirectoryServer::answer(net::Stream stream) {
 }
 
 void DirectoryServer::pass_on(net::Stream stream, TakeCall take) {
-  if (const SharedPermit simple = simple_permit(stream.peer()))
+  if (SharedPermit simple = simple_permit(stream.peer()))
     return take(std::move(stream), [simple](ShardId /*any*/) { return simple; });
   loop_.post([this, stream = std::move(stream), take = std::move(take)]() mutable {
     PermitOf permits;
