@@ -39,7 +39,7 @@ Single runs of the field port on three nodes, at a load of 38 to 61, in µs for 
 - **The edge.** A tunnel's queues, ranges and calls lie in one piece of memory, which is fetched a packet ahead. Frames are read in place, due times are one array and not a heap, and the counts that two threads share change once in 4 KiB.
 - **The client.** Its thread works in turns, with one timer and its own set of sockets. Before, each wait for a datagram was a system call, and each alarm an allocation. A link's alarm is put off by each frame, and a watchdog's by each second command, so neither rings under traffic. The port puts 125 vehicles on a thread in place of 32.
 
-Visiting a vehicle only when it has a reading or a command took the threads that drive them from 36 to 30 µs. A publish now logs its session's number and a count, in place of its name and its unchanged fields. That was not measured alone.
+Visiting a vehicle only when it has a reading or a command took the threads that drive them from 36 to 30 µs. Fetching a publisher, a subscription and their link whole as work on them begins took the vehicle from 79 µs to 66 and 71, though the host's load was not the same. A publish now logs its session's number and a count, in place of its name and its unchanged fields. That was not measured alone.
 A lone client's round trip is as before: a median of 1.18 and 1.28 ms in two runs, against 1.18 and 1.29.
 A trial of huge pages needed a single heap, whose lock then kept the vehicles from connecting, so it showed nothing.
 

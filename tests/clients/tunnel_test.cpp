@@ -148,6 +148,25 @@ TEST_F(Tunnels, MessagesThatGoStaleInAnOutageAreDroppedAndCounted) {
   EXPECT_EQ(reader->next(long_enough).value().as<Balance>().total, saved + 1'000'000);
 }
 
+TEST_F(Tunnels, ASubscriberWithADeadlineIsToldOfEveryMessageHoweverLateItIs) {
+  launch(1);
+  Client client{addresses_, {.timeout = long_enough, .rehearse = {.delay = 2ms, .loss = 0.2}}};
+  const auto publisher = client.publisher();
+  std::int64_t amount = 0;
+  for (const Duration deadline : {0ms, 15ms, 1000ms}) {
+    std::atomic<bool> has_come = false;
+    const auto reader = client.subscribe<Balance>(
+        {.ports = {"ledger.balance"}, .deadline = deadline, .on_arrival = [&] { has_come = true; }});
+    for (int sent = 0; sent < 15; ++sent) {
+      ++amount;
+      charge(*publisher, amount, amount);
+      await("word of the message", [&] { return has_come.exchange(false); });
+      EXPECT_EQ(reader->next(0s).value().as<Balance>().amount, amount);
+      EXPECT_FALSE(reader->next(0s));
+    }
+  }
+}
+
 TEST_F(Tunnels, ReceiptsThatNobodyWaitsForStillCome) {
   launch(1);
   const auto publisher = connect().publisher();

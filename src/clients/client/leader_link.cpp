@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/prefetch.hpp"
 #include "client/tunnels.hpp"
 #include "protocol/client_frames.hpp"
 
@@ -177,6 +178,7 @@ void LeaderLink::dial(std::size_t copy, bool as_spare) {
   // With no more than this in them, the handlers need no memory of their own.
   const std::pair<std::uint32_t, std::uint32_t> which{copy, ++dialled_};
   const auto on_frame = [this, at = which.first, number = which.second](ByteView frame) {
+    prefetch_all(this);
     Copy& target = copies_[at];
     const bool takes_over = target.has_spare(number);
     std::unique_ptr<Call> spare = std::move(target.spare);

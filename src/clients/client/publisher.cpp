@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/prefetch.hpp"
 #include "base/text.hpp"
 #include "client/session_publisher.hpp"
 #include "model/session_homes.hpp"
@@ -196,6 +197,7 @@ void SessionPublisher::flush() {
 }
 
 void SessionPublisher::together(const std::function<void()>& sends) {
+  prefetch_all(this);
   const auto let_go = [](SessionPublisher* self) {
     const std::scoped_lock lock(self->mutex_);
     --self->gathering_;
@@ -284,7 +286,14 @@ const SessionLane* SessionPublisher::obstacle_to(const SessionLane& lane) {
   return unheard != nullptr ? unheard : &lane;
 }
 
+void SessionPublisher::fetch_ahead(const SessionLane& lane) const {
+  prefetch_all(this);
+  prefetch_all(&lane);
+  prefetch_all(lane.link.get());
+}
+
 void SessionPublisher::pump(SessionLane& lane) {
+  fetch_ahead(lane);
   std::unique_lock lock(mutex_);
   lane.pump_posted = false;
   receipts_.clear();

@@ -126,6 +126,8 @@ class SessionPublisher final : public Relay {
   void hurry();
   void send_gathered();
   const SessionLane* obstacle_to(const SessionLane& lane);
+  /// With a hundred clients on the thread, none of this is in the cache.
+  void fetch_ahead(const SessionLane& lane) const;
   /// Sends what can be sent, and tells the user what is saved.
   void pump(SessionLane& lane);
   /// For `tagwarden fleet`. It speaks only when there is news.

@@ -10,6 +10,7 @@
 #include <new>
 
 #include "base/overloaded.hpp"
+#include "base/prefetch.hpp"
 #include "client/cursor_text.hpp"
 #include "client/piecemeal.hpp"
 #include "client/shared_releases.hpp"
@@ -120,6 +121,7 @@ class ShardSubscription final : public PiecemealSubscription {
 
   std::optional<Received> next(Duration wait) override {
     if (wait <= Duration{} && home_.is_this_one() && steady_now() < quiet_until_.load()) return std::nullopt;
+    prefetch_all(this);
     std::unique_lock lock = enter();
     if (!await_message(lock, wait)) return std::nullopt;
     return take_message(arrivals_.front());
@@ -436,6 +438,8 @@ class ShardSubscription final : public PiecemealSubscription {
   }
 
   void on_messages(ShardFeed& lane, ByteView frame) {
+    prefetch_all(this);
+    prefetch_all(&lane);
     std::optional<Cursor> before_first;
     std::optional<Cursor> last;
     const protocol::MessagesView batch =
