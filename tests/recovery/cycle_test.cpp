@@ -78,6 +78,7 @@ TEST_F(Cycles, DenseTimeoutsMakeAnEntryEachMillisecond) {
   sim::Cluster& cluster = start(R"(
     federate.sensor = { type = "Counter", timers.tick.period = "100us", pin = 1 }
     federate.guard = { type = "TickingReader", maxwait = "21ms", timers.tick.period = "100us", pin = 0 }
+    budget.brake = { federates = "guard", within = "40ms" }
     connect = [{ from = "sensor.count", to = "guard.count" }])");
   cluster.kill(1);
   cluster.run_until(100ms);
