@@ -27,11 +27,13 @@ void Excuses::charge_recovery(Time tag, Duration held) {
   lost_.recovering += std::max(held - lost.frozen - lost.capped - lost.recovering, Duration{});
 }
 
+bool Excuses::blames_recovery(Time tag, Duration held) {
+  if (tag > recovered_ || capped_ >= recovered_) return false;
+  charge_recovery(tag, held);
+  return true;
+}
+
 OverrunCause Excuses::cause_of(Time tag, Duration held, Duration longest_wait) {
-  if (tag <= recovered_ && capped_ < recovered_) {
-    charge_recovery(tag, held);
-    return OverrunCause::recovering;
-  }
   const Lost lost = lost_for(tag);
   const Duration left = held - lost.frozen - lost.capped;
   if (tag <= capped_) {

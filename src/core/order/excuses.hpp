@@ -20,7 +20,10 @@ class Excuses {
   /// The shard has nothing left to run, so what it has lost so far delays no later tag.
   void rest(Time now);
 
-  /// For a tag that has been `held` past its maxwait, which can be as long as `longest_wait`.
+  /// Whether that tag could not run before the last recovery. If so, the time it was `held` is charged to
+  /// that.
+  bool blames_recovery(Time tag, Duration held);
+  /// For any other tag that has been `held` past its maxwait, which can be as long as `longest_wait`.
   history::OverrunCause cause_of(Time tag, Duration held, Duration longest_wait);
 
  private:

@@ -13,7 +13,10 @@ Time Grace::extend(Time usual, const Input& input, Time event, Duration wait, Ti
   Time end = usual;
   const auto allow = [&](Time from, Duration most, Time listening) {
     if (event >= from || later_by(from, most) <= end) return;
-    const Time heard = later_by(std::max(listening, last_advance(input, now)), hearing_);
+    // A backlog outlasts its grace by far, and need not look up each input for that long.
+    const Time heard = later_by(from, most) < now - hearing_
+                           ? forever
+                           : later_by(std::max(listening, last_advance(input, now)), hearing_);
     end = std::max(end, std::min(later_by(from, most), heard));
   };
   allow(taken_over_, wait, listening_from_);

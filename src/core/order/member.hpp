@@ -264,7 +264,9 @@ struct alignas(cache_line_bytes) Member {
   /// When the first of its events at `tag`, which is its next, came to be.
   [[nodiscard]] Time first_arrival(Tag tag) const {
     if (open) return opened;
-    Time first = seated && tag == last_tag ? signed_off_at : forever;
+    Time first = forever;
+    if (seated && tag == last_tag) [[unlikely]]
+      first = signed_off_at;
     for (const Timer& timer : timers) {
       if (Tag{timer.next} == tag) first = tag.time;
     }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "history/notes.hpp"
 
 namespace tw::order {
@@ -48,6 +49,7 @@ class Mishaps {
     // Every step of a shard that is behind comes here, in the order of the federates.
     if (overrun.federate >= overran_.size()) overran_.resize(overrun.federate + 1);
     std::optional<Overran>& last = overran_[overrun.federate];
+    prefetch(&overran_[std::min<std::size_t>(overrun.federate + 8, overran_.size() - 1)]);
     overruns += last && last->overrun.tag == overrun.tag && last->going_on ? 0 : 1;
     last = {now, overrun};
   }

@@ -182,7 +182,8 @@ Duration Waits::held_for(const Member& member, Tag tag) const {
 history::OverrunCause Waits::cause_of(std::uint32_t federate, Tag tag, Duration held) {
   const Member& member = state_.members[federate];
   if (member.lag > Duration{}) return history::OverrunCause::frozen;
-  if (old_lease_ && old_lease_->explains(federate, tag, recorder_.now()))
+  if ((old_lease_ && old_lease_->explains(federate, tag, recorder_.now())) ||
+      excuses_.blames_recovery(tag.time, held))
     return history::OverrunCause::recovering;
   return excuses_.cause_of(tag.time, held, shifted(state_.maxwait_of(federate).most, member.shift));
 }
