@@ -82,6 +82,8 @@ Counted in the engine's sweep, the runner, the sealing rules and the worker's pr
 | Lengths of a slice | 2, chosen by three timers | 2: live, and overdue |
 | Constants | 18 | 17 |
 
+The later [limit on haste](lateness.md#what-it-showed) makes that 7 reasons and 18 constants again.
+
 ## All the changes together, against 0.2.0
 
 [Performance](../docs/performance.md#this-version) has the runs of 2177ad8c, which also has the planner's bundles and threads, the commit thread and the edge. Free-running went from 5-46% on time to 100%, on a third less processor time, and the calm port is no dearer. Three figures are worse than 0.2.0's range, and none was traced.
@@ -92,4 +94,4 @@ Counted in the engine's sweep, the runner, the sealing rules and the worker's pr
 | All nodes killed for 3 s | 43, 50, 51% | 37, 44, 50% | Overdue ticks now keep step with their readers, which stops disks from filling. That is the likely cause. |
 | Four nodes on one disk | 98.3, 99.2, 99.96% | 91.1, 99.9998, 100% | The first run on a fresh disk was bad here and in the commit thread's own trial, and the others are far better. |
 
-The chain of twelve hops, whose median rose from 3.5-4.2 ms to 4.1-4.8 with the first version of the cycle, was not timed again.
+The chain of twelve hops, whose median rose from 3.5-4.2 ms to 4.1-4.8 with the first version of the cycle, took 5.1 to 5.4 ms in three later runs on a busy host, in turn with 5.0 and 5.3 ms for 0.2.0. So it may still be a little slower.

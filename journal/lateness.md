@@ -22,6 +22,24 @@ A throw-away trace printed a line for each leader every 100 ms: processor time, 
 It is right for a zone whose inputs each have their own tags. There each tag times out each silent input, so the records grow with the square of the zone: over a million a second in one shard of the benchmark's scattered `burst`. Closing an input a millisecond ahead would not help, since that is still two million.
 That needs one record for all of a step's silent inputs. That shape stays overloaded: 5% on time, on 24 cores.
 
+## The result
+
+An idle machine of 32 cores, with heirs and overlapping syncs too, and workers' priority left to the node.
+
+| | Before | Now |
+|---|---|---|
+| Three times the port: on time; p99.9; cores | 8, 100, 32%; 25 to 1,255 ms; 14 | 3, 100, 9%; 15 to 119 ms; 18 to 22 |
+| All nodes killed for 3 s | 50, 37, 44% | 35, 48% |
+| The calm port, cores | 3.3 to 3.7 | 5.0 in one run |
+| Free-running on 8 nodes, cores | 6.3 to 7.0 | 9.5 in one run |
+
+So neither problem is solved. The large port no longer falls seconds behind, but its leaders are 70% busy in calm, and it can settle at about 100 ms. The scripts of a paused busy node and of a pinned node's return also still fail. The first states no `cost`, so it gets no threads for followers.
+
+**A lead that was not followed.** A worker that never sleeps [loses its real-time priority](threads.md#real-time-priority-without-starving-the-host), just when it most needs the processor. On a very busy host, after a pause of 40 ms, the large port was 15% on time as it is, and 99% with that rule switched off, in one run each.
+The rule stayed, since it also keeps a worker under the share at which some kernels stop it for 50 ms. Sleeping for a twentieth of the time would do that too.
+
+Four reads of cold memory in each overdue step were a tenth of the leader's own code while it caught up. They were removed, or fetched ahead, and that was not timed by itself.
+
 ## Tried, and taken out
 
 **Several ticks in a visit while catching up**, so that a federate's memory is fetched once for all of them. Messages then leave the pool for queues of their own, which costs more than it saves.

@@ -76,4 +76,5 @@ Worse, a leader that is silent for 20 ms makes its followers replay. That took a
 It costs wake-ups, since a follower's frames no longer find their thread awake, and packets, since they share none with the leader's links. So it is done only where a thread could not lead all three shards of which it would have a copy. Small machines, which are short of both, never carry that much.
 
 Side by side on a loaded host, with heirs, the calm port took 5.5 and 5.6 cores with those threads, and 4.7 twice without. Its median lag was 7.5 ms against 8.5 to 8.9, and the yard's 41 ms against 48 to 52.
+That price is paid for failovers: on four nodes, with a cut, a delay and a starved node, the first heirs missed 0.7 to 1.1 million decisions, and a later version with these threads under 4,000.
 Leaving pinned shards out of the sum was tried, since they never fail over. But their threads were then 92% busy while one node was cut off.
