@@ -131,3 +131,8 @@ The leads in the sections above have none either.
 ## A second test that overloaded its own node
 
 `Surroundings.AProgramThatASinkStartsInheritsNoSocket` ran a shell every 10 ms too, and once never became healthy under the address sanitizer on a busy machine. Its sink now does so for its first 50 beats, which is more than the test reads. The assertion is unchanged.
+
+## A copy that halted after it was vouched for
+
+Of 9,300 fresh seeds around the work on [lateness](lateness.md), one failed. In 804180 a copy halted with "another process has taken this copy's place". Its disk had been vouched for twice, 0.3 s before, amid one-way cuts, clock steps and power losses.
+Every promise held, and the stop completed. It was not traced, and that seed is another run now.
