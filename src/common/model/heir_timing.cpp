@@ -13,8 +13,11 @@ HeirTiming heir_timing(const ShardSpec& shard) {
   if (!shard.realtime || slack >= election_and_replay) return {Lack::not_needed, slack};
   if (shard.pinned) return {Lack::pinned, slack};
   if (shard.copies.size() < 3) return {Lack::too_few_copies, slack};
-  const Duration wait = std::min(slack - takeover_time(shard), longest_wait);
+  Duration wait = std::min(slack - takeover_time(shard), longest_wait);
   if (wait < shortest_heir_wait) return {Lack::too_little_slack, slack};
+  // Clients take as long again to follow. An heir that leaves them less is still far better than none.
+  if (std::ranges::count(shard.types, abi::Kind::ingress, &abi::TypeInfo::kind) > 0)
+    wait = std::clamp(slack - 2 * takeover_time(shard), shortest_heir_wait, wait);
   return {Lack::none, slack, wait, std::min(wait / 2, shortest_heir_wait)};
 }
 

@@ -146,6 +146,8 @@ class Consensus {
   virtual void set_hurried(bool /*hurried*/) {}
   /// The thread leads a shard in another node's place. The other follower then makes a better heir.
   virtual void set_has_guest(bool /*has_guest*/) {}
+  /// The planned leader must have been fit for this much longer before it gets the shard back.
+  virtual void delay_handback(Duration /*delay*/) {}
   /// The node is leaving: hand leadership to another copy if one can take it, and seek it no more.
   virtual void retire() = 0;
 };

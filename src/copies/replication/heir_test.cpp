@@ -90,11 +90,25 @@ TEST_F(Heirs, WaitForSilenceWhileTheyAreCold) {
 
 TEST_F(Heirs, DoNotBlameTheLeaderWhenAllWereStopped) {
   for (CopyId copy = 0; copy < 3; ++copy) group.member(copy).paused = true;
-  group.run(100ms);
+  group.run(18ms);
   group.member(1).paused = group.member(2).paused = false;
   pause(0, 3ms);
   group.run(100ms);
   EXPECT_EQ(terms(), 1);
+}
+
+TEST_F(Heirs, WaitForSilenceJustAfterAStallOfTheirOwn) {
+  stall_again_and_again(1, 30ms, 100ms, 1);
+  stall_again_and_again(0, 30ms, 100ms, 1);
+  EXPECT_EQ(terms(), 1);
+}
+
+TEST_F(Heirs, PutOffTheHandbackForAsLongAsTheyAreAsked) {
+  group[1].delay_handback(3s);
+  pause(0, 300ms);
+  group.run(3s);
+  EXPECT_EQ(group.leader(), 1);
+  EXPECT_TRUE(becomes_leader(0));
 }
 
 TEST_F(Heirs, MoveNothingWhenEveryDiskIsSlow) {

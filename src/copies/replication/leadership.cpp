@@ -94,7 +94,8 @@ Duration Leadership::cut_off_at() const {
   return supported_at_ + cut_off_after * local_.settings().election_timeout;
 }
 
-void Leadership::poll(bool retiring, bool hurried, Lapses own_lapses) {
+void Leadership::poll(bool retiring, bool hurried, Lapses own_lapses, Duration handback_delay) {
+  handback_delay_ = handback_delay;
   own_lapses_ = own_lapses;
   if (local_.settings().has_heir() && local_.has_come(name_heir_at_)) name_heir();
   local_.wake_at(cut_off_at());
@@ -162,7 +163,7 @@ void Leadership::name_heir() {
 }
 
 const Leadership::Follower* Leadership::successor(bool retiring) const {
-  const Duration proven = healthy_before_handback * local_.usual_election_timeout();
+  const Duration proven = healthy_before_handback * local_.usual_election_timeout() + handback_delay_;
   if (retiring && has_warm_heir() && is_fit_to_lead(*heir_)) return heir_;
   for (const Follower& peer : followers_) {
     if (!is_fit_to_lead(peer)) continue;

@@ -19,7 +19,7 @@ class Leadership {
   void suspect(CopyId copy);
   Vacating& vacating() { return vacating_; }
   /// Not once it is cut off.
-  void poll(bool retiring, bool hurried, Lapses own_lapses);
+  void poll(bool retiring, bool hurried, Lapses own_lapses, Duration handback_delay);
 
   /// It has heard no follower for so long that it must step down.
   [[nodiscard]] bool is_cut_off() const { return local_.has_come(cut_off_at()); }
@@ -76,6 +76,7 @@ class Leadership {
   const Follower* heir_ = nullptr;
   Duration name_heir_at_;
   Lapses own_lapses_;
+  Duration handback_delay_{};
   Vacating vacating_{local_};
 };
 

@@ -14,6 +14,9 @@ constexpr Duration takeovers_count_for = 60s;
 /// Then only silence brings an election.
 constexpr std::size_t most_takeovers = 6;
 
+/// Stalls come in runs, so an heir that has just had one would most likely be late too.
+constexpr Duration unfit_after_stall = 400ms;
+
 constexpr std::size_t most_unechoed = 1024;
 constexpr Duration lapse_slot = 50ms;
 constexpr std::size_t recent_slots = 10;
@@ -45,6 +48,7 @@ void Lookout::remember(Duration lateness, Duration overslept) {
     slot_began_ += slots * lapse_slot;
   }
   if (local_.start() != 0 && std::max(lateness, overslept) > local_.settings().tolerance) lapses_.set(0);
+  if (overslept > local_.settings().heir_wait) stalled_at_ = now_;
 
   worst_this_second_ = std::max(worst_this_second_, lateness);
   if (now_ < second_ends_at_) return;
@@ -112,6 +116,7 @@ bool Lookout::doubts() const { return now_ - local_.settings().tolerance / 2 >= 
 bool Lookout::accuses() {
   if (is_lost_) return true;
   if (heard_at_ == forever || worst_by_second_.empty() || takeovers_.size() >= most_takeovers) return false;
+  if (now_ - stalled_at_ < unfit_after_stall) return false;
   const Duration left =
       std::max(due_at() + tolerance() - now_, Duration{}) + std::max(debt_limit() - debt_, Duration{});
   local_.wake_at(local_.now() + left);

@@ -58,6 +58,7 @@ class Lookout {
   std::deque<Duration> unechoed_;
   bool is_lost_ = false;
   Duration debt_{};
+  Duration stalled_at_ = long_ago;  // This copy, for as long as would depose a leader.
 
   Duration worst_this_second_{};
   Duration second_ends_at_ = std::chrono::seconds{1};

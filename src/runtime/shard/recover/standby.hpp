@@ -35,12 +35,12 @@ class Standby {
   /// there is more. `is_first_home` says that the lead belongs on this worker.
   bool poll(Duration now, bool is_first_home);
 
+  [[nodiscard]] bool has_heir() const { return heir_wait_ > Duration{}; }
   [[nodiscard]] bool has_entries_to_replay() const;
   /// Replays a portion of those. Returns how long it can wait.
   Duration keep_warm(Clock& clock);
 
  private:
-  [[nodiscard]] bool has_heir() const { return heir_wait_ > Duration{}; }
   void review_warmth(Duration now);
   void rest(Duration until);
 

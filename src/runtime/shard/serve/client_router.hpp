@@ -20,6 +20,11 @@ class ClientRouter {
   void on_closed(ClientId client, Leader* leader);
 
   [[nodiscard]] bool is_serving() const { return serving_; }
+  /// How long its clients need to shake hands with a node that has come back, if they are not to do so all at
+  /// once in a handover. They call such a node within 4 s, and a few handshakes are no trouble.
+  [[nodiscard]] Duration time_to_redial() const {
+    return std::min<Duration>(std::ssize(served_) * std::chrono::milliseconds{50}, std::chrono::seconds{5});
+  }
   /// Tells the clients that await that.
   void start_serving();
   /// Sends the leader's clients elsewhere.

@@ -248,6 +248,7 @@ void Replica::inspect(Duration now) {
     copy_.observer.warn(copy_.spec, own.detail);
   }
   review_places(now, own);
+  if (takeover_.standby().has_heir()) consensus_.delay_handback(clients_.time_to_redial());
   if (clients_.is_serving()) leader_->review();
 }
 
