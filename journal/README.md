@@ -30,6 +30,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Moving copies](moving.md) | Where does a lost node's copy go, and how is it found there? |
 | [The list of nodes](node-list.md) | How is a node added or retired without a new plan? |
 | [Failover](failover.md) | How does a follower get ready within 100 ms? |
+| [The heir](heir.md) | How is a late leader replaced within the slack, with no storm of false alarms? |
 | [Backlog](backlog.md), [the quota](quota.md) | Where do messages wait, and what bounds them? |
 | [Overtaking](overtaking.md), [catching up](catching-up.md), [overload](overload.md) | How does live work go on behind an outage, or under too much load? |
 | [Coming back](coming-back.md) | How does a pinned node make up for ten seconds within one? |
@@ -105,7 +106,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Field cases](field-cases.md) | Do other systems' reported faults occur here? |
 | [What the fixes cost](cost-of-the-fixes.md) | How much is the end of leases, and how much the rest? |
 | [Known issues](known-issues.md) | How does an open bug keep showing, and which were not tried? |
-| [A client that is cut from its leader](client-cut-from-leader.md) | How could it be served by way of a follower? |
+| [A client that is cut from its leader](client-cut-from-leader.md) | How is it served by way of a follower? |
 | [The port](port.md) | How is its ledger checked? |
 
 ## Bugs

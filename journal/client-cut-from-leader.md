@@ -1,12 +1,21 @@
 # A client that reaches the followers but not the leader
 
-`stress-k31-client-cut-from-leader` is open, and its test is `load/client-cut-from-leader`. These designs were weighed, and none was built.
+Such a client got nothing for as long as the cut lasted, while the cluster was healthy and saw no reason to move the lead.
 
-| Design | What stands in the way |
+| Design | Verdict |
 |---|---|
 | The client asks a follower to take the lead | Any client could depose a leader, two clients with different cuts would pass it to and fro, and a pinned shard cannot move. |
 | A follower serves subscriptions from its committed log | Publishers and acknowledgements still need the leader. |
-| A follower passes frames on over its link to the leader | That link may lose frames, and a client's must arrive in order or end the connection. Permits and rations would have to travel too. |
-| A follower's node splices the client's bytes to the leader's port | The likeliest: TLS stays end to end, and the leader needs no change. But the leader counts failed calls by address, so one client could have the follower's own calls turned away. |
+| A follower's node splices the client's bytes to the leader's port | TLS would stay end to end. But it needs a handshake in mid-fault and a second path for datagrams, and the leader counts failed calls by address. |
+| **A follower passes frames on over its line to the leader** | Taken, as `shard/serve/proxy`. The client's tunnel is there already, and a needless detour touches one client. |
 
-The last needs a new purpose in the handshake, seats for the spliced connections, and a way for the leader to count them by the client's certificate. The client would dial its spare that way when a follower names a leader that it has not reached for half a second.
+Three things stood in the way of the last.
+
+- **That line may lose frames.** Each call numbers its frames, and both ends send a receipt four times a second, so that a lost last frame shows too. A gap ends the call with `NotLeader`, from which every client already recovers.
+- **Permits.** The follower sends the client's permit when the call opens, and the leader judges each request by it.
+- **Rations.** The leader's are kept by its transport, which never sees these clients. So together they get a quarter of its thread, and a call that has 32 MiB untaken is ended. One greedy client can therefore disturb the others that take the same detour.
+
+A client takes the detour after half a second in which a follower names a leader whose host gives no sign. A host that answers slowly is busy, and more traffic would not help it.
+The way back needed nothing new: the client already has a standing question at each copy, and the leader answers it as soon as the line heals.
+
+So the client is served, but it misses about 0.7 s first. ea2f285 took the detour within a tick, by learning each leader's rhythm, and had needless detours whenever a host was busy.

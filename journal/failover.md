@@ -1,5 +1,7 @@
 # Keeping a follower ready
 
+A shard with under 100 ms of slack now has [an heir](heir.md). This is how the others get a follower ready.
+
 ## The problem
 
 Decisions must resume within 100 ms of a leader's loss. An election takes about 64 ms of that after silence, and 16 ms after a closed connection. In the rest, the new leader must have every federate's state.

@@ -128,6 +128,24 @@ TEST_F(Tunnels, AClientFollowsATakeoverWithoutWaitingForSilence) {
   }
 }
 
+TEST_F(Tunnels, AClientThatReachesOnlyFollowersIsServed) {
+  create(3, R"(ingress.gate = { pin = 0 }
+               federate.ledger = { type = "Ledger", pin = 0 }
+               connect = [{ from = "gate", to = "ledger" }])");
+  // It still calls its peers.
+  command({"node", "books.toml", "--name=node0", "--no-realtime",
+           fmt::format("--listen={}", Forwarder::node_host)});
+  for (const NodeId node : {1, 2}) run_node(node);
+  Client client = connect();
+  const auto reader = client.subscribe<Balance>({.ports = {"ledger.balance"}});
+  const auto publisher = client.publisher();
+  charge(*publisher, 1, 20'000);
+  expect_balances(*reader, 1, 20'000);
+  kill_node(1);
+  charge(*publisher, 20'001, 20'010);
+  expect_balances(*reader, 20'001, 20'010);
+}
+
 TEST_F(Tunnels, MessagesThatGoStaleInAnOutageAreDroppedAndCounted) {
   std::string federation{two_ledgers};
   launch(1, federation.insert(federation.find("[federate.ledger]"), "stale_after = \"2s\"\n"));

@@ -261,9 +261,11 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
     return tell_clock(copy, status);
   }
   copies_[copy].state = state;
-  const bool current =
-      leader_ ? status.term > term_ : status.term >= term_ || steady_now() - content_at_ > long_search;
-  if (!status.serving || !current) return;
+  const bool current = leader_ && !copies_[copy].passes_on
+                           ? status.term > term_
+                           : status.term >= term_ || steady_now() - content_at_ > long_search;
+  if (!status.serving) return consider_detour(copy, status.leader);
+  if (!current) return;
   if (leader_) drop(*leader_, "");
   leader_ = copy;
   term_ = status.term;
@@ -279,9 +281,23 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
   handlers_.connected(status);
 }
 
+void LeaderLink::consider_detour(std::size_t copy, NodeId named_leader) {
+  const auto named = std::ranges::find(copies_, named_leader, &Copy::node);
+  if (named == copies_.end() || named_leader == copies_[copy].node) return;
+  // A node that is slow to shake hands is busy, and a detour would make it busier.
+  const Call* const direct = named->connection.get();
+  const bool is_in_reach =
+      direct != nullptr && (direct == leader() ? direct->dead_air() < redial : direct->reached());
+  if (is_in_reach || cut_off_since_ < content_at_) cut_off_since_ = steady_now();
+  if (steady_now() - *cut_off_since_ < dead_line || std::exchange(copies_[copy].passes_on, true)) return;
+  copies_[copy].connection->send(protocol::Request{protocol::PassOn{}});
+  ask(copy);
+}
+
 void LeaderLink::on_takeover(NodeId node, const protocol::ShardStatus& status, Duration asked_at) {
   const std::size_t copy = std::ranges::find(copies_, node, &Copy::node) - copies_.begin();
-  if (copy == copies_.size() || status.term <= term_) return;
+  if (copy == copies_.size() || status.term < term_ + (leader_ && copies_[*leader_].passes_on ? 0 : 1))
+    return;
   drop(copy, "");
   dial(copy);
   copies_[copy].asked_at = asked_at;
@@ -296,7 +312,7 @@ void LeaderLink::watch_followers(const protocol::ShardStatus& status) {
   for (const NodeId holder : status.holders) {
     if (holder < topology_.nodes.size() && std::ranges::count(nodes, holder) == 0) nodes.push_back(holder);
   }
-  watch_->follow(copies_[leader_.value()].node, nodes, status.holders);
+  watch_->follow(copies_[leader_.value()].passes_on ? none : copies_[*leader_].node, nodes, status.holders);
 }
 
 void LeaderLink::learn_of(NodeId holder) {
@@ -321,6 +337,7 @@ void LeaderLink::drop(std::size_t copy, const std::string& state) {
   copies_[copy].connection.reset();
   copies_[copy].spare.reset();
   copies_[copy].state = state;
+  copies_[copy].passes_on = false;
   if (copy != leader_) return;
   leader_.reset();
   owing_since_.reset();
@@ -334,6 +351,7 @@ void LeaderLink::hang_up_on_others() {
     if (copy == leader_) continue;
     copies_[copy].connection.reset();
     copies_[copy].spare.reset();
+    copies_[copy].passes_on = false;
   }
 }
 

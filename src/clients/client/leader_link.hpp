@@ -7,6 +7,9 @@
 //
 // After a break in the network TCP would go on backing off for seconds. So beside a connection that has gone
 // dead the link keeps dialling a spare, and takes that if it is answered first.
+//
+// If a follower goes on naming a leader whose host this client cannot reach, that follower passes the frames
+// on, until the leader's own node answers again.
 
 #include <atomic>
 #include <functional>
@@ -86,6 +89,7 @@ class LeaderLink {
     Duration asked_at{};             // A boot time. A spare may have asked later.
     std::string state;
     AnswerLimit limit;
+    bool passes_on = false;
     bool is_guess = false;  // It is a spare, and no copy has said that it holds one.
 
     [[nodiscard]] bool has_spare(std::uint32_t number) const { return spare && spare_number == number; }
@@ -107,6 +111,7 @@ class LeaderLink {
   void keep_spare(std::size_t copy);
   void on_frame(std::size_t copy, ByteView frame);
   void on_status(std::size_t copy, const protocol::ShardStatus& status);
+  void consider_detour(std::size_t copy, NodeId named_leader);
   void on_takeover(NodeId node, const protocol::ShardStatus& status, Duration asked_at);
   void watch_followers(const protocol::ShardStatus& status);
   void tell_clock(std::size_t copy, const protocol::ShardStatus& status) const;
@@ -127,7 +132,8 @@ class LeaderLink {
   bool told_outdated_ = false;
   Instant content_at_ = steady_now();  // When the link last had a leader that was not silent.
   Instant searched_at_{};
-  Instant answered_at_ = steady_now();  // By any copy.
+  std::optional<Instant> cut_off_since_;  // From a leader that a follower hears.
+  Instant answered_at_ = steady_now();    // By any copy.
   std::atomic<Instant> silent_since_ = Instant::max();
   Instant clock_due_{};
   Instant review_at_{};

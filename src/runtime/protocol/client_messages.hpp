@@ -194,6 +194,9 @@ struct TakeSeat {
 /// The answer is a brief ShardStatus, as soon as this copy serves.
 struct AwaitServing {};
 
+/// Asks a follower to pass all later frames to the leader and back. It says NotLeader once it no longer can.
+struct PassOn {};
+
 /// For the shard that decides stops. It logs the `wanted` list if that is the next version. The answer is the
 /// NodeList that is then committed.
 struct EditNodes {
@@ -203,7 +206,7 @@ struct EditNodes {
 using Request = std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt,
                              Release, GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards,
                              ForceOff, GetSettings, ProposeSettings, HoldForSettings, DecideSettings,
-                             TakeSeat, AwaitServing, GetFleet, TellClock, Readmit, EditNodes>;
+                             TakeSeat, AwaitServing, GetFleet, TellClock, Readmit, EditNodes, PassOn>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {

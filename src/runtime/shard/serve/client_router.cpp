@@ -23,6 +23,7 @@ void ClientRouter::on_frame(ClientId client, ByteView frame, const protocol::Per
     awaiting_.insert(client);
     return;
   }
+  if (!serving_ && std::holds_alternative<protocol::PassOn>(request) && pass_on_(client, permit)) return;
   if (!serving_) return send(protocol::NotLeader{status_(true).leader});
   if (const auto* asked = std::get_if<protocol::Explain>(&request)) {
     std::optional<protocol::FederateStatus> found = leader->explain(*asked);

@@ -12,8 +12,11 @@ namespace tw::shard {
 class ClientRouter {
  public:
   using GetStatus = std::function<protocol::ShardStatus(bool brief)>;
+  /// Returns false if it knows of no leader.
+  using PassOn = std::function<bool(ClientId, const protocol::Permit&)>;
 
-  ClientRouter(const CopyContext& copy, GetStatus status) : copy_(copy), status_(std::move(status)) {}
+  ClientRouter(const CopyContext& copy, GetStatus status, PassOn pass_on)
+      : copy_(copy), status_(std::move(status)), pass_on_(std::move(pass_on)) {}
 
   /// `leader` is null unless this copy has one.
   void on_frame(ClientId client, ByteView frame, const protocol::Permit& permit, Leader* leader);
@@ -33,6 +36,7 @@ class ClientRouter {
  private:
   const CopyContext& copy_;
   GetStatus status_;
+  PassOn pass_on_;
   bool serving_ = false;
   std::set<ClientId> served_;  // By the leader.
   std::set<ClientId> awaiting_;

@@ -26,6 +26,7 @@ struct Envelope {
     settings_question,
     settings_answer,
     move,
+    proxy,
     sign_of_life,  // Of the consensus, but in a lane where no entry is ahead of it.
     beacon
   };

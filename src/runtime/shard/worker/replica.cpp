@@ -24,8 +24,13 @@ Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions
       sites_(options.lodging != nullptr ? options.lodging->nodes().sites_of(spec.id, spec.copies)
                                         : Sites{spec.copies}),
       long_work_(presence, clock.source(), spec.heartbeat()),
-      copy_{spec_,      spec,      sites_, self,    options,   log,
-            long_work_, counters_, clock,  network, stop_line, observer},
+      proxy_(spec.id, options.seed, network, clock.source(),
+             {[this](ClientId client, ByteView frame, const protocol::Permit& permit) {
+                clients_.on_frame(client, frame, permit, leader_.get());
+              },
+              [this](ClientId client) { clients_.on_closed(client, leader_.get()); }}),
+      copy_{spec_,      spec,      sites_, self,   options,   log,
+            long_work_, counters_, clock,  proxy_, stop_line, observer},
       peers_(
           copy_, [this] { return upkeep_.has_kept_incidents(); },
           [this] {
@@ -33,7 +38,7 @@ Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions
           }),
       upkeep_(copy_, consensus_, shelf),
       takeover_(copy_, consensus_, catalog, upkeep_),
-      clients_(copy_, std::bind_front(&Replica::status, this)) {
+      clients_(copy_, std::bind_front(&Replica::status, this), std::bind_front(&Replica::open_proxy, this)) {
   if (options.fills_first) filling_.emplace(copy_);
 }
 
@@ -73,6 +78,7 @@ void Replica::on_copy_frame(WorkerAddress from, const Envelope& envelope, ByteVi
   if (kind == Kind::entries_wanted || kind == Kind::entries_given)
     return upkeep_.on_mending_frame(from, kind, message);
   if (upkeep_.is_in_doubt()) return;
+  if (kind == Kind::proxy) return proxy_.on_peer_frame(from, message);
   if (kind == Kind::code) return takeover_.on_code_report(from, from_bytes<CodeReport>(message));
   if (kind == Kind::recall) {
     const Recalled found = answer(from_bytes<Recall>(message), copy_.spec, copy_.log, consensus_.committed());
@@ -86,6 +92,17 @@ void Replica::on_copy_frame(WorkerAddress from, const Envelope& envelope, ByteVi
   long_work_.handle_entry(message.size(), [&] { consensus_.receive(sender, message, now); });
   if (consensus_.leader() == sender) takeover_.standby().on_leader_heard(now);
   step_down_if_deposed();
+}
+
+std::optional<WorkerAddress> Replica::address_of_leader() const {
+  const std::optional<replication::CopyId> leader = consensus_.leader();
+  if (!leader || consensus_.leading() || !takes_part()) return std::nullopt;
+  return spec_.copies[*leader];
+}
+
+bool Replica::open_proxy(ClientId client, const protocol::Permit& permit) {
+  const std::optional<WorkerAddress> leader = address_of_leader();
+  return leader && proxy_.open(client, *leader, permit);
 }
 
 bool Replica::is_displaced_by(const Places& places) const {
@@ -164,6 +181,7 @@ void Replica::on_peer_lost(WorkerAddress peer) {
 Duration Replica::poll(Time heard) {
   copy_.log.poll();
   if (!halted_ && copy_.log.failure()) halt(*copy_.log.failure());
+  proxy_.follow(address_of_leader());
   if (halted_) return forever;
   if (filling_) {
     const Duration now = copy_.monotonic();
@@ -240,6 +258,7 @@ Duration Replica::release() {
 void Replica::inspect(Duration now) {
   takeover_.review_code(now);
   upkeep_.inspect(now);
+  proxy_.review();
   const replication::Status own = consensus_.status();
   // With other copies this can end, when an operator vouches for one of them.
   if (!std::exchange(stalled_, own.role == replication::Role::halted) && stalled_) {

@@ -8,6 +8,7 @@
 #include "shard/move/mover.hpp"
 #include "shard/recover/takeover.hpp"
 #include "shard/serve/client_router.hpp"
+#include "shard/serve/proxy.hpp"
 #include "shard/worker/peers.hpp"
 
 namespace tw::shard {
@@ -44,9 +45,12 @@ class Replica {
   void on_peer_connected(WorkerAddress peer);
   void on_peer_lost(WorkerAddress peer);
   void on_client_frame(ClientId client, ByteView frame, const protocol::Permit& permit) {
-    clients_.on_frame(client, frame, permit, leader_.get());
+    if (!proxy_.pass_on(client, frame)) clients_.on_frame(client, frame, permit, leader_.get());
   }
-  void on_client_closed(ClientId client) { clients_.on_closed(client, leader_.get()); }
+  void on_client_closed(ClientId client) {
+    proxy_.close(client);
+    clients_.on_closed(client, leader_.get());
+  }
 
   /// The work that deadlines depend on. Returns how long it can wait.
   Duration poll(Time heard);
@@ -86,6 +90,9 @@ class Replica {
 
  private:
   [[nodiscard]] bool takes_part() const { return !halted_ && !filling_ && !upkeep_.is_in_doubt(); }
+  /// Unless this copy leads.
+  [[nodiscard]] std::optional<WorkerAddress> address_of_leader() const;
+  bool open_proxy(ClientId client, const protocol::Permit& permit);
   void on_copy_frame(WorkerAddress from, const Envelope& envelope, ByteView message);
   /// Tells the parts of any copy that has another holder.
   void follow_holders();
@@ -107,6 +114,7 @@ class Replica {
   Sites sites_;
   Counters counters_;
   LongWork long_work_;
+  Proxy proxy_;
   CopyContext copy_;
   Peers peers_;
   replication::Consensus& consensus_ = peers_.consensus();

@@ -42,8 +42,8 @@ leader = int(shard["leader"][1:])
 port = c.ports[(leader + 1) % 3 if CONTROL else leader]
 # Its packets are marked, and so are the answers. Both are dropped as they arrive.
 ours = [
-    line.split()[3].rsplit(":", 1)[1]
-    for line in subprocess.run(["ss", "-tnpH"], capture_output=True, text=True).stdout.splitlines()
+    line.split()[4].rsplit(":", 1)[1]
+    for line in subprocess.run(["ss", "-tunpH"], capture_output=True, text=True).stdout.splitlines()
     if f"pid={c.others[0].pid}," in line
 ]
 subprocess.run(
@@ -51,9 +51,9 @@ subprocess.run(
     text=True,
     check=True,
     input=f"""table inet cut {{
-  chain out {{ type filter hook output priority 0; meta skgid 4321 tcp dport {port} meta mark set 7; }}
+  chain out {{ type filter hook output priority 0; meta skgid 4321 meta l4proto {{ tcp, udp }} th dport {port} meta mark set 7; }}
   chain in {{ type filter hook input priority 0; meta mark 7 drop;
-             tcp sport {port} tcp dport {{ {",".join(ours)} }} drop; }}
+             meta l4proto {{ tcp, udp }} th sport {port} th dport {{ {",".join(ours)} }} drop; }}
 }}
 """,
 )
@@ -63,6 +63,7 @@ time.sleep(6)
 during = got() - before
 after = c.status()
 subprocess.run(["nft", "delete", "table", "inet", "cut"], check=True)
+before = got(); time.sleep(8); print("after heal", got() - before)
 end(
     1 if during == 0 else 0,
     (

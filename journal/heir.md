@@ -1,0 +1,62 @@
+# The heir
+
+## The problem
+
+A node that was cut off cost the port 700 to 1,050 brake decisions. An election came after 45 ms of silence, and a replay after that, where the path has 23 ms of slack. A node that sent 15 ms late was never silent, so nothing reacted.
+
+The unreleased ea2f285 had an heir that missed nothing on one box. But it made over 1,000 takeovers a minute on 100 calm machines, and it lost to no heir on a real disk. So the takeover had to be quick, had to see lateness, and must not breed.
+[Takeovers](../docs/takeovers.md) has the rules. The code is in `replication/lookout`, `replication/election` and `shard/recover/standby`.
+
+## Seeing lateness
+
+| Option | Verdict |
+|---|---|
+| Quick heartbeats and a short timeout | Sees only silence. An earlier trial changed leaders 4,000 times in 30 s on 16 small machines. |
+| Time each commit | A disk that is slow for all three would depose every leader. |
+| Each message promises the next and echoes the last answer, with separate rules for one stall and for a habit (ea2f285) | The measure is kept, since it covers pauses, cuts and delays in both directions on one clock. |
+| **The same measure, with one debt** | Taken. Time past a tolerance adds up, and punctual time pays off an eighth as much. One long stall and a run of short ones are then the same rule. |
+
+The lookout's clock stands still while its own thread oversleeps, or a stall of the whole box would look like the leader's.
+It is not as quick for a slow line as for a pause: 33 ms against about 20 in the scripted case. Nothing is answered during the first silence, so no echo is overdue when the late stream resumes.
+
+## The election
+
+The votes are as they were, so the Spin models did not change. Three things were added around them.
+
+- The heir's pre-vote asks only whether the third copy finds the leader late too. An answer that takes longer than the tolerance is void, since that heir would be late as well.
+- The third copy may have more of the log, and always has if the leader is deaf. It then sets its vote aside for the heir in the same save that raises its term, and gives it once the heir has fetched the rest. So the fetch overlaps the two syncs of that save.
+- A pull says where the asker's log ends, which saves a round trip.
+
+Fetching before the vote would be simpler, but a leader that is only late keeps adding entries.
+
+## Keeping false alarms from breeding
+
+| How they bred in ea2f285 | Now |
+|---|---|
+| Every host stalled now and then, for about as long as the wait. | The wait is at least twice the worst stall of the median second, over 15 s. Faults of 2 s hardly move a median. It lengthens only the debt's limit and not the tolerance, or a leader that is always late would pass for normal. |
+| Two changes in 10 s were free, for ever. | Four in a minute are free, and six is the limit. |
+| A new heir's replay made its own node late. | An heir replays only when its thread would sleep, and after its frames have left. A cold one rests a third of the time, and none is named in a leader's first 100 ms. |
+| An heir was no better than its leader. | Its own stalls pay off the leader's debt, and after a long one it accuses nobody for 0.4 s. |
+| A false alarm beside a slow disk stopped a shard for several syncs. | The wait is at least the heir's last sync. |
+| The shard went back to a machine that still limped. | Each copy counts its lapses over 20 s, and the leader compares them with the other two copies'. An absolute limit would keep shards away for good where all hosts are busy. |
+
+A single stall does not count as a limp, so its shard goes back after half a second. Otherwise each false alarm would leave one node with two shards for 20 s.
+
+## Where the time goes
+
+From nine takeovers and handovers of shards with 2,500 federates, on a busy machine, with syncs of 1 ms. The heir stood 12 to 17 ms after the fault.
+
+| After it stood, ms | |
+|---|---|
+| 2.4 to 4.4 | It has won. A ballot takes two syncs. |
+| 3.1 to 5.4 | The log is replayed, and the leader is made. |
+| 4.7 to 7.9 | The first entry is committed. |
+| 6.2 to 8.9 | The senders' first parcels have come. |
+
+Subscribing before the first commit would save about 1.5 ms of these. It needs the term in each link's session, and was not built. The connections are made ahead.
+
+## What failed
+
+- **Two shards on one thread.** On 4 nodes the first version missed more than no heir did, 663,000 to 1,108,000 decisions against 469,000 to 525,000 in three faults. A thread was over half full with one shard. [Followers now have threads of their own](threads.md) there.
+- **The nearest heir.** With the probation, one node came to lead three shards, and a run of `--chaos` missed 61,000. A follower that already leads for another node is now the second choice.
+- **A quick handback with many clients.** They had no tunnel to the restarted node yet, so the handback now waits for their redials.
