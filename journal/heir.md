@@ -40,7 +40,8 @@ Fetching before the vote would be simpler, but a leader that is only late keeps 
 | A false alarm beside a slow disk stopped a shard for several syncs. | The wait is at least the heir's last sync. |
 | The shard went back to a machine that still limped. | Each copy counts its lapses over 20 s, and the leader compares them with the other two copies'. An absolute limit would keep shards away for good where all hosts are busy. |
 
-A single stall does not count as a limp, so its shard goes back after half a second. Otherwise each false alarm would leave one node with two shards for 20 s.
+At first a shard went back half a second after a single stall, so that a false alarm would not leave one node with two shards for long. That was a wrong guess for [small machines](separate-machines.md), whose hosts really stall for 8 to 30 ms. Half of their changes of leader were handbacks, often to a host that soon stalled again.
+The heir now keeps the shard for 20 s, unless its thread is over half busy.
 
 ## Where the time goes
 

@@ -69,6 +69,12 @@ struct Vacancy {
   Duration silence{};  // Of its holder.
 };
 
+/// How much longer than usual the planned leader must have been fit before it gets the shard back.
+struct HandbackDelays {
+  Duration always{};
+  Duration unless_restarted{};
+};
+
 struct Status {
   Role role = Role::recovering;
   std::uint32_t current_copies = 0;  // As a leader sees it: voting and caught up, its own disk too.
@@ -146,8 +152,7 @@ class Consensus {
   virtual void set_hurried(bool /*hurried*/) {}
   /// The thread leads a shard in another node's place. The other follower then makes a better heir.
   virtual void set_has_guest(bool /*has_guest*/) {}
-  /// The planned leader must have been fit for this much longer before it gets the shard back.
-  virtual void delay_handback(Duration /*delay*/) {}
+  virtual void delay_handback(HandbackDelays /*delays*/) {}
   /// The node is leaving: hand leadership to another copy if one can take it, and seek it no more.
   virtual void retire() = 0;
 };

@@ -104,8 +104,11 @@ TEST_F(Heirs, WaitForSilenceJustAfterAStallOfTheirOwn) {
 }
 
 TEST_F(Heirs, PutOffTheHandbackForAsLongAsTheyAreAsked) {
-  group[1].delay_handback(3s);
+  group[1].delay_handback({.always = 3s, .unless_restarted = 20s});
   pause(0, 300ms);
+  group.run(10s);
+  EXPECT_EQ(group.leader(), 1);
+  group.restart(0);
   group.run(3s);
   EXPECT_EQ(group.leader(), 1);
   EXPECT_TRUE(becomes_leader(0));

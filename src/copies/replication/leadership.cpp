@@ -63,6 +63,7 @@ void Leadership::on_restarted(CopyId copy) {
   peer.feeder.start_over();
   peer.latest = {};
   peer.counted = 0;
+  peer.has_restarted = true;
   peer.caught_up_at = long_ago;
   vacating_.on_restarted(copy);
 }
@@ -94,8 +95,8 @@ Duration Leadership::cut_off_at() const {
   return supported_at_ + cut_off_after * local_.settings().election_timeout;
 }
 
-void Leadership::poll(bool retiring, bool hurried, Lapses own_lapses, Duration handback_delay) {
-  handback_delay_ = handback_delay;
+void Leadership::poll(bool retiring, bool hurried, Lapses own_lapses, HandbackDelays delays) {
+  delays_ = delays;
   own_lapses_ = own_lapses;
   if (local_.settings().has_heir() && local_.has_come(name_heir_at_)) name_heir();
   local_.wake_at(cut_off_at());
@@ -162,15 +163,20 @@ void Leadership::name_heir() {
   for (Follower& peer : followers_) peer.feeder.set_heir(&peer == heir_ ? Heir::receiver : otherwise);
 }
 
+bool Leadership::is_due_its_shard(const Follower& peer) const {
+  const Duration proven =
+      healthy_before_handback * local_.usual_election_timeout() +
+      std::max(delays_.always, peer.has_restarted ? Duration{} : delays_.unless_restarted);
+  return local_.settings().is_meant_to_lead(peer.id, local_.places()[peer.id].holder) &&
+         local_.now() - peer.unfit_at >= proven && is_punctual_now(peer) && !limps(peer);
+}
+
 const Leadership::Follower* Leadership::successor(bool retiring) const {
-  const Duration proven = healthy_before_handback * local_.usual_election_timeout() + handback_delay_;
   if (retiring && has_warm_heir() && is_fit_to_lead(*heir_)) return heir_;
   for (const Follower& peer : followers_) {
     if (!is_fit_to_lead(peer)) continue;
-    const bool planned = local_.settings().is_meant_to_lead(peer.id, local_.places()[peer.id].holder) &&
-                         local_.now() - peer.unfit_at >= proven;
     const bool disk_trouble = !local_.has_room() && peer.counted > local_.log().synced();
-    if ((planned && is_punctual_now(peer) && !limps(peer)) || retiring || disk_trouble) return &peer;
+    if (is_due_its_shard(peer) || retiring || disk_trouble) return &peer;
   }
   return nullptr;
 }

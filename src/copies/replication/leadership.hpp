@@ -19,7 +19,7 @@ class Leadership {
   void suspect(CopyId copy);
   Vacating& vacating() { return vacating_; }
   /// Not once it is cut off.
-  void poll(bool retiring, bool hurried, Lapses own_lapses, Duration handback_delay);
+  void poll(bool retiring, bool hurried, Lapses own_lapses, HandbackDelays delays);
 
   /// It has heard no follower for so long that it must step down.
   [[nodiscard]] bool is_cut_off() const { return local_.has_come(cut_off_at()); }
@@ -38,6 +38,7 @@ class Leadership {
     Index goal = 0;
     Duration goal_set_at{};
     Duration unfit_at{};  // When it was last seen unfit to lead.
+    bool has_restarted = false;
   };
   struct Handover {
     CopyId to = 0;
@@ -58,6 +59,7 @@ class Leadership {
   [[nodiscard]] bool limps(const Follower& peer) const;
   [[nodiscard]] bool is_punctual_now(const Follower& peer) const;
   [[nodiscard]] bool has_warm_heir() const;
+  [[nodiscard]] bool is_due_its_shard(const Follower& peer) const;
   void name_heir();
   void name_successor(const Follower* next);
   void begin_handover(CopyId to);
@@ -76,7 +78,7 @@ class Leadership {
   const Follower* heir_ = nullptr;
   Duration name_heir_at_;
   Lapses own_lapses_;
-  Duration handback_delay_{};
+  HandbackDelays delays_;
   Vacating vacating_{local_};
 };
 

@@ -386,7 +386,7 @@ Duration PeerCopy::poll(Duration now) {
 
 void PeerCopy::poll_as_leader() {
   if (!as<Leadership>().is_cut_off())
-    return as<Leadership>().poll(retiring_ || reluctant_, hurried_, lookout_.lapses(), handback_delay_);
+    return as<Leadership>().poll(retiring_ || reluctant_, hurried_, lookout_.lapses(), handback_delays_);
   // If the others have only left first, all of them take this log when they start again.
   local_.settings().before_handover();
   step_down();

@@ -50,7 +50,7 @@ class PeerCopy final : public Consensus {
   void be_patient(Duration duration) override { election_.suspend_for(duration); }
   void set_hurried(bool hurried) override { hurried_ = hurried; }
   void set_has_guest(bool has_guest) override { has_guest_ = has_guest; }
-  void delay_handback(Duration delay) override { handback_delay_ = delay; }
+  void delay_handback(HandbackDelays delays) override { handback_delays_ = delays; }
   void set_reluctant(bool reluctant) override { reluctant_ = reluctant && !local_.settings().pinned; }
   void retire() override { retiring_ = true; }
 
@@ -141,7 +141,7 @@ class PeerCopy final : public Consensus {
   bool reluctant_ = false;
   bool hurried_ = false;
   bool has_guest_ = false;
-  Duration handback_delay_{};
+  HandbackDelays handback_delays_;
   Duration others_turn_until_ = forever;  // For a reluctant copy that has no leader.
 };
 

@@ -255,6 +255,16 @@ Duration Replica::release() {
   return wait;
 }
 
+void Replica::review_handback(Duration now) {
+  // A host that has stalled tends to do so again. But the shard must not stay on a thread that it crowds.
+  constexpr Duration after_stall = std::chrono::seconds{20};
+  const Duration busy = copy_.clock.source().busy();
+  const bool has_room =
+      2 * (busy - std::exchange(busy_at_review_, busy)) < now - std::exchange(reviewed_at_, now);
+  const bool stays = has_room && consensus_.cause() == TakeoverCause::leader_late;
+  consensus_.delay_handback({clients_.time_to_redial(), stays ? after_stall : Duration{}});
+}
+
 void Replica::inspect(Duration now) {
   takeover_.review_code(now);
   upkeep_.inspect(now);
@@ -267,7 +277,7 @@ void Replica::inspect(Duration now) {
     copy_.observer.warn(copy_.spec, own.detail);
   }
   review_places(now, own);
-  if (takeover_.standby().has_heir()) consensus_.delay_handback(clients_.time_to_redial());
+  if (takeover_.standby().has_heir()) review_handback(now);
   if (clients_.is_serving()) leader_->review();
 }
 

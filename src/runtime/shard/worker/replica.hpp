@@ -97,6 +97,7 @@ class Replica {
   /// Tells the parts of any copy that has another holder.
   void follow_holders();
   void review_places(Duration now, const replication::Status& own);
+  void review_handback(Duration now);
   Duration poll_consensus();
   /// Returns whether it should be called again at once.
   bool take_over();
@@ -128,6 +129,8 @@ class Replica {
   std::unique_ptr<Leader> leader_;
   Term leader_term_ = 0;  // The last in which it began to take over.
   std::map<std::uint32_t, Duration> lags_;
+  Duration reviewed_at_{};
+  Duration busy_at_review_{};
   bool retiring_ = false;
   bool drained_ = false;
   bool stalled_ = false;  // Its consensus has halted, which may yet end.
