@@ -18,4 +18,6 @@ Three things stood in the way of the last.
 A client takes the detour after half a second in which a follower names a leader whose host gives no sign. A host that answers slowly is busy, and more traffic would not help it.
 The way back needed nothing new: the client already has a standing question at each copy, and the leader answers it as soon as the line heals.
 
+The first version passed in the simulator and served no real client. A node answers many clients' pings with one answer, so the ping that should have found the leader never left the follower.
+
 So the client is served, but it misses about 0.7 s first. ea2f285 took the detour within a tick, by learning each leader's rhythm, and had needless detours whenever a host was busy.

@@ -236,9 +236,10 @@ void EdgeThread::on_client_word(Client& client, CallHead head, ByteView body) {
   } else if (head.word != CallWord::frame) {
     call.shared->handed_over -= call.sent_in_pause.value_or(0);
     call.sent_in_pause = head.word == CallWord::pause ? std::optional<std::size_t>{0} : std::nullopt;
-  } else if (!call.has_pinged && std::ranges::equal(body, SharedPing::request())) {
+  } else if (call.shares_pings && !call.has_pinged && std::ranges::equal(body, SharedPing::request())) {
     on_ping(call);
   } else {
+    if (std::ranges::equal(body, SharedPing::detour())) call.shares_pings = false;
     pass_on(call, body);
   }
 }

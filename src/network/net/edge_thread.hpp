@@ -53,6 +53,7 @@ class EdgeThread final : public BatchTaker {
     std::optional<std::size_t> sent_in_pause;  // Set while it is paused.
     std::optional<Duration> deadline;
     bool is_relaxed = false;
+    bool shares_pings = true;
     bool has_pinged = false;  // And has no answer yet.
   };
   using Calls = boost::container::small_flat_map<std::uint32_t, Call, 3>;

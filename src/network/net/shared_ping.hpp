@@ -14,6 +14,12 @@ class SharedPing {
     return bytes;
   }
 
+  /// After this, a call's pings are for another node.
+  static ByteView detour() {
+    static const Bytes bytes = to_bytes(protocol::Request{protocol::PassOn{}});
+    return bytes;
+  }
+
   void add(shard::ClientId call) { waiting_.push_back(call); }
 
   /// When the next question is to be asked, if they are to be that far apart.
