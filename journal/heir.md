@@ -61,3 +61,33 @@ Subscribing before the first commit would save about 1.5 ms of these. It needs t
 - **Two shards on one thread.** On 4 nodes the first version missed more than no heir did, 663,000 to 1,108,000 decisions against 469,000 to 525,000 in three faults. A thread was over half full with one shard. [Followers now have threads of their own](threads.md) there.
 - **The nearest heir.** With the probation, one node came to lead three shards, and a run of `--chaos` missed 61,000. A follower that already leads for another node is now the second choice.
 - **A quick handback with many clients.** They had no tunnel to the restarted node yet, so the handback now waits for their redials.
+
+## The figures
+
+Scale 1 on 32 cores, with logs in memory and syncs of 1 ms. Each `--chaos` run went on beside the other rows, so the machine carried two ports, and the cores are higher than they would be alone.
+
+| Decisions missed | With no heir | With heirs, six runs |
+|---|---|---|
+| One node of 8 cut off | 698 to 1,047 | 0 in all |
+| One node of 8 sends 15 ms late | 753, with 7% blind, in one run | 0 in five, and 10 in one; at most 0.03% blind |
+| 4 nodes: a cut, a delay and a starved node, of 3.6 million | 469,000 to 525,000, before followers had threads | 0, and 1,859 to 3,975 in five |
+| `--chaos` on 8 nodes, of 13 to 14 million | 55,000 to 68,000, with one seed | 3, 563, 1,078, 1,396, 1,509 and 5,414, with six seeds |
+| `--vehicles` at scale 0.25, a cut and a pause, of 742,000 | Not run | 297 to 403 |
+
+Three of the six runs had the quick handback, and three the wait of 20 s. They cannot be told apart, since most heirs' threads were over half busy there.
+
+| Cores, three runs each | With no heir | With the first heir |
+|---|---|---|
+| 4 nodes | 3.98 to 4.44 | 4.41 to 4.59 |
+| Scale 0.01 | 0.74 to 0.87 | 0.81 to 0.90 |
+| Free-running on 8 nodes | 7.43 to 7.68 | 8.46 to 8.83 |
+
+Those nine calm runs had no takeover. One of the free-running ones missed 3,724 decisions in a stall that was not traced. A tenth more processor time is the price of meeting a fault within its budget.
+At scale 0.1, two of 8 nodes were lost 21 s apart, and nothing was missed.
+
+## What is left
+
+- **Clients need more time than the budget leaves.** They hear of the new leader only once it serves, and then open their sessions and send again. That costs about two ticks of the shard's vehicles.
+- **A large shard's backlog.** It has two or three ticks to make up, and each takes 3 to 5 ms.
+- One handback stood for 36 ms in a traced run. A successor could pass for warm while it waited for its disk, and could drop its replay in mid-handover. Both are mended, but neither was shown to be that cause.
+- The gain of each rule against breeding was not measured by itself. Most have a scripted case in `replication/heir_test.cpp`.

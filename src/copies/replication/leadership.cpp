@@ -197,7 +197,7 @@ void Leadership::hand_over(bool retiring) {
   for (Follower& peer : followers_) {
     if (!is_fit_to_lead(peer)) peer.unfit_at = local_.now();
   }
-  const Follower* const next = successor(retiring);
+  const Follower* const next = handover_ ? &follower(handover_->to) : successor(retiring);
   const bool can_wait = (retiring || local_.settings().has_heir()) && local_.has_room();
   const Follower* const warming = can_wait ? next : nullptr;
   if (!retiring && warming == nullptr) warm_by_ = forever;

@@ -53,7 +53,8 @@ bool Standby::poll(Duration now, bool is_first_home) {
   const std::optional<Index> next = rebuilder_.next();
   consensus_.set_ready_to_lead((next && *next + ready_within > consensus_.committed()) ||
                                consensus_.is_successor());
-  consensus_.set_cold(!next || (more && now >= warm_until_));
+  const bool is_behind = more || next <= consensus_.committed();  // It may be waiting for its disk.
+  consensus_.set_cold(!next || (is_behind && now >= warm_until_));
   return more;
 }
 
