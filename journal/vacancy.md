@@ -49,4 +49,5 @@ Each step saves both ballots. At first a commit waited behind that, as behind a 
 Of 6,000 fresh seeds, none lost an entry or broke an invariant.
 Of four bugs planted in the C++, 500 seeds caught a missing fence and, in one seed, an empty partner. They missed a skipped catch-up and a copy that takes its own word, which only Spin catches.
 
-One seed in some thousands ends with no loss but no progress, in a corner that is older than this design. A bench's start number has reached the others' rosters, two disks are empty, and the vouched third is told that it has been replaced.
+One seed in some thousands ended with no loss but no progress, in a corner that is older than this design. A bench's start number has reached the others' rosters, two disks are empty, and the vouched third is told that it has been replaced.
+The heir's changes moved two of the usual seeds into that corner. A copy now says if its own disk and the third are empty, and the vouched one then joins above that number.

@@ -140,6 +140,7 @@ struct Superseded {
   StartNumber by = 0;
   std::optional<Time> started;  // When that process did.
   bool is_vacated = false;      // No process has the place, so the receiver may claim it again.
+  bool has_no_log = false;  // Nor has the third copy. So a receiver that is vouched for may take the place.
 };
 
 /// Between a leader and its follower, when all else waits behind a large entry or long work. It only puts off

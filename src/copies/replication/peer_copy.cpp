@@ -140,7 +140,8 @@ void PeerCopy::receive(CopyId from, ByteView message, Duration now) {
   if (is<Halted>()) return;
   if (const StartNumber* start = start_of(head); start != nullptr && is_shut_out(from, *start)) {
     if (trusts_rosters())
-      return local_.send(from, Superseded{local_.roster()[from], started_[from], local_.is_closed(from)});
+      return local_.send(from, Superseded{local_.roster()[from], started_[from], local_.is_closed(from),
+                                          is<Recovery>() && as<Recovery>().has_only_log(from)});
     if (!std::holds_alternative<Report>(head)) return;
   } else if (start != nullptr && trusts_rosters() && is_named(from)) {
     learn_of_start(from, *start, std::nullopt);
@@ -198,7 +199,9 @@ void PeerCopy::void_word_of(CopyId copy) {
 
 void PeerCopy::on(CopyId /*from*/, const Superseded& superseded) {
   if (is<Recovery>() || superseded.by < local_.start()) return;
-  if (superseded.is_vacated) return is<AwaitingWitness>() ? local_.join_above(superseded.by) : rejoin();
+  if (is<AwaitingWitness>() && (superseded.is_vacated || superseded.has_no_log))
+    return local_.join_above(superseded.by);
+  if (superseded.is_vacated) return rejoin();
   if (superseded.by == local_.start()) return;
   halt({.reason = "another process has taken this copy's place",
         .superseded = true,

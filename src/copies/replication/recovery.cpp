@@ -79,6 +79,12 @@ bool Recovery::is_known_to_be_old() const {
   return empty(disk_) || (verdicts_ && !counts(self)) || std::ranges::any_of(peers_, has_vacated_it);
 }
 
+bool Recovery::has_only_log(CopyId peer) const {
+  if (!empty(disk_) || local_.settings().copies < max_copies) return false;
+  const std::optional<Report>& third = peers_[third_beside(local_.settings().self, peer)].latest;
+  return third && empty(third->disk);
+}
+
 std::optional<CopyId> Recovery::seemingly_vacant() const {
   Places places = local_.places();
   Roster roster = local_.roster();

@@ -44,6 +44,8 @@ class Recovery {
   [[nodiscard]] bool is_newcomer() const { return is_newcomer_; }
   /// Its disk is empty, does not count, or is from before its own place was given up.
   [[nodiscard]] bool is_known_to_be_old() const;
+  /// Whether this disk and the third are both empty.
+  [[nodiscard]] bool has_only_log(CopyId peer) const;
 
   /// The copy may now vote and count toward commits.
   [[nodiscard]] bool is_done() const { return stage_ == Stage::joining && local_.log().settled(); }
