@@ -458,8 +458,9 @@ class RandomFaults {
       for (CopyId copy = 0; copy < group_.shape().copies; ++copy) {
         if (group_[copy].committed() < goal) return false;
       }
-      // The lead goes back only to the planned node.
-      const CopyId leader = group_.member(0).holder ? group_.leader().value_or(0) : 0;
+      // The lead goes back only to the planned node, and not for 20 s if that has limped.
+      const bool may_stay_away = group_.member(0).holder || group_.shape().heir_wait > 0ms;
+      const CopyId leader = may_stay_away ? group_.leader().value_or(0) : 0;
       return group_[leader].status().current_copies == group_.shape().copies;
     };
     if (group_.run_until(healthy, 2s)) return;
