@@ -107,13 +107,13 @@ class ApplyStopTest(unittest.TestCase):
         done, counts = threading.Event(), {}
 
         def publish(session):
-            with client.publisher(session) as publisher:
+            with client.publisher(session, replays=session == "file") as publisher:
                 gate = publisher.port("gate")
                 while not done.wait(0.002):
                     gate.publish(1)
                 counts[session] = gate.publish(1)
 
-        threads = [threading.Thread(target=publish, args=[session]) for session in ("", "till")]
+        threads = [threading.Thread(target=publish, args=[session]) for session in ("", "till", "file")]
         self.addCleanup(done.set)
         for thread in threads:
             thread.start()
@@ -122,10 +122,12 @@ class ApplyStopTest(unittest.TestCase):
         done.set()
         for thread in threads:
             thread.join()
-        self.sent = counts[""] + counts["till"]
+        self.sent = sum(counts.values())
         for reader in readers:
             self.assertEqual([each.value for each in first(reader, self.sent)], list(range(1, self.sent + 1)))
-        client.subscribe("audit").close()
+        self.assertEqual(len(counts), 3)
+        with client.publisher("file", replays=True) as again:
+            again.port("gate").publish_many([1] * counts["file"])
         self.assertTrue(self.add_one())
         tagwarden("stop", *self.at)
         self.assertEqual(self.cluster.wait(), 0, self.cluster.log.read_text())

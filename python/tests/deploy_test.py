@@ -6,13 +6,16 @@ import unittest
 from local_cluster import cluster_of, first, tagwarden, wait_for
 
 MODULE = """
-import os, time
+import enum, os, time
 import tagwarden as tw
 import limits
+
+Mode = enum.IntEnum("Mode", "{modes}")
 
 class Guard(tw.Federate):
     tick = tw.Timer(period=50 * tw.ms)
     command = tw.Output(int)
+    mode = tw.Output(Mode)
 
     @tw.on(tick, writes=[command])
     def decide(self):
@@ -38,7 +41,8 @@ federate.drive = { type = "Drive"%s }
 connect = [{ from = "guard[4].command", to = "drive.command" }]
 """
 DEVICE = FILE % ', pin = "node2", deadline = "1s", command_period = "50ms"'
-WELL = {"decide": "self.command.set(limits.SPEED)", "open": "pass", "obey": "pass", "fail_safe": "pass"}
+WELL = {"decide": "self.command.set(limits.SPEED)", "open": "pass", "obey": "pass", "fail_safe": "pass",
+        "modes": "SLOW"}
 
 
 class Deploying(unittest.TestCase):
@@ -61,8 +65,8 @@ class Deploying(unittest.TestCase):
 
 
 class ApplyTest(Deploying):
-    def expect(self, result, cause=""):
-        done = self.command("apply", self.cluster.file, "--json", "--trial=1s")
+    def expect(self, result, cause="", option="--trial=1s"):
+        done = self.command("apply", self.cluster.file, "--json", option)
         told = json.loads(done.stdout.splitlines()[-1])
         self.assertEqual(told["result"], result, told)
         self.assertIn(cause, "".join(told["obstacles"]))
@@ -98,6 +102,23 @@ class ApplyTest(Deploying):
         self.write(decide="pass")
         self.expect("went back", "no command")
         self.await_health()
+
+    def test_a_device_gets_its_code_only_with_a_stop(self):
+        self.start(DEVICE)
+        self.write(open="open('FOLDER/opened', 'w').close()")
+        self.expect("in force")
+        self.assertFalse((self.cluster.folder / "opened").exists())
+        self.expect("in force", option="--stop")
+        self.assertTrue((self.cluster.folder / "opened").exists())
+
+    def test_an_enumerator_may_be_added_but_its_number_never_gets_another_name(self):
+        self.start(FILE % "")
+        self.write(modes="SLOW FAST")
+        self.expect("in force")
+        self.write()
+        self.expect("in force")
+        self.write(modes="SLOW BACK")
+        self.expect("refused", "FAST")
 
 
 if __name__ == "__main__":

@@ -34,6 +34,10 @@ void Outbox::add(std::uint64_t number, protocol::ItemView item, Duration stale_a
     item.mark = {protocol::hash_of(item, sorted ? std::optional{position} : std::nullopt), number};
     if (position < port.saved.items) return pass_over(number, item, port);
   }
+  push(number, item, stale_at);
+}
+
+void Outbox::push(std::uint64_t number, const protocol::ItemView& item, Duration stale_at) {
   has_news_ = ever_opened_;
   const std::size_t before = bytes_.size();
   protocol::put_item(bytes_, item);
@@ -179,6 +183,8 @@ void Outbox::opened(std::uint64_t saved, const std::vector<history::PortCount>& 
   if (!std::exchange(ever_opened_, true)) {
     ever_sent_ = saved;
     first_ = saved + 1;
+  }
+  if (!std::exchange(knows_earlier_, true)) {
     earlier_.clear();
     for (const history::PortCount& port : ports) {
       earlier_[port.federate] = {port};
@@ -264,13 +270,18 @@ std::optional<std::uint64_t> Outbox::number_at(std::uint64_t place) const {
 
 void Outbox::skip(std::uint64_t place) { entries_.at(place - first_).skipped = true; }
 
+void Outbox::take_over_port(std::uint32_t federate, const Outbox& former, std::uint32_t its_federate) {
+  if (const auto port = former.earlier_.find(its_federate); port != former.earlier_.end())
+    earlier_[federate] = port->second;
+}
+
 void Outbox::hand_over(const std::function<Outbox&(protocol::ItemView&)>& reroute) {
   ByteView items = ByteView{bytes_}.subspan(head_);
   for (const Entry& entry : entries_) {
     protocol::ItemView item = protocol::take_item(items);
     if (entry.skipped) continue;
     Outbox& next = reroute(item);
-    next.add(entry.number, item, entry.stale_at);
+    next.push(entry.number, item, entry.stale_at);
     next.entries_.back().dropped = entry.dropped;
   }
   truncate(first_);

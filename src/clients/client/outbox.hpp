@@ -52,6 +52,10 @@ class Outbox {
   /// Drops that item and all after it.
   void truncate(std::uint64_t place);
 
+  // After a change, the same publisher goes on in other outboxes. What it has saved is then no replay's.
+
+  void continue_after_change() { knows_earlier_ = true; }
+  void take_over_port(std::uint32_t federate, const Outbox& former, std::uint32_t its_federate);
   /// Moves each item to the outbox that `reroute` gives, once that has changed its port. Settle first.
   void hand_over(const std::function<Outbox&(protocol::ItemView&)>& reroute);
 
@@ -106,6 +110,7 @@ class Outbox {
     std::vector<std::uint64_t> held;  // Numbers that get receipts if the whole replay proves equal.
   };
 
+  void push(std::uint64_t number, const protocol::ItemView& item, Duration stale_at);
   void pass_over(std::uint64_t number, const protocol::ItemView& item, Earlier& earlier);
   void confirm(Earlier& earlier);
   void add_again();
@@ -130,6 +135,7 @@ class Outbox {
   std::uint64_t first_ = 1;  // The place of the first entry.
   std::uint64_t saved_ = 0;
   bool ever_opened_ = false;
+  bool knows_earlier_ = false;
   std::uint64_t ever_sent_ = 0;  // The highest place, on any connection.
   std::size_t sent_entries_ = 0;
   std::size_t sent_bytes_ = 0;

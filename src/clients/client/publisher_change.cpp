@@ -3,10 +3,10 @@
 
 namespace tw::client {
 
-// A relay's owner has chosen its shard, and a publisher that replays compares by shard.
+// A relay's owner has chosen its shard, and a replay is compared by shard.
 bool SessionPublisher::begin_to_cross() {
   const std::scoped_lock lock(mutex_);
-  if (only_shard_ || replays_ || failure_ || closing_) return false;
+  if (only_shard_ || holds_news() || failure_ || closing_) return false;
   if (std::exchange(is_crossing_, true)) return true;
   crossing_ = keep_trying([this] { return cross(); },
                           [this](const std::string& cause) {
@@ -65,7 +65,9 @@ void SessionPublisher::move_lanes(Hub& successor, const protocol::Ports& found) 
   for (std::size_t handle = 0; handle < routes_.size(); ++handle) {
     Route& route = routes_[handle];
     moved[{route.lane, route.federate}] = &route;
-    route.lane = &lane_of(found.ports[handle].shard);
+    SessionLane& lane = lane_of(found.ports[handle].shard);
+    lane.outbox.take_over_port(found.ports[handle].federate, route.lane->outbox, route.federate);
+    route.lane = &lane;
     route.federate = found.ports[handle].federate;
   }
   for (auto& each : former) {

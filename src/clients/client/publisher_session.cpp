@@ -60,6 +60,7 @@ SessionLane& SessionPublisher::lane_of(ShardId shard) {
   const auto [position, added] = lanes_.try_emplace(shard, replays_, options_.on_refused != nullptr);
   SessionLane& lane = position->second;
   if (!added) return lane;
+  if (!former_lanes_.empty()) lane.outbox.continue_after_change();
   lane.listed = lane.vouched = !home_shard_;
   lane.link = hub_->link_to(shard, {.connected =
                                         [this, &lane](const protocol::ShardStatus&) {
@@ -197,7 +198,7 @@ void SessionPublisher::on_opened(SessionLane& lane, const protocol::SessionOpene
     return break_session(lane, error.what());
   }
   if (first && !lane.vouched) list_lanes();
-  if (!first || !replays_ || lane.broken) return;
+  if (!first || !replays_ || lane.broken || !former_lanes_.empty()) return;
   replaying_ = true;
   for (auto& [shard, other] : lanes_) ++other.progress;
   check_replay(lane);

@@ -97,6 +97,7 @@ std::optional<int> run_once(Options& options) {
     fmt::print(stderr, "The nodes start again after a change. The report covers only what follows.\n");
     const Time now = os::wall_time() - cluster.origin();
     if (const std::optional<Time> stop = cluster.stop()) options.run_for = std::max(*stop - now, Duration{});
+    options.start_in = {};
     options.faults.clear();
     options.follows_change = true;
     return std::nullopt;

@@ -101,7 +101,7 @@ Code load_files_or_release(const Options& options, const Setup& setup) {
     if (!setup.release || !setup.release->replaces(code.catalog)) return code;
   } catch (const Error& refusal) {
     if (!setup.release) throw;
-    spdlog::debug("{}", refusal.what());
+    spdlog::info("{}", refusal.what());
   }
   spdlog::info(
       "its files are not those of the last `apply --stop`, so it runs the modules which that brought");

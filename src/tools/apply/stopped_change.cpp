@@ -1,5 +1,7 @@
 #include "apply/stopped_change.hpp"
 
+#include <fmt/format.h>
+
 #include "base/random.hpp"
 #include "change/change.hpp"
 #include "module/load.hpp"
