@@ -40,3 +40,6 @@ Since devices still come by `restart`, its four known faults were mended in the 
 tests/apply deploys good and bad versions at random while nodes are killed, paused and cut off, all lose power, and `apply` dies at any request. Every statement must have one price for all accounts.
 It failed at seed 2000. A shard that had held for a common tag missed that version, and heard only of the next one's trial, whose tag was another. It then moved its account at leisure. A hold now counts for whichever version ends it, since no other can have changed those federates.
 At seed 3006 an account had got the earlier code back before its release. Its leader then took it for just released ever after, and gave it the next code ahead of the common tag.
+Seeds 1000 to 1399, 2050 to 2449 and 3000 to 3399 then passed. So did those plus 10,000, of which every second passes its federates off as Python.
+
+One run of the port with 90 vehicles on four nodes and a busy machine took new guards and then the old ones, in 3.7 and 3.5 s with `--trial=500ms`. All 194,652 decisions were on time and informed, with no fail-safe stop and an exact ledger.

@@ -27,3 +27,15 @@ A change renumbers shards, federates and channels, and a client holds those numb
 
 A publisher cannot know which of its last messages were saved. `change` keeps counts only by port, and none for a nameless session. So the verdict also lists each session's count on each old shard, and any node answers from that.
 A plain subscription needs its old leaders' word that they had sent everything up to the stop. A durable one gets again what it had not acknowledged, and passes over that by tag.
+
+## What it costs
+
+A zone of ten machines was added to the port under `up`, on four nodes with their folders in memory, while the machine had a load of about 30. A subscriber timed the gap in a zone's pictures. Each is one run.
+
+| Scale | Federates | Gap | The whole command |
+|---|---|---|---|
+| 0.1 | 2,002 | 1.18 s | 2.4 s |
+| 1 | 20,001 | 2.61 s | 5.9 s |
+
+At full size the stop and the exports took 0.8 s, combining 0.7 s, installing 0.1 s, and the start 1.0 s.
+With 90 roaming vehicles, all were served again with no restart. That run stood for 7 s, since `up` waited for its `--start-in` a second time, which it no longer does. It also showed that `publish --session` failed, as every publisher that may replay then did.

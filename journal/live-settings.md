@@ -45,7 +45,7 @@ A start cannot tell an old file from an edit that was never applied, since the n
 ## Budgets and retention
 
 No step depends on these, so they need no record for each federate. They ride in the shard's own record and in its checkpoints. Followers decode no entries but each round's checkpoint, which they read anyway in order to trim, so that is where they learn of them.
-The retention of incidents stayed fixed. A copy that restarts would prune by the plan's figure until it had read a round, and the quota sizes that log's files.
+A copy that restarts lets no incident expire until it has read its log's last round, since the plan's figure may be shorter than the applied one. Any round was not enough: the first that it reads may be old, and the test lost 153 pages so. Their quota stays fixed, since it sizes that log's files.
 
 ## Tests
 

@@ -118,7 +118,7 @@ class ApplyTest(Deploying):
         self.write()
         self.expect("in force")
         self.write(modes="SLOW BACK")
-        self.expect("refused", "FAST")
+        self.expect("refused", "was fast, and is now back")
 
 
 if __name__ == "__main__":

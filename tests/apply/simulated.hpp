@@ -26,14 +26,40 @@ sim::Module later_code() {
           catalog_of<Meter, LaterAccount<Version>, Ledger, LaterGuard<Version>, Siren>()};
 }
 
+/// The runtime logs the states of such a type with its steps.
+class PassedOffAsPython final : public abi::Type {
+ public:
+  explicit PassedOffAsPython(std::shared_ptr<const abi::Type> type) : type_(std::move(type)) {
+    info_.python = true;
+  }
+  [[nodiscard]] const abi::TypeInfo& info() const override { return info_; }
+  [[nodiscard]] std::unique_ptr<abi::Instance> create(const abi::Identity& identity) const override {
+    return type_->create(identity);
+  }
+
+ private:
+  std::shared_ptr<const abi::Type> type_;
+  abi::TypeInfo info_ = type_->info();
+};
+
+inline abi::Catalog in_language(abi::Catalog code, bool python) {
+  for (auto& type : code.types) {
+    if (python) type = std::make_shared<PassedOffAsPython>(type);
+  }
+  return code;
+}
+
 class Terminal : public sim::Cluster, private apply::Leaders, private apply::HarmWatch {
  public:
   static constexpr NodeId nodes = 4;
 
-  explicit Terminal(std::uint64_t seed = 1, std::uint32_t copies = 3, const File& file = {})
-      : sim::Cluster(file.text(), terminal_code(), nodes, copies, seed) {
+  explicit Terminal(std::uint64_t seed = 1, std::uint32_t copies = 3, const File& file = {},
+                    bool python = false)
+      : sim::Cluster(file.text(), in_language(terminal_code(), python), nodes, copies, seed),
+        python_(python) {
     options.snapshot_interval = 100ms;
-    for (NodeId node = 0; node < nodes; ++node) host(node).module = {first_code, terminal_code()};
+    for (NodeId node = 0; node < nodes; ++node)
+      host(node).module = {first_code, in_language(terminal_code(), python)};
     start_all();
     run_until(500ms);
   }
@@ -41,9 +67,9 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
   using sim::Cluster::ask;
 
   [[nodiscard]] change::Fit fit(const std::string& text) const {
-    return change::fit_of(plan(),
-                          config::parse_federation(text, terminal_code(), plan().cluster, "f.toml", &plan())
-                              .federation.value());
+    return change::fit_of(plan(), config::parse_federation(text, in_language(terminal_code(), python_),
+                                                           plan().cluster, "f.toml", &plan())
+                                      .federation.value());
   }
 
   std::optional<history::Edition> edition() { return coordinator_.read_edition(); }
@@ -62,7 +88,7 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
     const std::optional<history::Edition> in_force = edition();
     if (!in_force) throw ApplyDied{};
     for (NodeId node = 0; node < nodes; ++node) {
-      if (node != missed) host(node).kept_code.emplace(module.id, module.catalog);
+      if (node != missed) host(node).kept_code.emplace(module.id, in_language(module.catalog, python_));
     }
     apply::CodeByType wanted;
     apply::RunningCode running{.started_with = {first_code}};
@@ -189,6 +215,7 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
   void sleep(Duration span) override { run_for(span); }
   Duration monotonic() override { return now(); }
 
+  bool python_;
   apply::Coordinator coordinator_{plan(), *this, 2s};
   std::uint64_t authors_ = 0;
 };

@@ -235,7 +235,7 @@ TEST(Apply, TellsLiveEditsFromOthers) {
   EXPECT_THAT(fixed("volume = 1", "volume = 2"), IsEmpty());
   EXPECT_THAT(fixed("margin = 100", "margin = 1, timers.check.period = \"1s\""),
               testing::Contains("guard[0] has a change in its timers"));
-  EXPECT_THAT(fixed("federate.meter", "retention.incidents = '1d'\nfederate.meter"),
+  EXPECT_THAT(fixed("federate.meter", "retention.incident_quota = '64MiB'\nfederate.meter"),
               ElementsAre("the federation has a change in its retention"));
   EXPECT_THAT(fixed("federates = \"siren\"", "federates = \"guard\""),
               ElementsAre("the federation has a change in its budgets"));
@@ -264,6 +264,26 @@ TEST(Apply, IsWhereALaterChangeStartsFrom) {
   const change::Review review = review_of({.price = 2, .margin = 6});
   EXPECT_EQ(review.edits.size(), 2U);
   EXPECT_THAT(review.obstacles, testing::Contains(HasSubstr("account[1] still has work"))) << to_text(review);
+}
+
+TEST(Apply, KeepsIncidentsLongerAlsoAfterARestartAndThenShorter) {
+  const File brief{.more = "retention.incidents = '2s'"};
+  Terminal terminal{1, 3, brief};
+  const ShardSpec& shard = terminal.plan().shards[terminal.find("guard[0]").shard];
+  const NodeId follower = shard.copies.back().node;
+  const auto first_page = [&] {
+    return storage::LogReader{terminal.host(follower).volumes().at(shard.id).incidents}.first();
+  };
+  terminal.apply({.more = "retention.incidents = '1d'"});
+  terminal.set_lag("lidar", 50ms);
+  terminal.run_for(40s);
+  terminal.kill(follower);
+  terminal.start(follower);
+  terminal.run_for(3s);
+  EXPECT_EQ(first_page(), 1U);
+  terminal.apply(brief);
+  terminal.run_for(3s);
+  EXPECT_GT(first_page(), 1U);
 }
 
 TEST(Apply, OpensASinkAgainWithItsNewParams) {
@@ -401,7 +421,7 @@ TEST(Apply, KeepsOnePriceAtEachTagThroughRandomCodeAndFaults) {
   for (std::uint64_t seed = first; seed < first + from_environment("TAGWARDEN_SEEDS", 12) && !HasFailure();
        ++seed) {
     SCOPED_TRACE(seed);
-    Terminal terminal{seed};
+    Terminal terminal{seed, 3, {}, seed % 2 == 1};
     begin_faults(terminal);
     std::map<Time, std::int64_t> promised;
     for (int turn = 0; turn < 5; ++turn) {

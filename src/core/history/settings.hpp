@@ -82,6 +82,7 @@ struct SharedSettings {
   std::vector<Duration> planned_waits;  // As in Legend::ancestries. They follow from the maxwaits.
   Duration least_window = forever;
   AppliedCode code;
+  Duration incidents{};
 };
 
 /// How far a shard has got. It replaces the record before it.

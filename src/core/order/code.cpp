@@ -313,7 +313,6 @@ void start_logged_afresh(State& state, std::uint32_t federate) {
 }
 
 std::optional<history::NewCode> name_own_code(State& state, std::uint32_t federate) {
-  const Member& member = state.members[federate];
   history::NewCode note{federate, own_code(state, federate), state.is_blank[federate]};
   Facts& known = state.state_facts[state.spec.federates[federate].type];
   const std::span<const Fact> own = about_state(facts_of(own_type(state, federate)));

@@ -189,7 +189,7 @@ void show_incidents(const IncidentsCommandOptions& options) {
     const auto& [history, graph, tallies] =
         generation.number == current.number ? latest : earlier.emplace(generation, nullptr);
     const Plan& plan = history.plan();
-    for (const std::string& text : lost.add(generation, plan, tallies)) remark(text);
+    for (const std::string& text : lost.add(generation, plan, tallies, history.kept_for())) remark(text);
     const std::vector<report::Incident> incidents = report::find_incidents(
         plan, tallies, Time::min(),
         generation.folders.empty() ? report::Absences{} : report::read_absences(plan, generation.folders));

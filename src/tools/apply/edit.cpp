@@ -144,6 +144,7 @@ void Edit::compare(const Plan& wanted, const history::SharedSettings& before) {
     return (settings.least_window < settings.replay_window ? "up to " : "") + to_text(settings.replay_window);
   };
   note("retention", "replay_window", window_of(before), window_of(shared_));
+  note("retention", "incidents", to_text(before.incidents), to_text(shared_.incidents));
   note("retention", "quota", size_text(before.quota_bytes), size_text(shared_.quota_bytes));
   for (std::size_t at = 0; at < wanted.budgets.size(); ++at) {
     note("budget." + wanted.budgets[at].name, "within", to_text(before.budgets.at(at)),

@@ -47,9 +47,15 @@ std::vector<std::string> IncidentHistory::read(const StoredHistory::Consumer& co
   const auto consumer_for = [&](ShardId shard) {
     return [&consume, shard](const storage::Entry& entry) { consume(shard, entry); };
   };
+  kept_for_ = plan().shards.front().retention.incidents;
+  const auto heed_settings = [this](const history::Checkpoint& checkpoint) {
+    if (checkpoint.settings.shared) kept_for_ = checkpoint.settings.shared->incidents;
+  };
   if (logs_) {
-    const Violations damage = logs_->finish(
-        [&](ShardId shard, const storage::Entry& entry) { kept_[shard].feed(entry, consumer_for(shard)); });
+    const Violations damage = logs_->finish([&](ShardId shard, const storage::Entry& entry) {
+      if (shard == 0) history::scan_batch(*entry.payload, heed_settings);  // Every shard has the same.
+      kept_[shard].feed(entry, consumer_for(shard));
+    });
     for (const Violation& violation : damage.first) problems_.push_back(violation.text);
     if (damage.count == 0) std::ranges::copy(logs_->damage(), std::back_inserter(problems_));
   }
@@ -62,7 +68,7 @@ std::vector<std::string> IncidentHistory::read(const StoredHistory::Consumer& co
                       "have gone early",
                       shard, to_text(*oldest)));
     }
-    if (const auto begin = kept_[shard].never_kept_before(plan().shards[shard].retention.incidents)) {
+    if (const auto begin = kept_[shard].never_kept_before(kept_for_)) {
       problems_.push_back(
           fmt::format("these folders never had some records of shard {} from before {}, which may not have "
                       "expired",

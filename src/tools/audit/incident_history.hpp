@@ -26,6 +26,8 @@ class IncidentHistory {
   std::vector<std::string> read(const StoredHistory::Consumer& consume);
   /// After `read`: some shard's first records have expired, or a change carried records into it.
   [[nodiscard]] bool lacks_its_beginning() const;
+  /// After `read`: `retention.incidents`, as the last `apply` has left it.
+  [[nodiscard]] Duration kept_for() const { return kept_for_; }
 
  private:
   void add_incident_logs(const std::vector<std::filesystem::path>& paths, CarriedRecords* inherited);
@@ -33,6 +35,7 @@ class IncidentHistory {
   std::optional<StoredHistory> logs_;
   Plan carried_plan_;
   std::vector<KeptIncidents> kept_;
+  Duration kept_for_{};
   std::vector<std::string> problems_;
 };
 

@@ -41,7 +41,7 @@ LostGenerations::LostGenerations(const std::vector<std::filesystem::path>& paths
 }
 
 std::vector<std::string> LostGenerations::add(const audit::Generation& generation, const Plan& plan,
-                                              const std::vector<Tally>& tallies) {
+                                              const std::vector<Tally>& tallies, Duration kept_for) {
   std::vector<std::string> lacking;
   for (; next_ < std::min(generation.number, carried_from_); ++next_) {
     lacking.push_back(fmt::format(
@@ -56,8 +56,8 @@ std::vector<std::string> LostGenerations::add(const audit::Generation& generatio
     if (tally.unbroken_since == forever) continue;
     const Time began_by = tally.takeovers.empty() ? tally.last_sealed : tally.takeovers.front().time;
     lost_before_ = std::min(lost_before_, began_by);
-    if (generation.number == current_ && tally.last_sealed > shard.retention.incidents)
-      expired_before_ = std::max(expired_before_, tally.last_sealed - shard.retention.incidents);
+    if (generation.number == current_ && tally.last_sealed > kept_for)
+      expired_before_ = std::max(expired_before_, tally.last_sealed - kept_for);
   }
   if (generation.number >= carried_from_) return lacking;
   const std::set<std::string> keepers = generation.folders.empty()

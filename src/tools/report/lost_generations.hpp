@@ -19,7 +19,7 @@ class LostGenerations {
 
   /// Takes each generation at hand, oldest first. Returns what is lacking, for a person to read.
   std::vector<std::string> add(const audit::Generation& generation, const Plan& plan,
-                               const std::vector<Tally>& tallies);
+                               const std::vector<Tally>& tallies, Duration kept_for);
   /// Some of what is lacking may be younger than `retention.incidents`.
   [[nodiscard]] bool are_within_retention() const { return have_shards_ && lost_before_ > expired_before_; }
 

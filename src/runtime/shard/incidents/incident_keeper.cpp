@@ -40,7 +40,7 @@ void IncidentKeeper::replace_peer(WorkerAddress former, WorkerAddress holder) {
   if (!place_.missing.empty()) lender->start_over();
 }
 
-bool IncidentKeeper::poll(Index committed) {
+bool IncidentKeeper::poll(Index committed, Duration kept_for) {
   // Commits that are slow would otherwise come from the disk, and be slower for it. This serves sinks too.
   log_.keep_cached_from(store_ != nullptr ? place_.next : committed + 1);
   if (store_ == nullptr) return false;
@@ -56,7 +56,9 @@ bool IncidentKeeper::poll(Index committed) {
   if (!place_.missing.empty()) borrow();
   // No peer may have borne this host's clock out yet. A time in the log is one that the shard has gone by.
   const Time now = std::min(clock_.watch().local(), place_.before ? place_.before->sealed : Time::min() / 2);
-  if (place_.pruner.prune(pages, spec_.retention, now) && !std::exchange(overflowed_, true)) {
+  Retention retention = spec_.retention;
+  retention.incidents = kept_for;
+  if (place_.pruner.prune(pages, retention, now) && !std::exchange(overflowed_, true)) {
     observer_.warn(
         spec_, "its timeout and tardy records have filled retention.incident_quota, so the oldest go early");
   }

@@ -21,7 +21,7 @@ class IncidentKeeper {
                  HostClock& clock, Network& network, Observer& observer);
 
   /// Works a little, in time that the leaders leave. Returns whether there is more.
-  bool poll(Index committed);
+  bool poll(Index committed, Duration kept_for);
   /// Call it a few times a second.
   void scrub();
   /// Throws DecodeError.

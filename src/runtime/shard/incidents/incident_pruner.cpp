@@ -12,16 +12,18 @@ bool IncidentPruner::prune(storage::Log& pages, const Retention& retention, Time
   const auto too_large = [&] {
     return pages.stored_bytes() > doomed_bytes_ + retention.incident_quota_bytes / 4 * 3;
   };
+  const auto is_young = [&] { return oldest_time_ && later_by(*oldest_time_, retention.incidents) > now; };
   bool early = false;
   // The last page stays, since it says where to go on.
-  for (oldest_ = std::max(oldest_, pages.first());
-       oldest_ < pages.synced() && (oldest_expires_ <= now || too_large()); ++oldest_) {
+  for (oldest_ = std::max(oldest_, pages.first()); oldest_ < pages.synced() && (!is_young() || too_large());
+       ++oldest_) {
     const std::optional<storage::Entry> page = pages.read(oldest_);
     if (!page) break;
     ByteView front = *page->payload;
-    oldest_expires_ = later_by(from_bytes<Time>(take(front, sizeof(Time))), retention.incidents);
-    if (oldest_expires_ > now && !too_large()) break;
-    early |= std::exchange(oldest_expires_, Time::min()) > now;
+    oldest_time_ = from_bytes<Time>(take(front, sizeof(Time)));
+    if (is_young() && !too_large()) break;
+    early |= is_young();
+    oldest_time_.reset();
     doomed_bytes_ +=
         doomed_.emplace_back(Doomed{oldest_, storage::record_bytes(page->payload->size())}).bytes;
   }

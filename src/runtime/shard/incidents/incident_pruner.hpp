@@ -19,9 +19,9 @@ class IncidentPruner {
     std::uint64_t bytes = 0;
   };
 
-  Index oldest_ = 0;  // That is to stay.
-  Time oldest_expires_ = Time::min();
-  std::deque<Doomed> doomed_;  // They go with their segment.
+  Index oldest_ = 0;                 // That is to stay.
+  std::optional<Time> oldest_time_;  // If that page has been read.
+  std::deque<Doomed> doomed_;        // They go with their segment.
   std::uint64_t doomed_bytes_ = 0;
 };
 

@@ -20,6 +20,7 @@ void Housekeeper::inspect(Duration now, Index committed) {
 void Housekeeper::take(const history::ShardSettings& settings) {
   if (settings.version <= settings_version_ || !settings.shared) return;
   settings_version_ = settings.version;
+  incidents_kept_for_ = settings.shared->incidents;
   room_.set_limits(*settings.shared);
   observer_.settings_changed(spec_, *settings.shared);
 }
@@ -27,6 +28,7 @@ void Housekeeper::take(const history::ShardSettings& settings) {
 void Housekeeper::trim(const IncidentKeeper& incidents, Rebuilder& rebuilder) {
   const Round* round = trim_as_of_ ? rounds_.as_of(log_, *trim_as_of_) : nullptr;
   if (round == nullptr) return;
+  has_recent_round_ |= trim_as_of_ >= std::min(last_at_start_, log_.last());
   trim_as_of_.reset();
   take(round->checkpoint.settings);
   // Starting again from newer snapshots is quicker than replaying up to them.

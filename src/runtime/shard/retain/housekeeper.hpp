@@ -29,6 +29,10 @@ class Housekeeper {
   [[nodiscard]] const Trimmer& trimmer() const { return trimmer_; }
   /// A leader knows its settings at once. A follower finds them in the next round.
   void take(const history::ShardSettings& settings);
+  /// None expires before a recent round has told whether `apply` has changed this.
+  [[nodiscard]] Duration incidents_kept_for() const {
+    return has_recent_round_ ? incidents_kept_for_ : forever;
+  }
 
  private:
   const ShardSpec& spec_;
@@ -41,6 +45,9 @@ class Housekeeper {
   Duration due_at_ = Duration::min();
   std::optional<Index> trim_as_of_;
   Index needed_from_ = 0;
+  Duration incidents_kept_for_ = spec_.retention.incidents;
+  Index last_at_start_ = log_.last();
+  bool has_recent_round_ = false;
   bool at_quota_ = false;
   bool disk_full_ = false;
   std::uint64_t settings_version_ = 0;

@@ -35,7 +35,9 @@ class Upkeep {
   Duration poll(Duration now, Rebuilder& rebuilder);
   Duration mend(Duration now) { return mender_.poll(now, 0); }
   /// For spare time. Returns whether there is more.
-  bool keep_incidents() { return incidents_.poll(std::max(consensus_.committed(), last_round_)); }
+  bool keep_incidents() {
+    return incidents_.poll(std::max(consensus_.committed(), last_round_), housekeeper_.incidents_kept_for());
+  }
   /// Whether the log may be dropped for a refill.
   bool has_kept_incidents();
 
