@@ -95,7 +95,7 @@ class Squad {
     }
   }
 
-  std::array<Bell, 125> bells_;
+  std::array<Bell, 48> bells_;
   tw::ClientThread thread_;
   DecisionCounts decisions_;
   Figures figures_;
