@@ -37,7 +37,7 @@ Single runs of the field port on three nodes, at a load of 38 to 61, in µs for 
 | The two changes below | 250 | 33 | 76 | 0.53 | 3.8 |
 
 - **The edge.** A tunnel's queues, ranges and calls lie in one piece of memory, which is fetched a packet ahead. Frames are read in place, due times are one array and not a heap, and the counts that two threads share change once in 4 KiB.
-- **The client.** Its thread works in turns, with one timer and its own set of sockets. Before, each wait for a datagram was a system call, and each alarm an allocation. A link's alarm is put off by each frame, and a watchdog's by each second command, so neither rings under traffic. The port puts 125 vehicles on a thread in place of 32.
+- **The client.** Its thread works in turns, with one timer and its own set of sockets. Before, each wait for a datagram was a system call, and each alarm an allocation. A link's alarm is put off by each frame, and a watchdog's by each second command, so neither rings under traffic. The port then put 125 vehicles on a thread in place of 32.
 
 Visiting a vehicle only when it has a reading or a command took the threads that drive them from 36 to 30 µs. Fetching a publisher, a subscription and their link whole as work on them begins took the vehicle from 79 µs to 66 and 71, though the host's load was not the same. A publish now logs its session's number and a count, in place of its name and its unchanged fields. That was not measured alone.
 A lone client's round trip is as before: a median of 1.18 and 1.28 ms in two runs, against 1.18 and 1.29.
@@ -60,3 +60,27 @@ These were not measured one by one. TLS is still not resumed: tickets would have
 
 After an outage, [stale readings](../docs/clients.md#stale-readings) are dropped at the client, since dropping them at the node would not spare the radio. Their age counts from when they were given, so it needs no clock and suits stamped ports too.
 With 200 vehicles and all three nodes killed for 6 s, the longest gap was 7.6 s, and the ledger was exact (one run).
+
+## On 32 cores
+
+**3,000 vehicles still do not fit.** These are single runs of 6 or 8 s on eight nodes, free-running and on bad radios, with logs in memory and syncs of 1 ms.
+
+| Commit | Vehicles | On a thread, at most | Surge | On time | Informed | Fail-safe stops | Nodes' cores | The edge's, of those | Vehicles' cores |
+|---|---|---|---|---|---|---|---|---|---|
+| db6dc50f | 750 | 125 | No | 99.965% | 96.4% | 7,817 | 12.5 | 3.3 | 5.8 |
+| | 750 | 48 | No | 100% | 98.5% | 74 | 11.5 | 2.8 | 6.6 |
+| | 750 | 125 | Yes | 75.9% | 36.5% | 43,190 | 14.3 | 4.0 | 7.1 |
+| | 750 | 48 | Yes | 90.9% | 90.2% | 351 | 12.4 | 3.0 | 7.7 |
+| | 1,050 | 125 | No | 23.9% | 0 | 49,252 | 15.5 | 5.0 | 8.4 |
+| | 1,050 | 48 | No | 91.3% | 67.9% | 23,639 | 15.4 | 5.3 | 10.7 |
+| Before the last fetching ahead | 1,500 | 125 | Yes | Under a tenth | 0 | 13,955 | | 5.1 | 8.8 |
+| | 3,000 | 125 | Yes | Almost none | 0 | | | 5.2 | 11.4 |
+
+So 125 on a thread was a wrong guess, and the port has 48. All 3,000 now connect. The first edge took 4.5 cores for 750 simpler vehicles, which took 8.5 themselves and were 87% on time.
+Sixteen gateways were 100% on time in two runs, on 4.7 cores against 3.5 to 4.0 at 2177ad8c. Heirs and overlapping syncs came between, and the port without clients rose by as much, so the edge's part in that is not known.
+
+## What is left
+
+- A tick costs about 38 µs in the edge and 90 in the vehicle, which is four and nine times the floor. The packets are near theirs. Most of the rest seems to be cold memory, in the kernel too: a tick passes a client's two threads six times.
+- With a surge, steps were held up by a worker that was busy or not running. That was not traced, nor were the 74 stops in a run that missed nothing.
+- Once commands are late they need acknowledgements and repeats of their own, which adds up to half as many packets again to a host that is already short.
