@@ -132,6 +132,24 @@ class ApplyStopTest(unittest.TestCase):
         tagwarden("stop", *self.at)
         self.assertEqual(self.cluster.wait(), 0, self.cluster.log.read_text())
 
+    def test_a_durable_subscriber_follows_a_bank_to_other_shards(self):
+        bank = """
+            module = "sums.py"
+            ingress.gate = {}
+            federate.account = { type = "Sum", count = 3, pin = { step = %d } }
+            subscriber.books.from = "account.total"
+            connect = [{ from = "gate", to = "account" }]"""
+        self.cluster.file.write_text(bank % 1)
+        client = self.enterContext(self.cluster.start("--nodes=3"))
+        self.await_health()
+        with client.subscribe(durable="books") as books, client.publisher() as publisher:
+            gate = publisher.port("gate")
+            gate.publish(1)
+            self.assertEqual([each.value for each in first(books, 3)], [1] * 3)
+            self.assertEqual(self.apply(bank % 2)["result"], "in force")
+            gate.publish(1)
+            self.assertEqual([each.value for each in first(books, 3)], [2] * 3)
+
     def test_a_refusal_comes_before_the_stop_or_starts_the_old_plan_again(self):
         self.start_separate_nodes()
         told = self.apply((FILE % "").replace("ledger", "other"))

@@ -236,10 +236,14 @@ class ShardSubscription final : public PiecemealSubscription {
     const Tag stop = successor.change_from(*hub_, {}).stop;
     protocol::FindPorts names;
     for (const Source& source : sources_) names.patterns.push_back(source.name);
-    const protocol::Ports found =
+    protocol::Ports found =
         options_.durable.empty()
             ? successor.find_ports(names, nullptr, {})
             : successor.find_ports(protocol::FindSubscriber{options_.durable}, nullptr, {});
+    // A durable subscriber's ports come in the order of their new shards.
+    std::map<std::string, std::uint32_t> positions;
+    for (const Source& source : sources_) positions[source.name] = source.index;
+    std::ranges::sort(found.ports, {}, [&](const protocol::PortEntry& port) { return positions[port.name]; });
     const auto is_same = [&](const protocol::PortEntry& port, const Source& source) {
       return port.name == source.name && found.schemas[port.schema].nodes == source.schema->nodes;
     };
