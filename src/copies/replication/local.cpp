@@ -185,9 +185,8 @@ StartNumber Local::new_start(std::uint64_t count) {
 
 void Local::choose_own_start(std::uint64_t count) { own_start_ = new_start(count); }
 
-void Local::join_above(StartNumber vacated) {
+void Local::save_number_above(StartNumber vacated) {
   save_in_roster(settings_.self, new_start(count_of(vacated) + 1));
-  join();
 }
 
 void Local::write_on() {

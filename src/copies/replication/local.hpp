@@ -128,8 +128,8 @@ class Local {
   void leave();
   /// From now on it goes by its own number in the roster.
   void join() { start_ = std::max<StartNumber>(roster()[settings_.self], 1); }
-  /// Joins under a number that ends that vacancy, with no claim.
-  void join_above(StartNumber vacated);
+  /// Saves a number of its own that will end that vacancy, with no claim, once it joins under it.
+  void save_number_above(StartNumber vacated);
   /// Zero until it has joined.
   [[nodiscard]] StartNumber start() const { return start_; }
 

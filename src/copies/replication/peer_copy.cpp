@@ -198,9 +198,10 @@ void PeerCopy::void_word_of(CopyId copy) {
 }
 
 void PeerCopy::on(CopyId /*from*/, const Superseded& superseded) {
-  if (is<Recovery>() || superseded.by < local_.start()) return;
+  const StartNumber chosen = std::max(local_.start(), local_.roster()[local_.settings().self]);
+  if (is<Recovery>() || superseded.by < chosen) return;
   if (is<AwaitingWitness>() && (superseded.is_vacated || superseded.has_no_log))
-    return local_.join_above(superseded.by);
+    return local_.save_number_above(superseded.by);
   if (superseded.is_vacated) return rejoin();
   if (superseded.by == local_.start()) return;
   halt({.reason = "another process has taken this copy's place",
@@ -374,7 +375,7 @@ Duration PeerCopy::poll(Duration now) {
   if (is<Halted>()) return forever;
   answer_once_saved();
   marks_.poll();
-  if (is<AwaitingWitness>() && marks_.is_witnessed()) finish_vouch();
+  if (is<AwaitingWitness>()) poll_on_vouch();
   if (is<Recovery>()) {
     as<Recovery>().poll();
     if (as<Recovery>().is_done()) finish_recovery();
@@ -385,6 +386,15 @@ Duration PeerCopy::poll(Duration now) {
   const Duration wake = local_.end_poll();
   lookout_.end_poll(wake);
   return wake;
+}
+
+void PeerCopy::poll_on_vouch() {
+  // A number that the peers have learned, and that a power loss takes from this disk, would shut the copy
+  // out.
+  const CopyId self = local_.settings().self;
+  if (local_.on_disk().roster[self] != local_.roster()[self]) return;
+  local_.join();
+  if (marks_.is_witnessed()) finish_vouch();
 }
 
 void PeerCopy::poll_as_leader() {

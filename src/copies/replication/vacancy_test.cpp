@@ -91,6 +91,32 @@ TEST_F(Vacancies, ItCountsOnlyOnceBothHaveItsClaimOrAnOperatorVouches) {
   EXPECT_TRUE(commits());
 }
 
+TEST_F(Vacancies, AVouchedCopyIsNotShutOutByANumberThatItLostWithThePower) {
+  lose_copy_2();
+  group.start(2, Origin::vouched);
+  group.member(2).disk_stuck = true;
+  const MemoryLog::Image synced = log(2).disk();
+  group.run(100ms);
+  group.member(2).disk_stuck = false;
+  group.restart(2, Origin::vouched, synced);
+  EXPECT_TRUE(becomes_healthy()) << detail(2);
+  kill(0);
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(Vacancies, AVouchedCopyWithASlowDiskChoosesOneNumberAndEndsTheVacancyOnceThatIsSaved) {
+  lose_copy_2();
+  group.start(2, Origin::vouched);
+  group.member(2).disk_stuck = true;
+  group.run(100ms);
+  const StartNumber chosen = log(2).ballot().roster[2];
+  group.run(100ms);
+  EXPECT_TRUE(group[0].status().vacancy);
+  group.member(2).disk_stuck = false;
+  EXPECT_TRUE(becomes_healthy());
+  EXPECT_EQ(log(0).ballot().roster[2], chosen);
+}
+
 TEST_F(Vacancies, ABackupFromTheVacancyDoesNotExcuseTheCopyThatHasReturned) {
   lose_copy_2();
   const MemoryLog::Image backup = log(0).disk();
