@@ -135,4 +135,13 @@ The leads in the sections above have none either.
 ## A copy that halted after it was vouched for
 
 Of 9,300 fresh seeds around the work on [lateness](lateness.md), one failed. In 804180 a copy halted with "another process has taken this copy's place". Its disk had been vouched for twice, 0.3 s before, amid one-way cuts, clock steps and power losses.
-Every promise held, and the stop completed. It was not traced, and that seed is another run now.
+No checker found a loss or a wrong answer, and the stop completed. That seed is another run now, so it was traced in the old build with a debugger.
+
+The product was at fault, and the clock steps were beside the point. The copy's place was [vacant](vacancy.md). The first vouched process chose a start number above the vacancy, began to save it, and put it on its messages at once. Both peers learned it. The power failed before the save had finished.
+The second vouched process thus went by the older number, and a peer told it that it had been replaced, by its own dead predecessor. Votes and acknowledgements wait for the disk, so only time was lost. An ordinary restart claims a higher number, and ended the halt.
+
+A claim already waits for its own disk before it is sent. Now this number does too, which costs such a start one sync. Meanwhile the copy ignores refusals that its new number will outrank, or a slow disk would make it choose again without end.
+Letting a vouched process outbid any number was rejected, since an old host could then shut out its replacement.
+
+Two tests, `Vacancies.AVouchedCopy...`, stall the disk during a vouch. Both fail without the fix, one with the seed's halt. With it, 200 seeds of the simulator passed.
+Of 4,000 fresh seeds of the random faults with vacancies, the same two made no progress before and after it (500890 and 501670, both with tried backups). Those were not traced.
