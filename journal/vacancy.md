@@ -51,3 +51,6 @@ Of four bugs planted in the C++, 500 seeds caught a missing fence and, in one se
 
 One seed in some thousands ended with no loss but no progress, in a corner that is older than this design. A bench's start number has reached the others' rosters, two disks are empty, and the vouched third is told that it has been replaced.
 The heir's changes moved two of the usual seeds into that corner. A copy now says if its own disk and the third are empty, and the vouched one then joins above that number.
+
+As many seeds stalled for another reason. An empty disk forgot fruitless hearsay only if that named another holder than its own ballot did. A false account that named the planned holder thus outranked the truth for good. Now it forgets that too.
+One corner is left to an operator. A backup may hold a former holder's claim that no other disk has, and that outranks the naming. The shard then waits for the former holder, until that backup's disk is replaced.

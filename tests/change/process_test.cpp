@@ -179,7 +179,11 @@ TEST_F(Change, HostsExportAndInstallAloneAndAnOldDiskStaysOut) {
   EXPECT_THAT(succeed(install("b")), HasSubstr("already installed"));
 
   copy("old-b", "host-b");
-  expect_refusal(node("b"), "no longer fits");
+  const std::array pair{&start(node("b")), &start(node("c"))};
+  await("a refusal",
+        [&] { return (pair[0]->err() + pair[1]->err()).find("missed a change") != std::string::npos; });
+  for (const Program* each : pair) each->signal(SIGTERM);
+  for (Program* each : pair) each->exit_code();
   expect_refusal(install("b"), "may have run since");
   fs::remove_all(folder_ / "host-b");
   expect_refusal(install("b"), "init --replace");

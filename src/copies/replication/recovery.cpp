@@ -60,9 +60,9 @@ void Recovery::forget_fruitless_hearsay() {
   constexpr int patience = 10;
   if (!local_.has_come(heard_at_ + patience * local_.usual_election_timeout())) return;
   for (const CopyId peer : local_.peers()) {
-    if (peers_[peer].latest || heard_[peer].holder == local_.places()[peer].holder) continue;
-    heard_[peer] = local_.places()[peer];
-    return start_over();
+    if (peers_[peer].latest) continue;
+    const Place forgotten = std::exchange(heard_[peer], local_.places()[peer]);
+    if (forgotten.holder != heard_[peer].holder) return start_over();
   }
 }
 

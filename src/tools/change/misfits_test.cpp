@@ -170,11 +170,12 @@ TEST_F(Fitting, AChangedModuleIsNamed) {
   EXPECT_THAT(misfits(plan_.shards, catalog_), both);
 }
 
-TEST_F(Fitting, AChangedClusterIsNamed) {
-  EXPECT_THAT(misfits(plan_.cluster, config::local_cluster(4)), ElementsAre("node added: node3"));
+TEST_F(Fitting, AClusterFileMayListOtherNodesButNotOtherSettings) {
+  EXPECT_TRUE(misfits(plan_.cluster, config::local_cluster(4)).empty());
   std::swap(cluster_.nodes[0], cluster_.nodes[1]);
-  EXPECT_THAT(misfits(plan_.cluster, cluster_),
-              ElementsAre("the cluster has a change in its order of nodes"));
+  EXPECT_TRUE(misfits(plan_.cluster, cluster_).empty());
+  cluster_.nodes[0].rack = "north";
+  EXPECT_THAT(misfits(plan_.cluster, cluster_), ElementsAre(HasSubstr("rack")));
 }
 
 /// Each word of `rows` is a letter for its name, if it has one, and a digit for its gain.

@@ -146,6 +146,15 @@ class RandomFaults {
     return latest;
   }
 
+  /// That backup has a claim of a former holder, which no sound disk has, and which outranks the naming.
+  bool undoes_a_move(CopyId backup) {
+    for (CopyId copy = 0; copy < max_copies; ++copy) {
+      const Place place = group_.member(backup).log.ballot().places[copy];
+      if (place > true_place(copy) && place.holder != true_place(copy).holder) return true;
+    }
+    return false;
+  }
+
   bool is_misplaced(CopyId copy) {
     const Place place = true_place(copy);
     return place.start != 0 && place.holder != group_.member(copy).holder;
@@ -465,7 +474,8 @@ class RandomFaults {
     };
     if (group_.run_until(healthy, 2s)) return;
     // A backup from before a move may have counted more starts of the former holder than the next has had.
-    if (tally_.moves > 0 && !forgetful_.empty() && group_.member(*forgetful_.begin()).is_from_bench) {
+    if (tally_.moves > 0 && !forgetful_.empty() &&
+        (group_.member(*forgetful_.begin()).is_from_bench || undoes_a_move(*forgetful_.begin()))) {
       ++tally_.replacements;
       group_.restart(*forgetful_.begin(), Origin::empty, {});
       if (group_.run_until(healthy, 2s)) return;
