@@ -217,9 +217,13 @@ class DriverTest(unittest.TestCase):
 
     def test_a_carrier_is_retired_and_another_commissioned_among_the_live_changes(self) -> None:
         edits = self.data / "port" / "edits.json"
+        modules = set()
 
         def has_made_them() -> bool:
-            return edits.exists() and "[[" in edits.read_text() and '"number":9,' in self.printed()
+            made = json.loads(edits.read_text() or "{}") if edits.exists() else {}
+            modules.add(made.get("module"))
+            return ("port_next.so" in modules and made.get("module") == "port.so"
+                    and '"number":9,' in self.printed())
 
         report = self.run_until(has_made_them, *SMALL_FIELD, "--changes")
         self.assertEqual((report["vehicles"]["retired"], report["vehicles"]["commissioned"]), (1, 1))
