@@ -144,4 +144,4 @@ A claim already waits for its own disk before it is sent. Now this number does t
 Letting a vouched process outbid any number was rejected, since an old host could then shut out its replacement.
 
 Two tests, `Vacancies.AVouchedCopy...`, stall the disk during a vouch. Both fail without the fix, one with the seed's halt. With it, 200 seeds of the simulator passed.
-Of 4,000 fresh seeds of the random faults with vacancies, the same two made no progress before and after it (500890 and 501670, both with tried backups). Those were not traced.
+Of 4,000 fresh seeds of the random faults with vacancies, the same two made no progress before and after it (500890 and 501670, both with tried backups). The first passes now that an empty disk [forgets false hearsay](vacancy.md). The second was not traced.
