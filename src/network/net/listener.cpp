@@ -17,6 +17,8 @@ constexpr Duration time_to_say_hello = 5s;
 /// An address whose calls fail more often is hung up on for the rest of the second, with no work done.
 constexpr std::size_t failures_per_second = 200;
 constexpr std::size_t reports_per_second = 10;
+/// Without a limit, callers that redial at once would keep a round from ever ending.
+constexpr std::size_t calls_per_round = 64;
 
 Tcp::resolver::results_type resolve(const std::string& host, std::uint16_t port) {
   asio::io_context io;
@@ -47,6 +49,16 @@ void reject(Stream stream, const std::string& reason) {
   stream.socket.write_some(asio::buffer(frame.data(), frame.size()), ignored);
 }
 
+struct Listener::NextRound final : EventLoop::Member {
+  explicit NextRound(Listener& owner) : listener(&owner) {}
+  void flush() override {}
+  void resume() override {
+    if (listener != nullptr) listener->accept();
+  }
+
+  Listener* listener;
+};
+
 Listener::Listener(EventLoop& loop, const Station& station, const std::string& host, std::uint16_t port,
                    Route route, CallerLimits limits)
     : loop_(loop),
@@ -56,7 +68,8 @@ Listener::Listener(EventLoop& loop, const Station& station, const std::string& h
       seats_(limits.seats),
       acceptor_(loop.io()),
       retry_(loop.io()),
-      sweep_(loop.io()) {
+      sweep_(loop.io()),
+      next_round_(std::make_shared<NextRound>(*this)) {
   try {
     acceptor_ = Tcp::acceptor{loop.io(), resolve(host, port).begin()->endpoint()};
   } catch (const boost::system::system_error& error) {
@@ -72,6 +85,7 @@ Listener::Listener(EventLoop& loop, const Station& station, const std::string& h
 }
 
 Listener::~Listener() {
+  next_round_->listener = nullptr;
   for (const Call& call : calls_) call.connection->close();
 }
 
@@ -91,6 +105,7 @@ void Listener::accept() {
     // nothing.
     if (!error && (failed == failures_.end() || failed->second < failures_per_second) && !has_hung_up(socket))
       take_call(std::move(socket), from);
+    if (++accepted_ % calls_per_round == 0) return loop_.resume_next_round(next_round_);
     accept();
   });
 }

@@ -33,6 +33,8 @@ class Listener {
     std::chrono::steady_clock::time_point due;
   };
 
+  struct NextRound;
+
   using Calls = std::list<Call>;
 
   void accept();
@@ -55,6 +57,8 @@ class Listener {
   Tcp::acceptor acceptor_;
   asio::steady_timer retry_;
   asio::steady_timer sweep_;
+  std::shared_ptr<NextRound> next_round_;
+  std::size_t accepted_ = 0;
   Calls calls_;                                    // Oldest first.
   std::map<std::string, std::size_t> calls_from_;  // How many of those each address has.
   std::map<std::string, std::size_t> failures_;    // Of each address, in this second.
