@@ -254,6 +254,62 @@ TEST(DecidedStop, TakesPlaceWithoutAShardWhoseTimersAllSkip) {
     ADD_FAILURE() << violation.text;
 }
 
+TEST(DecidedStop, ASeatThatWasVacatedInAMissedGapHasNoTicksInTheNextGap) {
+  Site site{R"(timers.tick.skip = true
+[ingress.port]
+tags = "client"
+count = 1
+pin = 2
+copies = 1
+[federate.skipper]
+type = "Skipper"
+timers.tick.skip = true
+count = 1
+pin = 2
+copies = 1
+[federate.clerk]
+type = "Clerk"
+timers.tick.skip = true
+maxwait = "1ms"
+count = 1
+pin = 2
+copies = 1
+[[connect]]
+from = "port"
+to = "clerk"
+[pool.seats]
+federates = ["port", "skipper", "clerk"]
+)",
+            false};
+  const ShardId shard = site.find("skipper[0]").shard;
+  const auto take_seat = [&](const std::string& holder) {
+    const auto client = site.connect(shard, site.leader_of(shard).value(), [](const auto&) {});
+    site.request(client, protocol::OpenSession{holder});
+    site.run_for(50ms);
+    site.request(client, protocol::TakeSeat{"seats", holder});
+  };
+  const auto resume = [&](Time at) {
+    site.options.resume_at = at;
+    site.kill_all();
+    site.start_all();
+    site.run_until(at + 1s);
+  };
+  site.run_until(1s);
+  take_seat("first");
+  ASSERT_EQ(site.stop(1500ms, shard).ending, protocol::Ending::suspended);
+  site.run_until(4s);
+  ASSERT_TRUE(site.ask(shard, protocol::ForceOff{.holder = "first"}));
+  site.run_until(5s);
+  ASSERT_THAT(skipper_ticks, testing::Contains(3500ms));
+  resume(6s);
+
+  take_seat("second");
+  ASSERT_TRUE(site.stop(7500ms).complete());
+  resume(10s);
+  ASSERT_THAT(skipper_ticks, testing::IsSupersetOf({7500ms, 10'000ms}));
+  EXPECT_EQ(*skipper_ticks.upper_bound(7500ms), 10s);
+}
+
 TEST(DecidedStop, ALogOfFormatThreeAsksOnceWhetherItHasMissedOne) {
   Site site;
   site.run_until(350ms);

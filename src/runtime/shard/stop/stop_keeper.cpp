@@ -27,8 +27,11 @@ std::vector<history::StrayTimer> timers_that_ticked_after(Time time, const order
       const order::Timer& timer = member.timers[position];
       const Time offset = state.spec.federates[federate].timers[position].offset;
       const Time last = timer.period == Duration{} ? offset : timer.next - timer.period;
-      if (member.floor.time > time && last > time && offset < timer.next)
-        found.push_back({number, timer.next});
+      // A vacant seat's timer has no next tick, but starts again with the next holder.
+      const Time next = timer.next == forever
+                            ? later_by(member.floor.time, Duration{member.floor.microstep > 0 ? 1 : 0})
+                            : timer.next;
+      if (member.floor.time > time && last > time && offset < timer.next) found.push_back({number, next});
     }
   }
   return found;
