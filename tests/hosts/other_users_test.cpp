@@ -105,8 +105,11 @@ TEST_F(OtherUsers, NorFromItsPeers) {
   create(2);
   tcp::acceptor acceptor = listen_in_place_of(1);
   run_node(0);
-  ASSERT_THAT(overhear(acceptor, 1), testing::IsEmpty());
-  nodes_[0]->await_text("belongs to another user (65534)");
+  // A node calls its peers for other things than its link, and any of those may come first.
+  await("a warning about the other user", [&] {
+    EXPECT_THAT(overhear(acceptor, 1), testing::IsEmpty());
+    return nodes_[0]->err().find("belongs to another user (65534)") != std::string::npos;
+  });
   acceptor.close();
   run_node(1);
   await_health();

@@ -34,14 +34,14 @@ def answers():
     return {
         "outline": {
             "name": MARKUP, "federates": 200_000, "shards": 2000, "served_by": 0, "origin_s": 1.8e9,
-            "nodes": [f"{MARKUP}{one}" for one in range(NODES)],
+            "nodes": [f"{MARKUP}{one}" for one in range(NODES)], "node_count": NODES,
             "budgets": [{"name": MARKUP, "within_ms": 40}],
             "classes": [{"name": MARKUP, "federates": 2000, "example": MARKUP, "rank": one, "kind": "sink",
                          "least_maxwait_ms": 5, "most_maxwait_ms": None, "budgets": [0] * (one % 9 == 0)}
                         for one in range(CLASSES)],
             "edges": [{"from": a, "to": b, "connections": 9, "delayed": a >= b} for a, b in sorted(ends)]},
         "live": {
-            "process": "1", "troubles": troubles, "informed": [],
+            "process": "1", "troubles": troubles, "informed": [], "takeovers": [], "moves": [],
             "ready": True, "now_s": 1000, "round_s": 5, "recent_s": 10, "measured": True, "healthy": False,
             "budgets": [{"id": 0, "owed": 10**7, "on_time": 10**7 - 1, "per_second": 1e6, "p50_ms": 4,
                          "overdue": 0, "missed": False,
