@@ -86,7 +86,7 @@ The later [limit on haste](lateness.md#what-it-showed) makes that 7 reasons and 
 
 ## All the changes together, against 0.2.0
 
-[Performance](../docs/performance.md#this-version) has the runs of 2177ad8c, which also has the planner's bundles and threads, the commit thread and the edge. Free-running went from 5-46% on time to 100%, on a third less processor time, and the calm port is no dearer. Three figures are worse than 0.2.0's range, and none was traced.
+`git show 2ca6df47:docs/performance.md` has the runs of 2177ad8c, which also has the planner's bundles and threads, the commit thread and the edge. Free-running went from 5-46% on time to 100%, on a third less processor time, and the calm port is no dearer. Three figures are worse than 0.2.0's range, and none was traced.
 
 | Figure | 0.2.0 | Now | Why it was kept |
 |---|---|---|---|

@@ -82,8 +82,32 @@ Three of the six runs had the quick handback, and three the wait of 20 s. They c
 | Scale 0.01 | 0.74 to 0.87 | 0.81 to 0.90 |
 | Free-running on 8 nodes | 7.43 to 7.68 | 8.46 to 8.83 |
 
-Those nine calm runs had no takeover. One of the free-running ones missed 3,724 decisions in a stall that was not traced. A tenth more processor time is the price of meeting a fault within its budget.
+Those nine calm runs had no takeover. One of the free-running ones missed 3,724 decisions in a stall that was not traced. The heir alone costs about a tenth more processor time.
 At scale 0.1, two of 8 nodes were lost 21 s apart, and nothing was missed.
+
+## What the cores buy
+
+4b15a14e has heirs, [threads for followers](threads.md#threads-for-followers) and [overlapping syncs](commit-thread.md#overlapping-syncs), and 2ca6df47 has none of them. They ran in turn, three times each, with one seed and one setting at a time.
+[Performance](../docs/performance.md#this-version) has the table. Much else changed between them, so these runs do not say what each change did.
+
+**Twelve of the thirteen settings took more cores, in every run.** Only a single node, which has no followers, stayed in its range. By the medians the calm port went from 3.5 to 4.9 cores, or 38% more. Scale 0.01 took 10% more, free-running sensors 16%, syncs of 5 ms 45%, and pinned sensors 51%.
+The host kept the later build waiting longer, but that does not explain the rise: a whole pass took 1.27 times the processor time, and 1.28 times in the one pair where both waited under 3 s.
+
+| Setting | 2ca6df47 | 4b15a14e | More cores |
+|---|---|---|---|
+| One node of 8 cut off | 1,191 missed in each run | None | 29% |
+| One node of 8 sends 15 ms late | 522 missed and 10.5% uninformed in each | None of either | 23% |
+| 4 nodes on one disk | 143, 391 and 2,544 missed | None | 26% |
+| Syncs of 5 ms | 89.85% informed, and 47 to 51% of plans on time | At least 99.987%, and every plan | 45% |
+| Three times the port | 83, 3 and 12% on time | 100, 5.6 and 100% | 34% |
+| All nodes killed for 3 s | 39 to 49% on time | 47 to 49% | 36% |
+| Pinned sensors | None missed | **5,149 missed in one run** | 51% |
+
+Earlier runs on loaded hosts priced each change on the calm port: about a tenth for the heir, 0.8 to 0.9 cores for the followers' threads, and up to 0.3 for overlapping syncs, apart from one run on a stalled host. Together that is about the 1.35 cores seen here.
+
+The trade is kept, because the port is judged by its deadlines when a node or a disk falters, and the first four rows went from missing its target to meeting it. A federation that meets no such trouble pays and gains nothing that was measured.
+**For pinned sensors the trade is not shown to pay.** They cost five more cores, though pinned shards never fail over. Their misses came in the pass that waited longest for the host, but were not traced, so they may be the code's.
+The p99.9 also rose from 9 to 10 ms on a single node, and from 12 to 13 ms in one run with gateways.
 
 ## What is left
 
