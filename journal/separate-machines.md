@@ -29,3 +29,16 @@ A node takes a third of its core, but the machine is 60-68% busy. In one profile
 A bare timer of the highest priority ran beside the nodes. On idle machines it was over 8 ms late 3 times in 160 machine-seconds. Under the port's load that was 24 times in 288, and 16 of those were on one machine, with up to 30 ms. The hosts also withheld up to 19% of a machine's time. Many takeovers are therefore no false alarms.
 
 A free-running node's summary was 8 MB, against 60 kB for an aligned one. It holds the tag of each step on a budget's path.
+
+## Sixteen again, with a later handback
+
+An heir now keeps a shard for 20 s after a stall, and syncs overlap. These are single runs in this order, on another cluster and with other seeds. The build is that of 03cf1475 before its last rebase.
+
+| | On time | Informed | Takeovers | Most time withheld from a machine |
+|---|---|---|---|---|
+| With heirs | 99.98% | 99.96% | 9 | 5% |
+| 2ca6df47, with no heirs | 99.78% | 98.4% | | 5% |
+| With heirs | 99.83% | 98.7% | 16 | 7% |
+| With heirs, free-running | 97.22% | 92.4% | 37 | 17% |
+
+The last column is of three machines that were looked at. Still no run is healthy, so 100 machines were not tried, nor were faults. The next step is fewer commits on a busy core.

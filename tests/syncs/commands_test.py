@@ -23,7 +23,8 @@ def must_last(path: Path) -> bool:
     """Scratch files need not. And a node may exit in the middle of work on a log's own files, whose syncs
     the storage layer's tests check on a simulated disk."""
     is_scratch = "releases" in path.parts or path.match("backlog-*")
-    in_log = any(re.fullmatch(r"shard-\d+|incidents.*", folder.name) for folder in path.parents)
+    in_log = any(re.fullmatch(r"shard-\d+(\.incidents)?|incidents.*", folder.name)
+                 for folder in path.parents)
     return not is_scratch and (not in_log or path.name == "started")
 
 
