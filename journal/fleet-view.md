@@ -34,6 +34,8 @@ A shard told only the name of the one federate that had missed its budget longes
 
 The outside check now runs vehicles with spools through seats, sign-offs and force-offs under its faults. Its first run found a gap in the bar: `force-off` of a port that had just parked reported success, and barred nothing.
 
+A later run found the same gap for seats, once in four runs of one seed. A holder had been forced off and readmitted, and was waiting at a full pool. A second `force-off` found its old tenure, which is listed again for an operator whose answer was lost, and so reported success. It barred nobody, since the seat was vacant, and the vehicle signed on 1.2 s later. The first fix had mended one case where the rule was missing. The rule is now that **whoever the command lists is barred**. A holder is barred wherever a shard knows its name: in a seat, as a seat's last holder, or as parked. A vacant seat that is named by its port is left out of the answer. Barring its last holder instead would have hit vehicles that had simply driven on to another zone.
+
 After that it passed with seeds 1, 7, 11 and 12 on three to five nodes. The longest run had 45 faults, 7,013 moves and 128 tenures. Bugs were then planted in the program, one at a time.
 
 | Planted | Reported as |

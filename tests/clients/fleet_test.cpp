@@ -86,6 +86,29 @@ TEST_F(Fleet, AHolderThatIsForcedOffIsBarredFromEveryPoolUntilItIsReadmitted) {
   for (const char* pool : {"near[0]", "near[1]"}) take(pool);
 }
 
+TEST_F(Fleet, AForceOffThatSucceedsBarsAHolderWhoIsBetweenSeats) {
+  launch(3, zones_apart);
+  const auto take = [&](const char* pool) { connect().publisher()->take_seat(pool, "AGV-1"); };
+  const auto expect_bar = [&] {
+    EXPECT_EQ(command({"force-off", "--holder=AGV-1"}).exit_code(), 0);
+    for (const char* pool : {"near[0]", "near[1]"}) expect_throw<ClientError>([&] { take(pool); }, "readmit");
+    EXPECT_EQ(command({"readmit", "--holder=AGV-1"}).exit_code(), 0);
+  };
+  take("near[0]");
+  expect_bar();
+  // The seat still has the tenure that was forced to end, but nobody sits there.
+  EXPECT_EQ(command({"force-off", "moves[A]"}).exit_code(), 1);
+  expect_bar();
+
+  Client client = connect();
+  const auto publisher = client.publisher();
+  publisher->take_seat("near[1]", "AGV-1");
+  publisher->sign_off(publisher->ports<Charge>("moves[B]").at(0));
+  publisher->flush();
+  ASSERT_EQ(vehicle("AGV-1").at("state"), "parked");
+  expect_bar();
+}
+
 TEST_F(Fleet, OneCommandCertifiesAListAndNeverBringsBackAWithdrawnOne) {
   write_cluster(1);
   const auto certify = [&](std::string_view list) -> Program& {

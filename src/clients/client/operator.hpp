@@ -59,8 +59,7 @@ class Operator {
 
   /// Signs off the ingress ports that the patterns name, and the seats of `holder`, in their clients' stead.
   /// Returns how each port stands, unless its stream has ended.
-  std::vector<protocol::NamedTenure> force_off(const std::vector<std::string>& patterns,
-                                               const std::string& holder);
+  protocol::Tenures force_off(const std::vector<std::string>& patterns, const std::string& holder);
   /// Lets them sign on again. Returns those that were barred.
   std::vector<std::string> readmit(const std::vector<std::string>& patterns, const std::string& holder);
 

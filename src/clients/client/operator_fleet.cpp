@@ -59,20 +59,19 @@ std::vector<Answer> give_orders(Operator& federation, std::map<ShardId, protocol
 
 }  // namespace
 
-std::vector<protocol::NamedTenure> Operator::force_off(const std::vector<std::string>& patterns,
-                                                       const std::string& holder) {
+protocol::Tenures Operator::force_off(const std::vector<std::string>& patterns, const std::string& holder) {
   const auto order = [&](const std::vector<std::string>& ports, const protocol::ForceOff& asked) {
     return give_orders<protocol::Tenures>(*this, orders_for(*hub_, ports, asked), hub_->options().timeout);
   };
-  std::vector<protocol::NamedTenure> all;
+  protocol::Tenures all;
   std::set<std::string> holders;
   for (protocol::Tenures& answer : order(patterns, {.holder = holder, .bars = true})) {
-    std::ranges::move(answer.tenures, std::back_inserter(all));
+    std::ranges::move(answer.tenures, std::back_inserter(all.tenures));
     holders.insert(answer.barred_holders.begin(), answer.barred_holders.end());
   }
+  all.barred_holders.assign(holders.begin(), holders.end());
   // Only now, so that a mistyped name bars nobody.
-  if (!holders.empty())
-    order({}, {.holder = holder, .bars = true, .forced_elsewhere = {holders.begin(), holders.end()}});
+  if (!holders.empty()) order({}, {.holder = holder, .bars = true, .forced_elsewhere = all.barred_holders});
   return all;
 }
 

@@ -15,11 +15,14 @@ struct ForceOffOptions {
 
 void force_off(const ForceOffOptions& options) {
   if (options.ports.empty() == options.holder.empty()) throw Error("name either ports, or a --holder");
-  const std::vector<protocol::NamedTenure> all =
-      options.connect.as_operator().force_off(options.ports, options.holder);
-  if (all.empty() && options.ports.empty()) throw Error("{} holds no seat", options.holder);
-  if (all.empty()) throw Error("there is nothing to force off: those streams have ended");
-  for (const auto& [name, tenure] : all) {
+  const protocol::Tenures all = options.connect.as_operator().force_off(options.ports, options.holder);
+  if (all.tenures.empty()) {
+    if (!options.ports.empty())
+      throw Error("there is nothing to force off: those streams have ended, or those seats are vacant");
+    if (all.barred_holders.empty()) throw Error("{} holds no seat, and has not parked", options.holder);
+    if (!options.json) fmt::print("{} holds no seat, and gets none until it is readmitted\n", options.holder);
+  }
+  for (const auto& [name, tenure] : all.tenures) {
     nlohmann::ordered_json line{{"port", name}};
     line.update(history::to_json(tenure));
     fmt::print("{}\n", options.json ? json_line(line) : name + ' ' + history::describe(tenure));
@@ -47,7 +50,7 @@ void add_force_off(CLI::App& app) {
       "Federates that wait for those ports go on, without what the client has not saved. The record names "
       "you.\nThe client may not sign on again until `tagwarden readmit`.\n\n"
       "Example: tagwarden force-off 'moves[AGV-101]' --cluster cluster.toml\n\n"
-      "Exit codes: 0 they are signed off; 1 they are not ingress ports, or have ended; 2 a shard is "
+      "Exit codes: 0 they are signed off; 1 there is no such port or holder to sign off; 2 a shard is "
       "unavailable.");
   set_client_callback(command, [options] { force_off(*options); });
 }

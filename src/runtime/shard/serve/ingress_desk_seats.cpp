@@ -70,27 +70,36 @@ void IngressDesk::force_off(ClientId client, const protocol::ForceOff& request,
       return parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(*fault)});
   }
   std::set ports(request.federates.begin(), request.federates.end());
+  bool knows_holder = tables_.absences.by_name().contains(request.holder);
   for (const auto& [name, pool] : parts_.state.pools.by_name()) {
     for (const SeatMembers& seat : pool) {
-      // One that it has been forced off already is listed again, for an operator whose answer was lost.
       const history::Tenure& tenure = parts_.state.tenures.at(seat.ports.front());
-      if (tenure.holder == request.holder && (tenure.is_on() || tenure.sign == tw::Sign::forced))
+      if (request.holder.empty() || tenure.holder != request.holder) continue;
+      knows_holder = true;
+      // One that it has been forced off already is listed again, for an operator whose answer was lost.
+      if (tenure.is_on() || tenure.sign == tw::Sign::forced)
         ports.insert(seat.ports.begin(), seat.ports.end());
     }
   }
-  protocol::Tenures answer;
-  for (const std::uint32_t port : ports) {
-    if (parts_.state.members[port].ended) continue;
-    force_off(port, request.bars, permit);
-    answer.tenures.push_back({parts_.spec.federates[port].name, parts_.state.tenures.at(port)});
-    history::Tenure& told = answer.tenures.back().tenure;
-    told.session.clear();
-    if (parts_.spec.federates[port].seat && tables_.absences.bar_on(told.holder) != nullptr)
-      answer.barred_holders.push_back(told.holder);
-  }
-  for (const std::string& holder : request.forced_elsewhere) {
+  std::erase_if(ports, [&](std::uint32_t port) { return parts_.state.members[port].ended; });
+  for (const std::uint32_t port : ports) force_off(port, request.bars, permit);
+
+  protocol::Tenures answer{.barred_holders = request.forced_elsewhere};
+  // It may have parked, or be between two seats.
+  if (request.bars && knows_holder) answer.barred_holders.push_back(request.holder);
+  for (const std::string& holder : answer.barred_holders) {
     if (tables_.absences.bar_on(holder) == nullptr)
       note_absence({.name = holder, .sign = tw::Sign::forced, .by = permit.holder});
+  }
+  for (const std::uint32_t port : ports) {
+    history::Tenure told = parts_.state.tenures.at(port);
+    told.session.clear();
+    if (request.bars && parts_.spec.federates[port].seat) {
+      // The operator takes whoever is listed for barred.
+      if (tables_.absences.bar_on(told.holder) == nullptr) continue;
+      answer.barred_holders.push_back(told.holder);
+    }
+    answer.tenures.push_back({parts_.spec.federates[port].name, std::move(told)});
   }
   reply_if_leading(client, std::move(answer));
 }
