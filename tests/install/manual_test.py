@@ -11,7 +11,7 @@ import unittest
 from pages import anchors_of, blocks_of, spans_of
 from scratch import BUILD, SOURCE, ScratchTest
 
-MANUAL = sorted(SOURCE.glob("docs/*.md"))
+MANUAL = sorted(SOURCE.glob("docs/**/*.md"))
 JOURNAL = sorted(SOURCE.glob("journal/*.md"))
 FOLDERS = ["bench", "examples", "packaging", "python", "tests"]
 PAGES = [SOURCE / "README.md", *MANUAL, *(page for name in FOLDERS for page in (SOURCE / name).rglob("*.md"))]
@@ -44,8 +44,9 @@ class ManualTest(ScratchTest):
         self.assertFalse(broken, "\n".join(broken))
 
     def test_the_index_has_every_page_and_the_reference_every_command(self):
-        listed = {*links_of(SOURCE / "docs/README.md"), "README.md"}
-        self.assertEqual({page.name for page in MANUAL} - listed, set())
+        indexes = [SOURCE / "docs/README.md", SOURCE / "docs/runbooks/README.md"]
+        listed = {index.parent / link for index in indexes for link in links_of(index)}
+        self.assertEqual(set(MANUAL) - listed, {indexes[0]})
         reference = (SOURCE / "docs/commands.md").read_text()
         self.assertEqual(set(re.findall(r"^\| `([a-z-]+)", reference, re.M)), set(commands()))
 

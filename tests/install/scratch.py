@@ -2,6 +2,7 @@
 
 import os
 import re
+import socket
 import subprocess
 import tempfile
 import time
@@ -12,6 +13,11 @@ from pages import blocks_of
 
 SOURCE = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ["TAGWARDEN_BUILD"]).resolve()
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
 
 
 class ScratchTest(unittest.TestCase):
@@ -60,11 +66,15 @@ class ScratchTest(unittest.TestCase):
         blocks = blocks_of(page)
         self.assertTrue(any("run" in block.marks for block in blocks))
         for block, after in zip(blocks, blocks[1:] + blocks[:1]):
+            if port := block.marks.get("port"):
+                block.text = block.text.replace(port, str(free_port()))
             if name := block.marks.get("file") or block.marks.get("append"):
                 with open(self.folder / name, "w" if "file" in block.marks else "a") as file:
                     file.write(block.text)
             elif "background" in block.marks:
-                process = self.start(block.text)
-                self.assertTrue(any(line.startswith("ready") for line in process.stdout), block.place)
+                if "again" in block.marks:
+                    self.background.communicate()
+                self.background = self.start(block.text)
+                self.assertTrue(any(line.startswith("ready") for line in self.background.stdout), block.place)
             elif "run" in block.marks:
                 self.run_block(block, after.text if "output" in after.marks else "")

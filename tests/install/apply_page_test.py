@@ -1,11 +1,11 @@
-"""The manual's runbooks, as written, with the program in the build folder."""
+"""The page on apply, as written, with the program in the build folder."""
 
 import unittest
 
 from scratch import BUILD, SOURCE, ScratchTest
 
 
-class RunbookTest(ScratchTest):
+class ApplyPageTest(ScratchTest):
     def test_change_a_setting(self):
         self.use(BUILD)
         self.follow(SOURCE / "docs/apply.md")
