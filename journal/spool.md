@@ -16,15 +16,25 @@ A publisher's unsaved messages lived in memory. A carrier that moved a box durin
 The file is SQLite's, since binding, unbinding and pruning are updates in the middle of a queue. SQLite does not check its pages, so each message has a checksum of its own.
 It began with a write-ahead log, which takes one sync for a commit where the rollback journal takes three. A test that damaged one message then lost the next one too, without a word, since damage in that log passes for its end. So the file uses the journal.
 
-## Three traps, found on paper
+## Traps, found on paper
 
 A session is closed only once the file has none of its messages left. Closed any earlier, a restored federation without a trace of it could mean either all or nothing.
 
 These sessions have no home shard. A client is no part of a backup's cut, so a restored home could lack a session that the port's shard has. It would give the name a new birth, the shard would drop its count, and the moves would be billed again.
 
-A change that removes a seat drops its counts, which would read as zero. So a session saves one empty item before any move is bound to it. No trace then means that the count is lost, and the moves in doubt are set aside for a person.
-
 At first only a new id told the spool of a restore. Folders that are put back from copies keep their id, so it would have sent them nothing. It now checks the count of its latest saved session whenever it connects or signs on.
+
+## A change hid a restore
+
+A change that removed a seat used to drop its counts, which would have read as zero. So after any change the spool took a missing count for a dropped one, and trusted what it had been told was saved.
+Folders that were put back and then changed have no trace of the later sessions either, and those moves were never sent again: a test billed 101 of 111.
+
+| Option | Why not, or why |
+|---|---|
+| Take a missing count for zero if the port exists | A seat that one change removes and another adds would be billed twice. |
+| Give clients the chain of generations | Folders can be put back within one generation. |
+| Record the generation in which each port was born | It says nothing once the port is gone. |
+| **No change drops a spool's count** | Chosen. One whose port is gone goes to a shard that the session's name picks. A missing count is then always zero, and no move is set aside as "in doubt" any more. |
 
 ## What was run
 

@@ -1,5 +1,7 @@
 // Spools, on real processes.
 
+#include <regex>
+
 #include "clients/fixture.hpp"
 #include "tagwarden/client_spool.hpp"
 
@@ -29,6 +31,15 @@ to = "office.presence"
 federates = ["moves", "meter"]
 )";
 
+constexpr std::string_view gate_and_ledger = R"(
+[ingress.gate]
+[federate.ledger]
+type = "Ledger"
+[[connect]]
+from = "gate"
+to = "ledger"
+)";
+
 class Spools : public BooksTest {
  protected:
   Spool<Move> open_spool() {
@@ -45,6 +56,27 @@ class Spools : public BooksTest {
       if (const Received next = statements->next(long_enough).value(); next.tag.time > now)
         return next.as<Statement>().total;
     }
+  }
+
+  void work_a_shift(std::int64_t amount) {
+    Spool<Move> spool = open_spool();
+    spool.publish({amount});
+    spool.sign_off();
+    spool.flush(long_enough);
+  }
+
+  void stop_all() {
+    ASSERT_EQ(command({"stop"}).exit_code(), 0);
+    nodes_[0]->exit_code();
+  }
+
+  void change_to(const std::string& text, std::vector<std::string> flags = {}) {
+    stop_all();
+    write("books.toml", fmt::format("module = \"{}\"\n{}", module_, text));
+    flags.insert(flags.begin(), {"change", "books.toml"});
+    Program& change = command(flags);
+    ASSERT_EQ(change.exit_code(), 0) << change.out() << change.err();
+    run_all();
   }
 
   Program& publish_spooled(const std::string& lines, const std::string& timeout = "90s") {
@@ -70,20 +102,7 @@ TEST_F(Spools, MovesOutlastAnOutageARebootAndAChange) {
   EXPECT_EQ(open_spool().publish({100}), 3);
   nodes_[0]->signal(SIGCONT);
   output_of({"force-off", "--holder=AGV-1", "--json"});
-  ASSERT_EQ(command({"stop"}).exit_code(), 0);
-  nodes_[0]->exit_code();
-  write("books.toml", fmt::format("module = \"{}\"\n{}{}", module_, R"(
-[ingress.gate]
-[federate.ledger]
-type = "Ledger"
-[[connect]]
-from = "gate"
-to = "ledger"
-)",
-                                  metered_seats));
-  Program& change = command({"change", "books.toml"});
-  ASSERT_EQ(change.exit_code(), 0) << change.out() << change.err();
-  run_all();
+  change_to(fmt::format("{}{}", gate_and_ledger, metered_seats));
 
   Spool<Move> spool = open_spool();
   spool.sign_off();
@@ -99,26 +118,76 @@ to = "ledger"
 TEST_F(Spools, FoldersThatArePutBackFromABackupAreSentWhatTheyLack) {
   launch(1, metered_seats);
   Spool<Move> spool = open_spool();
-  const auto work_a_shift = [&](std::int64_t amount) {
+  const auto work = [&](std::int64_t amount) {
     spool.publish({amount});
     spool.sign_off();
     spool.flush(long_enough);
   };
-  work_a_shift(1);
+  work(1);
   spool.publish({10});
   spool.flush(long_enough);
   kill_node(0);
   std::filesystem::copy(folder_ / "tagwarden-data", folder_ / "backup",
                         std::filesystem::copy_options::recursive);
   run_all();
-  work_a_shift(100);
-  work_a_shift(1'000);
+  work(100);
+  work(1'000);
   kill_node(0);
   std::filesystem::remove_all(folder_ / "tagwarden-data");
   std::filesystem::rename(folder_ / "backup", folder_ / "tagwarden-data");
   vouch_for(0);
-  work_a_shift(10'000);
+  work(10'000);
   EXPECT_EQ(billed(), 11'111);
+}
+
+TEST_F(Spools, AChangeDoesNotHideWhatFoldersThatWerePutBackLack) {
+  launch(1, metered_seats);
+  work_a_shift(1);
+  stop_all();
+  std::filesystem::copy(folder_ / "tagwarden-data", folder_ / "backup",
+                        std::filesystem::copy_options::recursive);
+  run_all();
+  work_a_shift(10);
+  stop_all();
+  std::filesystem::remove_all(folder_ / "tagwarden-data");
+  std::filesystem::rename(folder_ / "backup", folder_ / "tagwarden-data");
+  vouch_for(0);
+  EXPECT_EQ(billed(), 1);
+  change_to(fmt::format("{}{}", gate_and_ledger, metered_seats));
+  work_a_shift(100);
+  EXPECT_EQ(billed(), 111);
+}
+
+TEST_F(Spools, ASeatsCountOutlastsTheSeat) {
+  launch(1, metered_seats);
+  {
+    Spool<Move> first{{.file = folder_ / "first", .port = "moves", .pool = "tally", .holder = "AGV-0"},
+                      [this] { return connect(); }};
+    first.flush(long_enough);
+    work_a_shift(1);
+    first.sign_off();
+    first.flush(long_enough);
+  }
+  EXPECT_EQ(billed(), 1);
+  change_to(std::regex_replace(std::string{metered_seats}, std::regex{"count = 2"}, "count = 1"),
+            {"--shift-slots=office"});
+  work_a_shift(10);
+  EXPECT_EQ(billed(), 11);
+
+  stop_all();
+  std::filesystem::copy(folder_ / "tagwarden-data", folder_ / "backup",
+                        std::filesystem::copy_options::recursive);
+  run_all();
+  work_a_shift(100);
+  stop_all();
+  std::filesystem::remove_all(folder_ / "tagwarden-data");
+  std::filesystem::rename(folder_ / "backup", folder_ / "tagwarden-data");
+  vouch_for(0);
+  EXPECT_EQ(billed(), 11);
+  // A seat of the same name comes, and the spool must ask for the counts of all its sessions.
+  change_to(std::string{metered_seats});
+  work_a_shift(1'000);
+  EXPECT_EQ(billed(), 1'111);
 }
 
 TEST_F(Spools, AMoveThatTurnsUpAfterAForceOffIsACorrection) {

@@ -33,6 +33,13 @@ std::uint64_t SessionPublisher::saved_earlier(const RawPort& port) {
   return count.items - count.declarations;
 }
 
+std::uint64_t SessionPublisher::all_saved_earlier() {
+  hear_all_lanes();
+  std::unique_lock lock = enter();
+  wait(lock, [&] { return home_->outbox.ever_opened() ? nullptr : home_; });
+  return home_->outbox.all_saved_earlier().messages;
+}
+
 bool SessionPublisher::used_earlier(const RawPort& port) { return count_earlier(port).items > 0; }
 
 bool SessionPublisher::replay_confirmed() const {

@@ -32,6 +32,8 @@ class Relay : public Publisher {
   /// Since the last call. It misses those whose answer was lost with a connection.
   virtual LeftOut take_left_out() = 0;
 
+  /// How many messages earlier relays of the session saved here, on whichever ports.
+  virtual std::uint64_t all_saved_earlier() = 0;
   /// What an earlier relay of the session gave to `save_queues`.
   virtual std::vector<history::BrokerQueue> earlier_queues() = 0;
   virtual void save_queues(std::vector<history::BrokerQueue> queues) = 0;

@@ -85,6 +85,7 @@ class SessionPublisher final : public Relay {
   std::uint64_t relay(const RawPort& port, const Outgoing& message, const protocol::Relayed& terms) override;
   LeftOut take_left_out() override;
   std::vector<history::BrokerQueue> earlier_queues() override;
+  std::uint64_t all_saved_earlier() override;
   std::optional<history::Bookmark> bookmark_on(const RawPort& port) override;
   void save_queues(std::vector<history::BrokerQueue> queues) override;
   std::uint64_t send_all(const RawPort& port, std::span<const Outgoing> messages) override;

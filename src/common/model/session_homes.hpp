@@ -42,4 +42,11 @@ inline std::optional<ShardId> home_of_session(std::string_view name, std::span<c
   return homes[hash % homes.size()];
 }
 
+/// A spool's session has no home, but a change that removes its port, or takes that to another pool, leaves
+/// the count with this shard. So a count that is nowhere is zero, and a spool can tell a change from a
+/// restore.
+inline ShardId keeper_of_spool_count(std::string_view name, std::span<const ShardId> homes) {
+  return home_of_session(name, homes).value_or(0);
+}
+
 }  // namespace tw

@@ -93,32 +93,51 @@ void carry_absences(const Crossing& crossing) {
   }
 }
 
+/// Whether a spool would still look for that port's count where the port is.
+bool keeps_its_spools(const Crossing& crossing, ShardId shard, std::uint32_t port) {
+  if (port == none) return false;
+  const FederateSpec& old = crossing.before.plan().shards[shard].federates.at(port);
+  const FederateId is = crossing.successor(old.id);
+  if (is == none || crossing.lineage.renamed(old.id)) return false;
+  const auto pool_of = [](const FederateSpec& federate) { return federate.seat ? federate.seat->pool : ""; };
+  return pool_of(old) == pool_of(crossing.after.federate(is));
+}
+
 /// A session's count follows its ports. A nameless one has none, and ends here with its publisher.
 void carry_sessions(const Crossing& crossing) {
   SessionsByShard by_shard(crossing.heirs.size());
   std::map<std::string_view, std::uint64_t> births = births_of(crossing);
   std::set<std::string_view> kept;
+  const std::vector<ShardId> homes = session_homes(crossing.after.plan());
+  const auto count_at = [&](Placement place, const std::string& name, const history::Session& session,
+                            history::PortCount port) {
+    history::Session& heir = by_shard[place.shard][name];
+    heir.name = name;
+    heir.owner = session.owner;
+    heir.saved += port.items;
+    port.federate = place.federate;
+    heir.ports.push_back(port);
+    kept.insert(session.name);
+  };
   carry_queues(crossing, by_shard);
   for (const SavedShard& shard : crossing.still.shards) {
     for (const history::Session& session : shard.tables.sessions) {
       // The session of a bridge or a spool is at home on each of its shards.
       const bool has_home = session.queues.empty() && !protocol::is_of_spool(session.name);
       if (has_home && session.birth != 0 && session.birth != births[session.name]) continue;
-      for (history::PortCount port : session.ports) {
+      for (const history::PortCount& port : session.ports) {
+        if (protocol::is_of_spool(session.name) && !keeps_its_spools(crossing, shard.id, port.federate)) {
+          count_at({.shard = keeper_of_spool_count(session.name, homes), .federate = none}, session.name,
+                   session, port);
+          continue;
+        }
         const FederateSpec& old = crossing.before.plan().shards[shard.id].federates.at(port.federate);
         const FederateId is = crossing.successor(old.id);
         if (is == none) continue;
-        const Placement place = crossing.after.plan().placements[is];
         const std::string name = session.name == driver_session(old.name)
                                      ? driver_session(crossing.after.federate(is).name)
                                      : session.name;
-        history::Session& heir = by_shard[place.shard][name];
-        heir.name = name;
-        heir.owner = session.owner;
-        heir.saved += port.items;
-        port.federate = place.federate;
-        heir.ports.push_back(port);
-        kept.insert(session.name);
+        count_at(crossing.after.plan().placements[is], name, session, port);
       }
     }
   }

@@ -3,6 +3,7 @@
 #include "change/crossing.hpp"
 #include "change/owed_ticks.hpp"
 #include "order/snapshot.hpp"
+#include "protocol/client_messages.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::change {
@@ -31,6 +32,7 @@ std::vector<bool> ports_with_sessions(const Crossing& crossing) {
   std::vector<bool> found(crossing.before.size());
   for (const ShardSpec& shard : crossing.before.plan().shards) {
     for (const history::Session& session : crossing.still.shards[shard.id].tables.sessions) {
+      if (protocol::is_of_spool(session.name)) continue;  // Its count outlasts the port.
       for (const history::PortCount& port : session.ports) found[shard.federates.at(port.federate).id] = true;
     }
   }

@@ -4,6 +4,7 @@
 
 #include "client/publisher.hpp"
 #include "client/spool/first_tag.hpp"
+#include "model/session_homes.hpp"
 
 namespace tw::client {
 namespace {
@@ -17,26 +18,22 @@ class PortOfSpool final : public SpoolDestination {
                                     : shard_of_pool(hub_->topology().shards, options.pool)),
         identity_{hub_->topology().federation, hub_->topology().origin,
                   found.schemas.at(found.ports.at(0).schema),
-                  found.ports.at(0).ingress == protocol::Ingress::client_tags, hub_->topology().generation} {
-    for (const protocol::PortEntry& port : found.ports) shards_[port.name] = port.shard;
-  }
+                  found.ports.at(0).ingress == protocol::Ingress::client_tags, hub_->topology().generation} {}
 
   [[nodiscard]] const Identity& identity() const override { return identity_; }
   [[nodiscard]] Time now() const override { return hub_->clock().now(); }
 
-  [[nodiscard]] bool has_port(const std::string& port) const override { return shards_.contains(port); }
-
-  std::optional<std::uint64_t> final_count(const std::string& session, const std::string& port) override {
-    // A change may have moved the port, or removed it.
-    const auto shard = shards_.find(port);
-    if (shard == shards_.end()) return std::nullopt;
-    const std::unique_ptr<Relay> relay = make_relay(hub_, shard->second, {.session = session});
-    const RawPort opened = relay->raw_ports(port).at(0);
-    return relay->used_earlier(opened) ? std::optional{relay->saved_earlier(opened)} : std::nullopt;
+  std::int64_t final_count(const SpoolFile::Session& session) override {
+    for (const ShardId shard : shards_of(session)) {
+      if (const std::uint64_t count = make_relay(hub_, shard, {.session = session.name})->all_saved_earlier())
+        return static_cast<std::int64_t>(count);
+    }
+    return 0;
   }
 
-  void forget(const std::string& session) override {
-    make_relay(hub_, shard_, {.session = session})->close_session();
+  void forget(const SpoolFile::Session& session) override {
+    for (const ShardId shard : shards_of(session))
+      make_relay(hub_, shard, {.session = session.name})->close_session();
   }
 
   void begin(const std::string& session) override {
@@ -46,11 +43,7 @@ class PortOfSpool final : public SpoolDestination {
 
   Tenure sign_on() override {
     const RawPort& port = open_port();
-    if (options_.pool.empty()) {
-      relay_->sign_on({&port, 1});
-    } else {
-      relay_->wait_saved(relay_->advance(port, Tag{}));
-    }
+    if (options_.pool.empty()) relay_->sign_on({&port, 1});
     PortRange range = relay_->ranges_of({&port, 1}).at(0);
     return {port.name, range.first, std::move(range.dicts)};
   }
@@ -65,6 +58,13 @@ class PortOfSpool final : public SpoolDestination {
   }
 
  private:
+  /// Its count is on one of these.
+  [[nodiscard]] std::vector<ShardId> shards_of(const SpoolFile::Session& session) const {
+    const ShardId keeper = keeper_of_spool_count(session.name, hub_->topology().session_homes);
+    if (identity_.generation <= session.generation || keeper == shard_) return {shard_};
+    return {shard_, keeper};
+  }
+
   const RawPort& open_port() {
     if (port_) return *port_;
     const std::string name = options_.pool.empty()
@@ -77,7 +77,6 @@ class PortOfSpool final : public SpoolDestination {
   SpoolOptions options_;
   ShardId shard_;
   Identity identity_;
-  std::map<std::string, ShardId> shards_;  // Of the port, or of each in its bank.
   std::unique_ptr<Relay> relay_;
   std::optional<RawPort> port_;
 };

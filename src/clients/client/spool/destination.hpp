@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tagwarden/client_spool.hpp"
+#include "client/spool/file.hpp"
 
 namespace tw::client {
 
@@ -27,15 +27,12 @@ class SpoolDestination {
   [[nodiscard]] virtual const Identity& identity() const = 0;
   [[nodiscard]] virtual Time now() const = 0;
 
-  [[nodiscard]] virtual bool has_port(const std::string& port) const = 0;
-  /// Shuts out the session's publisher, and then tells how many messages it saved on that port. There is no
-  /// number if the federation has no trace of that.
-  virtual std::optional<std::uint64_t> final_count(const std::string& session, const std::string& port) = 0;
-  virtual void forget(const std::string& session) = 0;
+  /// Shuts out the session's publisher, and then tells how many messages it saved. No change drops a count.
+  virtual std::int64_t final_count(const SpoolFile::Session& session) = 0;
+  virtual void forget(const SpoolFile::Session& session) = 0;
 
   /// The calls below go to this new session.
   virtual void begin(const std::string& session) = 0;
-  /// From its return on, the session has a count.
   virtual Tenure sign_on() = 0;
   /// Waits until they are saved.
   virtual void send(std::span<const Outgoing> items) = 0;

@@ -26,7 +26,7 @@ void create_tables(Database& database) {
   database.run("CREATE TABLE head (one INTEGER PRIMARY KEY, encoded BLOB)");
   database.run(
       "CREATE TABLE sessions (name TEXT PRIMARY KEY, generation INTEGER, port TEXT, bound INTEGER DEFAULT 0, "
-      "saved INTEGER DEFAULT 0, restored INTEGER DEFAULT 0, settled INTEGER DEFAULT 0)");
+      "saved INTEGER DEFAULT 0, settled INTEGER DEFAULT 0)");
   database.run(
       "CREATE TABLE messages (number INTEGER PRIMARY KEY AUTOINCREMENT, made INTEGER, payload BLOB, "
       "checksum INTEGER, session TEXT, place INTEGER, saved_at INTEGER, set_aside TEXT)");
@@ -130,7 +130,7 @@ void SpoolFile::meet(std::uint64_t federation, Duration origin, const Schema& sc
 
 void SpoolFile::unsettle_all(Head& head) {
   head.may_be_signed_on = true;
-  database_.run("UPDATE sessions SET restored = 1, settled = 0");
+  database_.run("UPDATE sessions SET settled = 0");
 }
 
 void SpoolFile::note_rollback() {
@@ -139,7 +139,7 @@ void SpoolFile::note_rollback() {
 
 std::vector<SpoolFile::Session> SpoolFile::latest_saved() {
   return sessions(
-      "SELECT name, port, bound, saved, restored, generation FROM sessions WHERE EXISTS "
+      "SELECT name, port, bound, saved, generation FROM sessions WHERE EXISTS "
       "(SELECT 1 FROM messages WHERE session = name AND place <= saved) ORDER BY rowid DESC LIMIT 1");
 }
 
@@ -193,8 +193,7 @@ void SpoolFile::note_saved(Session& session, Duration now) {
 std::vector<SpoolFile::Session> SpoolFile::sessions(std::string_view sql) {
   std::vector<Session> found;
   database_.run(sql, {}, [&](Database::Row row) {
-    found.push_back(
-        {row.text(0), row.text(1), row.number(2), row.number(3), row.number(4) != 0, row.number(5)});
+    found.push_back({row.text(0), row.text(1), row.number(2), row.number(3), row.number(4)});
     return true;
   });
   return found;
@@ -202,7 +201,7 @@ std::vector<SpoolFile::Session> SpoolFile::sessions(std::string_view sql) {
 
 std::vector<SpoolFile::Session> SpoolFile::unsettled() {
   return sessions(
-      "SELECT name, port, bound, saved, restored, generation FROM sessions WHERE NOT settled ORDER BY rowid");
+      "SELECT name, port, bound, saved, generation FROM sessions WHERE NOT settled ORDER BY rowid");
 }
 
 std::int64_t SpoolFile::settle(const Session& session, std::int64_t count, Duration now) {
@@ -213,22 +212,9 @@ std::int64_t SpoolFile::settle(const Session& session, std::int64_t count, Durat
     database_.run(
         "UPDATE messages SET session = NULL, place = NULL, saved_at = NULL WHERE session = ? AND place > ?",
         {session.name, count});
-    database_.run("UPDATE sessions SET bound = saved, restored = 0, settled = 1 WHERE name = ?",
-                  {session.name});
+    database_.run("UPDATE sessions SET bound = saved, settled = 1 WHERE name = ?", {session.name});
   });
   return session.bound - count - kept;
-}
-
-void SpoolFile::settle_in_doubt(const Session& session, const std::string& reason) {
-  const std::int64_t sure = session.restored ? 0 : session.saved;
-  database_.atomically([&] {
-    database_.run(
-        "UPDATE messages SET session = NULL, place = NULL, saved_at = NULL, set_aside = ? WHERE session = ? "
-        "AND place > ?",
-        {reason, session.name, sure});
-    database_.run("UPDATE sessions SET bound = ?1, saved = ?1, restored = 0, settled = 1 WHERE name = ?2",
-                  {sure, session.name});
-  });
 }
 
 void SpoolFile::set_aside(std::int64_t number, const std::string& reason) {
@@ -262,7 +248,7 @@ Bytes SpoolFile::discard(std::int64_t number) {
 std::vector<SpoolFile::Session> SpoolFile::prune(Duration saved_before) {
   database_.run("DELETE FROM messages WHERE saved_at < ?", {saved_before.count()});
   return sessions(
-      "SELECT name, port, bound, saved, restored, generation FROM sessions WHERE settled AND NOT EXISTS "
+      "SELECT name, port, bound, saved, generation FROM sessions WHERE settled AND NOT EXISTS "
       "(SELECT 1 FROM messages WHERE session = name)");
 }
 

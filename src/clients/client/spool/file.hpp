@@ -34,7 +34,6 @@ class SpoolFile {
     std::string port;  // Empty until a message is bound.
     std::int64_t bound = 0;
     std::int64_t saved = 0;
-    bool restored = false;  // It was last used with a federation from before a restore.
     std::int64_t generation = 0;
   };
 
@@ -68,8 +67,6 @@ class SpoolFile {
   /// The session has saved just that many, for good. Its other messages are unbound. Returns how many more it
   /// lacks that are no longer here.
   std::int64_t settle(const Session& session, std::int64_t count, Duration now);
-  /// Nobody can tell its count any more, so the messages that are in doubt are set aside.
-  void settle_in_doubt(const Session& session, const std::string& reason);
 
   void set_aside(std::int64_t number, const std::string& reason);
   std::optional<MessageRefused> first_set_aside();

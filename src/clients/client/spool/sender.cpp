@@ -112,37 +112,21 @@ void SpoolSender::attach(std::shared_ptr<SpoolDestination> destination) {
 void SpoolSender::settle_all() {
   // Nodes whose folders were all put back from copies are still the same federation.
   for (const SpoolFile::Session& session : locked(&SpoolFile::latest_saved)) {
-    if (final_count(session).value_or(session.saved) < session.saved) locked(&SpoolFile::note_rollback);
+    if (destination_->final_count(session) < session.saved) locked(&SpoolFile::note_rollback);
   }
   for (const SpoolFile::Session& session : locked(&SpoolFile::unsettled)) settle(session);
   has_parked_ = false;
 }
 
-std::optional<std::int64_t> SpoolSender::final_count(const SpoolFile::Session& session) {
-  if (session.bound == 0) return 0;
-  if (const std::optional<std::uint64_t> count = destination_->final_count(session.name, session.port))
-    return count;
-  // A backup has no trace of a session that began after it.
-  const bool is_unchanged = destination_->identity().generation <= session.generation;
-  if (is_unchanged || (session.restored && destination_->has_port(session.port))) return 0;
-  return std::nullopt;
-}
-
 void SpoolSender::settle(const SpoolFile::Session& session) {
-  const std::optional<std::int64_t> count = final_count(session);
+  const std::int64_t count = session.bound == 0 ? 0 : destination_->final_count(session);
   if (count > session.bound) {
     throw ClientError(
         fmt::format("the federation has more of its messages than {} has sent, so that is an old copy of a "
                     "spool. Sending from it could repeat them",
                     options_.file.string()));
   }
-  if (!count) {
-    const std::string reason =
-        fmt::format("it was sent to {}, whose count the federation no longer has, so it may be saved or not",
-                    session.port);
-    locked(&SpoolFile::settle_in_doubt, session, reason);
-    if (const auto first = locked(&SpoolFile::first_set_aside)) report(first->what());
-  } else if (const std::int64_t lost = locked(&SpoolFile::settle, session, *count, wall_time()); lost > 0) {
+  if (const std::int64_t lost = locked(&SpoolFile::settle, session, count, wall_time()); lost > 0) {
     report(fmt::format("the restored federation lacks {} messages that {} no longer keeps", lost,
                        options_.file.string()));
   }
@@ -151,7 +135,7 @@ void SpoolSender::settle(const SpoolFile::Session& session) {
 void SpoolSender::prune() {
   const Duration now = wall_time();
   for (const SpoolFile::Session& session : locked(&SpoolFile::prune, now - options_.keep)) {
-    destination_->forget(session.name);
+    destination_->forget(session);
     locked(&SpoolFile::forget, session);
   }
   prune_at_ = now + between_prunings;

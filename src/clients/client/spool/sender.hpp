@@ -51,8 +51,6 @@ class SpoolSender {
   /// Since the Unix epoch, and by the federation's clock once there has been a connection.
   [[nodiscard]] Duration wall_time() const;
   void report(const std::string& trouble) const;
-  /// There is none if a change may have dropped it.
-  std::optional<std::int64_t> final_count(const SpoolFile::Session& session);
   void settle_all();
   void settle(const SpoolFile::Session& session);
   SpoolFile::Session begin_session();

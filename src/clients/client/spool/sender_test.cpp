@@ -84,7 +84,7 @@ class Power {
 
 /// What a backup holds.
 struct Ledger {
-  std::map<std::string, std::map<std::string, std::uint64_t>> counts;  // By session and port.
+  std::map<std::string, std::map<std::string, std::int64_t>> counts;  // By session and port.
   std::vector<std::pair<Tag, Move>> billed;
   int tenure = 0;
   Sign sign = Sign::left;
@@ -104,19 +104,17 @@ struct Terminal final : SpoolDestination {
 
   [[nodiscard]] const Identity& identity() const override { return known_as; }
   [[nodiscard]] Time now() const override { return clock += 1ms; }
-  [[nodiscard]] bool has_port(const std::string& /*port*/) const override { return true; }
 
-  std::optional<std::uint64_t> final_count(const std::string& name, const std::string& port) override {
+  std::int64_t final_count(const SpoolFile::Session& asked) override {
     pass();
-    if (name == session) under_way.clear();
-    const auto& counts = ledger.counts[name];
-    return counts.contains(port) ? std::optional{counts.at(port)} : std::nullopt;
+    if (asked.name == session) under_way.clear();
+    return ledger.counts[asked.name][asked.port];
   }
 
-  void forget(const std::string& name) override {
+  void forget(const SpoolFile::Session& closed) override {
     pass();
-    if (name == session) under_way.clear();
-    ledger.counts.erase(name);
+    if (closed.name == session) under_way.clear();
+    ledger.counts.erase(closed.name);
     pass();
   }
 
@@ -131,7 +129,6 @@ struct Terminal final : SpoolDestination {
       ++ledger.tenure;
       ledger.progress = Tag{now()};
     }
-    ledger.counts[session].try_emplace(seat());
     pass();
     return {seat(), ledger.progress};
   }
@@ -346,13 +343,9 @@ TEST(Spool, AnOldCopyOfItSendsNothing) {
   EXPECT_THAT([&] { vehicle.reboot(); }, ThrowsMessage<ClientError>(HasSubstr("old copy")));
 }
 
-TEST(Spool, SetsAsideAMoveInDoubtWhoseCountIsGoneAndOneThatIsDamaged) {
+TEST(Spool, SetsAsideAMoveThatIsDamaged) {
   Vehicle vehicle;
   vehicle.persist(true, [&] { vehicle.move_through(1), vehicle.drain(), vehicle.move_through(2); });
-  vehicle.terminal->ledger.sign = Sign::forced;
-  EXPECT_THROW(vehicle.drain(), MessageRefused);
-  vehicle.terminal->ledger.counts.clear();
-  ++vehicle.terminal->known_as.generation;
   const Bytes marked = to_bytes(Move{0x4141414141414141});
   vehicle.spool->add({&marked, 1});
   vehicle.move_through(4);
@@ -361,11 +354,9 @@ TEST(Spool, SetsAsideAMoveInDoubtWhoseCountIsGoneAndOneThatIsDamaged) {
     for (std::size_t at = 0; (at = content.find("AAAAAAAA")) != std::string::npos;) content[at + 3] = 'B';
   }
   vehicle.persist(true, [&] { vehicle.drain(); });
-  EXPECT_THAT(vehicle.terminal->ledger.numbers(), ElementsAre(1, 4));
+  EXPECT_THAT(vehicle.terminal->ledger.numbers(), ElementsAre(1, 2, 4));
   const auto flush = [&] { vehicle.spool->flush(0s); };
-  EXPECT_THAT(flush, ThrowsMessage<MessageRefused>(HasSubstr("may be saved or not")));
   EXPECT_THROW(vehicle.spool->discard(1), ClientError);
-  EXPECT_EQ(from_bytes<Move>(vehicle.spool->discard(2)).number, 2);
   EXPECT_THAT(flush, ThrowsMessage<MessageRefused>(HasSubstr("damaged")));
   vehicle.spool->discard(3);
   flush();
