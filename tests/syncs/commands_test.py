@@ -19,13 +19,13 @@ connect = [{{ from = "door", to = "adder" }}]
 CLUSTER = "--cluster=data/cluster.toml"
 
 
-def must_last(path: Path) -> bool:
+def must_last(deed: str, path: Path) -> bool:
     """Scratch files need not. And a node may exit in the middle of work on a log's own files, whose syncs
-    the storage layer's tests check on a simulated disk."""
+    the storage layer's tests check on a simulated disk. A pack or a segment is void before it is removed."""
     is_scratch = "releases" in path.parts or path.match("backlog-*")
-    in_log = any(re.fullmatch(r"shard-\d+(\.incidents)?|incidents.*", folder.name)
-                 for folder in path.parents)
-    return not is_scratch and (not in_log or path.name == "started")
+    in_log = any(re.fullmatch(r"shard-\d+", folder.name) for folder in path.parents)
+    is_void = deed == "remove" and (path.name == "change.pack" or path.suffix == ".segment")
+    return not is_scratch and not is_void and (not in_log or path.name == "started")
 
 
 def unsynced(notes: list[list[str]]) -> list[str]:
@@ -39,7 +39,7 @@ def unsynced(notes: list[list[str]]) -> list[str]:
             owed[thread].pop(first, None)
         if deed == "sync":
             synced.add(first)
-        elif must_last(last) and (deed, last.name) != ("remove", "change.pack"):  # It is void by then.
+        elif must_last(deed, last):
             if deed == "rename" and first.name.startswith(last.name + "."):
                 made = [it for it in owed[thread].values() if not it.startswith("remove")]
                 problems += [f"{last} came before a sync of: {it}" for it in made]

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/segment.hpp"
 #include "storage/sim/log_rig.hpp"
 #include "storage/state_file.hpp"
 
@@ -76,6 +77,37 @@ TEST_F(Durability, AWriteWhoseSyncFailedIsWrittenAgainAtTheNextStart) {
   commit_through(6);
   lose_power(1);
   for (Index index = 1; index <= 6; ++index) EXPECT_TRUE(same(fetch(index).value(), sample_entry(index)));
+}
+
+// Removals are not synced.
+TEST_F(Durability, ASpareThatTheFirstWriteOutranDoesNoHarmIfItsRemovalIsUndone) {
+  runner.hold_waits();
+  runner.step(JobLane::sync);  // It orders the spare.
+  log->append(sample_entry(1));
+  while (runner.step(JobLane::sync)) log->poll();
+  const auto has_spare = [&] { return std::ranges::count(disk.list(), SegmentFile{1}.name()) > 0; };
+  runner.step(JobLane::tidy);
+  ASSERT_TRUE(has_spare());
+  while (has_spare()) ASSERT_TRUE(runner.step(JobLane::sync) || runner.step(JobLane::tidy));
+  runner.end_wait(0);
+  log->poll();
+  ASSERT_EQ(log->synced(), 1U);
+  log.reset();
+  const SimDisk written = disk.clone();
+  int undone = 0;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    disk = written.clone();
+    disk.lose_power(seed);
+    undone += has_spare() ? 1 : 0;
+    reopen();
+    ASSERT_EQ(log->last(), 1U);
+    commit_through(3);
+    lose_power(seed);
+    ASSERT_EQ(log->last(), 3U);
+    for (Index index = 1; index <= 3; ++index) EXPECT_TRUE(same(fetch(index).value(), sample_entry(index)));
+    log.reset();
+  }
+  EXPECT_GT(undone, 0);
 }
 
 TEST_F(Durability, AnOnlyCopyNeverTakesItsDamagedLastWriteForATornOne) {
