@@ -150,6 +150,21 @@ class ApplyStopTest(unittest.TestCase):
             gate.publish(1)
             self.assertEqual([each.value for each in first(books, 3)], [2] * 3)
 
+    def test_up_goes_on_without_a_retired_node(self):
+        self.cluster.start("--nodes=4").close()
+        self.await_health()
+        self.add_one()
+        kept, _, _ = self.at[1].read_text().rpartition("[[node]]")
+        self.at[1].write_text(kept)
+        self.assertEqual(tagwarden("apply", self.cluster.file, "--timeout=60s", *self.at).returncode, 0)
+        self.assertEqual(self.apply()["result"], "in force")
+        self.assertTrue(self.add_one())
+        tagwarden("stop", *self.at)
+        self.assertEqual(self.cluster.wait(), 0, self.cluster.log.read_text())
+        for command in "verify", "incidents":
+            done = tagwarden(command, self.cluster.data)
+            self.assertEqual(done.returncode, 0, done)
+
     def test_a_refusal_comes_before_the_stop_or_starts_the_old_plan_again(self):
         self.start_separate_nodes()
         told = self.apply((FILE % "").replace("ledger", "other"))

@@ -44,6 +44,31 @@ void add_later_shards(const FolderView& folder, std::vector<ShardSpec>& shards) 
   for (const ShardId shard : lacking) shards.push_back(std::move(plan.shards.at(shard)));
 }
 
+/// A node that was retired before a change took no part in it, and its folder may not have been deleted yet.
+void leave_out_former_nodes(std::vector<FolderView>& folders) {
+  const auto generation = [](const FolderView& folder) { return folder.identity().generation; };
+  const FolderView latest = std::ranges::max(folders, {}, generation);
+  const auto is_earlier = [&](const FolderView& folder) {
+    return folder.identity().id == latest.identity().id && generation(folder) < generation(latest);
+  };
+  if (std::ranges::none_of(folders, is_earlier)) return;
+  const Cluster cluster = latest.load_node_plan().cluster;
+  std::erase_if(folders, [&](const FolderView& folder) {
+    return is_earlier(folder) && cluster.find(folder.node_name()) == none;
+  });
+}
+
+void require_same_identity(const FolderView& first, const FolderView& other) {
+  if (other.identity().id != first.identity().id)
+    throw Error("{} and {} belong to different federations", first.path().string(), other.path().string());
+  if (other.identity() != first.identity()) {
+    throw Error(
+        "{} and {} are from different sides of a change. Finish it with `tagwarden change`, or use "
+        "`tagwarden init --replace` for an old disk",
+        first.path().string(), other.path().string());
+  }
+}
+
 }  // namespace
 
 bool is_data_folder(const fs::path& path) {
@@ -115,21 +140,11 @@ std::vector<FolderView> find_folders(const std::vector<fs::path>& paths) {
   std::set<fs::path> seen;
   for (const fs::path& path : paths) {
     for (const fs::path& found : folders_at(path)) {
-      if (!seen.insert(fs::canonical(found)).second) continue;
-      const FolderView& folder = folders.emplace_back(found);
-      if (folder.identity().id == folders.front().identity().id &&
-          folder.identity() != folders.front().identity()) {
-        throw Error(
-            "{} and {} are from different sides of a change. Finish it with `tagwarden change`, or use "
-            "`tagwarden init --replace` for an old disk",
-            folders.front().path().string(), found.string());
-      }
-      if (folder.identity() != folders.front().identity()) {
-        throw Error("{} and {} belong to different federations", folders.front().path().string(),
-                    found.string());
-      }
+      if (seen.insert(fs::canonical(found)).second) folders.emplace_back(found);
     }
   }
+  if (!folders.empty()) leave_out_former_nodes(folders);
+  for (const FolderView& folder : folders) require_same_identity(folders.front(), folder);
   std::ranges::stable_sort(folders, {}, &FolderView::node);
   FolderView::leave_out_former_copies(folders);
   return folders;

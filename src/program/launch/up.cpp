@@ -24,7 +24,7 @@ void introduce(const LocalCluster& cluster, const Options& options) {
 
 /// The token is shown only on a terminal, since a log may have other readers.
 void tell_of_page(const LocalCluster& cluster) {
-  const NodeSpec& node = cluster.plan().cluster.nodes.front();
+  const NodeSpec node = cluster.plan().cluster.without_retired().nodes.front();
   const std::filesystem::path token = trust::token_file(trust::keys_beside(cluster.cluster_file()));
   const std::string address = fmt::format("http://{}:{}/", node.host, node.web_port);
   if (::isatty(STDERR_FILENO) != 0)
@@ -99,6 +99,7 @@ std::optional<int> run_once(Options& options) {
     if (const std::optional<Time> stop = cluster.stop()) options.run_for = std::max(*stop - now, Duration{});
     options.start_in = {};
     options.faults.clear();
+    options.nodes.reset();  // Some may have been added or retired.
     options.follows_change = true;
     return std::nullopt;
   }
