@@ -18,7 +18,7 @@ The cause is one. A lead is a difference between two times that both move, so it
 ## The design
 
 The log holds a fact that stays true: the leader's time less `CLOCK_BOOTTIME`, for its own host and up to three peers. Nobody sets that clock, and it outlives every process.
-The lead of a tag is worked out only at the delivery, as the setting that it was made in less the present one. [The manual](../docs/incidents.md#clocks-and-a-sinks-lag) has the rules.
+The lead of a tag is worked out only at the delivery, as the setting that it was made in less the present one. [The manual](../docs/internals/clocks.md#clocks-and-a-sinks-lag) has the rules.
 
 | Option | Verdict |
 |---|---|

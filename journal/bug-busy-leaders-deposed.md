@@ -21,7 +21,7 @@ Each is a leader whose heartbeats wait behind its work, and whose successor has 
 
 ## Fix
 
-The engine asks between two steps whether its slice is over. The rest is a new message, `SignOfLife`, which changes no term and counts towards no commit. [Architecture](../docs/internals.md#long-work) has the rules.
+The engine asks between two steps whether its slice is over. The rest is a new message, `SignOfLife`, which changes no term and counts towards no commit. [Architecture](../docs/internals/runtime.md#long-work) has the rules.
 
 - `Feeder` sends it beside an entry that is on its way. Without the bound of 1 MB/s, a leader whose line only trickles would stay.
 - `shard::LongWork` knows what is long, and `net::Deputy` repeats the signs meanwhile. A follower's signs keep its leader from stepping down.

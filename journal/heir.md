@@ -5,7 +5,7 @@
 A node that was cut off cost the port 700 to 1,050 brake decisions. An election came after 45 ms of silence, and a replay after that, where the path has 23 ms of slack. A node that sent 15 ms late was never silent, so nothing reacted.
 
 The unreleased ea2f285 had an heir that missed nothing on one box. But it made over 1,000 takeovers a minute on 100 calm machines, and it lost to no heir on a real disk. So the takeover had to be quick, had to see lateness, and must not breed.
-[Takeovers](../docs/takeovers.md) has the rules. The code is in `replication/lookout`, `replication/election` and `shard/recover/standby`.
+[Takeovers](../docs/internals/takeovers.md) has the rules. The code is in `replication/lookout`, `replication/election` and `shard/recover/standby`.
 
 ## Seeing lateness
 

@@ -12,7 +12,8 @@ FOLDERS = {path.parent.name: path.parent for path in SOURCE.glob("*/*/CMakeLists
 
 
 def documented_order() -> list[str]:
-    cells = re.findall(r"^\|[^|]*\| (`.*?`) \|", (ROOT / "docs/internals.md").read_text(), re.MULTILINE)
+    page = (ROOT / "docs/internals/runtime.md").read_text()
+    cells = re.findall(r"^\|[^|]*\| (`.*?`) \|", page, re.MULTILINE)
     return [name for cell in cells for name in re.findall(r"`(.*?)`", cell) if name in FOLDERS]
 
 
@@ -23,7 +24,7 @@ def used_by(folder: str) -> set[str]:
 
 def problems() -> Iterator[str]:
     order = documented_order()
-    yield from (f"docs/internals.md does not list {folder}" for folder in set(FOLDERS) - set(order))
+    yield from (f"docs/internals/runtime.md does not list {folder}" for folder in set(FOLDERS) - set(order))
     reach: dict[str, set[str]] = {}
     for folder in order:
         used = used_by(folder)

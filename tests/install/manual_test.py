@@ -44,9 +44,9 @@ class ManualTest(ScratchTest):
         self.assertFalse(broken, "\n".join(broken))
 
     def test_the_index_has_every_page_and_the_reference_every_command(self):
-        indexes = [SOURCE / "docs/README.md", SOURCE / "docs/runbooks/README.md"]
-        listed = {index.parent / link for index in indexes for link in links_of(index)}
-        self.assertEqual(set(MANUAL) - listed, {indexes[0]})
+        indexes = [page for page in MANUAL if page.name == "README.md"]
+        listed = {(index.parent / link).resolve() for index in indexes for link in links_of(index)}
+        self.assertEqual(set(MANUAL) - listed, set())
         reference = (SOURCE / "docs/commands.md").read_text()
         self.assertEqual(set(re.findall(r"^\| `([a-z-]+)", reference, re.M)), set(commands()))
 

@@ -1,12 +1,9 @@
 """Follows one runbook as written, on the practice federation, with the program in the build folder."""
 
-import shutil
 import sys
 import unittest
 
-from scratch import BUILD, SOURCE, ScratchTest
-
-RUNBOOKS = SOURCE / "docs/runbooks"
+from scratch import RUNBOOKS, ScratchTest
 
 
 class RunbookTest(ScratchTest):
@@ -14,10 +11,7 @@ class RunbookTest(ScratchTest):
         page = RUNBOOKS / f"{sys.argv[1]}.md"
         self.assertIn(f"]({page.name})", (RUNBOOKS / "README.md").read_text())
         self.assertIn("\n## If it goes wrong\n", page.read_text())
-        self.use(BUILD)
-        self.folder = shutil.copytree(RUNBOOKS / "practice", self.folder / "practice")
-        self.follow(RUNBOOKS / "README.md")
-        self.follow(page)
+        self.practise(page)
 
 
 if __name__ == "__main__":

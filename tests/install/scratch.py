@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import socket
 import subprocess
 import tempfile
@@ -12,6 +13,7 @@ from pathlib import Path
 from pages import blocks_of
 
 SOURCE = Path(__file__).resolve().parents[2]
+RUNBOOKS = SOURCE / "docs/runbooks"
 BUILD = Path(os.environ["TAGWARDEN_BUILD"]).resolve()
 
 
@@ -78,3 +80,10 @@ class ScratchTest(unittest.TestCase):
                 self.assertTrue(any(line.startswith("ready") for line in self.background.stdout), block.place)
             elif "run" in block.marks:
                 self.run_block(block, after.text if "output" in after.marks else "")
+
+    def practise(self, page):
+        """Follows a runbook on a fresh practice federation."""
+        self.use(BUILD)
+        self.folder = shutil.copytree(RUNBOOKS / "practice", self.folder / "practice")
+        self.follow(RUNBOOKS / "README.md")
+        self.follow(page)

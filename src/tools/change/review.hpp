@@ -12,7 +12,7 @@
 namespace tw::change {
 
 struct Edit {
-  std::string kind;  // Such as "federate added". docs/change.md lists them.
+  std::string kind;  // Such as "federate added".
   std::string name;
   std::string detail;
 };

@@ -1,6 +1,6 @@
 #pragma once
 
-// Where late turns into not healthy. docs/operations.md states each of these.
+// Where late turns into not healthy. docs/operations.md and docs/internals/audits.md state these.
 
 #include "tagwarden/time.hpp"
 

@@ -1,0 +1,23 @@
+"""Applied settings leave a sound history, which starts again only with the last file."""
+
+import unittest
+
+from scratch import RUNBOOKS, ScratchTest
+
+
+class ApplyTest(ScratchTest):
+    def test_applied_settings_outlast_a_stop(self):
+        self.practise(RUNBOOKS / "change-a-setting.md")
+        self.shell("sed -i 's/cents = 5/cents = 7/' federation.toml")
+        self.shell("tagwarden apply federation.toml --cluster cluster.toml --timeout 1min")
+        self.shell("tagwarden stop --cluster cluster.toml --timeout 1min")
+        self.background.communicate()
+        self.shell("tagwarden verify . && tagwarden replay . --module quay.py")
+        self.shell("tagwarden up federation.toml --data . --for 200ms")
+        self.shell("sed -i 's/cents = 7/cents = 5/' federation.toml")
+        self.assertIn("account[0] has a change in its params",
+                      self.shell("tagwarden up federation.toml --data . --for 200ms", 1))
+
+
+if __name__ == "__main__":
+    unittest.main()
