@@ -100,7 +100,8 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [The simulator](simulator.md) | Do the parts keep the promises together, under faults? |
 | [The simulator's allowances](simulator-allowances.md) | Does it excuse only what the manual does? |
 | [The outside check](outside-check.md) | Do clients see the same, with real power losses? |
-| [The manuals](manuals.md) | Does the code use the kernel and its libraries as they are documented? Why the users' pages were halved, and how runbooks are tested. |
+| [The manuals](manuals.md) | Does the code use the kernel and its libraries as they are documented? |
+| [A shorter manual](shorter-manual.md) | What belongs on a user's page, and how are the runbooks tested? |
 | [Rare failures](rare-failures.md) | What fails once in twenty runs of the tests? |
 | [Layers and CI](layers-and-ci.md) | Why did CI take an hour, and what did each change gain? |
 | [Field cases](field-cases.md) | Do other systems' reported faults occur here? |
