@@ -42,3 +42,7 @@ An heir now keeps a shard for 20 s after a stall, and syncs overlap. These are s
 | With heirs, free-running | 97.22% | 92.4% | 37 | 17% |
 
 The last column is of three machines that were looked at. Still no run is healthy, so 100 machines were not tried, nor were faults. The next step is fewer commits on a busy core.
+
+## A hundred machines
+
+The question is which machines miss, and why, once zones are as uneven as the full port's. The largest zone is then a node's whole work, which sixteen machines at scale 0.16 never see. Faults and loss have not been tried on separate machines with heirs either.

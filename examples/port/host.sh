@@ -22,7 +22,11 @@ case $1 in
   begin) "$kit/tagwarden" init --pack "$kit/pack" "${node[@]}" --start-in "$4" | grep -oE '[0-9a-f]{64,}' | tail -1 ;;
   join) "$kit/tagwarden" init --pack "$kit/pack" "${node[@]}" --join "$4" ;;
   run)
-    "$kit/tagwarden" node --module "$kit/port.so" "${node[@]}" --measure "${@:4}"
+    # A node that is killed comes back, as it would under a service manager.
+    until "$kit/tagwarden" node --module "$kit/port.so" "${node[@]}" --measure "${@:4}"; do
+      (($? == 128 + 9)) || exit 1
+      sleep 1
+    done
     "$kit/tagwarden" sum-up "$3/$2" --out "$3/$2.summary"
     ;;
   ask) "$kit/tagwarden" "${@:2}" "${cluster[@]}" ;;

@@ -13,7 +13,7 @@ from .files import write_federation
 from .layout import lay_out
 from .processes import BUILD, TAGWARDEN
 
-HOST_SCRIPT = Path(__file__).resolve().parent.parent / "host.sh"
+SCRIPTS = Path(__file__).resolve().parent.parent
 # These must match the host's own loader.
 C_LIBRARIES = {"libc.so.6", "libm.so.6"}
 
@@ -38,7 +38,8 @@ def copy_programs(out: Path) -> None:
     for name, path in re.findall(r"(\S+) => (/\S+)", needed):
         if name not in C_LIBRARIES:
             shutil.copy(path, out / "lib" / name)
-    shutil.copy(HOST_SCRIPT, out / "host")
+    for script in ("host", "trial"):
+        shutil.copy(SCRIPTS / f"{script}.sh", out / script)
 
 
 def write_kit(options: argparse.Namespace) -> None:

@@ -1,7 +1,7 @@
 """Rehearses a run on many hosts, with loopback for their network."""
 
 import json
-import socket
+import os
 import subprocess
 import tempfile
 import unittest
@@ -11,31 +11,20 @@ from .kit import main
 
 
 class KitTest(unittest.TestCase):
-    def reserve_port(self):
-        holder = self.enterContext(socket.socket())
-        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        holder.bind(("127.0.0.1", 0))
-        return holder.getsockname()[1]
-
     def test_three_hosts_run_and_their_summaries_merge(self):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         names = ["quay", "yard", "gate"]
+        network = f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}"
         (folder / "cluster.toml").write_text("".join(
-            f'[[node]]\nname = "{name}"\nhost = "127.0.0.1"\nport = {self.reserve_port()}\n'
-            for name in names))
+            f'[[node]]\nname = "{name}"\nhost = "{network}.{number}"\nport = 7300\n'
+            for number, name in enumerate(names, 1)))
         self.assertEqual(main([str(folder / "cluster.toml"), str(folder / "kit"), "--scale=0.004"]), 0)
-
-        def host(*arguments):
-            return subprocess.check_output([folder / "kit/host", *arguments], text=True, timeout=240).strip()
-
-        ticket = host("begin", names[0], folder / names[0], "10s")
-        for name in names[1:]:
-            host("join", name, folder / name, ticket)
-        nodes = [subprocess.Popen([folder / "kit/host", "run", name, folder / name, "--stop-at=2s", "--quiet",
-                                   "--no-realtime"]) for name in names]
-        self.assertEqual([node.wait(240) for node in nodes], [0, 0, 0])
-        host("merge", *folder.glob("*/*.summary"), "--report", folder / "report.json")
-        report = json.loads((folder / "report.json").read_text())
+        for name in names:
+            (folder / name).mkdir()
+        hosts = [subprocess.Popen([folder / "kit/trial", name, folder / name / "run", "15", "1", "--no-realtime"])
+                 for name in names]
+        self.assertEqual([host.wait(240) for host in hosts], [0, 0, 0])
+        report = json.loads((folder / "quay/run/report.json").read_text())
         self.assertEqual(set(report["machines"]["each"]), set(names))
         self.assertEqual(report["verify"]["violations"], 0)
         self.assertGreater(report["budgets"]["avoid"]["owed"], 0)
