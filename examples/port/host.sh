@@ -29,7 +29,7 @@ case $1 in
     done
     "$kit/tagwarden" sum-up "$3/$2" --out "$3/$2.summary"
     ;;
-  ask) "$kit/tagwarden" "${@:2}" "${cluster[@]}" ;;
+  ask) exec "$kit/tagwarden" "${@:2}" "${cluster[@]}" ;;
   merge) "$kit/tagwarden" merge --pack "$kit/pack" "${@:2}" ;;
   *) exec "$0" ;;
 esac

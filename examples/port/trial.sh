@@ -4,9 +4,10 @@ set -euo pipefail
 
 if (($# < 4)); then
   cat >&2 <<'END'
-Usage: trial NODE DATA START_IN SECONDS [OPTIONS OF tagwarden node]
+Usage: trial NAME DATA START_IN SECONDS [OPTIONS OF tagwarden node]
 
-Run it on every host within START_IN seconds. DATA is a new folder, with the same name on each.
+Run it on every host within START_IN seconds. NAME is a node's, or one of --vehicles-on.
+DATA is a new folder, with the same name on each.
 The hosts fetch the ticket and the summaries from each other by plain HTTP, on port 7380.
 The first host of the cluster file prints the report, and leaves it in DATA/report.json.
 END
@@ -14,52 +15,79 @@ END
 fi
 
 kit=$(dirname "$(realpath "$0")")
-me=$1 data=$2 start_in=$3 seconds=$4
-port=7380
+me=$1 data=$(realpath "$2") start_in=$3
 warm_up=2
+last_second=$((warm_up + $4))
+shift 4
+port=7380
 fetches_at_once=32
 patience=120
 run=$(basename "$data")
 served=$data/served/$run
 
-# A line for each: its name, and where it serves its files.
-nodes=$(python3 -c '
-import sys, tomllib
+# A line for each host: its name, its address, and the file that it ends with.
+hosts=$(python3 -c '
+import os, sys, tomllib
 for node in tomllib.load(sys.stdin.buffer)["node"]:
-    print(node["name"], node["host"])' <"$kit/cluster.toml")
-read -r first first_host <<<"$nodes"
-own_host=$(awk -v me="$me" '$1 == me { print $2 }' <<<"$nodes")
+    print(node["name"], node["host"], node["name"] + ".summary")
+for host in os.listdir(sys.argv[1]):
+    print(host, host, host + ".decisions")' "$kit/vehicles" <"$kit/cluster.toml")
+read -r first first_address _ <<<"$hosts"
+read -r _ address result <<<"$(awk -v me="$me" '$1 == me' <<<"$hosts")"
+[[ -n $address ]] || { echo "trial: the kit has no host \"$me\"" >&2 && exit 1; }
 
-fetch() {
-  curl --silent --no-progress-meter --fail --noproxy '*' --retry-all-errors --retry-delay 1 --retry "$patience" \
-    --retry-max-time "$patience" --connect-timeout 10 --parallel --parallel-max "$fetches_at_once" "$@"
+fetch_within() {
+  curl --silent --no-progress-meter --fail --noproxy '*' --retry-all-errors --retry-delay 1 --retry "$1" \
+    --retry-max-time "$1" --connect-timeout 10 --parallel --parallel-max "$fetches_at_once" "${@:2}"
+}
+
+run_node() {
+  if [[ $me == "$first" ]]; then
+    "$kit/host" begin "$me" "$data" "${start_in}s" >"$data/ticket"
+    mv "$data/ticket" "$served"
+    "$kit/host" ask tail --durable statements --timeout 1d >"$data/statements" &
+  else
+    "$kit/host" join "$me" "$data" "$(fetch_within "$patience" "http://$first_address:$port/$run/ticket")"
+  fi
+  "$kit/host" run "$me" "$data" --stop-at "$((last_second + 1))s" "$@"
+}
+
+run_vehicles() {
+  cp -r "$kit/vehicles/$me" "$data/aboard"
+  cd "$data/aboard"
+  {
+    cat orders
+    fetch_within "$((start_in + last_second + patience))" --head "http://$first_address:$port/$run/$first.summary" >&2
+  } | LD_LIBRARY_PATH=$kit/lib "$kit/port_vehicles" >"$data/$result"
+}
+
+await_fetch() {
+  for ((waited = 0; waited < 2 * patience; ++waited)); do
+    grep -q "$result HTTP/1.1\" 200" "$data/served.log" && sleep 2 && return
+    sleep 1
+  done
+  echo "trial: $first has not fetched $served/$result" >&2
+  return 1
+}
+
+report() {
+  # What a host without a file did counts as missed.
+  awk -v at=":$port/$run/" '{ print "url = http://" $2 at $3 }' <<<"$hosts" |
+    fetch_within "$patience" --create-dirs --output-dir "$data/summaries" --remote-name-all --config - || true
+  "$kit/host" merge "$data"/summaries/*.summary --until "${last_second}s" --report "$data/report.json"
+  [[ -z $(ls "$kit/vehicles") ]] || PYTHONPATH=$kit python3 -B -m harrowgate.fleet_hosts "$kit" "$data"
+}
+
+finish() {
+  (($? == 0)) || tail -3 "$data/$me.log" >&3
+  jobs -pr | xargs -r kill
 }
 
 mkdir "$data"
 mkdir -p "$served"
-python3 -m http.server --directory "$data/served" --bind "${own_host:?is not in the cluster file}" "$port" &>"$data/served.log" &
-trap 'kill $!' EXIT
-
-if [[ $me == "$first" ]]; then
-  "$kit/host" begin "$me" "$data" "${start_in}s" >"$data/ticket"
-  mv "$data/ticket" "$served"
-else
-  "$kit/host" join "$me" "$data" "$(fetch "http://$first_host:$port/$run/ticket")" >/dev/null
-fi
-"$kit/host" run "$me" "$data" --stop-at "$((warm_up + seconds + 1))s" "${@:5}" &>"$data/$me.log" ||
-  { tail -3 "$data/$me.log" >&2 && exit 1; }
-mv "$data/$me.summary" "$served"
-
-if [[ $me != "$first" ]]; then
-  for ((waited = 0; waited < 2 * patience; ++waited)); do
-    grep -q "$me.summary HTTP/1.1\" 200" "$data/served.log" && sleep 2 && exit
-    sleep 1
-  done
-  echo "trial: $first has not fetched $served/$me.summary" >&2
-  exit 1
-fi
-
-# The report names any node whose summary is missing.
-awk -v at=":$port/$run/" '{ print "url = http://" $2 at $1 ".summary" }' <<<"$nodes" |
-  fetch --create-dirs --output-dir "$data/summaries" --remote-name-all --config - || true
-"$kit/host" merge "$data"/summaries/*.summary --from "${warm_up}s" --until "$((warm_up + seconds))s" --report "$data/report.json"
+python3 -m http.server --directory "$data/served" --bind "$address" "$port" &>"$data/served.log" &
+exec 3>&2
+trap finish EXIT
+if [[ -d $kit/vehicles/$me ]]; then run_vehicles; else run_node "$@"; fi &>"$data/$me.log"
+mv "$data/$result" "$served"
+if [[ $me == "$first" ]]; then report; else await_fetch; fi

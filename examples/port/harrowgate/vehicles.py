@@ -58,6 +58,53 @@ def spells(faults: list[str], count: int) -> dict[int, list[dict[str, object]]]:
     return by_machine
 
 
+def commission(layout: Layout, duty: Duty, aboard: Path, faults: list[dict[str, object]]) -> dict[str, object]:
+    """The order that switches a vehicle on. Its certificate and spool are in `aboard`."""
+    beats = layout.machine(layout.zones[duty.zones[0]], duty.post).sensors
+    return {"commission": {
+        **dataclasses.asdict(duty), "name": duty.name, "identity": str(aboard / f"client-{duty.name}.pem"),
+        "spool": str(aboard / f"{duty.name}.spool"), "ahead": layout.ahead[duty.post],
+        "tally": duty.post // TALLY_FAN_IN, "surges": [layout.zones[zone].surge for zone in duty.zones],
+        "faults": faults,
+        **{sensor: {"first": beat.phase_ns, "period": beat.period_ns,
+                    "length": JITTER_NS if layout.free_running else 0}
+           for sensor, beat in beats.items()}}}
+
+
+def measured_ticks(report: dict[str, Any]) -> range:
+    first_ns, last_ns = report["started_ns"], report["stopped_ns"]
+    first_ns += WARM_UP_NS if last_ns - first_ns >= 2 * WARM_UP_NS else 0
+    return range(-(-first_ns // TICK_NS), last_ns // TICK_NS)
+
+
+def count_decisions(report: dict[str, Any], results: list[dict[str, Any]], duties: list[Duty]) -> list[str]:
+    """The nodes count by seat, so they miss a vehicle that has none, and count one on a border twice.
+    This puts the processes' results into the report, and returns the failures."""
+    ticks = measured_ticks(report)
+    figures: Counter[str] = Counter()
+    got: Counter[str] = Counter()
+    for result in results:
+        figures.update(result["figures"], processes=1)
+        for tick, on_time, received, commands in result["decisions"]:
+            if tick in ticks:
+                got.update(on_time=on_time, received=received, commands=commands)
+    report["vehicles"] = dict(figures)
+    report["messages_per_second"] += got["commands"] * SECOND_NS / (max(1, len(ticks)) * TICK_NS)
+    avoid = report["budgets"]["avoid"]
+    avoid["by_seat"] = {key: avoid[key] for key in ("owed", "on_time", "informed", "missing")}
+    blind = avoid["owed"] - avoid["missing"] - avoid["informed"]
+    owed = sum(duty.owed(ticks) for duty in duties)
+    avoid.update(owed=owed, on_time=got["on_time"], informed=max(0, got["received"] - blind),
+                 missing=owed - got["received"], timed_by_clients=owed)
+    print("vehicles: {readings:,} readings sent and {dropped_readings:,} dropped; "
+          "{crossings:,} crossings, {fail_safe_stops:,} fail-safe stops".format_map(figures))
+    print(f"at the vehicles: {owed:,} decisions owed, {avoid['on_time'] / max(1, owed):.3%} on time, "
+          f"{avoid['informed'] / max(1, owed):.3%} informed; "
+          f"{report['messages_per_second']:,.0f} messages a second with the commands")
+    idle = figures["never_connected"]
+    return [f"{idle} vehicles never got to work"] if idle else []
+
+
 def cpu_seconds(process: "subprocess.Popen[str]") -> float:
     user, system = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
     return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
@@ -127,16 +174,7 @@ class Vehicles:
         print(json.dumps(order), file=process.stdin, flush=True)
 
     def _switch_on(self, duty: Duty) -> None:
-        layout = self._layout
-        beats = layout.machine(layout.zones[duty.zones[0]], duty.post).sensors
-        self._tell(duty, {"commission": {
-            **dataclasses.asdict(duty), "name": duty.name, "identity": str(self._identity(duty.name)),
-            "spool": str(self._aboard / f"{duty.name}.spool"), "ahead": layout.ahead[duty.post],
-            "tally": duty.post // TALLY_FAN_IN, "surges": [layout.zones[zone].surge for zone in duty.zones],
-            "faults": self._spells.get(duty.machine, []),
-            **{sensor: {"first": beat.phase_ns, "period": beat.period_ns,
-                        "length": JITTER_NS if layout.free_running else 0}
-               for sensor, beat in beats.items()}}})
+        self._tell(duty, commission(self._layout, duty, self._aboard, self._spells.get(duty.machine, [])))
 
     def _read(self, process: "subprocess.Popen[str]") -> None:
         for news in map(json.loads, process.stdout or []):
@@ -244,39 +282,15 @@ class Vehicles:
         return (samples[-1][1] - samples[0][1]) * SECOND_NS / (samples[-1][0] - samples[0][0])
 
     def add_to(self, report: dict[str, Any]) -> list[str]:
-        """`up` counts by seat, so it misses a vehicle that has none, and counts one on a border twice.
-        Returns the failures."""
-        first_ns, last_ns = report["started_ns"], report["stopped_ns"]
-        first_ns += WARM_UP_NS if last_ns - first_ns >= 2 * WARM_UP_NS else 0
-        ticks = range(-(-first_ns // TICK_NS), last_ns // TICK_NS)
-        figures: Counter[str] = Counter(processes=self._count)
-        got: Counter[str] = Counter()
-        for result in self._results:
-            figures.update(result["figures"])
-            for tick, on_time, received, commands in result["decisions"]:
-                if tick in ticks:
-                    got.update(on_time=on_time, received=received, commands=commands)
-        report["vehicles"] = {**figures, **self._renewed, "cores": self._cores(ticks),
-                              "dead_spots": self._dead_spots}
+        """Returns the failures."""
+        failures = count_decisions(report, self._results, self.duties)
+        cores = self._cores(measured_ticks(report))
+        report["vehicles"].update(self._renewed, cores=cores, dead_spots=self._dead_spots)
+        print(f"{len(self._layout.ahead):,} vehicles took {cores:.2f} cores")
         for spot in self._dead_spots[:10]:
             print("a vehicle stopped {stopped_after_ms:.0f} ms into a dead spot, and was served "
                   "{served_after_ms:.0f} ms after it".format_map(spot))
         report["changes_applied"] += sum(self._renewed.values())
         for deed, count in self._renewed.items():
             print(f"changes: {count} carriers were {deed}")
-        report["messages_per_second"] += got["commands"] * SECOND_NS / (max(1, len(ticks)) * TICK_NS)
-        avoid = report["budgets"]["avoid"]
-        avoid["by_seat"] = {key: avoid[key] for key in ("owed", "on_time", "informed", "missing")}
-        blind = avoid["owed"] - avoid["missing"] - avoid["informed"]
-        owed = sum(duty.owed(ticks) for duty in self.duties)
-        avoid.update(owed=owed, on_time=got["on_time"], informed=max(0, got["received"] - blind),
-                     missing=owed - got["received"], timed_by_clients=owed)
-        print(f"{len(self._layout.ahead):,} vehicles " + (
-            "on {cores:.2f} cores: {readings:,} readings sent and {dropped_readings:,} dropped; "
-            "{crossings:,} crossings, {fail_safe_stops:,} fail-safe stops"
-        ).format_map(Counter(report["vehicles"])))
-        print(f"at the vehicles: {owed:,} decisions owed, {avoid['on_time'] / max(1, owed):.3%} on time, "
-              f"{avoid['informed'] / max(1, owed):.3%} informed; "
-              f"{report['messages_per_second']:,.0f} messages a second with the commands")
-        idle = figures["never_connected"]
-        return [f"{idle} vehicles never got to work"] if idle else []
+        return failures
