@@ -46,3 +46,25 @@ The last column is of three machines that were looked at. Still no run is health
 ## A hundred machines
 
 The question is which machines miss, and why, once zones are as uneven as the full port's. The largest zone is then a node's whole work, which sixteen machines at scale 0.16 never see. Faults and loss have not been tried on separate machines with heirs either.
+
+Scale 1, calm, 90c3fedf, single runs of 18 s in this order on one cluster.
+
+| | On time | Informed | Takeovers | Commits a second: median, most |
+|---|---|---|---|---|
+| Default | 96.7% | 91.7% | 260 | 334, 899 |
+| No real-time priority | 97.9% | 97.7% | 187 | 290, 882 |
+| Logs in memory | 97.4% | 93.5% | 270 | 331, 827 |
+| Default, with a profiler on three machines | 90.8% | 83.1% | | |
+
+**The disks are not the limit, and neither are the events.** The machines that lead the largest zones were 95 to 100% busy, counting the time that their hosts withheld, and nearly all late decisions were theirs.
+Such a leader has 20 to 50 links. Each parcel from another zone completes a guard or two and gets an entry of its own, so 100 ticks make 550 to 900 commits. Its worker woke 5,700 to 7,500 times a second, for 50 µs each. Its neighbours pay as well: one that led almost nothing was 57% busy.
+An heir cannot help there, since it is as full as the leader. The shard goes back and forth.
+
+## Sockets at the ledger
+
+At scale 10 the ledger's shard has 124 links. Each end calls all three copies of the other, with two sockets for each, so that makes about 750. Two cures were weighed, and neither was built.
+
+| Cure | Why not |
+|---|---|
+| Pack the accounts into a few shards, as a tree | An account hears from up to three of the 150 tallies, drawn at random. With 30 such shards each would still hear from about 67 tallies, or 400 sockets. |
+| Call one copy at a time, and close idle connections | A calm ledger would hold about 250. But at a start the leaders are not yet at home, so all copies would still be called, and the peak would stay. |

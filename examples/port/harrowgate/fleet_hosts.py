@@ -1,5 +1,6 @@
 """Vehicles on hosts of their own: their orders in a kit, and their part of a trial's report."""
 
+import dataclasses
 import json
 import shutil
 import subprocess
@@ -27,8 +28,8 @@ def write_orders(kit: Path, layout: Layout, hosts: list[str]) -> None:
         own, folder = duties[number::len(hosts)], kit / "vehicles" / host
         folder.mkdir()
         (folder / "names").write_text("".join(f"{duty.name}\n" for duty in own))
-        subprocess.run([TAGWARDEN, "certify", "--cluster", kit / "cluster.toml", "--clients", folder / "names",
-                        "--pool=near", "--pool=shift"], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([TAGWARDEN, "certify", f"--cluster={kit}/cluster.toml", "--pool=near", "--pool=shift",
+                        "--clients", folder / "names"], check=True, stdout=subprocess.DEVNULL)
         for name in ("trusted", *(f"client-{duty.name}" for duty in own)):
             shutil.copy(kit / "keys" / f"{name}.pem", folder)
         orders = [terminal, *(commission(layout, duty, Path("."), []) for duty in own)]
@@ -47,10 +48,12 @@ def add_to_report(kit: Path, data: Path) -> list[str]:
     lines = [line for line in (data / "statements").read_text().splitlines()
              if json.loads(line)["tag"]["time_ns"] <= report["stopped_ns"]]
     billed = check_items(layout, duties, spans, lines)
-    verdict = check_statements(layout, spans, lines, gate_events_by=lambda _: range(1), moves=billed.moves)
+    # A stop does not wait for the subscriber, which may so lack the last ones.
+    verdict = check_statements(layout, spans, lines, lambda _: range(1), suspended=True, moves=billed.moves)
     problems = verdict.problems + billed.problems
-    report["ledger"] = {"checked": verdict.checked, "moves": verdict.moves, "problems": problems}
-    print(f"ledger: {verdict.checked:,} statements with {verdict.moves:,} moves, {len(problems)} problems")
+    report["ledger"] = {**dataclasses.asdict(verdict), "problems": problems}
+    print(f"ledger: {verdict.checked:,} statements came and {verdict.awaited:,} did not; "
+          f"{verdict.moves:,} moves, {len(problems)} problems")
     (data / "report.json").write_text(json.dumps(report, indent=2))
     return failures + problems
 

@@ -58,7 +58,7 @@ def spells(faults: list[str], count: int) -> dict[int, list[dict[str, object]]]:
     return by_machine
 
 
-def commission(layout: Layout, duty: Duty, aboard: Path, faults: list[dict[str, object]]) -> dict[str, object]:
+def commission(layout: Layout, duty: Duty, aboard: Path, faults: list[dict[str, object]]) -> dict[str, Any]:
     """The order that switches a vehicle on. Its certificate and spool are in `aboard`."""
     beats = layout.machine(layout.zones[duty.zones[0]], duty.post).sensors
     return {"commission": {
