@@ -53,4 +53,30 @@ One seed in some thousands ended with no loss but no progress, in a corner that 
 The heir's changes moved two of the usual seeds into that corner. A copy now says if its own disk and the third are empty, and the vouched one then joins above that number.
 
 As many seeds stalled for another reason. An empty disk forgot fruitless hearsay only if that named another holder than its own ballot did. A false account that named the planned holder thus outranked the truth for good. Now it forgets that too.
-One corner is left to an operator. A backup may hold a former holder's claim that no other disk has, and that outranks the naming. The shard then waits for the former holder, until that backup's disk is replaced.
+
+## Stalls that were traced
+
+None lost an entry. Each fix has a test in `Vacancies`. The seeds are those of 541f04e3.
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 74, 900921 | A former holder's claim had reached one disk, and outranked the naming. Any disk could deny a vacancy, so a copy that restarted waited for a dead machine. | A vacancy stands on the word of a peer that has joined, since no claim counts without that one. The stray claim then spreads, and the leader vacates the place again. |
+| 903852 | Hearsay of a holder was kept for good if that holder had answered once. | It is forgotten after the same silence as any other. |
+| 9050 | A new holder counted its own empty disk as a lost one until it had claimed, and could not claim while it counted two. It asked for a vouch. | It leaves its own out once both peers call its place vacant. |
+| 28851 | A start in a vacancy has one witness. A vouched copy filled the place and inherited no starts, and then that witness died. A sound log was refused, with no disk lost. | A vouched copy stores the start of each joined peer that answers its mark. |
+| 501670 | The test was wrong. It let a former holder's own disk keep the named one from starting. Nodes move copies only on the word of one that has joined. | The test does the same. |
+
+Seed 8757 passes with the first fix. For a while the test replaced such a backup by itself, which hid the stall. It now does so only for one that was tried out, which the manual tells an operator to replace.
+
+Three other cures for the first row were thought through and not built:
+
+| Option | Why not |
+|---|---|
+| The joined peer raises its naming above the claim | That is a naming on one disk that outranks a true claim, which the model's `FINAL_NAMING` and `ONE_NAMING` show to lose an entry. |
+| The copy with the claim takes it back | A report can be stale, and places that go backwards cannot be passed on in any order. |
+| Closing a place skips a thousand starts | A stray claim that is made during the vacancy skips them too. |
+
+We expected the model to fail if a peer that has not joined could overrule a denial, and it does not: either that peer's disk is current, or the asker's is. It would not help, though. The copy with the vacancy still cannot tell whether it is the old one, so seed 14500 waits for a vouch.
+Seed 34050 is open too. A vacant place's disk held a claim that its maker then lost to a backup, and later used it to shut that copy's next process out. Letting a new holder lower its roster could drop a fence that a peer relies on.
+
+With these fixes, 2 of 30,000 fresh seeds with moves stalled, one in each of those two ways. Another 16,000 passed, half of them with heirs, where the test now also waits for the lead to go home.

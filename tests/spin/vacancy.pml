@@ -74,6 +74,7 @@ typedef Machine {
   byte heard;    /* The latest place on any disk that has answered. */
   byte trusted;  /* The latest on one that counts. */
   bool answered[3];
+  bool assured;  /* The other stayer had joined, and the vacancy stood on its disk. */
   byte follower_has;
 }
 
@@ -124,8 +125,9 @@ hidden byte own, said, next;
 #ifdef OWN_WORD
 #define is_excused stands(self, VACANT)
 #else
-#define is_excused (stage_of(me.trusted) == VACANT && me.trusted >= me.heard)
+#define is_excused (me.assured || stage_of(me.trusted) == VACANT && me.trusted >= me.heard)
 #endif
+#define assures(m) (M(m).step == joined && stands(m, VACANT))
 #define has_heard_third (me.answered[PLANNED] && holder_of(me.trusted) == holder_of(me.heard))
 /* The second round of answers is part of the step that joins. */
 #define still_stands(m) (me.answered[m] && addresses(m, self) && (M(m).step != joined || M(m).start <= me.roster[m]))
@@ -150,6 +152,7 @@ hidden byte own, said, next;
        -> place_of(start_of(M(m).place), VACANT + 1, holder_of(M(m).place)) : M(m).place)
 
 inline start_over(m) {
+  M(m).assured = false;
   M(m).answered[0] = false;
   M(m).answered[1] = false;
   M(m).answered[2] = false
@@ -235,6 +238,7 @@ inline ask(peer, counts) {
     note(peer, counts && !M(peer).blank);
 #endif
     me.has_entry = me.has_entry || M(peer).has_entry;
+    me.assured = me.assured || self < PLANNED && peer < PLANNED && assures(peer);
 #ifdef FORMER_HOLDER
     me.answered[slot(peer)] = true
 #else

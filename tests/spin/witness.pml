@@ -167,7 +167,11 @@ inline talk_to(peer) {
   :: d_step {  /* Have it store this start. */
       (me.step == claiming || me.step == vouched) && !stored(peer, self) ->
       disk[peer].starts[self] = disk[peer].starts[self] | me.start;
-      process[peer].heard[self] = (process[peer].step == joined -> 0 : process[peer].heard[self] | me.start)
+      process[peer].heard[self] = (process[peer].step == joined -> 0 : process[peer].heard[self] | me.start);
+      if
+      :: me.step == vouched && process[peer].step == joined -> mine.starts[peer] = mine.starts[peer] | process[peer].start
+      :: else
+      fi
     }
   :: d_step { me.step == writing && process[peer].step != asking && disk[peer].length > mine.length -> take_log(peer) }
   :: d_step {  /* Elect it, and commit its log. */

@@ -30,6 +30,7 @@ void Recovery::on_report(CopyId from, const Report& report) {
   const std::uint64_t round = report.answers.round;
   Peer& peer = peers_[from];
   peer.latest = report;
+  peer.answered_at = local_.now();
   tokens_[from] = report.token;
   if (report.starts) held_[from] = {*report.starts, digest_of(*report.starts)};
   judge();
@@ -57,10 +58,10 @@ void Recovery::hear_of(const Places& places) {
 
 // It may have come from a backup that has been replaced since. What is true will be said again.
 void Recovery::forget_fruitless_hearsay() {
-  constexpr int patience = 10;
-  if (!local_.has_come(heard_at_ + patience * local_.usual_election_timeout())) return;
+  const Duration patience = 10 * local_.usual_election_timeout();
+  if (!local_.has_come(heard_at_ + patience)) return;
   for (const CopyId peer : local_.peers()) {
-    if (peers_[peer].latest) continue;
+    if (peers_[peer].least_end || !local_.has_come(peers_[peer].answered_at + patience)) continue;
     const Place forgotten = std::exchange(heard_[peer], local_.places()[peer]);
     if (forgotten.holder != heard_[peer].holder) return start_over();
   }
@@ -85,7 +86,20 @@ bool Recovery::has_only_log(CopyId peer) const {
   return third && empty(third->disk);
 }
 
+std::optional<CopyId> Recovery::surely_vacant() const {
+  if (local_.settings().copies < max_copies) return std::nullopt;
+  const auto has_joined = [&](CopyId peer) { return peers_[peer].latest && peers_[peer].latest->start != 0; };
+  for (const CopyId peer : local_.peers()) {
+    const CopyId third = third_beside(local_.settings().self, peer);
+    if (has_joined(peer) && !has_joined(third) &&
+        is_vacant(peers_[peer].latest->places, peers_[peer].latest->roster, third))
+      return third;
+  }
+  return std::nullopt;
+}
+
 std::optional<CopyId> Recovery::seemingly_vacant() const {
+  if (const std::optional<CopyId> vacant = surely_vacant()) return vacant;
   Places places = local_.places();
   Roster roster = local_.roster();
   for (const Peer& peer : peers_) {
@@ -118,6 +132,13 @@ bool Recovery::is_in_its_place() const {
     const Report& report = *peers_[peer].latest;
     return trusted[peer].holder == heard_[peer].holder &&
            (is_established || names_it(report.places) || empty(report.disk) || !counts(peer));
+  });
+}
+
+bool Recovery::finds_its_place_vacant() const {
+  return std::ranges::all_of(needed_, [&](CopyId peer) {
+    const std::optional<Report>& report = peers_[peer].latest;
+    return report && is_vacant(report->places, report->roster, local_.settings().self);
   });
 }
 
@@ -162,8 +183,8 @@ void Recovery::judge() {
   }
   if (std::ranges::all_of(local_.peers(), [&](CopyId peer) { return disks[peer] || peer == vacant; }))
     give_verdicts(disks);
-  const bool stands =
-      verdicts_ && vacant && is_trusted(*vacant) && could_warn(third_beside(local_.settings().self, *vacant));
+  const bool stands = verdicts_ && vacant && (vacant == surely_vacant() || is_trusted(*vacant)) &&
+                      could_warn(third_beside(local_.settings().self, *vacant));
   excuse(stands ? vacant : std::nullopt);
   if (stands || !vacant || disks[*vacant]) return;
   verdicts_.reset();
@@ -202,7 +223,8 @@ Starts Recovery::writers_that_count(std::size_t most) const {
     const CopyId self = local_.settings().self;
     const CopyId partner = needed_.front();
     const CopyId vacant = third_beside(self, partner);
-    const bool is_own = counts(self) && local_.places()[vacant] == trusted_places()[vacant];
+    const bool is_own = counts(self) && local_.places()[vacant] == trusted_places()[vacant] &&
+                        is_vacant(local_.places(), local_.roster(), vacant);
     writers[vacant] = is_own ? local_.starts()[vacant] : held_[partner].starts[vacant];
   }
   for (const CopyId peer : needed_) {
@@ -244,9 +266,7 @@ void Recovery::pursue_claim() {
 void Recovery::claim_above(StartNumber highest) {
   invariant(counts(local_.settings().self), "only a copy whose log counts claims a start");
   stage_ = std::max(stage_, Stage::claiming);
-  is_newcomer_ |= std::ranges::all_of(needed_, [&](CopyId peer) {
-    return is_vacant(peers_[peer].latest->places, peers_[peer].latest->roster, local_.settings().self);
-  });
+  is_newcomer_ |= finds_its_place_vacant();
   local_.choose_own_start(count_of(highest) + 1);
   local_.save_in_roster(local_.settings().self, local_.own_start());
   shut_out_.reset();
@@ -333,7 +353,7 @@ bool Recovery::empty(DiskState disk) const {
 }
 
 bool Recovery::too_many_empty() const {
-  int count = empty(disk_) && !is_newcomer_ ? 1 : 0;
+  int count = empty(disk_) && !is_newcomer_ && !finds_its_place_vacant() ? 1 : 0;
   for (const CopyId peer : needed_) {
     const std::optional<Report>& report = peers_[peer].latest;
     if (!report) continue;

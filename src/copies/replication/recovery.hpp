@@ -70,6 +70,7 @@ class Recovery {
 
   struct Peer {
     std::optional<Report> latest;
+    Duration answered_at = long_ago;
     /// The least end reported after the claim. Each covers all that this copy helped to commit, and
     /// the least stays within reach when the peer moves on or loses an unsynced tail.
     std::optional<Position> least_end;
@@ -87,7 +88,9 @@ class Recovery {
   void forget_fruitless_hearsay();
   void give_verdicts(const Disks& disks);
   void excuse(std::optional<CopyId> peer);
-  /// By every disk that has answered, whether or not it counts.
+  /// By a peer that has joined. A claim that it lacks has never counted, whichever other disk has it.
+  [[nodiscard]] std::optional<CopyId> surely_vacant() const;
+  /// Failing that, by every disk that has answered, whether or not it counts.
   [[nodiscard]] std::optional<CopyId> seemingly_vacant() const;
   /// The latest places on the disks that count.
   [[nodiscard]] Places trusted_places() const;
@@ -98,6 +101,7 @@ class Recovery {
   [[nodiscard]] bool could_warn(CopyId partner) const;
   /// It has asked the right holders. Their disks name this one, unless it has had the place before.
   [[nodiscard]] bool is_in_its_place() const;
+  [[nodiscard]] bool finds_its_place_vacant() const;
   [[nodiscard]] bool is_outbid_at(CopyId peer) const;
   void pursue_claim();
   void claim_above(StartNumber highest);

@@ -10,7 +10,8 @@
 //
 // Any start that is claimed for the place ends the vacancy, and no process counts before both disks have its
 // claim. Only one of them can be old, so the other tells a copy that restarts whether the vacancy stands.
-// An empty disk can tell nothing, so beside one the other copy must have joined.
+// An empty disk can tell nothing, so beside one the other copy must have joined. If it has, its word is
+// enough: a claim that reached only one disk has never counted.
 //
 // While it does, the leader may name another holder, which starts like a replaced disk. A backup may hold a
 // naming that never reached the other disk, so the former holder's next claim outranks a naming, and only a

@@ -1,3 +1,4 @@
+#include "replication/local.hpp"
 #include "replication/sim/scenario.hpp"
 
 namespace tw::replication {
@@ -24,6 +25,26 @@ struct Vacancies : sim::Scenario {
     group[0].name_holder(spare);
     group.member(2).holder = spare;
     group.start(2, Origin::empty);
+  }
+  /// No other disk has that claim, and it outranks the naming of another holder.
+  void put_back_a_claim_of_the_former_holder() {
+    lose_copy_2();
+    group.filter = [](CopyId from, CopyId to, const Message& message) {
+      const auto* hello = std::get_if<Hello>(&message);
+      return from != 2 || to != 0 || hello == nullptr || hello->claim == 0;
+    };
+    group.start(2, Origin::restarted);
+    ASSERT_TRUE(group.run_until([&] { return log(1).disk().ballot.places[2].stage == Place::Stage::open; }));
+    const MemoryLog::Image backup = log(1).disk();
+    kill(2);
+    group.filter = {};
+    group.restart(1, Origin::empty, {});
+    ASSERT_TRUE(commits());
+    ASSERT_TRUE(is_vacated());
+    group[0].name_holder(spare);
+    group.run(20ms);
+    ASSERT_GT(backup.ballot.places[2], log(0).disk().ballot.places[2]);
+    group.restart(1, Origin::restarted, backup);
   }
 
   sim::Group::Process frozen;
@@ -117,6 +138,19 @@ TEST_F(Vacancies, AVouchedCopyWithASlowDiskChoosesOneNumberAndEndsTheVacancyOnce
   EXPECT_EQ(log(0).ballot().roster[2], chosen);
 }
 
+TEST_F(Vacancies, AVouchedCopyBecomesTheWitnessOfAStartThatItMissed) {
+  group.on_refill = [](CopyId) { ADD_FAILURE() << "a log was set aside"; };
+  lose_copy_2();
+  group.restart(0);
+  ASSERT_TRUE(commits());
+  group.start(2, Origin::vouched);
+  ASSERT_TRUE(becomes_healthy());
+  kill(1);
+  ASSERT_TRUE(is_vacated());
+  group.restart(0);
+  EXPECT_TRUE(commits()) << detail(0);
+}
+
 TEST_F(Vacancies, ABackupFromTheVacancyDoesNotExcuseTheCopyThatHasReturned) {
   lose_copy_2();
   const MemoryLog::Image backup = log(0).disk();
@@ -129,6 +163,26 @@ TEST_F(Vacancies, ABackupFromTheVacancyDoesNotExcuseTheCopyThatHasReturned) {
   group.heal();
   EXPECT_FALSE(commits());
   group.start(2, Origin::restarted);
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(Vacancies, AClaimThatOnlyABackupHasDoesNotUndoAVacancy) {
+  put_back_a_claim_of_the_former_holder();
+  ASSERT_TRUE(commits()) << detail(1);
+  ASSERT_TRUE(group.run_until([&] { return !group[0].places()[2].holder; }));
+  ASSERT_TRUE(is_vacated());
+  group[0].name_holder(spare);
+  group.member(2).holder = spare;
+  group.restart(2, Origin::empty, {});
+  EXPECT_TRUE(becomes_healthy());
+}
+
+TEST_F(Vacancies, UnlessTheOtherCopyRestartsTooForEitherDiskMayThenBeTheOldOne) {
+  put_back_a_claim_of_the_former_holder();
+  group.restart(0);
+  EXPECT_FALSE(commits());
+  EXPECT_EQ(detail(0), "waiting to hear from copy 2, or for an operator to vouch for this disk");
+  group.restart(0, Origin::vouched);
   EXPECT_TRUE(commits());
 }
 
@@ -153,6 +207,22 @@ TEST_F(Vacancies, AnotherDiskMayBeLostWhileItDoes) {
   move_copy_2();
   ASSERT_TRUE(group.run_until([&] { return log(2).last() > 0; }));
   group.restart(1, Origin::empty, {});
+  EXPECT_TRUE(becomes_healthy());
+}
+
+TEST_F(Vacancies, ItFearsNoLossBesideAnotherDiskThatIsBeingRefilled) {
+  lose_copy_2();
+  group[0].name_holder(spare);
+  group.run(20ms);
+  group.filter = [](CopyId, CopyId to, const Message& message) {
+    return to != 1 || !std::holds_alternative<Append>(message);
+  };
+  group.restart(1, Origin::empty, {});
+  group.run(100ms);
+  group.member(2).holder = spare;
+  group.restart(2, Origin::empty, {});
+  EXPECT_FALSE(group.run_until([&] { return role(2) == Role::halted; }, 1s)) << detail(2);
+  group.filter = {};
   EXPECT_TRUE(becomes_healthy());
 }
 
@@ -195,6 +265,20 @@ TEST_F(Vacancies, ACopyThatIsEvictedStaysOutUntilAnotherIsNamed) {
   group.swap_process(2, frozen);
   group.restart(2, Origin::empty, {});
   EXPECT_TRUE(becomes_healthy());
+}
+
+TEST_F(Vacancies, AFalseHolderIsForgottenThoughItAnsweredOnce) {
+  found();
+  Places rumour = log(0).ballot().places;
+  rumour[2] = {naming_above(rumour[2].start, 1), Place::Stage::vacant, spare};
+  group.swap_process(2, frozen);
+  group.member(2).holder = spare;
+  group.start(2, Origin::empty);
+  group.restart(1);
+  group[1].hear_of(rumour);
+  group.run(20ms);
+  group.swap_process(2, frozen);
+  EXPECT_TRUE(group.run_until([&] { return role(1) != Role::recovering; }, 2s)) << detail(1);
 }
 
 TEST_F(Vacancies, AnEmptyDiskFindsTheNewHolder) {

@@ -14,6 +14,8 @@ void VouchMarks::on_message(CopyId from, const Vouched& vouched) {
   } else if (vouched.mark == local_.own_start()) {
     is_untold_[from] = false;
     is_witnessed_ = true;
+    // That peer may have started while this place was vacant, with only the third for a witness.
+    if (vouched.start != 0) local_.witness(from, vouched.start);
   }
 }
 

@@ -69,6 +69,7 @@ class RandomFaults {
     tally_.committed_under_faults = group_.committed();
     end_faults();
     await_recovery();
+    if (has_heir) await_handback();
     tally_.vacancies = vacated_.size();
     return tally_;
   }
@@ -134,9 +135,9 @@ class RandomFaults {
 
   static Holder other_than(Holder holder) { return holder ? Holder{} : WorkerAddress{max_copies, 0}; }
 
-  /// By the disks that are sound.
+  /// By the disks that are sound. A holder's own word keeps no other from starting, unless it has joined.
   Place true_place(CopyId copy) {
-    Place latest = newcomers_.contains(copy) || forgetful_.contains(copy)
+    Place latest = newcomers_.contains(copy) || forgetful_.contains(copy) || !has_joined(copy)
                        ? Place{}
                        : group_.member(copy).log.disk().ballot.places[copy];
     for (CopyId other = 0; other < group_.shape().copies; ++other) {
@@ -144,15 +145,6 @@ class RandomFaults {
         latest = std::max(latest, group_.member(other).log.disk().ballot.places[copy]);
     }
     return latest;
-  }
-
-  /// That backup has a claim of a former holder, which no sound disk has, and which outranks the naming.
-  bool undoes_a_move(CopyId backup) {
-    for (CopyId copy = 0; copy < max_copies; ++copy) {
-      const Place place = group_.member(backup).log.ballot().places[copy];
-      if (place > true_place(copy) && place.holder != true_place(copy).holder) return true;
-    }
-    return false;
   }
 
   bool is_misplaced(CopyId copy) {
@@ -452,6 +444,16 @@ class RandomFaults {
     }
   }
 
+  /// The lead goes back only to the planned node, and not for 20 s if that has limped.
+  void await_handback() {
+    const auto is_home = [&] {
+      operate();
+      return group_.member(0).holder || group_[0].status().current_copies == group_.shape().copies;
+    };
+    if (!group_.run_until(is_home, 22s))
+      throw Error("the lead did not go home: {}", group_[0].status().detail);
+  }
+
   void await_recovery() {
     // The network stays imperfect, but no longer bad enough to excuse anything.
     group_.weather = {.most_delay = 2ms, .loss = 0.02, .doubling = 0.02};
@@ -467,15 +469,13 @@ class RandomFaults {
       for (CopyId copy = 0; copy < group_.shape().copies; ++copy) {
         if (group_[copy].committed() < goal) return false;
       }
-      // The lead goes back only to the planned node, and not for 20 s if that has limped.
       const bool may_stay_away = group_.member(0).holder || group_.shape().heir_wait > 0ms;
       const CopyId leader = may_stay_away ? group_.leader().value_or(0) : 0;
       return group_[leader].status().current_copies == group_.shape().copies;
     };
     if (group_.run_until(healthy, 2s)) return;
     // A backup from before a move may have counted more starts of the former holder than the next has had.
-    if (tally_.moves > 0 && !forgetful_.empty() &&
-        (group_.member(*forgetful_.begin()).is_from_bench || undoes_a_move(*forgetful_.begin()))) {
+    if (tally_.moves > 0 && !forgetful_.empty() && group_.member(*forgetful_.begin()).is_from_bench) {
       ++tally_.replacements;
       group_.restart(*forgetful_.begin(), Origin::empty, {});
       if (group_.run_until(healthy, 2s)) return;
@@ -487,7 +487,9 @@ class RandomFaults {
       states +=
           fmt::format("\n  role {}, term {}, log {}..{}, committed {}: {}", static_cast<int>(status.role),
                       group_[copy].term(), log.first(), log.last(), group_[copy].committed(), status.detail);
-      states += group_.member(copy).holder ? "\n    away; places" : "\n    as planned; places";
+      states += fmt::format("\n    {}{}{}; places", group_.member(copy).holder ? "away" : "as planned",
+                            forgetful_.contains(copy) ? ", old or empty" : "",
+                            newcomers_.contains(copy) ? ", new" : "");
       for (const Place& place : log.ballot().places)
         states += fmt::format(" {}/{}/{}", count_of(place.start), static_cast<int>(place.stage),
                               place.holder ? "away" : "planned");
