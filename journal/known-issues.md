@@ -80,7 +80,7 @@ Four of 50,000 failed in the simulator, and five of 180,000 runs of the sequenti
 |---|---|---|
 | 817559 | A loop stood still. | [Fixed](bug-busy-loop-never-solved.md). |
 | 843186 | A cycle of microsteps over three shards has more tags than round trips, and runs at a quarter of real time. | Open: `loop-slower-than-its-tags`. Each tag takes a commit in each shard, so only placing it in one shard helps. |
-| 841297, 846107 | An overrun of 16 to 18 ms has a cause, `frozen` or `recovering`, that the check cannot account for. The second has wrong clocks. | Not traced. They look like `stall-called-busy`. |
+| 841297, 846107 | An overrun of 16 to 18 ms has a cause, `frozen` or `recovering`, that the check cannot account for. The second has wrong clocks. | Not traced. They look like [a pause while time runs slow](simulator.md#a-pause-while-time-runs-slow). |
 | Model, 3695 and 4049 | A replay from a snapshot counts one more round towards the limit on microsteps. | Harmless short of that limit, by reading: a snapshot does not say which actions a tardy handler scheduled. State and outputs are equal. |
 | Model, 10085, 13169 and 15955 | A federate timed out a sender in its own shard. | Not traced. The manual allows it after 8 rounds and 2.5 ms. |
 
@@ -144,4 +144,4 @@ A claim already waits for its own disk before it is sent. Now this number does t
 Letting a vouched process outbid any number was rejected, since an old host could then shut out its replacement.
 
 Two tests, `Vacancies.AVouchedCopy...`, stall the disk during a vouch. Both fail without the fix, one with the seed's halt. With it, 200 seeds of the simulator passed.
-Of 4,000 fresh seeds of the random faults with vacancies, the same two made no progress before and after it (500890 and 501670, both with tried backups). The first passes now that an empty disk [forgets false hearsay](vacancy.md). The second was not traced.
+Of 4,000 fresh seeds of the random faults with vacancies, the same two made no progress before and after it (500890 and 501670, both with tried backups). The first passes now that an empty disk [forgets false hearsay](vacancy.md). The second was [the fault of the test](vacancy.md#stalls-that-were-traced).

@@ -270,7 +270,10 @@ A second model, which wrote none of it, read the result against the manual.
 | `capped`, when a shard is at its fence | The limit is the manual's. It errs toward excusing: spare files and the whole host's shelf count as stored, and a spell runs on for one review of the fence, and at a sender for its silence limit too. The manual's table of causes lacked the fence, and now has it. |
 | How late a tag may run after either | Looser than the manual. The check allows a whole maxwait after a thaw, where the manual gives half the pause at most, and a whole maxwait after a fence, where it gives none. For `frozen` the product calls any longer wait `busy`, which always fails, but that rests on its own account. The first of these is older than the two allowances. Both have [since been narrowed](simulator-allowances.md). |
 
-## An open seed
+## A pause while time runs slow
 
-Seed 724533, the known issue `stall-called-busy`, at c20b028, and at 30afc5e, fails with `nothing explains "busy"`. A leader that has just started with a wrong clock meets a long clock step, a pause and a step of every clock. It logs a stall of 89 ms that begins before its takeover.
-The tags inside that stall and after the takeover get the cause `busy`, where `frozen` is right. No other check fails. The engine is told of only 37 ms lost, while the first such tag is held for 49 ms. A guess, not tested: `HostClock::take_stock` leaves out the sleep that the worker had planned, though work became due during it.
+Seeds 724533 (at 541f04e3) and 5900011 (at aa6c8465) failed with `nothing explains "busy"`. In both, a node's time was ahead and ran at half speed, and the node was paused.
+A stall is measured on the steady clock, and holds count from its start. The time lost, which excuses them, was measured on the node's time. In the first seed that made 90 ms against 38 ms, and the rest was called `busy`.
+
+The time lost now goes by whichever of the two has moved further, so that a leap still counts. Each seed passes at its commit with that change alone.
+Our first guess had been the sleep that the worker had planned, which was only 14 ms of the difference.

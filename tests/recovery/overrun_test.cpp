@@ -84,6 +84,25 @@ TEST_F(OverrunWithNoTimer, IsRecordedForWhatWaitedThroughAPause) {
   expect_overruns_until(1470ms, history::OverrunCause::frozen);
 }
 
+TEST_F(OverrunWithNoTimer, IsPutDownToThePauseThoughTheNodesTimeRanSlowInIt) {
+  relay_.run_until(400ms);
+  relay_.kill(1);
+  relay_.host(1).clock_offset = 1500ms;
+  relay_.start(1);
+  relay_.run_until(500ms);
+  relay_.host(1).clock_offset = {};
+  relay_.run_until(2205ms);
+  const Duration ahead = relay_.host(1).time_offset();
+  relay_.host(1).pause();
+  relay_.run_until(2505ms);
+  relay_.host(1).resume();
+  relay_.run_for(1ms);
+  ASSERT_LT(relay_.host(1).time_offset(), ahead - 100ms);
+  std::map<Time, history::OverrunCause> found = overruns();
+  for (Time tag = 2210ms; tag < 2450ms; tag += 10ms)
+    EXPECT_EQ(audit::to_text(found.at(tag)), "frozen") << tag.count();
+}
+
 TEST_F(OverrunWithNoTimer, IsRecordedForWhatWaitedThroughARestart) {
   relay_.run_until(505ms);
   relay_.kill(1);

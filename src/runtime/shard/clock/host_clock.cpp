@@ -18,6 +18,7 @@ HostClock::HostClock(Clock& clock, skew::NodeClock& node, WorkerAddress self)
       read_(clock.local()),
       setting_(read_ - clock.monotonic()),
       mark_(read_),
+      steady_at_mark_(read_ - setting_),
       busy_at_mark_(clock.busy()),
       watch_(self, read_ - setting_, read_),
       boots_(node.boot()) {
@@ -114,13 +115,16 @@ Time HostClock::take_stock(Time wall) {
   read_ = wall;
   const Time now = wall + correction_;
   const Duration busy = clock_.busy();
-  const Duration lost = now - mark_ - (busy - busy_at_mark_) - may_sleep_;
+  // A time that is ahead runs slow, and would hide part of a freeze.
+  const Duration passed = std::max(now - mark_, steady - steady_at_mark_);
+  const Duration lost = passed - (busy - busy_at_mark_) - may_sleep_;
   const Duration slept{order::sleep_in_calls.exchange(0, std::memory_order_relaxed)};
   if (lost > noticeable) {
     lost_ += lost;
     slept_ += std::min(slept, lost);
   }
   mark_ = now;
+  steady_at_mark_ = steady;
   busy_at_mark_ = busy;
   may_sleep_ = {};
   return now;

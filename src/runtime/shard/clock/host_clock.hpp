@@ -73,6 +73,7 @@ class HostClock final : public Clock {
   Duration setting_;  // The wall clock less the steady one.
   Duration correction_{};
   Time mark_;
+  Duration steady_at_mark_;
   Duration busy_at_mark_;
   Duration may_sleep_{};
   Duration lost_{};
