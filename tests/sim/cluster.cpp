@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "config/load.hpp"
 #include "model/node_map.hpp"
+#include "shard/move/messages.hpp"
 #include "shard/worker/envelope.hpp"
 
 namespace tw::sim {
@@ -75,12 +76,13 @@ class Cluster::Witness final : public shard::Observer {
   }
   void halted(const ShardSpec& shard, const std::string& reason) override {
     // A filled log that the others have trimmed away before it gets its place is refilled.
-    const bool is_outdated = cluster_.host(node_).log(shard.id)->ballot().incarnation == 0 &&
-                             reason.starts_with("no other disk knows") &&
-                             cluster_.host(node_).log(shard.id)->ballot().wrote_as == 0;
+    Host& host = cluster_.host(node_);
+    const storage::Ballot& ballot = host.log(shard.id)->ballot();
+    const bool is_outdated = host.volumes().at(shard.id).was_prefilled && ballot.incarnation == 0 &&
+                             ballot.wrote_as == 0 && reason.starts_with("no other disk knows");
     (is_outdated ? cluster_.happenings.warnings : cluster_.happenings.halts)
         .push_back({cluster_.now(), node_, shard.id, reason});
-    cluster_.host(node_).repair_if_damaged(shard.id);
+    host.repair_if_damaged(shard.id);
   }
 
  private:
@@ -217,11 +219,12 @@ std::optional<NodeId> Cluster::leader_of(ShardId shard) const {
 }
 
 void Cluster::send(WorkerAddress from, WorkerAddress to, Bytes frame) {
-  if (out_of_reach || lost_kind) {
-    ByteView rest = frame;
-    const shard::Envelope envelope = shard::Envelope::unpack(rest);
-    if ((envelope.between_shards() && envelope.to == out_of_reach) || envelope.kind == lost_kind) return;
-  }
+  ByteView rest = frame;
+  const shard::Envelope envelope = shard::Envelope::unpack(rest);
+  if ((envelope.between_shards() && envelope.to == out_of_reach) || envelope.kind == lost_kind) return;
+  if (envelope.kind == shard::Envelope::Kind::move &&
+      std::holds_alternative<shard::FillRequest>(from_bytes<shard::MoveMessage>(rest)))
+    host(from.node).volumes().at(envelope.to).was_prefilled = true;
   if (wiretap) wiretap(frame);
   if (wires && from.node != to.node) return wires->send(from, to, frame);
   fabric.carry(from.node, to.node, [this, from, to, frame = std::make_shared<const Bytes>(std::move(frame))] {

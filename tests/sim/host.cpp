@@ -340,6 +340,7 @@ void Host::wipe_log(ShardId shard) {
   Volume& volume = volumes_.at(shard);
   volume.disk = storage::SimDisk{};
   volume.origin = replication::Origin::empty;
+  volume.was_prefilled = false;
   storage::create_log(volume.disk, timeline_.number());
 }
 

@@ -30,8 +30,11 @@ struct Volume {
   replication::Origin origin = replication::Origin::created;
   std::uint64_t repairs = 0;        // How often its log was found damaged and set aside.
   replication::CopyId copy = none;  // Unless it is the planned one.
+  bool was_prefilled = false;       // Its log asked for entries before it had a place.
 
-  [[nodiscard]] Volume clone() const { return {disk.clone(), incidents.clone(), origin, 0, copy}; }
+  [[nodiscard]] Volume clone() const {
+    return {disk.clone(), incidents.clone(), origin, 0, copy, was_prefilled};
+  }
   void lose_power(std::uint64_t seed) { disk.lose_power(seed), incidents.lose_power(~seed); }
 };
 using Volumes = std::map<ShardId, Volume>;
