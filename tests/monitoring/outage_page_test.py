@@ -3,6 +3,7 @@
 import http.server
 import itertools
 import json
+import re
 import signal
 import threading
 import time
@@ -125,6 +126,47 @@ class PlainOutageTest(Outages, BrowserRig):
             for port in self.ports:
                 answer = eventually("the node", lambda: get(port, "/metrics", {"Authorization": secret}))
                 self.assertEqual(answer.status, 401)
+
+    def test_takeovers_are_listed_with_their_causes_on_the_page_and_by_incidents(self):
+        self.run_nodes(4)
+        home, *others = self.copies_of("late")
+        self.sign_in(others[0])
+        self.await_text("#node-count", "4 up")
+        why = get(self.ports[home], "/api/why?federate=late", self.bearer())
+        shard = json.loads(why.text)["chain"][0]["shard"]
+
+        def takeovers():
+            listed = json.loads(self.tagwarden("incidents", self.data, "--json"))["takeovers"]
+            return [each for each in listed if each["shard"] == shard]
+
+        def leader():
+            return [f"node{home}", *(each["to"] for each in takeovers())][-1]
+
+        eventually("the lead at home", lambda: leader() == f"node{home}")
+        self.kill(home)
+        eventually("another leader", lambda: leader() != f"node{home}")
+        away = takeovers()[-1]
+        self.assertIn(away["to"], [f"node{other}" for other in others])
+        self.run_node(home)
+        eventually("a handback", lambda: (takeovers()[-1]["to"], takeovers()[-1]["cause"])
+                   == (f"node{home}", "the leader handed over"))
+
+        # A busy host adds takeovers of its own, but each goes on from the one before.
+        listed = takeovers()
+        self.assertEqual([each["from"] for each in listed],
+                         [f"node{home}", *(each["to"] for each in listed[:-1])])
+        self.assertRegex(away["cause"], "^the leader('s process or connection ended| was late| was silent)$")
+        lines = ["shard {shard} from {from} to {to}: {cause}".format_map(each) for each in listed]
+        printed = re.findall(rf"(?m)^takeover: [0-9.]+ s, (shard {shard} .*)$",
+                             self.tagwarden("incidents", self.data))
+        self.assertEqual(printed[:len(lines)], lines)
+
+        def shown():
+            texts = [text.partition(" · ")[2] for text in reversed(self.texts("#takeover-list p"))]
+            return [text for text in texts if text.startswith(f"shard {shard} ")]
+
+        eventually(f"the page to show {lines}", lambda: shown()[:len(lines)] == lines)
+        self.assertTrue(self.element("#takeovers").is_displayed())
 
     def test_a_serving_node_that_froze_briefly_asks_again_before_it_answers(self):
         self.run_nodes(4)

@@ -15,13 +15,16 @@ class HotHeir : public testing::Test {
     return file.replace(file.find("100ms"), 5, "40ms");
   }
 
-  void expect_every_tick_on_time() {
-    relay.run_until(6s);
-    relay.expect_exact(6100ms, 611);
+  /// The lead is home again by `end`.
+  void expect_every_tick_on_time(Time end) {
+    const auto ticks = static_cast<std::size_t>(end / 10ms + 11);
+    relay.run_until(end);
+    EXPECT_EQ(relay.leader_of(relay.find("adder").shard), home);
+    relay.expect_exact(end + 100ms, ticks);
     std::map<Tag, Time> first_releases;
     for (const sim::Happenings::Release& release : relay.happenings.releases)
       first_releases.try_emplace(release.tag, release.time);
-    ASSERT_EQ(first_releases.size(), 611U);
+    ASSERT_EQ(first_releases.size(), ticks);
     for (const auto& [tag, time] : first_releases) ASSERT_LE(time - tag.time, 40ms) << tag.time.count();
   }
 
@@ -39,7 +42,28 @@ TEST_F(HotHeir, MissesNoTickWhenANodeLosesPowerAndReturns) {
   relay.run_for(2s);
   EXPECT_EQ(relay.leader_of(relay.find("adder").shard), home);
   EXPECT_EQ(relay.status_of("adder").cause, TakeoverCause::handed_over);
-  expect_every_tick_on_time();
+  expect_every_tick_on_time(6s);
+}
+
+TEST_F(HotHeir, MissesNoTickWhenANodeIsCutOffForTwoSeconds) {
+  const NodeId heir = relay.status_of("adder").heir;
+  relay.isolate(home);
+  relay.run_for(2s);
+  EXPECT_EQ(relay.leader_of(relay.find("adder").shard), heir);
+  EXPECT_EQ(relay.status_of("adder").cause, TakeoverCause::leader_late);
+  relay.heal();
+  expect_every_tick_on_time(30s);
+}
+
+TEST_F(HotHeir, MissesNoTickWhenANodeSendsEverythingLateForThreeSeconds) {
+  const NodeId heir = relay.status_of("adder").heir;
+  for (const NodeId peer : {(home + 1) % 3, (home + 2) % 3})
+    relay.fabric.set_weather(home, peer, {.delay = 15ms});
+  relay.run_for(3s);
+  EXPECT_EQ(relay.leader_of(relay.find("adder").shard), heir);
+  EXPECT_EQ(relay.status_of("adder").cause, TakeoverCause::leader_late);
+  relay.fabric.clear_local_weather();
+  expect_every_tick_on_time(30s);
 }
 
 TEST_F(HotHeir, DoesNotQuarantineAFederateThatOnceReplayedDifferently) {
