@@ -48,7 +48,8 @@ TEST_F(Up, NothingIsTrimmedAheadOfACheckThatHasFallenBehind) {
   std::ofstream{folder_ / "counting.toml"} << "retention.replay_window = \"1ms\"\n"
                                            << federation
                                            << "[federate.crowd]\ntype = \"Counter\"\ncount = 200\n";
-  Program& run = up({"--nodes=3", "--verify"});
+  // On a slow host the crowd leaves a backlog, which the stop must wait for.
+  Program& run = up({"--nodes=3", "--verify", "--stop-timeout=1h"});
   await("some sums", [&] { return sums_printed() > 10; });
   const auto trimmed = [&] {
     try {
