@@ -68,3 +68,7 @@ At scale 10 the ledger's shard has 124 links. Each end calls all three copies of
 |---|---|
 | Pack the accounts into a few shards, as a tree | An account hears from up to three of the 150 tallies, drawn at random. With 30 such shards each would still hear from about 67 tallies, or 400 sockets. |
 | Call one copy at a time, and close idle connections | A calm ledger would hold about 250. But at a start the leaders are not yet at home, so all copies would still be called, and the peak would stay. |
+
+## The field port
+
+One box of 32 cores carries 750 vehicles, so it cannot say whether anything but processor time stands in the way of 3,000. Forty nodes and forty hosts for the vehicles are about the least that have the cores and the packets for it.

@@ -8,7 +8,11 @@ target_link_libraries(port_vehicles PRIVATE Tagwarden::client nlohmann_json::nlo
 tagwarden_tests(port Tagwarden::sdk)
 
 if(TAGWARDEN_TESTS)
-  add_test(NAME port.driver COMMAND python3 -B -m unittest discover -p "*_test.py"
-           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(port.driver PROPERTIES ENVIRONMENT TAGWARDEN_BUILD=${PROJECT_BINARY_DIR} TIMEOUT 600)
+  file(GLOB files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/harrowgate harrowgate/*_test.py)
+  list(TRANSFORM files REPLACE "_test.py$" "")
+  foreach(name IN LISTS files)
+    add_test(NAME port.${name} COMMAND python3 -B -m unittest harrowgate.${name}_test
+             WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+    set_tests_properties(port.${name} PROPERTIES ENVIRONMENT TAGWARDEN_BUILD=${PROJECT_BINARY_DIR} TIMEOUT 600)
+  endforeach()
 endif()
