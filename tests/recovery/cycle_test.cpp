@@ -101,6 +101,35 @@ TEST_F(Cycles, ATimeoutAndItsStepDoNotWait) {
   EXPECT_LT(longest_lag("guard"), 21500us);
 }
 
+class SharedTicks : public Cycles {
+ protected:
+  /// Node 0 has ten ticks at each multiple of 10 ms, and a message from node 1 every 2 ms.
+  void start_with_budget(const std::string& within) {
+    start(fmt::format(R"(
+      federate.bank = {{ type = "Counter", count = 9, timers.tick.period = "10ms", pin = 0 }}
+      federate.far = {{ type = "Counter", timers.tick.period = "2ms", pin = 1 }}
+      federate.adder = {{ type = "Adder", pin = 0 }}
+      budget.bank = {{ federates = "bank", within = "40ms" }}
+      budget.sum = {{ federates = "adder", within = "{}" }}
+      connect = [{{ from = "far.count", to = "adder.count" }}])",
+                      within),
+          "10ms");
+  }
+};
+
+TEST_F(SharedTicks, WorkWithSlackToSpareRidesOnLaterEntries) {
+  start_with_budget("80ms");
+  EXPECT_LT(entries_in_100_ms(), 40U);
+  EXPECT_LT(longest_lag("adder"), 5500us);
+  EXPECT_LT(longest_lag("dense"), 1500us);
+}
+
+TEST_F(SharedTicks, WorkWhoseSlackATakeoverNeedsDoesNotWaitForThat) {
+  start_with_budget("40ms");
+  EXPECT_GT(entries_in_100_ms(), 50U);
+  EXPECT_LT(longest_lag("adder"), 1500us);
+}
+
 TEST_F(Cycles, AVisitRunsAllOfAFederatesReadyTags) {
   sim::Cluster& cluster = start(R"(
     federate.adder = { type = "Adder", pin = 0 }

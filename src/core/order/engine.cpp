@@ -205,8 +205,7 @@ void Engine::step(std::uint32_t federate, Tag tag, bool goes_on) {
     }
   }
   ++activity_;
-  variety_.tags.add(tag.time);
-  if (stepper_.turn().fired.timers != 0) variety_.ticks.add(tag.time);
+  tags_.add(tag.time);
   urgency_.add(tag.time, std::min(member.latest_start, member.patience()));
   furthest_ = later(furthest_, tag);
   const Duration old_maxwait = member.maxwait;
@@ -273,7 +272,7 @@ void Engine::hear_frontier(Channel channel, Tag frontier) {
 
 void Engine::publish(std::uint32_t federate, Tag tag, ByteView payload) {
   count_activity(tag);
-  variety_.tags.add(tag.time);
+  tags_.add(tag.time);
   ports_.emit(federate, 0, tag, payload);
 }
 

@@ -12,11 +12,11 @@
 
 #include "order/backlog_front.hpp"
 #include "order/dispatch.hpp"
+#include "order/distinct_times.hpp"
 #include "order/scout.hpp"
 #include "order/seating.hpp"
 #include "order/spinners.hpp"
 #include "order/state_log.hpp"
-#include "order/variety.hpp"
 #include "order/waits.hpp"
 
 namespace tw::order {
@@ -44,10 +44,10 @@ class Engine {
   bool run(Time heard, const std::function<bool()>& is_out_of_time = {});
   /// Later tags wait for the next call, unless a timeout depends on one. Until the first call none waits.
   void begin_cycle() { cycle_began_ = now(); }
-  /// Of the steps since the last call.
-  Variety take_variety() { return std::exchange(variety_, {}); }
-  /// How much longer the most pressing of the unsealed work can afford to wait.
-  [[nodiscard]] Duration slack() const { return urgency_.slack(); }
+  /// About how many different times the steps since the last call have had.
+  int take_tag_count() { return std::exchange(tags_, {}).count(); }
+  /// Of the most pressing of the unsealed work, or `forever`.
+  [[nodiscard]] Time latest_start() const { return urgency_.due(); }
   /// Call as the open batch is sealed.
   News take_news() {
     urgency_.clear();
@@ -204,7 +204,7 @@ class Engine {
   Time visit_began_{};
   Time visited_from_{};  // The visit's first tag.
   Time cycle_began_ = forever;
-  Variety variety_;
+  DistinctTimes tags_;
   Time horizon_ = Time::min();  // After an outage, ticks are let through in order rather than all at once.
   Time paused_after_ = forever;
   Time paused_since_ = forever;

@@ -4,8 +4,8 @@
 
 namespace tw::order {
 
-/// The slack of the most pressing work in the open batch. What is long overdue has no deadline left to save,
-/// so it does not count: lateness must not make more entries.
+/// The latest start of the most pressing work in the open batch. What is long overdue has no deadline left to
+/// save, so it does not count: lateness must not make more entries.
 class Urgency {
  public:
   explicit Urgency(const Recorder& clock) : clock_(clock) {}
@@ -15,7 +15,7 @@ class Urgency {
     if (due >= clock_.now() - history::hold_tolerance) due_ = std::min(due_, due);
   }
   void clear() { due_ = forever; }
-  [[nodiscard]] Duration slack() const { return due_ == forever ? forever : due_ - clock_.now(); }
+  [[nodiscard]] Time due() const { return due_; }
 
  private:
   const Recorder& clock_;

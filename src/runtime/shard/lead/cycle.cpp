@@ -1,5 +1,7 @@
 #include "shard/lead/cycle.hpp"
 
+#include <set>
+
 #include "order/engine.hpp"
 
 namespace tw::shard {
@@ -7,69 +9,96 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Work waits for no more than this share of its slack.
-constexpr int slack_share = 4;
-/// Ticks come whatever the shard does, so a wait is sure to gather them. This many earn the longest cycle.
-constexpr int many_ticks = 3;
-/// Other tags may come from clients that send no more until they are answered. Each but the first earns this.
+/// In the longest cycle.
+constexpr double many_ticks = 3;
+/// Other tags may come from clients that send no more until they are answered, so each but the first earns
+/// only this. So does each entry that is on its way, which the next cannot pass.
 constexpr Duration length_per_tag = 125us;
-/// An entry cannot pass those that are on their way, so it may as well gather more.
-constexpr Duration spacing_per_uncommitted = 250us;
-/// A shard with no slack still gathers for this long. A hop allows for it.
+/// Work with no slack may still wait this long after the last entry. A hop allows for it.
 constexpr Duration short_cycle = 1ms;
-/// After this many entries in a row, haste gets one for each short cycle. Otherwise the timeouts of a silent
-/// sender would fill the thread with entries.
-constexpr int hurried_in_a_row = 5;
 
-Duration longest_cycle_of(const order::State& state) {
-  // Each round of a loop between shards would wait for a cycle.
-  const auto is_shared = [](const LoopSpec& loop) { return !loop.other_shards.empty(); };
-  Duration slack = std::ranges::any_of(state.spec.loops, is_shared) ? Duration{} : forever;
+/// Each of its rounds would wait for a cycle.
+bool shares_a_loop(const ShardSpec& spec) {
+  return std::ranges::any_of(spec.loops, [](const LoopSpec& loop) { return !loop.other_shards.empty(); });
+}
+
+Duration least_slack_of(const order::State& state) {
+  Duration slack = shares_a_loop(state.spec) ? Duration{} : forever;
   for (std::uint32_t federate = 0; federate < state.members.size(); ++federate)
     slack = std::min({slack, state.members[federate].latest_start, state.maxwait_of(federate).least});
-  return std::clamp(slack / slack_share, short_cycle, order::longest_cycle);
+  return slack;
 }
 
-Duration spacing_behind(Index uncommitted) {
-  return std::min(static_cast<Duration::rep>(uncommitted) * spacing_per_uncommitted, short_cycle);
-}
+Duration half_way(Duration from, Duration to) { return to == forever ? forever : from / 2 + to / 2; }
 
 }  // namespace
 
+Cycle::Ticks Cycle::ticks_of(const ShardSpec& spec) {
+  double all = 0;
+  double apart = 0;
+  std::set<std::pair<Duration, Duration>> phases;
+  const auto count = [](Duration period) {
+    return period > Duration{} ? order::longest_cycle / std::chrono::duration<double>{period} : 0;
+  };
+  const Channel first_import = spec.own_channels();
+  for (const FederateSpec& federate : spec.federates) {
+    for (const InputSpec& input : federate.inputs)
+      all += input.channel >= first_import ? count(input.rhythm.period) : 0;
+    for (const TimerSpec& timer : federate.timers) {
+      all += count(timer.period);
+      if (timer.period > Duration{} && apart < many_ticks &&
+          phases.emplace(timer.period, timer.offset % timer.period).second)
+        apart += count(timer.period);
+    }
+  }
+  if (apart >= many_ticks) return Ticks::many_apart;
+  return all >= many_ticks && !shares_a_loop(spec) ? Ticks::many_together : Ticks::few;
+}
+
+Duration Cycle::length(Index uncommitted) const {
+  if (ticks_ == Ticks::many_apart) return longest_;
+  return (std::max(tags_ - 1, 0) + static_cast<Duration::rep>(uncommitted)) * length_per_tag;
+}
+
 Duration Cycle::next_at(Index uncommitted) const {
-  return began_ + std::max(length_, std::min(spacing_behind(uncommitted), to_grid_));
+  const Duration earned = length(uncommitted);
+  return began_ + (earned >= longest_ ? to_grid_ : earned);
 }
 
 void Cycle::begin(Duration now, Time local) {
-  if (!std::exchange(knows_slack_, true)) longest_ = longest_cycle_of(state_);
+  if (!std::exchange(knows_slack_, true)) {
+    least_slack_ = least_slack_of(state_);
+    // Under half, since a tick that has waited that long has yet to be run.
+    longest_ = std::clamp(least_slack_ / 3, short_cycle, order::longest_cycle);
+  }
   phase_ = Phase::running;
-  if (now >= began_ + to_grid_) ticks_ = {};
   began_ = now;
   to_grid_ = longest_ - std::max(local, Time{}) % longest_;
 }
 
-void Cycle::end(const order::Variety& variety) {
+void Cycle::end(int tags) {
   phase_ = Phase::ended;
-  ticks_.add(variety.ticks);
-  const Duration earned = std::max(variety.tags.count() - 1, 0) * length_per_tag;
-  length_ = ticks_.count() >= many_ticks || earned >= longest_ ? to_grid_ : earned;
+  tags_ = tags;
 }
 
-Duration Cycle::seal_at(Duration now, Duration slack, Index uncommitted) const {
+Duration Cycle::seal_at(Duration latest_start, Index uncommitted) const {
   const Duration cycle_ends = phase_ == Phase::ended ? began_
                               : is_running()         ? began_ + longest_
                                                      : next_at(uncommitted);
-  const Duration usual = std::max(cycle_ends, sealed_at_ + spacing_behind(uncommitted));
-  // How long a running cycle still takes is not known, so there the wait so far counts.
-  const Duration wait = is_running() ? now - began_ : std::max(usual, now) - now;
-  if (wait <= slack / slack_share) return usual;
-  return std::min(usual,
-                  std::max(may_hurry_at_, sealed_at_ + spacing_behind(std::min<Index>(uncommitted, 1))));
+  return std::max(std::min(cycle_ends, half_way(std::max(began_, sealed_at_), latest_start)),
+                  sealed_at_ + std::min(length(uncommitted), short_cycle));
+}
+
+Duration Cycle::may_wait_until(Duration latest_start) const {
+  if (ticks_ != Ticks::many_together || latest_start == forever || least_slack_ == forever)
+    return Duration::min();
+  // A takeover is timed to use up the shard's least slack, so that much is left to it.
+  return std::clamp(half_way(sealed_at_, latest_start - least_slack_), sealed_at_ + short_cycle,
+                    sealed_at_ + longest_);
 }
 
 void Cycle::sealed(Duration now) {
   sealed_at_ = now;
-  may_hurry_at_ = std::clamp(may_hurry_at_, now - (hurried_in_a_row - 1) * short_cycle, now) + short_cycle;
   if (phase_ == Phase::ended) phase_ = Phase::sealed;
 }
 

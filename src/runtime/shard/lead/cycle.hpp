@@ -4,11 +4,10 @@
 // cycles: it lets through the tags that are due, runs them, and seals one entry.
 //
 // A cycle is only as long as pays. After one with a single tag, the next may begin at once, so a chain or a
-// lone request never waits. Many tags make it longer, up to a share of the shard's slack.
+// lone request never waits. Many tags make it longer, and no work waits for over half of its slack.
 
 #include "model/shard_spec.hpp"
 #include "order/state.hpp"
-#include "order/variety.hpp"
 
 namespace tw::shard {
 
@@ -25,28 +24,38 @@ class Cycle {
   void begin(Duration now, Time local);
   /// It must end even though there is work left.
   [[nodiscard]] bool is_overlong(Duration now) const { return now >= began_ + longest_; }
-  void end(const order::Variety& variety);
+  /// `tags`: how many different ones the shard has had since the last ended.
+  void end(int tags);
 
-  /// When to seal an entry that somebody waits for, and whose most pressing record has that much slack left.
-  [[nodiscard]] Duration seal_at(Duration now, Duration slack, Index uncommitted) const;
+  /// When to seal an entry that somebody waits for, and whose most pressing work has that latest start.
+  [[nodiscard]] Duration seal_at(Duration latest_start, Index uncommitted) const;
+  /// Between shared ticks, work trickles in from other shards. Until then it may wait to ride on a later
+  /// entry.
+  [[nodiscard]] Duration may_wait_until(Duration latest_start) const;
   void sealed(Duration now);
   [[nodiscard]] Duration sealed_at() const { return sealed_at_; }
 
  private:
   enum class Phase : std::uint8_t { running, ended, sealed };
+  /// Its timers, and those of other shards that send to it. They come whatever the shard does, so a wait is
+  /// sure to gather them.
+  enum class Ticks : std::uint8_t { few, many_together, many_apart };
+
+  [[nodiscard]] static Ticks ticks_of(const ShardSpec& spec);
+  [[nodiscard]] Duration length(Index uncommitted) const;
 
   const order::State& state_;
+  const Ticks ticks_ = ticks_of(state_.spec);
   bool knows_slack_ = false;
+  Duration least_slack_{};
   Duration longest_{};
   Phase phase_ = Phase::ended;
   Duration began_ = Duration::min();
   /// From `began_` to the next multiple of `longest_` in local time. Busy shards keep to those, so that they
   /// share their thread's wake-ups, and each has its senders' last cycle when it begins its own.
   Duration to_grid_{};
-  order::DistinctTimes ticks_;  // Since the last such multiple.
-  Duration length_{};
+  int tags_ = 0;
   Duration sealed_at_ = Duration::min();
-  Duration may_hurry_at_ = Duration::min();
 };
 
 }  // namespace tw::shard

@@ -69,7 +69,7 @@ void Runner::begin_cycle_if_due() {
 }
 
 void Runner::end_cycle() {
-  if (cycle_.is_running()) cycle_.end(engine_.take_variety());
+  if (cycle_.is_running()) cycle_.end(engine_.take_tag_count());
 }
 
 bool Runner::run_overdue(Time heard) {

@@ -18,14 +18,21 @@ bool Sealer::is_awaited() const {
          (subscriptions_.any() && engine_.subscribed_messages() != sealed_subscribed_) || parts_.state.stop;
 }
 
+Duration Sealer::awaited_due_at(Duration now) const {
+  const Time local = engine_.latest_start();
+  const Duration latest_start = local == forever ? forever : later_by(local - engine_.now(), now);
+  const Duration due = cycle_.seal_at(latest_start, gate_.uncommitted_entries());
+  // A client that awaits its answer may send nothing meanwhile.
+  return gate_.has_actions() ? due : std::max(due, cycle_.may_wait_until(latest_start));
+}
+
 Duration Sealer::due_at(Duration now) const {
   const std::size_t size = gate_.batch().size();
   const bool saves = engine_.states().has_unsaved();
   if (saves && (!engine_.has_room() || size >= full_batch_bytes_with_states)) return Duration::min();
   const Duration saving_allows = saves ? next_save_at_ : Duration::min();
   if (size == 0 || size >= full_batch_bytes) return saving_allows;
-  const Duration due = is_awaited() ? cycle_.seal_at(now, engine_.slack(), gate_.uncommitted_entries())
-                                    : cycle_.sealed_at() + unawaited_spacing;
+  const Duration due = is_awaited() ? awaited_due_at(now) : cycle_.sealed_at() + unawaited_spacing;
   return std::max({due, saving_allows, cycle_.sealed_at() + parts_.spec.commit_spacing});
 }
 

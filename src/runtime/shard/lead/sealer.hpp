@@ -46,6 +46,7 @@ class Sealer {
  private:
   /// Whether anything outside the shard waits for the open batch.
   [[nodiscard]] bool is_awaited() const;
+  [[nodiscard]] Duration awaited_due_at(Duration now) const;
 
   const LeaderParts& parts_;
   order::Engine& engine_;

@@ -15,19 +15,12 @@ class DistinctTimes {
     mixed = (mixed ^ (mixed >> 32U)) * golden_ratio;
     seen_ |= std::uint64_t{1} << (mixed >> 58U);
   }
-  void add(DistinctTimes others) { seen_ |= others.seen_; }
   [[nodiscard]] int count() const { return std::popcount(seen_); }
 
  private:
   static constexpr std::uint64_t golden_ratio = 0x9E3779B97F4A7C15;
 
   std::uint64_t seen_ = 0;
-};
-
-/// The times of some steps' tags.
-struct Variety {
-  DistinctTimes tags;
-  DistinctTimes ticks;  // Of the steps at which a timer fired.
 };
 
 }  // namespace tw::order
