@@ -26,7 +26,27 @@ A change renumbers shards, federates and channels, and a client holds those numb
 | Give the view a successor, and move over only what knows how | Taken. Whatever does not still fails at the handshake. |
 
 A publisher cannot know which of its last messages were saved. `change` keeps counts only by port, and none for a nameless session. So the verdict also lists each session's count on each old shard, and any node answers from that.
-A plain subscription needs its old leaders' word that they had sent everything up to the stop. A durable one gets again what it had not acknowledged, and passes over that by tag.
+A durable subscription gets again what it had not acknowledged, and passes over that by tag.
+
+### Clients that were not in step with the change
+
+At first only a client that was connected, had read everything and met exactly the next generation could cross. Five kinds failed, for one reason: they held something in the old numbers that nobody could translate any more.
+The rule is now that **a client keeps its place by name, and an ended generation still answers for its own numbers**, from the folder that `change` has always kept.
+
+| Client | What it does |
+|---|---|
+| Idle | Any question that fails because of a change is asked again of the successor. |
+| A plain subscription that was out of touch | It reads the rest of each old log from a node whose copy ends where the verdict says, and then each generation in between. |
+| A durable one of a bank | Its sources keep their indexes, and new ones come at the end. |
+| A publisher in a replay | Each port takes its counts and hashes along, and the new shard tells of the other ports as it would tell any new publisher. That replaced a flag which had made every port of a new shard look unused. |
+| The bridge | A relay saves the round in hand as a publisher with no session, so that the broker gets its acknowledgements. Then the routes are laid out as at a start. |
+
+We turned down carrying each output's replay window into the new logs. That is all the traffic of a minute, copied while the brakes are on, for a reader that may not exist.
+Restarting the bridge's routes at once was simpler, but saves up to a round twice on a route with no ids.
+
+A subscription used to go on from "the earliest" of the new log, which would have hidden a gap from a reader that was slower than the replay window. The verdict now gives the exact entry.
+
+Outdated clients redialled fast because a link went on searching for a leader, although every node would refuse it for ever. It now stops.
 
 ## What it costs
 

@@ -16,11 +16,9 @@ class PythonSubscription {
                         return expected ? client->subscribe_raw(options, expected->schema, expected->facts)
                                         : client->subscribe_raw(options);
                       })),
-        message_type_(std::move(message_type)) {
-    for (const Source& source : subscription_.get()->sources()) {
-      names_.push_back(text_of(source.name));
-      codecs_.push_back(codecs.of(*source.schema));
-    }
+        message_type_(std::move(message_type)),
+        codecs_by_schema_(std::move(codecs)) {
+    ports();
   }
 
   /// None if `wait` passes first, or the subscription has ended.
@@ -57,7 +55,15 @@ class PythonSubscription {
   }
 
   [[nodiscard]] bool ended() { return settled()->ended(); }
-  [[nodiscard]] const std::vector<py::object>& ports() const { return names_; }
+  /// A durable subscriber may gain some by a change.
+  py::list ports() {
+    for (const Source& source : std::span{subscription_.get()->sources()}.subspan(names_.size())) {
+      names_.push_back(text_of(source.name));
+      codecs_.push_back(codecs_by_schema_.of(*source.schema));
+      ports_.append(names_.back());
+    }
+    return ports_;
+  }
   [[nodiscard]] std::string cursor() { return intact()->cursor(); }
   void acknowledge() { intact()->acknowledge(); }
   void flush() {
@@ -105,6 +111,7 @@ class PythonSubscription {
   }
 
   py::object message_of(const Received& received) {
+    if (received.source->index >= codecs_.size()) ports();
     const py::object value = codecs_[received.source->index]->decode(received.payload);
     return make_message(message_type_, {value, py::cast(received.tag), names_[received.source->index]},
                         lost_);
@@ -112,6 +119,8 @@ class PythonSubscription {
 
   Closable<Subscription> subscription_;
   py::type message_type_;
+  Codecs codecs_by_schema_;
+  py::list ports_;
   std::vector<py::object> names_;  // These two are by source.
   std::vector<SharedCodec> codecs_;
   std::size_t offered_ = 0;

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import threading
 import unittest
+from types import SimpleNamespace
 
 import tagwarden as tw
 from local_cluster import BUILD, PATIENCE, cluster_of, first, tagwarden, wait_for
@@ -43,6 +44,24 @@ GROWN = FILE % 'ingress.spare = {}\nfederate.audit.type = "Audit"' + """
 from = "spare"
 to = "audit"
 """
+BANK = """
+module = "sums.py"
+ingress.gate = {{ count = {count}, pin = {{ step = {step} }} }}
+federate.account = {{ type = "Sum", count = {count}, pin = {{ step = {step} }} }}
+subscriber.books.from = "account.total"
+connect = [{{ from = "gate", to = "account" }}]
+"""
+
+
+def by_port(messages):
+    values = {}
+    for message in messages:
+        values.setdefault(message.port, []).append(message.value)
+    return values
+
+
+def totals(members, values):
+    return {f"account[{member}].total": list(values) for member in members}
 
 
 class ApplyStopTest(unittest.TestCase):
@@ -60,13 +79,13 @@ class ApplyStopTest(unittest.TestCase):
         self.addCleanup(process.kill)
         return process
 
-    def begin_apply(self, text=GROWN):
+    def begin_apply(self, text=GROWN, *options):
         (self.desk / "next.toml").write_text(text)
-        return self.spawn("apply", self.desk / "next.toml", "--stop", "--json", "--timeout=60s",
+        return self.spawn("apply", self.desk / "next.toml", "--stop", "--json", "--timeout=60s", *options,
                           stdout=subprocess.PIPE)
 
-    def apply(self, text=GROWN):
-        return json.loads(self.begin_apply(text).communicate(timeout=PATIENCE)[0])
+    def apply(self, text=GROWN, *options):
+        return json.loads(self.begin_apply(text, *options).communicate(timeout=PATIENCE)[0])
 
     def run_node(self, number):
         self.nodes[number] = self.spawn("node", self.cluster.file, "--data", self.cluster.data,
@@ -132,23 +151,89 @@ class ApplyStopTest(unittest.TestCase):
         tagwarden("stop", *self.at)
         self.assertEqual(self.cluster.wait(), 0, self.cluster.log.read_text())
 
-    def test_a_durable_subscriber_follows_a_bank_to_other_shards(self):
-        bank = """
-            module = "sums.py"
-            ingress.gate = {}
-            federate.account = { type = "Sum", count = 3, pin = { step = %d } }
-            subscriber.books.from = "account.total"
-            connect = [{ from = "gate", to = "account" }]"""
-        self.cluster.file.write_text(bank % 1)
+    def start_bank(self):
+        self.cluster.file.write_text(BANK.format(count=3, step=1))
         client = self.enterContext(self.cluster.start("--nodes=3"))
         self.await_health()
-        with client.subscribe(durable="books") as books, client.publisher() as publisher:
-            gate = publisher.port("gate")
-            gate.publish(1)
-            self.assertEqual([each.value for each in first(books, 3)], [1] * 3)
-            self.assertEqual(self.apply(bank % 2)["result"], "in force")
-            gate.publish(1)
-            self.assertEqual([each.value for each in first(books, 3)], [2] * 3)
+        return client
+
+    def change_bank(self, count, step, *options):
+        told = self.apply(BANK.format(count=count, step=step), *options)
+        self.assertEqual(told["result"], "in force", told)
+
+    def add_to_all(self, times=1):
+        with self.cluster.connect() as client, client.publisher() as publisher:
+            for gate in publisher.ports("gate"):
+                gate.publish_many([1] * times)
+
+    def test_subscribers_follow_a_bank_that_moves_grows_and_shrinks(self):
+        client = self.start_bank()
+        with client.subscribe(durable="books") as books, client.subscribe("account") as plain:
+            self.add_to_all()
+            self.assertEqual(by_port(first(books, 3)), totals(range(3), [1]))
+            self.change_bank(4, 2)
+            self.add_to_all()
+            self.assertEqual(by_port(first(books, 4)), totals(range(3), [2]) | totals([3], [1]))
+            self.assertEqual(len(books.ports), 4)
+            self.change_bank(2, 1, "--drop-state=account", "--drop-state=gate", "--drop-messages=books")
+            self.add_to_all()
+            self.assertEqual(by_port(first(books, 2)), totals(range(2), [3]))
+            self.assertEqual(by_port(first(plain, 8)), totals(range(2), [1, 2, 3]) | totals([2], [1, 2]))
+
+    def test_clients_that_had_nothing_open_go_on_afterwards(self):
+        writer = self.start_bank()
+        reader = self.enterContext(self.cluster.connect())
+        unused = self.enterContext(self.enterContext(self.cluster.connect()).publisher("early"))
+        self.change_bank(4, 2)
+        with reader.subscribe("account[3]") as account, writer.publisher("till") as publisher:
+            for each in publisher, unused:
+                each.port("gate[3]").publish(1)
+            self.assertEqual([each.value for each in first(account, 2)], [1, 2])
+
+    def test_a_replay_goes_on_where_it_was(self):
+        client = self.start_bank()
+
+        def send(publisher, numbers):
+            for number in numbers:
+                publisher.port(f"gate[{number // 4}]").publish(number)
+
+        for session in "same", "other":
+            with client.publisher(session, replays=True) as publisher:
+                send(publisher, range(10))
+        same, other = (client.publisher(session, replays=True) for session in ("same", "other"))
+        send(same, range(6))
+        send(other, [0, 1, 2, 3, 4, 6])
+        self.change_bank(3, 2)
+        with client.subscribe("account") as accounts:
+            with self.assertRaisesRegex(tw.ClientError, "differ from"), other:
+                send(other, range(6, 12))
+            with same:
+                send(same, range(6, 12))
+            self.add_to_all()
+            self.assertEqual(by_port(first(accounts, 5)),
+                             totals([0], [13]) | totals([1], [45]) | totals([2], [44, 55, 56]))
+
+    def test_clients_that_are_out_of_touch_for_two_changes_miss_nothing(self):
+        self.start_bank()
+        reader = self.spawn("tail", "account", "--follow", "--from-start", stdout=subprocess.PIPE)
+        writer = self.spawn("publish", "gate[1]", stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0)
+        writer.stdin.write(b"1\n")
+        self.assertEqual(json.loads(reader.stdout.readline())["value"], 1)
+        for process in reader, writer:
+            process.send_signal(signal.SIGSTOP)
+        for count, step in (4, 2), (5, 1):
+            self.await_health()
+            restart = tagwarden("restart", "--allow-outage", "--trial=1ms", *self.at)  # It ends connections.
+            self.assertEqual(restart.returncode, 0, restart.stdout)
+            self.add_to_all(100)
+            self.change_bank(count, step)
+        for process in reader, writer:
+            process.send_signal(signal.SIGCONT)
+        writer.communicate(b"1\n", timeout=PATIENCE)
+        self.assertEqual(writer.returncode, 0)
+        lines = [json.loads(reader.stdout.readline()) for _ in range(601)]
+        self.assertEqual(by_port(SimpleNamespace(port=line["id"].partition("@")[0], value=line["value"])
+                                 for line in lines), totals([0, 2], range(1, 201)) | totals([1], range(2, 203)))
 
     def test_up_goes_on_without_a_retired_node(self):
         self.cluster.start("--nodes=4").close()

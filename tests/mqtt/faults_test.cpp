@@ -176,6 +176,38 @@ TEST_F(BridgeFaults, AChangeKeepsWhatTellsAResend) {
   expect_booked(51);
 }
 
+TEST_F(BridgeFaults, RoutesCarryOnThroughAStoppedApplyAndSaveNothingTwice) {
+  const auto bank = [](int count, int step) {
+    return fmt::format(R"(ingress.gate = {{ count = {0}, pin = {{ step = {1} }} }}
+                          federate.ledger = {{ type = "Ledger", count = {0}, pin = {{ step = {1} }} }}
+                          subscriber.books.from = "ledger"
+                          connect = [{{ from = "gate", to = "ledger" }}])",
+                       count, step);
+  };
+  launch(3, bank(2, 1));
+  start_broker();
+  Client client = connect();
+  const auto balances = client.subscribe<Balance>({.ports = {"ledger[1]"}});
+  Program& bridge = start_bridge(
+      "[[in]]\ntopic = 'gates/{}'\nport = 'gate'\nat_least_once = true\n"
+      "[[out]]\ntopic = 'books/{}'\ndurable = 'books'\n");
+  Device device(port_, "books/2");
+  write("next.toml", fmt::format("module = \"{}\"\n{}", module_, bank(3, 2)));
+  Program& apply = command({"apply", "next.toml", "--stop", "--timeout=90s"});
+  int sent = 0;
+  await("the bridge to meet the change", [&] {
+    for (int each = 0; each < 5; ++each) device.publish("gates/1", amount(++sent));
+    return bridge.err().find("the federation has changed") != std::string::npos;
+  });
+  ASSERT_EQ(apply.exit_code(), 0) << apply.out() << apply.err();
+  device.publish("gates/1", amount(++sent));
+  expect_balances(*balances, 1, sent);
+  await("its subscription for the new member", [&] { return in_broker_log("gates/2 (QoS 1)") > 0; });
+  device.publish("gates/2", amount(1));
+  await("the new member's balance", [&] { return in_broker_log("'books/2'") > 0; });
+  EXPECT_EQ(counts_at_exit(bridge)["saved"], sent + 1);
+}
+
 TEST_F(BridgeFaults, WhatIsInFlightDuringAnOutageOutlivesTheBrokerAndTheBridge) {
   launch(1);
   start_broker(advised_settings());

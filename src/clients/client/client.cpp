@@ -36,12 +36,12 @@ std::unique_ptr<Publisher> Client::publisher(PublisherOptions options) {
 
 std::unique_ptr<Subscription> Client::subscribe_raw(const SubscriptionOptions& options,
                                                     const Schema* expected) {
-  return client::make_subscription(current_hub(hub_), options, expected, {});
+  return client::make_subscription(hub_, options, expected, {});
 }
 
 std::unique_ptr<Subscription> Client::subscribe_raw(const SubscriptionOptions& options,
                                                     const Schema& expected, const Facts& facts) {
-  return client::make_subscription(current_hub(hub_), options, &expected, facts);
+  return client::make_subscription(hub_, options, &expected, facts);
 }
 
 }  // namespace tw

@@ -6,6 +6,8 @@
 #include "client/fork_guard.hpp"
 #include "client/give_up.hpp"
 #include "client/known_names.hpp"
+#include "client/node_call.hpp"
+#include "os/rest.hpp"
 #include "trust/thread_state.hpp"
 
 namespace tw::client {
@@ -235,26 +237,66 @@ Hub& Hub::latest() {
   return *hub;
 }
 
-protocol::LastChange Hub::change_from(const Hub& before, const std::string& session) {
-  auto change = ask<protocol::LastChange>(protocol::GetLastChange{session});
-  if (change.generation != topology().generation || change.generation != before.topology().generation + 1)
-    throw ClientError(outdated_client);
-  return change;
+Hub& Hub::current() {
+  Hub* hub = this;
+  while (hub->is_outdated()) hub = hub->successor().get();
+  return *hub;
 }
 
-std::shared_ptr<Hub> current_hub(std::shared_ptr<Hub> hub) {
-  while (hub->is_outdated()) hub = {hub, hub->successor().get()};
-  return hub;
+std::shared_ptr<Hub> current_hub(const std::shared_ptr<Hub>& hub) { return {hub, &hub->current()}; }
+
+template <class Expected>
+Expected Hub::ask_around(const protocol::Question& question) {
+  std::string refusal;
+  try {
+    return ask<Expected>(question);
+  } catch (const Unavailable&) {
+    throw;
+  } catch (const ClientError& error) {
+    refusal = error.what();
+  }
+  const std::vector<protocol::NodeEntry> nodes = run([&] { return topology().nodes; });
+  std::exception_ptr unheard;
+  for (std::size_t turn = 0, first = last_to_tell_; turn < nodes.size(); ++turn) {
+    const protocol::NodeEntry& node = nodes[last_to_tell_ = (first + turn) % nodes.size()];
+    if (node.retired) continue;
+    if (thread_gives_up.stop_requested()) throw Unavailable("it has been given up");
+    try {
+      return NodeCall{{node.host, node.port}, credentials_, 5s}.ask<Expected>(question);
+    } catch (const Unavailable&) {
+      unheard = std::current_exception();
+    } catch (const ClientError& error) {
+      if (refusal.size() < 300 && refusal.find(error.what()) == std::string::npos)
+        refusal += fmt::format("; {}", error.what());
+    }
+  }
+  if (unheard) std::rethrow_exception(unheard);
+  throw ClientError(fmt::format("{} ({})", outdated_client, refusal));
+}
+
+protocol::GenerationEnd Hub::end_of(std::uint32_t generation, const std::string& session) {
+  auto end = ask_around<protocol::GenerationEnd>(protocol::GetGenerationEnd{generation, session});
+  if (!end.stop) throw ClientError(outdated_client);
+  return end;
+}
+
+protocol::Ports Hub::find_ended_ports(const protocol::FindEndedPorts& question) {
+  return ask_around<protocol::Ports>(question);
+}
+
+protocol::Messages Hub::read_missed(const protocol::GetMissed& question) {
+  return ask_around<protocol::Messages>(question);
 }
 
 std::jthread keep_trying(std::function<bool()> attempt, std::function<void(const std::string&)> fail) {
   return std::jthread{[attempt = std::move(attempt), fail = std::move(fail)](const std::stop_token& stop) {
     thread_gives_up = stop;
-    for (; !stop.stop_requested(); std::this_thread::sleep_for(10ms)) {
+    for (Duration rest{}; os::rest(rest, stop);) {
       try {
         if (attempt()) return;
+        rest = 10ms;
       } catch (const Unavailable&) {
-        continue;
+        rest = std::clamp<Duration>(2 * rest, 10ms, 1s);
       } catch (const ClientError& error) {
         return fail(error.what());
       }

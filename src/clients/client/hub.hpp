@@ -82,8 +82,26 @@ class Hub {
   std::shared_ptr<Hub> successor();
   /// The last of those so far, or this one.
   Hub& latest();
-  /// For a successor: how the generation of `before` ended. Throws ClientError if that is not known.
-  protocol::LastChange change_from(const Hub& before, const std::string& session);
+  /// That, once it is not known to be outdated.
+  Hub& current();
+  /// Calls `work` with the current hub, and with the next if that fails because of a change. A client that
+  /// has nothing open hears of one only by asking.
+  template <class Work>
+  auto with_current(Work work) {
+    while (true) {
+      Hub& hub = current();
+      try {
+        return work(hub);
+      } catch (const ClientError&) {
+        if (!hub.is_outdated()) throw;
+      }
+    }
+  }
+
+  // These ask about an earlier generation, of each node until one can tell.
+  protocol::GenerationEnd end_of(std::uint32_t generation, const std::string& session);
+  protocol::Ports find_ended_ports(const protocol::FindEndedPorts& question);
+  protocol::Messages read_missed(const protocol::GetMissed& question);
 
   // The rest is for the hub's thread.
 
@@ -97,6 +115,8 @@ class Hub {
  private:
   template <class Expected>
   Expected ask(protocol::Question question);
+  template <class Expected>
+  Expected ask_around(const protocol::Question& question);
   void begin(const std::vector<Address>& seeds);
   void finish();
   void refresh_credentials();
@@ -120,13 +140,14 @@ class Hub {
   std::optional<ClockPoll> clock_poll_;
   std::map<const void*, std::function<void(protocol::StopOutcome)>> exit_listeners_;
   Instant next_report_{};
+  std::atomic<std::size_t> last_to_tell_ = 0;  // Of the nodes that were asked around.
   std::mutex successor_mutex_;
   std::shared_ptr<Hub> successor_;
   std::atomic<Hub*> next_ = nullptr;  // The same, without the lock.
 };
 
 /// That hub, or a successor if the federation has changed.
-std::shared_ptr<Hub> current_hub(std::shared_ptr<Hub> hub);
+std::shared_ptr<Hub> current_hub(const std::shared_ptr<Hub>& hub);
 
 /// The hub of something that carries on through a change. Any thread may use it.
 class FollowedHub {

@@ -131,9 +131,10 @@ bool LeaderLink::can_wait(const Copy& copy) const {
 
 void LeaderLink::tick() {
   if (nodes_version_ != topology_.nodes_version) follow_nodes();
-  if (topology_.outdated && !std::exchange(told_outdated_, true)) {
+  if (topology_.outdated) {
     protocol::Reply refusal = protocol::Refused{.reason = outdated_client};
-    handlers_.reply(refusal);
+    if (!std::exchange(told_outdated_, true)) handlers_.reply(refusal);
+    return;  // No node will take its calls again.
   }
   is_idle_ = leader_ && !copies_[*leader_].asked && (is_idle_ || (handlers_.is_idle && handlers_.is_idle()));
   note_silence();

@@ -95,6 +95,17 @@ TEST_F(BadLine, AMessageThatTakesLongToCrossIsNotBegunAgain) {
   EXPECT_EQ(losses_, 0);
 }
 
+TEST_F(BadLine, AnOutdatedLinkCallsNoMore) {
+  open_link();
+  ASSERT_NO_FATAL_FAILURE(answer_until_connected(0s));
+  topology_.outdated = true;
+  calls_.clear();
+  io_.run_for(500ms);
+  boost::system::error_code error;
+  acceptor_.accept(error);
+  EXPECT_EQ(error, boost::asio::error::would_block);
+}
+
 TEST_F(BadLine, ANameThatIsNotAnsweredHoldsUpNoOther) {
   topology_.nodes[0].host = "live.test";
   topology_.nodes.push_back({"n1", "unanswered.test", topology_.nodes[0].port});

@@ -116,6 +116,7 @@ void Outbox::pass_over(std::uint64_t number, const protocol::ItemView& item, Ear
 
 void Outbox::confirm(Earlier& earlier) {
   --ports_in_doubt_;
+  earlier.is_confirmed = true;
   if (!earlier.held.empty()) doubts_.erase(earlier.held.front());
   for (const std::uint64_t held : std::exchange(earlier.held, {})) passed_.push(held);
 }
@@ -132,10 +133,26 @@ void Outbox::refuse_moved() {
   moved_and_held_.clear();
 }
 
-void Outbox::add_again() {
+void Outbox::count_in(const Earlier& earlier) {
+  if (earlier.saved.items == 0) return;
+  all_earlier_.add(earlier.saved);
+  if (replays_ && earlier.passed.items < earlier.saved.items) ++short_ports_;
+  if (replays_ && !earlier.is_confirmed) ++ports_in_doubt_;
+}
+
+void Outbox::learn_earlier(const std::vector<history::PortCount>& ports) {
+  std::erase_if(earlier_, [](const auto& port) { return !port.second.is_taken_over; });
+  for (const history::PortCount& port : ports) {
+    if (const auto [known, is_new] = earlier_.try_emplace(port.federate, Earlier{port}); is_new)
+      count_in(known->second);
+  }
+  if (!replays_) return;
   const Bytes waiting = std::exchange(bytes_, {});
   ByteView items = waiting;
-  for (const Entry& entry : std::exchange(entries_, {})) add(entry.number, protocol::take_item(items));
+  for (const Entry& entry : std::exchange(entries_, {})) {
+    const protocol::ItemView item = protocol::take_item(items);
+    earlier_[item.federate].is_taken_over ? push(entry.number, item, forever) : add(entry.number, item);
+  }
 }
 
 std::vector<protocol::Unsaved> Outbox::unsaved() const {
@@ -183,16 +200,7 @@ void Outbox::opened(std::uint64_t saved, const std::vector<history::PortCount>& 
   if (!std::exchange(ever_opened_, true)) {
     ever_sent_ = saved;
     first_ = saved + 1;
-  }
-  if (!std::exchange(knows_earlier_, true)) {
-    earlier_.clear();
-    for (const history::PortCount& port : ports) {
-      earlier_[port.federate] = {port};
-      all_earlier_.add(port);
-      if (replays_ && port.items > 0) ++short_ports_;
-    }
-    ports_in_doubt_ = short_ports_;
-    if (replays_) add_again();
+    learn_earlier(ports);
   }
   if (saved < saved_) {
     throw ClientError(fmt::format(
@@ -271,8 +279,17 @@ std::optional<std::uint64_t> Outbox::number_at(std::uint64_t place) const {
 void Outbox::skip(std::uint64_t place) { entries_.at(place - first_).skipped = true; }
 
 void Outbox::take_over_port(std::uint32_t federate, const Outbox& former, std::uint32_t its_federate) {
-  if (const auto port = former.earlier_.find(its_federate); port != former.earlier_.end())
-    earlier_[federate] = port->second;
+  const auto found = former.earlier_.find(its_federate);
+  Earlier earlier = found == former.earlier_.end() ? Earlier{} : found->second;
+  if ((!former.ever_opened_ && !earlier.is_taken_over) || earlier_.contains(federate)) return;
+  earlier.is_taken_over = true;
+  count_in(earlier);
+  if (!earlier.held.empty()) doubts_[earlier.held.front()] = federate;
+  if (std::ranges::count(former.moved_and_held_, its_federate) > 0) {
+    if (!moved_) moved_ = {former.moved_.value().number, federate, earlier.passed.items};
+    moved_and_held_.push_back(federate);
+  }
+  earlier_[federate] = std::move(earlier);
 }
 
 void Outbox::hand_over(const std::function<Outbox&(protocol::ItemView&)>& reroute) {

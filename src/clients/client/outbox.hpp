@@ -52,9 +52,10 @@ class Outbox {
   /// Drops that item and all after it.
   void truncate(std::uint64_t place);
 
-  // After a change, the same publisher goes on in other outboxes. What it has saved is then no replay's.
+  // After a change, the same publisher goes on in other outboxes.
 
-  void continue_after_change() { knows_earlier_ = true; }
+  /// Keeps what earlier publishers had saved on the port, and how far its replay has come, if `former` knew.
+  /// Call it before the first opening.
   void take_over_port(std::uint32_t federate, const Outbox& former, std::uint32_t its_federate);
   /// Moves each item to the outbox that `reroute` gives, once that has changed its port. Settle first.
   void hand_over(const std::function<Outbox&(protocol::ItemView&)>& reroute);
@@ -108,12 +109,15 @@ class Outbox {
     std::uint64_t added = 0;          // Passed over or not.
     Tag progress;                     // Of those that were passed over.
     std::vector<std::uint64_t> held;  // Numbers that get receipts if the whole replay proves equal.
+    bool is_confirmed = false;
+    bool is_taken_over = false;  // The shard's count includes this publisher's own items.
   };
 
   void push(std::uint64_t number, const protocol::ItemView& item, Duration stale_at);
   void pass_over(std::uint64_t number, const protocol::ItemView& item, Earlier& earlier);
   void confirm(Earlier& earlier);
-  void add_again();
+  void count_in(const Earlier& earlier);
+  void learn_earlier(const std::vector<history::PortCount>& ports);
 
   bool replays_;
   bool skips_;
@@ -135,7 +139,6 @@ class Outbox {
   std::uint64_t first_ = 1;  // The place of the first entry.
   std::uint64_t saved_ = 0;
   bool ever_opened_ = false;
-  bool knows_earlier_ = false;
   std::uint64_t ever_sent_ = 0;  // The highest place, on any connection.
   std::size_t sent_entries_ = 0;
   std::size_t sent_bytes_ = 0;

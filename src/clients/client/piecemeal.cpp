@@ -16,7 +16,8 @@ std::vector<FoundPort> find_in_directory(const std::shared_ptr<Hub>& hub,
     if (!enumerators[entry.schema]) {
       enumerators[entry.schema] =
           std::make_shared<Enumerators>(answer.facts[entry.schema], [hub, name = entry.name] {
-            protocol::Ports latest = hub->find_ports(protocol::FindPorts{{name}}, nullptr, {});
+            protocol::Ports latest = hub->with_current(
+                [&](Hub& current) { return current.find_ports(protocol::FindPorts{{name}}, nullptr, {}); });
             return std::move(latest.facts[latest.ports.at(0).schema]);
           });
     }
@@ -34,6 +35,14 @@ std::vector<FoundPort> find_in_directory(const std::shared_ptr<Hub>& hub,
 
 }  // namespace
 
+Client Piecemeal::current(const Client& client) {
+  Client copy = client;
+  copy.hub_ = current_hub(client.hub_);
+  return copy;
+}
+
+bool Piecemeal::is_outdated(const Client& client) { return client.hub_->is_outdated(); }
+
 std::unique_ptr<Relay> Piecemeal::relay(Client& client, ShardId shard, PublisherOptions options) {
   return make_relay(client.hub_, shard, std::move(options));
 }
@@ -43,7 +52,9 @@ std::vector<FoundPort> Piecemeal::find_ports(Client& client, const std::string& 
 }
 
 std::vector<FoundPort> Piecemeal::find_source(Client& client, const std::string& durable) {
-  return find_in_directory(client.hub_, protocol::FindSubscriber{durable});
+  return client.hub_->with_current([&](Hub& hub) {
+    return find_in_directory({client.hub_, &hub}, protocol::FindSubscriber{durable});
+  });
 }
 
 }  // namespace tw::client

@@ -26,6 +26,11 @@ struct FoundPort {
 /// For a client that serves each shard whether or not the others run.
 class Piecemeal {
  public:
+  /// Ports and relays are those of the generation that a client first met. This gives one that has met the
+  /// latest.
+  static Client current(const Client& client);
+  static bool is_outdated(const Client& client);
+
   /// Returns once it has begun on any shard.
   static std::unique_ptr<PiecemealSubscription> subscribe(Client& client, const std::string& pattern);
   static std::unique_ptr<Relay> relay(Client& client, ShardId shard, PublisherOptions options);

@@ -14,8 +14,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration farewell = 1s;
 
-std::string unique_session_name() { return fmt::format("~{:016x}{:016x}", random_number(), random_number()); }
-
 void check(const RawPort& port, const Outgoing& message) {
   const auto refuse = [&](const std::string& cause) { throw ClientError(port.name + ": " + cause); };
   if (!message.payload && !message.progress) refuse("there is neither a value nor progress to send");
@@ -37,6 +35,8 @@ void check(const RawPort& port, const Outgoing& message) {
 
 }  // namespace
 
+std::string unique_session_name() { return fmt::format("~{:016x}{:016x}", random_number(), random_number()); }
+
 SessionPublisher::SessionPublisher(std::shared_ptr<Hub> hub, PublisherOptions options,
                                    std::optional<ShardId> home)
     : hub_(std::move(hub)),
@@ -46,14 +46,13 @@ SessionPublisher::SessionPublisher(std::shared_ptr<Hub> hub, PublisherOptions op
       home_shard_(options_.session.empty() ? std::nullopt : home) {}
 
 SessionPublisher::~SessionPublisher() {
-  if (options_.session.empty()) {
-    std::unique_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
+  if (protocol::is_nameless(session_)) {
     begin_closing();
     changed_.wait_for(lock, farewell, [&] {
       return find_lane([](const SessionLane& lane) { return !lane.closed && !lane.broken; }) == nullptr;
     });
   }
-  std::unique_lock lock(mutex_);
   closing_ = true;
   std::jthread crossing = std::move(crossing_);
   lock.unlock();
@@ -71,12 +70,12 @@ void SessionPublisher::operator delete(SessionPublisher* self, std::destroying_d
 }
 
 std::vector<RawPort> SessionPublisher::raw_ports(const std::string& pattern, const Schema* expected) {
-  return take_on(hub_->find_ports(protocol::FindPorts{{pattern}}, expected, {}));
+  return open_ports(pattern, expected, {});
 }
 
 std::vector<RawPort> SessionPublisher::raw_ports(const std::string& pattern, const Schema& expected,
                                                  const Facts& facts) {
-  return take_on(hub_->find_ports(protocol::FindPorts{{pattern}}, &expected, facts));
+  return open_ports(pattern, &expected, facts);
 }
 
 std::vector<RawPort> SessionPublisher::take_on(protocol::Ports found) {
@@ -125,11 +124,12 @@ std::uint64_t SessionPublisher::send_sign(const RawPort& port, Sign sign) {
   return add(port, {}, std::nullopt, sign);
 }
 
-void SessionPublisher::add_port(const std::string& name, std::uint32_t federate) {
+void SessionPublisher::add_port(const RawPort& port, std::uint32_t federate) {
   hub_->run([&] {
     const std::scoped_lock lock(mutex_);
+    if (!only_shard_) throw ClientError(outdated_client);
     go_home();
-    routes_.push_back({&lane_of(only_shard_.value()), federate, name});
+    routes_.push_back({&lane_of(*only_shard_), federate, port.name, std::nullopt, port.schema});
   });
 }
 

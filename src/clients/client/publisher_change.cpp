@@ -3,22 +3,46 @@
 
 namespace tw::client {
 
-// A relay's owner has chosen its shard, and a replay is compared by shard.
-bool SessionPublisher::begin_to_cross() {
+void SessionPublisher::outlast_changes(Duration since) {
   const std::scoped_lock lock(mutex_);
-  if (only_shard_ || holds_news() || failure_ || closing_) return false;
+  outlasts_changes_ = true;
+  epoch_ = EpochChoice{created_at_ = since};
+}
+
+std::vector<RawPort> SessionPublisher::open_ports(const std::string& pattern, const Schema* expected,
+                                                  const Facts& facts) {
+  while (true) {
+    Hub& hub = *hub_;
+    try {
+      return take_on(hub.find_ports(protocol::FindPorts{{pattern}}, expected, facts));
+    } catch (const ClientError&) {
+      if (!hub.is_outdated()) throw;
+      std::unique_lock lock = enter();
+      if (&*hub_ == &hub && !begin_to_cross()) throw;
+      if (!hub.within_timeout(changed_, lock, [&] { return &*hub_ != &hub || failure_; }))
+        throw Unavailable("the federation has just changed");
+      if (&*hub_ == &hub) std::rethrow_exception(failure_);
+    }
+  }
+}
+
+bool SessionPublisher::begin_to_cross() {
+  // A relay's owner has chosen its shard.
+  const bool is_bound = only_shard_ && !(outlasts_changes_ && lanes_.at(*only_shard_).outbox.ever_opened());
+  if (is_bound || failure_ || closing_) return false;
   if (std::exchange(is_crossing_, true)) return true;
-  crossing_ = keep_trying([this] { return cross(); },
+  crossing_ = keep_trying([this] { return hub_->with_current([this](Hub& hub) { return cross(hub); }); },
                           [this](const std::string& cause) {
                             const std::scoped_lock held(mutex_);
                             for (auto& [shard, lane] : lanes_) break_session(lane, cause);
+                            if (!failure_) failure_ = std::make_exception_ptr(ClientError(cause));
+                            changed_.notify_all();
                           });
   return true;
 }
 
-bool SessionPublisher::cross() {
-  Hub& successor = *hub_->successor();
-  const protocol::LastChange change = successor.change_from(*hub_, session_);
+bool SessionPublisher::cross(Hub& successor) {
+  const protocol::GenerationEnd change = successor.end_of(hub_->topology().generation, session_);
   protocol::FindPorts names;
   for (const std::scoped_lock lock(mutex_); const Route& route : routes_)
     names.patterns.push_back(route.name);
@@ -32,16 +56,19 @@ bool SessionPublisher::cross() {
   });
 }
 
-void SessionPublisher::settle_by(const protocol::LastChange& change) {
+void SessionPublisher::settle_by(const protocol::GenerationEnd& change) {
   for (auto& [shard, lane] : lanes_) {
     std::unique_lock lock(mutex_);
-    const auto told = std::ranges::find(change.sessions, shard, &protocol::LastChange::Session::shard);
+    const auto told = std::ranges::find(change.sessions, shard, &protocol::GenerationEnd::Session::shard);
     // A shard forgets a nameless session that is idle.
     if (lane.outbox.ever_opened() && (home_shard_ || lane.outbox.oldest()))
       lane.outbox.opened(told == change.sessions.end() ? 0 : told->saved);
     lane.open = false;
-    lock.unlock();
-    pump(lane);
+    do {
+      lock.unlock();
+      pump(lane);
+      lock.lock();
+    } while (lane.outbox.owes_receipts());
   }
 }
 
@@ -55,6 +82,10 @@ void SessionPublisher::move_lanes(Hub& successor, const protocol::Ports& found) 
   }
   hub_.move_to(successor);
   auto& former = former_lanes_.emplace_back(std::exchange(lanes_, {}));
+  if (std::exchange(only_shard_, std::nullopt)) {
+    session_ = unique_session_name();
+    home_shard_.reset();
+  }
   if (home_shard_) home_shard_ = home_of_session(session_, successor.topology().session_homes);
   home_ = nullptr;
   epoch_ = EpochChoice{created_at_};

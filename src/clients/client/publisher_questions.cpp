@@ -94,9 +94,12 @@ void SessionPublisher::save_queues(std::vector<history::BrokerQueue> queues) {
   const std::scoped_lock one_at_a_time(asking_);
   std::unique_lock lock = enter();
   await_answers(lock);
-  home_->question = protocol::GetProgress{.queues = std::move(queues)};
-  post_pump(*home_);
-  await_answers(lock);
+  if (only_shard_) {
+    home_->question = protocol::GetProgress{.queues = std::move(queues)};
+    post_pump(*home_);
+    await_answers(lock);
+  }
+  if (!only_shard_) throw ClientError(outdated_client);
 }
 
 std::vector<Tag> SessionPublisher::progress(std::span<const RawPort> ports) {

@@ -65,9 +65,8 @@ void SessionPublisher::hear_all_lanes() {
 
 history::PortCount SessionPublisher::count_earlier(const RawPort& port) {
   std::unique_lock lock = enter();
-  SessionLane* const lane = route_of(port).lane;
-  wait(lock, [&] { return lane->outbox.ever_opened() ? nullptr : lane; });
-  return lane->outbox.saved_earlier(route_of(port).federate);
+  wait(lock, [&] { return route_of(port).lane->outbox.ever_opened() ? nullptr : route_of(port).lane; });
+  return route_of(port).lane->outbox.saved_earlier(route_of(port).federate);
 }
 
 bool SessionPublisher::is_unheard(const SessionLane& lane) {

@@ -60,7 +60,6 @@ SessionLane& SessionPublisher::lane_of(ShardId shard) {
   const auto [position, added] = lanes_.try_emplace(shard, replays_, options_.on_refused != nullptr);
   SessionLane& lane = position->second;
   if (!added) return lane;
-  if (!former_lanes_.empty()) lane.outbox.continue_after_change();
   lane.listed = lane.vouched = !home_shard_;
   lane.link = hub_->link_to(shard, {.connected =
                                         [this, &lane](const protocol::ShardStatus&) {
@@ -198,7 +197,7 @@ void SessionPublisher::on_opened(SessionLane& lane, const protocol::SessionOpene
     return break_session(lane, error.what());
   }
   if (first && !lane.vouched) list_lanes();
-  if (!first || !replays_ || lane.broken || !former_lanes_.empty()) return;
+  if (!first || !replays_ || lane.broken) return;
   replaying_ = true;
   for (auto& [shard, other] : lanes_) ++other.progress;
   check_replay(lane);
@@ -207,7 +206,7 @@ void SessionPublisher::on_opened(SessionLane& lane, const protocol::SessionOpene
 
 // Hanging up also discards the refusals of the frames that were under way behind this one.
 void SessionPublisher::on_refused(SessionLane& lane, const protocol::Refused& refused) {
-  if (refused.reason == outdated_client && begin_to_cross()) return;
+  if (const std::scoped_lock held(mutex_); refused.reason == outdated_client && begin_to_cross()) return;
   lane.link->reconnect(refused.temporary ? after_temporary_refusal : Duration{});
   std::unique_lock lock(mutex_);
   if (refused.temporary) {

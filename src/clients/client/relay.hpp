@@ -23,7 +23,10 @@ class Relay : public Publisher {
   };
 
   /// Handles count from 0, in the order of these calls.
-  virtual void add_port(const std::string& name, std::uint32_t federate) = 0;
+  virtual void add_port(const RawPort& port, std::uint32_t federate) = 0;
+  /// Lets it finish its work after a change, with no session, on whichever shards then have its ports. It
+  /// counts as made at the boot time `since`, so that its successor evicts no later relay.
+  virtual void outlast_changes(Duration since) = 0;
   virtual std::vector<PortRange> ranges_of(std::span<const RawPort> ports) = 0;
 
   /// A message that the shard leaves out for those terms counts as saved.

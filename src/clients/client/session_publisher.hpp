@@ -16,6 +16,8 @@ namespace tw::client {
 
 inline constexpr std::uint64_t no_number = std::numeric_limits<std::uint64_t>::max();
 
+std::string unique_session_name();
+
 /// The session on one shard.
 struct SessionLane {
   SessionLane(bool replays, bool skips) : outbox(replays, skips) {}
@@ -80,7 +82,8 @@ class SessionPublisher final : public Relay {
   /// The same, but it does not wait for the clock to reach the first tag.
   Seat ask_for_seat(const std::string& pool, const std::string& holder);
   void keep_to(ShardId shard) { only_shard_ = shard; }
-  void add_port(const std::string& name, std::uint32_t federate) override;
+  void add_port(const RawPort& port, std::uint32_t federate) override;
+  void outlast_changes(Duration since) override;
   std::vector<PortRange> ranges_of(std::span<const RawPort> ports) override;
   std::uint64_t relay(const RawPort& port, const Outgoing& message, const protocol::Relayed& terms) override;
   LeftOut take_left_out() override;
@@ -185,11 +188,12 @@ class SessionPublisher final : public Relay {
   void fail(SessionLane& lane, const std::exception_ptr& failure);
 
   // Carrying on after `apply --stop`, when each port may be in another shard (publisher_change.cpp).
-  /// Returns false if it cannot.
+  std::vector<RawPort> open_ports(const std::string& pattern, const Schema* expected, const Facts& facts);
+  /// Returns false if it cannot. Call it with the lock.
   bool begin_to_cross();
   /// Returns false if it must be tried again.
-  bool cross();
-  void settle_by(const protocol::LastChange& change);
+  bool cross(Hub& successor);
+  void settle_by(const protocol::GenerationEnd& change);
   void move_lanes(Hub& successor, const protocol::Ports& found);
 
   template <class Work>
@@ -244,7 +248,7 @@ class SessionPublisher final : public Relay {
 
   FollowedHub hub_;
   const PublisherOptions options_;
-  const std::string session_;
+  std::string session_;
   const bool replays_;
   std::optional<ShardId> home_shard_;
   std::optional<ShardId> only_shard_;  // Of a relay.
@@ -258,7 +262,7 @@ class SessionPublisher final : public Relay {
   std::condition_variable changed_;
   std::map<ShardId, SessionLane> lanes_;
   SessionLane* home_ = nullptr;  // From the first use on.
-  const Duration created_at_ = boot_time();
+  Duration created_at_ = boot_time();
   EpochChoice epoch_{created_at_};
   std::uint64_t birth_ = 0;
   bool all_listed_ = true;
@@ -278,6 +282,7 @@ class SessionPublisher final : public Relay {
   bool closing_ = false;
   bool replaying_ = false;                                  // `holds_news` may be true.
   std::list<std::map<ShardId, SessionLane>> former_lanes_;  // A caller may still be waiting for one.
+  bool outlasts_changes_ = false;
   bool is_crossing_ = false;
   std::jthread crossing_;
 };

@@ -2,7 +2,6 @@
 
 #include <xxhash.h>
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <condition_variable>
 #include <deque>
 #include <list>
@@ -12,15 +11,17 @@
 #include "base/overloaded.hpp"
 #include "base/prefetch.hpp"
 #include "client/cursor_text.hpp"
+#include "client/give_up.hpp"
 #include "client/piecemeal.hpp"
 #include "client/shared_releases.hpp"
+#include "client/source_list.hpp"
+#include "client/subscription_lane.hpp"
 #include "protocol/client_frames.hpp"
 
 namespace tw::client {
 namespace {
 
 using namespace std::chrono_literals;
-using history::Cursor;
 
 constexpr Duration resubscribe_after_refusal = 100ms;
 /// How long a leader may stay up after the word that nodes are exiting, before its stream counts as ended.
@@ -37,40 +38,11 @@ std::vector<std::string> patterns_of(const SubscriptionOptions& options) {
   return patterns;
 }
 
-/// The subscription on one shard.
-struct ShardFeed {
-  ShardId shard = 0;
-  std::vector<std::uint32_t> channels;
-  boost::unordered_flat_map<std::uint32_t, const Source*> sources;  // By channel.
-  std::unique_ptr<LeaderLink> link;                                 // For the hub's thread alone.
-  std::optional<Cursor> received;                                   // Where a new connection resumes.
-  std::optional<Instant> lost_at = steady_now();
-  Instant given_up_at{};
-  std::optional<Tag> at_stop;  // The leader's last word was that it has sent everything up to this stop.
-  bool begun = false;
-  bool ended = false;
-  bool paused = false;
-  std::size_t queued_bytes = 0;
-  std::optional<Cursor> to_acknowledge;
-  std::optional<Cursor> acknowledged;
-  bool acknowledging = false;
-};
-
-/// The messages of one frame, which are decoded as they are read. With none, it is just a later cursor.
-struct Arrival {
-  std::size_t lane = 0;
-  Bytes messages;
-  Cursor after;
-  std::size_t read = 0;  // Of `messages`.
-
-  [[nodiscard]] std::size_t bytes() const { return sizeof(Arrival) + messages.size(); }
-};
-
 class ShardSubscription final : public PiecemealSubscription {
  public:
-  ShardSubscription(std::shared_ptr<Hub> hub, SubscriptionOptions options, protocol::Ports ports)
+  ShardSubscription(std::shared_ptr<Hub> hub, SubscriptionOptions options, const protocol::Ports& ports)
       : hub_(std::move(hub)), options_(std::move(options)) {
-    lay_out(std::move(ports));
+    lay_out(ports);
     if (!options_.timed_for.empty()) releases_ = SharedReleases::of(*hub_, options_.timed_for);
     if (!options_.cursor.empty()) {
       taken_ = parse_cursor(options_.cursor, fingerprint_, lanes_.size());
@@ -102,8 +74,11 @@ class ShardSubscription final : public PiecemealSubscription {
   void wait_until_begun() {
     std::unique_lock lock = enter();
     // A cursor must not stand for "the oldest", which will be another message by the time that it is used.
-    for (ShardFeed& lane : lanes_)
-      wait(lock, lane, [&] { return lane.begun && lane.received != protocol::earliest_cursor; });
+    const auto has_begun = [](const ShardFeed& lane) {
+      return lane.is_former || (lane.begun && lane.received != protocol::earliest_cursor);
+    };
+    for (auto lane = lanes_.begin(); lane != lanes_.end(); lane = std::ranges::find_if_not(lanes_, has_begun))
+      wait(lock, *lane, [&] { return has_begun(*lane); });
   }
 
   void wait_until_any_has_begun() {
@@ -117,7 +92,10 @@ class ShardSubscription final : public PiecemealSubscription {
     return std::ranges::all_of(lanes_, &ShardFeed::begun);
   }
 
-  [[nodiscard]] const std::vector<Source>& sources() const override { return sources_; }
+  [[nodiscard]] const std::vector<Source>& sources() const override {
+    const std::unique_lock lock = enter();
+    return sources_.all();
+  }
 
   std::optional<Received> next(Duration wait) override {
     if (wait <= Duration{} && home_.is_this_one() && steady_now() < quiet_until_.load()) return std::nullopt;
@@ -175,28 +153,24 @@ class ShardSubscription final : public PiecemealSubscription {
   }
 
  private:
-  void lay_out(protocol::Ports ports) {
-    const auto schemas = std::make_shared<const std::vector<Schema>>(std::move(ports.schemas));
-    std::map<ShardId, std::map<std::uint32_t, std::uint32_t>> positions;
-    for (protocol::PortEntry& port : ports.ports) {
-      const auto position = static_cast<std::uint32_t>(sources_.size());
-      if (!positions[port.shard].try_emplace(port.channel, position).second) continue;
-      writers_.push_back({port.shard, port.federate});
-      sources_.push_back({std::move(port.name), position, {schemas, &(*schemas)[port.schema]}});
-    }
-    unread_from_.resize(sources_.size());
-    make_lanes(positions);
+  void lay_out(const protocol::Ports& ports) {
+    sources_.add(ports);
+    SourceList::Places places = sources_.places_of(ports);
+    writers_.resize(sources_.all().size());
+    for (const protocol::PortEntry& port : ports.ports)
+      writers_[places[port.shard][port.channel]] = {port.shard, port.federate};
+    make_lanes(places);
   }
 
-  /// The sources' positions, by shard and channel.
-  void make_lanes(const std::map<ShardId, std::map<std::uint32_t, std::uint32_t>>& positions) {
+  void make_lanes(const SourceList::Places& positions) {
+    unread_from_.resize(sources_.all().size());
     Bytes identity = to_bytes(std::array{hub_->topology().federation, hub_->topology().plan});
     for (const auto& [shard, channels] : positions) {
       ShardFeed& lane = lanes_.emplace_back();
       lane.shard = shard;
       for (const auto& [channel, position] : channels) {
         lane.channels.push_back(channel);
-        lane.sources[channel] = &sources_[position];
+        lane.sources[channel] = &sources_.all()[position];
       }
       encode(identity, shard);
       encode(identity, lane.channels);
@@ -215,67 +189,79 @@ class ShardSubscription final : public PiecemealSubscription {
   void begin_to_cross() {
     const std::scoped_lock lock(mutex_);
     if (failure_ || std::exchange(is_crossing_, true)) return;
-    crossing_ = keep_trying([this] { return cross(); },
-                            [this](const std::string& cause) {
-                              const std::scoped_lock held(mutex_);
-                              failure_ = cause;
-                              changed_.notify_all();
-                            });
+    crossing_ = keep_trying(
+        [this] { return !has_unread() && hub_->with_current([this](Hub& hub) { return cross(hub); }); },
+        [this](const std::string& cause) {
+          const std::scoped_lock held(mutex_);
+          failure_ = cause;
+          changed_.notify_all();
+        });
   }
 
-  /// Returns false until the user has read all that came before the change.
-  bool cross() {
-    std::unique_lock lock(mutex_);
-    const auto has_unread = [this] {
-      return std::ranges::any_of(arrivals_,
-                                 [](const Arrival& each) { return each.read < each.messages.size(); });
-    };
-    if (has_unread()) return false;
-    lock.unlock();
-    Hub& successor = *hub_->successor();
-    const Tag stop = successor.change_from(*hub_, {}).stop;
-    protocol::FindPorts names;
-    for (const Source& source : sources_) names.patterns.push_back(source.name);
-    protocol::Ports found =
-        options_.durable.empty()
-            ? successor.find_ports(names, nullptr, {})
-            : successor.find_ports(protocol::FindSubscriber{options_.durable}, nullptr, {});
-    // A durable subscriber's ports come in the order of their new shards.
-    std::map<std::string, std::uint32_t> positions;
-    for (const Source& source : sources_) positions[source.name] = source.index;
-    std::ranges::sort(found.ports, {}, [&](const protocol::PortEntry& port) { return positions[port.name]; });
-    const auto is_same = [&](const protocol::PortEntry& port, const Source& source) {
-      return port.name == source.name && found.schemas[port.schema].nodes == source.schema->nodes;
-    };
-    return hub_->run([&] {
-      std::unique_lock held(mutex_);
-      if (has_unread()) return false;
-      const auto has_all = [&](const ShardFeed& lane) { return lane.at_stop >= stop; };
-      if (exit_alarm_ || !std::ranges::equal(found.ports, sources_, is_same) ||
-          (options_.durable.empty() && !std::ranges::all_of(lanes_, has_all)))
-        throw ClientError(outdated_client);
-      move_lanes(successor, found);
-      held.unlock();
-      connect();
-      changed_.notify_all();
-      return true;
+  [[nodiscard]] bool has_unread() const {
+    const std::scoped_lock lock(mutex_);
+    return std::ranges::any_of(arrivals_,
+                               [](const Arrival& each) { return each.read < each.messages.size(); });
+  }
+
+  /// Returns false until the user has read all that came before the latest generation.
+  bool cross(Hub& latest) {
+    hub_->run([&] {
+      const std::scoped_lock lock(mutex_);
+      if (exit_alarm_) throw ClientError(outdated_client);
+      hub_->listen_for_exit(this, nullptr);
+      for (ShardFeed& lane : lanes_) {
+        lane.link.reset();
+        lane.lost_at = lane.lost_at.value_or(steady_now());
+      }
     });
+    const protocol::GenerationEnd end = latest.end_of(generation_, {});
+    if (!options_.durable.empty()) {
+      const protocol::Ports found = latest.find_ports(protocol::FindSubscriber{options_.durable},
+                                                      sources_.all().front().schema.get(), {});
+      return !has_unread() && hub_->run([&] { return move_lanes(latest, found, nullptr); });
+    }
+    for (ShardFeed& lane : lanes_) {
+      while (lane.received && lane.received != protocol::earliest_cursor && lane.at_stop < end.stop) {
+        if (options_.seat) throw ClientError(outdated_client);
+        if (has_unread() || thread_gives_up.stop_requested()) return false;
+        const Bytes frame = to_bytes(
+            protocol::Reply{latest.read_missed({generation_, lane.shard, lane.channels, *lane.received})});
+        hub_->run([&] { on_messages(lane, frame); });
+      }
+    }
+    if (has_unread()) return false;
+    const protocol::FindPorts wanted{patterns_of(options_)};
+    const protocol::Ports found = generation_ + 1 == latest.topology().generation
+                                      ? latest.find_ports(wanted, nullptr, {})
+                                      : latest.find_ended_ports({generation_ + 1, wanted});
+    return hub_->run([&] { return move_lanes(latest, found, &end.next_starts); });
   }
 
-  void move_lanes(Hub& successor, const protocol::Ports& found) {
-    hub_->listen_for_exit(this, nullptr);
-    hub_.move_to(successor);
-    for (ShardFeed& lane : former_lanes_.emplace_back(std::exchange(lanes_, {}))) lane.link.reset();
-    std::map<ShardId, std::map<std::uint32_t, std::uint32_t>> positions;
-    for (std::uint32_t source = 0; const protocol::PortEntry& port : found.ports)
-      positions[port.shard][port.channel] = source++;
-    make_lanes(positions);
-    taken_.assign(lanes_.size(), protocol::earliest_cursor);
+  /// With `starts`, it goes on there in the next generation. Returns whether it is now in the latest.
+  bool move_lanes(Hub& latest, const protocol::Ports& found, const std::vector<Index>* starts) {
+    const std::scoped_lock lock(mutex_);
+    if (starts == nullptr) sources_.add(found);
+    const SourceList::Places places = sources_.places_of(found);
+    if (places.empty()) throw ClientError(outdated_client);
+    generation_ = starts == nullptr ? latest.topology().generation : generation_ + 1;
+    const bool has_crossed = generation_ == latest.topology().generation;
+    if (has_crossed) hub_.move_to(latest);
+    for (ShardFeed& lane : former_lanes_.emplace_back(std::exchange(lanes_, {}))) {
+      lane.is_former = true;
+      lost_acknowledgement_ |= std::exchange(lane.to_acknowledge, {}) > lane.acknowledged;
+    }
+    make_lanes(places);
+    for (ShardFeed& lane : lanes_) {
+      if (starts != nullptr) lane.received = Cursor{starts->at(lane.shard)};
+      taken_[index_of(lane)] = lane.received.value_or(protocol::earliest_cursor);
+    }
     arrivals_.clear();
     releases_.reset();
-    for (ShardFeed& lane : former_lanes_.back())
-      lost_acknowledgement_ |= std::exchange(lane.to_acknowledge, {}) > lane.acknowledged;
-    is_crossing_ = false;
+    is_crossing_ = !has_crossed;
+    if (has_crossed) connect();
+    changed_.notify_all();
+    return has_crossed;
   }
 
   /// A change sends again what a durable subscriber had not acknowledged.
@@ -360,7 +346,7 @@ class ShardSubscription final : public PiecemealSubscription {
   void check_leaders(std::unique_lock<std::mutex>& lock, Instant now) {
     next_check_ = now + 100ms;
     for (ShardFeed& lane : lanes_) {
-      const Instant since = std::min(lane.lost_at.value_or(now), lane.link->silent_since());
+      const Instant since = std::min(lane.lost_at.value_or(now), lane.link ? lane.link->silent_since() : now);
       if (lane.ended || now - std::max(since, lane.given_up_at) < hub_->options().timeout) continue;
       lane.given_up_at = now;
       give_up(lock, lane);
@@ -397,9 +383,7 @@ class ShardSubscription final : public PiecemealSubscription {
         .channels = options_.durable.empty() ? lane.channels : std::vector<std::uint32_t>{},
         .durable = options_.durable,
         .cursor = lane.received,
-        .start = options_.from_start || (!former_lanes_.empty() && options_.durable.empty())
-                     ? protocol::Start::earliest
-                     : protocol::Start::now,
+        .start = options_.from_start ? protocol::Start::earliest : protocol::Start::now,
         .ticket = ticket_of(options_.seat)});
     if (options_.deadline) lane.link->leader()->set_deadline(*options_.deadline);
   }
@@ -456,7 +440,7 @@ class ShardSubscription final : public PiecemealSubscription {
     Bytes messages = copy_of(batch.messages);
     std::unique_lock lock(mutex_);
     if (lane.ended) return;
-    if (!former_lanes_.empty()) messages = unread_of(lane, messages);
+    if (!former_lanes_.empty() && !options_.durable.empty()) messages = unread_of(lane, messages);
     lane.at_stop = batch.at_stop;
     if (!last && batch.after <= lane.received) return;
     if (lane.received == protocol::earliest_cursor)
@@ -465,7 +449,7 @@ class ShardSubscription final : public PiecemealSubscription {
     quiet_until_ = Instant{};
     arrivals_.push_back({index_of(lane), std::move(messages), *lane.received});
     lane.queued_bytes += arrivals_.back().bytes();
-    if (lane.queued_bytes > options_.window_bytes && !flushing_ && !exit_alarm_) {
+    if (lane.queued_bytes > options_.window_bytes && !flushing_ && !exit_alarm_ && lane.link) {
       lane.paused = true;
       lane.link->leader()->pause(true);
     }
@@ -530,7 +514,8 @@ class ShardSubscription final : public PiecemealSubscription {
 
   FollowedHub hub_;
   const SubscriptionOptions options_;
-  std::vector<Source> sources_;
+  SourceList sources_;
+  std::uint32_t generation_ = hub_->topology().generation;  // That of its lanes.
   std::vector<std::pair<ShardId, std::uint32_t>> writers_;  // By source: its shard and federate.
   std::shared_ptr<SharedReleases> releases_;
   std::uint64_t fingerprint_ = 0;
@@ -555,7 +540,7 @@ class ShardSubscription final : public PiecemealSubscription {
   std::jthread crossing_;
 };
 
-std::unique_ptr<ShardSubscription> start(std::shared_ptr<Hub> hub, const SubscriptionOptions& options,
+std::unique_ptr<ShardSubscription> start(const std::shared_ptr<Hub>& hub, const SubscriptionOptions& options,
                                          const Schema* expected, const Facts& facts) {
   if (options.ports.empty() == options.durable.empty()) {
     throw ClientError("a subscription needs either ports or a durable name, and not both");
@@ -563,18 +548,22 @@ std::unique_ptr<ShardSubscription> start(std::shared_ptr<Hub> hub, const Subscri
   if (options.from_start && !(options.cursor.empty() && options.durable.empty())) {
     throw ClientError("a subscription with a cursor or a durable name cannot also begin from the start");
   }
-  protocol::Ports ports = options.durable.empty()
-                              ? hub->find_ports(protocol::FindPorts{patterns_of(options)}, expected, facts)
-                              : hub->find_ports(protocol::FindSubscriber{options.durable}, expected, facts);
-  if (ports.ports.empty()) throw ClientError("the subscription names no port");
-  return std::make_unique<ShardSubscription>(std::move(hub), options, std::move(ports));
+  return hub->with_current([&](Hub& current) {
+    const protocol::Ports ports =
+        options.durable.empty()
+            ? current.find_ports(protocol::FindPorts{patterns_of(options)}, expected, facts)
+            : current.find_ports(protocol::FindSubscriber{options.durable}, expected, facts);
+    if (ports.ports.empty()) throw ClientError("the subscription names no port");
+    return std::make_unique<ShardSubscription>(std::shared_ptr<Hub>{hub, &current}, options, ports);
+  });
 }
 
 }  // namespace
 
-std::unique_ptr<Subscription> make_subscription(std::shared_ptr<Hub> hub, const SubscriptionOptions& options,
-                                                const Schema* expected, const Facts& facts) {
-  auto subscription = start(std::move(hub), options, expected, facts);
+std::unique_ptr<Subscription> make_subscription(const std::shared_ptr<Hub>& hub,
+                                                const SubscriptionOptions& options, const Schema* expected,
+                                                const Facts& facts) {
+  auto subscription = start(hub, options, expected, facts);
   subscription->wait_until_begun();
   return subscription;
 }

@@ -5,6 +5,7 @@
 #include <stop_token>
 
 #include "mqtt/broker_link.hpp"
+#include "tagwarden/client_age.hpp"
 
 namespace tw::mqtt {
 
@@ -28,6 +29,7 @@ struct Shared {
   const BrokerSettings& broker;
   Counts& counts;
   std::function<void(const std::string&)> say;
+  Duration began_at = boot_time();
   mutable std::atomic<bool> has_served = false;  // The broker has let some leg begin its work.
 };
 

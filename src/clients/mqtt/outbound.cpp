@@ -23,23 +23,15 @@ std::vector<client::FoundPort> sources_of(Client& client, const OutRoute& route)
 
 class Outbound final : public Leg {
  public:
-  Outbound(Client& client, const std::vector<OutRoute>& routes, std::string client_id, BridgeFence* fence,
+  Outbound(Client client, const std::vector<OutRoute>& routes, std::string client_id, BridgeFence* fence,
            const Shared& shared)
-      : client_(client),
-        route_(routes.front()),
+      : client_(std::move(client)),
+        routes_(routes),
         client_id_(std::move(client_id)),
         fence_(fence),
         shared_(shared) {
     subscribe();
-    for (client::FoundPort& found : sources_of(client, route_))
-      enumerators_[found.port.name] = std::move(found.enumerators);
-    for (const Source& source : subscription_->sources()) {
-      std::vector<Target>& targets = targets_.emplace_back();
-      for (const OutRoute& route : routes) {
-        Enumerators* names = route.names_enums ? enumerators_.at(source.name).get() : nullptr;
-        targets.push_back({topic_for(route.topic, source.name), route.format, {names, route.has_nulls}});
-      }
-    }
+    add_targets();
   }
 
   ~Outbound() override {
@@ -74,6 +66,19 @@ class Outbound final : public Leg {
     Fate fate = Fate::open;
     std::optional<int> number;  // On the link.
   };
+
+  /// A durable subscriber may gain sources by a change.
+  void add_targets() {
+    for (client::FoundPort& found : sources_of(client_, route_))
+      enumerators_.try_emplace(found.port.name, std::move(found.enumerators));
+    for (const Source& source : std::span{subscription_->sources()}.subspan(targets_.size())) {
+      std::vector<Target>& targets = targets_.emplace_back();
+      for (const OutRoute& route : routes_) {
+        Enumerators* names = route.names_enums ? enumerators_.at(source.name).get() : nullptr;
+        targets.push_back({topic_for(route.topic, source.name), route.format, {names, route.has_nulls}});
+      }
+    }
+  }
 
   void run_once(const std::stop_token& stop, const std::function<void()>& ready) {
     const std::shared_ptr<BridgeFence::Hold> hold = fence_ != nullptr ? fence_->take(stop) : nullptr;
@@ -194,6 +199,7 @@ class Outbound final : public Leg {
 
   /// Commands start with the next one, so there is no place from which they could be read again.
   void subscribe() {
+    targets_.clear();
     if (commands()) {
       subscription_ = client::Piecemeal::subscribe(client_, route_.port);
       not_before_ = client_.now();
@@ -239,6 +245,7 @@ class Outbound final : public Leg {
         ++shared_.counts.stale;
         continue;
       }
+      if (message->source->index >= targets_.size()) add_targets();
       for (const Target& target : targets_[message->source->index]) {
         burst_.push_back({*message, publication_of(*message, target)});
         bytes += burst_.back().publication.payload.size();
@@ -266,8 +273,9 @@ class Outbound final : public Leg {
     return publication;
   }
 
-  Client& client_;
-  const OutRoute route_;  // The first. The others differ only in their targets.
+  Client client_;
+  const std::vector<OutRoute> routes_;
+  const OutRoute& route_ = routes_.front();  // The others differ only in their targets.
   const std::string client_id_;
   BridgeFence* const fence_;
   const Shared& shared_;
@@ -305,8 +313,8 @@ void check_outbound(Client& client, const OutRoute& route, const Routing& incomi
   }
 }
 
-std::unique_ptr<Leg> make_outbound(Client& client, const std::vector<OutRoute>& routes, std::string client_id,
-                                   BridgeFence* fence, const Shared& shared) {
+std::unique_ptr<Leg> make_outbound(const Client& client, const std::vector<OutRoute>& routes,
+                                   std::string client_id, BridgeFence* fence, const Shared& shared) {
   return std::make_unique<Outbound>(client, routes, std::move(client_id), fence, shared);
 }
 

@@ -27,7 +27,8 @@ std::unique_ptr<client::Relay> ShardFeed::make_relay(std::string session) const 
   auto relay = client::Piecemeal::relay(
       client_, found_.front().shard,
       {.session = std::move(session), .window_bytes = std::numeric_limits<std::size_t>::max()});
-  for (const client::FoundPort& each : found_) relay->add_port(each.port.name, each.federate);
+  relay->outlast_changes(shared_.began_at);
+  for (const client::FoundPort& each : found_) relay->add_port(each.port, each.federate);
   return relay;
 }
 

@@ -68,16 +68,4 @@ bool ChangeDesk::begin() {
   return true;
 }
 
-protocol::LastChange ChangeDesk::last_change(const std::string& session) {
-  const std::lock_guard lock{mutex_};
-  if (!last_change_) {
-    const std::filesystem::path file = path() / folder::last_change_file;
-    last_change_ =
-        std::filesystem::exists(file) ? folder::load<protocol::LastChange>(file, 0) : protocol::LastChange{};
-  }
-  const auto its =
-      std::ranges::equal_range(last_change_->sessions, session, {}, &protocol::LastChange::Session::name);
-  return {last_change_->generation, last_change_->stop, {its.begin(), its.end()}};
-}
-
 }  // namespace tw::node

@@ -33,7 +33,6 @@ class ChangeDesk {
   void expire();
   /// The node is told to exit. Returns whether its next process is to make a change.
   bool begin();
-  [[nodiscard]] protocol::LastChange last_change(const std::string& session);
 
  private:
   [[nodiscard]] std::filesystem::path path() const;
@@ -48,7 +47,6 @@ class ChangeDesk {
   std::mutex mutex_;
   std::optional<PendingChange> pending_;
   std::chrono::steady_clock::time_point until_;
-  std::optional<protocol::LastChange> last_change_;
 };
 
 }  // namespace tw::node

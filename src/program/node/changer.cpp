@@ -63,7 +63,7 @@ class FileServer {
 };
 
 /// By the copy of each shard that ends last, which is the one that the change goes by.
-std::vector<protocol::LastChange::Session> sessions_in(const std::vector<change::Export>& exports) {
+protocol::GenerationEnd end_of(const std::vector<change::Export>& exports) {
   std::map<ShardId, const change::SavedShard*> furthest;
   for (const change::Export& each : exports) {
     for (const change::SavedShard& copy : each.shards) {
@@ -72,13 +72,14 @@ std::vector<protocol::LastChange::Session> sessions_in(const std::vector<change:
         kept = &copy;
     }
   }
-  std::vector<protocol::LastChange::Session> sessions;
+  protocol::GenerationEnd end;
   for (const auto& [shard, copy] : furthest) {
+    end.logs.push_back({copy->term, copy->last});
     for (const history::Session& session : copy->tables.sessions)
-      sessions.push_back({session.name, shard, session.saved});
+      end.sessions.push_back({session.name, shard, session.saved});
   }
-  std::ranges::sort(sessions, {}, &protocol::LastChange::Session::name);
-  return sessions;
+  std::ranges::sort(end.sessions, {}, &protocol::GenerationEnd::Session::name);
+  return end;
 }
 
 class Changer {
@@ -108,7 +109,8 @@ class Changer {
         download(order_.nodes.front(), change::verdict_name(order_), forever), order_.id, "the verdict");
     if (verdict.kind == change::Verdict::Kind::made) {
       install();
-      folder::store(folder_ / folder::last_change_file, verdict.for_clients, 0);
+      folder::store(folder::earlier_generation(folder_, order_.before.generation) / folder::end_file,
+                    verdict.for_clients, 0);
     }
     if (verdict.kind == change::Verdict::Kind::refused) {
       spdlog::warn("the change is refused, so the earlier plan starts again: {}", verdict.obstacles.at(0));
@@ -202,16 +204,18 @@ class Changer {
       exports.push_back(
           folder::unpack<change::Export>(file, change::export_seed, "the export of " + node.name));
     }
-    std::vector<protocol::LastChange::Session> sessions = sessions_in(exports);
+    protocol::GenerationEnd end = end_of(exports);
     std::filesystem::remove_all(pack_);
-    const change::Review review =
-        change::combine(std::move(exports), after, pack_, {.drops = order_.drops}).review;
+    const auto [review, identity, starts] =
+        change::combine(std::move(exports), after, pack_, {.drops = order_.drops});
     if (review.refused()) return {.obstacles = review.refusals()};
     if (!review.made) return {change::Verdict::Kind::code_alone};
     for (std::size_t node = 0; node < order_.nodes.size(); ++node)
       folder::store(offered_.path_of(change::part_name(order_, node)), part_for(order_.nodes[node].name),
                     order_.id);
-    return {change::Verdict::Kind::made, {}, {review.generation, review.stop, std::move(sessions)}};
+    end.stop = review.stop;
+    end.next_starts = starts;
+    return {change::Verdict::Kind::made, {}, std::move(end)};
   }
 
   [[nodiscard]] change::PackPart part_for(const std::string& name) const {

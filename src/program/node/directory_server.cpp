@@ -10,7 +10,9 @@ namespace {
 
 bool is_for_anyone(const protocol::Question& question) {
   return std::holds_alternative<protocol::Describe>(question) ||
-         std::holds_alternative<protocol::GetLastChange>(question) ||
+         std::holds_alternative<protocol::GetGenerationEnd>(question) ||
+         std::holds_alternative<protocol::FindEndedPorts>(question) ||
+         std::holds_alternative<protocol::GetMissed>(question) ||
          std::holds_alternative<protocol::GetNodeChanges>(question) ||
          std::holds_alternative<protocol::FindPorts>(question) ||
          std::holds_alternative<protocol::FindSubscriber>(question);
@@ -38,10 +40,10 @@ DirectoryServer::~DirectoryServer() {
 
 void DirectoryServer::answer(net::Stream stream) {
   loop_.post([this, stream = std::move(stream)]() mutable {
-    const bool operates = stream.peer() == nullptr || stream.peer()->operates();
+    const std::shared_ptr<const trust::Peer> peer = stream.session ? stream.session->peer() : nullptr;
     clients_.add(
         std::move(stream),
-        [this, operates](net::ClientTable::Id client, ByteView frame) { on_frame(client, frame, operates); },
+        [this, peer](net::ClientTable::Id client, ByteView frame) { on_frame(client, frame, peer.get()); },
         [this](net::ClientTable::Id client) { uploads_.erase(client); });
   });
 }
@@ -65,11 +67,12 @@ void DirectoryServer::with_gossip(std::function<void(Gossip&)> work) {
   loop_.post([this, work = std::move(work)] { work(gossip_); });
 }
 
-void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool operates) {
+void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, const trust::Peer* peer) {
   protocol::Answer answer;
   try {
     const auto question = from_bytes<protocol::Question>(frame);
-    if (!operates && !is_for_anyone(question)) throw Error("that needs an operator's certificate");
+    if (peer != nullptr && !peer->operates() && !is_for_anyone(question))
+      throw Error("that needs an operator's certificate");
     if (const auto* exit = std::get_if<protocol::Exit>(&question)) {
       if (changes_.begin()) {
         // To clients it is an outage, after which they carry on.
@@ -88,6 +91,8 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, bool
       return clients_.send(client, to_bytes(protocol::Answer{gossip_.answer(*told)}));
     if (const std::optional<protocol::Answer> done = transfer(client, question))
       return clients_.send(client, to_bytes(*done));
+    if (const std::optional<protocol::Answer> past = ended_.answer(question, peer))
+      return clients_.send(client, to_bytes(*past));
     if (std::holds_alternative<protocol::GetPlan>(question)) {
       protocol::StoredPlan plan{setup_.folder.identity().plan_fingerprint,
                                 folder::read_file(setup_.folder.path() / folder::plan_file),
@@ -117,8 +122,6 @@ std::optional<protocol::Answer> DirectoryServer::transfer(net::ClientTable::Id c
                                                           const protocol::Question& question) {
   if (const auto* asked = std::get_if<protocol::Download>(&question))
     return OfferedFiles{setup_.folder.path()}.read(*asked);
-  if (const auto* asked = std::get_if<protocol::GetLastChange>(&question))
-    return changes_.last_change(asked->session);
   if (const auto* piece = std::get_if<protocol::Upload>(&question)) {
     Bytes& file = uploads_[client];
     if (file.size() + piece->bytes.size() > protocol::most_upload_bytes)

@@ -7,6 +7,7 @@
 #include "node/change_desk.hpp"
 #include "node/code_receiver.hpp"
 #include "node/controls.hpp"
+#include "node/ended_generations.hpp"
 #include "node/gossip.hpp"
 #include "node/monitor.hpp"
 #include "node/permits.hpp"
@@ -38,7 +39,7 @@ class DirectoryServer {
   void set_has_all_names(bool has) { has_all_names_ = has; }
 
  private:
-  void on_frame(net::ClientTable::Id client, ByteView frame, bool operates);
+  void on_frame(net::ClientTable::Id client, ByteView frame, const trust::Peer* peer);
   /// None for a question that is not about files or changes.
   std::optional<protocol::Answer> transfer(net::ClientTable::Id client, const protocol::Question& question);
   directory::Directory& directory();
@@ -49,6 +50,7 @@ class DirectoryServer {
   Monitor& monitor_;
   CodeReceiver& code_;
   ChangeDesk& changes_;
+  EndedGenerations ended_{setup_.folder};
   std::map<net::ClientTable::Id, Bytes> uploads_;
   OnExit on_exit_;
   net::EventLoop loop_;

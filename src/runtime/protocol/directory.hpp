@@ -129,14 +129,32 @@ struct PrepareChange {
 
 inline constexpr Duration change_lease = std::chrono::seconds{15};
 
-/// The answer is a LastChange.
-struct GetLastChange {
+// These three are about a generation that a change has ended. Only a node that keeps it can answer.
+
+/// The answer is a GenerationEnd, which lists only that session.
+struct GetGenerationEnd {
+  std::uint32_t generation = 0;
   std::string session;
 };
 
-using Question = std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain,
-                              Restart, GetReading, GetNodeChanges, NodeGossip, GetPlan, Upload, TakeCode,
-                              Download, ForeseeChange, PrepareChange, GetLastChange>;
+/// The answer is Ports.
+struct FindEndedPorts {
+  std::uint32_t generation = 0;
+  FindPorts ports;
+};
+
+/// The answer is Messages, whose `at_stop` says that there are no more.
+struct GetMissed {
+  std::uint32_t generation = 0;
+  ShardId shard = 0;
+  std::vector<std::uint32_t> channels;
+  Cursor cursor;
+};
+
+using Question =
+    std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain, Restart,
+                 GetReading, GetNodeChanges, NodeGossip, GetPlan, Upload, TakeCode, Download, ForeseeChange,
+                 PrepareChange, GetGenerationEnd, FindEndedPorts, GetMissed>;
 
 struct NodeEntry {
   std::string name;
@@ -264,20 +282,26 @@ struct FilePiece {
   Bytes bytes;
 };
 
-/// Where a client was when `apply --stop` ended the generation before this one.
-struct LastChange {
+/// What clients need to carry on after a generation.
+struct GenerationEnd {
   struct Session {
     std::string name;
     ShardId shard = 0;
     std::uint64_t saved = 0;
   };
 
-  std::uint32_t generation = 0;  // The one that it began. 0 if the node knows of none.
-  Tag stop;
+  struct Log {
+    Term term = 0;
+    Index last = 0;
+  };
+
+  std::optional<Tag> stop;         // None unless `apply --stop` ended it.
+  std::vector<Log> logs;           // By shard.
+  std::vector<Index> next_starts;  // By shard of the next generation: its first entry with anything new.
   std::vector<Session> sessions;
 };
 
 using Answer = std::variant<Overview, Ports, Federates, Exiting, Unknown, NodeStatus, Reading, NodeChanges,
-                            StoredPlan, Taken, FilePiece, LastChange, NodeGossip>;
+                            StoredPlan, Taken, FilePiece, GenerationEnd, NodeGossip, Messages>;
 
 }  // namespace tw::protocol

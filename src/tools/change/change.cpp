@@ -333,6 +333,7 @@ Combined combine(std::vector<Export> exports, const config::Prepared& after, con
   if (options.dry_run || carried.seeds.empty()) return combined;
   combined.identity = write_pack(pack, exports, after.plan, carried.seeds, records).after;
   combined.review.made = true;
+  std::ranges::transform(carried.seeds, std::back_inserter(combined.starts), index_after);
   return combined;
 }
 

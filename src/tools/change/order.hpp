@@ -28,7 +28,7 @@ struct Verdict {
 
   Kind kind = Kind::refused;
   std::vector<std::string> obstacles;
-  protocol::LastChange for_clients;
+  protocol::GenerationEnd for_clients;
 };
 
 /// The files of a change's pack that one node needs, with the manifest last.

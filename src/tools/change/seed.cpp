@@ -115,6 +115,8 @@ Index carried_pieces_before(const Seed& seed) {
   return history::take_header(batch).noted;
 }
 
+Index index_after(const Seed& seed) { return first_after(carried_pieces_before(seed)) + seed.size(); }
+
 void plant(storage::Log& log, Seed seed) {
   const Index first_index = first_after(carried_pieces_before(seed));
   log.restart_after(first_index - 1, first_term);

@@ -29,6 +29,7 @@ Seed make_seed(const ShardSpec& spec, Inheritance inheritance, Tag stop, Index c
 
 /// There are none in a seed of format 1 or 2.
 Index carried_pieces_before(const Seed& seed);
+Index index_after(const Seed& seed);
 
 /// Fills an empty log. Each copy gets the same, and then starts as one that has taken part before.
 void plant(storage::Log& log, Seed seed);
