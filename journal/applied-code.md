@@ -17,6 +17,10 @@ It names the modules that it replaces. A node with its old files therefore runs 
 
 **A trial is a version with a time limit**, which each leader ends by itself. It leaves out whatever a `complete` federate can see, since three accounts with another tariff would be a wrong answer.
 
+**A busy host is not the code's harm.** Under the thread sanitizer, the port's trials of half a second twice went back for `UNINFORMED`, and its driver was made to try four times. But that trouble is declared only after 5 s of lateness, so it had begun before the code came.
+A trial now excuses lateness that is older than the code, or that the shard's last 10 s already showed. It outwaits a stall for 2 s in all, since one that passes while the new code runs is not that code's.
+We turned down going back to see whether the trouble ends: a backlog outlasts the code that caused it, which would then be let in. The price is that code which is merely too slow passes on a host that is already late.
+
 **Moves are spread out**, 250 µs in every 10 ms, except at a common tag.
 
 **Fetching from a peer** had been [turned down](new-code.md), since one node's certificate would then run code on all. The operator now signs the bundle, with the federation's id, and a node checks that whoever passes it on. A node that leads the deciding shard could still choose among modules that were signed.

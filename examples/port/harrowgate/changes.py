@@ -18,11 +18,6 @@ from .processes import TAGWARDEN
 SECONDS = {"ns": 1e-9, "us": 1e-6, "ms": 1e-3, "s": 1, "min": 60, "h": 3600, "d": 86400}
 SPREAD_OF_AN_ENDLESS_RUN_S = 10
 SHORTEST_RUN_WITH_MOVES_S = 60
-MOST_TRIALS = 4
-
-
-class WentBack(Refusal):
-    """A trial met trouble, so the earlier code is in force again."""
 
 
 @dataclass(frozen=True)
@@ -86,20 +81,8 @@ class Changes:
                                "--json", *options], capture_output=True, text=True, check=False)
         result: dict[str, Any] = json.loads(done.stdout or "{}")
         if result.get("result") not in ("in force", "decided", "dry run"):
-            kind = WentBack if result.get("result") == "went back" else Refusal
-            raise kind("; ".join(result.get("obstacles", [])) or done.stderr.strip())
+            raise Refusal("; ".join(result.get("obstacles", [])) or done.stderr.strip())
         return result
-
-    def _apply_until_it_stays(self, edits: Edits) -> tuple[dict[str, Any], list[str]]:
-        """A trial cannot tell a busy host's lateness from the code's harm. Also returns why it went back."""
-        reasons: list[str] = []
-        while True:
-            try:
-                return self._apply(edits, "--trial=500ms"), reasons
-            except WentBack as went_back:
-                reasons.append(str(went_back))
-                if len(reasons) == MOST_TRIALS or self._ended.is_set():
-                    raise
 
     def _wider_margin(self) -> Edits:
         return dataclasses.replace(self.edits, clearance_mm=self.edits.clearance_mm + 100)
@@ -134,9 +117,9 @@ class Changes:
 
     def _make(self, setting: str, edits: Edits) -> None:
         began = time.monotonic()
-        result, went_back = self._apply_until_it_stays(edits)
+        result = self._apply(edits, "--trial=500ms")
         self.applied.append({"setting": setting, "version": result["version"], "edits": len(result["edits"]),
-                             "seconds": round(time.monotonic() - began, 3), "went_back": went_back})
+                             "seconds": round(time.monotonic() - began, 3)})
         if edits.surcharges != self.edits.surcharges:
             from_its_tag = (result["from"]["time_ns"], edits.surcharges[-1][1])
             edits = dataclasses.replace(edits, surcharges=(*edits.surcharges[:-1], from_its_tag))

@@ -157,8 +157,6 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
     if report:
         report.update(changes_applied=len(changes.applied), changes=changes.applied)
     for change in changes.applied:
-        for reason in change["went_back"]:
-            print(f"changes: the {change['setting']} went back after a trial: {reason}")
         print(f"changes: the {change['setting']} was applied in {change['seconds']} s")
     if report and vehicles:
         failures += vehicles.add_to(report)

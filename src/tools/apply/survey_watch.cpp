@@ -3,19 +3,13 @@
 #include <thread>
 
 #include "base/text.hpp"
+#include "health/limits.hpp"
 #include "operate/rolling_restart.hpp"
 
 namespace tw::apply {
 namespace {
 
 constexpr Duration longest_move = std::chrono::seconds{10};
-
-/// The others come from disks, clocks and nodes that catch up.
-bool may_come_from_code(const health::Trouble& trouble) {
-  using enum health::Kind;
-  constexpr std::array others{clock, log_ahead, port_ahead, damaged_log, copy_behind, window_cut, code};
-  return std::ranges::count(others, trouble.kind) == 0;
-}
 
 bool has_federates_to_move(const client::ShardState& shard) {
   return shard.leader() != nullptr && shard.leader()->status->code.moving;
@@ -28,30 +22,11 @@ SurveyWatch::SurveyWatch(client::Operator& federation, const client::Survey& bef
     : federation_(federation),
       before_(before),
       names_(std::bind_front(&client::Operator::federate_name, &federation)),
-      verdict_(health::judge_before_restart(before, names_)),
+      judge_(before, names_),
       trial_(operate::long_enough_to_starve(before, trial, std::chrono::minutes{2})),
       progress_(std::move(progress)) {}
 
-Duration SurveyWatch::longest() const { return later_by(longest_move, trial_); }
-
-std::optional<std::string> SurveyWatch::harm_in(const client::Survey& survey) const {
-  for (const client::ShardState& shard : survey.shards) {
-    if (shard.leader() != nullptr && shard.leader()->has_unfit_code())
-      return shard.leader()->status->code.refusal;
-  }
-  health::Verdict now = health::judge(survey, names_);
-  std::erase_if(now.troubles, std::not_fn(may_come_from_code));
-  operate::Objections harm = health::harm_since(verdict_, now, survey.shards);
-  health::add_failing_sinks(before_, verdict_, survey, names_, harm);
-  if (!harm.lasting.empty()) return harm.lasting.front();
-  if (!harm.passing.empty()) return harm.passing.front();
-  for (NodeId node = 0; node < before_.nodes.size(); ++node) {
-    const client::NodeState& then = before_.nodes[node];
-    if (!then.failure && !then.entry.retired && survey.nodes.at(node).process != then.process)
-      return then.entry.name + " has restarted";
-  }
-  return std::nullopt;
-}
+Duration SurveyWatch::longest() const { return later_by(longest_move + health::grace, trial_); }
 
 std::optional<std::string> SurveyWatch::watch(const std::string& what) {
   using Clock = std::chrono::steady_clock;
@@ -60,10 +35,10 @@ std::optional<std::string> SurveyWatch::watch(const std::string& what) {
   for (auto moved_at = began;; std::this_thread::sleep_for(std::chrono::milliseconds{200})) {
     const auto now = Clock::now();
     const client::Survey survey = federation_.survey();
-    if (std::optional<std::string> harm = harm_in(survey)) return harm;
+    if (std::optional<std::string> harm = judge_.harm_in(survey, Clock::now() - made_at_)) return harm;
     if (now - began < longest_move && std::ranges::any_of(survey.shards, has_federates_to_move)) {
       moved_at = now;
-    } else if (now - moved_at >= trial_) {
+    } else if (now - moved_at >= trial_ && !judge_.is_in_doubt()) {
       return std::nullopt;
     }
   }

@@ -1,12 +1,12 @@
 #pragma once
 
 #include "apply/deployment.hpp"
-#include "health/harm.hpp"
+#include "health/trial.hpp"
 #include "operate/drain.hpp"
 
 namespace tw::apply {
 
-/// Judges new code as a rolling restart does, by the troubles that were not there `before`.
+/// Judges new code by surveys of the running nodes.
 class SurveyWatch final : public HarmWatch {
  public:
   /// `federation` and `before` outlive this. A `trial` is made long enough to see a device starve.
@@ -18,12 +18,11 @@ class SurveyWatch final : public HarmWatch {
   void release_casualties() override;
 
  private:
-  [[nodiscard]] std::optional<std::string> harm_in(const client::Survey& survey) const;
-
   client::Operator& federation_;
   const client::Survey& before_;
   health::FederateName names_;
-  health::Verdict verdict_;
+  health::Trial judge_;
+  std::chrono::steady_clock::time_point made_at_ = std::chrono::steady_clock::now();
   Duration trial_;
   operate::Progress progress_;
 };

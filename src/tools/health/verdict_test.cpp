@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "health/harm.hpp"
+#include "health/trial.hpp"
 
 namespace tw::health {
 namespace {
@@ -185,6 +185,32 @@ TEST_F(VerdictTest, AShardUnderTheRestartRuleNamesWhatEndsItsWaitAndOwesItsWorkO
   EXPECT_THAT(found.troubles.at(1).advice, HasSubstr("--vouch"));
   EXPECT_EQ(found.budgets.at(0).owed, 500U);
   EXPECT_THAT(found.troubled_shards(), ElementsAre(0, 1));
+}
+
+TEST_F(VerdictTest, ATrialBlamesCodeOnlyForLatenessThatBeganAfterItCame) {
+  const auto harm = [&](std::uint64_t informed_before, Duration shows_at) {
+    status(0, 0).standing.informed = {{"guard", 100, informed_before, "guard", false}};
+    const client::Survey before = survey_;
+    Trial trial{before, [](ShardId, std::uint32_t) { return "guard"; }};
+    status(0, 0).standing.informed = {{"guard", 100, 50, "guard", true}};
+    return trial.harm_in(survey_, shows_at) || trial.harm_in(survey_, 20s);
+  };
+  EXPECT_FALSE(harm(95, 3s));
+  EXPECT_FALSE(harm(80, 6s));
+  EXPECT_TRUE(harm(95, 6s));
+}
+
+TEST_F(VerdictTest, ATrialOutwaitsAStallButNotOneThatKeepsComing) {
+  const client::Survey before = survey_;
+  Trial trial{before, [](ShardId, std::uint32_t) { return "guard"; }};
+  status(0, 0).standing.overdue = {{"guard", protocol::Obstacle::busy, 1, "guard", 2s}};
+  EXPECT_FALSE(trial.harm_in(survey_, 1s));
+  EXPECT_FALSE(trial.harm_in(survey_, 2s));
+  EXPECT_TRUE(trial.is_in_doubt());
+  EXPECT_FALSE(trial.harm_in(before, 3s));
+  EXPECT_FALSE(trial.is_in_doubt());
+  EXPECT_FALSE(trial.harm_in(survey_, 8s));
+  EXPECT_TRUE(trial.harm_in(survey_, 9s));
 }
 
 }  // namespace
