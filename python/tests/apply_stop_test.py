@@ -87,8 +87,8 @@ class ApplyStopTest(unittest.TestCase):
     def apply(self, text=GROWN, *options):
         return json.loads(self.begin_apply(text, *options).communicate(timeout=PATIENCE)[0])
 
-    def run_node(self, number):
-        self.nodes[number] = self.spawn("node", self.cluster.file, "--data", self.cluster.data,
+    def run_node(self, number, file=None):
+        self.nodes[number] = self.spawn("node", file or self.cluster.file, "--data", self.cluster.data,
                                         f"--name=node{number}", "--no-realtime", "--quiet")
 
     def await_health(self):
@@ -257,6 +257,21 @@ class ApplyStopTest(unittest.TestCase):
         (self.desk / "sums.py").write_text(MODULE + "class Audit(Sum): assert 'desk' in __file__")
         self.assertIn("the earlier plan has started again", self.apply()["obstacles"][0])
         self.assertFalse(self.add_one())
+
+    def test_hosts_may_have_the_files_from_before_and_after_applied_code(self):
+        self.start_separate_nodes()
+        (self.desk / "next.toml").write_text(FILE % "")
+        self.assertEqual(tagwarden("apply", self.desk / "next.toml", "--trial=100ms", *self.at).returncode, 0)
+        with self.cluster.connect() as client:
+            leader = self.cluster.python_leader(client)
+            number = int(leader.removeprefix("node"))
+            self.nodes[number].terminate()
+            self.nodes[number].wait()
+            self.run_node(number, self.desk / "next.toml")
+            wait_for("its lead", lambda: self.cluster.python_leader(client) == leader)
+        wait_for("a disk to spare", lambda: tagwarden("status", "--copies", *self.at).returncode == 0)
+        restart = tagwarden("restart", "--trial=100ms", *self.at)
+        self.assertEqual(restart.returncode, 0, restart.stdout)
 
     def crash_when(self, has_come, victims):
         self.start_separate_nodes()

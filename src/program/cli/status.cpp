@@ -48,9 +48,7 @@ bool warn_of_kept_code(const client::Survey& survey, const std::string& disk_of)
       // A copy that can never lead names no code.
       if (!copy.status || copy.status->code.own.empty() || (!disk_of.empty() && name != disk_of)) continue;
       for (const CodeId code : leader->status->code.running) {
-        // A replaced disk fetches what `apply` has brought.
-        const protocol::CodeStatus& led = leader->status->code;
-        if (std::ranges::count(led.wanted, code) > 0 && std::ranges::count(led.own, code) == 0) continue;
+        if (std::ranges::count(leader->status->code.applied, code) > 0) continue;
         if (std::ranges::count(copy.status->code.own, code) > 0 || !named.insert(name).second) continue;
         fmt::print(
             stderr,

@@ -22,8 +22,13 @@ void review_rollout(const client::Survey& survey, const Turns& turns, Objections
     }
     if (leader == nullptr || copies_on(turns.taken) == 0 || copies_on(turns.to_come) > 0) continue;
     const protocol::CodeStatus& code = leader->status->code;
+    const auto unreplaced = [&](std::vector<CodeId> own) {
+      std::erase_if(own, [&](CodeId each) { return std::ranges::count(code.replaced, each) > 0; });
+      return own;
+    };
     const auto other = std::ranges::find_if(shard.copies, [&](const client::CopyState& copy) {
-      return copy.status && !copy.status->code.own.empty() && copy.status->code.own != code.own;
+      return copy.status && !copy.status->code.own.empty() &&
+             unreplaced(copy.status->code.own) != unreplaced(code.own);
     });
     const auto is_own = [&](CodeId running) { return std::ranges::count(code.wanted, running) > 0; };
     if (other != shard.copies.end()) {

@@ -1,5 +1,6 @@
 // What a leader says about itself.
 
+#include "order/settings.hpp"
 #include "shard/lead/leader.hpp"
 #include "shard/serve/explain.hpp"
 #include "shard/serve/owed_work.hpp"
@@ -37,6 +38,19 @@ std::vector<protocol::Backlog> longest_backlogs(const LeaderParts& parts, const 
   return all;
 }
 
+void describe_applied(const history::AppliedCode& applied, const ShardSpec& shard,
+                      protocol::CodeStatus& code) {
+  for (const history::TypeCode& type : applied.types) {
+    if (std::ranges::count(code.applied, type.code) == 0) code.applied.push_back(type.code);
+  }
+  const auto keeps_own_code = [&](const FederateSpec& federate) {
+    return !order::has_live_params(shard, federate) && federate.type < code.wanted.size() &&
+           code.wanted[federate.type] != unknown_code;
+  };
+  if (!applied.replaced.empty() && std::ranges::none_of(shard.federates, keeps_own_code))
+    code.replaced = applied.replaced;
+}
+
 }  // namespace
 
 protocol::Hold Leader::hold() const {
@@ -62,6 +76,7 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.code.running = code_keeper_.running(false);
   if (!code_keeper_.refusal().empty()) status.code.refusal = code_keeper_.refusal();
   status.code.wanted = code_keeper_.wanted();
+  if (const auto& shared = tables_.settings.shared) describe_applied(shared->code, copy_.spec, status.code);
   status.code.moving = code_keeper_.moving();
   status.backlogs = longest_backlogs(parts_, links_, sealer_.last_active());
   status.window_cut = context_.trimmer.window_cut();
