@@ -15,6 +15,7 @@ On several hosts, new wiring took a stop, an export on each, a combine, an insta
 
 `apply` only prepares each node and stops the federation. A prepared node that is told to exit starts a process that serves files and nothing else. That uses `change`'s export, combine and install, each of which may be repeated after a crash.
 Preparation lapses after 15 s, so that a later, ordinary stop does not make the change. A node that withdraws offers an empty export, and the one that combines a refusal. One that ends while it combines refuses at its next start, since a migration may be what killed it.
+A node that was paused while `apply` told it to exit used to sit out its 15 s, with all the others waiting. They ask it for its export or verdict only after the stop, so it now takes that question for the order.
 
 ## Clients
 

@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import threading
+import time
 import unittest
 from types import SimpleNamespace
 
@@ -272,6 +273,19 @@ class ApplyStopTest(unittest.TestCase):
         wait_for("a disk to spare", lambda: tagwarden("status", "--copies", *self.at).returncode == 0)
         restart = tagwarden("restart", "--trial=100ms", *self.at)
         self.assertEqual(restart.returncode, 0, restart.stdout)
+
+    def test_a_node_that_misses_the_order_to_exit_still_takes_part(self):
+        self.start_separate_nodes()
+        applying = self.begin_apply()
+        while len(list(self.cluster.data.glob("*/changing"))) < 3:
+            self.assertIsNone(applying.poll())
+        time.sleep(0.05)  # For its answer to leave.
+        self.nodes[2].send_signal(signal.SIGSTOP)
+        time.sleep(6)
+        self.nodes[2].send_signal(signal.SIGCONT)
+        told = json.loads(applying.communicate(timeout=PATIENCE)[0])
+        self.assertEqual(told["result"], "in force", told)
+        self.assertTrue(self.add_one())
 
     def crash_when(self, has_come, victims):
         self.start_separate_nodes()

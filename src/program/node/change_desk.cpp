@@ -68,4 +68,10 @@ bool ChangeDesk::begin() {
   return true;
 }
 
+bool ChangeDesk::shows_stop(const std::string& file) {
+  const std::lock_guard lock{mutex_};
+  return pending_ && is_prepared() &&
+         (file == change::export_name(pending_->order) || file == change::verdict_name(pending_->order));
+}
+
 }  // namespace tw::node

@@ -33,6 +33,8 @@ class ChangeDesk {
   void expire();
   /// The node is told to exit. Returns whether its next process is to make a change.
   bool begin();
+  /// Whether that file is asked for only once the federation has stopped for the prepared change.
+  [[nodiscard]] bool shows_stop(const std::string& file);
 
  private:
   [[nodiscard]] std::filesystem::path path() const;

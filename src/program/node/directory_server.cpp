@@ -120,8 +120,10 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, cons
 
 std::optional<protocol::Answer> DirectoryServer::transfer(net::ClientTable::Id client,
                                                           const protocol::Question& question) {
-  if (const auto* asked = std::get_if<protocol::Download>(&question))
+  if (const auto* asked = std::get_if<protocol::Download>(&question)) {
+    if (changes_.shows_stop(asked->name) && changes_.begin()) on_exit_(std::nullopt, true);
     return OfferedFiles{setup_.folder.path()}.read(*asked);
+  }
   if (const auto* piece = std::get_if<protocol::Upload>(&question)) {
     Bytes& file = uploads_[client];
     if (file.size() + piece->bytes.size() > protocol::most_upload_bytes)

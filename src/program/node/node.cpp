@@ -80,6 +80,7 @@ class Node final : Overseer {
   void restart(std::string_view reason);
   void stay_down();
   void quit();
+  void quit_for_change();
   [[noreturn]] void exit_without(const std::string& what, int code);
   void after(Duration wait, std::function<void()> action);
 
@@ -148,9 +149,14 @@ Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging
       directory_(
           setup_, controls_, monitor_, code_receiver_, changes_,
           [this](const KnownNodes& known) { take_up(known, setup_, holdings_, containment_, workers_); },
-          [this](const protocol::StopOutcome& outcome, bool for_change) {
-            loop_.post([=, this] { on_stopped(outcome, for_change); });
+          [this](const std::optional<protocol::StopOutcome>& outcome, bool for_change) {
+            loop_.post([=, this] { outcome ? on_stopped(*outcome, for_change) : quit_for_change(); });
           }) {}
+
+void Node::quit_for_change() {
+  restarting_ = restarting_ || !leaving_;
+  quit();
+}
 
 void Node::on_stopped(const protocol::StopOutcome& outcome, bool for_change) {
   if (outcome.ending == protocol::Ending::outage) {
@@ -161,10 +167,7 @@ void Node::on_stopped(const protocol::StopOutcome& outcome, bool for_change) {
                  to_text(outcome.tag));
   }
   if (outcome.complete()) forget_arithmetic(setup_.folder);
-  if (for_change) {
-    restarting_ = restarting_ || !leaving_;
-    return quit();
-  }
+  if (for_change) return quit_for_change();
   tell(outcome);
   if (meter_) meter_->stopped(outcome);
   stopped_ = true;
