@@ -87,11 +87,12 @@ def parse(arguments: list[str]) -> argparse.Namespace:
 def check_ledger(home: Home, layout: Layout, clients: Clients, report: dict[str, Any],
                  suspended: bool, changes: Changes, vehicles: Vehicles | None) -> list[str]:
     logged = clients.statements_left_behind()
+    launched_ns = report.get("before_changes", [report])[0]["started_ns"]
     billed = Billed()
     if vehicles:
         billed = check_items(layout, vehicles.duties, home.spans(), [*home.statement_lines(), *logged])
     verdict = check_statements(layout, home.spans(), home.statement_lines(),
-                               functools.partial(clients.gate_events_by, report["started_ns"]), suspended,
+                               functools.partial(clients.gate_events_by, launched_ns), suspended,
                                works_while_stopped="gateways" in report, logged=logged,
                                surcharges=changes.edits.surcharges, moves=billed.moves if vehicles else None)
     verdict.problems += billed.problems

@@ -91,6 +91,23 @@ class DriverTest(unittest.TestCase):
         code, errors, report = self.run_port("--for", "2s")
         self.assertEqual((code, report["changes_applied"]), (0, 0), errors)
 
+    def test_the_ledger_is_checked_across_a_change_that_takes_a_stop(self) -> None:
+        def progress() -> Iterator[bool]:
+            while '"number":2,' not in self.printed():
+                yield False
+            file = self.data / "port" / "next.toml"
+            file.write_text(file.with_name("federation.toml").read_text()
+                            + '[subscriber.more]\nfrom = "ledger.statement"\n')
+            subprocess.run([TAGWARDEN, "apply", file, "--stop", "--timeout=90s", "--cluster",
+                            next(self.data.rglob("cluster.toml"))], stdout=subprocess.DEVNULL, check=False)
+            last = self.printed().count("\n") + 3
+            while f'"number":{last},' not in self.printed():
+                yield False
+            yield True
+
+        report = self.run_until(progress().__next__, "--scale", "0.01", "--nodes", "3")
+        self.assertEqual((len(report["before_changes"]), report["verify"]["violations"]), (1, 0))
+
     def test_the_subscriber_reads_on_across_a_kill(self) -> None:
         self.run_until_the_subscriber_has(3, "--scale", "0.004", "--nodes", "3", "--free-running", "--pinned",
                                           "--fault", "at=1s,node=1,kill=500ms")

@@ -89,8 +89,10 @@ class Home:
                 report = json.loads(text)
                 if spans and spans[-1].started_ns == started_ns:
                     spans.pop()
-                spans.append(Span(report["started_ns"] if started_ns is None else started_ns,
-                                  report["stopped_ns"]))
+                first, *later = *report.get("before_changes", []), report
+                spans.append(Span(first["started_ns"] if started_ns is None else started_ns,
+                                  first["stopped_ns"]))
+                spans += (Span(part["started_ns"], part["stopped_ns"]) for part in later)
                 started_ns = spans[-1].started_ns if report.get("ended_as_outage") else None
             elif number == 0:
                 started_ns = 0

@@ -144,6 +144,7 @@ void Supervisor::on_bulletin(NodeId node, const node::Bulletin& bulletin) {
   if (const auto* stopped = std::get_if<protocol::StopOutcome>(&bulletin)) {
     if (!outcome_.stop) on_stopped({stopped->ending, stopped->tag});
   }
+  if (const auto* change = std::get_if<node::StoppedForChange>(&bulletin)) outcome_.change_stop = change->at;
   if (const auto* list = std::get_if<NodeList>(&bulletin)) start_new_nodes(*list);
   if (!std::holds_alternative<node::Ready>(bulletin)) return;
   members_[node].ready = true;

@@ -81,8 +81,9 @@ std::ofstream open_report(const std::filesystem::path& path) {
   return file;
 }
 
-/// None if `apply --stop` has ended the run. `options` are then those for the rest of it.
-std::optional<int> run_once(Options& options) {
+/// None if `apply --stop` has ended the run. `options` are then those for the rest of it, and
+/// `before_changes` has gained this part.
+std::optional<int> run_once(Options& options, nlohmann::ordered_json& before_changes) {
   const Duration launched = os::wall_time();
   const LocalCluster cluster{options};
   std::ofstream report_file = open_report(options.report);
@@ -97,6 +98,8 @@ std::optional<int> run_once(Options& options) {
     fmt::print(stderr, "The nodes start again after a change. The report covers only what follows.\n");
     const Time now = os::wall_time() - cluster.origin();
     if (const std::optional<Time> stop = cluster.stop()) options.run_for = std::max(*stop - now, Duration{});
+    before_changes.push_back(
+        {{"started_ns", cluster.start().count()}, {"stopped_ns", outcome.change_stop.count()}});
     options.start_in = {};
     options.faults.clear();
     options.nodes.reset();  // Some may have been added or retired.
@@ -108,7 +111,8 @@ std::optional<int> run_once(Options& options) {
     throw Error("the cluster did not start: {}", outcome.failures.front());
   tell_how_it_ended(outcome.stop);
 
-  const nlohmann::ordered_json report = watcher.finish(outcome.record);
+  nlohmann::ordered_json report = watcher.finish(outcome.record);
+  if (!before_changes.empty()) report["before_changes"] = before_changes;
   std::filesystem::remove_all(cluster.releases());
   std::filesystem::remove(cluster.bookmarks());
   fmt::print("{}", report::summary(report));
@@ -125,8 +129,9 @@ std::optional<int> run_once(Options& options) {
 }  // namespace
 
 int up(const Options& options) {
+  nlohmann::ordered_json before_changes;
   for (Options rest = options;;) {
-    if (const std::optional<int> code = run_once(rest)) return *code;
+    if (const std::optional<int> code = run_once(rest, before_changes)) return *code;
   }
 }
 

@@ -167,8 +167,8 @@ void Node::on_stopped(const protocol::StopOutcome& outcome, bool for_change) {
                  to_text(outcome.tag));
   }
   if (outcome.complete()) forget_arithmetic(setup_.folder);
+  tell(for_change ? Bulletin{StoppedForChange{outcome.tag.time}} : outcome);
   if (for_change) return quit_for_change();
-  tell(outcome);
   if (meter_) meter_->stopped(outcome);
   stopped_ = true;
   stay_down();
