@@ -233,8 +233,8 @@ class ApplyStopTest(unittest.TestCase):
         writer.communicate(b"1\n", timeout=PATIENCE)
         self.assertEqual(writer.returncode, 0)
         lines = [json.loads(reader.stdout.readline()) for _ in range(601)]
-        self.assertEqual(by_port(SimpleNamespace(port=line["id"].partition("@")[0], value=line["value"])
-                                 for line in lines), totals([0, 2], range(1, 201)) | totals([1], range(2, 203)))
+        messages = [SimpleNamespace(**line) for line in lines]
+        self.assertEqual(by_port(messages), totals([0, 2], range(1, 201)) | totals([1], range(2, 203)))
 
     def test_up_goes_on_without_a_retired_node(self):
         self.cluster.start("--nodes=4").close()

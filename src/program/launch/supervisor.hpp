@@ -8,7 +8,7 @@ namespace tw::launch {
 
 struct Outcome {
   bool got_ready = false;
-  bool ended_for_change = false;           // Of `apply --stop`, so the nodes are to start again.
+  bool ended_for_change = false;  // Of `apply --stop`, so the nodes are to start again.
   Time change_stop{};
   std::vector<std::string> failures;       // Nodes that ended badly of their own accord.
   std::optional<client::StopResult> stop;  // Absent if the nodes all ended without one.

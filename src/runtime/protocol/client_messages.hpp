@@ -356,7 +356,7 @@ struct CodeStatus {
   std::vector<CodeId> running;          // In the federates that are not in quarantine.
   std::string refusal;                  // Why its own code could not take one of them over.
   std::optional<std::uint32_t> moving;  // A federate that a replay would still need earlier code for.
-  std::vector<CodeId> wanted;  // For each of the shard's types: its own, or what `apply` has brought.
+  std::vector<CodeId> wanted;   // For each of the shard's types: its own, or what `apply` has brought.
   std::vector<CodeId> applied;  // Any node can fetch these from another.
   /// A copy runs the same, whichever of these it was started with. None if the shard has a driver or a
   /// device.

@@ -35,7 +35,7 @@ void export_folder(const std::filesystem::path& folder, const std::filesystem::p
 
 struct Combined {
   Review review;
-  folder::Identity identity;  // After the change, if it was made.
+  folder::Identity identity;    // After the change, if it was made.
   std::vector<Index> starts{};  // Of each new log, after what it was given.
 };
 Combined combine(const std::vector<std::filesystem::path>& exports, const std::filesystem::path& pack,

@@ -39,6 +39,7 @@ struct Echo {
   std::vector<Late> late;
   std::int64_t heard_ns = 0;  // Every connection has brought all its messages through this time.
   std::uint64_t edition = 0;  // Of the code that made this step.
+  std::uint64_t tariff = 0;
 };
 
 /// Fresh messages may overtake old ones, so the latest proves nothing until the count agrees with it.
@@ -89,6 +90,9 @@ template <bool HandlesTardy>
 struct Witness : tw::Federate {
   static constexpr auto type_name = HandlesTardy ? "Watch" : "Relay";
 
+  struct Params {
+    std::uint64_t tariff = 0;
+  };
   struct State {
     Echo next;
     std::vector<Heard> heard;
@@ -104,7 +108,7 @@ struct Witness : tw::Federate {
     return {.next = {}, .heard = std::vector<Heard>(self.width(in))};
   }
 
-  void declare(tw::Reactions<State>& react) const {
+  void declare(tw::Reactions<State, Params>& react) const {
     react.on(in).run([](State& state, tw::Event<Token> got) {
       state.next.present.push_back({got.slot, *got});
       state.heard[got.slot].add(*got, got.tag.time.count());
@@ -121,8 +125,8 @@ struct Witness : tw::Federate {
     });
     react.on_any(in, tick, late)
         .writes(out, echo)
-        .run([](State& state, tw::Tag tag, tw::WideReading<Token> inputs, tw::Writer<Token> token,
-                tw::Writer<Echo> report) {
+        .run([](State& state, const Params& params, tw::Tag tag, tw::WideReading<Token> inputs,
+                tw::Writer<Token> token, tw::Writer<Echo> report) {
           Echo& next = state.next;
           for (std::uint32_t slot = 0; slot < inputs.size(); ++slot) {
             if (inputs[slot].timed_out()) next.timed_out.push_back(slot);
@@ -131,6 +135,7 @@ struct Witness : tw::Federate {
                               ? tag.time.count()
                               : std::ranges::min(state.heard, {}, &Heard::all_through_ns).all_through_ns;
           next.edition = edition_at(tag);
+          next.tariff = params.tariff;
           next.sent = {next.sent.n + 1, digest(next, tag)};
           token.set(next.sent);
           report.set(next);

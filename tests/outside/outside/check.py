@@ -2,6 +2,7 @@
 
 from .check_edges import (check_cursor_subscriber, check_forgeries, check_from_start, check_ingress,
                           check_refusals, durable_stream)
+from .check_edits import check_tariffs, stops_of_changes
 from .check_federates import check_connection, check_editions, check_steps, check_ticks
 from .check_fleet import check_fleet
 from .check_outages import check_outage, check_stops
@@ -45,6 +46,8 @@ def check(record: Record, skew: int) -> Verdict:
     edition = max((event["number"] for event in record.events("edition")), default=None)
 
     streams = {name: durable_stream(record, name, verdict) for name in wiring.streams}
+    stops += stops_of_changes(record, streams)
+    check_tariffs(record, streams, verdict)
     for port in wiring.client_tags:
         check_ingress(record, port, streams[port], horizon >= 0, skew, verdict)
     for name, federate in wiring.federates.items():

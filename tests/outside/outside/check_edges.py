@@ -65,7 +65,11 @@ def check_cursor_subscriber(record: Record, name: str, streams: Streams, skew: i
             places[sender] = place + 1
             verdict.checked["messages read by cursor"] += 1
         if ended := exits.get(path.name):
-            if "replay window" not in ended["said"]:
+            read_ns = max((streams[sender][place - 1].tag[0] for sender, place in places.items()), default=0)
+            if "before a change" in ended["said"] and record.was_changing(read_ns - ORIGIN_ERROR,
+                                                                          ended["now_ns"]):
+                verdict.checked["cursors refused after a change"] += 1
+            elif "replay window" not in ended["said"]:
                 verdict.fail("clients go on", f"{path.name} ended with {ended['code']}: {ended['said']}")
             # A port that has printed nothing yet has an unknown place, which may be old.
             elif set(places) == ports_of(record, path.name):
@@ -95,7 +99,8 @@ def check_from_start(record: Record, streams: Streams, skew: int, verdict: Verdi
             stream = streams[first["port"].split(".")[0]]
             place = find(stream, message_of(first))
             oldest_owed = event["now_ns"] + ORIGIN_ERROR + skew - record.wiring.replay_window
-            if place > 0 and stream[place - 1].tag[0] > oldest_owed:
+            if place > 0 and stream[place - 1].tag[0] > oldest_owed and not record.was_changing(
+                    stream[place - 1].tag[0] - ORIGIN_ERROR, event["now_ns"]):
                 verdict.fail("from start", f"{path.name} began at {first['id']}, inside the window")
             verdict.checked["subscriptions from the start"] += 1
 

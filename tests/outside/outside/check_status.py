@@ -90,12 +90,13 @@ def check_decisions(record: Record, skew: int, verdict: Verdict) -> None:
         inputs = record.wiring.federates[sink.sender].inputs
         if not inputs or any(connection.wait is None for connection in inputs):
             continue
-        needed = {record.shards[each] for each in {name, *needed_by(record.wiring, sink.sender)}}
+        needed = {name, *needed_by(record.wiring, sink.sender)}
         times = news(record, name)
         waits = list(waits_at_stops(record, name))
 
         def can_commit(answer: Json) -> bool:
-            return needed <= set(answer["current"])
+            shards = record.shards_at(answer["asked_ns"])
+            return {shards[each] for each in needed} <= set(answer["current"])
 
         def owes(answer: Json) -> bool:
             return can_commit(answer) and not any(start < answer["asked_ns"] < end for start, end in waits)

@@ -12,6 +12,7 @@ from pathlib import Path
 from .check import check
 from .clients import Target
 from .editions import next_edition
+from .edits import Edits
 from .faults import MODULE, Faults, network_faults
 from .fleet import FleetRecorder
 from .nodes import Nodes
@@ -34,17 +35,19 @@ def recorder_of(target: Target, folder: Path, load: Load) -> Recorder | FleetRec
 
 
 def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, more_faults: bool,
-              only: list[str], load: Load) -> Path:
+              edits: bool, only: list[str], load: Load) -> Path:
     """Runs nodes, faults and clients in `work`, and returns the record's folder."""
     folder = work / "record"
     federation = FLEET if load.fleet else FEDERATION
     if more_faults and load.fleet:
         raise Stuck("--more-faults needs the sinks of federation.toml, so it does not go with --fleet")
+    if edits and (more_faults or load.fleet):
+        raise Stuck("--edits goes with neither --more-faults nor --fleet")
     if more_faults:  # Some of them change the module, so the nodes need their own.
         federation = Path(shutil.copy(FEDERATION, work))
         shutil.copy(program.parent.parent / "lib" / MODULE, work)
     nodes = Nodes(program, federation, work / "data", folder, count, copies)
-    faults = Faults(nodes, load.seed, load.patience_s, more_faults, only)
+    faults = (Edits if edits else Faults)(nodes, load.seed, load.patience_s, more_faults, only)
     if not only:
         seconds = rounds * (WITH_MORE_FAULTS if more_faults else SECONDS_A_ROUND)
         nodes.network_faults = network_faults(load.seed, count, max(load.seconds, seconds))
@@ -101,7 +104,7 @@ def local(options: argparse.Namespace) -> int:
         folder = run_runaway(options.program.resolve(), work, options.nodes, options.copies, options.patience)
     else:
         folder = run_local(options.program.resolve(), work, options.nodes, options.copies, options.rounds,
-                           options.more_faults, options.only, load_of(options))
+                           options.more_faults, options.edits, options.only, load_of(options))
     code = judge(folder, options.skew_ms)
     if code == 0 and not options.keep:
         shutil.rmtree(work)
@@ -147,6 +150,8 @@ def parser() -> argparse.ArgumentParser:
     step.add_argument("--rounds", type=int, default=4, help="how often each kind of fault comes")
     step.add_argument("--more-faults", action="store_true",
                       help="add other code, a sender that stays away, a killed stop and decay")
+    step.add_argument("--edits", action="store_true",
+                      help="add settings, code and stopped changes by `apply`, with faults in their middle")
     step.add_argument("--only", action="append", default=[], metavar="FAULT",
                       help="deal just this one, such as kill_all, on a sound network; may be repeated")
     step.add_argument("--work", type=Path, help="where to make the run's folder")

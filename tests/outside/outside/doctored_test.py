@@ -359,6 +359,14 @@ class DoctoredRecords(Doctoring):
         note(self.record.folder, "edition", number=1, from_ns=0)
         self.assert_caught("new code", "edition 0 in place of 1")
 
+    def test_a_tariff_that_one_of_the_ledgers_senders_has_alone(self) -> None:
+        self.doctor("first", lambda lines: lines[9]["value"].update(tariff=1))
+        self.assert_caught("one tag", "first")
+
+    def test_settings_that_are_never_taken(self) -> None:
+        note(self.record.folder, "tariff", number=1)
+        self.assert_caught("settings", "never got number 1")
+
     def test_sound_code_quarantined(self) -> None:
         self.tell(0, quarantined=[{"federate": "picket", "reason": "it replays differently"}])
         self.assert_caught("quarantine", "picket")

@@ -49,13 +49,17 @@ class Faults:
                 self.overwrite_module, self.kill_all_and_start_other_code, self.restart_with_other_code,
                 self.kill_in_turn_for_other_code, self.kill_all_and_lose_a_sender, self.kill_a_stop_and_all,
                 self.decay]
+        self.deck += self.extra_faults()
         if unknown := set(only) - {fault.__name__ for fault in self.deck}:
-            raise Stuck(f"there is no fault {min(unknown)}, or it needs --more-faults")
+            raise Stuck(f"there is no fault {min(unknown)}, or it needs --more-faults or --edits")
         self.deck = [fault for fault in self.deck if not only or fault.__name__ in only]
         if nodes.copies < 3:
             lose_disks = (self.wipe, self.old_disk, self.kill_all_and_wipe, self.kill_all_and_old_disk,
                           self.decay)
             self.deck = [fault for fault in self.deck if fault not in lose_disks]
+
+    def extra_faults(self) -> list[Callable[[str], None]]:
+        return []
 
     def run(self, rounds: int) -> None:
         for _ in range(rounds):

@@ -15,6 +15,7 @@ from .record import note
 from .wiring import SECOND
 
 START_IN_S = 1
+TICKET = r"\b[0-9a-f]{32,}\b"
 
 
 def free_ports(count: int) -> list[int]:
@@ -51,7 +52,7 @@ class Nodes:
             f'[[node]]\nname = "{name}"\nhost = "127.0.0.1"\nport = {port}\n'
             for name, port in zip(self.names, free_ports(count))))
         subprocess.run(self.target.command("certify"), check=True, stdout=subprocess.DEVNULL)
-        self.ticket = re.findall(r"\b[0-9a-f]{32,}\b", self.init("--start-in", f"{START_IN_S}s"))[0]
+        self.ticket = re.findall(TICKET, self.init("--start-in", f"{START_IN_S}s"))[0]
 
     def command(self, verb: str, *words: str) -> list[str]:
         return self.target.command(verb, str(self.federation), "--data", str(self.data), *words)
@@ -130,5 +131,13 @@ class Nodes:
                     file.write(bytes([written[place] ^ 0x10]))
 
     def replace(self, name: str) -> None:
+        """After a change the first file no longer fits, and the nodes have logged another ticket."""
         shutil.rmtree(self.data / name)
-        self.init("--name", name, "--replace", self.ticket)
+        other = next(each for each in self.names if each != name)
+        if (self.data / other / "generation-0").exists():
+            ticket = re.findall(TICKET, (self.record / other / "node.log").read_text())[-1]
+            subprocess.check_output(self.target.command(
+                "init", f"--data={self.data}", "--name", name, f"--pack={self.data / other}", "--replace",
+                ticket))
+        else:
+            self.init("--name", name, "--replace", self.ticket)

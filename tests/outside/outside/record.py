@@ -43,6 +43,7 @@ class Message(NamedTuple):
     timed_out: tuple[int, ...] = ()
     late: tuple[Late, ...] = ()
     edition: int = 0
+    tariff: int = 0
 
 
 class Sent(NamedTuple):
@@ -86,7 +87,7 @@ def message_of(line: Json) -> Message:
         tuple(value["timed_out"]),
         tuple(Late(late["seen"]["slot"], token_of(late["seen"]["token"]), tag_of(late["intended"]),
                    tag_of(late["delivered"])) for late in value["late"]),
-        value["edition"])
+        value["edition"], value["tariff"])
 
 
 def whole_lines(path: Path) -> Iterator[str]:
@@ -173,6 +174,19 @@ class Record:
     def shards(self) -> dict[str, int]:
         """By federate, port or sink."""
         return dict(self.events("placed")[0]["shards"])
+
+    def shards_at(self, wall_ns: int) -> dict[str, int]:
+        """As they were last looked up, since a change cuts them afresh."""
+        return [self.shards, *(event["shards"] for event in self.placings if event["wall_ns"] < wall_ns)][-1]
+
+    @cached_property
+    def placings(self) -> list[Json]:
+        return self.events("placed")
+
+    def was_changing(self, first_ns: int, last_ns: int) -> bool:
+        """Whether an `apply --stop` was under way at some time between those two."""
+        return any(each["began_ns"] <= last_ns and first_ns <= each["ended_ns"]
+                   for each in self.events("change"))
 
     @cached_property
     def clients_origin(self) -> int:

@@ -1,0 +1,83 @@
+"""Edits through `tagwarden apply`, each with a fault somewhere in its middle."""
+
+import re
+import shutil
+import subprocess
+import time
+from typing import Callable
+
+from .editions import next_edition
+from .faults import MODULE, Faults
+from .record import note
+from .recorder import find_shards, wait_for
+from .wiring import read_wiring
+
+
+class Edits(Faults):
+    """The operator has files of its own, and the nodes keep the first ones."""
+
+    tariff = stops = 0
+
+    def extra_faults(self) -> list[Callable[[str], None]]:
+        self.desk = self.nodes.data.with_name("desk")
+        self.desk.mkdir()
+        shutil.copy(self.nodes.target.program.parent.parent / "lib" / MODULE, self.desk)
+        return [self.apply_settings, self.apply_code, self.apply_with_a_stop] * 3
+
+    def text(self) -> str:
+        """A maxwait is never less than in the first file, which the checker goes by."""
+        text = re.sub(r'(?m)^type = "(Relay|Watch)"$', rf"\g<0>\nparams.tariff = {self.tariff}",
+                      self.nodes.federation.read_text())
+        text = re.sub(r'maxwait = "(\d+)ms"', lambda old: f'maxwait = "{int(old[1]) + self.tariff % 4}ms"',
+                      text)
+        # Its place changes the numbers of the others, and so of their channels.
+        added = f'[federate.added]\ntype = "Relay"\ncount = {self.stops}\npin = {{ step = 1 }}\n'
+        return text.replace("[federate.", added + "[federate.", 1) if self.stops else text
+
+    def apply(self, victim: str, within_s: float, *options: str) -> None:
+        """After the fault, the operator applies the file again until it is in force."""
+        file = self.desk / "federation.toml"
+        file.write_text(self.text())
+        words = "apply", str(file), "--trial=500ms", *options
+        mishap = self.dice.choice([self.kill, self.kill_two, self.kill_all, self.pause, self.pause_all, None])
+        apply_dies = self.dice.random() < 0.3
+        self.await_health()
+        with subprocess.Popen(self.nodes.target.command(*words), stdout=subprocess.DEVNULL,
+                              stderr=subprocess.DEVNULL) as first:
+            time.sleep(self.dice.uniform(0, within_s))
+            if first.poll() is None and (mishap or apply_dies):
+                note(self.nodes.record, "fault", kind="in the middle of an edit", apply_dies=apply_dies,
+                     mishap=mishap and mishap.__name__)
+            if apply_dies:
+                first.kill()
+            if mishap:
+                mishap(victim)
+
+        def is_in_force() -> bool:
+            answer = self.nodes.target.ask(*words)
+            note(self.nodes.record, "apply", result=answer.get("result"), obstacles=answer.get("obstacles"))
+            return answer.get("result") == "in force"
+
+        wait_for("an edit to come into force", self.patience_s, is_in_force)
+
+    def apply_settings(self, victim: str) -> None:
+        self.tariff += 1
+        self.apply(victim, self.dice.choice([0.15, 1.2]))
+        note(self.nodes.record, "tariff", number=self.tariff)
+
+    def apply_code(self, victim: str) -> None:
+        number = next_edition(self.desk / MODULE, 0)
+        self.apply(victim, 4)
+        note(self.nodes.record, "edition", number=number, from_ns=0)
+
+    def apply_with_a_stop(self, victim: str) -> None:
+        self.stops += 1
+        began_ns = self.now()
+        try:
+            self.apply(victim, 2, "--stop")
+            self.await_health()
+        finally:
+            note(self.nodes.record, "change", began_ns=began_ns, ended_ns=self.now())
+        wiring = read_wiring(self.nodes.federation)
+        note(self.nodes.record, "placed",
+             shards=find_shards(self.nodes.target, [*wiring.streams, *wiring.sinks], self.patience_s))
