@@ -164,7 +164,7 @@ connect = [{ from = "gate", to = "ledger" }]
 TEST_F(Security, OperatorsRequestsNeedTheirRole) {
   secure(1);
   for (Arguments arguments : {Arguments{"status"}, Arguments{"stop"}, Arguments{"release", "ledger"},
-                              Arguments{"apply", "books.toml"}}) {
+                              Arguments{"apply", "books.toml"}, Arguments{"backup", "monday"}}) {
     arguments.insert(arguments.end(), {"--cluster=cluster.toml", "--identity=keys/client-gatehouse.pem"});
     expect_refusal(arguments, "client-gatehouse is not an operator");
   }
@@ -172,7 +172,9 @@ TEST_F(Security, OperatorsRequestsNeedTheirRole) {
   EXPECT_THAT(shard.refusal_of(protocol::StopAt{Tag{1s}}), HasSubstr("not an operator"));
   EXPECT_THAT(shard.refusal_of(protocol::Release{0}), HasSubstr("not an operator"));
   for (const Request& request : {Request{protocol::GetSettings{}}, Request{protocol::ProposeSettings{}},
-                                 Request{protocol::HoldForSettings{}}, Request{protocol::DecideSettings{}}})
+                                 Request{protocol::HoldForSettings{}}, Request{protocol::DecideSettings{}},
+                                 Request{protocol::CutShard{1}}, Request{protocol::KeepLog{1, 1}},
+                                 Request{protocol::ReadLog{1, 0, 1}}})
     EXPECT_THAT(shard.refusal_of(request), HasSubstr("not an operator"));
   const auto status = std::get<protocol::ShardStatus>(shard.ask<Reply>(Request{protocol::GetStatus{}}));
   EXPECT_TRUE(status.serving);

@@ -15,5 +15,5 @@ endif()
 add_executable(write-stored-folders main.cpp)
 target_link_libraries(write-stored-folders PRIVATE depot_fixture)
 
-tagwarden_tests(stored_format depot_fixture tw_storage_sim)
+tagwarden_tests(stored_format depot_fixture tw_backup tw_storage_sim)
 target_compile_definitions(stored_format_test PRIVATE OUTPUT="${CMAKE_CURRENT_BINARY_DIR}")

@@ -8,6 +8,7 @@
 #include <set>
 #include <sstream>
 
+#include "backup/file.hpp"
 #include "change/files.hpp"
 #include "gather/usage.hpp"
 #include "history/excerpt.hpp"
@@ -80,7 +81,8 @@ TEST_P(Formats, AreReadWithTheFieldsThatTheyWereWrittenWith) {
   const std::string since_format_2 = GetParam() < 2 ? "" : Layouts::of<node::LastArithmetic>(GetParam());
   const std::string since_format_3 =
       GetParam() < 3 ? "" : Layouts::of<node::LastClock, history::CarriedPiece>(GetParam());
-  const std::string since_format_4 = GetParam() < 4 ? "" : Layouts::of<KnownNodes>(GetParam());
+  const std::string since_format_4 =
+      GetParam() < 4 ? "" : Layouts::of<backup::Record, KnownNodes>(GetParam());
   const std::string now =
       since_format_2 + since_format_3 + since_format_4 +
       Layouts::of<folder::Label, Plan, folder::NodePlan, storage::State, storage::SegmentHeader,

@@ -175,6 +175,7 @@ void DirectoryLink::on_answer(std::size_t candidate, protocol::Answer answer) {
 void DirectoryLink::adopt(std::size_t candidate, protocol::Overview overview) {
   check(overview);
   chosen_ = candidate;
+  is_turned_away_ = false;
   candidates_[candidate].failure.clear();
   candidates_[candidate].limit.expect(boot_time() - candidates_[candidate].called_at);
   for (std::size_t other = 0; other < candidates_.size(); ++other) {
@@ -195,6 +196,7 @@ void DirectoryLink::drop(std::size_t candidate, const std::string& failure) {
   candidates_[candidate].refused = candidates_[candidate].connection->refused();
   candidates_[candidate].connection.reset();
   candidates_[candidate].failure = failure;
+  if (candidates_[candidate].refused && !chosen_) is_turned_away_ = true;
   if (!topology_ && std::ranges::all_of(candidates_, &Candidate::refused)) handlers_.shut_out();
   if (candidate == chosen_) {
     chosen_.reset();

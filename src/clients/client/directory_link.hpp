@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -43,6 +44,9 @@ class DirectoryLink {
   void correct(NodeId node, const Address& seed);
 
   [[nodiscard]] std::string trouble() const;
+  /// A node has turned it away, as one of another federation does, and none has answered since. Any thread
+  /// may ask.
+  [[nodiscard]] bool is_turned_away() const { return is_turned_away_; }
   /// The node that answers. Only while one does.
   [[nodiscard]] NodeId node() const { return candidates_[chosen_.value()].connection->welcome().node; }
 
@@ -76,6 +80,7 @@ class DirectoryLink {
   std::vector<Address> seeds_;
   std::vector<Candidate> candidates_;
   std::optional<std::size_t> chosen_;
+  std::atomic<bool> is_turned_away_ = false;
   std::size_t calls_ = 0;  // Since the search began; candidates are called in turn.
   std::size_t first_ = 0;
   std::optional<Topology> topology_;

@@ -76,6 +76,7 @@ class Hub {
   protocol::StoredPlan fetch_plan();
   KnownNodes fetch_nodes();
 
+  [[nodiscard]] bool is_turned_away() const { return directory_->is_turned_away(); }
   [[nodiscard]] bool is_outdated() const { return std::atomic_ref{topology().outdated}; }
   /// After a change, a hub's numbers mean nothing. This gives one for the next generation, on the same
   /// thread, and waits for a node to answer if there is none yet. It lasts as long as this one.

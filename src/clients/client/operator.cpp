@@ -9,6 +9,8 @@
 
 #include "base/overloaded.hpp"
 #include "client/canvass.hpp"
+#include "client/leader_call.hpp"
+#include "client/node_call.hpp"
 
 namespace tw::client {
 namespace {
@@ -170,6 +172,22 @@ protocol::StoredPlan Operator::fetch_plan() { return hub_->fetch_plan(); }
 
 KnownNodes Operator::fetch_nodes() { return hub_->fetch_nodes(); }
 
+std::optional<Bytes> Operator::download(const std::string& name) {
+  const Topology topology = hub_->run([&] { return hub_->topology(); });
+  // A silent node costs little, and a slow one is still heard.
+  for (const Duration patience : {Duration{std::chrono::seconds{2}}, hub_->options().timeout}) {
+    for (const protocol::NodeEntry& node : topology.nodes) {
+      try {
+        if (auto file = NodeCall{{node.host, node.port}, topology.credentials, patience}.download(name))
+          return file;
+      } catch (const ClientError&) {
+        continue;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 std::map<ShardId, protocol::Reply> Operator::ask_leaders(const std::map<ShardId, protocol::Request>& requests,
                                                          Duration patience) {
   const std::vector<protocol::ShardEntry> shards = hub_->run([&] { return hub_->topology().shards; });
@@ -196,6 +214,14 @@ std::map<ShardId, protocol::Reply> Operator::ask_leaders(const std::map<ShardId,
         hint->leader < hub_->run([&] { return hub_->topology().nodes.size(); }) ? hint->leader : copies[next];
   }
   return replies;
+}
+
+std::optional<protocol::Reply> Operator::ask_leader(ShardId shard, const protocol::Request& request,
+                                                    Duration patience) {
+  if (!call_ || call_->shard() != shard) call_ = std::make_unique<LeaderCall>(*hub_, shard);
+  std::optional<protocol::Reply> reply = call_->ask(request, patience);
+  if (!reply) call_.reset();
+  return reply;
 }
 
 std::string Operator::federate_name(ShardId shard, std::uint32_t federate) {

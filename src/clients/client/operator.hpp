@@ -11,6 +11,7 @@
 namespace tw::client {
 
 class Hub;
+class LeaderCall;
 
 /// An operator's requests. Each call blocks, and throws ClientError.
 class Operator {
@@ -39,10 +40,16 @@ class Operator {
 
   protocol::StoredPlan fetch_plan();
   KnownNodes fetch_nodes();
+  /// From the first node within reach that offers it.
+  std::optional<Bytes> download(const std::string& name);
   /// Sends each shard's request to the copy that is likeliest to lead it, all side by side. Only leaders'
   /// replies are returned. For the other shards, the next call tries another copy.
   std::map<ShardId, protocol::Reply> ask_leaders(const std::map<ShardId, protocol::Request>& requests,
                                                  Duration patience);
+
+  /// The connection stays, until another shard is asked. None if no leader answers in time.
+  std::optional<protocol::Reply> ask_leader(ShardId shard, const protocol::Request& request,
+                                            Duration patience);
 
   /// The name of a federate that a status gives by number.
   std::string federate_name(ShardId shard, std::uint32_t federate);
@@ -80,6 +87,7 @@ class Operator {
   std::size_t look_for_progress(const Survey& state, std::vector<Parole>& paroles);
 
   std::unique_ptr<Hub> hub_;
+  std::unique_ptr<LeaderCall> call_;
   std::map<std::pair<ShardId, std::uint32_t>, std::string> names_;
   std::map<ShardId, NodeId> likely_leaders_;
 };

@@ -86,8 +86,17 @@ void keep_code(const DataFolder& folder, const abi::Catalog& catalog) {
 }
 
 void keep_code(const DataFolder& folder, CodeId code, const CodeBundle& bundle) {
-  const fs::path kept = storage::present_path(folder.path()) / code_directory / code_name(code);
-  is_kept(code, kept) ? note_use(kept) : write_code(code, bundle.files, kept);
+  keep_code(storage::present_path(folder.path()), code, bundle.files);
+}
+
+void keep_code(const fs::path& folder, CodeId code, std::span<const CodeBundle::File> files) {
+  const fs::path kept = folder / code_directory / code_name(code);
+  is_kept(code, kept) ? note_use(kept) : write_code(code, files, kept);
+}
+
+std::vector<CodeBundle::File> kept_files(const fs::path& folder, CodeId code) {
+  const fs::path kept = storage::present_path(folder) / code_directory / code_name(code);
+  return is_kept(code, kept) ? files_of(module::read_kept(kept)) : std::vector<CodeBundle::File>{};
 }
 
 KeptCode::KeptCode(abi::Catalog own, Options options) : own_(std::move(own)), options_(std::move(options)) {

@@ -17,6 +17,11 @@ void keep_code(const DataFolder& folder, const abi::Catalog& catalog);
 
 /// The same for a bundle, which must be that code.
 void keep_code(const DataFolder& folder, CodeId code, const CodeBundle& bundle);
+/// And for any directory that is to stand in for a folder.
+void keep_code(const std::filesystem::path& folder, CodeId code, std::span<const CodeBundle::File> files);
+
+/// Empty if the folder does not keep that code whole.
+std::vector<CodeBundle::File> kept_files(const std::filesystem::path& folder, CodeId code);
 
 /// The code of a process, and what `keep_code` has put in some nodes' folders.
 class KeptCode final : public CodeStore {

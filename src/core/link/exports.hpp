@@ -26,6 +26,9 @@ class Exports {
   /// Frontiers that rest on the entries released so far.
   void release(const order::News& news);
 
+  /// Each parcel from now on has that backup's number, or none if it is zero.
+  void mark_parcels(std::uint64_t backup) { tenure_.backup = backup; }
+
   /// Serves short backlogs, and sends. Returns when to call it again.
   Duration poll(storage::Log& log, order::Frontiers& frontiers, Duration now);
   /// A receiver is being served from the log.

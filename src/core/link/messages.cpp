@@ -13,7 +13,8 @@ namespace {
 constexpr std::uint64_t has_ranges = 1;
 constexpr std::uint64_t repays = 2;
 constexpr std::uint64_t rewound = 4;
-constexpr std::uint64_t one_report = 8;
+constexpr std::uint64_t has_backup = 8;
+constexpr std::uint64_t one_report = 16;
 constexpr std::size_t least_report_bytes = 4;
 // And these with a report's count of messages received.
 constexpr std::uint64_t closed_for_good = 1;
@@ -82,7 +83,9 @@ void pack(Bytes& out, const Parcel& parcel) {
     end = run.first + run.count;
   }
   append_varint(out, parcel.loop_reports.size() * one_report + (parcel.overtaken ? has_ranges : 0) +
-                         (parcel.repays ? repays : 0) + (parcel.rewound ? rewound : 0));
+                         (parcel.repays ? repays : 0) + (parcel.rewound ? rewound : 0) +
+                         (parcel.backup != 0 ? has_backup : 0));
+  if (parcel.backup != 0) encode(out, parcel.backup);
   if (parcel.overtaken) encode(out, *parcel.overtaken);
   for (const order::LoopReport& report : parcel.loop_reports) append_report(out, report);
 }
@@ -98,6 +101,7 @@ Parcel unpack_parcel(ByteView& in) {
     parcel.frontiers.push_back(run);
   }
   const std::uint64_t rest = take_varint(in);
+  if ((rest & has_backup) != 0) decode(in, parcel.backup);
   if ((rest & has_ranges) != 0) decode(in, parcel.overtaken.emplace());
   parcel.repays = (rest & repays) != 0;
   parcel.rewound = (rest & rewound) != 0;

@@ -89,8 +89,9 @@ struct Parcel {
   bool repays = false;                       // Its messages are some that were overtaken.
   std::vector<FrontierRun> frontiers;
   std::vector<order::LoopReport> loop_reports;
-  Term term = 0;         // The sender's.
-  bool rewound = false;  // The sender has lost entries that the receiver got.
+  Term term = 0;             // The sender's.
+  bool rewound = false;      // The sender has lost entries that the receiver got.
+  std::uint64_t backup = 0;  // If any: the sender has been cut for it.
 };
 
 /// A message that is less than this behind what its readers have closed keeps its turn.

@@ -164,6 +164,7 @@ bool Outbound::has_news() const {
 
 void Outbound::send(Parcel& parcel, history::Writer& messages, Duration now) {
   parcel.term = tenure_.term;
+  parcel.backup = tenure_.backup;
   parcel.rewound = std::exchange(rewound_, false);
   wire_.send(*receiver_, spec_.to, parcel, messages.view());
   furthest_sent_ = std::max(furthest_sent_, through_);

@@ -11,6 +11,7 @@ namespace tw::link {
 /// What all of a leader's links share.
 struct Tenure {
   Term term = 0;
+  std::uint64_t backup = 0;  // As in a Parcel.
 };
 
 /// The sending end of one link, in a shard's leader. It holds no backlog: a receiver that falls behind is

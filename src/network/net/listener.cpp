@@ -213,8 +213,10 @@ std::optional<std::string> Listener::objection_to(ByteView frame, const trust::P
 
   const auto* peer = std::get_if<protocol::PeerPurpose>(&hello.purpose);
   if ((peer || hello.federation) && hello.federation != station_.federation) {
-    return fmt::format("the node belongs to another federation ({:016x}; the caller's is {:016x})",
-                       station_.federation, hello.federation.value_or(0));
+    return fmt::format(
+        "the node belongs to another federation ({:016x}; the caller's is {:016x}). One that was restored "
+        "from a backup is another, and lacks what was saved after that",
+        station_.federation, hello.federation.value_or(0));
   }
   if (!peer) return std::nullopt;
   if (peer->plan != station_.plan)

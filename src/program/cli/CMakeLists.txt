@@ -2,6 +2,7 @@ tagwarden_library(cli USES
   CLI11::CLI11
   tw_apply
   tw_audit
+  tw_backup
   tw_base
   tw_change
   tw_client

@@ -14,6 +14,7 @@
 #include "cli/apply_nodes.hpp"
 #include "cli/connect.hpp"
 #include "cli/drop_options.hpp"
+#include "cli/running_leaders.hpp"
 #include "config/load.hpp"
 #include "folder/packed_file.hpp"
 #include "model/name_table.hpp"
@@ -32,20 +33,6 @@ struct ApplyOptions {
   Duration trial = std::chrono::seconds{2};
   bool dry_run = false;
   bool json = false;
-};
-
-class RunningLeaders final : public apply::Leaders {
- public:
-  explicit RunningLeaders(client::Operator& federation) : federation_(federation) {}
-
-  Replies ask(const Requests& requests, Duration patience) override {
-    return federation_.ask_leaders(requests, patience);
-  }
-  void sleep(Duration span) override { std::this_thread::sleep_for(span); }
-  Duration monotonic() override { return os::read_clock(CLOCK_MONOTONIC); }
-
- private:
-  client::Operator& federation_;
 };
 
 /// What the file asks for, and what came of it.

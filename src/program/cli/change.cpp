@@ -61,17 +61,14 @@ void add_old_module(CLI::App& command, change::Options& options) {
 /// What is asked for, whether in place or from exports. Returns the option of the cluster file.
 CLI::Option* add_wishes(CLI::App& command, Arguments& arguments) {
   change::Options& options = arguments.options;
-  const auto add_names = [&](const char* name, std::vector<std::string>& names, const char* type,
-                             const char* help) {
-    command.add_option(name, names, help)->type_name(type)->allow_extra_args(false);
-  };
   command.add_flag("--dry-run", options.dry_run, "Try it all, migrations too, and list what would change");
   add_drop_options(command, options.drops);
-  add_names(
-      "--apply-to-backlog", options.drops.backlog, "PATTERN",
-      "Let these federates do work from before the stop with their new params or code; may be repeated");
-  add_names("--without", options.without, "NODE",
-            "Do without the folder of this node, which is lost; may be repeated");
+  add_backlog_option(command, options.drops);
+  command
+      .add_option("--without", options.without,
+                  "Do without the folder of this node, which is lost; may be repeated")
+      ->type_name("NODE")
+      ->allow_extra_args(false);
   add_json(command, arguments);
   return command.add_option("--cluster", options.cluster, "The new cluster file [as before]")
       ->type_name("FILE");
@@ -181,18 +178,7 @@ void add_change(CLI::App& app) {
   command.require_subcommand(0, 1);
   CLI::Option* file = add_federation_options(command, options.federation, arguments->data)->required(false);
   CLI::Option* cluster = add_wishes(command, *arguments);
-  command.add_option("--nodes", options.nodes, "How many nodes, as for up [as before]")
-      ->check(CLI::Range(1, 256))
-      ->excludes(cluster);
-  command.add_option("--copies", options.copies, "Copies of each shard [as before]")
-      ->check(CLI::Range(1, 3))
-      ->excludes(cluster);
-  command
-      .add_option("--threads", options.threads,
-                  "Threads of each node for shards with deadlines, or auto [as before]")
-      ->transform(CLI::Transformer({{"auto", std::to_string(auto_threads)}}).description(""))
-      ->check(CLI::Range(auto_threads, 16U))
-      ->excludes(cluster);
+  add_shape_options(command, options, cluster);
   add_old_module(command, options);
   add_export(command, arguments);
   add_combine(command, arguments);

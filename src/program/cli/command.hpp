@@ -38,5 +38,7 @@ void add_sum_up(CLI::App& app);
 void add_merge(CLI::App& app);
 void add_up(CLI::App& app);
 void add_change(CLI::App& app);
+void add_backup(CLI::App& app);
+void add_restore(CLI::App& app);
 
 }  // namespace tw::cli

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "change/carry.hpp"
+#include "change/change.hpp"
 #include "cli/command.hpp"
 
 namespace tw::cli {
@@ -19,6 +19,31 @@ inline void add_drop_options(CLI::App& command, change::Drops& drops) {
             "may be repeated");
   add_names("--same-rows", drops.same_rows,
             "These members have no key, and their rows were edited but not moved; may be repeated");
+}
+
+inline void add_backlog_option(CLI::App& command, change::Drops& drops) {
+  command
+      .add_option(
+          "--apply-to-backlog", drops.backlog,
+          "Let these federates do work from before the stop with their new params or code; may be repeated")
+      ->type_name("PATTERN")
+      ->allow_extra_args(false);
+}
+
+/// These reshape the stored cluster, in place of a `cluster` file.
+inline void add_shape_options(CLI::App& command, change::Options& options, CLI::Option* cluster) {
+  command.add_option("--nodes", options.nodes, "How many nodes, as for up [as before]")
+      ->check(CLI::Range(1, 256))
+      ->excludes(cluster);
+  command.add_option("--copies", options.copies, "Copies of each shard [as before]")
+      ->check(CLI::Range(1, 3))
+      ->excludes(cluster);
+  command
+      .add_option("--threads", options.threads,
+                  "Threads of each node for shards with deadlines, or auto [as before]")
+      ->transform(CLI::Transformer({{"auto", std::to_string(auto_threads)}}).description(""))
+      ->check(CLI::Range(auto_threads, 16U))
+      ->excludes(cluster);
 }
 
 }  // namespace tw::cli

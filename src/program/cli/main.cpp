@@ -45,6 +45,8 @@ int main(int argc, char** argv) {
   tw::cli::add_merge(app);
   tw::cli::add_up(app);
   tw::cli::add_change(app);
+  tw::cli::add_backup(app);
+  tw::cli::add_restore(app);
   app.footer(
       "`tagwarden COMMAND --help` gives an example. Every command exits with 0 if all is well, with 1 for a\n"
       "mistake or a failure, and with 2 if the federation is out of reach or unwell, a change is refused, "

@@ -121,6 +121,7 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, cons
 std::optional<protocol::Answer> DirectoryServer::transfer(net::ClientTable::Id client,
                                                           const protocol::Question& question) {
   if (const auto* asked = std::get_if<protocol::Download>(&question)) {
+    if (CodeLender::serves(*asked)) return lender_.read(setup_.folder.path(), *asked);
     if (changes_.shows_stop(asked->name) && changes_.begin()) on_exit_(std::nullopt, true);
     return OfferedFiles{setup_.folder.path()}.read(*asked);
   }

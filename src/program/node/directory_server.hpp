@@ -5,6 +5,7 @@
 
 #include "net/transport.hpp"
 #include "node/change_desk.hpp"
+#include "node/code_lender.hpp"
 #include "node/code_receiver.hpp"
 #include "node/controls.hpp"
 #include "node/ended_generations.hpp"
@@ -50,6 +51,7 @@ class DirectoryServer {
   Controls& controls_;
   Monitor& monitor_;
   CodeReceiver& code_;
+  CodeLender lender_;
   ChangeDesk& changes_;
   EndedGenerations ended_{setup_.folder};
   std::map<net::ClientTable::Id, Bytes> uploads_;

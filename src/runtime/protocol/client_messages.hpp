@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "history/notes.hpp"
+#include "protocol/backup.hpp"
 #include "protocol/explanation.hpp"
 #include "protocol/fleet.hpp"
 #include "protocol/settings.hpp"
@@ -203,10 +204,11 @@ struct EditNodes {
   std::optional<NodeList> wanted;
 };
 
-using Request = std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt,
-                             Release, GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards,
-                             ForceOff, GetSettings, ProposeSettings, HoldForSettings, DecideSettings,
-                             TakeSeat, AwaitServing, GetFleet, TellClock, Readmit, EditNodes, PassOn>;
+using Request =
+    std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt, Release,
+                 GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards, ForceOff,
+                 GetSettings, ProposeSettings, HoldForSettings, DecideSettings, TakeSeat, AwaitServing,
+                 GetFleet, TellClock, Readmit, EditNodes, PassOn, CutShard, KeepLog, ReadLog>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {
@@ -462,8 +464,9 @@ struct PortProgress {
   std::vector<std::uint32_t> known_ids;           // And how many ids it keeps.
 };
 
-using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,
-                           Acknowledged, ShardStatus, PortProgress, Explanation, Epoch, ShardsListed, Tenures,
-                           SettingsInForce, Proposed, Decided, SeatTaken, Fleet, Readmitted, NodeList>;
+using Reply =
+    std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages, Acknowledged,
+                 ShardStatus, PortProgress, Explanation, Epoch, ShardsListed, Tenures, SettingsInForce,
+                 Proposed, Decided, SeatTaken, Fleet, Readmitted, NodeList, ShardCut, LogPiece>;
 
 }  // namespace tw::protocol

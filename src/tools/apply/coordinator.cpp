@@ -13,35 +13,14 @@ using Kind = Outcome::Kind;
 /// A void proposal lapses half a lead before its tag, so that no federate waits for it. A far or busy cluster
 /// gets a longer lead at each try.
 constexpr std::array<Duration, 4> leads{1s, 2s, 4s, 8s};
-constexpr Duration between_tries = 20ms;
-/// Doubled while nobody answers, so that a silent node costs little and a slow one is still heard.
-constexpr Duration first_patience = 250ms;
-
-bool is_any(const protocol::Reply& /*reply*/) { return true; }
 
 }  // namespace
 
 Coordinator::Coordinator(const Plan& plan, Leaders& leaders, Duration patience)
     : plan_(plan), decider_(decider_among(plan.shards)), leaders_(leaders), patience_(patience) {}
 
-Leaders::Replies Coordinator::insist(Leaders::Requests requests, Duration patience, const Accepts& accepts) {
-  Leaders::Replies accepted;
-  const Duration end = later_by(leaders_.monotonic(), patience);
-  for (Duration wait = first_patience; !requests.empty() && leaders_.monotonic() < end;) {
-    const Duration began = leaders_.monotonic();
-    for (auto& [shard, reply] : leaders_.ask(requests, std::min(wait, end - began))) {
-      if (!accepts(reply)) continue;
-      requests.erase(shard);
-      accepted.emplace(shard, std::move(reply));
-    }
-    if (leaders_.monotonic() - began >= wait) wait *= 2;
-    if (!requests.empty()) leaders_.sleep(between_tries);
-  }
-  return accepted;
-}
-
 std::optional<protocol::Reply> Coordinator::ask_decider(const protocol::Request& request) {
-  Leaders::Replies replies = insist({{decider_, request}}, patience_, is_any);
+  Leaders::Replies replies = leaders_.insist({{decider_, request}}, patience_);
   return replies.empty() ? std::nullopt : std::optional{std::move(replies.begin()->second)};
 }
 
@@ -56,10 +35,11 @@ std::optional<history::Edition> Coordinator::read_edition() {
 std::vector<ShardId> Coordinator::await(const std::vector<ShardId>& shards, std::uint64_t version) {
   Leaders::Requests requests;
   for (const ShardId shard : shards) requests[shard] = protocol::GetSettings{version};
-  const Leaders::Replies done = insist(std::move(requests), patience_, [&](const protocol::Reply& reply) {
-    const auto* told = std::get_if<protocol::SettingsInForce>(&reply);
-    return told != nullptr && told->version >= version;
-  });
+  const Leaders::Replies done =
+      leaders_.insist(std::move(requests), patience_, [&](const protocol::Reply& reply) {
+        const auto* told = std::get_if<protocol::SettingsInForce>(&reply);
+        return told != nullptr && told->version >= version;
+      });
   std::vector<ShardId> behind = shards;
   std::erase_if(behind, [&](ShardId shard) { return done.contains(shard); });
   return behind;
@@ -72,7 +52,7 @@ std::optional<std::string> Coordinator::hold(const Edit& edit, const protocol::P
     requests[shard] =
         protocol::HoldForSettings{edit.based_on(), {proposed.proposal, proposed.from, federates}};
   std::string refusal = "it did not answer in time";
-  const Leaders::Replies held = insist(requests, patience, [&](const protocol::Reply& reply) {
+  const Leaders::Replies held = leaders_.insist(requests, patience, [&](const protocol::Reply& reply) {
     if (const auto* refused = std::get_if<protocol::Refused>(&reply)) refusal = refused->reason;
     return std::holds_alternative<protocol::SettingsInForce>(reply);
   });

@@ -4,23 +4,9 @@
 // moment: before that record nothing has changed, and after it the shards finish by themselves.
 
 #include "apply/edit.hpp"
-#include "protocol/client_messages.hpp"
+#include "apply/leaders.hpp"
 
 namespace tw::apply {
-
-/// A running federation, on sockets or in the simulator.
-class Leaders {
- public:
-  using Requests = std::map<ShardId, protocol::Request>;
-  using Replies = std::map<ShardId, protocol::Reply>;
-
-  virtual ~Leaders() = default;
-  /// One try for each shard. It has no reply if the copy that was tried does not lead, or is silent that
-  /// long.
-  virtual Replies ask(const Requests& requests, Duration patience) = 0;
-  virtual void sleep(Duration span) = 0;
-  virtual Duration monotonic() = 0;
-};
 
 struct Outcome {
   enum class Kind : std::uint8_t {
@@ -56,10 +42,6 @@ class Coordinator {
   std::optional<protocol::Reply> ask_decider(const protocol::Request& request);
 
  private:
-  using Accepts = std::function<bool(const protocol::Reply&)>;
-
-  /// Asks each shard again until its reply is accepted. Returns those replies.
-  Leaders::Replies insist(Leaders::Requests requests, Duration patience, const Accepts& accepts);
   /// Returns the shards that are not yet at that version.
   std::vector<ShardId> await(const std::vector<ShardId>& shards, std::uint64_t version);
   /// Returns why not all of them hold.

@@ -114,7 +114,7 @@ std::optional<Edit> find_gained_value(const Lineage& lineage, const Plan& stored
 }  // namespace
 
 Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
-              const Drops& drops, Shelf& shelf, const std::vector<Index>& carried_pieces) {
+              const Drops& drops, Shelf& shelf, const std::vector<Index>& carried_pieces, From from) {
   const Atlas new_atlas{after};
   const Plan before =
       with_facts_of_senders(with_edition(with_all_facts(stored, copies), latest_edition(copies)), new_atlas);
@@ -124,18 +124,18 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   const std::set<std::string> messages = expand(old_atlas, drops.messages, true, newcomers(lineage));
   Carried carried;
   Review& review = carried.review;
+  review.restores = from == From::backup;
   review.obstacles = find_edited_rows(lineage, expand(old_atlas, drops.same_rows, false));
   if (review.refused()) return carried;
   review.edits = compare(lineage, Purpose::change);
   if (auto gain = review.edits.empty() ? find_gained_value(lineage, stored) : std::nullopt)
     review.edits = {*gain};
   if (review.edits.empty() &&
-      folder::fingerprint_without_names(before) == folder::fingerprint_without_names(after))
-    return carried;
-  if (review.edits.empty())
+      folder::fingerprint_without_names(before) != folder::fingerprint_without_names(after))
     review.edits.push_back({"settings changed", "the federation", "its order or its shards"});
+  if (review.edits.empty() && from == From::stop) return carried;
 
-  Standstill still = settle(old_atlas, std::move(copies));
+  Standstill still = (from == From::stop ? settle : settle_cut)(old_atlas, std::move(copies));
   review.stop = still.stop;
   review.unclean = std::move(still.obstacles);
   if (!review.unclean.empty()) return carried;

@@ -17,6 +17,9 @@ struct Drops {
   std::vector<std::string> backlog;    // These may do work from before the stop with other params or code.
 };
 
+/// A backup has one copy of each shard, and is carried even to the same plan.
+enum class From : std::uint8_t { stop, backup };
+
 struct Carried {
   Review review;
   std::vector<Seed> seeds;  // By new shard. There are none if it is refused, or changes nothing.
@@ -25,6 +28,7 @@ struct Carried {
 /// `copies` are of the shards of `stored`, and `code` is the module of `after`. `carried_pieces` has a count
 /// for each of its shards, or is empty. Throws Error if a drop names nothing.
 Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
-              const Drops& drops, Shelf& shelf, const std::vector<Index>& carried_pieces = {});
+              const Drops& drops, Shelf& shelf, const std::vector<Index>& carried_pieces = {},
+              From from = From::stop);
 
 }  // namespace tw::change

@@ -115,10 +115,14 @@ std::vector<WrappedPieces> take_records(std::vector<Export>& exports, const Plan
   return carry_records(std::move(generations), after);
 }
 
+std::string carrying(const Plan& before, const Plan& after) {
+  return fmt::format("carrying {} federates over to {} shards", before.placements.size(),
+                     after.shards.size());
+}
+
 Carried carry_exports(const Plan& before, std::vector<Export>& exports, const config::Prepared& after,
                       const std::vector<WrappedPieces>& records, const Options& options) {
-  options.progress(fmt::format("carrying {} federates over to {} shards", before.placements.size(),
-                               after.plan.shards.size()));
+  options.progress(carrying(before, after.plan));
   std::vector<SavedShard> copies;
   for (Export& each : exports) std::ranges::move(std::exchange(each.shards, {}), std::back_inserter(copies));
   const bool running =
@@ -133,9 +137,10 @@ Carried carry_exports(const Plan& before, std::vector<Export>& exports, const co
   return carried;
 }
 
-Manifest write_pack(const fs::path& pack, const std::vector<Export>& exports, const Plan& plan,
-                    const std::vector<Seed>& seeds, const std::vector<WrappedPieces>& records) {
-  Manifest manifest{exports.front().identity, exports.front().identity};
+Manifest write_pack(const fs::path& pack, const folder::Identity& before, const std::vector<Export>& exports,
+                    const Plan& plan, const std::vector<Seed>& seeds,
+                    const std::vector<WrappedPieces>& records) {
+  Manifest manifest{before, before};
   manifest.after.plan_fingerprint = folder::fingerprint(plan);
   ++manifest.after.generation;
   manifest.after.change = std::random_device{}();
@@ -234,7 +239,7 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
 
   for (std::size_t node = 0; node < folders.size(); ++node) exports[node].folder = freeze(held[node]);
   discard(data / local_pack);
-  write_pack(data / local_pack, exports, after.plan, carried.seeds, records);
+  write_pack(data / local_pack, exports.front().identity, exports, after.plan, carried.seeds, records);
   return true;
 }
 
@@ -331,10 +336,47 @@ Combined combine(std::vector<Export> exports, const config::Prepared& after, con
   Carried carried = carry_exports(before, exports, after, records, options);
   Combined combined{std::move(carried.review)};
   if (options.dry_run || carried.seeds.empty()) return combined;
-  combined.identity = write_pack(pack, exports, after.plan, carried.seeds, records).after;
+  combined.identity =
+      write_pack(pack, exports.front().identity, exports, after.plan, carried.seeds, records).after;
   combined.review.made = true;
   std::ranges::transform(carried.seeds, std::back_inserter(combined.starts), index_after);
   return combined;
+}
+
+Combined restore(Backup backup, const fs::path& data, const fs::path& pack, const Options& options) {
+  const fs::path& target = pack.empty() ? data : pack;
+  const auto require_vacant = [&] {
+    if (!options.dry_run && !storage::is_vacant(target))
+      throw Error("{} is not empty, and a restore overwrites nothing. Move it away, or name another folder",
+                  target.string());
+  };
+  require_vacant();
+  std::vector<Export> exports{std::move(backup.saved)};
+  const Plan before = ending_plan(exports).first;
+  options.progress("planning " + options.federation.string());
+  const config::Prepared after =
+      prepare_successor(before, options.federation, new_cluster(options, before.cluster_as_given()));
+  std::vector<SavedShard> shards = backup.read_shards(before, after.catalog);
+  options.progress(carrying(before, after.plan));
+  Carried carried = carry(before, std::move(shards), after.plan, after.catalog, options.drops,
+                          *storage::open_shelf(fs::temp_directory_path()), {}, From::backup);
+  // Tags keep their origin. With another id, no node, cursor or spool takes it for the original.
+  const folder::Identity& original = exports.front().identity;
+  folder::Identity fresh = folder::new_identity(original.plan_fingerprint, original.origin_ns);
+  fresh.generation = original.generation;
+  Combined restored{std::move(carried.review)};
+  restored.review.generation = fresh.generation + 1;
+  if (options.dry_run || carried.seeds.empty()) return restored;
+
+  storage::make_directory(target);
+  const storage::Descriptor lock = folder::take_turn_in(target, options.progress);
+  require_vacant();
+  restored.identity = write_pack(pack.empty() ? data / local_pack : pack, fresh, {}, after.plan,
+                                 carried.seeds, std::vector<WrappedPieces>(carried.seeds.size()))
+                          .after;
+  if (pack.empty()) install_all(data, options.progress);
+  restored.review.made = true;
+  return restored;
 }
 
 }  // namespace tw::change

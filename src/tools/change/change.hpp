@@ -44,6 +44,17 @@ Combined combine(const std::vector<std::filesystem::path>& exports, const std::f
 Combined combine(std::vector<Export> exports, const config::Prepared& after,
                  const std::filesystem::path& pack, const Options& options);
 
+/// A backup, whose shards are read with the help of the new plan's code.
+struct Backup {
+  Export saved;  // Without its shards.
+  std::function<std::vector<SavedShard>(const Plan& before, const abi::Catalog& code)> read_shards;
+};
+
+/// Makes a new federation that goes on from there. With a `pack` it writes that, for `install`, and otherwise
+/// every node's folder in `data`.
+Combined restore(Backup backup, const std::filesystem::path& data, const std::filesystem::path& pack,
+                 const Options& options);
+
 /// Its cluster gains the added nodes, and marks the retired ones.
 Plan with_nodes_in_force(Plan plan, const NodeList& list);
 

@@ -6,33 +6,19 @@
 #include <future>
 
 #include "base/scratch_directory.hpp"
+#include "change/named_code.hpp"
 #include "change/node_folder.hpp"
-#include "folder/kept_code.hpp"
 #include "folder/kept_names.hpp"
 #include "module/load.hpp"
 
 namespace tw::change {
 namespace {
 
-/// It owns no code, so none stands in for another.
-class NamedCode final : public CodeStore {
- public:
-  NamedCode(const std::vector<folder::FolderView>& folders, const abi::Catalog& loaded)
-      : kept_(loaded, {.folders = paths_of(folders)}) {}
-
-  [[nodiscard]] CodeId own(std::string_view /*type*/) const override { return unknown_code; }
-  [[nodiscard]] std::vector<CodeId> stood_in_for() const override { return {}; }
-  const abi::Catalog* find(CodeId code) override { return kept_.find(code); }
-
- private:
-  static std::vector<std::filesystem::path> paths_of(const std::vector<folder::FolderView>& folders) {
-    std::vector<std::filesystem::path> paths(folders.size());
-    std::ranges::transform(folders, paths.begin(), &folder::FolderView::path);
-    return paths;
-  }
-
-  folder::KeptCode kept_;
-};
+std::vector<std::filesystem::path> paths_of(const std::vector<folder::FolderView>& folders) {
+  std::vector<std::filesystem::path> paths(folders.size());
+  std::ranges::transform(folders, paths.begin(), &folder::FolderView::path);
+  return paths;
+}
 
 /// A folder may come to a change straight from format 3, whose logs have no names.
 void add_format_3_names(const folder::FolderView& folder, Export& saved) {
@@ -48,7 +34,7 @@ void add_format_3_names(const folder::FolderView& folder, Export& saved) {
 
 std::vector<Export> read_all(const std::vector<folder::FolderView>& folders, const abi::Catalog& loaded,
                              const OldCode& given, bool running) {
-  NamedCode named{folders, loaded};
+  NamedCode named{paths_of(folders), loaded};
   const std::size_t threads = std::min<std::size_t>(folders.size(), std::thread::hardware_concurrency());
   std::vector<Export> exports(folders.size());
   std::vector<std::future<void>> readers;

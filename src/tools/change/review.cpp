@@ -56,22 +56,24 @@ std::string to_text(const Review& review) {
   add_section(text, "dropped, as asked", describe_losses(review, true));
   add_section(text, "would be lost, unless asked for by name", describe_losses(review, false));
   add_section(text, "in the way", review.obstacles);
-  add_section(text, "not stopped cleanly", review.unclean);
-  if (!review.unclean.empty()) {
+  add_section(text, review.restores ? "wrong with the backup" : "not stopped cleanly", review.unclean);
+  if (!review.unclean.empty() && !review.restores) {
     text +=
         "Start the federation with the files and the module that it last ran with, let it catch up, and stop "
         "it.\n";
   }
   if (review.refused()) return text + "Refused. Nothing was changed.\n";
-  if (review.edits.empty()) return "The files match the stored federation, so there is nothing to change.\n";
+  if (review.edits.empty() && !review.restores)
+    return "The files match the stored federation, so there is nothing to change.\n";
   const Kept& kept = review.kept;
   return text +
          fmt::format(
              "kept {}:\n  {} states, {} of them migrated; {} scheduled actions; {} in "
              "quarantine\n"
              "  {} messages for federates, {} for durable subscribers and {} for sinks; {} client sessions\n",
-             review.running ? "from the last snapshots, since it is running"
-                            : "from the stop at " + tw::to_text(review.stop),
+             review.running
+                 ? "from the last snapshots, since it is running"
+                 : (review.restores ? "from the backup at " : "from the stop at ") + tw::to_text(review.stop),
              kept.states, kept.migrated, kept.actions, kept.quarantined, kept.queued_messages,
              kept.subscriber_messages, kept.sink_messages, kept.sessions);
 }

@@ -49,7 +49,8 @@ struct Review {
   std::vector<std::string> obstacles;  // Whatever else forbids the change.
   Kept kept;
   bool made = false;
-  bool running = false;  // A dry run found the nodes at work, so there is no stop.
+  bool restores = false;  // A backup, whose tag is the stop.
+  bool running = false;   // A dry run found the nodes at work, so there is no stop.
 
   [[nodiscard]] bool refused() const;
   /// Each reason for that.

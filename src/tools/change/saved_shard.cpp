@@ -190,15 +190,14 @@ void drop_work_in_hand(SavedShard& saved, Time now) {
   std::erase_if(saved.owed, [&](const Owed& owed) { return in_hand(owed.message.tag); });
 }
 
-}  // namespace
-
-SavedShard read_shard(const ShardSpec& spec, storage::LogReader log, const OldCode& code, Shelf& shelf,
-                      CodeStore* kept) {
+SavedShard read_and_amend(const ShardSpec& spec, storage::LogReader& log, const OldCode& code, Shelf& shelf,
+                          CodeStore* kept, const std::function<void(history::Checkpoint&)>& amend) {
   if (log.last() < log.first()) return {.id = spec.id, .trouble = "its log is empty"};
   SavedShard saved{spec.id, log.last_term(), log.last()};
   try {
     const shard::Round round = last_round(log);
     read_federates(spec, log, round, shelf, saved);
+    amend(saved.tables);
     if (!saved.tables.stop) return saved;  // The change is refused anyway.
     if (!saved.unreadable.empty() && kept != nullptr) rerun(spec, log, round, {}, kept, shelf, saved);
     if (!saved.unreadable.empty() && code) rerun(spec, log, round, code(), nullptr, shelf, saved);
@@ -208,6 +207,23 @@ SavedShard read_shard(const ShardSpec& spec, storage::LogReader log, const OldCo
     return {spec.id, saved.term, saved.last, error.what()};
   }
   return saved;
+}
+
+}  // namespace
+
+SavedShard read_shard(const ShardSpec& spec, storage::LogReader log, const OldCode& code, Shelf& shelf,
+                      CodeStore* kept) {
+  return read_and_amend(spec, log, code, shelf, kept, [](history::Checkpoint&) {});
+}
+
+SavedShard read_cut(const ShardSpec& spec, storage::LogReader log, Tag stop,
+                    const std::vector<history::Receipt>& receipts, const OldCode& code, Shelf& shelf,
+                    CodeStore* kept) {
+  return read_and_amend(spec, log, code, shelf, kept, [&](history::Checkpoint& tables) {
+    if (receipts.size() != tables.outbound.size()) throw Error("its receipts do not fit the plan");
+    tables.stop = stop;
+    tables.outbound = receipts;
+  });
 }
 
 SavedShard foresee_shard(const ShardSpec& spec, storage::LogReader log, Shelf& shelf) {

@@ -78,6 +78,11 @@ using OldCode = std::function<abi::Catalog()>;
 /// `code` is asked only for what the code that the node has `kept` cannot do.
 SavedShard read_shard(const ShardSpec& spec, storage::LogReader log, const OldCode& code, Shelf& shelf,
                       CodeStore* kept = nullptr);
+/// The same for a log that a backup has cut, as if it had stopped at `stop`. Its receivers had all that the
+/// `receipts` count by their own cuts.
+SavedShard read_cut(const ShardSpec& spec, storage::LogReader log, Tag stop,
+                    const std::vector<history::Receipt>& receipts, const OldCode& code, Shelf& shelf,
+                    CodeStore* kept);
 /// For a dry run while the shard is at work: its last snapshots, and the messages that a stop would probably
 /// leave. Its stop is `no_stop_yet`.
 SavedShard foresee_shard(const ShardSpec& spec, storage::LogReader log, Shelf& shelf);

@@ -87,6 +87,14 @@ void enqueue(std::vector<history::QueuedMessage>& queue, Tag tag, const Bytes& p
                {tag, payload});
 }
 
+/// As order::Member::passes_by does.
+bool passes_by(history::Snapshot& seated, Tag sent, Tag due) {
+  const history::Tenure& tenure = seated.tenure.value();
+  if (!seated.is_vacant()) return due > tenure.last_before && sent < tenure.first;
+  if (due > tenure.last) seated.floor = std::max(seated.floor, Tag{sent.time + Duration{1}});
+  return due > tenure.last;
+}
+
 /// Does for one shard what its links would have done after the next start.
 void receive_the_rest(const Plan& plan, const ShardSpec& spec, Standstill& still) {
   SavedShard& receiver = still.shards[spec.id];
@@ -126,9 +134,12 @@ void receive_the_rest(const Plan& plan, const ShardSpec& spec, Standstill& still
   for (std::size_t federate = 0; federate < spec.federates.size(); ++federate) {
     const std::vector<InputSpec>& inputs = spec.federates[federate].inputs;
     for (std::uint32_t input = 0; input < inputs.size(); ++input) {
-      for (const history::QueuedMessage* message : lacking[inputs[input].channel])
-        enqueue(queue_of(receiver.federates[federate], input), inputs[input].delay.apply(message->tag),
-                message->payload);
+      history::Snapshot& reader = receiver.federates[federate];
+      for (const history::QueuedMessage* message : lacking[inputs[input].channel]) {
+        const Tag due = inputs[input].delay.apply(message->tag);
+        if (!spec.federates[federate].seat || !passes_by(reader, message->tag, due))
+          enqueue(queue_of(reader, input), due, message->payload);
+      }
     }
   }
 }
@@ -150,6 +161,13 @@ void find_repeats_to_come(const Plan& plan, const ShardSpec& spec, Standstill& s
                       sender.federates[writer].name, to_text(next.time)));
       return;
     }
+  }
+}
+
+void hand_messages_over(const Plan& plan, Standstill& still) {
+  for (const ShardSpec& shard : plan.shards) {
+    receive_the_rest(plan, shard, still);
+    find_repeats_to_come(plan, shard, still);
   }
 }
 
@@ -206,11 +224,14 @@ Standstill settle(const Atlas& atlas, std::vector<SavedShard> copies) {
   choose_copies(atlas.plan(), std::move(copies), still);
   // Shards that are at work were each read at another moment, so their links cannot be compared.
   if (!still.obstacles.empty() || still.stop == no_stop_yet) return still;
-  for (const ShardSpec& shard : atlas.plan().shards) {
-    receive_the_rest(atlas.plan(), shard, still);
-    find_repeats_to_come(atlas.plan(), shard, still);
-  }
+  hand_messages_over(atlas.plan(), still);
   find_unfinished(atlas, still);
+  return still;
+}
+
+Standstill settle_cut(const Atlas& atlas, std::vector<SavedShard> shards) {
+  Standstill still{shards.at(0).tables.stop.value(), std::move(shards)};
+  hand_messages_over(atlas.plan(), still);
   return still;
 }
 

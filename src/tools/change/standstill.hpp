@@ -20,6 +20,9 @@ struct Standstill {
 /// Takes the best of each shard's `copies`, and hands over the messages between shards.
 Standstill settle(const Atlas& atlas, std::vector<SavedShard> copies);
 
+/// The same for the shards of a backup, in order. Their work up to the stop is left for the next start.
+Standstill settle_cut(const Atlas& atlas, std::vector<SavedShard> shards);
+
 /// A tardy message is no event: it is handed over at the next start.
 Tag next_event(const history::Snapshot& snapshot);
 

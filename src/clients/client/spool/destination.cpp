@@ -23,6 +23,10 @@ class PortOfSpool final : public SpoolDestination {
   [[nodiscard]] const Identity& identity() const override { return identity_; }
   [[nodiscard]] Time now() const override { return hub_->clock().now(); }
 
+  void require_welcome() const override {
+    if (hub_->is_turned_away()) throw Unavailable(hub_->run([&] { return hub_->directory().trouble(); }));
+  }
+
   std::int64_t final_count(const SpoolFile::Session& session) override {
     for (const ShardId shard : shards_of(session)) {
       if (const std::uint64_t count = make_relay(hub_, shard, {.session = session.name})->all_saved_earlier())

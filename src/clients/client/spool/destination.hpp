@@ -27,6 +27,8 @@ class SpoolDestination {
   [[nodiscard]] virtual const Identity& identity() const = 0;
   [[nodiscard]] virtual Time now() const = 0;
 
+  /// Throws if the nodes no longer take this client, as after a restore. It asks them nothing.
+  virtual void require_welcome() const {}
   /// Shuts out the session's publisher, and then tells how many messages it saved. No change drops a count.
   virtual std::int64_t final_count(const SpoolFile::Session& session) = 0;
   virtual void forget(const SpoolFile::Session& session) = 0;

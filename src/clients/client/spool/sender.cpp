@@ -151,6 +151,8 @@ SpoolFile::Session SpoolSender::begin_session() {
 }
 
 bool SpoolSender::work() {
+  // A restored federation may be waiting for a spool that has parked since its backup.
+  destination_->require_welcome();
   std::unique_lock lock(mutex_);
   std::vector<SpoolFile::Message> messages = file_.unbound();
   const bool is_all = messages.empty() || messages.back().number == file_.taken();
@@ -235,7 +237,7 @@ void SpoolSender::sign_off(Sign why) {
 
 void SpoolSender::rest(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, stop, shift_ ? options_.progress_every : between_prunings,
+  changed_.wait_for(lock, stop, shift_ ? options_.progress_every : longest_pause_of_spool,
                     [&] { return done_ != asked_; });
 }
 

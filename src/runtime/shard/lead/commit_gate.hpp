@@ -53,6 +53,9 @@ class CommitGate {
     needed_from_ = round.needed_from();
   }
 
+  [[nodiscard]] Index round() const { return round_; }
+  [[nodiscard]] Index needed_from() const { return needed_from_; }
+
   /// Proposes the open batch, and returns its size.
   std::size_t seal(order::News news, Time now);
   /// Forgets the open batch and the actions that wait for it, and returns its quarantines.

@@ -49,7 +49,8 @@ Leader::Leader(const LeaderContext& context, std::unique_ptr<Replayer> replayed,
                   sinks_.close_outdated();
                   runner_.wake();
                 }),
-      requests_(parts_, state_, admission_, subscriptions_, stops_, settings_, tables_.nodes),
+      backups_(parts_, links_, context.trimmer, settings_, epoch_),
+      requests_(parts_, state_, admission_, subscriptions_, stops_, settings_, backups_, tables_.nodes),
       runner_(parts_, engine_, cycle_, clock_log_, admission_, stops_),
       sealer_(parts_, engine_, gate_, cycle_, subscriptions_) {
   gate_.after_commit([this, started = copy_.clock.started()] {
@@ -183,6 +184,7 @@ void Leader::on_claim(WorkerAddress from, ShardId its_shard, const ClaimRequest&
 
 void Leader::review() {
   settings_.review();
+  backups_.review();
   if (stops_.review()) runner_.wake();
 }
 

@@ -20,7 +20,7 @@ struct LeaderContext {
   const CopyContext& copy;
   replication::Consensus& consensus;
   const Room& room;
-  const Trimmer& trimmer;
+  Trimmer& trimmer;
   const CodeRoll& roll;
 };
 
@@ -125,6 +125,7 @@ class Leader {
   Snapshotter snapshotter_;
   StopKeeper stops_;
   SettingsKeeper settings_;
+  BackupDesk backups_;
   Requests requests_;
   Cycle cycle_{state_};
   Runner runner_;

@@ -50,6 +50,8 @@ void Links::receive(WorkerAddress from, const Envelope& envelope, ByteView messa
     // loss.
     if (parts_.gate.batch().size() >= history::batch_bytes_for_parcels) return;
     const link::Parcel parcel = link::unpack_parcel(message);
+    if (parcel.backup != 0) [[unlikely]]
+      before_marked_parcel(parcel.backup);
     const history::Passage passage = clocks_.passage(from, envelope.sent);
     return inbound_from(envelope.from).receive(from, parcel, message, passage, now);
   }

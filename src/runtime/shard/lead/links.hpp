@@ -32,6 +32,9 @@ class Links final : private link::Wire {
   link::Exports& exports() { return exports_; }
   [[nodiscard]] const link::Exports& exports() const { return exports_; }
 
+  /// Called with the backup's number, before the shard takes anything from a parcel that has one.
+  std::function<void(std::uint64_t)> before_marked_parcel;
+
  private:
   void send(WorkerAddress to, ShardId shard, const link::Control& control) override;
   void send(WorkerAddress to, ShardId shard, const link::Parcel& parcel, ByteView messages) override;

@@ -52,7 +52,7 @@ class Takeover {
 
   const CopyContext& copy_;
   replication::Consensus& consensus_;
-  const Upkeep& upkeep_;
+  Upkeep& upkeep_;
   CodeRoll roll_;
   Rebuilder rebuilder_;
   Standby standby_;

@@ -1,14 +1,9 @@
 #include "shard/retain/housekeeper.hpp"
 
 namespace tw::shard {
-namespace {
-
-constexpr Duration period = std::chrono::milliseconds{250};
-
-}  // namespace
 
 void Housekeeper::inspect(Duration now, Index committed) {
-  due_at_ = now + period;
+  due_at_ = now + between_trims;
   // A later entry can still be lost, and the one before it may need an older round.
   trim_as_of_ = std::min(committed, log_.synced());
   if (!std::exchange(disk_full_, log_.disk_full()) && disk_full_)

@@ -26,7 +26,7 @@ class Housekeeper {
   void trim(const IncidentKeeper& incidents, Rebuilder& rebuilder);
   /// As of the last trim, nothing before this entry was needed but for the replay window.
   [[nodiscard]] Index needed_from() const { return needed_from_; }
-  [[nodiscard]] const Trimmer& trimmer() const { return trimmer_; }
+  Trimmer& trimmer() { return trimmer_; }
   /// A leader knows its settings at once. A follower finds them in the next round.
   void take(const history::ShardSettings& settings);
   /// None expires before a recent round has told whether `apply` has changed this.

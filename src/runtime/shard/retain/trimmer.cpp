@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "history/batch.hpp"
+#include "protocol/backup.hpp"
 
 namespace tw::shard {
 namespace {
@@ -72,12 +73,27 @@ void Trimmer::watch_window(bool pressed, Index unwanted_before, Time now) {
   }
 }
 
+void Trimmer::keep_for(std::uint64_t backup, std::optional<Index> from) {
+  backups_.erase(backup);
+  if (from) backups_[backup] = {*from, protocol::backup_lease / between_trims};
+}
+
+Index Trimmer::kept_for_backups() {
+  Index first = log_.last() + 1;
+  for (auto& [backup, kept] : backups_) {
+    first = std::min(first, kept.from);
+    --kept.trims_left;
+  }
+  std::erase_if(backups_, [](const auto& each) { return each.second.trims_left == 0; });
+  return first;
+}
+
 void Trimmer::trim(const Round& round, Index unkept_from, Time now) {
   if (round.done.checkpoint != checkpoint_)
     room_.set_pinned(round.needed_from() < std::exchange(checkpoint_, round.done.checkpoint));
   const std::optional<Index> affordable = affordable_from();
-  const Index aged =
-      std::min(window_start(now), bookmarks_ != nullptr ? bookmarks_->of(spec_.id) : log_.last() + 1);
+  const Index aged = std::min({window_start(now), kept_for_backups(),
+                               bookmarks_ != nullptr ? bookmarks_->of(spec_.id) : log_.last() + 1});
   // Incidents are kept within moments. A keeper that is stuck must not hold the log at its quota.
   const bool stands_still =
       std::exchange(unkept_from_, unkept_from) == unkept_from && unkept_from < round.done.checkpoint;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "history/bookmarks.hpp"
 #include "protocol/standing.hpp"
@@ -8,6 +9,8 @@
 #include "shard/retain/room.hpp"
 
 namespace tw::shard {
+
+inline constexpr Duration between_trims = std::chrono::milliseconds{250};
 
 /// Lets go of the entries of one copy's log that nobody needs and the replay window has passed.
 class Trimmer {
@@ -17,6 +20,8 @@ class Trimmer {
 
   /// Entries from `unkept_from` on have incidents that are not kept elsewhere yet.
   void trim(const Round& round, Index unkept_from, Time now);
+  /// As protocol::KeepLog says. Like the replay window, those entries give way before the quota is reached.
+  void keep_for(std::uint64_t backup, std::optional<Index> from);
   /// If not, the log may lack entries that the replay window still covers.
   [[nodiscard]] bool holds_whole_window() const { return log_.first() <= aged_ + 1; }
   /// This copy has itself given up the part that it lacks, for lack of room.
@@ -30,6 +35,13 @@ class Trimmer {
     Time time{};
   };
 
+  struct Kept {
+    Index from = 0;
+    std::int64_t trims_left = 0;
+  };
+
+  /// Counts a trim against each backup's lease, and returns the first entry that any still needs.
+  Index kept_for_backups();
   /// The first entry that the replay window still covers.
   Index window_start(Time now);
   std::optional<Time> sealed_at(Index index);
@@ -43,6 +55,7 @@ class Trimmer {
   Room& room_;
   const history::Bookmarks* bookmarks_;
   std::deque<Mark> marks_;
+  std::map<std::uint64_t, Kept> backups_;
   Index aged_ = 0;
   Index thinned_before_ = 0;
   Index unkept_from_ = 0;

@@ -17,6 +17,7 @@ void Requests::serve(ClientId client, const protocol::Request& request, const pr
       Overloaded{
           [&](const SessionRequest auto&) { admission_.on_request(client, request, permit); },
           [&](const SettingsRequest auto& asked) { settings_.serve(client, asked); },
+          [&](const BackupRequest auto& asked) { backups_.serve(client, asked); },
           [&](const protocol::EditNodes& asked) { nodes_.serve(client, asked); },
           [&](const protocol::Subscribe& subscribe) {
             subscriptions_.subscribe(client, subscribe, permit.name);

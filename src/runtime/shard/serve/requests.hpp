@@ -2,6 +2,7 @@
 
 #include "shard/lead/admission.hpp"
 #include "shard/move/node_desk.hpp"
+#include "shard/serve/backup_desk.hpp"
 #include "shard/serve/subscriptions.hpp"
 #include "shard/settings/settings_keeper.hpp"
 #include "shard/stop/stop_keeper.hpp"
@@ -12,13 +13,14 @@ namespace tw::shard {
 class Requests {
  public:
   Requests(const LeaderParts& parts, order::State& state, Admission& admission, Subscriptions& subscriptions,
-           StopKeeper& stops, SettingsKeeper& settings, NodeList& nodes)
+           StopKeeper& stops, SettingsKeeper& settings, BackupDesk& backups, NodeList& nodes)
       : parts_(parts),
         state_(state),
         admission_(admission),
         subscriptions_(subscriptions),
         stops_(stops),
         settings_(settings),
+        backups_(backups),
         nodes_(parts, nodes) {}
 
   /// `answer` sends the client the shard's status.
@@ -39,6 +41,7 @@ class Requests {
   Subscriptions& subscriptions_;
   StopKeeper& stops_;
   SettingsKeeper& settings_;
+  BackupDesk& backups_;
   NodeDesk nodes_;
   bool has_released_ = false;
 };

@@ -160,6 +160,12 @@ Duration SettingsKeeper::poll(Duration now) {
   return forever;
 }
 
+bool SettingsKeeper::is_changing() const {
+  const history::Edition& decided = parts_.tables.edition;
+  return settings_.hold || incoming_ || (settings_.shared && !settings_.shared->code.tried_on.empty()) ||
+         decided.version > settings_.version || engine_.now() < decided.last_common_tag + 1s;
+}
+
 void SettingsKeeper::describe(protocol::ShardStatus& status) const {
   status.settings = {settings_.version, parts_.tables.edition.version};
   if (settings_.hold) status.settings.held_from = settings_.hold->from;

@@ -35,6 +35,9 @@ class SettingsKeeper {
   Duration poll(Duration now);
 
   [[nodiscard]] const history::ShardSettings& logged() const { return settings_; }
+  /// An `apply` has begun to change this shard, or one whose settings this shard decides, and has not
+  /// finished.
+  [[nodiscard]] bool is_changing() const;
   void describe(protocol::ShardStatus& status) const;
 
  private:

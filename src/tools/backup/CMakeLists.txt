@@ -1,0 +1,1 @@
+tagwarden_library(backup USES tw_apply tw_change)
