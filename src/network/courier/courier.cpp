@@ -86,6 +86,7 @@ void Courier::on_ack(const Acknowledgement& ack, Duration now, Duration unread) 
 
 /// The peer is probing, and has not acknowledged what should long have reached it.
 void Courier::resend_lost_answer(Duration now) {
+  if (next_last_chance() != forever && fits_in_one_packet()) outbox_.repeat_all();
   for (Flight& flight : flights_) {
     if (now - flight.sent_at < gauge_.answer_time()) return;
     if (flight.bytes > 0 && flight.wary && !flight.is_hurried() && resend(flight, now)) probe_due_ = true;
@@ -133,6 +134,9 @@ void Courier::be_wary(Duration now) {
 void Courier::expire(Duration heard) {
   give_up_overtaken(heard);
   if (heard >= probe_at()) probe(heard);
+  if (heard < ask_at_) return;
+  ask_at_ = forever;
+  asks_ = asking_.take(heard);
 }
 
 Duration Courier::arrival_allowing(Duration ack_wait, Duration now) const {
@@ -164,6 +168,8 @@ Duration Courier::next_last_chance() const {
 
 Duration Courier::probe_at() const {
   if (flights_.empty()) return forever;
+  if (probes_ == 1 && was_last_chance_)
+    return std::min(probed_at_ + gauge_.answer_time() + wait_of_relaxed_ack, next_last_chance());
   if (probes_ > 0) return probed_at_ + gauge_.answer_time() * (1U << std::min(probes_ - 1, most_tries));
   const auto overdue_at = [this](const Flight& flight) {
     return std::max(flight.sent_at, probed_at_) + gauge_.answer_time() + ack_delay(flight.urgency);
@@ -198,7 +204,7 @@ void Courier::probe(Duration now) {
 
 Duration Courier::due() const {
   const Duration lost_at = flights_.empty() ? forever : flights_.front().lost_at;
-  return std::min({lost_at, probe_at(), arrivals_.due(), route_.due()});
+  return std::min({lost_at, probe_at(), arrivals_.due(), route_.due(), ask_at_});
 }
 
 PacketHead Courier::next_head() {
@@ -211,6 +217,7 @@ std::optional<Route> Courier::write(Bytes& out, Duration now) {
   const auto alone = [&](Route route) {
     PacketHead head = next_head();
     head.ack = arrivals_.take_ack(now);
+    if (std::exchange(asks_, false)) head.urgency = AckUrgency::now;
     pack(out, head);
     return route;
   };
@@ -234,20 +241,23 @@ std::optional<Route> Courier::write(Bytes& out, Duration now) {
     if (outbox_.has_ready(gauge_.lane_window())) return write_loads(out, now);
     if (outbox_.has_unsent()) gauge_.on_lane_full();
   }
-  if (now >= arrivals_.due()) return alone(route_.route());
+  if (asks_ || now >= arrivals_.due()) return alone(route_.route());
   return std::nullopt;
 }
 
 Route Courier::write_loads(Bytes& out, Duration now) {
   const std::size_t start = out.size();
   const std::size_t size = std::min(route_.packet_bytes(), std::max(small_packet_bytes, gauge_.window() / 2));
+  const bool is_last_chance = probe_due_ && was_last_chance_;
   const bool is_answer = arrivals_.is_prompted();
   PacketHead head = next_head();
   head.ack = arrivals_.take_ack(now);
   const Duration last_chance = plan_last_chance(now);
   const bool is_timed = last_chance != forever;
   if (is_timed) {
-    const Duration wait = last_chance - now - gauge_.answer_time() - ack_margin;
+    Duration wait = last_chance - now - gauge_.answer_time() - ack_margin;
+    // No acknowledgement could come in time to spare the repeat.
+    if (wait < -2 * ack_margin) wait = wait_of_relaxed_ack;
     head.ack_within_ms = std::clamp(wait, Duration{}, ack_delay(AckUrgency::lazily)) / 1ms;
     timed_end_ = head.number + 1;
     if (now < wary_until_) outbox_.repeat_all();
@@ -265,7 +275,7 @@ Route Courier::write_loads(Bytes& out, Duration now) {
   flight.loads = outbox_.fill(out, start + size, gauge_.lane_window(), twice);
   if (out.size() + max_chunk_head_bytes >= start + size) pad(out, start + size);
   flight.bytes = out.size() - start;
-  flight.urgency = urgency_for(flight.bytes, is_answer || is_timed, now);
+  flight.urgency = urgency_for(flight.bytes, is_answer || is_timed || is_last_chance, now);
   if (!outbox_.has_unsent()) arrive_by_ = forever;
   set_urgency(std::span{out}.subspan(start), flight.urgency);
   in_flight_ += flight.bytes;
@@ -274,7 +284,9 @@ Route Courier::write_loads(Bytes& out, Duration now) {
 
 AckUrgency Courier::urgency_for(std::size_t bytes, bool may_wait, Duration now) {
   unprompted_bytes_ = std::min(unprompted_bytes_, in_flight_) + bytes;
-  if (std::exchange(probe_due_, false) ||
+  // After the last chance no answer could be of use in time.
+  const bool probes = std::exchange(probe_due_, false) && !was_last_chance_;
+  if (std::exchange(asks_, false) || probes ||
       unprompted_bytes_ >= std::min(most_unprompted_bytes, gauge_.window() / 4)) {
     unprompted_bytes_ = 0;
     return AckUrgency::now;

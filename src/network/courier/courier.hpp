@@ -4,13 +4,17 @@
 #include <functional>
 
 #include "courier/arrivals.hpp"
+#include "courier/beat.hpp"
 #include "courier/outbox.hpp"
+#include "courier/pace.hpp"
 #include "courier/path_gauge.hpp"
 #include "courier/route_finder.hpp"
 
 namespace tw::net {
 
 inline constexpr Duration as_soon_as_may_be = Duration::min();
+/// For a frame that nobody waits for. It is enough to meet what goes back a hundred times a second.
+inline constexpr Duration wait_of_relaxed_ack = std::chrono::milliseconds{12};
 
 /// One end of the protocol between two workers, or in a tunnel: it carries frames in packets that may be
 /// lost, doubled or reordered, and delivers each once, in the order of its flow. It does no I/O and reads no
@@ -23,7 +27,7 @@ inline constexpr Duration as_soon_as_may_be = Duration::min();
 ///
 /// A frame that need only arrive by some time is spared those hurried acknowledgements, while there is little
 /// to send. On a path with loss each packet then repeats all that is unacknowledged. A packet of its own
-/// repeats it only as that time comes near.
+/// repeats it only as that time comes near, or when the peer has missed it and asks.
 ///
 /// The owner passes in what has arrived, calls `expire`, then calls `write` until it gives nothing, and does
 /// so again by the time that is `due`.
@@ -45,6 +49,10 @@ class Courier {
   }
   /// The `arrive_by` that lets an acknowledgement wait that long for a packet that goes anyway.
   [[nodiscard]] Duration arrival_allowing(Duration ack_wait, Duration now) const;
+
+  /// The packet that is being received is one of a steady series. On a path with loss, the peer is asked for
+  /// the next if that is overdue, which the peer itself could tell only much later.
+  void note_beat(Duration now) { ask_at_ = now < wary_until_ ? beat_.hear(now) : forever; }
 
   /// Whether `receive` would look at the packet with this number.
   [[nodiscard]] bool is_fresh(PacketNumber number) const { return arrivals_.is_fresh(number); }
@@ -134,6 +142,11 @@ class Courier {
   bool was_last_chance_ = false;
 
   Arrivals arrivals_;
+  Beat beat_;
+  Duration ask_at_ = forever;
+  /// A peer that is late again and again is busy, and questions would make it busier.
+  Pace asking_{4, std::chrono::milliseconds{150}};
+  bool asks_ = false;
   boost::container::small_vector<InboundLane, 3> inbound_;  // By lane.
   std::uint32_t trial_to_echo_ = 0;
   bool answer_by_stream_ = false;

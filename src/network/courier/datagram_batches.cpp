@@ -39,19 +39,23 @@ DatagramReader::DatagramReader(std::size_t at_once, std::size_t max_datagram_byt
   }
 }
 
-bool DatagramReader::read(int socket, const OnDatagram& on_datagram, const OnDatagram& look_ahead) {
+bool DatagramReader::read(int socket, const OnDatagram& on_datagram) {
   for (mmsghdr& read : reads_) read.msg_hdr.msg_namelen = senders_.front().capacity();
   const int count = ::recvmmsg(socket, reads_.data(), reads_.size(), MSG_DONTWAIT, nullptr);
   // Any other error is the network's report on something that was sent, and stands ahead of the datagrams.
   if (count < 0) return errno != EAGAIN && errno != EBADF;
-  const auto show = [this](const OnDatagram& to, int i) {
-    to({static_cast<std::uint8_t*>(pieces_[i].iov_base), reads_[i].msg_len}, senders_[i]);
-  };
-  for (int i = 0; i < count; ++i) {
-    if (look_ahead && i + 1 < count) show(look_ahead, i + 1);
-    show(on_datagram, i);
+  count_ = count;
+  for (current_ = 0; current_ < count_; ++current_) {
+    on_datagram({static_cast<std::uint8_t*>(pieces_[current_].iov_base), reads_[current_].msg_len},
+                senders_[current_]);
   }
   return count == std::ssize(reads_);
+}
+
+ByteView DatagramReader::ahead(std::size_t by) const {
+  const std::size_t later = current_ + by;
+  if (later >= count_) return {};
+  return {static_cast<std::uint8_t*>(pieces_[later].iov_base), reads_[later].msg_len};
 }
 
 bool DatagramWriter::is_full() const {

@@ -24,11 +24,14 @@ class DatagramReader {
 
   DatagramReader(std::size_t at_once, std::size_t max_datagram_bytes);
 
-  /// Reads once. Returns whether more may be waiting. `look_ahead` sees each datagram a little before its
-  /// turn.
-  bool read(int socket, const OnDatagram& on_datagram, const OnDatagram& look_ahead = nullptr);
+  /// Reads once. Returns whether more may be waiting.
+  bool read(int socket, const OnDatagram& on_datagram);
+  /// For `on_datagram`: the one that comes so many later, or no bytes.
+  [[nodiscard]] ByteView ahead(std::size_t by) const;
 
  private:
+  std::size_t count_ = 0;
+  std::size_t current_ = 0;
   Bytes space_;
   std::vector<Udp::endpoint> senders_;
   std::vector<iovec> pieces_;

@@ -1,5 +1,7 @@
 #include "courier/lane.hpp"
 
+#include "base/working_set.hpp"
+
 namespace tw::net {
 namespace {
 
@@ -16,6 +18,7 @@ void OutboundLane::push(ByteView head, const SharedBytes& body) {
     end_ = place.end;
     bodies_.tail().push_back({place, heads_end_, std::move(bytes)});
   };
+  note_items(heads_.tail());
   const bool is_long = head.size() > longest_kept_head;
   const std::size_t before = heads_.size();
   encode(heads_.tail(), static_cast<std::uint32_t>(head.size() + (body ? body->size() : 0)));
@@ -61,6 +64,7 @@ void OutboundLane::acknowledge(Range range) {
   const Body& next = bodies_.empty() ? last : bodies_.front();
   const std::size_t kept =
       heads_end_ - next.heads_before + next.place.begin - std::min(first, next.place.begin);
+  if (kept > 0) note_items(heads_.tail());
   heads_.pop_front(heads_.size() - kept);
 }
 

@@ -92,7 +92,8 @@ bool Outbox::resend(Load load) {
 void Outbox::repeat_all() {
   for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
     const Range range = lanes_[lane].under_way();
-    if (range.begin < range.end)
+    const auto is_same = [&](const Load& load) { return load.lane == lane && load.range == range; };
+    if (range.begin < range.end && std::ranges::none_of(lost_, is_same))
       lost_.tail().push_back({.range = range, .lane = static_cast<Lane>(lane), .spare = true});
   }
 }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw::net {
@@ -54,6 +55,7 @@ class Timetable {
         earliest = std::min(earliest, time);
       } else {
         due_.emplace_back(time, &time - times_.data());
+        prefetch<2>(owners_[due_.back().second]);
       }
     }
     earliest_ = earliest;

@@ -9,7 +9,7 @@ constexpr std::size_t call_head_bytes = sizeof(CallHead::call) + sizeof(CallWord
 /// A loss holds up only the calls that share its lane.
 constexpr std::size_t tunnel_lanes = 8;
 /// Most clients never have this much to send, and trying large datagrams would be all of their traffic.
-constexpr std::uint64_t bulk_bytes = std::uint64_t{8} << 10U;
+constexpr std::uint64_t bulk_bytes = small_packet_bytes * 3 / 2;
 
 }  // namespace
 
@@ -74,9 +74,14 @@ void Tunnel::receive(ByteView packet, Route route, Duration now, const Deliver& 
 /// A deadline leaves time for one repair and seldom for two, so the first goes twice. The last chance is
 /// taken three times.
 void Tunnel::expire(Duration heard) {
-  const bool was_answered = courier_.probes() == 0;
+  const unsigned probes = courier_.probes();
   courier_.expire(heard);
-  if (was_answered && courier_.probes() > 0) doubles_ = courier_.was_last_chance() ? 2 : 1;
+  if (courier_.probes() <= probes) return;
+  if (courier_.was_last_chance()) {
+    doubles_ = tripling_.take(heard) ? 2 : 0;
+  } else if (probes == 0) {
+    doubles_ = 1;
+  }
 }
 
 std::optional<Route> Tunnel::write(Bytes& out, Duration now) {

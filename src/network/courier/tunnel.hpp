@@ -28,8 +28,6 @@ enum class CallWord : std::uint8_t {
 };
 
 inline constexpr Duration longest_wait_of_receipt = std::chrono::milliseconds{15};
-/// For a frame that nobody waits for. It is enough to meet what goes back a hundred times a second.
-inline constexpr Duration wait_of_relaxed_ack = std::chrono::milliseconds{12};
 
 struct CallHead {
   std::uint32_t call = 0;  // The client numbers them, and uses no number twice.
@@ -67,6 +65,7 @@ class Tunnel {
   void on_stream_packet(ByteView packet, Duration now, const Deliver& deliver);
 
   /// As for a Courier. A datagram comes out sealed.
+  void note_beat(Duration now) { courier_.note_beat(now); }
   void expire(Duration heard);
   std::optional<Route> write(Bytes& out, Duration now);
   [[nodiscard]] const Courier& courier() const { return courier_; }
@@ -81,6 +80,8 @@ class Tunnel {
   std::size_t untried_limit_ = 0;
   unsigned doubles_ = 0;  // How often the next datagram, or `double_`, is to go again.
   Bytes double_;
+  /// If every frame needs its last chance they are leaving late, and copies would add to the load.
+  Pace tripling_{12, std::chrono::milliseconds{100}};
 };
 
 }  // namespace tw::net

@@ -40,6 +40,7 @@ class TunnelEnds : public testing::Test {
   void turn(End& end, End& other) {
     const auto deliver = [&](CallHead /*head*/, ByteView body) {
       end.got.emplace_back(from_bytes<std::uint32_t>(body), now_);
+      if (watches_beat_ && &end == &node_) end.tunnel.note_beat(now_);
     };
     for (; !end.arriving.empty() && end.arriving.front().due <= now_; end.arriving.pop_front()) {
       OnWire& packet = end.arriving.front();
@@ -55,6 +56,15 @@ class TunnelEnds : public testing::Test {
       if (route == Route::stream || !std::bernoulli_distribution{loss_}(random_))
         other.arriving.push_back({now_ + 2500us, *route, packet});
     }
+  }
+
+  /// A reading and, after `phase`, a command that has `time_left`.
+  void tick(std::uint32_t number, Duration phase, Duration time_left) {
+    client_.tunnel.send({1}, to_bytes(number),
+                        client_.tunnel.courier().arrival_allowing(wait_of_relaxed_ack, now_));
+    run_for(phase);
+    node_.tunnel.send({2}, to_bytes(number), now_ + time_left);
+    run_for(10ms - phase);
   }
 
   Bytes datagram_with(std::uint32_t value) {
@@ -75,6 +85,7 @@ class TunnelEnds : public testing::Test {
   End node_{{offer_, Side::node, 1000, 100'000}};
   Duration now_ = 1s;
   double loss_ = 0;
+  bool watches_beat_ = false;
   std::size_t packets_ = 0;
   std::mt19937 random_{1};  // NOLINT(cert-msc*): the same losses each time.
 };
@@ -145,14 +156,9 @@ TEST_F(TunnelEnds, FramesWithTimeToSpareTakeOneDatagramEachWayAndAllComeInTime) 
   for (const Duration phase : {1ms, 2ms, 3ms, 6ms, 8ms}) {
     const Duration start = now_;
     packets_ = 0;
-    for (std::uint32_t tick = 0; tick < ticks; ++tick) {
-      client_.tunnel.send({1}, to_bytes(tick),
-                          client_.tunnel.courier().arrival_allowing(wait_of_relaxed_ack, now_));
-      run_for(phase);
-      // One command in fifty leaves so late that there is no time to ask.
-      node_.tunnel.send({2}, to_bytes(tick), now_ + (tick % 50 == 49 ? 7ms : 25ms));
-      run_for(10ms - phase);
-    }
+    // One command in fifty leaves so late that there is no time to ask.
+    for (std::uint32_t number = 0; number < ticks; ++number)
+      tick(number, phase, number % 50 == 49 ? 7ms : 25ms);
     run_for(100ms);
     EXPECT_LT(packets_, ticks * 23 / 10) << phase / 1ms;
     ASSERT_EQ(node_.got.size(), ticks);
@@ -165,6 +171,31 @@ TEST_F(TunnelEnds, FramesWithTimeToSpareTakeOneDatagramEachWayAndAllComeInTime) 
     }
     node_.got.clear();
     client_.got.clear();
+  }
+}
+
+TEST_F(TunnelEnds, AReadingThatMissesItsBeatIsAskedForAndSoHasAThirdTryInTime) {
+  constexpr std::uint32_t ticks = 10'000;
+  loss_ = 0.04;
+  watches_beat_ = true;
+  const Duration start = now_;
+  for (std::uint32_t number = 0; number < ticks; ++number) tick(number, 6ms, 25ms);
+  run_for(100ms);
+  ASSERT_EQ(node_.got.size(), ticks);
+  const auto is_late = [&](const auto& got) { return got.second > start + got.first * 10ms + 15ms; };
+  EXPECT_LE(std::ranges::count_if(node_.got, is_late), 5);  // Two tries would leave about 16.
+  EXPECT_LT(packets_, ticks * 26 / 10);
+}
+
+TEST_F(TunnelEnds, CommandsThatAllLeaveLateAddLittleMoreThanADatagramEach) {
+  constexpr std::uint32_t ticks = 1000;
+  loss_ = 0.01;
+  for (const Duration time_left : {4ms, 7ms, 10ms, 13ms, 16ms}) {
+    for (const Duration phase : {2ms, 5ms, 8ms}) {
+      packets_ = 0;
+      for (std::uint32_t number = 0; number < ticks; ++number) tick(number, phase, time_left);
+      EXPECT_LT(packets_, ticks * 35 / 10) << time_left / 1ms << ' ' << phase / 1ms;
+    }
   }
 }
 

@@ -5,7 +5,7 @@
 #include "base/prefetch.hpp"
 #include "base/random.hpp"
 #include "courier/gathering.hpp"
-#include "os/priority.hpp"
+#include "os/governed_priority.hpp"
 #include "protocol/client_frames.hpp"
 
 namespace tw::net {
@@ -64,13 +64,7 @@ void EdgeThread::answer(Stream stream, Destinations destinations, std::shared_pt
 }
 
 void EdgeThread::take(CallBatch batch) {
-  loop_.post([this, batch = std::move(batch)] {
-    batch.for_each([&](const CallBatch::Word& word, ByteView body) {
-      const auto next = &word == &batch.words().back() ? calls_.end() : calls_.find((&word + 1)->call);
-      if (next != calls_.end()) prefetch_all(next->second.first);
-      on_worker_word(word, body);
-    });
-  });
+  loop_.post([this, batch = std::move(batch)] { on_worker_words(batch); });
 }
 
 void EdgeThread::begin_to_finish() {
@@ -83,9 +77,8 @@ void EdgeThread::join() {
 
 void EdgeThread::run(bool realtime) {
   ::pthread_setname_np(::pthread_self(), fmt::format("edge {}", number_).c_str());
-  realtime = realtime && os::set_priority(os::Priority::worker);
-  os::PriorityGovernor governor;
-  bool raised = realtime;
+  os::GovernedPriority priority;
+  if (realtime) priority.raise();
   for (Duration woke = monotonic();;) {
     Duration due = turn();
     const Duration now = monotonic();
@@ -101,10 +94,7 @@ void EdgeThread::run(bool realtime) {
       std::this_thread::sleep_for(woke + gathering - now);
     }
     const Duration worked = now - std::exchange(woke, monotonic());
-    if (realtime && governor.account(worked, woke - now) != raised) {
-      raised = !raised;
-      os::set_priority(raised ? os::Priority::worker : os::Priority::normal);
-    }
+    priority.account(worked, woke - now);
   }
   for (auto& [id, client] : clients_) client.connection->close();
 }
@@ -180,14 +170,17 @@ EdgeThread::Client* EdgeThread::addressee_of(ByteView datagram) const {
 
 bool EdgeThread::read_datagrams(Duration now) {
   if (!socket_.is_open()) return false;
-  const DatagramReader::OnDatagram take_in = [this, now](std::span<std::uint8_t> datagram,
-                                                         const Udp::endpoint& from) {
+  const DatagramReader::OnDatagram take_in = [this, now, is_first = true](std::span<std::uint8_t> datagram,
+                                                                          const Udp::endpoint& from) mutable {
+    if (std::exchange(is_first, false)) {
+      prefetch_all(addressee_of(datagram));
+      prefetch_all(addressee_of(reader_.ahead(1)));
+    }
+    if (const Client* const later = addressee_of(reader_.ahead(2))) prefetch_all(later);
+    if (const Client* const next = addressee_of(reader_.ahead(1))) next->elsewhere.fetch();
     on_datagram(datagram, from, now);
   };
-  const DatagramReader::OnDatagram look_ahead = [this](ByteView datagram, const Udp::endpoint& /*from*/) {
-    if (const Client* const client = addressee_of(datagram)) prefetch_all(client);
-  };
-  for (int reads = 0; reader_.read(socket_.native_handle(), take_in, look_ahead);) {
+  for (int reads = 0; reader_.read(socket_.native_handle(), take_in);) {
     if (++reads == most_reads_in_turn) return true;
   }
   if (!std::exchange(awaits_datagram_, true))
@@ -240,6 +233,7 @@ void EdgeThread::on_client_word(Client& client, CallHead head, ByteView body) {
     on_ping(call);
   } else {
     if (std::ranges::equal(body, SharedPing::detour())) call.shares_pings = false;
+    if (call.is_relaxed) client.tunnel.note_beat(loop_.round_began());
     pass_on(call, body);
   }
 }
@@ -304,6 +298,30 @@ Duration EdgeThread::ask_pings(Duration now) {
     due = std::min(due, pinger.ping.due(spacing));
   }
   return due;
+}
+
+/// No client is removed before the turn's end.
+void EdgeThread::on_worker_words(const CallBatch& batch) {
+  constexpr std::size_t ahead = 3;
+  addressees_.clear();
+  batch.for_each([this](const CallBatch::Word& word, ByteView body) {
+    const auto found = calls_.find(word.call);
+    addressees_.emplace_back(found == calls_.end() ? nullptr : found->second.first,
+                             !body.empty() && body.front() == receipt_kind);
+  });
+  addressees_.resize(addressees_.size() + ahead);
+  const auto fetch = [this](std::size_t place) {
+    const auto [client, is_receipt] = addressees_[place];
+    if (client != nullptr) is_receipt ? client->fetch_head() : prefetch_all(client);
+  };
+  for (std::size_t place = 0; place < ahead; ++place) fetch(place);
+  std::size_t place = 0;
+  batch.for_each([&](const CallBatch::Word& word, ByteView body) {
+    fetch(place + ahead);
+    if (const auto [next, is_receipt] = addressees_[++place]; next != nullptr)
+      is_receipt ? prefetch(next->receipts.data()) : next->elsewhere.fetch();
+    on_worker_word(word, body);
+  });
 }
 
 void EdgeThread::on_worker_word(const CallBatch::Word& word, ByteView body) {
@@ -397,6 +415,9 @@ void EdgeThread::send(Client& client, CallHead head, ByteView body, Duration arr
   const bool is_on_tcp = courier.route().route() == Route::stream;
   if (courier.held() + (is_on_tcp ? client.connection->unsent() : 0) > max_unsent_bytes)
     return disconnect(client, "it does not read what it is sent");
+  const WorkingSet::Visit visit{client.elsewhere};
+  note_use(client.unhandled.get(), client.peer ? &client.peer->lapsed : nullptr);
+  note_items(client.receipts);
   release_receipts(client);
   client.tunnel.send(head, body, arrive_by);
   count_unacknowledged(client);

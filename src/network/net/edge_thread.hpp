@@ -4,6 +4,7 @@
 #include <thread>
 #include <unordered_map>
 
+#include "base/working_set.hpp"
 #include "courier/datagram_batches.hpp"
 #include "courier/timetable.hpp"
 #include "net/connection.hpp"
@@ -58,7 +59,7 @@ class EdgeThread final : public BatchTaker {
   };
   using Calls = boost::container::small_flat_map<std::uint32_t, Call, 3>;
 
-  /// All that a packet needs is in here, to be fetched at once.
+  /// Most of what a packet needs is in here, to be fetched at once.
   struct Client {
     Client(const TunnelOffer& offer, std::size_t max_request_bytes, std::size_t buffer_bytes)
         : id(offer.id), tunnel(offer, trust::Session::Side::node, max_request_bytes, buffer_bytes) {}
@@ -67,7 +68,11 @@ class EdgeThread final : public BatchTaker {
       return peer != nullptr && peer->lapsed.load(std::memory_order_relaxed);
     }
 
+    /// All but the tunnel, which is enough to hold a receipt.
+    void fetch_head() const { prefetch<(sizeof(Client) - sizeof(Tunnel)) / cache_line_bytes>(this); }
+
     std::uint64_t id;
+    WorkingSet elsewhere;
     std::shared_ptr<const trust::Peer> peer;
     SharedCount unhandled;
     SharedCount unacknowledged = std::make_shared<std::atomic<std::size_t>>();
@@ -117,6 +122,7 @@ class EdgeThread final : public BatchTaker {
   void pass_on(Call& call, ByteView frame);
   void on_ping(Call& call);
   Duration ask_pings(Duration now);
+  void on_worker_words(const CallBatch& batch);
   void on_worker_word(const CallBatch::Word& word, ByteView body);
   void on_ping_answered(shard::ClientId pinger, ByteView body);
   void hold_receipt(Client& client, std::uint32_t call, ByteView receipt);
@@ -144,6 +150,8 @@ class EdgeThread final : public BatchTaker {
   std::atomic<std::size_t> tunnels_ = 0;
   std::unordered_map<std::uint64_t, Client> clients_;
   std::vector<Client*> stirred_;
+  std::vector<std::pair<const Client*, bool>>
+      addressees_;  // Of a batch's words, and whether each is a receipt.
   Timetable<Client> timetable_;
   shard::ClientId last_call_;
   boost::unordered_flat_map<shard::ClientId, std::pair<Client*, std::uint32_t>>

@@ -97,8 +97,11 @@ void TunnelDesk::send(shard::ClientId client, ByteView frame) {
   if (found == calls_.end()) return;
   Call& call = found->second;
   const std::size_t counted = call.sent.add(frame.size());
-  if (counted > 0) call.shared->handed_over += counted;
-  call.ration->charge_gathering(frame.size());
+  if (counted > 0) {
+    call.keeps_up = false;
+    call.shared->handed_over += counted;
+    call.ration->charge_gathering(counted);
+  }
   leaving_.to(call.shared->edge).add(client, CallWord::frame, frame, counted);
 }
 
@@ -106,8 +109,11 @@ std::size_t TunnelDesk::unsent(shard::ClientId client) const {
   const auto found = calls_.find(client);
   if (found == calls_.end()) return 0;
   const Call& call = found->second;
+  if (call.keeps_up) return 0;
   if (call.ration->is_throttled()) return max_unsent_bytes;
-  return call.shared->handed_over + *call.shared->unacknowledged;
+  const std::size_t bytes = call.shared->handed_over + *call.shared->unacknowledged;
+  call.keeps_up = bytes == 0;
+  return bytes;
 }
 
 }  // namespace tw::net

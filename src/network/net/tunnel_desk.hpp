@@ -35,6 +35,8 @@ class TunnelDesk final : public BatchTaker {
     std::shared_ptr<Ration> ration;
     std::list<Waiting> waiting;  // For its ration.
     Uncounted sent;
+    /// Nothing was waiting at the last look, and little has been sent since. That spares three cache misses.
+    mutable bool keeps_up = false;
   };
 
   void on_word(const CallBatch::Word& word, ByteView body, Duration& now);

@@ -11,7 +11,6 @@ namespace tw::trust {
 namespace {
 
 constexpr std::string_view label = "EXPERIMENTAL tagwarden packets";
-constexpr std::size_t key_bytes = 16;
 constexpr std::size_t secret_bytes = 32;
 
 std::uint64_t era_of(ByteView packet) {
@@ -37,6 +36,32 @@ std::shared_ptr<EVP_MAC_CTX> hmac_under(Bytes secret) {
   return context;
 }
 
+/// A thread's one context for sealing, or for opening. Setting its key for a packet costs less than fetching
+/// a context of that connection's own, which would be out of the cache.
+class SharedContext {
+ public:
+  using Key = std::array<std::uint8_t, PacketCipher::key_bytes>;
+
+  static EVP_CIPHER_CTX* begin_packet(bool seals, const Key& key, const std::uint8_t* nonce) {
+    thread_local SharedContext sealing{true};
+    thread_local SharedContext opening{false};
+    SharedContext& shared = seals ? sealing : opening;
+    const bool has_key = shared.key_ && CRYPTO_memcmp(shared.key_->data(), key.data(), key.size()) == 0;
+    must(EVP_CipherInit_ex2(shared.context_.get(), nullptr, has_key ? nullptr : key.data(), nonce, -1,
+                            nullptr));
+    shared.key_ = key;
+    return shared.context_.get();
+  }
+
+ private:
+  explicit SharedContext(bool seals) : context_(must(EVP_CIPHER_CTX_new())) {
+    must(EVP_CipherInit_ex2(context_.get(), EVP_aes_128_ocb(), nullptr, nullptr, seals ? 1 : 0, nullptr));
+  }
+
+  Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context_;
+  std::optional<Key> key_;
+};
+
 }  // namespace
 
 Bytes PacketCipher::make_secret() {
@@ -55,9 +80,12 @@ PacketCipher::PacketCipher(Bytes secret, Session::Side side)
       opening_(first_key(false, side != Session::Side::caller)),
       on_trial_(first_key(false, side != Session::Side::caller)) {}
 
+PacketCipher::~PacketCipher() {
+  for (Key* key : {&sealing_, &opening_, &on_trial_}) OPENSSL_cleanse(key->bytes.data(), key_bytes);
+}
+
 PacketCipher::Key PacketCipher::first_key(bool sealing, bool from_caller) {
-  Key key{.from_caller = from_caller, .context = {must(EVP_CIPHER_CTX_new()), EVP_CIPHER_CTX_free}};
-  must(EVP_CipherInit_ex2(key.context.get(), EVP_aes_128_ocb(), nullptr, nullptr, sealing ? 1 : 0, nullptr));
+  Key key{.is_for_sealing = sealing, .from_caller = from_caller};
   move_to(0, key);
   return key;
 }
@@ -70,7 +98,7 @@ void PacketCipher::move_to(std::uint64_t era, Key& key) {
   must(EVP_MAC_init(hmac_.get(), nullptr, 0, nullptr));
   must(EVP_MAC_update(hmac_.get(), purpose.data(), purpose.size()));
   must(EVP_MAC_final(hmac_.get(), derived.data(), &size, derived.size()));
-  must(EVP_CipherInit_ex2(key.context.get(), nullptr, derived.data(), nullptr, -1, nullptr));
+  std::ranges::copy(std::span{derived}.first<key_bytes>(), key.bytes.begin());
   std::ranges::copy(std::span{derived}.subspan<key_bytes, nonce_bytes>(), key.nonce.begin());
   OPENSSL_cleanse(derived.data(), derived.size());
   key.era = era;
@@ -81,20 +109,20 @@ bool PacketCipher::apply(const Key& key, std::span<std::uint8_t> packet) {
   std::array<std::uint8_t, nonce_bytes> nonce = key.nonce;
   for (std::size_t i = 0; i < number_bytes; ++i) nonce[i] ^= packet[i];
   const std::span<std::uint8_t> body = packet.subspan(number_bytes, packet.size() - number_bytes - tag_bytes);
-  EVP_CIPHER_CTX* context = key.context.get();
-  must(EVP_CipherInit_ex2(context, nullptr, nullptr, nonce.data(), -1, nullptr));
-  if (EVP_CIPHER_CTX_is_encrypting(context) == 0)
+  EVP_CIPHER_CTX* context = SharedContext::begin_packet(key.is_for_sealing, key.bytes, nonce.data());
+  if (!key.is_for_sealing)
     must(EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, tag_bytes, packet.last<tag_bytes>().data()));
   int done = 0;
   must(EVP_CipherUpdate(context, body.data(), &done, body.data(), static_cast<int>(body.size())));
-  return EVP_CipherFinal_ex(context, body.data() + done, &done) == 1;
+  if (EVP_CipherFinal_ex(context, body.data() + done, &done) != 1) return false;
+  if (key.is_for_sealing)
+    must(EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, tag_bytes, packet.last<tag_bytes>().data()));
+  return true;
 }
 
 void PacketCipher::seal(std::span<std::uint8_t> packet) {
   if (era_of(packet) != sealing_.era) move_to(era_of(packet), sealing_);
   must(static_cast<int>(apply(sealing_, packet)));
-  must(EVP_CIPHER_CTX_ctrl(sealing_.context.get(), EVP_CTRL_AEAD_GET_TAG, tag_bytes,
-                           packet.last<tag_bytes>().data()));
 }
 
 std::optional<ByteView> PacketCipher::open(std::span<std::uint8_t> packet) {

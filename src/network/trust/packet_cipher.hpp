@@ -5,7 +5,6 @@
 
 #include "trust/session.hpp"
 
-struct evp_cipher_ctx_st;
 struct evp_mac_ctx_st;
 
 namespace tw::trust {
@@ -20,6 +19,7 @@ class PacketCipher {
  public:
   static constexpr std::size_t number_bytes = 8;
   static constexpr std::size_t tag_bytes = 16;
+  static constexpr std::size_t key_bytes = 16;
   /// Half of what RFC 9001 allows one key.
   static constexpr std::uint64_t packets_per_key = std::uint64_t{1} << 22U;
 
@@ -27,6 +27,9 @@ class PacketCipher {
   explicit PacketCipher(const Session& session);
   /// Where there is no session, one end makes the secret and tells the other.
   PacketCipher(Bytes secret, Session::Side side);
+  ~PacketCipher();
+  PacketCipher(const PacketCipher&) = default;
+  PacketCipher& operator=(const PacketCipher&) = default;
   static Bytes make_secret();
 
   /// Encrypts in place. The last `tag_bytes` of `packet` are room for the tag.
@@ -39,9 +42,10 @@ class PacketCipher {
 
   struct Key {
     std::uint64_t era = 0;  // Of the packets whose number, divided by `packets_per_key`, is this.
+    bool is_for_sealing = false;
     bool from_caller = false;
     std::array<std::uint8_t, nonce_bytes> nonce{};
-    std::shared_ptr<evp_cipher_ctx_st> context;
+    std::array<std::uint8_t, key_bytes> bytes{};
   };
 
   Key first_key(bool sealing, bool from_caller);

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "os/priority.hpp"
+
+namespace tw::os {
+
+/// One thread's priority, which is a worker's for as long as a PriorityGovernor allows. Use it on that
+/// thread.
+class GovernedPriority {
+ public:
+  /// Returns false if that is not permitted. Until then the thread is left as it is.
+  bool raise() { return is_wanted_ = is_raised_ = set_priority(Priority::worker); }
+
+  /// Accounts for one round of the loop.
+  void account(Duration working, Duration sleeping) {
+    if (!is_wanted_ || governor_.account(working, sleeping) == is_raised_) return;
+    is_raised_ = !is_raised_;
+    set_priority(is_raised_ ? Priority::worker : Priority::normal);
+  }
+
+ private:
+  PriorityGovernor governor_;
+  bool is_wanted_ = false;
+  bool is_raised_ = false;
+};
+
+}  // namespace tw::os

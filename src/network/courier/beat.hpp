@@ -1,0 +1,34 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "tagwarden/time.hpp"
+
+namespace tw::net {
+
+/// Tells when something that has been coming at a steady rate is overdue.
+class Beat {
+ public:
+  /// Returns when the next will be overdue, or `forever` if there is no beat that is worth watching.
+  Duration hear(Duration now) {
+    using namespace std::chrono_literals;
+    constexpr Duration jitter = 3ms;
+    if (const Duration gap = now - std::exchange(heard_at_, now); gap > jitter / 2)
+      gaps_[count_++ % gaps_.size()] = gap;
+    auto sorted = gaps_;
+    std::ranges::sort(sorted);
+    const Duration usual = sorted[2];
+    const bool is_steady = sorted[3] - sorted[1] <= jitter || sorted[2] - sorted[0] <= jitter;
+    // At a quicker one, the next comes sooner than an answer could.
+    return is_steady && usual >= 2 * jitter && usual <= 100ms ? now + usual + jitter : forever;
+  }
+
+ private:
+  Duration heard_at_{};
+  std::array<Duration, 5> gaps_{};
+  std::size_t count_ = 0;
+};
+
+}  // namespace tw::net
