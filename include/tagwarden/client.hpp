@@ -29,8 +29,13 @@ class ClientThread {
  public:
   ClientThread();
 
+  /// Gives it the real-time priority of a node's workers, except while it never rests. Returns false if the
+  /// system does not permit that.
+  [[nodiscard]] bool make_realtime() const;
+
  private:
   friend class client::Hub;
+  friend class ClientTask;
 
   std::shared_ptr<client::IoThread> thread_;
 };

@@ -158,6 +158,9 @@ class Vigil {
     return true;
   }
 
+  /// Shows `note` the memory that a command for that device uses.
+  void show_memory(std::size_t position, const auto& note) const { note(this, &devices_[position]); }
+
   std::function<void(Duration)> nap = [](Duration time) { std::this_thread::sleep_for(time); };
   std::function<bool(std::size_t)> lingers;
 
@@ -356,6 +359,8 @@ class Watchdog {
   bool stop_all(Duration patience) { return vigil().stop_all(patience); }
 
  private:
+  friend class RawRoamer;
+
   detail::Vigil& vigil() {
     home_.require("watchdog");
     return *vigil_;

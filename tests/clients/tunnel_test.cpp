@@ -1,5 +1,8 @@
+#include <future>
+
 #include "clients/fixture.hpp"
 #include "clients/forwarder.hpp"
+#include "tagwarden/client_task.hpp"
 
 namespace tw::test {
 namespace {
@@ -111,6 +114,40 @@ TEST_F(Tunnels, ClientsOnOneThreadAndABadRadioGetEveryMessageOnceAcrossTakeovers
     run_node(node);
     await_every_copy();
   }
+}
+
+TEST_F(Tunnels, ATaskOnTheClientsThreadRunsWhenDueAndWhenWokenAndNeverAfterItsEnd) {
+  launch(3);
+  constexpr std::int64_t charges = 50;
+  const ClientThread thread;
+  Client client{addresses_, {.timeout = long_enough, .thread = thread}};
+  const auto publisher = client.publisher();
+  const auto gate = publisher->port<Charge>("gate");
+  std::atomic<Subscription*> readable = nullptr;
+  std::vector<std::int64_t> amounts;
+  std::promise<void> has_all;
+  ClientTask reading{thread, [&] {
+                       while (const auto message = readable ? readable.load()->next(0s) : std::nullopt) {
+                         amounts.push_back(message->as<Balance>().amount);
+                         if (amounts.size() == charges) has_all.set_value();
+                       }
+                       return forever;
+                     }};
+  const auto reader =
+      client.subscribe<Balance>({.ports = {"ledger.balance"}, .on_arrival = [&] { reading.wake(); }});
+  readable = reader.get();
+  std::int64_t steps = 0;
+  {
+    const ClientTask charging{thread, [&]() -> Duration {
+                                if (++steps <= charges) publisher->publish(gate, {steps});
+                                return 1ms;
+                              }};
+    ASSERT_EQ(has_all.get_future().wait_for(long_enough), std::future_status::ready);
+  }
+  const std::int64_t steps_at_end = steps;
+  for (std::int64_t place = 0; place < charges; ++place) EXPECT_EQ(amounts[place], place + 1);
+  charge(*publisher, charges + 1, charges + 1);
+  EXPECT_EQ(steps, steps_at_end);
 }
 
 TEST_F(Tunnels, AClientFollowsATakeoverWithoutWaitingForSilence) {

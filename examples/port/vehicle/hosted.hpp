@@ -3,6 +3,7 @@
 // One vehicle as the simulation runs it: its program, its hardware, its radio and its logbook.
 
 #include <iostream>
+#include <tagwarden/client_task.hpp>
 
 #include "logbook.hpp"
 #include "vehicle.hpp"
@@ -13,17 +14,11 @@ using Figures = std::map<std::string, std::uint64_t>;
 
 inline void tell_driver(const nlohmann::json& news) { std::cout << news.dump() + '\n' << std::flush; }
 
-/// Says when a vehicle has something to do. Asking each every millisecond would cost more than its work.
-struct Bell {
-  std::atomic<bool> has_commands = false;
-  tw::Time next_reading = tw::Time::min();
-};
-
 class Hosted {
  public:
-  /// Waits until a node answers. `decisions` is for the thread that calls `drive`.
+  /// Waits until a node answers. `task` calls `drive`, and `decisions` is for its thread.
   Hosted(const Terminal& terminal, Duty duty, const tw::ClientThread& thread, DecisionCounts& decisions,
-         Bell& bell)
+         tw::ClientTask& task)
       : duty_(std::move(duty)),
         client_(addresses(terminal), {.timeout = tw::forever,
                                       .identity = duty_.identity,
@@ -40,7 +35,7 @@ class Hosted {
                         logbook_.add(pool, command.tag.time, now());
                       },
                   .timed_for = terminal.data,
-                  .on_arrival = [&bell] { bell.has_commands = true; }}) {
+                  .on_arrival = [&task] { task.wake(); }}) {
     began_ = tw::boot_time() + machine_.began - now();
   }
 
@@ -48,17 +43,22 @@ class Hosted {
   /// All the processes share one host, and so its clock.
   [[nodiscard]] tw::Time now() const { return std::chrono::system_clock::now() - origin_; }
 
-  [[nodiscard]] tw::Time next_reading() const { return machine_.pose.next(); }
-
-  void drive(tw::Time now) {
+  /// Returns how long until it has a reading.
+  tw::Duration drive() {
+    // With so many on the thread, none of it is in the cache.
+    for (std::size_t at = 0; at < sizeof *this; at += 64)
+      __builtin_prefetch(reinterpret_cast<const char*>(this) + at);
+    const tw::Time now = this->now();
     vehicle_.drive(now);
     for (const Spell& fault : duty_.faults) {
       if (fault.part == "radio" && duty_.works_at(now)) watch_dead_spot(fault, now - machine_.began);
     }
-    if (now < settle_at_) return;
-    settle_at_ = now + tick;
-    settle(now);
-    is_seated_ = !vehicle_.roamer().is_signed_off();
+    if (now >= settle_at_ || fresh_ != fresh_when_settled_) {
+      settle_at_ = now + 2 * tick;
+      settle(now);
+      is_seated_ = !vehicle_.roamer().is_signed_off();
+    }
+    return machine_.pose.next() > now ? std::min(machine_.pose.next() - now, 2 * tick) : 1ms;
   }
 
   /// Returns whether it is retired, with all its sign-offs saved.

@@ -4,7 +4,7 @@
 // not it has a seat. The driver works out how many that makes.
 
 #include <bitset>
-#include <deque>
+#include <boost/container/small_vector.hpp>
 #include <map>
 
 #include "../messages.hpp"
@@ -32,8 +32,9 @@ class Logbook {
   /// For each command from a seat that counts.
   void add(const std::string& pool, tw::Time tag, tw::Time now) {
     const std::int64_t number = tag / tick;
-    Seat& seat = seats_.try_emplace(pool, number).first->second;
-    if (now - tag <= deadline) seat.on_time.push_back(number);
+    auto seat = std::ranges::find(seats_, pool, &Seat::pool);
+    if (seat == seats_.end()) seat = seats_.insert(seat, Seat{pool, number});
+    if (now - tag <= deadline) seat->on_time.push_back(number);
     Decisions& decisions = counts_[number];
     ++decisions.commands;
     if (is_first_for(number) && duty_.works_at(number * tick)) ++decisions.received;
@@ -41,17 +42,18 @@ class Logbook {
 
   /// A decision is on time if the command of every seat that counted was, and there was such a seat.
   void settle(tw::Time now, const auto& still_counts) {
-    std::erase_if(seats_, [&](const auto& seat) { return !still_counts(seat.first); });
+    const auto is_gone = [&](const Seat& seat) { return !still_counts(seat.pool); };
+    seats_.erase(std::ranges::remove_if(seats_, is_gone).begin(), seats_.end());
     while (true) {
       std::int64_t number = std::numeric_limits<std::int64_t>::max();
-      for (const auto& [pool, seat] : seats_) {
+      for (const Seat& seat : seats_) {
         if (!seat.on_time.empty()) number = std::min(number, seat.on_time.front());
       }
       if (number >= (now - deadline) / tick) return;
       bool has_all = true;
-      for (auto& [pool, seat] : seats_) {
+      for (Seat& seat : seats_) {
         const bool has_it = !seat.on_time.empty() && seat.on_time.front() == number;
-        if (has_it) seat.on_time.pop_front();
+        if (has_it) seat.on_time.erase(seat.on_time.begin());
         has_all = has_all && (has_it || seat.counts_from > number);
       }
       if (has_all && duty_.works_at(number * tick)) ++counts_[number].on_time;
@@ -60,10 +62,9 @@ class Logbook {
 
  private:
   struct Seat {
-    explicit Seat(std::int64_t first) : counts_from(first) {}
-
-    std::int64_t counts_from;
-    std::deque<std::int64_t> on_time;  // Not yet settled.
+    std::string pool;
+    std::int64_t counts_from = 0;
+    boost::container::small_vector<std::int64_t, 8> on_time;  // Not yet settled.
   };
 
   bool is_first_for(std::int64_t number) {
@@ -75,7 +76,7 @@ class Logbook {
 
   const Duty& duty_;
   DecisionCounts& counts_;
-  std::map<std::string, Seat> seats_;
+  boost::container::small_vector<Seat, 2> seats_;
   std::int64_t newest_ = -1;
   std::bitset<256> received_;  // That tick, and those before it.
 };

@@ -5,6 +5,7 @@
 
 #include <sys/resource.h>
 
+#include <deque>
 #include <list>
 
 #include "hosted.hpp"
@@ -12,39 +13,49 @@
 namespace port {
 namespace {
 
-/// Vehicles that share their threads. Each gets to work as soon as it has connected.
+/// Vehicles that share a thread. Each gets to work as soon as it has connected.
 class Squad {
  public:
-  [[nodiscard]] bool is_full() const { return connecting_.size() == bells_.size(); }
+  // Otherwise the nodes' threads on this host would take its processor, even while others are idle.
+  Squad() { std::ignore = thread_.make_realtime(); }
+
+  [[nodiscard]] bool is_full() const { return members_.size() == 75; }
 
   void commission(const Terminal& terminal, const Duty& duty) {
-    connecting_.emplace_back([this, &terminal, duty, &bell = bells_.at(connecting_.size())] {
-      auto vehicle = std::make_unique<Hosted>(terminal, duty, thread_, decisions_, bell);
+    const std::scoped_lock adding(billing_, driving_);
+    Member& member = members_.emplace_back(*this);
+    member.connecting = std::jthread{[this, &terminal, duty, &member] {
+      auto vehicle = std::make_unique<Hosted>(terminal, duty, thread_, decisions_, member.task);
       const std::scoped_lock lock(billing_, driving_);
       if (connected_++ == 0) tell_driver({{"origin", vehicle->origin()}});
       vehicle->retire(retirements_);
-      vehicles_.push_back({std::move(vehicle), &bell});
-    });
+      member.vehicle = std::move(vehicle);
+      member.task.wake();
+    }};
   }
 
   void retire(const std::map<std::string, tw::Time>& times) {
     const std::scoped_lock lock(billing_, driving_);
     retirements_.insert(times.begin(), times.end());
-    for (const auto& [vehicle, bell] : vehicles_) vehicle->retire(times);
+    for (const Member& member : members_) {
+      if (member.vehicle) member.vehicle->retire(times);
+    }
   }
 
   void stop() {
-    driver_.request_stop();
     clerk_.request_stop();
+    const std::scoped_lock lock(driving_);
+    has_stopped_ = true;
   }
 
   void sum_up(Figures& figures, DecisionCounts& all) {
-    driver_.join();
     clerk_.join();
     const std::scoped_lock lock(driving_);
-    for (const auto& [vehicle, bell] : vehicles_) vehicle->sum_up(figures_);
+    for (const Member& member : members_) {
+      if (member.vehicle) member.vehicle->sum_up(figures_);
+    }
     for (const auto& [name, count] : figures_) figures[name] += count;
-    figures["never_connected"] += connecting_.size() - connected_;
+    figures["never_connected"] += members_.size() - connected_;
     for (const auto& [number, own] : decisions_) {
       Decisions& sum = all[number];
       sum = {sum.on_time + own.on_time, sum.received + own.received, sum.commands + own.commands};
@@ -53,61 +64,43 @@ class Squad {
 
  private:
   struct Member {
-    std::unique_ptr<Hosted> vehicle;
-    Bell* bell = nullptr;
+    explicit Member(Squad& squad) : task(squad.thread_, [this, &squad] { return squad.drive(*this); }) {}
+
+    tw::ClientTask task;
+    std::unique_ptr<Hosted> vehicle;  // From when it has connected until it is retired.
+    std::jthread connecting;
   };
 
-  std::jthread every(tw::Duration period, void (Squad::*step)()) {
-    return std::jthread{[this, period, step](const std::stop_token& stop) {
-      while (!stop.stop_requested()) {
-        const tw::Duration began = tw::boot_time();
-        (this->*step)();
-        std::this_thread::sleep_for(began + period - tw::boot_time());
-      }
-    }};
-  }
-
-  void drive() {
+  tw::Duration drive(const Member& member) {
     const std::scoped_lock lock(driving_);
-    if (vehicles_.empty()) return;
-    const tw::Time now = vehicles_.front().vehicle->now();
-    for (const auto& [vehicle, bell] : vehicles_) {
-      if (!bell->has_commands && now < bell->next_reading) continue;
-      bell->has_commands = false;
-      vehicle->drive(now);
-      bell->next_reading = std::min(vehicle->next_reading(), now + tick);
-    }
+    return !has_stopped_ && member.vehicle ? member.vehicle->drive() : tw::forever;
   }
 
   void bill() {
     const std::scoped_lock lock(billing_);
-    for (auto next = vehicles_.begin(); next != vehicles_.end();) {
-      if (!next->vehicle->bill(next->vehicle->now())) {
-        ++next;
-        continue;
-      }
+    for (Member& member : members_) {
+      if (!member.vehicle || !member.vehicle->bill(member.vehicle->now())) continue;
       std::unique_lock pause(driving_);
-      const std::unique_ptr<Hosted> retired = std::move(next->vehicle);
-      next = vehicles_.erase(next);
+      const std::unique_ptr<Hosted> retired = std::move(member.vehicle);
       retired->sum_up(figures_);
       pause.unlock();
       tell_driver({{"left", retired->name()}});
     }
   }
 
-  std::array<Bell, 48> bells_;
   tw::ClientThread thread_;
   DecisionCounts decisions_;
   Figures figures_;
   std::size_t connected_ = 0;
+  bool has_stopped_ = false;
   // A change of the vehicles or their duties takes both.
   std::mutex driving_;
   std::mutex billing_;
-  std::vector<Member> vehicles_;
   std::map<std::string, tw::Time> retirements_;
-  std::vector<std::jthread> connecting_;
-  std::jthread driver_ = every(1ms, &Squad::drive);
-  std::jthread clerk_ = every(100ms, &Squad::bill);
+  std::deque<Member> members_;
+  std::jthread clerk_{[this](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(100ms)) bill();
+  }};
 };
 
 void serve(const Terminal& terminal, std::list<Squad>& squads) {

@@ -18,13 +18,16 @@ class Vehicle {
         here_(here),
         roamer_(client, complete(std::move(watching)), stricter,
                 [this](const Brake& brake) { machine_.brakes.apply(brake); }),
-        moves_(
-            {.file = duty_.spool, .port = "move", .pool = pool("shift", duty_.tally), .holder = duty_.name},
-            [client] { return client; }) {
+        moves_({.file = duty_.spool,
+                .port = "move",
+                .pool = pool("shift", duty_.tally),
+                .holder = duty_.name,
+                .progress_every = 500ms},
+               [client] { return client; }) {
     machine_.spreader.pass_over(moves_.taken());
   }
 
-  /// Call it every millisecond. It waits for nothing.
+  /// Call it for each pose, and when commands have come. It waits for nothing.
   void drive(tw::Time now) {
     if (machine_.pose.next() <= now) {
       steer(now);

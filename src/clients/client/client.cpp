@@ -8,6 +8,11 @@ namespace tw {
 
 ClientThread::ClientThread() : thread_(client::IoThread::start()) {}
 
+bool ClientThread::make_realtime() const {
+  thread_->home.require("client thread");
+  return thread_->run([this] { return thread_->priority.raise(); });
+}
+
 Client::Client(const std::vector<std::string>& addresses, ClientOptions options)
     : hub_(new client::Hub(addresses, std::move(options)), [](const client::Hub* hub) {
         if (hub->home().is_this_one()) delete hub;

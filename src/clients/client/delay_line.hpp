@@ -27,12 +27,13 @@ class DelayLine {
       return true;
     const Duration works_at = radio_.cut_until ? now + radio_.cut_until(boot_time()) - boot_time() : now;
     if (works_at > now && route == net::Route::datagram) return true;
-    if (works_at <= now && packets_.empty() && radio_.delay + radio_.jitter == Duration{}) return false;
+    if (works_at <= now && packets_.empty() && !delays()) return false;
     const Duration jitter{std::uniform_int_distribution<Duration::rep>{0, radio_.jitter.count()}(random_)};
     packets_.tail().push_back({std::max(now, works_at) + radio_.delay + jitter, route, copy_of(packet)});
     return true;
   }
 
+  [[nodiscard]] bool delays() const { return radio_.delay + radio_.jitter > Duration{}; }
   [[nodiscard]] Duration due() const { return packets_.empty() ? forever : packets_.front().due; }
   Packet pop() {
     Packet packet = std::move(packets_.front());

@@ -37,11 +37,13 @@ HeldSeat::HeldSeat(const std::shared_ptr<Hub>& hub, const RoamerOptions& options
 
 bool HeldSeat::try_send(std::size_t port, ByteView payload, Tag tag, Tag next) {
   if (next <= first_tag_) return true;
+  note_items(ports_);
   const Outgoing message = tag < first_tag_ ? Outgoing{.progress = next} : Outgoing{payload, tag, next};
   return publisher_->try_send(ports_.at(port), message).has_value();
 }
 
 std::optional<Received> HeldSeat::next_command() {
+  note_use(this);
   try {
     return commands_->next(Duration{});
   } catch (const Unavailable&) {

@@ -7,6 +7,7 @@
 #include <map>
 #include <stop_token>
 
+#include "base/working_set.hpp"
 #include "client/clock_poll.hpp"
 #include "client/directory_link.hpp"
 #include "client/leader_link.hpp"
@@ -27,7 +28,10 @@ class Hub {
   Hub& operator=(const Hub&) = delete;
 
   [[nodiscard]] const ClientOptions& options() const { return options_; }
-  IoThread& thread() { return *thread_; }
+  IoThread& thread() {
+    note_use(&thread_);
+    return *thread_;
+  }
   boost::asio::io_context& io() { return io_; }
   /// Its nodes, and those of each shard, are for the hub's thread alone.
   [[nodiscard]] const Topology& topology() const { return directory_->topology(); }
@@ -35,10 +39,14 @@ class Hub {
   [[nodiscard]] const detail::HomeProcess& home() const { return home_; }
   /// Throws ClientError in a child of `fork`. Call it before taking any lock, which may be held there for
   /// good.
-  void require_home() const { home_.require("client"); }
+  void require_home() const {
+    note_use(&home_);
+    home_.require("client");
+  }
 
   FederationClock& clock() {
     require_home();
+    note_use(&clock_, &next_);
     return clock_;
   }
 
@@ -49,10 +57,7 @@ class Hub {
   template <class Work>
   auto run(Work work) {
     require_home();
-    std::packaged_task<decltype(work())()> task(std::move(work));
-    auto result = task.get_future();
-    boost::asio::post(io_, [task = std::move(task)]() mutable { task(); });
-    return result.get();
+    return thread_->run(std::move(work));
   }
 
   /// Whether something came within the timeout. `came_by(instant)` waits for it. Time in which this process

@@ -2,7 +2,6 @@
 
 #include <sys/epoll.h>
 
-#include "base/prefetch.hpp"
 #include "courier/gathering.hpp"
 #include "trust/thread_state.hpp"
 
@@ -11,6 +10,9 @@ namespace {
 
 /// Handshakes must not hold up the clients that are at work.
 constexpr Duration longest_run_of_handlers = std::chrono::milliseconds{1};
+/// To begin and end a wait for the sockets, the kernel walks them all. So the more there are, the longer the
+/// thread goes on looking by itself.
+constexpr std::size_t clients_for_idle_turn = 8;
 constexpr std::size_t most_sockets_in_turn = 512;
 
 }  // namespace
@@ -18,7 +20,7 @@ constexpr std::size_t most_sockets_in_turn = 512;
 IoThread::IoThread() : sockets_(::epoll_create1(EPOLL_CLOEXEC)) {
   if (sockets_ < 0) throw std::system_error(errno, std::generic_category(), "cannot start a client's thread");
   alarms_.leave_to_thread();
-  thread_ = std::thread{&IoThread::run, this};
+  thread_ = std::thread{&IoThread::take_turns, this};
 }
 
 IoThread::~IoThread() {
@@ -35,23 +37,34 @@ bool IoThread::watch(int socket, Member& member) const {
 // Closing is not enough, since a child of `fork` may hold the socket open.
 void IoThread::forget(int socket) const { ::epoll_ctl(sockets_, EPOLL_CTL_DEL, socket, nullptr); }
 
-void IoThread::run() {
+void IoThread::run_step(const std::function<void()>& step) {
+  is_in_step_ = true;
+  step();
+  is_in_step_ = false;
+  for (const auto& work : after_step_) work();
+  after_step_.clear();
+}
+
+void IoThread::take_turns() {
+  id_ = std::this_thread::get_id();
   ::pthread_setname_np(::pthread_self(), "tw-client");
-  while (!io.stopped()) {
+  for (unsigned idle_turns = 0; !io.stopped();) {
     const Instant began = steady_now();
-    const bool had_work = turn();
-    if (is_behind_) continue;
-    // Half of a node's, since a reading and its command each pass here.
-    const Duration gathering = net::gathering_for(clients) / 2;
-    if (!had_work || gathering == Duration{}) {
-      wait_for_work();
-      continue;
-    }
-    if (awaited_sockets_.is_open()) awaited_sockets_.release();
-    std::this_thread::sleep_until(began + gathering);
+    idle_turns = turn() ? 0 : idle_turns + 1;
+    const Instant ended = steady_now();
+    if (!is_behind_) rest(began, idle_turns);
+    priority.account(ended - began, steady_now() - ended);
   }
   const auto no_fork = hold_off_forks();
   trust::release_thread();
+}
+
+void IoThread::rest(Instant turn_began, unsigned idle_turns) {
+  // Half of a node's, since a reading and its command each pass here.
+  const Duration gathering = net::gathering_for(clients) / 2;
+  if (idle_turns > clients / clients_for_idle_turn || gathering == Duration{}) return wait_for_work();
+  if (awaited_sockets_.is_open()) awaited_sockets_.release();
+  std::this_thread::sleep_until(turn_began + gathering);
 }
 
 bool IoThread::turn() {
@@ -60,6 +73,7 @@ bool IoThread::turn() {
     is_behind_ = steady_now() > end;
   std::array<epoll_event, most_sockets_in_turn> events;  // NOLINT(*-member-init): the kernel fills it.
   const int count = std::max(0, ::epoll_wait(sockets_, events.data(), events.size(), 0));
+  for (const epoll_event& event : std::span{events}.first(count)) prefetch(event.data.ptr);
   for (const epoll_event& event : std::span{events}.first(count)) {
     auto& member = *static_cast<Member*>(event.data.ptr);
     member.has_datagrams_ = true;
@@ -73,10 +87,19 @@ bool IoThread::turn() {
 
 bool IoThread::serve_stirred() {
   if (stirred_.empty()) return false;
-  while (!stirred_.empty()) {
+  const Duration now = steady_now().time_since_epoch();
+  for (const Member* fetched = nullptr; !stirred_.empty();) {
     Member& member = stirred_.front();
     stirred_.pop_front();
-    if (!stirred_.empty()) prefetch<sizeof(net::Tunnel) / cache_line_bytes + 8>(&stirred_.front());
+    if (fetched != &member) {
+      prefetch<Member::head_bytes / cache_line_bytes>(&member);
+      member.fetch_ahead(now);
+    }
+    if (auto next = stirred_.begin(); next != stirred_.end()) {
+      fetched = &*next;
+      if (++next != stirred_.end()) prefetch<Member::head_bytes / cache_line_bytes>(&*next);
+      fetched->fetch_ahead(now);
+    }
     member.take_turn(std::exchange(member.has_datagrams_, false));
   }
   return true;

@@ -3,16 +3,20 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/intrusive/list.hpp>
 #include <filesystem>
+#include <future>
 #include <map>
 #include <thread>
 
+#include "base/prefetch.hpp"
 #include "base/random.hpp"
 #include "client/alarm.hpp"
 #include "client/fork_guard.hpp"
 #include "courier/datagram_batches.hpp"
 #include "courier/tunnel.hpp"
+#include "os/governed_priority.hpp"
 #include "tagwarden/client_process.hpp"
 
 namespace tw::client {
@@ -20,18 +24,26 @@ namespace tw::client {
 class SharedReleases;
 
 /// The thread that does the I/O of one client, or of many. In each turn it runs what was posted, reads the
-/// sockets that have datagrams, rings the alarms that are due, and lets each tunnel that any of those touched
-/// write.
+/// sockets that have datagrams, rings the alarms that are due, and serves each task and tunnel that any of
+/// those touched.
 class IoThread {
   using Hook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
  public:
-  /// Something with a socket for datagrams.
+  /// A tunnel or a task.
   class Member : public Hook {
    public:
+    /// The thread fetches this much of each two turns ahead.
+    static constexpr std::size_t head_bytes = 12 * cache_line_bytes;
+
     virtual ~Member() = default;
+    /// Starts fetching what else its turn will use, one turn ahead.
+    virtual void fetch_ahead(Duration now) const = 0;
     /// `has_datagrams` says that its socket may have some, all of which it must read.
     virtual void take_turn(bool has_datagrams) = 0;
+
+   protected:
+    [[nodiscard]] bool has_datagrams() const { return has_datagrams_; }
 
    private:
     friend class IoThread;
@@ -58,6 +70,30 @@ class IoThread {
     if (!member.is_linked()) stirred_.push_back(member);
   }
 
+  [[nodiscard]] bool is_this_one() const { return id_ == std::this_thread::get_id(); }
+
+  /// Runs `work` on the thread, and waits for its result.
+  template <class Work>
+  auto run(Work work) {
+    if (is_this_one()) return work();
+    std::packaged_task<decltype(work())()> task(std::move(work));
+    auto result = task.get_future();
+    boost::asio::post(io, [task = std::move(task)]() mutable { task(); });
+    return result.get();
+  }
+
+  /// Has the thread run `work` soon. What a task's step posts runs straight after it, with its memory at
+  /// hand.
+  template <class Work>
+  void post(Work work) {
+    if (is_this_one() && is_in_step_) {
+      after_step_.emplace_back(std::move(work));
+    } else {
+      boost::asio::post(io, std::move(work));
+    }
+  }
+  void run_step(const std::function<void()>& step);
+
   /// It has yet to handle some of what has come, so silence proves nothing.
   [[nodiscard]] bool is_behind() const { return is_behind_; }
 
@@ -67,16 +103,18 @@ class IoThread {
   net::DatagramWriter writer;
   Bytes arrived;  // Room for the frames of one packet.
   std::size_t clients = 0;
+  os::GovernedPriority priority;
   std::map<std::filesystem::path, std::weak_ptr<SharedReleases>> releases;
   std::mt19937_64 random{random_number()};  // For jitter.
 
  private:
   IoThread();
 
-  void run();
+  void take_turns();
   /// These return whether there was any work.
   bool turn();
   bool serve_stirred();
+  void rest(Instant turn_began, unsigned idle_turns);
   void wait_for_work();
 
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> keep_running_{io.get_executor()};
@@ -87,6 +125,9 @@ class IoThread {
   boost::asio::posix::stream_descriptor awaited_sockets_{io};  // The same, until the thread is busy.
   bool awaits_sockets_ = false;
   bool is_behind_ = false;
+  bool is_in_step_ = false;
+  std::vector<std::function<void()>> after_step_;
+  std::atomic<std::thread::id> id_;
   boost::intrusive::list<Member, boost::intrusive::constant_time_size<false>> stirred_;
   std::thread thread_;
 };

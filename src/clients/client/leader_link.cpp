@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "base/prefetch.hpp"
+#include "base/working_set.hpp"
 #include "client/tunnels.hpp"
 #include "protocol/client_frames.hpp"
 
@@ -66,6 +66,7 @@ void LeaderLink::send(const protocol::Request& request) {
 }
 
 void LeaderLink::flush() {
+  note_use(this, &copies_[*leader_]);
   if (leader()->outgoing().empty()) return;
   leader()->flush();
   end_idleness();
@@ -179,8 +180,8 @@ void LeaderLink::dial(std::size_t copy, bool as_spare) {
   // With no more than this in them, the handlers need no memory of their own.
   const std::pair<std::uint32_t, std::uint32_t> which{copy, ++dialled_};
   const auto on_frame = [this, at = which.first, number = which.second](ByteView frame) {
-    prefetch_all(this);
     Copy& target = copies_[at];
+    note_use(this, &target);
     const bool takes_over = target.has_spare(number);
     std::unique_ptr<Call> spare = std::move(target.spare);
     // A slow line stalls now and then, and changing over would begin a large message again.

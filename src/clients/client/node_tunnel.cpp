@@ -39,6 +39,7 @@ class NodeTunnel::TunnelledCall final : public Call {
   Bytes& outgoing() override { return outgoing_; }
 
   void flush() override {
+    note_items(outgoing_);
     for (ByteView rest = outgoing_; !rest.empty();)
       tunnel_->send({number_}, protocol::take_sized(rest), relaxed_);
     outgoing_.clear();
@@ -51,6 +52,7 @@ class NodeTunnel::TunnelledCall final : public Call {
   }
 
   void relax(bool relaxed) override {
+    note_use(this);
     if (std::exchange(relaxed_, relaxed) != relaxed)
       tunnel_->send({number_, relaxed ? CallWord::relax : CallWord::hurry});
   }
@@ -85,7 +87,7 @@ NodeTunnel::NodeTunnel(IoThread& thread, const Topology& topology, Address addre
       topology_(topology),
       address_(std::move(address)),
       longest_silence_(jittered(silence_of_busy_node)) {
-  alarm_.set(wait);
+  dial_alarm_.emplace(thread.io, [this] { dial(); }).set(wait);
 }
 
 NodeTunnel::~NodeTunnel() {
@@ -114,14 +116,15 @@ void NodeTunnel::send(net::CallHead head, ByteView body, bool is_relaxed) {
     early_.emplace_back(head, copy_of(body));
     return;
   }
+  WorkingSet::note(this, head_bytes);
+  note_use(&tunnel_, node_ ? &node_->lapsed : nullptr);
   tunnel_->send(head, body,
                 is_relaxed ? tunnel_->courier().arrival_allowing(net::wait_of_relaxed_ack, steady_time())
                            : net::as_soon_as_may_be);
   pump_soon();
 }
 
-void NodeTunnel::on_alarm() {
-  if (tunnel_) return thread_.stir(*this);
+void NodeTunnel::dial() {
   connection_.emplace(
       thread_.io, address_, protocol::TunnelPurpose{}, topology_.credentials, &topology_,
       Call::Handlers{[this](ByteView frame) { shared_from_this()->on_connection_frame(frame); },
@@ -135,6 +138,7 @@ void NodeTunnel::on_connection_frame(ByteView frame) {
 }
 
 void NodeTunnel::set_up(const net::TunnelOffer& offer) {
+  dial_alarm_.reset();
   // To where the connection went, which may be a forwarded port.
   boost::system::error_code ignored;
   const auto remote = connection_->socket().remote_endpoint(ignored);
@@ -182,6 +186,8 @@ void NodeTunnel::on_packet(std::span<std::uint8_t> packet, Route route) {
 void NodeTunnel::receive(std::span<std::uint8_t> packet, Route route) {
   if (ended_) return;
   if (has_lapsed()) return end(lapsed_node);
+  const WorkingSet::Visit visit{for_arrival_};
+  note_use(&calls_, &tunnel_, node_ ? &node_->lapsed : nullptr);
   const Instant now = steady_now();
   // Handlers run the user's code, which may fork, so they wait until the cipher is done with.
   Bytes& arrived = thread_.arrived;
@@ -216,6 +222,7 @@ void NodeTunnel::on_word(net::CallHead head, ByteView body) {
   const auto found = calls_.find(head.call);
   if (found == calls_.end()) return;
   const std::shared_ptr<CallState> call = found->second;
+  note_use(call.get());
   call->heard_at = heard_at_;
   try {
     if (head.word == CallWord::close) return close_call(head.call, from_bytes<std::string>(body));
@@ -237,6 +244,10 @@ void NodeTunnel::close_call(std::uint32_t number, const std::string& cause) {
 void NodeTunnel::pump_soon() {
   has_news_ = true;
   thread_.stir(*this);
+}
+
+void NodeTunnel::fetch_ahead(Duration now) const {
+  if (arriving_.due() <= now || (has_datagrams() && !arriving_.delays())) for_arrival_.fetch();
 }
 
 void NodeTunnel::take_turn(bool has_datagrams) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/working_set.hpp"
 #include "client/connection.hpp"
 #include "client/delay_line.hpp"
 #include "client/io_thread.hpp"
@@ -36,7 +37,7 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   void send(net::CallHead head, ByteView body = {}, bool is_relaxed = false);
   [[nodiscard]] Duration dead_air() const;
 
-  void on_alarm();
+  void dial();
   void on_connection_frame(ByteView frame);
   void set_up(const net::TunnelOffer& offer);
   void open_socket();
@@ -48,6 +49,7 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   void close_call(std::uint32_t number, const std::string& cause);
 
   void pump_soon();
+  void fetch_ahead(Duration now) const override;
   void take_turn(bool has_datagrams) override;
   void write_packets(Duration now);
   [[nodiscard]] bool has_lapsed() const { return node_ && node_->lapsed.load(std::memory_order_relaxed); }
@@ -66,15 +68,17 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   Instant heard_at_ = steady_now();
   Instant progress_at_ = steady_now();  // Of the handshake, or of a frame that takes many packets.
   std::shared_ptr<const trust::Peer> node_;
-  Alarm alarm_{thread_.io, [this] { on_alarm(); }};
-  boost::container::small_flat_map<std::uint32_t, std::shared_ptr<CallState>, 3> calls_;
+  Alarm alarm_{thread_.io, [this] { thread_.stir(*this); }};
   DelayLine leaving_;
   DelayLine arriving_;
+  WorkingSet for_arrival_;
+  boost::container::small_flat_map<std::uint32_t, std::shared_ptr<CallState>, 3> calls_;
   std::optional<net::Tunnel> tunnel_;
 
   const Topology& topology_;
   Address address_;
   Duration longest_silence_;
+  std::optional<Alarm> dial_alarm_;
   std::optional<Connection> connection_;
   net::Udp::endpoint node_address_;
   std::size_t buffer_bytes_ = 0;

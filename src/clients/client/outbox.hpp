@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/devector.hpp>
 #include <deque>
 #include <map>
 #include <optional>
@@ -133,7 +134,7 @@ class Outbox {
   std::uint64_t differing_number_ = 0;
   std::map<std::uint64_t, std::uint32_t> doubts_;  // The ports that hold numbers, by their first.
   std::priority_queue<std::uint64_t, std::deque<std::uint64_t>, std::greater<>> passed_;  // Owed receipts.
-  std::deque<Entry> entries_;
+  boost::container::devector<Entry> entries_;
   Bytes bytes_;  // The encoded items, from `head_` on.
   std::size_t head_ = 0;
   std::uint64_t first_ = 1;  // The place of the first entry.
@@ -144,7 +145,7 @@ class Outbox {
   std::size_t sent_bytes_ = 0;
   Duration first_stale_at_ = forever;  // No unsent item is stale before this.
   Duration looked_for_stale_at_{};
-  std::deque<std::uint64_t> frame_ends_;  // The last place of each frame under way.
+  boost::container::devector<std::uint64_t> frame_ends_;  // The last place of each frame under way.
 };
 
 }  // namespace tw::client

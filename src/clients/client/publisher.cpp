@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "base/prefetch.hpp"
 #include "base/text.hpp"
 #include "client/session_publisher.hpp"
 #include "model/session_homes.hpp"
@@ -197,7 +196,6 @@ void SessionPublisher::flush() {
 }
 
 void SessionPublisher::together(const std::function<void()>& sends) {
-  prefetch_all(this);
   const auto let_go = [](SessionPublisher* self) {
     const std::scoped_lock lock(self->mutex_);
     --self->gathering_;
@@ -241,6 +239,7 @@ std::uint64_t SessionPublisher::add(const RawPort& port, const Outgoing& message
                                     std::optional<Sign> sign) {
   if (failure_) std::rethrow_exception(failure_);
   const Route& route = route_of(port);
+  note_items(routes_, gathered_);
   route.lane->outbox.add(
       ++numbered_,
       {route.federate, message.payload, message.tag, message.progress, std::nullopt, relayed, sign,
@@ -286,15 +285,10 @@ const SessionLane* SessionPublisher::obstacle_to(const SessionLane& lane) {
   return unheard != nullptr ? unheard : &lane;
 }
 
-void SessionPublisher::fetch_ahead(const SessionLane& lane) const {
-  prefetch_all(this);
-  prefetch_all(&lane);
-  prefetch_all(lane.link.get());
-}
-
 void SessionPublisher::pump(SessionLane& lane) {
-  fetch_ahead(lane);
   std::unique_lock lock(mutex_);
+  note_use(this, &lane);
+  note_items(receipts_);
   lane.pump_posted = false;
   receipts_.clear();
   const std::optional<std::uint64_t> oldest = lane.outbox.oldest();

@@ -134,7 +134,6 @@ void SessionPublisher::ask_to_close(SessionLane& lane) {
 }
 
 void SessionPublisher::on_reply(SessionLane& lane, const protocol::Reply& reply) {
-  fetch_ahead(lane);
   if (const auto* refused = std::get_if<protocol::Refused>(&reply)) {
     on_refused(lane, *refused);
   } else {

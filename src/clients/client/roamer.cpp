@@ -75,7 +75,9 @@ class RawRoamer::Journey {
   void together(const std::function<void()>& sends) { hold_back(stays_.begin(), sends); }
 
   void poll() {
+    note_use(this);
     for (Stay& stay : stays_) {
+      note_use(&stay);
       if (stay.errand.valid() && stay.errand.wait_for(Duration{}) == std::future_status::ready)
         attempt(stay, [&] { stay.may_hold = (stay.seat = stay.errand.get()) != nullptr; });
       if (!stay.errand.valid()) stay.seat&& stay.watch != nullptr ? read_commands(stay) : begin_errand(stay);
@@ -172,7 +174,10 @@ class RawRoamer::Journey {
         watch.counts = true;
         obey_all();
       };
-      watchdog_.supervise(command->tag, client_.age(command->tag), act, &watch - watches_.data());
+      const std::size_t device = &watch - watches_.data();
+      note_items(watch.latest);
+      watchdog_.vigil_->show_memory(device, [](const auto*... parts) { note_use(parts...); });
+      watchdog_.supervise(command->tag, client_.age(command->tag), act, device);
       if (options_.on_command && stay.counts()) options_.on_command(stay.pool, *command, was_fresh);
     }
   }
@@ -245,6 +250,7 @@ void RawRoamer::stay_in(std::span<const std::string> pools, Sign why) { journey_
 bool RawRoamer::counts(std::string_view pool) const { return journey_->counts(pool); }
 bool RawRoamer::is_signed_off() const { return journey_->is_signed_off(); }
 void RawRoamer::send(std::size_t port, ByteView payload, Tag tag, Tag next) {
+  note_items(encoded_);
   journey_->send(port, payload, tag, next);
 }
 void RawRoamer::together(const std::function<void()>& sends) { journey_->together(sends); }

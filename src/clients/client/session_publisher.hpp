@@ -130,8 +130,6 @@ class SessionPublisher final : public Relay {
   void hurry();
   void send_gathered();
   const SessionLane* obstacle_to(const SessionLane& lane);
-  /// With a hundred clients on the thread, none of this is in the cache.
-  void fetch_ahead(const SessionLane& lane) const;
   /// Sends what can be sent, and tells the user what is saved.
   void pump(SessionLane& lane);
   /// For `tagwarden fleet`. It speaks only when there is news.
@@ -198,7 +196,8 @@ class SessionPublisher final : public Relay {
 
   template <class Work>
   void post(const Work& work) {
-    boost::asio::post(hub_->io(), [work, alive = std::weak_ptr(alive_)] {
+    note_use(alive_.get());
+    hub_->thread().post([work, alive = std::weak_ptr(alive_)] {
       if (!alive.expired()) work();
     });
   }

@@ -2,14 +2,13 @@
 
 #include <xxhash.h>
 
+#include <boost/container/devector.hpp>
 #include <condition_variable>
-#include <deque>
 #include <list>
 #include <mutex>
 #include <new>
 
 #include "base/overloaded.hpp"
-#include "base/prefetch.hpp"
 #include "client/cursor_text.hpp"
 #include "client/give_up.hpp"
 #include "client/piecemeal.hpp"
@@ -98,9 +97,10 @@ class ShardSubscription final : public PiecemealSubscription {
   }
 
   std::optional<Received> next(Duration wait) override {
+    note_use(&quiet_until_);
     if (wait <= Duration{} && home_.is_this_one() && steady_now() < quiet_until_.load()) return std::nullopt;
-    prefetch_all(this);
     std::unique_lock lock = enter();
+    note_items(taken_, unread_from_, writers_);
     if (!await_message(lock, wait)) return std::nullopt;
     return take_message(arrivals_.front());
   }
@@ -306,6 +306,7 @@ class ShardSubscription final : public PiecemealSubscription {
     Received message = received(arrival, view);
     arrival.read = arrival.messages.size() - rest.size();
     taken_[arrival.lane] = view.after;
+    note_use(message.source);
     unread_from_[message.source->index] = view.tag.next();
     if (releases_) record_release(message);
     return message;
@@ -426,14 +427,15 @@ class ShardSubscription final : public PiecemealSubscription {
   }
 
   void on_messages(ShardFeed& lane, ByteView frame) {
-    prefetch_all(this);
-    prefetch_all(&lane);
+    note_use(this, &lane);
     std::optional<Cursor> before_first;
     std::optional<Cursor> last;
     const protocol::MessagesView batch =
         protocol::view_messages(frame, [&](const protocol::MessageView& message) {
-          if (!lane.sources.contains(message.channel))
+          const auto source = lane.sources.find(message.channel);
+          if (source == lane.sources.end())
             throw DecodeError("a message came on a channel that was not asked for");
+          if (!last) note_use(&*source);
           if (!last) before_first = {message.after.index, message.after.taken - 1};
           last = message.after;
         });
@@ -448,6 +450,7 @@ class ShardSubscription final : public PiecemealSubscription {
     lane.received = std::max(batch.after, last.value_or(batch.after));
     quiet_until_ = Instant{};
     arrivals_.push_back({index_of(lane), std::move(messages), *lane.received});
+    note_items(arrivals_);
     lane.queued_bytes += arrivals_.back().bytes();
     if (lane.queued_bytes > options_.window_bytes && !flushing_ && !exit_alarm_ && lane.link) {
       lane.paused = true;
@@ -526,7 +529,7 @@ class ShardSubscription final : public PiecemealSubscription {
   std::condition_variable changed_;
   std::vector<ShardFeed> lanes_;  // By shard.
   std::vector<Cursor> taken_;     // By lane.
-  std::deque<Arrival> arrivals_;
+  boost::container::devector<Arrival> arrivals_;
   std::size_t ended_lanes_ = 0;
   Instant next_check_{};
   std::optional<std::string> failure_;

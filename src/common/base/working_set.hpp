@@ -91,7 +91,8 @@ void note_items(const Vector& vector, const Others&... others) {
   constexpr std::size_t most_bytes = 768;
   const auto* start = vector.data();
   if constexpr (requires { vector.front_free_capacity(); }) start -= vector.front_free_capacity();
-  WorkingSet::note(start, std::min(most_bytes, std::span{start, vector.capacity()}.size_bytes()));
+  WorkingSet::note(static_cast<const void*>(start),
+                   std::min(most_bytes, std::span{start, vector.capacity()}.size_bytes()));
   (note_items(others), ...);
 }
 
