@@ -70,3 +70,17 @@ A model that did not write the change agreed that the old test was wrong, and fo
 ## The page's test knew one culprit only
 
 `monitoring.page` once gave up waiting for the largest incident to be on the page. A copy that printed both sides showed a mismatch on a busy machine: a slow start had made the largest incident "node0 and node1 and node2: down", and the test looked for "node0: down". The page and the command agreed. The test now expects every node that the command names. The first failure printed nothing, so that it had this cause is an inference.
+
+## Tests that needed a quick host
+
+Two tests of the port needed its 40 ms to be met: a trial takes new code back at a missed budget, and a dead spot is timed between two fresh commands. They had been skipped, or partly so, under the thread sanitizer.
+They now run everywhere with `--deadline 2000`, and the dead spot lasts 4 s. The 300 ms one keeps its assertions of content. `CommandTimer` and `HotHeir` assert the deadlines in simulated time.
+Both pass under that sanitizer, and on two cores without it. With both at once, on cores that other work shared, the port fell ever further behind and they failed.
+
+`Up.NothingIsTrimmedAhead...` needs about 0.55 cores, of which its crowd of counters is a fifth. With less it builds a backlog, and its stop ran out of 20 s. Four at once on one core all failed, and all pass with no such limit.
+Of eight at once, six still fail, since an eighth of a core does not work the backlog off in the 90 s that any wait gets.
+
+## A removal that was not synced
+
+`syncs.commands` once saw `change` remove an incident log's first segment with no sync after it. That file is the spare which a new log orders, when the first write has outrun it. It is empty, so a power loss that brings it back does no harm, and a test of the log now does just that.
+Any other segment is removed only once a synced state leaves it out. A sync would buy nothing, so the check exempts the removal of a segment, and nothing else in an incident log.

@@ -18,8 +18,10 @@ class Drives {
   Drives(tw::Client& client, const Orders& orders)
       : client_(client),
         drives_(orders.machines.size()),
-        watchdog_(std::vector(drives_.size(), tw::CommandSchedule{.period = tick, .deadline = 40ms}),
-                  [this](std::size_t drive) { stop(drives_[drive]); }),
+        watchdog_(
+            std::vector(drives_.size(),
+                        tw::CommandSchedule{.period = tick, .deadline = tw::Duration{orders.deadline_ns}}),
+            [this](std::size_t drive) { stop(drives_[drive]); }),
         wanted_{.ports = {orders.own("guard")}, .timed_for = orders.data},
         commands_(client.subscribe<Brake>(wanted_)) {}
 

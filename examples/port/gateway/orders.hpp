@@ -35,6 +35,7 @@ struct Orders {
   std::uint64_t seed = 0;
   std::vector<Machine> machines;  // Their numbers are consecutive.
   std::vector<LateFeed> late;
+  std::int64_t deadline_ns = 0;
 
   /// The pattern for this gateway's members of a bank.
   [[nodiscard]] std::string own(const std::string& bank) const {
@@ -45,6 +46,7 @@ struct Orders {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Machine, number, zone, ahead, phase_ns, lidar_phase_ns, radar_phase_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LateFeed, ports, from_ns, until_ns, delay_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Orders, session, addresses, identity, data, seed, machines, late)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Orders, session, addresses, identity, data, seed, machines, late,
+                                   deadline_ns)
 
 }  // namespace port::gateway

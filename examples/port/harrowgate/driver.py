@@ -50,6 +50,8 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     add("--threads", type=number_from(int, 1, 64), metavar="N",
         help="of each node, for shards with deadlines [as the work needs]")
     add("--hop", metavar="DURATION", help="the time to plan for a commit and a crossing [4ms]")
+    add("--deadline", type=number_from(int, 40, 2000), metavar="MS",
+        help="of a brake command, for a host that is too slow; the yard's budget grows with it [40]")
     add("--for", dest="run_for", default="20s", metavar="DURATION", help="or forever, until Ctrl-C [20s]")
     add("--unaligned", action="store_true", default=None, help="give each zone its own random phase")
     add("--free-running", action="store_true", default=None,
@@ -116,12 +118,13 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
     layout = lay_out(settings.scale, settings.seed, settings.unaligned, settings.free_running,
                      settings.surge or 1)
     federation = write_federation(layout, home.folder, settings.nodes if settings.pinned else None,
-                                  bool(settings.gateways), bool(settings.vehicles), settings.radio)
+                                  bool(settings.gateways), bool(settings.vehicles), settings.radio,
+                                  settings.deadline)
     changes = Changes(home, federation)
-    gateways = Gateways(home, layout, settings.gateways, options.fault)
+    gateways = Gateways(home, layout, settings.gateways, options.fault, settings.deadline)
     vehicles = None
     if settings.vehicles:
-        vehicles = Vehicles(home, layout, settings.vehicles, options.fault, settings.radio)
+        vehicles = Vehicles(home, layout, settings.vehicles, options.fault, settings.radio, settings.deadline)
     (vehicles or gateways).certify()
     watchers = Watchers(home, layout)
 

@@ -3,7 +3,6 @@
 import csv
 import itertools
 import json
-import os
 import math
 import signal
 import subprocess
@@ -21,7 +20,8 @@ RUN = Path(__file__).resolve().parent.parent / "run"
 GATEWAYS_AND_A_KILL = ("--scale", "0.004", "--nodes", "3", "--gateways", "2", "--unaligned",
                        "--fault", "at=1s,node=1,kill=500ms",
                        "--fault", "at=0s,federates=lidar[0..1],delay=1s")
-CAN_MEET_DEADLINES = os.environ.get("TAGWARDEN_SANITIZE") != "thread"
+# For what needs a deadline to be met, which 40 ms is not under a sanitizer.
+AT_LEISURE = ("--deadline", "2000")
 SMALL_FIELD = ("--field", "--scale", "0.004", "--nodes", "3", "--vehicles", "1")
 
 
@@ -86,7 +86,8 @@ class DriverTest(unittest.TestCase):
             return ("port_next.so" in modules and made.get("module") == "port.so"
                     and f'"number":{made["surcharges"][0][0] // 10**9 + 3},' in self.printed())
 
-        report = self.run_until(has_billed_the_new_tariff, "--scale", "0.004", "--nodes", "3", "--changes")
+        report = self.run_until(has_billed_the_new_tariff, "--scale", "0.004", "--nodes", "3", "--changes",
+                                *AT_LEISURE)
         self.assertEqual((report["changes_applied"], report["verify"]["violations"]), (5, 0))
         code, errors, report = self.run_port("--for", "2s")
         self.assertEqual((code, report["changes_applied"]), (0, 0), errors)
@@ -220,14 +221,11 @@ class DriverTest(unittest.TestCase):
             self.assertLessEqual(next_pictured[0], next_commands[0])
             self.assertLess(next_commands[0], min(pictured[-1], commands[-1]))
 
-    def test_a_vehicle_in_a_dead_spot_stops_and_is_owed_its_decisions_and_bills_exactly(self) -> None:
+    def test_a_vehicle_in_a_dead_spot_is_owed_its_decisions_and_bills_exactly(self) -> None:
         report = self.run_until(lambda: '"number":5,' in self.printed(), *SMALL_FIELD,
                                 "--fault", "at=3s,vehicle=7,cut=300ms")
         avoid = report["budgets"]["avoid"]
         self.assertGreaterEqual(avoid["owed"] - avoid["on_time"], 25)
-        self.assertGreater(report["vehicles"]["fail_safe_stops"], 0)
-        if CAN_MEET_DEADLINES:  # A dead spot is timed between two fresh commands.
-            self.assertEqual(len(report["vehicles"]["dead_spots"]), 1)
         self.assertEqual(report["verify"]["violations"], 0)
         own = {line["federate"] for line in self.records("--kind=tenure") if line["holder"] == "vehicle7"}
         late = [(line["input"], line["intended"]["time_ns"]) for line in self.records("--kind=tardy")
@@ -235,7 +233,13 @@ class DriverTest(unittest.TestCase):
         self.assertTrue(late)
         self.assertEqual(len(late), len(set(late)))
 
-    @unittest.skipUnless(CAN_MEET_DEADLINES, "new code is taken back if a budget is missed")
+    def test_a_vehicle_stops_in_a_dead_spot_and_is_served_again_after_it(self) -> None:
+        report = self.run_until(lambda: '"number":12,' in self.printed(), *SMALL_FIELD, *AT_LEISURE,
+                                "--fault", "at=4s,vehicle=7,cut=4s")
+        self.assertEqual(len(report["vehicles"]["dead_spots"]), 1)
+        self.assertGreater(report["vehicles"]["fail_safe_stops"], 0)
+        self.assertEqual(report["verify"]["violations"], 0)
+
     def test_a_carrier_is_retired_and_another_commissioned_among_the_live_changes(self) -> None:
         edits = self.data / "port" / "edits.json"
         modules = set()
@@ -246,7 +250,7 @@ class DriverTest(unittest.TestCase):
             return ("port_next.so" in modules and made.get("module") == "port.so"
                     and '"number":9,' in self.printed())
 
-        report = self.run_until(has_made_them, *SMALL_FIELD, "--changes")
+        report = self.run_until(has_made_them, *SMALL_FIELD, *AT_LEISURE, "--changes")
         self.assertEqual((report["vehicles"]["retired"], report["vehicles"]["commissioned"]), (1, 1))
         self.assertEqual(report["verify"]["violations"], 0)
         signs = {line["holder"]: line["sign"] for line in self.records("--kind=tenure", "--federate=move")}

@@ -8,7 +8,7 @@ import string
 from collections.abc import Iterator
 from pathlib import Path
 
-from .layout import CHAIN_LENGTH, JITTER_NS, TALLY_FAN_IN, TICK_NS, Layout
+from .layout import CHAIN_LENGTH, DEADLINE_MS, JITTER_NS, TALLY_FAN_IN, TICK_NS, Layout
 from .roster import SPARE_SEATS, seats_by_zone
 
 TEMPLATE = Path(__file__).resolve().parent.parent / "federation.toml.in"
@@ -21,7 +21,7 @@ SENSOR_TIMERS = {"lidar": "sweep", "radar": "ping", "pose": "sample"}
 
 
 def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, gateways: bool = False,
-                     seats: bool = False, radio: bool = False) -> Path:
+                     seats: bool = False, radio: bool = False, deadline_ms: int = DEADLINE_MS) -> Path:
     """With `pinned_nodes`, sensors and drives are pinned across that many nodes."""
     folder.mkdir(parents=True, exist_ok=True)
     write_table(folder / "zones.csv", [
@@ -49,10 +49,11 @@ def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, gat
         seed=layout.seed, yard_stages=len(layout.zones) // 2 * CHAIN_LENGTH, accounts=layout.accounts,
         tally="SpoolTally" if seats else "Tally", ledger="ItemisedLedger" if seats else "Ledger",
         yard='type = "Yard"' + ("\ntimers.step.skip = true" if seats else ""),
+        yard_budget=f"{deadline_ms * 5 // 2}ms",
         vehicles=vehicles.substitute(
             {sensor: sensor_keys(layout, sensor, timer) for sensor, timer in SENSOR_TIMERS.items()},
             fusion=fusion_keys(layout, seats), brakes="guard" if seats else "drive", outside=outside,
-            delivery=ROUND_TRIP_ON_THE_RADIO if radio else "0ms")))
+            delivery=ROUND_TRIP_ON_THE_RADIO if radio else "0ms", deadline=f"{deadline_ms}ms")))
     return path
 
 

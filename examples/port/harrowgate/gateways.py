@@ -48,12 +48,13 @@ def machines(layout: Layout) -> Iterator[dict[str, object]]:
 class Gateways:
     """Each process is one client, which serves a run of neighbouring machines."""
 
-    def __init__(self, home: Home, layout: Layout, count: int, faults: list[str]) -> None:
+    def __init__(self, home: Home, layout: Layout, count: int, faults: list[str], deadline_ms: int) -> None:
         if count > len(layout.ahead):
             raise Refusal(f"{count} gateways are more than the {len(layout.ahead)} machines at this scale")
         self._home = home
         self._seed = layout.seed
         self._faults = faults
+        self._deadline_ns = deadline_ms * 10**6
         rows = list(machines(layout))
         self._clients = {
             f"gateway{number}": rows[number * len(rows) // count:(number + 1) * len(rows) // count]
@@ -95,7 +96,7 @@ class Gateways:
                 "session": name,
                 "addresses": [f"{node['host']}:{node['port']}" for node in nodes],
                 "identity": str(self._identity(name)), "data": str(data), "seed": self._seed,
-                "machines": share, "late": list(late_feeds(self._faults))}))
+                "machines": share, "deadline_ns": self._deadline_ns, "late": list(late_feeds(self._faults))}))
             with orders.open() as file:
                 self._processes.append(subprocess.Popen(
                     [*ENDS_WITH_US, GATEWAY], stdin=file, stdout=subprocess.PIPE, stderr=subprocess.PIPE,

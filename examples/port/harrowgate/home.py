@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from .layout import DEADLINE_MS
 from .books import Span
 
 
@@ -30,6 +31,7 @@ class Settings:
     radio: bool = False
     free_running: bool = False
     surge: int = 0  # Its factor.
+    deadline: int = DEADLINE_MS
 
     def __post_init__(self) -> None:
         if self.radio and not self.vehicles:

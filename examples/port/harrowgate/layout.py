@@ -6,6 +6,7 @@ import math
 import random
 from dataclasses import dataclass
 
+DEADLINE_MS = 40
 TICK_NS = 10_000_000
 LARGEST_ZONE = 200
 SMALLEST_ZONE = 2

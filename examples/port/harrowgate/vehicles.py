@@ -19,7 +19,7 @@ from typing import Any
 from .changes import SPREAD_OF_AN_ENDLESS_RUN_S, seconds_of
 from .gateways import TEN_YEARS_NS, field_ns
 from .home import Home, Refusal
-from .layout import JITTER_NS, TALLY_FAN_IN, TICK_NS, Layout
+from .layout import DEADLINE_MS, JITTER_NS, TALLY_FAN_IN, TICK_NS, Layout
 from .processes import ENDS_WITH_US, TAGWARDEN, VEHICLES
 from .roster import NEVER_NS, SECOND_NS, Duty, draw_duties, is_carrier
 
@@ -58,7 +58,8 @@ def spells(faults: list[str], count: int) -> dict[int, list[dict[str, object]]]:
     return by_machine
 
 
-def commission(layout: Layout, duty: Duty, aboard: Path, faults: list[dict[str, object]]) -> dict[str, Any]:
+def commission(layout: Layout, duty: Duty, aboard: Path, faults: list[dict[str, object]],
+               deadline_ms: int = DEADLINE_MS) -> dict[str, Any]:
     """The order that switches a vehicle on. Its certificate and spool are in `aboard`."""
     beats = layout.machine(layout.zones[duty.zones[0]], duty.post).sensors
     return {"commission": {
@@ -66,6 +67,7 @@ def commission(layout: Layout, duty: Duty, aboard: Path, faults: list[dict[str, 
         "spool": str(aboard / f"{duty.name}.spool"), "ahead": layout.ahead[duty.post],
         "tally": duty.post // TALLY_FAN_IN, "surges": [layout.zones[zone].surge for zone in duty.zones],
         "faults": faults,
+        "deadline": deadline_ms * 10**6,
         **{sensor: {"first": beat.phase_ns, "period": beat.period_ns,
                     "length": JITTER_NS if layout.free_running else 0}
            for sensor, beat in beats.items()}}}
@@ -111,11 +113,13 @@ def cpu_seconds(process: "subprocess.Popen[str]") -> float:
 
 
 class Vehicles:
-    def __init__(self, home: Home, layout: Layout, processes: int, faults: list[str], radio: bool) -> None:
+    def __init__(self, home: Home, layout: Layout, processes: int, faults: list[str], radio: bool,
+                 deadline_ms: int) -> None:
         self._home = home
         self._layout = layout
         self._count = min(processes, len(layout.ahead))
         self._radio = radio
+        self._deadline_ms = deadline_ms
         self._spells = spells(faults, len(layout.ahead))
         self._processes: list[subprocess.Popen[str]] = []
         self._threads: list[threading.Thread] = []
@@ -174,7 +178,8 @@ class Vehicles:
         print(json.dumps(order), file=process.stdin, flush=True)
 
     def _switch_on(self, duty: Duty) -> None:
-        self._tell(duty, commission(self._layout, duty, self._aboard, self._spells.get(duty.machine, [])))
+        self._tell(duty, commission(self._layout, duty, self._aboard, self._spells.get(duty.machine, []),
+                                    self._deadline_ms))
 
     def _read(self, process: "subprocess.Popen[str]") -> None:
         for news in map(json.loads, process.stdout or []):

@@ -54,6 +54,7 @@ struct Duty {
   Recurring radar;
   Recurring pose;
   std::vector<Spell> faults;
+  tw::Duration deadline{};  // Of a command.
 
   [[nodiscard]] bool works_at(tw::Time time) const {
     return time >= commissioned && time < retired && !parking.is_on(time);
@@ -79,7 +80,8 @@ struct Terminal {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recurring, first, period, length)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spell, part, from, until, delay)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Duty, name, identity, spool, machine, ahead, tally, zones, surges,
-                                   crossing, parking, commissioned, retired, lidar, radar, pose, faults)
+                                   crossing, parking, commissioned, retired, lidar, radar, pose, faults,
+                                   deadline)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Terminal, addresses, data, seed, radio, last_stop)
 
 }  // namespace port

@@ -24,8 +24,6 @@ using DecisionCounts = std::map<std::int64_t, Decisions>;
 
 class Logbook {
  public:
-  static constexpr tw::Duration deadline = 40ms;
-
   /// Both outlive it.
   Logbook(const Duty& duty, DecisionCounts& counts) : duty_(duty), counts_(counts) {}
 
@@ -34,7 +32,7 @@ class Logbook {
     const std::int64_t number = tag / tick;
     auto seat = std::ranges::find(seats_, pool, &Seat::pool);
     if (seat == seats_.end()) seat = seats_.insert(seat, Seat{pool, number});
-    if (now - tag <= deadline) seat->on_time.push_back(number);
+    if (now - tag <= duty_.deadline) seat->on_time.push_back(number);
     Decisions& decisions = counts_[number];
     ++decisions.commands;
     if (is_first_for(number) && duty_.works_at(number * tick)) ++decisions.received;
@@ -49,7 +47,7 @@ class Logbook {
       for (const Seat& seat : seats_) {
         if (!seat.on_time.empty()) number = std::min(number, seat.on_time.front());
       }
-      if (number >= (now - deadline) / tick) return;
+      if (number >= (now - duty_.deadline) / tick) return;
       bool has_all = true;
       for (Seat& seat : seats_) {
         const bool has_it = !seat.on_time.empty() && seat.on_time.front() == number;

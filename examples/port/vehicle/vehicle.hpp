@@ -70,7 +70,7 @@ class Vehicle {
   tw::RoamerOptions complete(tw::RoamerOptions options) {
     options.holder = duty_.name;
     options.commands = "guard.brake";
-    options.schedule = {.period = tick, .deadline = 40ms};
+    options.schedule = {.period = tick, .deadline = duty_.deadline};
     options.fail_safe = [this] { machine_.brakes.stop(); };
     return options;
   }
