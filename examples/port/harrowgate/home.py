@@ -91,7 +91,7 @@ class Home:
                 report = json.loads(text)
                 if spans and spans[-1].started_ns == started_ns:
                     spans.pop()
-                first, *later = *report.get("before_changes", []), report
+                first, *later = report.get("before_changes", []) + [report]
                 spans.append(Span(first["started_ns"] if started_ns is None else started_ns,
                                   first["stopped_ns"]))
                 spans += (Span(part["started_ns"], part["stopped_ns"]) for part in later)
