@@ -136,9 +136,11 @@ void Tables::apply(const history::Published& more) {
   const auto found = numbered_sessions.find(more.session);
   if (found == numbered_sessions.end()) return;
   history::Session& known = *found->second;
-  const bool may_change_share = known.saved == 0 || !more.ports.empty();
-  if (may_change_share) shares.remove(known);
+  const bool may_become_lasting = known.saved == 0;
+  if (may_become_lasting) shares.remove(known);
   known.saved += more.items;
+  if (may_become_lasting) shares.add(known);
+  const std::size_t ports = known.ports.size();
   std::size_t next = 0;
   for (const auto& [federate, messages, declarations] : more.ports) {
     next = add_count(known.ports, next,
@@ -147,7 +149,7 @@ void Tables::apply(const history::Published& more) {
                       .messages = messages,
                       .declarations = declarations});
   }
-  if (may_change_share) shares.add(known);
+  if (known.ports.size() > ports) shares.add_places(known.owner, known.ports.size() - ports);
 }
 
 std::uint32_t Tables::number_for(const std::string& session) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
 #include <set>
 
@@ -38,7 +39,7 @@ class ClientRouter {
   GetStatus status_;
   PassOn pass_on_;
   bool serving_ = false;
-  std::set<ClientId> served_;  // By the leader.
+  boost::unordered_flat_set<ClientId> served_;  // By the leader.
   std::set<ClientId> awaiting_;
 };
 

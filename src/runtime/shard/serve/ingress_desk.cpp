@@ -1,10 +1,12 @@
 #include "shard/serve/ingress_desk.hpp"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <ranges>
 #include <set>
 
 #include "base/error.hpp"
+#include "base/prefetch.hpp"
 #include "base/text.hpp"
 #include "model/member_name.hpp"
 #include "module/conform.hpp"
@@ -52,6 +54,11 @@ IngressDesk::IngressDesk(const LeaderParts& parts, order::Engine& engine, Tables
     if (parts.state.pools.seat_of(number) != nullptr) port.tenure = &parts.state.tenures.at(number);
     port.client_tags = federate.ingress.client_tags;
     port.max_ahead = federate.ingress.max_ahead;
+    if (port.schema == nullptr) continue;
+    const order::Output& output = parts.state.members[number].outputs.front();
+    const order::ChannelState& channel = parts.state.channels[output.first_channel];
+    port.route = {&output, &channel, channel.readers.data(),
+                  channel.readers.empty() ? nullptr : channel.readers.front().input};
   }
 }
 
@@ -254,7 +261,7 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
   if (item.sign || parts_.state.members[item.federate].vacant) [[unlikely]]
     return fault_in_signing(parts_.state, item);
   const FederateSpec& port = parts_.spec.federates[item.federate];
-  const auto& [schema, plain_size, client_tags, max_ahead, heard_at, client, dicts, tenure] =
+  const auto& [schema, plain_size, client_tags, max_ahead, heard_at, client, dicts, tenure, route] =
       ports_[item.federate];
   const bool promises = item.progress && *item.progress != Tag::never() && *item.progress != Tag{};
   if (!client_tags && (item.tag || promises)) {
@@ -305,18 +312,54 @@ void IngressDesk::take_in(const protocol::ItemView& item, protocol::Saved& saved
   engine_.publish(item.federate, tag, item.payload.value());
 }
 
+// Hundreds of other clients have been served since this one's last frame, so none of this is in the cache.
+void IngressDesk::fetch_ahead(ClientId client, const protocol::Publish& request) const {
+  boost::container::static_vector<const Port*, 8> ports;
+  ByteView items = request.items;
+  for (std::size_t left = std::min<std::size_t>(request.count, ports.capacity()); left > 0; --left) {
+    const std::uint32_t federate = protocol::take_item(items).federate;
+    if (federate >= ports_.size()) continue;
+    prefetch<2>(ports.emplace_back(&ports_[federate]));
+    prefetch<order::Member::hot_lines - 1>(&parts_.state.members[federate]);
+  }
+  if (const auto found = connections_.find(client); found != connections_.end()) {
+    prefetch_all(found->second.held);
+    prefetch(found->second.session.data());
+  }
+  for (const Port* port : ports) {
+    prefetch<3>(port->tenure);
+    for (const void* link : port->route) prefetch<2>(link);
+  }
+  for (const Port* port : ports) {
+    if (port->tenure != nullptr) prefetch(port->tenure->session.data());
+  }
+}
+
+void IngressDesk::confirm_after_commit(ClientId client, const protocol::Saved& saved) {
+  unconfirmed_.emplace_back(client, saved);
+  parts_.after_commit([this] {
+    frame_.clear();
+    encode(frame_, protocol::Reply{unconfirmed_.front().second});
+    parts_.network.send(unconfirmed_.front().first, frame_);
+    unconfirmed_.pop_front();
+  });
+}
+
 void IngressDesk::publish(ClientId client, const protocol::Publish& request, const protocol::Permit& permit,
                           const std::optional<std::string>& no_room) {
+  fetch_ahead(client, request);
   Connection* connection = connection_of(client);
   if (connection == nullptr) return;
   const history::Session& before = *connection->held;
   const bool counts_ports = !protocol::is_nameless(before.name);
   std::vector<history::PortCount> ports;
   std::vector<history::SavedId> ids;
-  const std::size_t room = counts_ports ? room_for(before) : 0;
+  const bool has_plenty =
+      !counts_ports || (before.saved > 0 && tables_.shares.has_places_for_anyone(request.count));
+  const std::size_t room = has_plenty ? request.count : room_for(before);
   std::set<std::uint32_t> new_ports;
   const auto overflows = [&](std::uint32_t federate) {
-    if (!counts_ports || room >= request.count) return false;
+    if (room >= request.count) return false;
     if (!std::ranges::binary_search(before.ports, federate, {}, &history::PortCount::federate))
       new_ports.insert(federate);
     return new_ports.size() > room;
@@ -351,16 +394,8 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
       ports.back().add(protocol::count_of(item));
     }
   }
-  if (saved.through != before.saved) {
-    history::Session more = same_as(before);
-    more.saved = saved.through;
-    more.ports = std::move(ports);
-    tables_.apply(more);
-    more.ids = std::move(ids);  // The tables have these already.
-    parts_.note(more);
-  }
-  if (!refusal || saved.through >= request.first_number)
-    parts_.after_commit([&network = parts_.network, client, saved] { reply(network, client, saved); });
+  if (saved.through != before.saved) record_saved(before, saved.through, std::move(ports), std::move(ids));
+  if (!refusal || saved.through >= request.first_number) confirm_after_commit(client, saved);
   if (!refusal) return;
   connection->refused = true;
   parts_.reply_after_commit(client, std::move(*refusal));
@@ -434,10 +469,11 @@ void IngressDesk::close(ClientId client) {
 }
 
 void IngressDesk::forget(ClientId client) {
-  const auto node = connections_.extract(client);
-  if (!node) return;
-  const auto holder = holders_.find(node.mapped().session);
+  const auto found = connections_.find(client);
+  if (found == connections_.end()) return;
+  const auto holder = holders_.find(found->second.session);
   if (holder != holders_.end() && holder->second == client) holders_.erase(holder);
+  connections_.erase(found);
 }
 
 }  // namespace tw::shard

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <map>
 #include <string>
-#include <unordered_map>
 
 #include "protocol/client_frames.hpp"
 #include "protocol/permit.hpp"
@@ -54,7 +56,7 @@ class IngressDesk {
 
  private:
   /// All that checking a message needs, close together.
-  struct Port {
+  struct alignas(cache_line_bytes) Port {
     const Schema* schema = nullptr;  // Null for a federate that is no ingress port.
     std::uint32_t plain_size = 0;    // If it is not zero, any bytes of this size are a value.
     bool client_tags = false;
@@ -63,6 +65,7 @@ class IngressDesk {
     ClientId client = 0;
     std::vector<std::uint32_t> dicts;
     const history::Tenure* tenure = nullptr;  // If it is in a seat.
+    std::array<const void*, 4> route{};       // What a message passes on its way to its first reader.
   };
 
   struct Connection {
@@ -110,6 +113,9 @@ class IngressDesk {
   void record(const history::Session& session);
   void record_saved(const history::Session& before, std::uint64_t through,
                     std::vector<history::PortCount> ports, std::vector<history::SavedId> ids);
+  void fetch_ahead(ClientId client, const protocol::Publish& request) const;
+  /// Unlike `reply_after_commit`, it needs no allocation for each reply.
+  void confirm_after_commit(ClientId client, const protocol::Saved& saved);
   void evict_holder(const std::string& session);
 
   LeaderParts parts_;
@@ -117,8 +123,10 @@ class IngressDesk {
   Tables& tables_;
   Time opened_at_ = engine_.now();
   std::vector<Port> ports_;  // By federate.
-  std::unordered_map<ClientId, Connection> connections_;
+  boost::unordered_flat_map<ClientId, Connection> connections_;
   std::map<std::string, ClientId> holders_;
+  std::deque<std::pair<ClientId, protocol::Saved>> unconfirmed_;
+  Bytes frame_;
 };
 
 }  // namespace tw::shard

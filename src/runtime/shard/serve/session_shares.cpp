@@ -57,6 +57,11 @@ void SessionShares::remove(const history::Session& session) {
   }
 }
 
+void SessionShares::add_places(const std::string& owner, std::size_t places) {
+  owners_.at(owner).places += places;
+  all_.places += places;
+}
+
 SessionShares::Share SessionShares::held_by(const std::string& owner) const {
   const auto found = owners_.find(owner);
   if (found == owners_.end()) return {};

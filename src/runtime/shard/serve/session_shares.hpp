@@ -31,7 +31,13 @@ class SessionShares {
 
   void add(const history::Session& session);
   void remove(const history::Session& session);
+  /// For a session that is lasting already.
+  void add_places(const std::string& owner, std::size_t places);
 
+  /// Whatever their owner holds.
+  [[nodiscard]] bool has_places_for_anyone(std::size_t places) const {
+    return all_.places + places <= max_places;
+  }
   [[nodiscard]] Share held_by(const std::string& owner) const;
   /// How much more it may take.
   [[nodiscard]] Share room_for(const std::string& owner) const;

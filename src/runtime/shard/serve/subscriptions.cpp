@@ -1,8 +1,10 @@
 #include "shard/serve/subscriptions.hpp"
 
 #include <algorithm>
+#include <boost/range/algorithm_ext/erase.hpp>
 
 #include "base/error.hpp"
+#include "base/prefetch.hpp"
 #include "history/batch.hpp"
 #include "shard/serve/signing.hpp"
 #include "shard/worker/envelope.hpp"
@@ -21,6 +23,7 @@ constexpr Duration heartbeat = 100ms;
 /// Heartbeats fall on this grid, so that many clients do not wake the thread one by one.
 constexpr Duration heartbeat_grid = 20ms;
 constexpr Duration congestion_retry = 2ms;
+constexpr std::size_t feeds_fetched_ahead = 4;
 
 }  // namespace
 
@@ -92,7 +95,9 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   if (until != Tag::never()) end_after_open_entry(client);
   for (const Channel channel : kept.reading.channels()) state_.channels[channel].subscribed = true;
   readers_.resize(parts_.spec.own_channels());
+  was_read_.resize(readers_.size());
   for (const Channel channel : kept.reading.channels()) {
+    was_read_[channel] = true;
     if (readers_[channel].empty() || readers_[channel].back() != &kept) readers_[channel].push_back(&kept);
   }
   if (!asks_its_place) return reply(parts_.network, client, answer);
@@ -111,7 +116,7 @@ void Subscriptions::forget(ClientId client) {
   const auto found = feeds_.find(client);
   if (found == feeds_.end()) return;
   for (const Channel channel : found->second.reading.channels())
-    std::erase(readers_[channel], &found->second);
+    boost::remove_erase(readers_[channel], &found->second);
   fall_out_of_step(found->second);
   out_of_step_.erase(client);
   past_holders_.erase(client);
@@ -261,6 +266,22 @@ void Subscriptions::advance_head() {
   }
 }
 
+void Subscriptions::find_wanted(ByteView batch) {
+  wanted_.clear();
+  history::scan_batch(batch, [this](const history::Emit& emit) {
+    if (!was_read_[emit.channel]) return;
+    prefetch(&readers_[emit.channel]);
+    wanted_.push_back(emit);
+  });
+  for (std::size_t position = 0; position < feeds_fetched_ahead; ++position) fetch_readers_of(position);
+}
+
+void Subscriptions::fetch_readers_of(std::size_t position) const {
+  if (position >= wanted_.size()) return;
+  if (const Readers& readers = readers_[wanted_[position].channel]; !readers.empty())
+    prefetch_all(readers.front());
+}
+
 std::optional<std::size_t> Subscriptions::share(Index index) {
   ++pass_;
   std::size_t channels = index == head_ ? channels_in_step_ : 0;
@@ -278,7 +299,10 @@ std::optional<std::size_t> Subscriptions::share(Index index) {
   if (!entry || entry->thin) return std::nullopt;
   // Copies count as well, or many subscribers to the same outputs would multiply the work of a poll.
   std::size_t bytes = entry->payload->size();
-  history::scan_batch(*entry->payload, [&](const history::Emit& emit) {
+  find_wanted(*entry->payload);
+  for (std::size_t position = 0; position < wanted_.size(); ++position) {
+    fetch_readers_of(position + feeds_fetched_ahead);
+    const history::Emit& emit = wanted_[position];
     for (Feed* const feed : readers_[emit.channel]) {
       if (!takes_part(*feed, index) || ++feed->taken <= feed->place.cursor.taken ||
           !feed->covers(emit.channel, emit.tag, index))
@@ -288,7 +312,7 @@ std::optional<std::size_t> Subscriptions::share(Index index) {
       feed->last_tag = emit.tag.time;
       bytes += emit.payload.size();
     }
-  });
+  }
   for (const auto& [client, feed] : out_of_step_) {
     if (feed->pass == pass_) feed->place.cursor = {index + 1};
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <map>
 #include <queue>
 #include <set>
@@ -70,6 +71,7 @@ class Subscriptions {
     }
   };
 
+  using Readers = boost::container::small_vector<Feed*, 1>;
   using Heartbeat = std::pair<Duration, ClientId>;
 
   [[nodiscard]] std::size_t most_shared_channels() const;
@@ -84,6 +86,9 @@ class Subscriptions {
 
   /// Moves `head_` on, with every feed that is there.
   void advance_head();
+  void find_wanted(ByteView batch);
+  /// Of a message in `wanted_`, into the cache.
+  void fetch_readers_of(std::size_t position) const;
   /// Gives an entry to every feed that is at it, in one pass, and returns the bytes read and copied. Returns
   /// nothing if no feed is, or if the entry is not here whole.
   std::optional<std::size_t> share(Index index);
@@ -123,8 +128,10 @@ class Subscriptions {
   std::vector<Feed*> gathering_;  // Those that a pass has given messages in this poll.
   std::priority_queue<Heartbeat, std::vector<Heartbeat>, std::greater<>> heartbeats_;
   std::uint64_t pass_ = 0;
-  std::vector<std::vector<Feed*>> readers_;              // By channel.
-  Index head_ = 1;                                       // The next entry of the shared pass.
+  std::vector<Readers> readers_;       // By channel.
+  std::vector<bool> was_read_;         // The same, and small enough to stay in the cache.
+  std::vector<history::Emit> wanted_;  // During a pass: the entry's messages on those channels.
+  Index head_ = 1;                     // The next entry of the shared pass.
   std::map<std::uint32_t, std::set<ClientId>> holders_;  // By their seat's first port.
   std::map<ClientId, Index> past_holders_;  // With the last entry that may have a message for each.
   ClientId next_turn_ = 0;  // Where the last poll left off, if it did not get through them all.
