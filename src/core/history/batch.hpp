@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "base/prefetch.hpp"
 #include "history/notes.hpp"
 #include "history/packed.hpp"
 
@@ -201,6 +202,8 @@ class Reader {
   /// or one of Note's alternatives. A note that it does not take is not decoded.
   template <class Visitor>
   void next(Visitor& visit) {
+    // The processor cannot foresee the leaps over payloads.
+    prefetch(in_.data() + std::min(in_.size(), bytes_fetched_ahead));
     const std::uint64_t head = take_varint(in_);
     const auto id = static_cast<std::uint32_t>(head >> 3U);
     const auto kind = static_cast<Kind>(head & 7U);
@@ -229,6 +232,8 @@ class Reader {
   }
 
  private:
+  static constexpr std::size_t bytes_fetched_ahead = 2048;
+
   template <class Visitor, class Record>
   static void offer(Visitor& visit, const Record& record) {
     if constexpr (std::is_invocable_v<Visitor&, const Record&>) visit(record);

@@ -31,7 +31,22 @@ inline void append_varint(Bytes& out, std::uint64_t value) {
   out.resize(static_cast<std::size_t>(end - out.data()));
 }
 
+/// Joins the low seven bits of each byte.
+constexpr std::uint64_t join_sevens(std::uint64_t word) {
+  word = (word & 0x007F007F007F007FU) | (word & 0x7F007F007F007F00U) >> 1U;
+  word = (word & 0x00003FFF00003FFFU) | (word & 0x3FFF00003FFF0000U) >> 2U;
+  return (word & 0x000000000FFFFFFFU) | (word & 0x0FFFFFFF00000000U) >> 4U;
+}
+
 inline std::uint64_t take_long_varint(ByteView& in) {
+  // A whole word at once, since the processor would guess a loop's length wrongly.
+  if (std::uint64_t word = 0; in.size() >= sizeof word) {
+    std::memcpy(&word, in.data(), sizeof word);
+    if (const std::uint64_t ends = ~word & 0x8080808080808080U) {
+      in = in.subspan(static_cast<std::size_t>(std::countr_zero(ends)) / 8 + 1);
+      return join_sevens(word & (ends ^ (ends - 1)));
+    }
+  }
   std::uint64_t value = 0;
   for (std::size_t used = 0; used < in.size() && used < max_varint_bytes; ++used) {
     value |= std::uint64_t{in[used] & 0x7FU} << (7 * used);

@@ -77,7 +77,7 @@ bool Engine::run(Time heard, const std::function<bool()>& is_out_of_time) {
     if (!goes_on) {
       cursor_ = next;
       visit_began_ = now();
-      scout_.step_on(backlog_front() != forever);
+      scout_.step_on(next, backlog_front() != forever);
     }
     const bool ran = visit(federate, goes_on);
     if (!ran && !dispatch_.has_time()) return true;  // The next sweep must not go by a stale clock.

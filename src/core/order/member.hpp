@@ -101,6 +101,7 @@ struct MemberType {
   abi::Kind kind = abi::Kind::federate;
   bool logs_state = false;  // With its steps, as a Python federate does. See state_log.hpp.
   bool has_actions = false;
+  bool has_several_actions = false;
   abi::Mask reply_inputs = 0;
   abi::Mask handled_tardy = 0;
   std::vector<OutputTriggers> outputs;
@@ -150,7 +151,7 @@ struct alignas(cache_line_bytes) Member {
   history::LoweredMaxwait lowered;  // Under this leader.
   ActionLoad own_actions;
   ActionLoad stamped_actions;  // The runtime chooses their pace, so they count against no limit of its own.
-  /// The tags in `actions`, for each of its type's actions.
+  /// The tags in `actions`, for each of its type's actions, if it has several.
   std::vector<std::priority_queue<Tag, std::vector<Tag>, std::greater<>>> action_tags;
   history::OpenTag open_tag;
   Time opened{};  // When the first event of the open tag arrived.
@@ -193,13 +194,16 @@ struct alignas(cache_line_bytes) Member {
     if (action.stamped) last_stamp = std::max(last_stamp, tag);
     ++load_of(action).count;
     load_of(action).bytes += action.payload.size();
-    if (action.action >= action_tags.size()) action_tags.resize(action.action + 1U);
-    action_tags[action.action].push(tag);
+    if (type->has_several_actions) {
+      if (action.action >= action_tags.size()) action_tags.resize(action.action + 1U);
+      action_tags[action.action].push(tag);
+    }
     actions.emplace(tag, std::move(action));
   }
 
   /// The earliest tag at which one of those actions is scheduled.
   [[nodiscard]] Tag next_action(abi::Mask which) const {
+    if (!type->has_several_actions && which != 0 && !actions.empty()) return actions.begin()->first;
     Tag next = Tag::never();
     for (std::size_t action = 0; action < action_tags.size(); ++action) {
       if ((which & abi::bit(action)) != 0 && !action_tags[action].empty())
@@ -211,7 +215,7 @@ struct alignas(cache_line_bytes) Member {
   void drop_actions_through(Tag tag) {
     for (; !actions.empty() && actions.begin()->first <= tag; actions.erase(actions.begin())) {
       const Action& action = actions.begin()->second;
-      action_tags[action.action].pop();
+      if (type->has_several_actions) action_tags[action.action].pop();
       --load_of(action).count;
       load_of(action).bytes -= action.payload.size();
     }

@@ -7,7 +7,6 @@
 #include "order/code.hpp"
 #include "order/code_spans.hpp"
 #include "order/delta.hpp"
-#include "order/scout.hpp"
 #include "order/settings.hpp"
 #include "order/snapshot.hpp"
 #include "order/tenure.hpp"
@@ -33,6 +32,7 @@ T& item(std::span<T> items, std::size_t position) {
 }  // namespace
 
 void Replay::begin_batch(ByteView records) {
+  scout_.begin_batch(records);
   if (!state_.spec.runs_python()) return;
   ++batch_;
   saved_in_.resize(state_.members.size());
@@ -48,12 +48,12 @@ Member* Replay::awake(std::uint32_t federate) {
 ChannelState& Replay::channel_at(Channel channel) { return item(std::span{state_.channels}, channel); }
 
 void Replay::operator()(const history::Step& step) {
+  scout_.before_step();
   expect_no_more_emits();
   Member* member = awake(step.federate);
   if (!state_.released.empty()) [[unlikely]]
     state_.released.erase(step.federate);
   if (member == nullptr) return;
-  fetch_after(state_, step.federate);
   if (member->type->kind == abi::Kind::ingress) {
     member->floor = step.tag.next();
     return;
@@ -144,6 +144,7 @@ void Replay::differs(const std::string& how) {
 }
 
 void Replay::route(Channel channel, Tag tag, ByteView payload) {
+  scout_.before_message();
   ChannelState& state = channel_at(channel);
   ++state.messages;
   if (state.feeds_sink) state_.anchors.mark(channel, tag.time, now_);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "history/batch.hpp"
+#include "order/scout.hpp"
 #include "order/stepper.hpp"
 
 namespace tw::order {
@@ -83,6 +84,7 @@ class Replay {
 
   State& state_;
   Stepper stepper_;
+  BatchScout scout_{state_};
   Purpose purpose_;
   std::uint64_t batch_ = 0;
   std::vector<std::uint64_t> saved_in_;  // For each federate, the last batch with a Saved.

@@ -6,31 +6,26 @@
 
 #include <array>
 
+#include "base/overloaded.hpp"
 #include "base/prefetch.hpp"
 #include "order/calendar.hpp"
 #include "order/frontiers.hpp"
 
 namespace tw::order {
 
-inline constexpr std::size_t links_to_fetch = 5;
-
 template <class T>
 std::span<T> first_few(std::span<T> all) {
   return all.first(std::min<std::size_t>(all.size(), 4));
 }
 
-/// `with_links(n)` gives the member of which `n` links have been fetched so far, or null. Returns the readers
-/// that the last link has reached.
-std::span<const Reader> fetch_links(const State& state, const auto& with_links,
-                                    bool queues_are_deep = false) {
-  const auto first_channel = [&](const Member* member) -> const ChannelState* {
-    if (member == nullptr || member->outputs.empty() || member->outputs[0].width == 0) return nullptr;
-    return &state.channels[member->outputs[0].first_channel];
-  };
-  prefetch<Member::hot_lines>(with_links(0));
+/// Three links, to all that a step reads. `with_links(n)` gives the member of which `n` have been fetched so
+/// far, or null.
+void fetch_for_steps(const auto& with_links) {
+  if (const Member* member = with_links(0)) prefetch<Member::hot_lines>(member);
   if (const Member* member = with_links(1)) {
-    prefetch<2>(member->instance.get());
+    if (member->instance) prefetch<2>(member->instance.get());
     if (member->gives_results || member->type->has_actions) prefetch<2>(&member->beat);
+    if (member->type->has_actions) prefetch(&member->own_actions);
     if (!member->actions.empty()) prefetch<2>(&*member->actions.begin());
     prefetch(member->timers.data());
     prefetch(member->outputs.data());
@@ -38,28 +33,79 @@ std::span<const Reader> fetch_links(const State& state, const auto& with_links,
   }
   if (const Member* member = with_links(2)) {
     for (const Input& input : first_few(member->inputs)) input.queue.prefetch();
-    if (member->type->has_actions) prefetch(member->action_tags.data());
-    if (const ChannelState* channel = first_channel(member)) prefetch<2>(channel);
   }
-  if (const Member* member = with_links(3); member != nullptr && queues_are_deep) {
-    for (const Input& input : first_few(member->inputs)) input.queue.prefetch_copy();
+}
+
+/// The same for channels, to the queues that a message goes into. Returns the readers of the last.
+std::span<const Reader> fetch_for_messages(const State& state, const auto& with_links) {
+  if (const ChannelState* channel = with_links(0)) prefetch<2>(channel);
+  if (const ChannelState* channel = with_links(1)) {
+    if (!channel->readers.empty()) prefetch<2>(channel->readers.data());
+    if (channel->feeds_sink) state.anchors.prefetch(static_cast<Channel>(channel - state.channels.data()));
   }
-  if (const ChannelState* channel = first_channel(with_links(3))) prefetch<2>(channel->readers.data());
-  const ChannelState* channel = first_channel(with_links(4));
+  const ChannelState* channel = with_links(2);
   if (channel == nullptr) return {};
   for (const Reader& reader : first_few(channel->readers)) prefetch<2>(reader.input);
   return first_few(channel->readers);
 }
 
-/// For a replay. Its steps mostly come in the order of the federates.
-inline void fetch_after(const State& state, std::size_t federate) {
-  constexpr std::size_t members_a_link = 4;
-  if (federate + links_to_fetch * members_a_link >= state.members.size()) return;
-  const auto with_links = [&](std::size_t links) {
-    return &state.members[federate + (links_to_fetch - links) * members_a_link];
+/// Follows a batch's records, ahead of their replay.
+class BatchScout {
+ public:
+  explicit BatchScout(const State& state) : state_(state) {}
+
+  void begin_batch(ByteView records) {
+    steps_.begin();
+    messages_.begin();
+    history::scan_records(
+        records,
+        Overloaded{
+            [this](const history::Step& step) { steps_.add(state_.members, step.federate); },
+            [this](const history::Emit& emit) { messages_.add(state_.channels, emit.channel); },
+            [this](const history::Arrive& arrive) { messages_.add(state_.channels, arrive.channel); }});
+    for (std::size_t record = 0; record < lead; ++record) {
+      before_step();
+      before_message();
+    }
+  }
+
+  void before_step() {
+    fetch_for_steps(steps_);
+    ++steps_.next;
+  }
+
+  void before_message() {
+    for (const Reader& reader : fetch_for_messages(state_, messages_))
+      prefetch<3>(&state_.members[reader.federate]);
+    ++messages_.next;
+  }
+
+ private:
+  static constexpr std::size_t records_a_link = 5;
+  static constexpr std::size_t lead = 3 * records_a_link;
+
+  template <class Item>
+  struct Trail {
+    void begin() {
+      items.assign(lead, nullptr);
+      next = lead;
+    }
+    void add(const std::vector<Item>& all, std::size_t id) {
+      items.push_back(id < all.size() ? &all[id] : nullptr);
+    }
+    const Item* operator()(std::size_t links) const {
+      const std::size_t position = next - links * records_a_link;
+      return position < items.size() ? items[position] : nullptr;
+    }
+
+    std::vector<const Item*> items;
+    std::size_t next = lead;
   };
-  for (const Reader& reader : fetch_links(state, with_links)) prefetch<2>(&state.members[reader.federate]);
-}
+
+  const State& state_;
+  Trail<Member> steps_;
+  Trail<ChannelState> messages_;
+};
 
 /// Follows the agenda, ahead of a sweep.
 class Scout {
@@ -70,31 +116,52 @@ class Scout {
   void begin_sweep(std::size_t first) {
     at_ = first;
     met_.fill(nullptr);
-    for (std::size_t step = 0; step < links_to_fetch * visits_a_link && at_ != Agenda::npos; ++step)
-      step_on();
+    ahead_ = 1;
   }
 
-  /// Call once for each visit.
-  void step_on(bool queues_are_deep = false) {
-    if (at_ != Agenda::npos) at_ = agenda_.find_next(at_);
-    if (at_ == Agenda::npos) return;
-    met_[++count_ % met_.size()] = &state_.members[at_];
+  /// Call once for each visit. Steps add to the agenda, so it may have to regain its lead.
+  void step_on(std::size_t visited, bool queues_are_deep) {
+    if (at_ <= visited) {
+      at_ = visited;
+      ahead_ = 1;
+    }
+    ahead_ -= ahead_ > 0 ? 1 : 0;
+    while (meet_next(queues_are_deep) && ++ahead_ < lead) {
+    }
+  }
+
+ private:
+  static constexpr std::size_t visits_a_link = 3;
+  static constexpr std::size_t lead = 5 * visits_a_link;
+
+  /// At the agenda's end it returns false, but goes on with the links of those that it has met.
+  bool meet_next(bool queues_are_deep) {
+    const std::size_t next = agenda_.find_next(at_);
+    const bool found = next != Agenda::npos;
+    met_[++count_ % met_.size()] = found ? &state_.members[at_ = next] : nullptr;
     wakes_.prefetch(at_);
     deadlines_.prefetch(at_);
     const auto with_links = [this](std::size_t links) {
       return met_[(count_ - links * visits_a_link) % met_.size()];
     };
-    fetch_links(state_, with_links, queues_are_deep);
+    fetch_for_steps(with_links);
+    if (const Member* member = with_links(3); member != nullptr && queues_are_deep) {
+      for (const Input& input : first_few(member->inputs)) input.queue.prefetch_copy();
+    }
+    fetch_for_messages(state_, [&](std::size_t links) -> const ChannelState* {
+      const Member* member = with_links(links + 2);
+      if (member == nullptr || member->outputs.empty() || member->outputs[0].width == 0) return nullptr;
+      return &state_.channels[member->outputs[0].first_channel];
+    });
+    return found;
   }
-
- private:
-  static constexpr std::size_t visits_a_link = 2;
 
   const State& state_;
   const Agenda& agenda_;
   const Calendar& wakes_;
   const Calendar& deadlines_;
-  std::size_t at_ = Agenda::npos;
+  std::size_t at_ = 0;     // The last that it has met.
+  std::size_t ahead_ = 0;  // About how many visits that is from the sweep.
   std::size_t count_ = 0;
   std::array<const Member*, 16> met_{};
 };

@@ -25,6 +25,7 @@ MemberType describe(const abi::TypeInfo& info, const abi::Catalog& catalog) {
                   .kind = info.kind,
                   .logs_state = info.python && info.kind == abi::Kind::federate,
                   .has_actions = !info.actions.empty(),
+                  .has_several_actions = info.actions.size() > 1,
                   .reply_inputs = reply_inputs(info),
                   .outputs = output_triggers(info)};
   for (const abi::ReactionInfo& reaction : info.reactions) type.handled_tardy |= reaction.tardy_inputs;

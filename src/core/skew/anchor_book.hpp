@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "history/notes.hpp"
 #include "model/shard_spec.hpp"
 
@@ -17,6 +18,7 @@ class AnchorBook {
   explicit AnchorBook(const ShardSpec& shard);
 
   [[nodiscard]] bool feeds_sink(Channel channel) const { return channels_[channel].feeds_sink; }
+  void prefetch(Channel channel) const { prefetch_all(&channels_[channel]); }
   [[nodiscard]] bool link_feeds_sink(std::uint32_t link) const { return sources_[link].feeds_sink; }
 
   /// It is in force from now on. Returns the number that it gets. Throws Error if there is no such link.

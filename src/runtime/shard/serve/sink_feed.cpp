@@ -57,15 +57,20 @@ void SinkFeed::close_outdated() {
   }
 }
 
-/// A bank of sinks is mostly served in order.
-void SinkFeed::prefetch_after(std::size_t sink) const {
-  constexpr std::size_t lead = 4;
-  if (sink + 2 * lead >= sinks_.size()) return;
+void SinkFeed::prefetch_after(std::size_t effect) const {
+  constexpr std::size_t lead = 3;
+  if (effect + 3 * lead >= effects_.size()) return;
   const std::vector<FederateSpec>& specs = parts_.spec.federates;
-  prefetch<sizeof(FederateSpec) / cache_line_bytes + 1>(&specs[sink + 2 * lead]);
-  prefetch(&state_.members[sink + lead].quarantined);
-  prefetch(specs[sink + lead].inputs.data());
-  prefetch<3>(sinks_[sink + lead].get());
+  const std::uint32_t far = effects_[effect + 3 * lead].federate;
+  for (const void* part : std::initializer_list<const void*>{
+           &specs[far].inputs, &specs[far].deadline, &specs[far].budget, &state_.members[far].quarantined,
+           &state_.members[far].id, &sinks_[far], &shares_[far]})
+    prefetch(part);
+  const std::uint32_t nearer = effects_[effect + 2 * lead].federate;
+  prefetch(specs[nearer].inputs.data());
+  prefetch<3>(sinks_[nearer].get());
+  const history::Effect& near = effects_[effect + lead];
+  state_.anchors.prefetch(specs[near.federate].inputs[near.input].channel);
 }
 
 std::optional<SinkFeed::Retry> SinkFeed::offer(const history::Effect& effect, history::Cursor cursor,
@@ -81,7 +86,6 @@ std::optional<SinkFeed::Retry> SinkFeed::offer(const history::Effect& effect, hi
 
 bool SinkFeed::deliver(const history::Effect& effect) {
   if (state_.members[effect.federate].quarantined) return false;
-  prefetch_after(effect.federate);
   const FederateSpec& spec = parts_.spec.federates[effect.federate];
   const InputSpec& input = spec.inputs[effect.input];
   std::unique_ptr<abi::Instance>& sink = sinks_[effect.federate];
@@ -125,19 +129,13 @@ void SinkFeed::report(const history::Overrun& overrun, bool goes_on) {
 }
 
 void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
-  history::Cursor cursor{entry.index};
-  const auto give = [&](const history::Effect& effect) {
-    if (!retries_.contains(effect.federate)) {
-      if (const std::optional<Retry> retry = offer(effect, cursor, now)) retries_[effect.federate] = *retry;
-    }
-    ++cursor.taken;
-  };
+  effects_.clear();
   Observer& observer = parts_.observer;
   Totals& totals = tables_.totals;
   history::scan_batch(
       *entry.payload,
       Overloaded{
-          give,
+          [&](const history::Effect& effect) { effects_.push_back(effect); },
           [&](const history::Step& step) {
             lateness_.count(step);
             if (!reports_steps_[step.federate]) return;
@@ -162,6 +160,12 @@ void SinkFeed::feed_all(const storage::Entry& entry, Duration now) {
               observer.stop_requested(parts_.spec, request.federate);
           },
           [&](const history::Quarantine& quarantine) { observer.quarantined(parts_.spec, quarantine); }});
+  for (history::Cursor cursor{entry.index}; cursor.taken < effects_.size(); ++cursor.taken) {
+    prefetch_after(cursor.taken);
+    const history::Effect& effect = effects_[cursor.taken];
+    if (retries_.contains(effect.federate)) continue;
+    if (const std::optional<Retry> retry = offer(effect, cursor, now)) retries_[effect.federate] = *retry;
+  }
 }
 
 std::size_t SinkFeed::feed_again(const storage::Entry& entry, Duration now) {

@@ -62,7 +62,7 @@ class SinkFeed {
   bool pass_over_log(std::span<Retry* const> due, Duration now);
   /// Returns how many sinks have left the pass.
   std::size_t feed_again(const storage::Entry& entry, Duration now);
-  void prefetch_after(std::size_t sink) const;
+  void prefetch_after(std::size_t effect) const;
   void begin_call() { ++calls_, last_served_ = none; }
   /// Returns how the sink is to go on, unless it has taken the message.
   std::optional<Retry> offer(const history::Effect& effect, history::Cursor cursor, Duration now);
@@ -79,6 +79,7 @@ class SinkFeed {
   const ClockLog& clock_log_;
   std::vector<std::unique_ptr<abi::Instance>> sinks_;
   std::vector<Share> shares_;
+  std::vector<history::Effect> effects_;  // Of the entry in `feed_all`.
   std::uint64_t calls_ = 0;
   std::uint32_t last_served_ = none;  // In this call.
   Time served_at_{};
