@@ -98,6 +98,18 @@ class SessionRoom : public testing::Test {
   std::vector<protocol::Reply> replies_;
 };
 
+TEST_F(SessionRoom, APublishIsLoggedUnderTheSessionsNumberAndNotItsName) {
+  const protocol::Permit permit = permit_of("meter");
+  use(permit, "readings", 3);
+  ASSERT_EQ(refusals(), 0U);
+  const auto openings = relay_.records<history::Session>(shard_);
+  const auto publishes = relay_.records<history::Published>(shard_);
+  ASSERT_EQ(openings.size(), 1U);
+  ASSERT_EQ(publishes.size(), 1U);
+  EXPECT_EQ(publishes[0].session, openings[0].number);
+  EXPECT_EQ(publishes[0].items, 3U);
+}
+
 TEST_F(SessionRoom, ForNames) {
   for (std::size_t run = 0; run < SessionShares::max_sessions; ++run)
     use(hoarder_, fmt::format("run-{}", run), 1);
