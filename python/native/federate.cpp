@@ -86,6 +86,16 @@ class PythonFederate final : public abi::Instance, public StateJudge {
     return same;
   }
 
+  [[nodiscard]] std::string state_as_json() const override {
+    std::string text = "{}";
+    call_python([&] {
+      if (declared_.state)
+        text =
+            py::module_::import("tagwarden._shown").attr("as_json")(self_.attr("state")).cast<std::string>();
+    });
+    return text;
+  }
+
   void load(ByteView state, std::uint32_t version) override {
     call_python([&] {
       const InContext scope{context_};

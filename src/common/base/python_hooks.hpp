@@ -3,6 +3,7 @@
 // What a node asks of Python's plug-in beyond the ABI of modules. The two are always built together.
 
 #include <cstdint>
+#include <string>
 
 #include "tagwarden/bytes.hpp"
 
@@ -27,6 +28,8 @@ class StateJudge {
  public:
   virtual ~StateJudge() = default;
   [[nodiscard]] virtual bool is_in_state(ByteView saved) const = 0;
+  /// For people to read.
+  [[nodiscard]] virtual std::string state_as_json() const = 0;
 };
 
 /// A sink that judges a delivery again once it has the lock.

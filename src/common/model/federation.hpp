@@ -111,6 +111,16 @@ struct Subscriber {
   Location location;
 };
 
+struct BlackBoxSpec {
+  std::vector<std::string> federates;  // Patterns. With none, nothing is recorded.
+  std::string folder = "black-box";    // A relative one lies beside the node's data folder.
+  std::uint64_t size_bytes = 0;        // On each node.
+  Duration keep_for = forever;
+  Duration around = std::chrono::seconds{30};  // What is this near an incident or a mark is kept for longer.
+
+  friend bool operator==(const BlackBoxSpec&, const BlackBoxSpec&) = default;
+};
+
 struct Retention {
   Duration replay_window = std::chrono::seconds{60};
   std::uint64_t quota_bytes = std::uint64_t{16} << 30U;  // For each copy of each shard.
@@ -118,6 +128,7 @@ struct Retention {
   std::uint64_t incident_quota_bytes = std::uint64_t{256} << 20U;
   /// What is older than this stays in the replay window only while the log is small.
   Duration least_window = forever;
+  BlackBoxSpec black_box{};
 
   static constexpr std::size_t format_3_fields = 4;
 };

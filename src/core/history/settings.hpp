@@ -83,6 +83,7 @@ struct SharedSettings {
   Duration least_window = forever;
   AppliedCode code;
   Duration incidents{};
+  BlackBoxSpec black_box{};
 };
 
 /// How far a shard has got. It replaces the record before it.

@@ -23,6 +23,8 @@ bool is_in_state(const Member& member, const Bytes& saved) {
   return state == saved;
 }
 
+std::string replays_differently(const std::string& how) { return "it replays differently: " + how; }
+
 template <class T>
 T& item(std::span<T> items, std::size_t position) {
   if (position >= items.size()) throw Error("the log names something that the shard does not have");
@@ -78,6 +80,8 @@ void Replay::operator()(const history::Step& step) {
       stepper_.gather(step.federate, step.tag);  // Drops its half-made effects.
     }
   }
+  if (onlooker_ != nullptr) [[unlikely]]
+    onlooker_->stepped(step, stepper_);
   stepper_.finish(now_);
   if (member->health != Health::sound) compared_.federate = none;
 }
@@ -101,6 +105,7 @@ bool Replay::pass_over(const history::Step& step) {
   destroy(member.id, member.instance);
   if (stepper_.gather(step.federate, step.tag) != step.consumed)
     state_.mark_broken(step.federate, step.tag, {"it does not have the events that the log gives it"});
+  if (onlooker_ != nullptr) onlooker_->stepped(step, stepper_);
   // The second phase may have set another. If a new one took effect, a MaxwaitChange follows.
   member.open_tag.maxwait.reset();
   stepper_.finish(now_);
@@ -112,9 +117,9 @@ void Replay::operator()(const history::Emit& emit) {
     const abi::Effects::Write* write = next_expected_emit();
     ++messages_compared_;
     if (write == nullptr || stepper_.channel_of(*write) != emit.channel) {
-      differs(fmt::format("it does not write {}", state_.spec.channel_name(emit.channel)));
+      writes_differently(fmt::format("it does not write {}", state_.spec.channel_name(emit.channel)));
     } else if (!std::ranges::equal(stepper_.effects().payload(*write), emit.payload)) {
-      differs(fmt::format("it writes other bytes to {}", state_.spec.channel_name(emit.channel)));
+      writes_differently(fmt::format("it writes other bytes to {}", state_.spec.channel_name(emit.channel)));
     }
   }
   route(emit.channel, emit.tag, emit.payload);
@@ -132,15 +137,21 @@ const abi::Effects::Write* Replay::next_expected_emit() {
 void Replay::expect_no_more_emits() {
   if (compared_.federate == none) return;
   if (const abi::Effects::Write* write = next_expected_emit()) {
-    differs(fmt::format("it writes {}, and the log does not",
-                        state_.spec.channel_name(stepper_.channel_of(*write))));
+    writes_differently(fmt::format("it writes {}, and the log does not",
+                                   state_.spec.channel_name(stepper_.channel_of(*write))));
   }
   compared_.federate = none;
 }
 
 void Replay::differs(const std::string& how) {
   if (state_.members[compared_.federate].health == Health::broken) return;
-  state_.mark_broken(compared_.federate, compared_.tag, {"it replays differently: " + how});
+  state_.mark_broken(compared_.federate, compared_.tag, {replays_differently(how)});
+}
+
+void Replay::writes_differently(const std::string& how) {
+  if (onlooker_ == nullptr ||
+      !onlooker_->tolerates(compared_.federate, compared_.tag, replays_differently(how)))
+    differs(how);
 }
 
 void Replay::route(Channel channel, Tag tag, ByteView payload) {
@@ -285,11 +296,11 @@ void Replay::compare_state(std::uint32_t federate, const Bytes& saved, std::uint
   if (version != member.type->code->info().state_version) return;
   bool same = false;
   const auto failure = state_.attempt(federate, [&] { same = is_in_state(member, saved); });
-  if (!same || failure) {
-    state_.mark_broken(
-        federate, member.floor,
-        failure.value_or(Failure{"it replays differently: its state is not the one in its snapshot"}));
-  }
+  if (failure) return state_.mark_broken(federate, member.floor, *failure);
+  if (same) return;
+  const std::string difference = replays_differently("its state is not the one in its snapshot");
+  if (onlooker_ == nullptr || !onlooker_->tolerates(federate, member.floor, difference))
+    state_.mark_broken(federate, member.floor, {difference});
 }
 
 }  // namespace tw::order

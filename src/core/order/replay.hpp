@@ -6,6 +6,16 @@
 
 namespace tw::order {
 
+/// Sees the steps of a replay, for a tool.
+class Onlooker {
+ public:
+  virtual ~Onlooker() = default;
+  /// The step is made, unless the federate is broken, and not yet finished.
+  virtual void stepped(const history::Step& step, const Stepper& stepper) = 0;
+  /// The federate's outputs or its state are not those of the log. Returns whether it is to go on regardless.
+  virtual bool tolerates(std::uint32_t federate, Tag tag, const std::string& difference) = 0;
+};
+
 /// Moves a State through logged records. It judges nothing: steps, timeouts and tardy verdicts come from the
 /// log, and messages are routed from the log too. What the code emits is only compared with it, so a federate
 /// that differs is marked broken and harms no other.
@@ -20,6 +30,9 @@ class Replay {
 
   explicit Replay(State& state, Purpose purpose = Purpose::check)
       : state_(state), stepper_(state), purpose_(purpose) {}
+
+  /// `onlooker` outlives this.
+  void show_to(Onlooker& onlooker) { onlooker_ = &onlooker; }
 
   /// Call before the first record of each batch.
   void begin_batch(ByteView records);
@@ -81,11 +94,13 @@ class Replay {
   const abi::Effects::Write* next_expected_emit();
   void expect_no_more_emits();
   void differs(const std::string& how);
+  void writes_differently(const std::string& how);
 
   State& state_;
   Stepper stepper_;
   BatchScout scout_{state_};
   Purpose purpose_;
+  Onlooker* onlooker_ = nullptr;
   std::uint64_t batch_ = 0;
   std::vector<std::uint64_t> saved_in_;  // For each federate, the last batch with a Saved.
   std::set<CodeId> python_codes_;

@@ -46,6 +46,7 @@ history::SharedSettings shared_settings_of(const Plan& plan) {
   history::SharedSettings shared{retention.replay_window, retention.quota_bytes};
   shared.least_window = retention.least_window;
   shared.incidents = retention.incidents;
+  shared.black_box = retention.black_box;
   for (const Budget& budget : plan.budgets) shared.budgets.push_back(budget.within);
   for (const Legend::Ancestry& ancestry : make_legend(plan).ancestries)
     shared.planned_waits.push_back(ancestry.planned_wait);
@@ -66,6 +67,7 @@ void take_edition(Plan& plan, const history::Edition& edition) {
     shard.retention.replay_window = edition.shared.replay_window;
     shard.retention.least_window = edition.shared.least_window;
     shard.retention.incidents = edition.shared.incidents;
+    shard.retention.black_box = edition.shared.black_box;
     shard.retention.quota_bytes = edition.shared.quota_bytes;
   }
   for (std::size_t budget = 0; budget < plan.budgets.size(); ++budget)

@@ -6,6 +6,7 @@
 #include "config/limits.hpp"
 #include "config/load.hpp"
 #include "config/read_file.hpp"
+#include "config/select.hpp"
 #include "module/load.hpp"
 
 namespace tw::config {
@@ -40,6 +41,34 @@ std::uint64_t as_size(const Value& size) {
   return bytes;
 }
 
+std::uint64_t as_size_from(const Value& size, std::uint64_t least_mib) {
+  if (as_size(size) < least_mib << 20U) throw Error("it must be at least {} MiB", least_mib);
+  return as_size(size);
+}
+
+BlackBoxSpec read_black_box(const Section& section, const Federation& federation) {
+  BlackBoxSpec box;
+  section.allow({"federates", "folder", "size", "keep_for", "around"});
+  const auto as_patterns = [&](const Value& value) {
+    std::vector<std::string> patterns = as_texts(value);
+    for (const std::string& pattern : patterns) select(federation, pattern);
+    return patterns;
+  };
+  box.federates = section.require("federates", as_patterns).value_or(box.federates);
+  box.size_bytes =
+      section.require("size", [](const Value& size) { return as_size_from(size, 16); }).value_or(0);
+  section.read("folder", box.folder, [](const Value& path) {
+    if (as_text(path).empty()) throw Error("it must not be empty");
+    return as_text(path);
+  });
+  section.read("keep_for", box.keep_for, as_wait);
+  section.read("around", box.around, as_duration);
+  if (box.keep_for < box.around)
+    section.error("keep_for",
+                  fmt::format("it must be at least \"around\", which is {}", to_text(box.around)));
+  return box;
+}
+
 Retention read_retention(const Section& section) {
   Retention retention;
   section.allow({"replay_window", "quota", "incidents", "incident_quota"});
@@ -50,10 +79,8 @@ Retention read_retention(const Section& section) {
   }
   section.read("quota", retention.quota_bytes, as_size);
   section.read("incidents", retention.incidents, as_wait);
-  section.read("incident_quota", retention.incident_quota_bytes, [](const Value& size) {
-    if (as_size(size) < std::uint64_t{1} << 20U) throw Error("it must be at least 1 MiB");
-    return as_size(size);
-  });
+  section.read("incident_quota", retention.incident_quota_bytes,
+               [](const Value& size) { return as_size_from(size, 1); });
   return retention;
 }
 
@@ -69,7 +96,7 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
 
   const Section root{*document, problems};
   root.allow({"module", "name", "params", "retention", "federate", "ingress", "connect", "subscriber",
-              "budget", "together", "apart", "pool"});
+              "budget", "together", "apart", "pool", "black_box"});
   LoadedFederation loaded;
   Draft draft{loaded.catalog, cluster, problems, {file.parent_path(), *document, problems}, stored, purpose};
   Federation& federation = draft.federation;
@@ -91,6 +118,8 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
     read_wiring(draft, root);
     read_groups(draft, root);
     read_pools(draft, root);
+    if (root.has("black_box") && !problems.any())
+      federation.retention.black_box = read_black_box(root.child("black_box"), federation);
   }
   federation.files = problems.files();
   loaded.problems = problems.list();

@@ -402,6 +402,7 @@ struct ShardStatus {
   std::string damage;              // What is wrong with its log, until that is repaired.
   bool borrows_incidents = false;  // It lacks timeout or tardy records that other copies may have.
   std::string incident_failure;    // Why it keeps no more of those, until a restart.
+  std::string black_box_failure;   // What keeps its node from recording.
   Standing standing;
   CodeStatus code;
   // The rest is filled in by a leader that has finished recovering.

@@ -151,10 +151,15 @@ struct GetMissed {
   Cursor cursor;
 };
 
+/// The answer is Taken. The reply to the request is then this connection's Download with an empty name.
+struct AskBlackBox {
+  Bytes request;  // See black_box/requests.hpp.
+};
+
 using Question =
     std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain, Restart,
                  GetReading, GetNodeChanges, NodeGossip, GetPlan, Upload, TakeCode, Download, ForeseeChange,
-                 PrepareChange, GetGenerationEnd, FindEndedPorts, GetMissed>;
+                 PrepareChange, GetGenerationEnd, FindEndedPorts, GetMissed, AskBlackBox>;
 
 struct NodeEntry {
   std::string name;

@@ -1,5 +1,7 @@
 #include "apply/edit.hpp"
 
+#include <fmt/format.h>
+
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <numeric>
@@ -146,6 +148,16 @@ void Edit::compare(const Plan& wanted, const history::SharedSettings& before) {
   note("retention", "replay_window", window_of(before), window_of(shared_));
   note("retention", "incidents", to_text(before.incidents), to_text(shared_.incidents));
   note("retention", "quota", size_text(before.quota_bytes), size_text(shared_.quota_bytes));
+  const BlackBoxSpec& old = before.black_box;
+  const BlackBoxSpec& now = shared_.black_box;
+  const auto chosen_by = [](const BlackBoxSpec& box) {
+    return box.federates.empty() ? "none" : fmt::to_string(fmt::join(box.federates, ", "));
+  };
+  note("black_box", "federates", chosen_by(old), chosen_by(now));
+  note("black_box", "folder", old.folder, now.folder);
+  note("black_box", "size", size_text(old.size_bytes), size_text(now.size_bytes));
+  note("black_box", "keep_for", to_text(old.keep_for), to_text(now.keep_for));
+  note("black_box", "around", to_text(old.around), to_text(now.around));
   for (std::size_t at = 0; at < wanted.budgets.size(); ++at) {
     note("budget." + wanted.budgets[at].name, "within", to_text(before.budgets.at(at)),
          to_text(shared_.budgets[at]));

@@ -31,6 +31,7 @@ void take_live_settings(const Lineage& lineage, Plan& plan) {
     shard.retention.replay_window = after.shards.front().retention.replay_window;
     shard.retention.least_window = after.shards.front().retention.least_window;
     shard.retention.incidents = after.shards.front().retention.incidents;
+    shard.retention.black_box = after.shards.front().retention.black_box;
     shard.retention.quota_bytes = after.shards.front().retention.quota_bytes;
     for (FederateSpec& federate : shard.federates) {
       const FederateId is = lineage.successor(federate.id);

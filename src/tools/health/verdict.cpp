@@ -80,6 +80,10 @@ class Judge {
           fmt::format("Check the disk of {}, and restart it. Replace no other disk of that shard until then.",
                       node));
     }
+    if (!status.black_box_failure.empty()) {
+      add(copy, Kind::black_box, fmt::format("the BLACK BOX of {} {}", node, status.black_box_failure),
+          fmt::format("Check its folder and disk on {}. No federate waits for it.", node));
+    }
     if (const std::optional<CodeId>& code = status.code.lacking) {
       add(copy, Kind::code,
           fmt::format("{} LACKS THE CODE {}, and cannot lead the shards that need it", node,
@@ -325,8 +329,8 @@ std::string_view to_text(Kind kind) {
                              "quarantine",    "device",        "clock",       "log_ahead",   "port_ahead",
                              "stopped",       "no_room",       "commits",     "cut_off",     "overdue",
                              "budget_missed", "uninformed",    "damaged_log", "copy_behind", "earlier_code",
-                             "window_cut"};
-  static_assert(names.size() == static_cast<std::size_t>(Kind::window_cut) + 1);
+                             "window_cut",    "black_box"};
+  static_assert(names.size() == static_cast<std::size_t>(Kind::black_box) + 1);
   return names.at(static_cast<std::size_t>(kind));
 }
 

@@ -35,6 +35,7 @@ enum class Kind : std::uint8_t {
   copy_behind,
   earlier_code,
   window_cut,
+  black_box,
 };
 
 std::string_view to_text(Kind kind);

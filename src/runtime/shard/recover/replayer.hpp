@@ -37,6 +37,8 @@ class Replayer {
   /// them.
   [[nodiscard]] const std::vector<std::uint32_t>& released() const { return released_; }
 
+  void show_to(order::Onlooker& onlooker) { replay_.show_to(onlooker); }
+
   order::State& state() { return state_; }
   Tables& tables() { return tables_; }
   [[nodiscard]] const order::Replay& replay() const { return replay_; }

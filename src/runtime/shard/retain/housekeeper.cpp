@@ -13,6 +13,9 @@ void Housekeeper::inspect(Duration now, Index committed) {
 }
 
 void Housekeeper::take(const history::ShardSettings& settings) {
+  if (!std::exchange(knows_settings_, true) || settings.version > settings_version_)
+    observer_.black_box_set(settings.version,
+                            settings.shared ? settings.shared->black_box : spec_.retention.black_box);
   if (settings.version <= settings_version_ || !settings.shared) return;
   settings_version_ = settings.version;
   incidents_kept_for_ = settings.shared->incidents;

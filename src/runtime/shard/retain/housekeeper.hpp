@@ -45,6 +45,7 @@ class Housekeeper {
   Duration due_at_ = Duration::min();
   std::optional<Index> trim_as_of_;
   Index needed_from_ = 0;
+  bool knows_settings_ = false;
   Duration incidents_kept_for_ = spec_.retention.incidents;
   Index last_at_start_ = log_.last();
   bool has_recent_round_ = false;

@@ -95,6 +95,9 @@ class Observer {
   /// This copy began to serve as leader, or ceased to.
   virtual void serving(const ShardSpec& /*shard*/, bool /*serving*/) {}
   virtual void settings_changed(const ShardSpec& /*shard*/, const history::SharedSettings& /*settings*/) {}
+  /// It is told of the first version that this copy knows to be committed, even the plan's, and of later
+  /// ones.
+  virtual void black_box_set(std::uint64_t /*version*/, const BlackBoxSpec& /*box*/) {}
   /// A federate's request to stop the federation was committed.
   virtual void stop_requested(const ShardSpec& /*shard*/, std::uint32_t /*federate*/) {}
   /// The node is to see the stop of that number through, since nobody else may.
