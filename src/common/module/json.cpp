@@ -314,4 +314,6 @@ Bytes from_json(const Schema& schema, const Json& value, ByteView defaults) {
   return encode_json(schema, value, &defaults);
 }
 
+Json take_json(Schema::Kind kind, ByteView& in) { return read_value({.nodes = {{kind}}}, 0, in, {}); }
+
 }  // namespace tw::module

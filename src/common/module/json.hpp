@@ -21,6 +21,9 @@ struct JsonStyle {
 /// A string that is not UTF-8 becomes an array of its bytes.
 nlohmann::json to_json(const Schema& schema, ByteView bytes, JsonStyle style = {});
 
+/// Takes one value of a kind that has no children off the front of `in`.
+nlohmann::json take_json(Schema::Kind kind, ByteView& in);
+
 /// Every field must be given, except optional ones. Unknown fields and numbers out of range are refused.
 /// With `names`, an enum's value may be given by its name too.
 Bytes from_json(const Schema& schema, const nlohmann::json& value, Enumerators* names = nullptr);

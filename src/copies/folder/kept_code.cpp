@@ -120,6 +120,7 @@ const abi::Catalog* KeptCode::find(CodeId code) {
   if (const abi::Catalog* catalog = look_up(loaded_, code)) return catalog;
   const std::lock_guard lock{loading_};
   if (const abi::Catalog* catalog = look_up(loaded_, code)) return catalog;
+  if (code != unknown_code && !refused_.contains(code) && !missed_.contains(code)) options_.fetch(code);
   for (const fs::path& folder : options_.folders) {
     const fs::path kept = storage::present_path(folder / code_directory / code_name(code));
     if (const abi::Catalog* catalog = load(code, kept)) return catalog;
@@ -188,6 +189,7 @@ const abi::Catalog* KeptCode::load(CodeId code, const fs::path& kept) {
     if (source.id != code) throw Error("its files are damaged, or not all there");
     if (options_.notes_use) note_use(kept);
     refused_.insert(code);
+    if (source.is_python() && std::exchange(options_.takes_first_python, false)) options_.python = code;
     if (source.is_python() && code != options_.python) {
       // An earlier release gave the same files another name.
       const auto is_same = [&](const module::Source* own) { return module::has_same_files(source, *own); };

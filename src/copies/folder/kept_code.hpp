@@ -32,6 +32,8 @@ class KeptCode final : public CodeStore {
     bool notes_use = false;        // Which keeps it from being deleted.
     CodeId python = unknown_code;  // The only kept Python that it may load, in a process that has no other.
     std::function<void(const std::string&)> warn = [](const std::string&) {};
+    bool takes_first_python = false;                    // As its `python`.
+    std::function<void(CodeId)> fetch = [](CodeId) {};  // It may put that code in one of the folders.
   };
 
   KeptCode(abi::Catalog own, Options options);

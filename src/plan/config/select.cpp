@@ -108,4 +108,12 @@ std::vector<std::uint32_t> select(std::span<const std::string> names, std::strin
   return select_from(names, pattern);
 }
 
+std::vector<bool> select_any(std::span<const std::string> names, const std::vector<std::string>& patterns) {
+  std::vector<bool> named(names.size());
+  for (const std::string& pattern : patterns) {
+    for (const std::uint32_t position : select(names, pattern)) named[position] = true;
+  }
+  return named;
+}
+
 }  // namespace tw::config

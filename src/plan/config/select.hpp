@@ -21,6 +21,9 @@ std::vector<FederateId> select(const Federation& federation, std::string_view pa
 /// which may be in any order.
 std::vector<std::uint32_t> select(std::span<const std::string> names, std::string_view pattern);
 
+/// A flag for each of the names.
+std::vector<bool> select_any(std::span<const std::string> names, const std::vector<std::string>& patterns);
+
 /// The members that the text between a pattern's brackets names, in a bank of `size`. Throws Error.
 std::vector<std::uint32_t> select_members(std::string_view ranges, std::string_view bank, std::uint32_t size);
 

@@ -4,12 +4,14 @@ tagwarden_library(cli USES
   tw_audit
   tw_backup
   tw_base
+  tw_black_box
   tw_change
   tw_client
   tw_doctor
   tw_health
   tw_launch
   tw_config
+  tw_mcap
   tw_module
   tw_mqtt
   tw_operate

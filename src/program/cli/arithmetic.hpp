@@ -18,4 +18,8 @@ inline void compute_as_in(const std::filesystem::path& path) {
   if (plain) os::use_plain_math();
 }
 
+inline void compute_as_in(const std::vector<std::filesystem::path>& paths) {
+  paths.empty() ? os::use_plain_math() : compute_as_in(paths.front());
+}
+
 }  // namespace tw::cli

@@ -28,6 +28,7 @@ void add_apply(CLI::App& app);
 void add_plan(CLI::App& app);
 void add_verify(CLI::App& app);
 void add_history(CLI::App& app);
+void add_mark(CLI::App& app);
 void add_incidents(CLI::App& app);
 void add_replay(CLI::App& app);
 void add_certify(CLI::App& app);

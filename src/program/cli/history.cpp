@@ -1,69 +1,86 @@
 #include <fmt/core.h>
 
-#include "audit/listing.hpp"
-#include "audit/stored_history.hpp"
-#include "base/json.hpp"
-#include "cli/command.hpp"
-#include "cli/stored_options.hpp"
+#include "cli/arithmetic.hpp"
+#include "cli/look_back.hpp"
+#include "mcap/writer.hpp"
+#include "model/member_name.hpp"
 
 namespace tw::cli {
 namespace {
 
 struct HistoryCommandOptions {
-  std::vector<std::filesystem::path> folders;
-  std::vector<std::string> federates;
+  PastOptions past;
   std::vector<std::string> kinds;
+  std::filesystem::path mcap;
 };
 
-void list_history(const HistoryCommandOptions& options) {
-  audit::StoredHistory history{options.folders, false};
-  const audit::Graph graph{history.plan()};
-  audit::Listing::Filter filter{{options.kinds.begin(), options.kinds.end()},
-                                choose_federates(history.plan(), options.federates)};
-  if (filter.kinds.empty()) {
-    filter.kinds.insert(audit::record_kinds().begin(), audit::record_kinds().end());
-    for (const char* routine : {"step", "message", "effect", "code"}) filter.kinds.erase(routine);
-  }
+/// A vehicle's topics stay the same from seat to seat.
+std::string topic_of(const audit::Listing::Json& line) {
+  const std::string kind = line.at("kind");
+  const std::string federate = line.value("federate", "");
+  const std::string holder = line.value("holder", "");
+  if (federate.empty()) return "/" + kind;
+  return holder.empty() ? fmt::format("/{}/{}", federate, kind)
+                        : fmt::format("/{}/{}/{}", holder, bank_of(federate), kind);
+}
 
-  for (const ShardSpec& shard : history.plan().shards) {
-    if (std::ranges::none_of(shard.federates,
-                             [&](const FederateSpec& one) { return filter.federates[one.id]; }))
-      continue;
-    audit::Listing listing{graph, shard, filter,
-                           [](const audit::Listing::Json& line) { fmt::print("{}\n", json_line(line)); }};
-    Index whole = 0;
-    Index last = 0;
-    history.read(shard.id, [&](ShardId, const storage::Entry& entry) {
-      listing.feed(entry);
-      whole += entry.thin ? 0 : 1;
-      last = entry.index;
-    });
-    if (last == 0) {
-      fmt::print(stderr, "tagwarden: these folders have none of shard {}'s history\n", shard.id);
-    } else if (whole != last) {
-      fmt::print(stderr, "tagwarden: shard {}'s first {} entries have been trimmed\n", shard.id,
-                 last - whole);
-    }
+void list_history(const HistoryCommandOptions& options) {
+  const PastOptions& past = options.past;
+  Look look{.kinds = {options.kinds.begin(), options.kinds.end()}};
+  if (look.kinds.empty()) {
+    look.kinds.insert(audit::record_kinds().begin(), audit::record_kinds().end());
+    for (const char* routine : {"step", "message", "effect", "code"}) look.kinds.erase(routine);
+    if (past.vehicle.empty() && past.span == WallSpan{}) look.kinds.erase("decision");
   }
-  for (const std::string& damage : history.damage()) fmt::print(stderr, "tagwarden: {}\n", damage);
+  if (look.kinds.contains("decision")) compute_as_in(past.folders);
+
+  std::optional<mcap::Writer> file;
+  if (!options.mcap.empty()) file.emplace(options.mcap);
+  std::size_t records = 0;
+  bool has_federates = false;
+  look.list = [&](ShardId, WallTime time, const audit::Listing::Json& line) {
+    ++records;
+    has_federates = has_federates || line.contains("federate");
+    file ? file->add(topic_of(line), time, line) : fmt::print("{}\n", json_line(line));
+  };
+  const replay::Outcome outcome = look_back(past, look);
+  if (const std::size_t count = outcome.count(replay::Rerun::without_code); count > 0)
+    remark(fmt::format(
+        "the states of {} federates are not shown, for want of the code that they ran. Give it with --module",
+        count));
+  if (!outcome.differences.empty()) {
+    const replay::Difference& first = outcome.differences.front();
+    remark(fmt::format("the states of {} federates are {}. The first is {} at {}: {}",
+                       outcome.differences.size(),
+                       past.modules.empty() ? "not all shown" : "not those that they had", first.name,
+                       to_text(first.tag), first.how));
+  }
+  if (!has_federates && !past.vehicle.empty())
+    remark(fmt::format("there are no such records of {}", past.vehicle));
+  if (!file) return;
+  file->finish();
+  fmt::print("wrote {} records to {}\n", records, options.mcap.string());
 }
 
 }  // namespace
 
 void add_history(CLI::App& app) {
   const auto options = std::make_shared<HistoryCommandOptions>();
-  CLI::App& command = *app.add_subcommand("history", "List a stored history's records as JSON lines");
-  add_folders(command, options->folders);
-  add_federates(command, options->federates);
+  CLI::App& command = *app.add_subcommand("history", "List what federates saw and did, as JSON lines");
+  options->past.add_to(command);
   command
-      .add_option("--kind", options->kinds, "Only these; by default all but step, message, effect and code")
+      .add_option("--kind", options->kinds,
+                  "Only these; by default all but step, message, effect and code, and decision only with a "
+                  "vehicle or a time")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(CLI::IsMember(audit::record_kinds()));
-  command.footer(R"(Example: tagwarden history tagwarden-data --federate 'guard[7]' --kind timeout
+  command.add_option("--mcap", options->mcap, "Write the records to this MCAP file instead")
+      ->type_name("FILE");
+  command.footer(R"(Example: tagwarden history --cluster cluster.toml --vehicle AGV-17 --at 14:03:05
 
-Exit codes: 0 listed; 1 an error.)");
-  command.callback([options] { list_history(*options); });
+Exit codes: 0 listed; 1 an error; 2 the federation is out of reach.)");
+  set_client_callback(command, [options] { list_history(*options); });
 }
 
 }  // namespace tw::cli

@@ -35,6 +35,7 @@ int main(int argc, char** argv) {
   tw::cli::add_plan(app);
   tw::cli::add_verify(app);
   tw::cli::add_history(app);
+  tw::cli::add_mark(app);
   tw::cli::add_incidents(app);
   tw::cli::add_replay(app);
   tw::cli::add_certify(app);

@@ -1,21 +1,13 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
-#include <deque>
+#include <fstream>
+#include <mutex>
 
-#include "audit/describe.hpp"
-#include "audit/stored_history.hpp"
-#include "base/error.hpp"
+#include "base/scratch_directory.hpp"
 #include "base/text.hpp"
-#include "change/stand_in.hpp"
 #include "cli/arithmetic.hpp"
-#include "cli/connect.hpp"
-#include "cli/stored_options.hpp"
-#include "folder/archive.hpp"
-#include "folder/kept_code.hpp"
-#include "module/load.hpp"
+#include "cli/look_back.hpp"
 #include "os/child.hpp"
-#include "os/locale.hpp"
-#include "replay/shard_replay.hpp"
 
 namespace tw::cli {
 namespace {
@@ -25,17 +17,88 @@ using replay::Rerun;
 constexpr std::size_t differences_shown = 20;
 
 struct ReplayCommandOptions {
-  std::vector<std::filesystem::path> folders;
-  std::vector<std::string> federates;
-  std::vector<std::filesystem::path> modules;
+  PastOptions past;
   bool json = false;
 };
 
-void print(const replay::Outcome& outcome) {
+using Line = audit::Listing::Json;
+
+/// Names each field that differs, with both its values.
+void describe_change(const std::string& path, const Line& was, const Line& would_be,
+                     std::vector<std::string>& out) {
+  if (!was.is_object() || !would_be.is_object()) {
+    const auto text = [](const Line& value) { return value.is_null() ? "absent" : json_line(value); };
+    if (text(was) != text(would_be))
+      out.push_back(fmt::format("{} was {}, would be {}", path, text(was), text(would_be)));
+    return;
+  }
+  Line either = was;
+  either.update(would_be);
+  for (const auto& field : either.items()) {
+    const std::string& name = field.key();
+    describe_change(path.empty() ? name : fmt::format("{}.{}", path, name), was.value(name, Line()),
+                    would_be.value(name, Line()), out);
+  }
+}
+
+/// The decisions that differ. There may be millions, from several shards at once, so they wait in files.
+class Changes {
+ public:
+  explicit Changes(bool as_json) : as_json_(as_json) {}
+
+  void add(ShardId shard, const Line& line) {
+    const bool is_lack = line.at("kind") == "lack";
+    const std::string text = as_json_ || is_lack ? json_line(line) : in_words(line);
+    const std::scoped_lock lock{mutex_};
+    if (is_lack) return lacks_.push_back(line);
+    if (!scratch_) scratch_.emplace();
+    std::fstream& file = files_[shard];
+    if (!file.is_open()) file.open(scratch_->path() / std::to_string(shard), std::ios::in | std::ios::app);
+    file << text << '\n';
+    ++count_;
+  }
+
+  void print() {
+    std::size_t printed = 0;
+    for (auto& [shard, file] : files_) {
+      file.seekg(0);
+      for (std::string line; std::getline(file, line) && !file.eof(); ++printed)
+        as_json_ ? fmt::print("{}{}", printed == 0 ? "" : ",", line) : fmt::print("{}\n", line);
+    }
+    if (printed != count_)
+      throw Error("the temporary folder has no room for all {} changed decisions", count_);
+  }
+
+  [[nodiscard]] std::size_t count() const { return count_; }
+  [[nodiscard]] const Line& lacks() const { return lacks_; }
+
+ private:
+  static std::string in_words(const Line& line) {
+    std::vector<std::string> fields;
+    describe_change({}, line.at("wrote"), line.at("would_write"), fields);
+    const Tag tag{Time{line.at("tag").at("time_ns").get<Time::rep>()}, line.at("tag").at("microstep")};
+    const std::string holder = line.value("holder", "");
+    return fmt::format("{} at {}: {} ({}{}{})", line.value("federate", ""), to_text(tag),
+                       fmt::join(fields, "; "), holder, holder.empty() ? "" : ", ", line.value("time", ""));
+  }
+
+  bool as_json_;
+  std::mutex mutex_;
+  std::optional<ScratchDirectory> scratch_;
+  std::map<ShardId, std::fstream> files_;
+  std::size_t count_ = 0;
+  Line lacks_ = Line::array();
+};
+
+void print(const replay::Outcome& outcome, Changes& changes) {
+  changes.print();
+  if (changes.count() > 0) fmt::print("{} decisions would change\n\n", changes.count());
   for (std::size_t shown = 0; shown < std::min(outcome.differences.size(), differences_shown); ++shown) {
     const replay::Difference& difference = outcome.differences[shown];
     fmt::print("{} at {}: {}\n", difference.name, to_text(difference.tag), difference.how);
   }
+  for (const replay::Difference& end : outcome.cut_short)
+    fmt::print("{} was not compared after {}: {}\n", end.name, to_text(end.tag), end.how);
   if (outcome.count(Rerun::not_at_all) > 0)
     fmt::print("{} federates were not rerun: these folders hold no snapshot of them\n",
                outcome.count(Rerun::not_at_all));
@@ -46,63 +109,44 @@ void print(const replay::Outcome& outcome) {
       outcome.count(Rerun::from_start), outcome.count(Rerun::from_snapshot), outcome.steps, outcome.messages);
 }
 
-void print_json(const replay::Outcome& outcome) {
+void print_json(const replay::Outcome& outcome, Changes& changes) {
   using Json = nlohmann::ordered_json;
-  Json differences = Json::array();
-  for (const replay::Difference& difference : outcome.differences)
-    differences.push_back(
-        {{"federate", difference.name}, {"tag", tag_json(difference.tag)}, {"how", difference.how}});
-  fmt::print("{}\n", json_line(Json{{"differences", differences},
-                                    {"from_start", outcome.count(Rerun::from_start)},
-                                    {"from_snapshot", outcome.count(Rerun::from_snapshot)},
-                                    {"not_rerun", outcome.count(Rerun::not_at_all)},
-                                    {"without_code", outcome.count(Rerun::without_code)},
-                                    {"steps", outcome.steps},
-                                    {"messages", outcome.messages}}));
-}
-
-/// With `python`, it reruns only the steps of that kept code.
-replay::Outcome make_pass(const ReplayCommandOptions& options, std::optional<CodeId> python) {
-  audit::StoredHistory history{options.folders, false};
-  const std::vector<bool> chosen = choose_federates(history.plan(), options.federates);
-  abi::Catalog catalog = module::load_all(options.modules);
-  std::optional<folder::KeptCode> kept;
-  if (options.modules.empty()) {
-    for (const ShardSpec& shard : history.plan().shards)
-      std::ranges::copy(change::stand_ins(shard.types).types, std::back_inserter(catalog.types));
-    folder::KeptCode::Options where{.python = python.value_or(unknown_code), .warn = remark};
-    for (const folder::FolderView& view : folder::find_folders(options.folders))
-      where.folders.push_back(folder::keeper_of(view).value_or(view.path()));
-    kept.emplace(abi::Catalog{}, std::move(where));
-  }
-  os::keep_c_locale();
-  std::deque<replay::ShardReplay> shards;
-  for (const ShardSpec& shard : history.plan().shards) {
-    if (!shards.emplace_back(shard, catalog, chosen, kept ? &*kept : nullptr, python).wanted())
-      history.pass_over(shard.id);
-  }
-  if (std::ranges::none_of(shards, &replay::ShardReplay::wanted))
-    throw Error("there is nothing to rerun: sinks and ingress ports are not replayed");
-
-  const audit::Violations damage =
-      history.finish([&](ShardId shard, const storage::Entry& entry) { shards[shard].feed(entry); });
-  if (damage.count > 0) throw Error("{}", audit::to_text(damage.first.front()));
-  if (!python) std::ranges::for_each(history.damage(), remark);
-  replay::Outcome outcome;
-  for (replay::ShardReplay& shard : shards) outcome.add(shard.finish());
-  return outcome;
+  const auto listed = [](const std::vector<replay::Difference>& differences) {
+    Json all = Json::array();
+    for (const replay::Difference& each : differences)
+      all.push_back({{"federate", each.name}, {"tag", tag_json(each.tag)}, {"how", each.how}});
+    return all;
+  };
+  fmt::print("{{\"changes\":[");
+  changes.print();
+  const std::string rest = json_line(Json{{"differences", listed(outcome.differences)},
+                                          {"cut_short", listed(outcome.cut_short)},
+                                          {"lacks", changes.lacks()},
+                                          {"from_start", outcome.count(Rerun::from_start)},
+                                          {"from_snapshot", outcome.count(Rerun::from_snapshot)},
+                                          {"not_rerun", outcome.count(Rerun::not_at_all)},
+                                          {"without_code", outcome.count(Rerun::without_code)},
+                                          {"steps", outcome.steps},
+                                          {"messages", outcome.messages}});
+  fmt::print("],{}\n", rest.substr(1));
 }
 
 void replay_history(const ReplayCommandOptions& options) {
-  compute_as_in(options.folders.front());
-  replay::Outcome outcome = make_pass(options, std::nullopt);
+  const PastOptions& past = options.past;
+  compute_as_in(past.folders);
+  Changes changes{options.json};
+  Look look{.compares = true,
+            .list = [&](ShardId shard, WallTime, const Line& line) { changes.add(shard, line); }};
+  if (!past.modules.empty()) look.kinds = {"decision"};
+  replay::Outcome outcome = look_back(past, look);
   // Two versions of a Python module cannot share an interpreter.
-  for (const CodeId code : options.modules.empty() ? outcome.python_codes : std::vector<CodeId>{}) {
+  for (const CodeId code : past.modules.empty() ? outcome.python_codes : std::vector<CodeId>{}) {
+    look.python = code;
     outcome.add(from_bytes<replay::Outcome>(
         os::run_in_child(fmt::format("the replay with the code {}", code_name(code)),
-                         [&] { return to_bytes(make_pass(options, code)); })));
+                         [&] { return to_bytes(look_back(past, look)); })));
   }
-  options.json ? print_json(outcome) : print(outcome);
+  options.json ? print_json(outcome, changes) : print(outcome, changes);
   if (outcome.count(Rerun::without_code) > 0) {
     throw Error(
         "{} federates could not be rerun: these folders lack code that they ran. Give it with --module",
@@ -119,18 +163,13 @@ void add_replay(CLI::App& app) {
   const auto options = std::make_shared<ReplayCommandOptions>();
   CLI::App& command =
       *app.add_subcommand("replay", "Rerun federates from a stored history and compare bytes");
-  add_folders(command, options->folders);
-  add_federates(command, options->federates);
-  command
-      .add_option("--module", options->modules,
-                  "A shared module or Python file to run in place of the code that ran; may be repeated")
-      ->allow_extra_args(false)
-      ->type_name("FILE");
+  options->past.add_to(command);
   command.add_flag("--json", options->json, "Print the differences and the counts as JSON");
   command.footer(R"(Example: tagwarden replay tagwarden-data --module build/port.so --federate ledger
 
-Exit codes: 0 every byte is the same; 1 a federate differs, none could be rerun, or an error.)");
-  command.callback([options] { replay_history(*options); });
+Exit codes: 0 every byte is the same; 1 a federate differs, none could be rerun, or an error; 2 the
+federation is out of reach.)");
+  set_client_callback(command, [options] { replay_history(*options); });
 }
 
 }  // namespace tw::cli

@@ -18,12 +18,8 @@ void add_federates(CLI::App& command, std::vector<std::string>& patterns) {
 }
 
 std::vector<bool> choose_federates(const Plan& plan, const std::vector<std::string>& patterns) {
-  const std::vector<std::string> names = plan::federate_names(plan);
-  std::vector<bool> chosen(names.size(), patterns.empty());
-  for (const std::string& pattern : patterns) {
-    for (const std::uint32_t id : config::select(names, pattern)) chosen[id] = true;
-  }
-  return chosen;
+  if (patterns.empty()) return std::vector<bool>(plan.placements.size(), true);
+  return config::select_any(plan::federate_names(plan), patterns);
 }
 
 }  // namespace tw::cli

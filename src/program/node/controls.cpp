@@ -1,5 +1,6 @@
 #include "node/controls.hpp"
 
+#include "node/black_box.hpp"
 #include "node/logging.hpp"
 #include "node/worker_thread.hpp"
 #include "os/system_clock.hpp"
@@ -14,10 +15,11 @@ constexpr Duration longest_patience = std::chrono::seconds{5};
 }  // namespace
 
 Controls::Controls(const folder::DataFolder& folder, std::map<std::uint32_t, WorkerThread>& workers,
-                   const Holdings& holdings, std::function<void()> restart)
+                   const Holdings& holdings, const BlackBox& black_box, std::function<void()> restart)
     : folder_(folder),
       workers_(workers),
       holdings_(holdings),
+      black_box_(black_box),
       restart_(std::move(restart)),
       process_(os::wall_time().count()),
       drained_(folder.drained()) {
@@ -63,6 +65,7 @@ protocol::NodeStatus Controls::status(const protocol::GetNode& asked) const {
     if (!holdings_.worker_of(shard)) continue;
     protocol::CopyStatus& copy = status.copies.emplace_back(protocol::CopyStatus{.shard = shard});
     if (const auto found = told.find(shard); found != told.end()) copy.status = std::move(found->second);
+    if (copy.status) copy.status->black_box_failure = black_box_.failure();
     // A copy goes on writing and syncing the file that it has open.
     if (std::error_code gone;
         copy.status &&

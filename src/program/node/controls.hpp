@@ -10,6 +10,7 @@
 
 namespace tw::node {
 
+class BlackBox;
 class WorkerThread;
 
 /// What an operator asks of the node as a whole. It is not for the main thread or a worker, since it waits
@@ -18,18 +19,20 @@ class Controls {
  public:
   /// `workers` is complete before the first call, and does not change afterwards.
   Controls(const folder::DataFolder& folder, std::map<std::uint32_t, WorkerThread>& workers,
-           const Holdings& holdings, std::function<void()> restart);
+           const Holdings& holdings, const BlackBox& black_box, std::function<void()> restart);
 
   /// Nothing if the question is for the directory. Throws Error.
   std::optional<protocol::NodeStatus> answer(const protocol::Question& question);
   /// Several threads may call it at once.
   [[nodiscard]] protocol::NodeStatus status(const protocol::GetNode& asked) const;
   [[nodiscard]] protocol::NodeStatus without_copies() const;
+  [[nodiscard]] const BlackBox& black_box() const { return black_box_; }
 
  private:
   const folder::DataFolder& folder_;
   std::map<std::uint32_t, WorkerThread>& workers_;
   const Holdings& holdings_;
+  const BlackBox& black_box_;
   std::function<void()> restart_;
   std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
   std::uint64_t process_;

@@ -21,12 +21,14 @@ bool is_for_anyone(const protocol::Question& question) {
 }  // namespace
 
 DirectoryServer::DirectoryServer(const Setup& setup, Controls& controls, Monitor& monitor, CodeReceiver& code,
-                                 ChangeDesk& changes, Gossip::Adopt adopt, OnExit on_exit)
+                                 ChangeDesk& changes, BlackBox& black_box, Gossip::Adopt adopt,
+                                 OnExit on_exit)
     : setup_(setup),
       controls_(controls),
       monitor_(monitor),
       code_(code),
       changes_(changes),
+      black_box_(black_box),
       on_exit_(std::move(on_exit)),
       clients_(loop_, station_),
       gossip_(loop_.io(), station_, setup.known, setup.planned, std::move(adopt)),
@@ -44,7 +46,7 @@ void DirectoryServer::answer(net::Stream stream) {
     clients_.add(
         std::move(stream),
         [this, peer](net::ClientTable::Id client, ByteView frame) { on_frame(client, frame, peer.get()); },
-        [this](net::ClientTable::Id client) { uploads_.erase(client); });
+        [this](net::ClientTable::Id client) { uploads_.erase(client); replies_.erase(client); });
   });
 }
 
@@ -89,6 +91,8 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, cons
       return clients_.send(client, to_bytes(protocol::Answer{gossip_.changes_since(asked->digest)}));
     if (const auto* told = std::get_if<protocol::NodeGossip>(&question))
       return clients_.send(client, to_bytes(protocol::Answer{gossip_.answer(*told)}));
+    if (const auto* asked = std::get_if<protocol::AskBlackBox>(&question))
+      return ask_black_box(client, *asked);
     if (const std::optional<protocol::Answer> done = transfer(client, question))
       return clients_.send(client, to_bytes(*done));
     if (const std::optional<protocol::Answer> past = ended_.answer(question, peer))
@@ -118,12 +122,32 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, cons
   clients_.send(client, to_bytes(answer));
 }
 
+void DirectoryServer::ask_black_box(net::ClientTable::Id client, const protocol::AskBlackBox& asked) {
+  replies_[client].clear();
+  black_box_.ask(asked.request, [this, client](std::shared_future<Bytes> reply) {
+    loop_.post([this, client, reply = std::move(reply)] {
+      if (!replies_.contains(client)) return;
+      protocol::Answer answer = protocol::Taken{};
+      try {
+        replies_[client] = reply.get();
+      } catch (const std::exception& error) {
+        answer = protocol::Unknown{error.what()};
+      }
+      clients_.send(client, to_bytes(answer));
+    });
+  });
+}
+
 std::optional<protocol::Answer> DirectoryServer::transfer(net::ClientTable::Id client,
                                                           const protocol::Question& question) {
   if (const auto* asked = std::get_if<protocol::Download>(&question)) {
     if (CodeLender::serves(*asked)) return lender_.read(setup_.folder.path(), *asked);
     if (changes_.shows_stop(asked->name) && changes_.begin()) on_exit_(std::nullopt, true);
-    return OfferedFiles{setup_.folder.path()}.read(*asked);
+    if (!asked->name.empty()) return OfferedFiles{setup_.folder.path()}.read(*asked);
+    const ByteView reply = replies_[client];
+    const ByteView rest = reply.subspan(std::min(asked->offset, reply.size()));
+    return protocol::FilePiece{reply.size(),
+                               copy_of(rest.first(std::min(rest.size(), protocol::file_piece_bytes)))};
   }
   if (const auto* piece = std::get_if<protocol::Upload>(&question)) {
     Bytes& file = uploads_[client];

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "net/transport.hpp"
+#include "node/black_box.hpp"
 #include "node/change_desk.hpp"
 #include "node/code_lender.hpp"
 #include "node/code_receiver.hpp"
@@ -25,7 +26,7 @@ class DirectoryServer {
 
   /// `adopt` and `on_exit` are called on the server's thread.
   DirectoryServer(const Setup& setup, Controls& controls, Monitor& monitor, CodeReceiver& code,
-                  ChangeDesk& changes, Gossip::Adopt adopt, OnExit on_exit);
+                  ChangeDesk& changes, BlackBox& black_box, Gossip::Adopt adopt, OnExit on_exit);
   ~DirectoryServer();
   DirectoryServer(const DirectoryServer&) = delete;
   DirectoryServer& operator=(const DirectoryServer&) = delete;
@@ -44,6 +45,7 @@ class DirectoryServer {
   void on_frame(net::ClientTable::Id client, ByteView frame, const trust::Peer* peer);
   /// None for a question that is not about files or changes.
   std::optional<protocol::Answer> transfer(net::ClientTable::Id client, const protocol::Question& question);
+  void ask_black_box(net::ClientTable::Id client, const protocol::AskBlackBox& asked);
   directory::Directory& directory();
 
   const Setup& setup_;
@@ -54,6 +56,8 @@ class DirectoryServer {
   CodeLender lender_;
   ChangeDesk& changes_;
   EndedGenerations ended_{setup_.folder};
+  BlackBox& black_box_;
+  std::map<net::ClientTable::Id, Bytes> replies_;  // The last from the black box.
   std::map<net::ClientTable::Id, Bytes> uploads_;
   OnExit on_exit_;
   net::EventLoop loop_;

@@ -1,6 +1,7 @@
 #include "node/monitor.hpp"
 
 #include "metrics/exposition.hpp"
+#include "node/black_box.hpp"
 #include "node/identity.hpp"
 #include "node/logging.hpp"
 #include "node/worker_thread.hpp"
@@ -50,6 +51,7 @@ void Monitor::serve(const Options& options) {
 metrics::Figures Monitor::figures() const {
   metrics::Figures figures;
   for (const auto& [number, worker] : workers_) worker.recorder().add_to(figures, net::monotonic());
+  for (auto& [shard, status] : figures.copies) status.black_box_failure = controls_.black_box().failure();
   return figures;
 }
 

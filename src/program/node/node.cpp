@@ -54,7 +54,10 @@ std::size_t edge_threads() {
 class Node final : Overseer {
  public:
   Node(const Options& options, containment::Legacy& legacy, Logging& logging);
-  ~Node() override { edge_.finish(); }
+  ~Node() override {
+    edge_.finish();
+    black_box_.finish(time_to_quit);
+  }
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
   /// Returns the exit code, or nothing if the process is to start again.
@@ -90,6 +93,9 @@ class Node final : Overseer {
   void shard_halted(ShardId shard, std::string reason) override;
   void superseded(bool by_earlier) override;
   void nodes_decided(const NodeList& list) override;
+  void black_box_set(std::uint64_t version, const BlackBoxSpec& box) override {
+    black_box_.set(version, box);
+  }
   void see_stop_through(Tag earliest, std::uint64_t number) override;
   void memory_suspect(Duration delay) override;
 
@@ -105,10 +111,12 @@ class Node final : Overseer {
   FailSafes fail_safes_;
   net::Listener listener_;
   Holdings holdings_{setup_.folder, setup_.shards};
+  BlackBox black_box_{setup_.folder, holdings_,
+                      [this] { return controls_.status({.brief = true, .patience = 2s}); }};
   net::Edge edge_{setup_.station, edge_threads(),
                   options_.realtime&& setup_.is_to_hold(&ShardSpec::realtime)};
   std::map<std::uint32_t, WorkerThread> workers_;
-  Controls controls_{setup_.folder, workers_, holdings_, [this] {
+  Controls controls_{setup_.folder, workers_, holdings_, black_box_, [this] {
                        containment_.legacy().note_request();
                        loop_.post([this] { restart("as an operator asks"); });
                      }};
@@ -147,7 +155,7 @@ Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging
           loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this),
           room_for_callers(*setup_.station.nodes.get(), setup_.station.node, setup_.shards, setup_.stops)),
       directory_(
-          setup_, controls_, monitor_, code_receiver_, changes_,
+          setup_, controls_, monitor_, code_receiver_, changes_, black_box_,
           [this](const KnownNodes& known) { take_up(known, setup_, holdings_, containment_, workers_); },
           [this](const std::optional<protocol::StopOutcome>& outcome, bool for_change) {
             loop_.post([=, this] { outcome ? on_stopped(*outcome, for_change) : quit_for_change(); });
@@ -180,6 +188,7 @@ std::optional<int> Node::run() {
   setup_.station.met_unknown_node = [this] { directory_.with_gossip(&Gossip::ask_soon); };
   edge_.claim(listener_.address());
   open_shards();
+  black_box_.start();
   monitor_.serve(options_);
   for (auto& [number, worker] : workers_) {
     for (auto& [other_number, other] : workers_) worker.transport().add_neighbour(other.transport());
@@ -212,6 +221,8 @@ std::optional<int> Node::run() {
     give_up_stop_.request_stop();
   if (!fail_safes_.stop_opening(time_to_retire / 2))
     exit_without("a sink that is stuck in its open", finish_printing() && !failed_ ? 0 : failure_code());
+  if (!black_box_.finish(time_to_quit / 2))
+    exit_without("the black box, which is stuck", failed_ ? failure_code() : 0);
   if (restarting_) return std::nullopt;
   return failed_ ? failure_code() : 0;
 }

@@ -26,6 +26,7 @@ class Overseer {
   /// Another process runs as this node, and has shut this one out of a shard.
   virtual void superseded(bool by_earlier) = 0;
   virtual void nodes_decided(const NodeList& list) = 0;
+  virtual void black_box_set(std::uint64_t version, const BlackBoxSpec& box) = 0;
   virtual void see_stop_through(Tag earliest, std::uint64_t number) = 0;
   /// A call into the module was abandoned, so the process should start again after `delay`.
   virtual void memory_suspect(Duration delay) = 0;

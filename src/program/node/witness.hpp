@@ -46,6 +46,9 @@ class Witness final : public shard::Observer {
   void settings_changed(const ShardSpec& shard, const history::SharedSettings& settings) override {
     recorder_.take(shard, settings);
   }
+  void black_box_set(std::uint64_t version, const BlackBoxSpec& box) override {
+    around_.overseer.black_box_set(version, box);
+  }
   void serving(const ShardSpec& shard, bool serving) override;
   void stop_requested(const ShardSpec& shard, std::uint32_t federate) override;
   void stop_unattended(const ShardSpec& shard, Tag stop, std::uint64_t number) override;

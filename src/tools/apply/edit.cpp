@@ -15,6 +15,7 @@
 #include "model/member_name.hpp"
 #include "module/json.hpp"
 #include "order/settings.hpp"
+#include "plan/lookup.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::apply {
@@ -39,18 +40,6 @@ std::vector<Difference> params_differences(const Schema& schema, const Bytes& be
   return found;
 }
 
-std::vector<bool> select_federates(const Plan& plan, const std::vector<std::string>& patterns) {
-  std::vector<std::string> names;
-  names.reserve(plan.placements.size());
-  for (const Placement place : plan.placements)
-    names.push_back(plan.shards[place.shard].federates[place.federate].name);
-  std::vector<bool> named(names.size());
-  for (const std::string& pattern : patterns) {
-    for (const std::uint32_t id : config::select(names, pattern)) named[id] = true;
-  }
-  return named;
-}
-
 std::string shortened(const std::string& text) {
   constexpr std::size_t most = 60;
   return text.size() <= most ? text : text.substr(0, most) + "...";
@@ -63,7 +52,7 @@ Edit::Edit(const Plan& stored, const history::Edition& in_force, const Plan& wan
     : based_on_(in_force.version),
       last_common_tag_(in_force.last_common_tag),
       shared_(order::shared_settings_of(wanted)),
-      takes_backlog_(select_federates(stored, backlog)) {
+      takes_backlog_(config::select_any(plan::federate_names(stored), backlog)) {
   shared_.code = in_force.shared.code;
   compare(wanted, based_on_ == 0 ? order::shared_settings_of(stored) : in_force.shared);
   const bool concerns_all = !differences_.empty();

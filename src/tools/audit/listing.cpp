@@ -29,9 +29,9 @@ Listing::Json to_json(const history::Overrun& overrun) {
 
 const std::set<std::string>& record_kinds() {
   static const std::set<std::string> kinds{
-      "step",  "message",    "effect",  "timeout", "tardy",    "overrun", "maxwait", "end",
-      "skip",  "quarantine", "release", "leader",  "stop",     "gap",     "shift",   "stall",
-      "lease", "code",       "holding", "tenure",  "settings", "move",    "dropped", "readmit"};
+      "step",       "message", "effect",   "timeout", "tardy",   "overrun", "maxwait",  "end",   "skip",
+      "quarantine", "release", "leader",   "stop",    "gap",     "shift",   "stall",    "lease", "code",
+      "holding",    "tenure",  "settings", "move",    "dropped", "readmit", "decision", "mark"};
   return kinds;
 }
 
@@ -55,7 +55,13 @@ Listing::Listing(const Graph& graph, const ShardSpec& shard, const Filter& filte
       wiring_(shard),
       filter_(filter),
       print_(std::move(print)),
-      channel_names_(wiring_.channels()) {}
+      channel_names_(wiring_.channels()),
+      holders_(shard.federates.size()) {
+  for (std::uint32_t federate = 0; federate < shard.federates.size() && !filter.holder.empty(); ++federate) {
+    const FederateSpec& spec = shard.federates[federate];
+    if (filter.federates[spec.id] && !spec.seat) concerned_.insert(federate);
+  }
+}
 
 void Listing::feed(const storage::Entry& entry) {
   entry_ = entry.index;
@@ -65,14 +71,34 @@ void Listing::feed(const storage::Entry& entry) {
 }
 
 bool Listing::wanted(std::string_view kind, std::uint32_t federate) const {
-  return (federate == none || filter_.federates[wiring_.federate(federate).id]) &&
-         filter_.kinds.contains(kind);
+  if (federate != none) {
+    const FederateSpec& spec = wiring_.federate(federate);
+    if (!filter_.federates[spec.id] ||
+        (spec.seat && !filter_.holder.empty() && holders_[federate] != filter_.holder))
+      return false;
+  } else if (!filter_.holder.empty() && concerned_.empty()) {
+    return false;
+  }
+  return filter_.kinds.contains(kind) &&
+         (!filter_.origin || filter_.span == WallSpan{} || filter_.span.contains(*filter_.origin + clock_));
+}
+
+void Listing::note_holder(const history::Tenure& tenure) {
+  if (!wiring_.federate(tenure.federate).seat) return;
+  holders_[tenure.federate] = tenure.holder;
+  if (tenure.is_on() && tenure.holder == filter_.holder) {
+    concerned_.insert(tenure.federate);
+  } else {
+    concerned_.erase(tenure.federate);
+  }
 }
 
 void Listing::list(std::string_view kind, std::uint32_t federate, const Json& details) {
   if (!wanted(kind, federate)) return;
   Json line{{"kind", kind}};
+  if (filter_.origin) line["time"] = wall_text(*filter_.origin + clock_);
   if (federate != none) line["federate"] = wiring_.federate(federate).name;
+  if (filter_.origin && federate != none && !holders_[federate].empty()) line["holder"] = holders_[federate];
   line.update(details);
   line.update({{"clock_ns", clock_.count()}, {"shard", wiring_.spec().id}, {"entry", entry_}});
   print_(line);
@@ -120,6 +146,13 @@ Listing::Json Listing::connection(std::uint32_t federate, std::uint32_t input) c
 }
 
 void Listing::on(const history::Step& step) {
+  if (decide_ && wiring_.kind(step.federate) == abi::Kind::federate && wanted("decision", step.federate)) {
+    if (const Json decision = decide_(step); !decision.is_null()) {
+      Json details{{"tag", tag_json(step.tag)}, {"phase", step.second_phase ? 2 : 1}};
+      details.update(decision);
+      list("decision", step.federate, details);
+    }
+  }
   if (!wanted("step", step.federate)) return;
   list("step", step.federate,
        {{"tag", tag_json(step.tag)}, {"phase", step.second_phase ? 2 : 1}, {"consumed", step.consumed}});
@@ -187,7 +220,10 @@ void Listing::on(const history::MaxwaitChange& change) {
 
 void Listing::on(const history::EndOfStream& end) { list("end", end.federate, Json::object()); }
 
-void Listing::on(const history::Tenure& tenure) { list("tenure", tenure.federate, history::to_json(tenure)); }
+void Listing::on(const history::Tenure& tenure) {
+  note_holder(tenure);
+  list("tenure", tenure.federate, history::to_json(tenure));
+}
 
 void Listing::on(const history::Dropped& dropped) {
   if (!wanted("dropped", dropped.federate)) return;
@@ -229,6 +265,7 @@ void Listing::on(const history::NewSettings& settings) {
 }
 
 void Listing::on(const history::Snapshot& snapshot) {
+  if (snapshot.tenure) note_holder(*snapshot.tenure);
   if (snapshot.settings) maxwaits_[snapshot.federate] = snapshot.settings->maxwait;
 }
 

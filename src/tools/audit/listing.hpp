@@ -10,6 +10,7 @@
 #include "audit/graph.hpp"
 #include "audit/wiring.hpp"
 #include "base/text.hpp"
+#include "base/wall_time.hpp"
 #include "history/batch.hpp"
 #include "storage/log.hpp"
 
@@ -25,12 +26,18 @@ class Listing {
 
   struct Filter {
     std::set<std::string, std::less<>> kinds;
-    std::vector<bool> federates;  // By FederateId. Records about the whole shard always pass.
+    std::vector<bool> federates;       // By FederateId.
+    std::optional<WallTime> origin{};  // With it, lines have their time of day and their seat's holder.
+    WallSpan span{};
+    std::string holder{};  // Of seats' records, only this holder's pass.
   };
 
   /// `graph`, `shard` and `filter` outlive the listing.
   Listing(const Graph& graph, const ShardSpec& shard, const Filter& filter,
           std::function<void(const Json&)> print);
+
+  /// Without this, no decisions are listed. It gives null for a step that is to have no such line.
+  void take_decisions_from(std::function<Json(const history::Step&)> decide) { decide_ = std::move(decide); }
 
   /// Throws DecodeError.
   void feed(const storage::Entry& entry);
@@ -64,6 +71,7 @@ class Listing {
   void on(const history::Gap& gap);
   void on(const history::Move& move);
 
+  void note_holder(const history::Tenure& tenure);
   [[nodiscard]] bool wanted(std::string_view kind, std::uint32_t federate = none) const;
   void list(std::string_view kind, std::uint32_t federate, const Json& details);
   [[nodiscard]] Json connection(std::uint32_t federate, std::uint32_t input) const;
@@ -77,6 +85,9 @@ class Listing {
   std::function<void(const Json&)> print_;
   std::vector<std::string> channel_names_;     // Filled in as they are needed.
   std::map<std::uint32_t, Maxwait> maxwaits_;  // Where they are not the plan's.
+  std::function<Json(const history::Step&)> decide_;
+  std::vector<std::string> holders_;   // The latest of each federate in a seat.
+  std::set<std::uint32_t> concerned_;  // With a holder in the filter: the federates that are its own now.
   Index entry_ = 0;
   Time clock_{};
   history::Bearing bearing_;

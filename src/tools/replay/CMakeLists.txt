@@ -1,1 +1,1 @@
-tagwarden_library(replay USES tw_shard)
+tagwarden_library(replay USES tw_module tw_shard)

@@ -13,6 +13,7 @@ void Outcome::add(const Outcome& more) {
   for (const CodeId code : more.python_codes) {
     if (std::ranges::count(python_codes, code) == 0) python_codes.push_back(code);
   }
+  cut_short.insert(cut_short.end(), more.cut_short.begin(), more.cut_short.end());
   differences.insert(differences.end(), more.differences.begin(), more.differences.end());
   std::ranges::sort(differences, {}, [](const Difference& it) { return std::pair{it.tag, it.federate}; });
   std::set<FederateId> seen;
@@ -30,11 +31,13 @@ ShardReplay::ShardReplay(const ShardSpec& spec, const abi::Catalog& catalog, con
 }
 
 void ShardReplay::feed(const storage::Entry& entry) {
+  if (decisions_ != nullptr) decisions_->begin_batch(entry, chosen_);
   if (entry.thin || !wanted()) return;
   if (!replayer_ || entry.index != replayer_->next()) {
-    retire_replayer();
+    start_over();
     first_ = entry.index;
     replayer_.emplace(spec_, catalog_, *shelf_, chosen_, first_, codes_);
+    if (decisions_ != nullptr) replayer_->show_to(*this);
   }
   replayer_->feed(entry);
   // A Release later in the log clears a federate's mark, so note it now.
@@ -49,8 +52,22 @@ void ShardReplay::feed(const storage::Entry& entry) {
   }
 }
 
-void ShardReplay::retire_replayer() {
+void ShardReplay::stepped(const history::Step& step, const order::Stepper& stepper) {
+  decisions_->stepped(replayer_.value().state(), step, stepper);
+}
+
+bool ShardReplay::tolerates(std::uint32_t federate, Tag tag, const std::string& difference) {
+  if (codes_ != nullptr) return false;
+  if (decisions_->is_wanted(replayer_.value().state(), federate))
+    tolerated_.try_emplace(federate, history::Quarantine{federate, tag, difference});
+  return true;
+}
+
+void ShardReplay::start_over() {
   if (!replayer_) return;
+  for (std::uint32_t federate = 0; federate < chosen_.size(); ++federate) {
+    if (replayer_->state().members[federate].health != order::Health::dormant) rerun_.insert(federate);
+  }
   outcome_.steps += replayer_->replay().steps_rerun();
   outcome_.messages += replayer_->replay().messages_compared();
   std::ranges::copy(replayer_->replay().python_codes(), std::back_inserter(outcome_.python_codes));
@@ -58,6 +75,7 @@ void ShardReplay::retire_replayer() {
 }
 
 Outcome ShardReplay::finish() {
+  start_over();
   for (std::uint32_t federate = 0; federate < chosen_.size(); ++federate) {
     if (!chosen_[federate]) continue;
     const FederateSpec& spec = spec_.federates[federate];
@@ -66,15 +84,17 @@ Outcome ShardReplay::finish() {
       outcome_.federates[spec.id] = Rerun::without_code;
       continue;
     }
-    const bool ran = replayer_ && replayer_->state().members[federate].health != order::Health::dormant;
+    const bool ran = rerun_.contains(federate);
     outcome_.federates[spec.id] = !ran          ? Rerun::not_at_all
                                   : first_ == 1 ? Rerun::from_start
                                                 : Rerun::from_snapshot;
-    if (const auto broken = broken_.find(federate); broken != broken_.end()) {
-      outcome_.differences.push_back({spec.id, spec.name, broken->second.tag, broken->second.reason});
-    }
+    const auto note = [&](const auto& marks, std::vector<Difference>& list) {
+      if (const auto mark = marks.find(federate); mark != marks.end())
+        list.push_back({spec.id, spec.name, mark->second.tag, mark->second.reason});
+    };
+    note(tolerated_, outcome_.differences);
+    note(broken_, tolerated_.contains(federate) ? outcome_.cut_short : outcome_.differences);
   }
-  retire_replayer();
   return outcome_;
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "replay/decisions.hpp"
 #include "shard/recover/replayer.hpp"
 #include "storage/file_shelf.hpp"
 
@@ -33,6 +34,8 @@ struct Outcome {
   std::uint64_t messages = 0;
   std::vector<std::optional<Rerun>> federates;  // By id. None for one that was not chosen.
   std::vector<Difference> differences;
+  std::vector<Difference>
+      cut_short;  // Where other code had gone on from a difference, and could go no further.
   std::vector<CodeId> python_codes;  // Those that have made steps. Each takes a pass in a process of its own.
 
   [[nodiscard]] std::size_t count(Rerun how) const {
@@ -43,7 +46,7 @@ struct Outcome {
 };
 
 /// Reruns some of one shard's federates over its log, each on its logged inputs alone.
-class ShardReplay {
+class ShardReplay final : order::Onlooker {
  public:
   /// `spec`, `catalog` and `codes` outlive it. `chosen` has a flag for each FederateId. With `codes` each
   /// step is rerun by the code that made it, and otherwise by the catalog's. They have only one Python
@@ -53,12 +56,17 @@ class ShardReplay {
 
   /// Whether any federate that has code to rerun was chosen.
   [[nodiscard]] bool wanted() const { return wanted_; }
+  /// It outlives this. The catalog's code then goes on from its own state where it writes something else.
+  void show_to(Decisions& decisions) { decisions_ = &decisions; }
   /// Entries come in ascending order. Throws Error if the catalog does not fit the shard.
   void feed(const storage::Entry& entry);
+  /// The next entries do not follow from the last.
+  void start_over();
   Outcome finish();
 
  private:
-  void retire_replayer();
+  void stepped(const history::Step& step, const order::Stepper& stepper) override;
+  bool tolerates(std::uint32_t federate, Tag tag, const std::string& difference) override;
 
   const ShardSpec& spec_;
   const abi::Catalog& catalog_;
@@ -72,6 +80,9 @@ class ShardReplay {
   Outcome outcome_;
   std::map<std::uint32_t, history::Quarantine> broken_;
   std::set<std::uint32_t> without_code_;
+  std::set<std::uint32_t> rerun_;
+  Decisions* decisions_ = nullptr;
+  std::map<std::uint32_t, history::Quarantine> tolerated_;
 };
 
 }  // namespace tw::replay

@@ -1,0 +1,49 @@
+#include "cli/black_boxes.hpp"
+#include "os/system_clock.hpp"
+
+namespace tw::cli {
+namespace {
+
+struct MarkOptions {
+  ConnectOptions connect;
+  std::optional<WallTime> at;
+  std::string note;
+};
+
+void mark(const MarkOptions& options) {
+  constexpr std::size_t longest_note = 1000;
+  if (options.note.size() > longest_note) throw Error("a note may have {} bytes", longest_note);
+  const black_box::AddMark request{{options.at.value_or(os::wall_time()), options.note}};
+  const std::vector<black_box::Source> nodes = black_boxes_of(options.connect);
+  std::size_t marked = 0;
+  WallSpan kept;
+  for (const black_box::Source& node : nodes) {
+    try {
+      kept = node.ask(request);
+      ++marked;
+    } catch (const std::runtime_error& error) {
+      remark(fmt::format("{}: {}", node.name, error.what()));
+    }
+  }
+  if (marked == 0) throw Error("no node has taken the mark");
+  fmt::print("marked {} on {} of {} nodes, which keep what they have from {} to {}\n",
+             wall_text(request.mark.at), marked, nodes.size(), wall_text(kept.from), wall_text(kept.to));
+  if (marked < nodes.size()) throw CLI::RuntimeError(exit_unavailable);
+}
+
+}  // namespace
+
+void add_mark(CLI::App& app) {
+  const auto options = std::make_shared<MarkOptions>();
+  CLI::App& command = *app.add_subcommand("mark", "Have the black box keep the time around one moment");
+  command.add_option("note", options->note, "What happened; `history` shows it");
+  add_wall_time(command, "--at", "Such as 14:03:05 or '2min ago' [now]",
+                [options](WallTime time) { options->at = time; });
+  options->connect.add_to(command, "30s", "How long to wait for each answer");
+  command.footer(R"(Example: tagwarden mark 'near miss at berth 4' --at '2min ago' --cluster cluster.toml
+
+Exit codes: 0 marked; 1 an error; 2 some node has not taken the mark.)");
+  set_client_callback(command, [options] { mark(*options); });
+}
+
+}  // namespace tw::cli

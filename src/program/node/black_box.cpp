@@ -1,0 +1,114 @@
+#include "node/black_box.hpp"
+
+#include <boost/asio/post.hpp>
+
+#include "black_box/recorder.hpp"
+#include "node/logging.hpp"
+#include "os/priority.hpp"
+#include "os/system_clock.hpp"
+
+namespace tw::node {
+namespace {
+
+constexpr Duration between_recordings = std::chrono::milliseconds{100};
+/// So that a recorder which is catching up leaves the disk to the commits.
+constexpr Duration between_portions = std::chrono::milliseconds{2};
+constexpr std::chrono::seconds stuck_recording{10};
+
+void become_background(const char* name) {
+  ::pthread_setname_np(::pthread_self(), name);
+  os::make_nicer(5);
+}
+
+std::optional<storage::Position> commit_as_leader(const protocol::NodeStatus& node, ShardId shard) {
+  for (const auto& [id, status] : node.copies) {
+    if (id == shard && status && status->role == "leader")
+      return storage::Position{status->term, status->committed};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+BlackBox::BlackBox(const folder::FolderView& folder, const Holdings& holdings,
+                   std::function<protocol::NodeStatus()> status)
+    : folder_(folder),
+      holdings_(holdings),
+      desk_(black_box::Desk::Node{
+          folder, [this] { return settings().spec; },
+          [status = std::move(status)](ShardId shard) { return commit_as_leader(status(), shard); },
+          leaving_.get_token()}) {
+  boost::asio::post(answerer_, [] { become_background("history"); });
+}
+
+BlackBox::~BlackBox() { leaving_.request_stop(); }
+
+void BlackBox::start() {
+  if (const std::vector<const ShardSpec*> shards = holdings_.expected(); !shards.empty())
+    settings_.spec = shards.front()->retention.black_box;
+  recorded_ = std::async(std::launch::async, [this] { record(); });
+}
+
+void BlackBox::set(std::uint64_t version, const BlackBoxSpec& spec) {
+  const std::scoped_lock lock{mutex_};
+  if (version > settings_.version) settings_ = {version, spec};
+  changed_.notify_all();
+}
+
+BlackBox::Settings BlackBox::settings() const {
+  const std::scoped_lock lock{mutex_};
+  return settings_;
+}
+
+std::string BlackBox::failure() const {
+  const std::scoped_lock lock{mutex_};
+  if (busy_since_ && os::read_clock(CLOCK_MONOTONIC) > *busy_since_ + stuck_recording)
+    return fmt::format("has waited for a disk for over {} s", stuck_recording.count());
+  return failure_;
+}
+
+void BlackBox::record() {
+  become_background("black-box");
+  black_box::Recorder recorder{folder_};
+  const std::stop_token leaving = leaving_.get_token();
+  while (true) {
+    const Settings wanted = settings();
+    const Duration now = os::read_clock(CLOCK_MONOTONIC);
+    recorder.set(wanted.spec, wanted.version.has_value());
+    if (leaving.stop_requested()) return recorder.finish(holdings_.held(), now);
+    const bool more = recorder.poll(holdings_.held(), now);
+    std::string failure = recorder.failure(now);
+    if (!failure.empty() && failure != failure_) spdlog::warn("the black box {}", failure);
+
+    std::unique_lock lock{mutex_};
+    failure_.swap(failure);
+    busy_since_.reset();
+    changed_.wait_for(lock, leaving, more ? between_portions : between_recordings, [] { return false; });
+    if (wanted.spec.federates.empty())
+      changed_.wait(lock, leaving, [this] { return !settings_.spec.federates.empty(); });
+    busy_since_ = os::read_clock(CLOCK_MONOTONIC);
+  }
+}
+
+void BlackBox::ask(Bytes request, std::function<void(std::shared_future<Bytes>)> take) {
+  boost::asio::post(answerer_, [this, request = std::move(request), take = std::move(take)] {
+    if (leaving_.stop_requested()) return;
+    std::packaged_task<Bytes()> reply{[&] { return desk_.answer(from_bytes<black_box::Request>(request)); }};
+    reply();
+    take(reply.get_future().share());
+  });
+}
+
+bool BlackBox::finish(Duration patience) {
+  leaving_.request_stop();
+  const auto end = std::chrono::steady_clock::now() + patience;
+  const auto is_done = [end](const std::future<void>& work) {
+    return !work.valid() || work.wait_until(end) == std::future_status::ready;
+  };
+  const auto idle = std::make_shared<std::promise<void>>();
+  const std::future<void> answered = idle->get_future();
+  boost::asio::post(answerer_, [idle] { idle->set_value(); });
+  return is_done(recorded_) && is_done(answered);
+}
+
+}  // namespace tw::node

@@ -1,0 +1,143 @@
+#include "black_box/block.hpp"
+
+namespace tw::black_box {
+namespace {
+
+template <class Record, class... Kinds>
+concept OneOf = (std::same_as<Record, Kinds> || ...);
+
+template <class Note>
+concept AboutOneFederate =
+    OneOf<Note, history::Timeout, history::Tardy, history::Stamp, history::Overrun, history::MaxwaitChange,
+          history::EndOfStream, history::Skip, history::StopRequest, history::Quarantine, history::Release,
+          history::Snapshot, history::NewCode, history::Saved, history::Tenure, history::NewSettings,
+          history::Dropped, history::CodeSpans>;
+
+template <class Note>
+concept AboutAllFederates =
+    OneOf<Note, history::Resume, history::StopAt, history::Gap, history::Bearing, history::Passage,
+          history::Stall, history::Holding, history::Move, history::Absence>;
+
+bool is_set(const std::vector<std::uint8_t>& flags, std::uint32_t id) {
+  return id < flags.size() && flags[id] != 0;
+}
+
+}  // namespace
+
+Members members_of(const ShardSpec& shard, const std::vector<bool>& is_chosen) {
+  Members members;
+  for (std::uint32_t federate = 0; federate < shard.federates.size(); ++federate) {
+    if (is_chosen[shard.federates[federate].id]) members.push_back(federate);
+  }
+  return members;
+}
+
+class Sieve::Pass {
+ public:
+  Pass(Sieve& sieve, Block& block) : sieve_(sieve), block_(block) {}
+
+  void operator()(const history::ClockReading& reading) { clock_ = reading.now; }
+  void operator()(const history::Step& step) {
+    if (keeps(step.federate)) out().step(step.federate, step.tag, step.second_phase, step.consumed);
+  }
+  void operator()(const history::Emit& emit) {
+    if (is_set(sieve_.keeps_channel_, emit.channel)) out().emit(emit.channel, emit.tag, emit.payload);
+  }
+  void operator()(const history::Arrive& arrive) {
+    if (is_set(sieve_.keeps_channel_, arrive.channel))
+      out().arrive(arrive.channel, arrive.tag, arrive.payload);
+  }
+  void operator()(const history::Effect& effect) {
+    if (keeps(effect.federate))
+      out().effect(effect.federate, effect.input, effect.tardy, effect.tag, effect.payload);
+  }
+
+  template <AboutAllFederates Note>
+  void operator()(const Note& note) {
+    out().note(note);
+  }
+
+  template <AboutOneFederate Note>
+  void operator()(const Note& note) {
+    if (!keeps(note.federate)) return;
+    out().note(note);
+    if constexpr (OneOf<Note, history::Timeout, history::Tardy, history::Quarantine>)
+      block_.has_incident = true;
+    if constexpr (OneOf<Note, history::Snapshot, history::NewCode>) {
+      if (note.code != unknown_code) block_.codes.insert(note.code);
+    }
+    if constexpr (std::same_as<Note, history::Snapshot>) {
+      if (note.tenure && !note.is_vacant())
+        block_.label.seats.push_back({note.tenure->holder, note.federate});
+    }
+    if constexpr (std::same_as<Note, history::Tenure>) {
+      block_.label.seats.push_back({note.holder, note.federate});
+      block_.has_incident |= note.sign == Sign::forced || note.sign == Sign::expired;
+    }
+  }
+
+  /// No replay needs the tables that can be large.
+  void operator()(history::Checkpoint checkpoint) {
+    checkpoint.sessions.clear();
+    checkpoint.known_ids.clear();
+    checkpoint.totals.clear();
+    checkpoint.absences.clear();
+    checkpoint.edition = {};
+    out().note(checkpoint);
+    block_.label.starts_round = true;
+  }
+
+ private:
+  [[nodiscard]] bool keeps(std::uint32_t federate) const { return is_set(sieve_.keeps_federate_, federate); }
+
+  history::Writer& out() {
+    if (clock_) sieve_.kept_.clock(*clock_);
+    clock_.reset();
+    return sieve_.kept_;
+  }
+
+  Sieve& sieve_;
+  Block& block_;
+  std::optional<Time> clock_;  // Not written yet.
+};
+
+Sieve::Sieve(const ShardSpec& shard, const Members& federates)
+    : keeps_federate_(shard.federates.size()), keeps_channel_(shard.all_channels()) {
+  for (const std::uint32_t federate : federates) {
+    keeps_federate_.at(federate) = 1;
+    for (const InputSpec& input : shard.federates[federate].inputs) keeps_channel_[input.channel] = 1;
+    for (const OutputSpec& output : shard.federates[federate].outputs)
+      std::fill_n(keeps_channel_.begin() + output.first_channel, output.width, 1);
+  }
+}
+
+Block Sieve::sift(ByteView batch) {
+  Block block;
+  const history::BatchHeader header = history::take_header(batch);
+  kept_.clear();
+  history::scan_records(batch, Pass{*this, block});
+  block.bytes = block.batches.emplace_back(kept_.seal(header)).size();
+  return block;
+}
+
+BlockMaker::BlockMaker(const ShardSpec& shard, Members federates, WallTime origin, std::size_t most_bytes)
+    : federates_(std::move(federates)), sieve_(shard, federates_), origin_(origin), most_bytes_(most_bytes) {}
+
+void BlockMaker::add(const storage::Entry& entry, std::deque<Block>& blocks) {
+  if (entry.thin) return;
+  Block one = sieve_.sift(*entry.payload);
+  const WallTime sealed = origin_ + header_of(*entry.payload).sealed;
+  if (std::exchange(next_, entry.index + 1) != entry.index || blocks.empty() || one.label.starts_round ||
+      blocks.back().bytes >= most_bytes_)
+    blocks.push_back({{entry.index, entry.index, {sealed, sealed}, one.label.starts_round, federates_}});
+  Block& block = blocks.back();
+  block.label.last = entry.index;
+  block.label.sealed = {std::min(block.label.sealed.from, sealed), std::max(block.label.sealed.to, sealed)};
+  std::ranges::move(one.label.seats, std::back_inserter(block.label.seats));
+  block.batches.push_back(std::move(one.batches.front()));
+  block.bytes += one.bytes;
+  block.codes.merge(one.codes);
+  block.has_incident |= one.has_incident;
+}
+
+}  // namespace tw::black_box

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+
+#include "black_box/requests.hpp"
+
+namespace tw::black_box {
+
+/// A span for which no black box has a shard's records.
+struct Lack {
+  ShardId shard = 0;
+  WallSpan span;
+  Members federates;  // Empty: all.
+};
+
+/// One shard's entries in a span of time, put together from whichever black boxes have them.
+class Playback {
+ public:
+  struct Listener {
+    std::function<void(const storage::Entry&)> entry;
+    /// The entries that follow have a federate whose last ones were left out.
+    std::function<void()> start_over;
+    std::function<void(const Lack&)> lack;
+  };
+
+  struct Wanted {
+    FindBlocks blocks;
+    Members regardless;        // Of those federates, these are played whether or not the vehicle held them.
+    bool are_named = false;    // So each of these that is not recorded is a lack.
+    WallTime began{};          // The generation did not run before this,
+    WallTime ended = forever;  // and is known to have run until this.
+  };
+
+  /// `sources` outlive it.
+  Playback(const std::vector<const Source*>& sources, Wanted wanted,
+           std::function<void(const std::string&)> warn);
+
+  /// Those that it plays.
+  [[nodiscard]] const Members& federates() const { return federates_; }
+  /// Whether any black box has anything of the shard.
+  [[nodiscard]] bool has_recorded() const { return has_recorded_; }
+  /// How far it has got.
+  [[nodiscard]] WallTime reached() const { return reached_; }
+  /// Goes on a little. Returns false at the end.
+  bool play(const Listener& listener);
+
+ private:
+  struct Candidate {
+    Offer offer;
+    const Source* source = nullptr;
+    const Members* federates = nullptr;
+  };
+
+  void take(const Source& source, Offers offers);
+  std::optional<Candidate> next_candidate();
+  [[nodiscard]] bool is_needed(const Offer& offer) const;
+  void begin(const Candidate& block, const Listener& listener);
+  void tell_of(const Lack& lack, const Listener& listener) const;
+
+  Wanted wanted_;
+  std::function<void(const std::string&)> warn_;
+  Members federates_;
+  std::set<Members> choices_;
+  std::multimap<Index, Candidate> candidates_;  // By their first entries.
+  std::map<WallTime, WallTime> seated_;         // When the vehicle held a seat: by each end, its start.
+  bool has_recorded_ = false;
+  bool reaches_present_ = false;
+  Index next_ = 1;
+  WallTime reached_;
+  std::deque<Bytes> batches_;  // From `next_` on.
+  Members played_;
+  Members interrupted_;
+  Lack unrecorded_;
+};
+
+}  // namespace tw::black_box

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "black_box/store.hpp"
+
+namespace tw::black_box {
+
+/// Copies the chosen federates' records from a node's logs to its black box. It reads the logs' files as any
+/// tool does, so no shard waits for it, or keeps anything for it. No call throws.
+class Recorder {
+ public:
+  /// `node` outlives it.
+  explicit Recorder(const folder::FolderView& node) : node_(node) {}
+
+  /// Until the settings are `certain` it only reads ahead, since an outdated size would delete too much.
+  void set(const BlackBoxSpec& spec, bool certain);
+  /// Does a little for each of the shards that the node has a copy of. Returns whether there is more.
+  bool poll(const std::vector<const ShardSpec*>& held, Duration now);
+  /// Records all that is known to be committed, for a node that is leaving.
+  void finish(const std::vector<const ShardSpec*>& held, Duration now);
+  /// Goes on from "the black box". Empty if all is well.
+  [[nodiscard]] std::string failure(Duration now) const { return now < failure_shown_until_ ? failure_ : ""; }
+
+ private:
+  struct Follower {
+    std::optional<storage::LogReader> log;
+    std::optional<BlockMaker> maker;
+    std::deque<Block> unwritten;
+    Index read = 0;
+    Index committed = 0;
+    bool has_read = false;
+    Duration retry_at{};
+  };
+
+  const Members& chosen_in(ShardId shard);
+  Follower& follower_of(ShardId shard);
+  bool read_some(const ShardSpec& shard, Follower& follower, Duration now);
+  void drop_uncommitted(Follower& follower) const;
+  /// The last block may still grow, unless `follower` is to read no further.
+  void write_committed(ShardId shard, Follower& follower, bool ends);
+  bool attempt(Duration now, const std::function<void()>& work);
+  void fail(std::string failure, Duration until);
+
+  const folder::FolderView& node_;
+  BlackBoxSpec spec_;
+  bool is_certain_ = false;
+  std::vector<Members> chosen_;  // By shard, once it has been worked out.
+  std::optional<Store> store_;
+  std::map<ShardId, Follower> followers_;
+  Duration retry_at_{};
+  Duration expire_at_{};
+  std::string failure_;
+  Duration failure_shown_until_{};
+};
+
+}  // namespace tw::black_box
