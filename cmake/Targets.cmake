@@ -42,6 +42,19 @@ function(tagwarden_tests name)
                        PROPERTIES TIMEOUT 600)
 endfunction()
 
+# Adds the cases of a class in `name`_test.py. Most of a case is waiting, so each is a test of its own.
+function(tagwarden_rig_cases name class)
+  set(script ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${script})
+  file(STRINGS ${script} lines REGEX "def test_")
+  foreach(line IN LISTS lines)
+    string(REGEX REPLACE ".*def test_([a-z_]+).*" "\\1" case "${line}")
+    add_test(NAME ${name}.${case} COMMAND /usr/bin/python3 -B ${script} ${class}.test_${case})
+    set_tests_properties(${name}.${case} PROPERTIES TIMEOUT 600 ENVIRONMENT
+                         "TAGWARDEN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/monitoring")
+  endforeach()
+endfunction()
+
 # Builds the folder into the library tw_`name`, and the tests beside it.
 function(tagwarden_library name)
   cmake_parse_arguments(ARG "" "" "USES;TESTS_USE" ${ARGN})

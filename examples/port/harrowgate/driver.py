@@ -73,6 +73,8 @@ def parse(arguments: list[str]) -> argparse.Namespace:
         help="one fault after another, every 2-4 s, of any kind and on any node")
     add("--changes", action="store_true",
         help="change a braking margin, a maxwait and the tariff during the run")
+    add("--black-box", nargs="?", const="1GiB", metavar="SIZE",
+        help="record every guard's steps, in this much of each node's disk [1GiB]")
     add("--verify", action="store_true", help="check every message, and every ledger statement")
     add("--watched", action="store_true",
         help="keep the page open in Chromium, Prometheus scraping, and a subscriber to 100 brakes")
@@ -119,7 +121,7 @@ def run_port(options: argparse.Namespace, home: Home) -> tuple[int, dict[str, An
                      settings.surge or 1)
     federation = write_federation(layout, home.folder, settings.nodes if settings.pinned else None,
                                   bool(settings.gateways), bool(settings.vehicles), settings.radio,
-                                  settings.deadline)
+                                  settings.deadline, settings.black_box)
     changes = Changes(home, federation)
     gateways = Gateways(home, layout, settings.gateways, options.fault, settings.deadline)
     vehicles = None

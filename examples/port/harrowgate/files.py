@@ -21,7 +21,8 @@ SENSOR_TIMERS = {"lidar": "sweep", "radar": "ping", "pose": "sample"}
 
 
 def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, gateways: bool = False,
-                     seats: bool = False, radio: bool = False, deadline_ms: int = DEADLINE_MS) -> Path:
+                     seats: bool = False, radio: bool = False, deadline_ms: int = DEADLINE_MS,
+                     black_box: str = "") -> Path:
     """With `pinned_nodes`, sensors and drives are pinned across that many nodes."""
     folder.mkdir(parents=True, exist_ok=True)
     write_table(folder / "zones.csv", [
@@ -42,6 +43,8 @@ def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, gat
         members = [zone.machines for zone in layout.zones]
     if layout.surges:
         parts.append("surge.toml")
+    if black_box:
+        parts.append("black_box.toml")
     vehicles = string.Template("\n".join((TEMPLATE.parent / "vehicles" / part).read_text() for part in parts))
     outside = ", ".join(f"{own[0]}..{own[-1]}" for zone, own in zip(layout.zones, members) if zone.surge == 1)
     path = folder / "federation.toml"
@@ -53,7 +56,8 @@ def write_federation(layout: Layout, folder: Path, pinned_nodes: int | None, gat
         vehicles=vehicles.substitute(
             {sensor: sensor_keys(layout, sensor, timer) for sensor, timer in SENSOR_TIMERS.items()},
             fusion=fusion_keys(layout, seats), brakes="guard" if seats else "drive", outside=outside,
-            delivery=ROUND_TRIP_ON_THE_RADIO if radio else "0ms", deadline=f"{deadline_ms}ms")))
+            delivery=ROUND_TRIP_ON_THE_RADIO if radio else "0ms", deadline=f"{deadline_ms}ms",
+            black_box=black_box)))
     return path
 
 

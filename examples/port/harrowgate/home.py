@@ -32,6 +32,7 @@ class Settings:
     free_running: bool = False
     surge: int = 0  # Its factor.
     deadline: int = DEADLINE_MS
+    black_box: str = ""  # Its size.
 
     def __post_init__(self) -> None:
         if self.radio and not self.vehicles:
