@@ -8,12 +8,14 @@ from datetime import datetime
 
 from rig import BUILD, ROOT, TAGWARDEN, Rig, eventually
 
+# A log is trimmed segment by segment, so the other counters fill those.
 FEDERATION = """
 retention.replay_window = "{window}"
 ingress.gap = {{ rows = [{{ zone = 0 }}, {{ zone = 1 }}] }}
 federate.guard = {{ type = "Guard", rows = [{{ zone = 0 }}, {{ zone = 1 }}] }}
 federate.counter = {{ type = "Counter", params.noise_words = {noise} }}
-federate.other = {{ type = "Counter" }}
+federate.other = {{ type = "Counter", count = 2, params.noise_words = 200 }}
+together = [{{ federates = ["guard[0]", "other[0]", "counter"] }}, {{ federates = ["guard[1]", "other[1]"] }}]
 connect = [{{ from = "gap", to = "guard" }}]
 pool.near = {{ federates = ["gap", "guard"], by = {{ column = "zone" }} }}
 """
@@ -58,7 +60,7 @@ class RecordingTest(Rig):
         return self.history("--federate=counter", "--kind=step", *arguments)
 
     def run_on(self, ticks):
-        self.ask("tail", "other.count", f"--count={ticks}", "--timeout=90s")
+        self.ask("tail", "other[0].count", f"--count={ticks}", "--timeout=90s")
 
     def await_trim(self, entry):
         eventually("a trim", lambda: any(step["entry"] > entry for step in self.steps(self.data)[:1]))
@@ -112,6 +114,13 @@ class RecordingTest(Rig):
             begin, end = (line["time"][:-4] + "Z" for line in (whole[first], whole[first + 45]))
             part = self.history("--federate=counter", "--kind=decision", "--from", begin, "--to", end)
             self.assertEqual(part, [line for line in whole if begin[:-1] <= line["time"][:-4] < end[:-1]])
+
+    def test_a_federate_that_only_the_logs_have_joins_in_from_its_snapshot(self):
+        self.begin()
+        self.await_trim(200)
+        done = self.ask("history", "--federate=counter", "--federate=other[0]", "--kind=decision")
+        self.assertRegex(done.stderr, r"^tagwarden: there is no record of other\[0\] from \S+ to \S+\n$")
+        self.ask("replay", "--federate=counter", "--federate=other[0]")
 
     def test_without_a_black_box_it_reads_the_logs_and_says_what_they_lack(self):
         self.begin(box="")
@@ -180,8 +189,10 @@ class RecordingTest(Rig):
         self.begin(nodes=4, window="10s")
         copies = self.copies_of("counter")
         spare, = set(self.nodes) - set(copies)
+        self.run_on(10)
+        shard = self.steps()[0]["shard"]
         self.kill(copies[0])
-        eventually("the spare", lambda: any(self.boxes.glob(f"node{spare}-*/*/shard-{self.steps()[0]['shard']}/*")))
+        eventually("the spare", lambda: any(self.boxes.glob(f"node{spare}-*/*/shard-{shard}/*")))
         self.assertEqual(self.assert_every_tick(1000), [])
 
     def test_apply_turns_it_on_and_it_lasts_through_a_change_of_plan(self):
@@ -229,8 +240,7 @@ class RecordingTest(Rig):
         self.assertIn({"kind": "mark", "time": marked["time"], "note": "near miss"}, self.history(self.boxes))
 
     def test_only_what_is_near_an_incident_outlasts_keep_for(self):
-        self.begin(BOX + 'black_box.around = "1s"\nblack_box.keep_for = "1s"\n'
-                   'together = [{ federates = ["guard", "counter"] }]', nodes=1)
+        self.begin(BOX + 'black_box.around = "1s"\nblack_box.keep_for = "1s"', nodes=1)
         self.drive("AGV-1", 0, 5000)
         self.run_on(500)
         self.ask("publish", "gap", "--pool=near[0]", "--holder=AGV-2", text="300\n")
@@ -243,9 +253,8 @@ class RecordingTest(Rig):
     def test_a_folder_that_cannot_be_written_stops_nothing_and_the_lack_is_named(self):
         obstacle = self.folder / "elsewhere"
         obstacle.touch()
-        self.begin(window="2s")
+        self.begin(BOX + f'black_box.folder = "{obstacle}"', window="2s")
         self.boxes = obstacle
-        self.apply("black_box.size", f'black_box.folder = "{obstacle}"\nblack_box.size')
         eventually("a trouble", lambda: "BLACK BOX of node0 records nothing" in self.ask("status", code=None).stdout)
         self.run_on(800)
         obstacle.unlink()

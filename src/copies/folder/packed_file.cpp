@@ -17,12 +17,12 @@ std::unique_ptr<storage::Disk> disk_of(const fs::path& file) {
 
 }  // namespace
 
-Bytes pack_bytes(ByteView body, std::uint64_t seed) {
+Bytes pack_bytes(ByteView body, std::uint64_t seed, Effort effort) {
   if (body.size() > largest_body)
     throw Error("{} bytes would go into one file, and the limit is {} GiB", body.size(), largest_body >> 30U);
   Bytes packed(ZSTD_compressBound(body.size()));
   const std::size_t size =
-      ZSTD_compress(packed.data(), packed.size(), body.data(), body.size(), ZSTD_CLEVEL_DEFAULT);
+      ZSTD_compress(packed.data(), packed.size(), body.data(), body.size(), static_cast<int>(effort));
   if (ZSTD_isError(size) != 0) throw Error("cannot compress: {}", ZSTD_getErrorName(size));
   return storage::seal(ByteView{packed}.first(size), seed);
 }

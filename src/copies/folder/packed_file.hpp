@@ -10,8 +10,11 @@ namespace tw::folder {
 
 // Each throws Error.
 
+/// The levels of zstd. The first takes half the time.
+enum class Effort : std::uint8_t { low = 1, usual = 3 };
+
 /// The file's bytes. `seed` ties them to their owner.
-Bytes pack_bytes(ByteView body, std::uint64_t seed);
+Bytes pack_bytes(ByteView body, std::uint64_t seed, Effort effort = Effort::usual);
 
 struct Unpacked {
   Bytes body;

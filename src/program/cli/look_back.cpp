@@ -205,7 +205,7 @@ class BlackBoxReview {
       Viewer::Shard& shard = viewer.add(spec, playback.federates());
       tracks.push_back({std::move(playback),
                         {[&shard](const storage::Entry& entry) { shard.feed(entry); },
-                         [&shard] { shard.replay.start_over(); },
+                         [&shard](const black_box::Members& some) { shard.replay.leave_out(some); },
                          [this, &spec](const black_box::Lack& lack) { tell_of(spec, lack); }}});
     }
     play(tracks);

@@ -101,7 +101,7 @@ std::uint64_t block_seed(const folder::Identity& identity, ShardId shard) {
 
 Bytes pack_block(const Block& block, std::uint64_t seed) {
   Bytes packed = folder::pack_bytes(to_bytes(block.label), seed);
-  append(packed, folder::pack_bytes(to_bytes(block.batches), seed));
+  append(packed, folder::pack_bytes(to_bytes(block.batches), seed, folder::Effort::low));
   return packed;
 }
 

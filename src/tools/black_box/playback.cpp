@@ -119,12 +119,7 @@ void Playback::begin(const Candidate& block, const Listener& listener) {
   }
   unrecorded_.span.to = span.to;
 
-  if (without(interrupted_, *block.federates) != interrupted_) {
-    listener.start_over();
-    interrupted_ = played_ = {};
-  }
-  played_ = joined(played_, *block.federates);
-  interrupted_ = without(played_, *block.federates);
+  listener.left_out(without(federates_, *block.federates));
 }
 
 void Playback::tell_of(const Lack& lack, const Listener& listener) const {

@@ -18,8 +18,8 @@ class Playback {
  public:
   struct Listener {
     std::function<void(const storage::Entry&)> entry;
-    /// The entries that follow have a federate whose last ones were left out.
-    std::function<void()> start_over;
+    /// The entries that follow have nothing of these federates.
+    std::function<void(const Members&)> left_out;
     std::function<void(const Lack&)> lack;
   };
 
@@ -68,8 +68,6 @@ class Playback {
   Index next_ = 1;
   WallTime reached_;
   std::deque<Bytes> batches_;  // From `next_` on.
-  Members played_;
-  Members interrupted_;
   Lack unrecorded_;
 };
 

@@ -34,10 +34,12 @@ void ShardReplay::feed(const storage::Entry& entry) {
   if (decisions_ != nullptr) decisions_->begin_batch(entry, chosen_);
   if (entry.thin || !wanted()) return;
   if (!replayer_ || entry.index != replayer_->next()) {
-    start_over();
+    retire_replayer();
     first_ = entry.index;
     replayer_.emplace(spec_, catalog_, *shelf_, chosen_, first_, codes_);
     if (decisions_ != nullptr) replayer_->show_to(*this);
+    for (const std::uint32_t federate : left_out_)
+      replayer_->state().members[federate].health = order::Health::dormant;
   }
   replayer_->feed(entry);
   // A Release later in the log clears a federate's mark, so note it now.
@@ -52,6 +54,15 @@ void ShardReplay::feed(const storage::Entry& entry) {
   }
 }
 
+void ShardReplay::leave_out(const std::vector<std::uint32_t>& federates) {
+  const auto has_missed_steps = [&](std::uint32_t federate) {
+    return replayer_ && replayer_->state().members[federate].health != order::Health::dormant &&
+           !std::ranges::binary_search(federates, federate);
+  };
+  if (std::ranges::any_of(left_out_, has_missed_steps)) retire_replayer();
+  left_out_ = federates;
+}
+
 void ShardReplay::stepped(const history::Step& step, const order::Stepper& stepper) {
   decisions_->stepped(replayer_.value().state(), step, stepper);
 }
@@ -63,7 +74,7 @@ bool ShardReplay::tolerates(std::uint32_t federate, Tag tag, const std::string& 
   return true;
 }
 
-void ShardReplay::start_over() {
+void ShardReplay::retire_replayer() {
   if (!replayer_) return;
   for (std::uint32_t federate = 0; federate < chosen_.size(); ++federate) {
     if (replayer_->state().members[federate].health != order::Health::dormant) rerun_.insert(federate);
@@ -75,7 +86,7 @@ void ShardReplay::start_over() {
 }
 
 Outcome ShardReplay::finish() {
-  start_over();
+  retire_replayer();
   for (std::uint32_t federate = 0; federate < chosen_.size(); ++federate) {
     if (!chosen_[federate]) continue;
     const FederateSpec& spec = spec_.federates[federate];

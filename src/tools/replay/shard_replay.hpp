@@ -60,11 +60,12 @@ class ShardReplay final : order::Onlooker {
   void show_to(Decisions& decisions) { decisions_ = &decisions; }
   /// Entries come in ascending order. Throws Error if the catalog does not fit the shard.
   void feed(const storage::Entry& entry);
-  /// The next entries do not follow from the last.
-  void start_over();
+  /// The next entries have nothing of these federates, which are sorted.
+  void leave_out(const std::vector<std::uint32_t>& federates);
   Outcome finish();
 
  private:
+  void retire_replayer();
   void stepped(const history::Step& step, const order::Stepper& stepper) override;
   bool tolerates(std::uint32_t federate, Tag tag, const std::string& difference) override;
 
@@ -81,6 +82,7 @@ class ShardReplay final : order::Onlooker {
   std::map<std::uint32_t, history::Quarantine> broken_;
   std::set<std::uint32_t> without_code_;
   std::set<std::uint32_t> rerun_;
+  std::vector<std::uint32_t> left_out_;
   Decisions* decisions_ = nullptr;
   std::map<std::uint32_t, history::Quarantine> tolerated_;
 };
