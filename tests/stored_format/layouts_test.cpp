@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "backup/file.hpp"
+#include "black_box/block.hpp"
 #include "change/files.hpp"
 #include "gather/usage.hpp"
 #include "history/excerpt.hpp"
@@ -82,7 +83,7 @@ TEST_P(Formats, AreReadWithTheFieldsThatTheyWereWrittenWith) {
   const std::string since_format_3 =
       GetParam() < 3 ? "" : Layouts::of<node::LastClock, history::CarriedPiece>(GetParam());
   const std::string since_format_4 =
-      GetParam() < 4 ? "" : Layouts::of<backup::Record, KnownNodes>(GetParam());
+      GetParam() < 4 ? "" : Layouts::of<backup::Record, KnownNodes, black_box::Label>(GetParam());
   const std::string now =
       since_format_2 + since_format_3 + since_format_4 +
       Layouts::of<folder::Label, Plan, folder::NodePlan, storage::State, storage::SegmentHeader,
