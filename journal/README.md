@@ -95,6 +95,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 
 | Checking | The question |
 |---|---|
+| [The black box](black-box.md) | How is one vehicle's decision shown an hour later, with no work on the brake's path? |
 | [Verification](verification.md), [long runs](long-runs.md) | How is every message of a run checked? |
 | [The sequential reference](sequential-reference.md) | Is the ordering core right? |
 | [The simulator](simulator.md) | Do the parts keep the promises together, under faults? |
