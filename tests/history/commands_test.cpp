@@ -171,15 +171,18 @@ TEST_F(Stored, AChangedMessageIsCaughtOnOneCopyAndOnAll) {
   EXPECT_EQ(command("verify"), 1);
   EXPECT_THAT(out_, testing::ContainsRegex("P2: .*messages that arrived"));
   EXPECT_EQ(command("replay", "--module " MODULE), 1);
+  EXPECT_THAT(out_, StartsWith("source[0] at 200ms: out was 21, would be 20"));
   EXPECT_THAT(
-      out_, StartsWith("source[0] at 200ms: it replays differently: it writes other bytes to source[0].out"));
+      out_,
+      HasSubstr("\n\nsource[0] at 200ms: it replays differently: it writes other bytes to source[0].out"));
   EXPECT_EQ(command("replay", "--federate mixer --module " MODULE), 0) << out_;
 }
 
 TEST_F(Stored, ReplayNamesTheFirstTagAtWhichChangedCodeDiffers) {
   run(3, 500ms);
   EXPECT_EQ(command("replay", "--module " CHANGED_MODULE), 1);
-  EXPECT_THAT(out_, StartsWith("mixer[0] at 210ms: "));
+  EXPECT_THAT(out_, HasSubstr("mixer[0] at 220ms: out was 253, would be 250"));
+  EXPECT_THAT(out_, HasSubstr("120 decisions would change\n\nmixer[0] at 210ms: "));
   EXPECT_THAT(out_, HasSubstr("4 of 8 federates differ"));
 }
 
