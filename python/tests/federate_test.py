@@ -1,3 +1,4 @@
+import json
 import subprocess
 import sys
 import time
@@ -140,6 +141,9 @@ class FederateTest(unittest.TestCase):
             done = tagwarden(*check, self.cluster.data)
             self.assertEqual(done.returncode, 0, done.stdout)
         self.assertIn("0 of 1 federates differ", done.stdout)
+        last = json.loads(tagwarden("history", self.cluster.data, "--kind=decision").stdout.splitlines()[-1])
+        self.assertEqual(last["wrote"], {"line": got[-1]})
+        self.assertEqual(last["state"]["by_note"][charges[-1].note][-1], charges[-1].amount)
 
     def test_new_code_migrates_the_state(self):
         code = """

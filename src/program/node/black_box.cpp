@@ -10,7 +10,7 @@
 namespace tw::node {
 namespace {
 
-constexpr Duration between_recordings = std::chrono::milliseconds{100};
+constexpr Duration between_recordings = std::chrono::milliseconds{250};
 /// So that a recorder which is catching up leaves the disk to the commits.
 constexpr Duration between_portions = std::chrono::milliseconds{2};
 constexpr std::chrono::seconds stuck_recording{10};

@@ -24,6 +24,13 @@ bool is_set(const std::vector<std::uint8_t>& flags, std::uint32_t id) {
 
 }  // namespace
 
+storage::Entry entry_at(storage::LogReader& log, Index index) {
+  log.seek(index);
+  std::optional<storage::Entry> entry = log.next();
+  if (!entry) throw Error("the log ends before entry {}", index);
+  return std::move(*entry);
+}
+
 Members members_of(const ShardSpec& shard, const std::vector<bool>& is_chosen) {
   Members members;
   for (std::uint32_t federate = 0; federate < shard.federates.size(); ++federate) {

@@ -9,7 +9,7 @@
 #include "base/wall_time.hpp"
 #include "history/batch.hpp"
 #include "model/shard_spec.hpp"
-#include "storage/log.hpp"
+#include "storage/log_reader.hpp"
 
 namespace tw::black_box {
 
@@ -25,6 +25,9 @@ inline constexpr Duration two_rounds = std::chrono::seconds{25};
 inline constexpr std::size_t most_block_bytes = std::size_t{8} << 20U;
 
 inline history::BatchHeader header_of(ByteView batch) { return history::take_header(batch); }
+
+/// Throws as the reader does.
+storage::Entry entry_at(storage::LogReader& log, Index index);
 
 struct HeldSeat {
   std::string holder;

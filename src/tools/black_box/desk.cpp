@@ -8,13 +8,6 @@
 namespace tw::black_box {
 namespace {
 
-storage::Entry entry_at(storage::LogReader& log, Index index) {
-  log.seek(index);
-  std::optional<storage::Entry> entry = log.next();
-  if (!entry) throw Error("the log ends before entry {}", index);
-  return std::move(*entry);
-}
-
 /// Where a replay must start, to have every federate's state at that time.
 Index replay_start(storage::LogReader& log, Index last, Time time) {
   const auto is_earlier = [&](Index index) { return header_of(*entry_at(log, index).payload).sealed < time; };

@@ -60,7 +60,7 @@ bool Recorder::poll(const std::vector<const ShardSpec*>& held, Duration now) {
       if (chosen_in(shard->id).empty()) continue;
       Follower& follower = follower_of(shard->id);
       if (is_certain_) write_committed(shard->id, follower, false);
-      more |= read_some(*shard, follower, now);
+      more |= follow(*shard, follower, now);
     }
     if (!store_ || now < expire_at_) return;
     expire_at_ = now + between_tries;
@@ -81,51 +81,59 @@ void Recorder::finish(const std::vector<const ShardSpec*>& held, Duration now) {
   followers_.clear();
 }
 
-bool Recorder::read_some(const ShardSpec& shard, Follower& follower, Duration now) {
-  if (now < follower.retry_at) return false;
-  const auto is_waiting = [&] {
-    return follower.unwritten.size() > 1 && follower.unwritten.front().label.last <= follower.committed;
-  };
-  if (is_waiting()) return false;
-  std::optional<storage::LogReader>& log = follower.log;
-  try {
-    if (!log) {
-      const fs::path path = node_.log_path(shard.id);
-      if (!fs::exists(storage::present_path(path)) || !storage::has_log(*storage::open_disk(path)))
-        return false;
-      log.emplace(path);
-      follower.maker.emplace(shard, chosen_in(shard.id), WallTime{node_.identity().origin_ns},
-                             std::min(most_block_bytes, spec_.size_bytes / 8));
-    }
-    if (follower.read >= log->last()) log->refresh();
-    if (std::max(follower.read, log->first() - 1) >= log->last()) return false;
-    if (follower.has_read && follower.read + 1 < log->first()) {
-      drop_uncommitted(follower);
-      fail(fmt::format("lacks entries {} to {} of shard {}, which had left the log before it read them",
-                       follower.read + 1, log->first() - 1, shard.id),
-           now + loss_shown_for);
-    }
-    log->seek(std::max(follower.read + 1, log->first()));
-    for (std::size_t bytes = 0; bytes < bytes_a_poll;) {
-      const std::optional<storage::Entry> entry = log->next();
-      if (!entry) return is_waiting();
-      follower.maker->add(*entry, follower.unwritten);
-      follower.read = entry->index;
-      follower.has_read = true;
-      follower.committed = std::max(follower.committed, header_of(*entry->payload).round);
-      bytes += entry->payload->size();
-    }
+bool Recorder::follow(const ShardSpec& shard, Follower& follower, Duration now) {
+  if (now < follower.retry_at || follower.has_block_to_write()) return false;
+  const auto start_again = [&] {
+    follower.log.reset();
+    drop_uncommitted(follower);
     return true;
-  } catch (const storage::Trimmed&) {  // NOLINT(bugprone-empty-catch): the next look says what is lacking.
-  } catch (
-      const storage::Rewound&) {  // NOLINT(bugprone-empty-catch): a new leader's entries are read instead.
+  };
+  try {
+    return (follower.log || open_log(shard, follower)) && read_some(shard.id, follower, now);
+  } catch (const storage::Trimmed&) {
+    return start_again();
+  } catch (const storage::Rewound&) {
+    return start_again();
   } catch (const std::runtime_error& error) {
     follower.retry_at = now + between_tries;
     fail(fmt::format("cannot read the log of shard {}: {}", shard.id, error.what()), now + 2 * between_tries);
+    return start_again();
   }
-  log.reset();
-  drop_uncommitted(follower);
+}
+
+bool Recorder::open_log(const ShardSpec& shard, Follower& follower) {
+  const fs::path path = node_.log_path(shard.id);
+  if (!fs::exists(storage::present_path(path)) || !storage::has_log(*storage::open_disk(path))) return false;
+  follower.log = std::make_unique<storage::LogReader>(path);
+  follower.maker =
+      std::make_unique<BlockMaker>(shard, chosen_in(shard.id), WallTime{node_.identity().origin_ns},
+                                   std::min(most_block_bytes, spec_.size_bytes / 8));
   return true;
+}
+
+bool Recorder::read_some(ShardId shard, Follower& follower, Duration now) {
+  storage::LogReader& log = *follower.log;
+  if (follower.read >= log.last()) log.refresh();
+  if (follower.read + 1 < log.first()) {
+    drop_uncommitted(follower);
+    // A copy that has been away skips entries too, and the others have recorded those.
+    if (follower.caught_up_at && now - *follower.caught_up_at > between_tries) {
+      fail(fmt::format("lacks entries {} to {} of shard {}, which had left the log before it read them",
+                       follower.read + 1, log.first() - 1, shard),
+           now + loss_shown_for);
+    }
+    follower.read = log.first() - 1;
+  }
+  for (std::size_t bytes = 0; follower.read < log.last();) {
+    if (bytes >= bytes_a_poll) return true;
+    const storage::Entry entry = entry_at(log, follower.read + 1);
+    follower.maker->add(entry, follower.unwritten);
+    follower.read = entry.index;
+    follower.committed = std::max(follower.committed, header_of(*entry.payload).round);
+    bytes += entry.payload->size();
+  }
+  follower.caught_up_at = now;
+  return follower.has_block_to_write();
 }
 
 void Recorder::drop_uncommitted(Follower& follower) const {

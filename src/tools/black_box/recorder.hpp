@@ -22,18 +22,24 @@ class Recorder {
 
  private:
   struct Follower {
-    std::optional<storage::LogReader> log;
-    std::optional<BlockMaker> maker;
+    std::unique_ptr<storage::LogReader> log;
+    std::unique_ptr<BlockMaker> maker;
     std::deque<Block> unwritten;
     Index read = 0;
     Index committed = 0;
-    bool has_read = false;
+    std::optional<Duration> caught_up_at;
     Duration retry_at{};
+
+    [[nodiscard]] bool has_block_to_write() const {
+      return unwritten.size() > 1 && unwritten.front().label.last <= committed;
+    }
   };
 
   const Members& chosen_in(ShardId shard);
   Follower& follower_of(ShardId shard);
-  bool read_some(const ShardSpec& shard, Follower& follower, Duration now);
+  bool follow(const ShardSpec& shard, Follower& follower, Duration now);
+  bool open_log(const ShardSpec& shard, Follower& follower);
+  bool read_some(ShardId shard, Follower& follower, Duration now);
   void drop_uncommitted(Follower& follower) const;
   /// The last block may still grow, unless `follower` is to read no further.
   void write_committed(ShardId shard, Follower& follower, bool ends);

@@ -243,8 +243,9 @@ operate::Objections harm_since(const Verdict& before, const Verdict& now,
   const Excuses excuses{before, now, shards};
   operate::Objections harm;
   for (const Trouble& trouble : now.troubles) {
-    // A node keeps its code through a restart.
-    if (trouble.kind == Kind::earlier_code || excuses.cover(trouble)) continue;
+    // A node keeps its code through a restart, and nothing waits for its black box.
+    if (trouble.kind == Kind::earlier_code || trouble.kind == Kind::black_box || excuses.cover(trouble))
+      continue;
     const bool lasts = trouble.kind == Kind::quarantine || trouble.kind == Kind::halted;
     (lasts ? harm.lasting : harm.passing).push_back(trouble.text);
   }
