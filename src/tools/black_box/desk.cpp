@@ -164,6 +164,7 @@ std::vector<Bytes> Desk::reply(const GetBlock& asked) {
   const auto add = [&](ByteView batch) { batches.push_back(std::move(sieve.sift(batch).batches.front())); };
   if (const Node* node = running(asked.generation); node != nullptr && asked.block.file.empty()) {
     storage::LogReader& log = log_of(*node, asked.shard);
+    if (asked.block.first < log.first()) return {};
     for (Index index = asked.block.first; index <= asked.block.last; ++index) {
       const storage::Entry entry = entry_at(log, index);
       if (entry.thin) throw Error("entry {} has been thinned", index);

@@ -96,6 +96,7 @@ bool Playback::play(const Listener& listener) {
     warn_(fmt::format("{}: {}", block->source->name, error.what()));
     return true;
   }
+  if (batches.empty() && is_needed(offer)) return true;
   begin(*block, listener);
   next_ = std::max(next_, offer.first);
   for (Index place = next_ - offer.first; place < batches.size(); ++place)

@@ -58,6 +58,7 @@ struct FindBlocks {
   std::string vehicle;
 };
 
+/// The reply is empty if the log has let go of the block since it was offered.
 struct GetBlock {
   using Reply = std::vector<Bytes>;
   folder::Identity generation;
