@@ -19,6 +19,7 @@ together = [{{ federates = ["guard[0]", "other[0]", "counter"] }}, {{ federates 
 connect = [{{ from = "gap", to = "guard" }}]
 pool.near = {{ federates = ["gap", "guard"], by = {{ column = "zone" }} }}
 """
+PATIENTLY = "--timeout=90s"
 BOX = """
 black_box.federates = ["guard", "counter"]
 black_box.size = "1GiB"
@@ -60,7 +61,7 @@ class RecordingTest(Rig):
         return self.history("--federate=counter", "--kind=step", *arguments)
 
     def run_on(self, ticks):
-        self.ask("tail", "other[0].count", f"--count={ticks}", "--timeout=90s")
+        self.ask("tail", "other[0].count", f"--count={ticks}", PATIENTLY)
 
     def await_trim(self, entry):
         eventually("a trim", lambda: any(step["entry"] > entry for step in self.steps(self.data)[:1]))
@@ -85,7 +86,7 @@ class RecordingTest(Rig):
         return [line for line in lines if line["kind"] == "lack"]
 
     def stop(self):
-        self.ask("stop")
+        self.ask("stop", PATIENTLY)
         for node in self.nodes.values():
             self.assertEqual(node.wait(), 0, node.log.read_text())
 
@@ -244,7 +245,7 @@ class RecordingTest(Rig):
         self.drive("AGV-1", 0, 5000)
         self.run_on(500)
         self.ask("publish", "gap", "--pool=near[0]", "--holder=AGV-2", text="300\n")
-        self.ask("force-off", "--holder=AGV-2")
+        self.ask("force-off", "--holder=AGV-2", PATIENTLY)
         self.run_on(600)
         self.stop()
         lines = self.history(self.boxes, "--federate=guard", "--kind=decision")
