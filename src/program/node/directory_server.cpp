@@ -46,7 +46,10 @@ void DirectoryServer::answer(net::Stream stream) {
     clients_.add(
         std::move(stream),
         [this, peer](net::ClientTable::Id client, ByteView frame) { on_frame(client, frame, peer.get()); },
-        [this](net::ClientTable::Id client) { uploads_.erase(client); replies_.erase(client); });
+        [this](net::ClientTable::Id client) {
+          uploads_.erase(client);
+          replies_.erase(client);
+        });
   });
 }
 
