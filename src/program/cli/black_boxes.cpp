@@ -95,7 +95,7 @@ folder::KeptCode::Options BlackBoxes::code_of(const Generation& generation) {
       if (file)
         folder::keep_code(
             scratch_.path(), code,
-            folder::unpack<folder::CodeBundle>(*file, folder::bundle_seed, folder::bundle_name(code)));
+            folder::unpack<folder::CodeBundle>(*file, folder::bundle_seed, folder::bundle_name(code)).files);
       return file.has_value();
     });
   };

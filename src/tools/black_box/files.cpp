@@ -2,8 +2,8 @@
 
 #include <charconv>
 
-#include "folder/code_bundle.hpp"
 #include "folder/files.hpp"
+#include "folder/kept_code.hpp"
 #include "storage/followed_folders.hpp"
 
 namespace tw::black_box {
@@ -126,10 +126,9 @@ std::vector<Bytes> read_batches(const fs::path& file, std::uint64_t offset, std:
 }
 
 std::optional<Bytes> pack_code(const folder::FolderView& node, CodeId code) {
-  const fs::path kept = storage::present_path(node.path()) / folder::code_directory / code_name(code);
-  if (!fs::exists(kept)) return std::nullopt;
-  return folder::pack_bytes(to_bytes(folder::CodeBundle{.files = folder::files_of(module::read_kept(kept))}),
-                            folder::bundle_seed);
+  const folder::CodeBundle bundle{.files = folder::kept_files(node.path(), code)};
+  if (bundle.files.empty()) return std::nullopt;
+  return folder::pack_bytes(to_bytes(bundle), folder::bundle_seed);
 }
 
 void make_box(const fs::path& box) { storage::make_directory(box / marks_directory); }
