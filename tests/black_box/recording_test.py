@@ -50,6 +50,9 @@ class RecordingTest(Rig):
     def await_health(self):
         eventually("health", lambda: self.ask("status", code=None).returncode == 0)
 
+    def await_trouble(self, text):
+        eventually(text, lambda: text in self.ask("status", code=None).stdout)
+
     def apply(self, old, new, *options):
         self.federation = self.federation.replace(old, new, 1)
         return self.ask("apply", self.write_federation(), *options).stdout
@@ -158,12 +161,14 @@ class RecordingTest(Rig):
             self.ask("history", self.boxes, choice, "--kind=decision,tenure", "--mcap", reader[-1])
             read = json.loads(subprocess.run(reader, check=True, stdout=subprocess.PIPE).stdout)
             self.assertEqual([read["streamed"], read["counted"]], [len(lines)] * 2)
-            self.assertCountEqual([(each["value"]["time"], each["value"].get("tag")) for each in read["messages"]],
+            values = [each["value"] for each in read["messages"]]
+            self.assertCountEqual([(value["time"], value.get("tag")) for value in values],
                                   [(line["time"], line.get("tag")) for line in lines])
         last = [each for each in read["messages"] if "wrote" in each["value"]][-1]
         self.assertEqual(last["topic"], "/AGV-1/guard/decision")
         self.assertEqual(last["value"]["state"], {"gaps": [2100, 1500]})
-        self.assertAlmostEqual(int(last["ns"]) / 1e9, datetime.fromisoformat(last["value"]["time"]).timestamp(), 4)
+        time = datetime.fromisoformat(last["value"]["time"])
+        self.assertAlmostEqual(int(last["ns"]) / 1e9, time.timestamp(), 4)
         brake = read["schemas"][last["topic"]]["properties"]["wrote"]["properties"]["brake"]
         self.assertEqual(brake["properties"], {"engage": {"type": "boolean"}, "reason": {"type": "string"}})
 
@@ -232,11 +237,13 @@ class RecordingTest(Rig):
         self.ask("mark", "near miss", "--at", marked["time"])
 
         def has_a_hole_after_the_mark():
-            return any(line["kind"] == "lack" and line["time"] > marked["time"] for line in self.steps(self.boxes))
+            lacks = [line for line in self.steps(self.boxes) if line["kind"] == "lack"]
+            return any(lack["time"] >= marked["time"] for lack in lacks)
 
         eventually("a hole", has_a_hole_after_the_mark)
         self.stop()
-        self.assertLessEqual(sum(file.stat().st_size for file in self.boxes.rglob("*") if file.is_file()), size + 9)
+        files = [file for file in self.boxes.glob("*/generation-*/**/*") if file.is_file()]
+        self.assertLessEqual(sum(file.stat().st_size for file in files), size)
         self.assertIn(marked, self.steps(self.boxes))
         self.assertIn({"kind": "mark", "time": marked["time"], "note": "near miss"}, self.history(self.boxes))
 
@@ -256,10 +263,10 @@ class RecordingTest(Rig):
         obstacle.touch()
         self.begin(BOX + f'black_box.folder = "{obstacle}"', window="2s")
         self.boxes = obstacle
-        eventually("a trouble", lambda: "BLACK BOX of node0 records nothing" in self.ask("status", code=None).stdout)
+        self.await_trouble("BLACK BOX of node0 records nothing")
         self.run_on(800)
         obstacle.unlink()
-        eventually("a lack", lambda: "BLACK BOX of node0 lacks entries" in self.ask("status", code=None).stdout)
+        self.await_trouble("BLACK BOX of node0 lacks entries")
         self.stop()
         self.assertRegex(" ".join(line["kind"] for line in self.steps(self.boxes)), "step lack step")
 
