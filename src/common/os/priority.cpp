@@ -3,17 +3,26 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <limits>
+#include <thread>
 #include <tuple>
 #include <utility>
+
+#include "os/system_clock.hpp"
 
 namespace tw::os {
 namespace {
 
-constexpr Duration window = std::chrono::milliseconds{200};
-/// Also keeps a worker under the 95% of a processor at which the kernel would stop it for 50 ms.
-constexpr Duration first_lowered_window = std::chrono::milliseconds{30};
+constexpr Duration window = std::chrono::milliseconds{100};
+/// Of one processor, apart from the worker's rests. A normal thread that gets less is starved.
+constexpr double least_normal_share = 0.04;
+constexpr Duration one_rest = std::chrono::microseconds{250};
+/// Sleep spares later rests up to this much, so that a burst of work needs none.
+constexpr Duration most_saved_rest = std::chrono::milliseconds{5};
+/// Other real-time threads use the processor too.
+constexpr double rest_margin = 1.3;
 
 }  // namespace
 
@@ -46,20 +55,58 @@ Duration idle_time() {
   return Duration{std::chrono::seconds{1}} / ::sysconf(_SC_CLK_TCK) * ticks;
 }
 
-bool PriorityGovernor::account(Duration working, Duration sleeping) {
+std::future<void> start_probe(Duration work) {
+  try {
+    return std::async(std::launch::async, [work] {
+      while (read_clock(CLOCK_THREAD_CPUTIME_ID) < work) {
+      }
+    });
+  } catch (const std::system_error&) {
+    return {};  // A host with no thread to spare counts as starved.
+  }
+}
+
+double reserved_share() {
+  double runtime = -1;
+  double period = 0;
+  std::ifstream{"/proc/sys/kernel/sched_rt_runtime_us"} >> runtime;
+  std::ifstream{"/proc/sys/kernel/sched_rt_period_us"} >> period;
+  return runtime < 0 || period <= 0 ? 0 : 1 - runtime / period;
+}
+
+void PriorityGovernor::end_window() {
+  const Duration total = working_ + sleeping_;
+  const bool is_saturated = sleeping_ <= total / (realtime_ ? 20 : 10);
+  working_ = sleeping_ = {};
+  const bool probe_ended = probe_.valid() && probe_.wait_for(Duration{}) == std::future_status::ready;
+  if (probe_ended) probe_ = {};
+  if (!is_saturated) {
+    realtime_ = true;
+  } else if (!realtime_ || (is_probing_ && !probe_ended)) {
+    const Duration before = std::exchange(idle_before_, host_.idle_time());
+    realtime_ = !realtime_ && idle_before_ - before > total / 2;
+  }
+  is_probing_ = is_saturated && realtime_;
+  if (is_probing_ && !probe_.valid())
+    probe_ = host_.start_probe(
+        std::chrono::round<Duration>(window * (least_normal_share + rest_margin * host_.reserved_share)));
+}
+
+PriorityGovernor::Verdict PriorityGovernor::account(Duration working, Duration sleeping) {
   working_ += working;
   sleeping_ += sleeping;
-  const Duration total = working_ + sleeping_;
-  if (total < (just_lowered_ ? first_lowered_window : window)) return realtime_;
+  if (working_ + sleeping_ >= (realtime_ ? window : 2 * window)) end_window();
+  if (!realtime_) return {false};
+  const auto earned = std::chrono::round<Duration>(working * rest_margin * host_.reserved_share);
+  owed_rest_ = std::clamp(owed_rest_ + earned - sleeping, -most_saved_rest, 2 * one_rest);
+  return {true, owed_rest_ >= one_rest ? std::exchange(owed_rest_, {}) : Duration{}};
+}
+
+void PriorityGovernor::govern(Duration working, Duration sleeping) {
   const bool was_realtime = realtime_;
-  realtime_ = sleeping_ > total / (realtime_ ? 20 : 10);
-  if (!realtime_) {
-    const Duration before = std::exchange(idle_before_, idle_time_());
-    realtime_ = !was_realtime && idle_before_ - before > total / 2;
-  }
-  just_lowered_ = was_realtime && !realtime_;
-  working_ = sleeping_ = {};
-  return realtime_;
+  const auto [realtime, rest] = account(working, sleeping);
+  if (realtime != was_realtime) set_priority(realtime ? Priority::worker : Priority::normal);
+  std::this_thread::sleep_for(rest);
 }
 
 }  // namespace tw::os

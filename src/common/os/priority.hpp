@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <future>
 
 #include "tagwarden/time.hpp"
 
@@ -23,23 +24,45 @@ void make_nicer(int steps);
 /// How long the processors that this thread may use have been idle, in all. It moves in steps of 10 ms.
 Duration idle_time();
 
-/// Decides when a worker may have real-time priority. One that never sleeps would starve everything else on a
-/// small machine, so it drops to normal priority. But there other real-time threads take its processor even
-/// while the rest are idle, so it stays down only if they are not.
+/// Starts a thread of normal priority, which ends once it has had that much of a processor.
+std::future<void> start_probe(Duration work);
+
+/// The share of each second that the kernel takes from a real-time thread, in one piece, unless it sleeps.
+double reserved_share();
+
+/// Decides when a worker may have real-time priority. One that never sleeps needs it most, but would starve
+/// everything else on a small machine. So it drops to normal priority only if a normal thread gets no time.
 class PriorityGovernor {
  public:
-  explicit PriorityGovernor(std::function<Duration()> idle = idle_time) : idle_time_(std::move(idle)) {}
+  struct Host {
+    std::function<Duration()> idle_time;
+    std::function<std::future<void>(Duration)> start_probe;
+    double reserved_share = 0;
+  };
+  struct Verdict {
+    bool realtime = true;
+    Duration rest{};  // To be taken now.
+  };
 
-  /// Accounts for one round of the loop. Returns whether the worker should be real-time from now on.
-  bool account(Duration working, Duration sleeping);
+  explicit PriorityGovernor(Host host = {idle_time, start_probe, reserved_share()})
+      : host_(std::move(host)) {}
+
+  /// Accounts for one round of a real-time thread's loop.
+  Verdict account(Duration working, Duration sleeping);
+  /// The same, and has the calling thread follow the verdict.
+  void govern(Duration working, Duration sleeping);
 
  private:
-  std::function<Duration()> idle_time_;
+  void end_window();
+
+  Host host_;
   Duration working_{};
   Duration sleeping_{};
   Duration idle_before_{};
+  Duration owed_rest_{};
+  std::future<void> probe_;
+  bool is_probing_ = false;
   bool realtime_ = true;
-  bool just_lowered_ = false;
 };
 
 }  // namespace tw::os

@@ -7,28 +7,63 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(PriorityGovernor, DemotesAWorkerThatNeverSleepsUntilItHasTimeToSpare) {
-  PriorityGovernor governor{[] { return Duration{}; }};
-  EXPECT_TRUE(governor.account(185ms, 15ms));
-  EXPECT_TRUE(governor.account(100ms, 0ms));
-  EXPECT_FALSE(governor.account(100ms, 0ms));
-  EXPECT_FALSE(governor.account(185ms, 15ms));
-  EXPECT_TRUE(governor.account(170ms, 30ms));
+class Governing : public testing::Test {
+ protected:
+  PriorityGovernor make(double reserved_share = 0) {
+    const auto start = [this](Duration /*work*/) {
+      probe_ = {};
+      if (!is_starved_) probe_.set_value();
+      return probe_.get_future();
+    };
+    return PriorityGovernor{{[this] { return idle_; }, start, reserved_share}};
+  }
+
+  Duration idle_ = 1h;
+  bool is_starved_ = false;
+  std::promise<void> probe_;
+};
+
+TEST_F(Governing, AWorkerThatNeverSleepsKeepsItsPriorityWhileNormalThreadsRun) {
+  PriorityGovernor governor = make();
+  for (int round = 0; round < 1000; ++round) {
+    const auto [realtime, rest] = governor.account(1ms, 0ms);
+    ASSERT_TRUE(realtime);
+    ASSERT_EQ(rest, 0ms);
+  }
 }
 
-TEST(PriorityGovernor, SoonRaisesABusyWorkerAgainWhileOtherProcessorsAreIdle) {
-  Duration idle = 1h;
-  PriorityGovernor governor{[&] { return idle; }};
-  EXPECT_FALSE(governor.account(200ms, 0ms));
-  idle += 30ms;
-  EXPECT_TRUE(governor.account(30ms, 0ms));
-  idle += 200ms;
-  EXPECT_FALSE(governor.account(200ms, 0ms));
-  idle += 10ms;
-  EXPECT_FALSE(governor.account(30ms, 0ms));
-  idle += 110ms;
-  EXPECT_FALSE(governor.account(100ms, 0ms));
-  EXPECT_TRUE(governor.account(100ms, 0ms));
+TEST_F(Governing, OneThatStarvesThemIsDemotedUntilItHasTimeToSpare) {
+  is_starved_ = true;
+  PriorityGovernor governor = make();
+  EXPECT_TRUE(governor.account(185ms, 15ms).realtime);
+  EXPECT_TRUE(governor.account(100ms, 0ms).realtime);
+  EXPECT_FALSE(governor.account(100ms, 0ms).realtime);
+  EXPECT_FALSE(governor.account(185ms, 15ms).realtime);
+  EXPECT_TRUE(governor.account(170ms, 30ms).realtime);
+}
+
+TEST_F(Governing, ItIsRaisedAgainOnceOtherProcessorsAreIdle) {
+  is_starved_ = true;
+  PriorityGovernor governor = make();
+  EXPECT_TRUE(governor.account(100ms, 0ms).realtime);
+  EXPECT_FALSE(governor.account(100ms, 0ms).realtime);
+  idle_ += 10ms;
+  EXPECT_FALSE(governor.account(200ms, 0ms).realtime);
+  idle_ += 110ms;
+  EXPECT_TRUE(governor.account(200ms, 0ms).realtime);
+}
+
+TEST_F(Governing, ShortRestsKeepItUnderTheKernelsLimit) {
+  PriorityGovernor governor = make(0.05);
+  EXPECT_EQ(governor.account(0ms, 1s).rest, 0ms);
+  Duration rested{};
+  for (Duration worked{}; worked < 950ms; worked += 200us) {
+    const Duration rest = governor.account(200us, 0ms).rest;
+    ASSERT_LE(rest, worked < 50ms ? 0us : 300us);
+    rested += rest;
+  }
+  EXPECT_GT(rested, 50ms);
+  EXPECT_LT(rested, 65ms);
 }
 
 }  // namespace

@@ -54,12 +54,11 @@ void WorkerThread::want_priority_for(const ShardSpec& spec) {
   wants_priority_ = wants_priority_ || (spec.realtime && around_.options.realtime);
 }
 
-bool WorkerThread::ask_for_priority() {
-  if (!wants_priority_ || std::exchange(has_asked_for_priority_, true)) return false;
+void WorkerThread::ask_for_priority() {
+  if (!wants_priority_ || std::exchange(has_asked_for_priority_, true)) return;
   realtime_ = os::set_priority(os::Priority::worker);
   if (!realtime_)
     spdlog::info("real-time priority is not permitted here, so deadlines will be kept less closely");
-  return realtime_;
 }
 
 void WorkerThread::follow_nodes(std::vector<const ShardSpec*> spares) {
@@ -270,11 +269,10 @@ Duration WorkerThread::longest_nap() const {
 
 void WorkerThread::loop() {
   os::PriorityGovernor governor;
-  bool raised = false;
   Duration woke = clock_.monotonic();
   Duration published{};
   while (true) {
-    if (ask_for_priority()) raised = true;
+    ask_for_priority();
     loop_.receive();
     if (quitting_) return;
     restart_damaged_copies();
@@ -303,10 +301,7 @@ void WorkerThread::loop() {
     std::this_thread::sleep_for(nap);
     loop_.sleep(sleep - nap);
     const Duration worked = flushed - std::exchange(woke, sleep > Duration{} ? clock_.monotonic() : flushed);
-    if (realtime_ && governor.account(worked, woke - flushed) != raised) {
-      raised = !raised;
-      os::set_priority(raised ? os::Priority::worker : os::Priority::normal);
-    }
+    if (realtime_) governor.govern(worked, woke - flushed);
   }
 }
 

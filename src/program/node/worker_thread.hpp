@@ -51,7 +51,7 @@ class WorkerThread final : net::Receiver, shard::Lodging {
   void connect_ahead(const ShardSpec& spec, const Places& places);
   void want_priority_for(const ShardSpec& spec);
   /// Returns whether it has only now been granted.
-  bool ask_for_priority();
+  void ask_for_priority();
   [[nodiscard]] Duration longest_nap() const;
   void loop();
   void restart_damaged_copies();
