@@ -45,9 +45,8 @@ inline constexpr std::size_t batch_header_bytes = 24;
 
 /// The records that incidents are made of, which are kept for longer than the rest.
 template <class Note>
-inline constexpr bool is_noteworthy =
-    boost::mp11::mp_contains<boost::mp11::mp_list<Timeout, Tardy, Stall, Resume, Holding, Involved, Move>,
-                             Note>::value;
+inline constexpr bool is_noteworthy = boost::mp11::mp_contains<
+    boost::mp11::mp_list<Timeout, Timeouts, Tardy, Stall, Resume, Holding, Involved, Move>, Note>::value;
 
 /// Returns the header, and moves `batch` on to its records.
 inline BatchHeader take_header(ByteView& batch) {
@@ -248,8 +247,12 @@ class Reader {
     const ByteView body = payload();
     boost::mp11::mp_with_index<std::variant_size_v<Note>>(position, [&](auto held) {
       using Alternative = std::variant_alternative_t<held, Note>;
-      if constexpr (std::is_invocable_v<Visitor&, const Alternative&>)
+      if constexpr (std::is_invocable_v<Visitor&, const Alternative&>) {
         visit(from_packed<Alternative>(body, format));
+      } else if constexpr (std::is_same_v<Alternative, Timeouts> &&
+                           std::is_invocable_v<Visitor&, const Timeout&>) {
+        from_packed<Alternative>(body, format).each([&](const Timeout& timeout) { offer(visit, timeout); });
+      }
     });
   }
 

@@ -20,6 +20,7 @@
 #include "history/relayed.hpp"
 #include "history/settings.hpp"
 #include "history/tenure.hpp"
+#include "history/timeouts.hpp"
 #include "model/node_list.hpp"
 #include "tagwarden/bytes.hpp"
 #include "tagwarden/time.hpp"
@@ -42,17 +43,6 @@ struct Resume {
   Time started{};               // When its process did.
   bool lists_sessions = false;  // At their homes, as every leader does from format 3 on.
   TakeoverCause cause{};
-};
-
-/// While holding `event`, the federate stopped waiting for an input. Its tags in [from, until) count as timed
-/// out, and a message before `until` is tardy from now on. `until` is the tag after `event`, except when a
-/// reply input is closed so that `event` can start: then it is `event`.
-struct Timeout {
-  std::uint32_t federate = 0;
-  std::uint32_t input = 0;
-  Tag event;
-  Tag from;
-  Tag until;
 };
 
 /// A message came too late for this input, and went to the tardy handler instead. This follows the message at
@@ -574,6 +564,6 @@ using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange,
                           SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage,
                           Stall, Overtaken, Lease, Holding, NewCode, Remake, Stops, FarFrontier, Lead, Saved,
                           Anchor, Claim, Tenure, NewSettings, ShardSettings, Edition, Move, Dropped,
-                          CodeSpans, Absence, Involved, Published, NodeList>;
+                          CodeSpans, Absence, Involved, Published, NodeList, Timeouts>;
 
 }  // namespace tw::history

@@ -301,6 +301,7 @@ struct alignas(cache_line_bytes) Member {
   void time_out(const TimedOut& range) {
     inputs[range.input].timed_out_until = range.until;
     timed_out_until = std::max(timed_out_until, range.until);
+    if (timeouts.empty() || timeouts.back().input <= range.input) return timeouts.push_back(range);
     timeouts.insert(std::ranges::upper_bound(timeouts, range.input, std::less{}, &TimedOut::input), range);
   }
 

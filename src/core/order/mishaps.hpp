@@ -36,6 +36,10 @@ class Mishaps {
     input.timed_out_until = timeout.until;
   }
 
+  void add(const history::Timeouts& several, Time now) {
+    several.each([&](const history::Timeout& timeout) { add(timeout, now); });
+  }
+
   void add(const history::Tardy& message, Time now) {
     ++tardy;
     OfInput& input = inputs_[key(message.federate, message.input)];

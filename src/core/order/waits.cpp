@@ -137,11 +137,22 @@ void Waits::time_out(std::uint32_t federate, Tag event, Time heard) {
     const std::uint32_t position = member.position_of(input);
     const Tag needed = member.needed(input, event);
     if (input.settled_before(needed) || deadline(federate, input, event) > heard) return;
-    recorder_.note_late(history::Timeout{federate, position, event, input.known, needed});
-    member.time_out({position, input.known, needed});
+    member.time_out(closed_.emplace_back(TimedOut{position, input.known, needed}));
     input.known = needed;
     grace_.note_timeout(input);
   });
+  record_closed(federate, event);
+}
+
+void Waits::record_closed(std::uint32_t federate, Tag event) {
+  const auto order = [](const TimedOut& range) { return std::tie(range.from, range.until, range.input); };
+  if (!std::ranges::is_sorted(closed_, {}, order)) std::ranges::sort(closed_, {}, order);
+  for (auto next = closed_.begin(); next != closed_.end(); alike_.inputs.clear()) {
+    while (next != closed_.end() && alike_.add({federate, next->input, event, next->from, next->until}))
+      ++next;
+    alike_.is_single() ? recorder_.note_late(alike_.first) : recorder_.note_late(alike_);
+  }
+  closed_.clear();
 }
 
 void Waits::take_over() {

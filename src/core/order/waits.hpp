@@ -80,6 +80,7 @@ class Waits {
   bool is_runnable(std::uint32_t sender, Tag event);
   void make_urgent(std::uint32_t federate);
   void time_out(std::uint32_t federate, Tag event, Time heard);
+  void record_closed(std::uint32_t federate, Tag event);
 
   State& state_;
   Recorder& recorder_;
@@ -88,6 +89,8 @@ class Waits {
   const Frontiers& frontiers_;
   Calendar deadlines_;
   std::vector<Expired> expired_;
+  std::vector<TimedOut> closed_;  // These two are empty between timeouts, and only keep their memory.
+  history::Timeouts alike_;
   Time expired_through_ = Time::min();
   std::deque<std::uint32_t> urgent_;
   Agenda is_urgent_;

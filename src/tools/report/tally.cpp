@@ -79,7 +79,14 @@ void TallyReader::feed(const storage::Entry& entry) {
             add_to(messages_, emit.channel, emit.tag.time);
           },
           [&](const history::Arrive& arrive) { count(arrive); },
-          [&](const history::Timeout& timeout) { count_timeout(timeout); },
+          [&](const history::Timeout& timeout) {
+            count_timeout(timeout);
+            note_blindness(timeout);
+          },
+          [&](const history::Timeouts& several) {
+            several.each([this](const history::Timeout& timeout) { count_timeout(timeout); });
+            note_blindness(several.first);
+          },
           [&](const history::Tardy& tardy) { count_tardy(tardy); },
           [&](const history::Bearing& bearing) {
             bearing_ = bearing;
@@ -187,7 +194,10 @@ void TallyReader::count_tardy(const history::Tardy& tardy) {
 void TallyReader::count_timeout(const history::Timeout& timeout) {
   const Time event = timeout.event.time;
   count_late(timeout.federate, timeout.input, {1, 0, {event, event}});
+}
 
+void TallyReader::note_blindness(const history::Timeout& timeout) {
+  const Time event = timeout.event.time;
   // The report knows tags by their time alone. An input that was known at (t, 0) was not blind at t, unless
   // the federate went on waiting for it at that same instant.
   const Time from = std::min(event, timeout.from.time + Duration{timeout.from.microstep > 0 ? 1 : 0});

@@ -148,6 +148,7 @@ class TallyReader {
   void note_involved(const history::Involved& involved, Time sealed);
   void count_tardy(const history::Tardy& tardy);
   void count_timeout(const history::Timeout& timeout);
+  void note_blindness(const history::Timeout& timeout);
 
   const audit::Graph& graph_;
   audit::Wiring wiring_;

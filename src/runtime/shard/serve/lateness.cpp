@@ -9,7 +9,8 @@ void Lateness::count(const history::Timeout& timeout) {
 }
 
 void Lateness::involve(std::uint32_t reader, std::uint32_t input, Tag tag) {
-  const std::uint32_t sender = state_.channels[state_.spec.federates[reader].inputs[input].channel].writer;
+  if (state_.tenures.empty()) return;
+  const std::uint32_t sender = state_.channels[state_.members[reader].inputs[input].channel].writer;
   for (const std::uint32_t member : {reader, sender}) {
     if (member == none || !state_.members[member].seated) continue;
     const history::Tenure& tenure = state_.tenures.at(member);
