@@ -79,7 +79,8 @@ bool Engine::run(Time heard, const std::function<bool()>& is_out_of_time) {
       visit_began_ = now();
       scout_.step_on(next, backlog_front() != forever);
     }
-    const bool ran = visit(federate, goes_on);
+    const bool ran =
+        visit(federate, goes_on) || (gives_up_waiting(federate, heard) && visit(federate, goes_on));
     if (!ran && !dispatch_.has_time()) return true;  // The next sweep must not go by a stale clock.
     if (!ran) continue;
     // There may be no end to such steps, and a reader's deadline may pass in any of them.
@@ -115,6 +116,14 @@ bool Engine::run_urgent(Time heard) {
   if (federate == none) return false;
   visit(federate, false);
   return true;
+}
+
+bool Engine::gives_up_waiting(std::uint32_t federate, Time heard) {
+  heard = std::min(heard, now());
+  if (!waits_.is_expired(federate, heard)) [[likely]]
+    return false;
+  frontiers_.solve_loops();
+  return waits_.expire_alone(federate, heard);
 }
 
 bool Engine::begin_sweep(Time heard) {

@@ -163,6 +163,8 @@ class Engine {
  private:
   /// Returns whether there was a federate to visit ahead of the sweep.
   bool run_urgent(Time heard);
+  /// Times out a federate that is past its deadline already, or it would make only one step in each sweep.
+  bool gives_up_waiting(std::uint32_t federate, Time heard);
   bool begin_sweep(Time heard);
   /// The sweep's next federate, or Agenda::npos if there is no work.
   std::size_t move_on(Time heard);

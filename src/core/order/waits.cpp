@@ -63,7 +63,7 @@ void Waits::expire(Time heard) {
     return std::tie(a.event, a.rank) < std::tie(b.event, b.rank);
   });
   for (const auto& [event, rank, federate] : expired_) {
-    if (awaits_runnable_sender(federate, event)) {
+    if (awaits_runnable_sender(federate, event, Time::min())) {
       deadlines_.set(federate, heard);
     } else {
       time_out(federate, event, heard);
@@ -71,6 +71,14 @@ void Waits::expire(Time heard) {
     make_urgent(federate);
   }
   expired_.clear();
+}
+
+bool Waits::expire_alone(std::uint32_t federate, Time heard) {
+  const Tag event = state_.members[federate].next_event();
+  if (awaits_runnable_sender(federate, event, heard)) return false;
+  cancel(federate);
+  time_out(federate, event, heard);
+  return true;
 }
 
 void Waits::note_arrival(std::uint32_t federate, Time event) {
@@ -94,18 +102,19 @@ std::uint32_t Waits::take_urgent() {
   return none;
 }
 
-bool Waits::awaits_runnable_sender(std::uint32_t federate, Tag event) {
+bool Waits::awaits_runnable_sender(std::uint32_t federate, Tag event, Time heard) {
   // In a cycle the federate is its own sender, so it does not count as seen yet.
   ++searches_;
   unexplored_.assign(1, federate);
   const auto has_runnable_sender = [&](const Input& input) {
     // A sender that has yet to make up for the last timeout is on a backlog, however long that is.
     if (input.known > event || input.is_silent_since_timeout()) return false;
-    if (is_runnable(state_.channels[input.channel].writer, event)) return true;
+    if (is_runnable(state_.channels[input.channel].writer, event, heard)) return true;
     if (input.loop == none || std::exchange(loop_seen_in_[input.loop], searches_) == searches_) return false;
     // Any member of a loop can hold its bound back, and with it all the loop's frontiers.
-    return std::ranges::any_of(frontiers_.loop(input.loop).ports(),
-                               [&](const Loop::Port& port) { return is_runnable(port.federate, event); });
+    return std::ranges::any_of(frontiers_.loop(input.loop).ports(), [&](const Loop::Port& port) {
+      return is_runnable(port.federate, event, heard);
+    });
   };
   bool found = false;
   while (!found && !unexplored_.empty()) {
@@ -117,7 +126,7 @@ bool Waits::awaits_runnable_sender(std::uint32_t federate, Tag event) {
   return found;
 }
 
-bool Waits::is_runnable(std::uint32_t sender, Tag event) {
+bool Waits::is_runnable(std::uint32_t sender, Tag event, Time heard) {
   if (sender == none || std::exchange(seen_in_[sender], searches_) == searches_) return false;
   const Member& upstream = state_.members[sender];
   if (upstream.type->kind == abi::Kind::ingress) {
@@ -126,7 +135,7 @@ bool Waits::is_runnable(std::uint32_t sender, Tag event) {
     if (by_clock && upstream.outputs[0].frontier <= event) agenda_[sender] = true;
   }
   unexplored_.push_back(sender);
-  return agenda_[sender] || wakes_.alarm(sender) <= recorder_.now();
+  return agenda_[sender] || wakes_.alarm(sender) <= recorder_.now() || is_expired(sender, heard);
 }
 
 void Waits::time_out(std::uint32_t federate, Tag event, Time heard) {

@@ -25,6 +25,11 @@ class Waits {
 
   /// Times out the inputs whose deadline is at or before `heard`, and puts their federates on the agenda.
   void expire(Time heard);
+  [[nodiscard]] bool is_expired(std::uint32_t federate, Time heard) const {
+    return deadlines_.alarm(federate) <= heard;
+  }
+  /// As `expire`, for one such federate. Returns false if a sender in this shard has to go first.
+  bool expire_alone(std::uint32_t federate, Time heard);
   /// Some deadline has passed since the last call of `expire`.
   [[nodiscard]] bool newly_expired(Time heard) {
     return heard > expired_through_ && next_deadline() > expired_through_ && next_deadline() <= heard;
@@ -75,9 +80,10 @@ class Waits {
   /// See `long_silence`.
   [[nodiscard]] bool is_long_silent(std::uint32_t federate, const Input& input, Tag event) const;
   Time deadline(std::uint32_t federate, const Input& input, Tag event);
-  bool awaits_runnable_sender(std::uint32_t federate, Tag event);
+  /// A sender whose own deadline is at or before `heard` is about to be runnable.
+  bool awaits_runnable_sender(std::uint32_t federate, Tag event, Time heard);
   /// Looks at each sender once in a search, and leaves its own senders to be explored.
-  bool is_runnable(std::uint32_t sender, Tag event);
+  bool is_runnable(std::uint32_t sender, Tag event, Time heard);
   void make_urgent(std::uint32_t federate);
   void time_out(std::uint32_t federate, Tag event, Time heard);
   void record_closed(std::uint32_t federate, Tag event);
