@@ -139,6 +139,7 @@ bool Engine::begin_sweep(Time heard) {
     draining_sweeps_ = 0;
     horizon_ = std::max(horizon_, std::min({now(), cycle_began_, later_by(first_alarm, longest_cycle)}));
   }
+  surges_.note_lateness(now() - horizon_);
   wakes_.ring_until(horizon_, [&](std::uint32_t federate) { agenda_[federate] = true; });
   ports_.renew();
   seating_.expire_silent_seats();
@@ -182,8 +183,9 @@ bool Engine::is_due(std::uint32_t federate, Tag event) {
     paused_since_ = std::min(paused_since_, std::max(now(), event.time));
   }
   const Time start = held ? forever : later_by(event.time, member.lag);
-  const bool due = start <= horizon_;
+  bool due = start <= horizon_;
   wakes_.set(federate, due ? forever : start);
+  if (due && Surges::may_surge(member)) due = !surges_.holds_back(federate, start, horizon_, now());
   if (!due) waits_.cancel(federate);
   return due;
 }
@@ -215,6 +217,8 @@ void Engine::step(std::uint32_t federate, Tag tag, bool goes_on) {
   }
   ++activity_;
   tags_.add(tag.time);
+  if (stepper_.turn().fired.timers == 0 && Surges::may_surge(member))
+    surges_.count_step(federate, tag.time, stepper_.effects().payloads.size());
   urgency_.add(tag.time, std::min(member.latest_start, member.patience()));
   furthest_ = later(furthest_, tag);
   const Duration old_maxwait = member.maxwait;
@@ -356,6 +360,7 @@ void Engine::resume(const history::Gap& gap) {
 }
 
 void Engine::take_up_backlog(Time earliest) {
+  surges_.excuse(forever);
   const Time latest = std::exchange(horizon_, Time::min());
   for (std::uint32_t federate = 0; federate < state_.members.size(); ++federate) {
     const Member& member = state_.members[federate];
@@ -371,6 +376,7 @@ void Engine::bind(const history::Lease& lease) {
 
 void Engine::excuse(history::OverrunCause cause, Duration outage, Duration slept) {
   waits_.excuse(cause, outage, slept);
+  surges_.excuse(outage);
   skip_missed_ticks(outage);
 }
 

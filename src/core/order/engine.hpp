@@ -17,6 +17,7 @@
 #include "order/seating.hpp"
 #include "order/spinners.hpp"
 #include "order/state_log.hpp"
+#include "order/surges.hpp"
 #include "order/waits.hpp"
 
 namespace tw::order {
@@ -57,6 +58,9 @@ class Engine {
   [[nodiscard]] Time horizon() const { return horizon_; }
   /// So far that it meets no deadline anyway.
   [[nodiscard]] bool is_far_behind() const { return horizon_ < now() - std::chrono::milliseconds{250}; }
+  /// Some sources are too quick for the thread. They then run only as far as `let_surge_through` says.
+  [[nodiscard]] bool holds_surge() const { return surges_.is_holding(); }
+  void let_surge_through() { surges_.let_some_through(horizon_); }
   /// When the clock next lets a federate start a tag.
   [[nodiscard]] Time next_event() { return wakes_.next(); }
   /// How far it has got, if it is swamped with queued messages; otherwise `forever`.
@@ -189,6 +193,7 @@ class Engine {
   Urgency urgency_{recorder_};
   Agenda agenda_;
   Calendar wakes_;
+  Surges surges_{agenda_};
   Frontiers frontiers_;
   Waits waits_;
   Dispatch dispatch_;

@@ -73,9 +73,11 @@ void Runner::end_cycle() {
 }
 
 bool Runner::run_overdue(Time heard) {
-  if (state() != State::overdue) return false;
+  const bool has_surge = !blocked_since_ && engine_.holds_surge() && ticks_.has_room_for_surge();
+  if (state() != State::overdue && !has_surge) return false;
   read_clock();
-  if (!ticks_.commits_keep_up()) return false;
+  if (is_far_behind() && !ticks_.commits_keep_up()) return false;
+  if (has_surge) engine_.let_surge_through();
   run_slice(heard, read_clock());
   return true;
 }

@@ -15,6 +15,8 @@ class TickPacer {
   [[nodiscard]] bool is_far_behind() const { return behind_.has_value(); }
   /// Commits are not so far behind that more work should wait for them.
   [[nodiscard]] bool commits_keep_up() const;
+  /// So little is uncommitted that more of a surge would not make punctual work late.
+  [[nodiscard]] bool has_room_for_surge() const;
 
   void begin_slice();
   /// A shard with no work left is not behind.
