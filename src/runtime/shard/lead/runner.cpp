@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr Duration usual_slice = 200us;
 /// Overdue ticks get a turn only now and then, beside other backlogs with portions of this size.
 constexpr Duration overdue_slice = 1ms;
+/// A shard that is away from its planned thread may work for this long without a rest.
+constexpr Duration guest_allowance = 50ms;
 constexpr int runs_per_slice = 4'096;
 
 }  // namespace
@@ -33,8 +35,12 @@ Runner::Runner(const LeaderParts& parts, order::Engine& engine, Cycle& cycle, Cl
 
 Runner::State Runner::state() const {
   if (blocked_since_) return State::blocked;
-  if (is_far_behind()) return State::overdue;
+  if (is_far_behind() || gives_way()) return State::overdue;
   return has_work_ ? State::runnable : State::idle;
+}
+
+bool Runner::gives_way() const {
+  return restless_since_ < engine_.now() - guest_allowance && !parts_.copy.is_first_home();
 }
 
 Time Runner::read_clock() {
@@ -135,6 +141,7 @@ void Runner::run_slice(Time heard, Time start) {
   }
   has_work_ = has_work_ || admission_.has_due();
   ticks_.end_slice(has_work_);
+  restless_since_ = has_work_ ? std::min(restless_since_, start) : forever;
   // Overdue ticks may get no further slice for long.
   if (!has_work_ || is_far_behind() || cycle_.is_overlong(parts_.copy.monotonic())) end_cycle();
 }

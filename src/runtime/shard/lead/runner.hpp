@@ -15,7 +15,7 @@ class Runner {
   enum class State : std::uint8_t {
     idle,      // Nothing can run until an alarm, a timeout or an arrival.
     runnable,  // Some federate may be able to run now.
-    overdue,   // So may ticks that are long overdue. They run in spare time only, until none is left.
+    overdue,   // The same, but it is far behind or gives way, so it runs in spare time only.
     blocked,   // The leader could not log at its last turn. The first turn in which it can accounts for that.
   };
 
@@ -46,6 +46,8 @@ class Runner {
     std::size_t full = 0;
   };
 
+  /// It is a guest that the thread has no room for. Equal shares would make the thread's own shard late too.
+  [[nodiscard]] bool gives_way() const;
   [[nodiscard]] Duration slice_length() const;
   [[nodiscard]] Slice slice_from(Time start) const;
   [[nodiscard]] bool is_over(Slice slice, Time now) const;
@@ -67,6 +69,7 @@ class Runner {
   Duration slept_;
   std::optional<Time> blocked_since_;
   bool has_work_ = true;
+  Time restless_since_ = forever;  // Each slice since then has left work.
 };
 
 }  // namespace tw::shard
