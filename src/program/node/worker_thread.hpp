@@ -50,7 +50,6 @@ class WorkerThread final : net::Receiver, shard::Lodging {
   void add(const StoredCopy& copy);
   void connect_ahead(const ShardSpec& spec, const Places& places);
   void want_priority_for(const ShardSpec& spec);
-  /// Returns whether it has only now been granted.
   void ask_for_priority();
   [[nodiscard]] Duration longest_nap() const;
   void loop();

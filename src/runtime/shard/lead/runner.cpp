@@ -12,8 +12,6 @@ using namespace std::chrono_literals;
 constexpr Duration usual_slice = 200us;
 /// Overdue ticks get a turn only now and then, beside other backlogs with portions of this size.
 constexpr Duration overdue_slice = 1ms;
-/// A shard that is away from its planned thread may work for this long without a rest.
-constexpr Duration guest_allowance = 50ms;
 constexpr int runs_per_slice = 4'096;
 
 }  // namespace

@@ -8,6 +8,9 @@
 
 namespace tw::shard {
 
+/// A shard that comes to another's thread may work for this long without a rest, and then only in spare time.
+inline constexpr Duration guest_allowance = std::chrono::milliseconds{50};
+
 /// Runs a leader's federates, a slice at a time. It tells the engine the time, and how much of that it could
 /// not run for.
 class Runner {

@@ -197,7 +197,7 @@ Duration Replica::poll(Time heard) {
     bar(federate, std::move(failure));
   Duration wait = takeover_.pursue_claim();
   Duration wake = poll_consensus();
-  if (!leader_ && takeover_.may_begin() && take_over()) wait = {};
+  if (!leader_ && takeover_.may_begin() && !is_slow_to_take_over() && take_over()) wait = {};
   if (takeover_.awaits_clock()) wait = std::chrono::milliseconds{10};
   const Duration began = leader_ ? copy_.monotonic() : forever;
   if (leader_) {
@@ -229,8 +229,13 @@ Duration Replica::poll_consensus() {
   return wake;
 }
 
+bool Replica::is_slow_to_take_over() const {
+  return leader_term_ == consensus_.term() && copy_.monotonic() > takeover_began_ + guest_allowance;
+}
+
 bool Replica::take_over() {
-  leader_term_ = consensus_.term();
+  if (std::exchange(leader_term_, consensus_.term()) != consensus_.term())
+    takeover_began_ = copy_.monotonic();
   Takeover::Attempt attempt = takeover_.attempt();
   if (!attempt.again) halt_if_replay_failed();
   leader_ = std::move(attempt.leader);
@@ -288,7 +293,8 @@ bool Replica::catch_up(Time heard) {
     peers_.allow_for_slow_call(copy_.monotonic() - began);
     return worked;
   }
-  if (!takes_part() || consensus_.leading()) return false;
+  if (!takes_part()) return false;
+  if (consensus_.leading()) return is_slow_to_take_over() && takeover_.may_begin() && take_over();
   const bool more = takeover_.stand_by();
   halt_if_replay_failed();
   return more;

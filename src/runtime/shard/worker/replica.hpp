@@ -101,6 +101,8 @@ class Replica {
   Duration poll_consensus();
   /// Returns whether it should be called again at once.
   bool take_over();
+  /// Its replay then goes on in spare time, or it would starve the thread's own shard.
+  [[nodiscard]] bool is_slow_to_take_over() const;
   /// Ends the leader's turn. Returns how long it can wait.
   Duration release();
   /// With nobody to hand over to, a copy that retires can only finish what it has begun.
@@ -128,6 +130,7 @@ class Replica {
   std::vector<history::Move> unlogged_moves_;
   std::unique_ptr<Leader> leader_;
   Term leader_term_ = 0;  // The last in which it began to take over.
+  Duration takeover_began_{};
   std::map<std::uint32_t, Duration> lags_;
   Duration reviewed_at_{};
   Duration busy_at_review_{};
