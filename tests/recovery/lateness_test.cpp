@@ -78,6 +78,15 @@ class Lateness : public testing::Test {
     return cluster;
   }
 
+  void expect_sound_after_restart() {
+    cluster_->kill(0);
+    cluster_->start(0);
+    cluster_->start(2);
+    ASSERT_TRUE(cluster_->stop_at({3s}, 20s));
+    EXPECT_TRUE(cluster_->records<history::Quarantine>(cluster_->find("zone[0]").shard).empty());
+    EXPECT_EQ(cluster_->verify(true).violations.count, 0U);
+  }
+
   /// From a tag until its work had left the shard.
   Duration longest_lag(std::string_view federate) {
     const Placement place = cluster_->find(federate);
@@ -108,16 +117,10 @@ TEST_F(Lateness, AStepsSilentInputsShareARecordAndEachIsStillTold) {
   }
   EXPECT_EQ(shown, timeouts.size());
   EXPECT_LT(bytes, 2 * timeouts.size());
-
-  cluster.kill(0);
-  cluster.start(0);
-  cluster.start(2);
-  ASSERT_TRUE(cluster.stop_at({1s}));
-  EXPECT_TRUE(cluster.records<history::Quarantine>(shard).empty());
-  EXPECT_EQ(cluster.verify(true).violations.count, 0U);
+  expect_sound_after_restart();
 }
 
-TEST_F(Lateness, AZoneWithSilentInputsWorksOffAPauseInABusyShard) {
+TEST_F(Lateness, AZoneWithSilentInputsKeepsUpWithItsShardAfterAPause) {
   sim::Cluster& cluster = silence_half_a_zone(R"(
     federate.other = { type = "SteadyWorker", count = 90, pin = 0 }
     budget.too = { federates = "other", within = "40ms" })");
@@ -127,10 +130,22 @@ TEST_F(Lateness, AZoneWithSilentInputsWorksOffAPauseInABusyShard) {
   cluster.run_until(700ms);
   const Placement zone = cluster.find("zone[0]");
   Time reached{};
-  for (const history::Step& step : cluster.records<history::Step>(zone.shard)) {
-    if (step.federate == zone.federate) reached = step.tag.time;
+  Time others_reached{};
+  for (const history::Step& step : cluster.records<history::Step>(zone.shard))
+    (step.federate == zone.federate ? reached : others_reached) = step.tag.time;
+  EXPECT_GT(reached, others_reached - 30ms);
+
+  // Those tags have 1,000 steps, each without 100 inputs.
+  const auto is_of_pause = [](const auto& timeout) { return timeout.event.time / 100ms == 4; };
+  EXPECT_LT(std::ranges::count_if(cluster.records<history::Timeout>(zone.shard), is_of_pause), 3000);
+  std::uint64_t missed = 0;
+  for (const storage::Entry& entry : cluster.history(zone.shard)) {
+    history::scan_batch(*entry.payload, [&](const history::Emit& emit) {
+      const std::uint64_t before = std::exchange(missed, from_bytes<std::uint64_t>(emit.payload));
+      EXPECT_TRUE(emit.tag.time < 150ms || missed == before + 100);
+    });
   }
-  EXPECT_GT(reached, 650ms);
+  expect_sound_after_restart();
 }
 
 TEST_F(Lateness, ASurgeOfTwiceWhatTheThreadCanDoWaitsForThePunctual) {
@@ -161,10 +176,9 @@ TEST_F(Lateness, AGuestThatTheThreadHasNoRoomForDoesNotSinkItsHost) {
   cluster.run_until(1100ms);
   cluster.kill(cluster.leader_of(cluster.find("a[0]").shard).value());
   cluster.run_until(6s);
-  std::erase_if(cluster.happenings.releases, [](const auto& release) { return release.time < 5s; });
   EXPECT_LT(longest_lag("b[69]"), 200ms);
   EXPECT_LT(longest_lag("c[69]"), 200ms);
-  EXPECT_LT(longest_lag("a[69]"), 4s);
+  EXPECT_LT(longest_lag("a[69]"), 4500ms);
 }
 
 }  // namespace

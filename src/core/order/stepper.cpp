@@ -33,6 +33,14 @@ std::uint32_t Stepper::gather(std::uint32_t federate, Tag tag) {
   // This and the events are filled in place: a copy would stall on reading what had just been written in
   // smaller pieces.
   abi::Triggers& fired = turn_.fired = {};
+  auto range = member.timeouts.begin();
+  const auto timed_out = [&](const Input& input) {
+    for (const auto position = member.position_of(input);
+         range != member.timeouts.end() && range->input <= position; ++range) {
+      if (range->input == position && range->from <= tag && tag < range->until) return true;
+    }
+    return false;
+  };
   member.each_input_at(tag, [&](Input& input) {
     if (input.reply != member.open) return;
     if (input.queue.next_tag() == tag) {
@@ -42,8 +50,11 @@ std::uint32_t Stepper::gather(std::uint32_t federate, Tag tag) {
       event.payload = input.queue.front().payload;
       present_.push_back(&input);
       fired.inputs |= abi::bit(input.port);
-    } else if (member.timed_out(input, tag)) {
-      inputs_.push_back({input.port, true, input.slot, {}});
+    } else if (tag < input.timed_out_until && timed_out(input)) {
+      abi::InputEvent& event = inputs_.emplace_back();
+      event.port = input.port;
+      event.slot = input.slot;
+      event.timed_out = true;
     }
   });
   if (member.open) {

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace tw::order {
+namespace {
+
+/// An overdue federate closes a silent input this far ahead at most, since its sender may be about to return.
+constexpr Duration longest_closing = std::chrono::milliseconds{10};
+
+}  // namespace
 
 Waits::Waits(State& state, Recorder& recorder, Agenda& agenda, const Calendar& wakes,
              const Frontiers& frontiers)
@@ -138,27 +144,47 @@ bool Waits::is_runnable(std::uint32_t sender, Tag event, Time heard) {
   return agenda_[sender] || wakes_.alarm(sender) <= recorder_.now() || is_expired(sender, heard);
 }
 
+Tag Waits::last_overdue_event(std::uint32_t federate, Tag event, Time heard) const {
+  const Member& member = state_.members[federate];
+  if (!member.fan_in || member.type->reply_inputs != 0 || member.seated || member.maxwait == forever ||
+      member.maxwait < state_.maxwait_of(federate).most)
+    return event;
+  const Tag limit = std::min(Tag{std::min(heard - member.patience(), event.time + longest_closing)},
+                             state_.stop.value_or(Tag::never()));
+  member.fan_in->queued.each_through(
+      limit, [&](const Input& input) { event = later(event, input.queue.next_tag()); });
+  return event;
+}
+
 void Waits::time_out(std::uint32_t federate, Tag event, Time heard) {
   Member& member = state_.members[federate];
   agenda_[federate] = true;
   if (member.quarantined || (state_.stop && event > *state_.stop)) return;
+  const Tag last = last_overdue_event(federate, event, heard);
   member.each_input_open_at(event, [&](Input& input) {
     const std::uint32_t position = member.position_of(input);
-    const Tag needed = member.needed(input, event);
+    Tag needed = member.needed(input, event);
     if (input.settled_before(needed) || deadline(federate, input, event) > heard) return;
+    // One timeout then does for many steps.
+    if (last > event && input.is_silent_since_timeout() && input.rhythm->period == Duration{} &&
+        deadline(federate, input, last) <= heard)
+      needed = last.next();
     member.time_out(closed_.emplace_back(TimedOut{position, input.known, needed}));
     input.known = needed;
     grace_.note_timeout(input);
   });
-  record_closed(federate, event);
+  record_closed(federate, event, last);
 }
 
-void Waits::record_closed(std::uint32_t federate, Tag event) {
+void Waits::record_closed(std::uint32_t federate, Tag event, Tag last) {
+  const auto timeout_of = [&](const TimedOut& range) {
+    return history::Timeout{federate, range.input, range.until > last ? last : event, range.from,
+                            range.until};
+  };
   const auto order = [](const TimedOut& range) { return std::tie(range.from, range.until, range.input); };
   if (!std::ranges::is_sorted(closed_, {}, order)) std::ranges::sort(closed_, {}, order);
   for (auto next = closed_.begin(); next != closed_.end(); alike_.inputs.clear()) {
-    while (next != closed_.end() && alike_.add({federate, next->input, event, next->from, next->until}))
-      ++next;
+    while (next != closed_.end() && alike_.add(timeout_of(*next))) ++next;
     alike_.is_single() ? recorder_.note_late(alike_.first) : recorder_.note_late(alike_);
   }
   closed_.clear();

@@ -3,9 +3,16 @@
 namespace tw::shard {
 
 void Lateness::count(const history::Timeout& timeout) {
-  if (std::exchange(timed_out_at_[timeout.federate], timeout.event) != timeout.event)
-    ++decisions_[timeout.federate].uninformed;
+  Tag& through = blind_[timeout.federate].through;
+  through = std::max(through, timeout.event);
+  blind_through_ = std::max(blind_through_, through);
   involve(timeout.federate, timeout.input, timeout.event);
+}
+
+void Lateness::count_if_uninformed(const history::Step& step) {
+  Blindness& blind = blind_[step.federate];
+  if (step.tag <= blind.through && std::exchange(blind.counted, step.tag) != step.tag)
+    ++decisions_[step.federate].uninformed;
 }
 
 void Lateness::involve(std::uint32_t reader, std::uint32_t input, Tag tag) {
