@@ -179,6 +179,10 @@ class Rig {
     order::Engine& engine = site.host->engine();
     const std::uint64_t activity = engine.activity();
     site.has_work = engine.run(engine.now());
+    if (!site.has_work && engine.holds_surge()) {
+      engine.let_surge_through();
+      site.has_work = true;
+    }
     site.host->commit();
     if (engine.activity() != activity) last_step_ = now_;
     if (!site.has_work || dice_.one_in(2)) release(*site.host);

@@ -236,6 +236,11 @@ history::OverrunCause Waits::cause_of(std::uint32_t federate, Tag tag, Duration 
 
 void Waits::account(std::uint32_t federate, Tag tag) {
   const Member& member = state_.members[federate];
+  // Every step of a shard that is behind comes here, in the order of the federates.
+  if (const std::size_t ahead = federate + 8; ahead < state_.members.size()) {
+    prefetch(&state_.members[ahead].lowered);
+    prefetch(&state_.maxwait_of(ahead).most);
+  }
   if (old_lease_) old_lease_->note_late_step(federate, tag, recorder_.now());
   const Duration held = held_for(member, tag);
   if (held <= history::hold_tolerance) return;

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr Duration usual_slice = 200us;
 /// Overdue ticks get a turn only now and then, beside other backlogs with portions of this size.
 constexpr Duration overdue_slice = 1ms;
+/// A zone with silent inputs has a deadline every few microseconds, and a wake-up for each fills the thread.
+constexpr Duration timeout_spacing = 500us;
 constexpr int runs_per_slice = 4'096;
 
 }  // namespace
@@ -96,7 +98,8 @@ Duration Runner::time_to_next_turn() {
     case State::idle:
       break;
   }
-  Time next = std::min(engine_.next_deadline(), stops_.planned_for());
+  Time next =
+      std::min(std::max(engine_.next_deadline(), timed_out_at_ + timeout_spacing), stops_.planned_for());
   const std::optional<Tag>& stop = parts_.state.stop;
   if (stop && stop->time >= engine_.now()) next = std::min(next, stop->time + 1ns);
   const Time now = clock_.local();
@@ -138,6 +141,9 @@ void Runner::run_slice(Time heard, Time start) {
     if ((!is_last && is_over(slice, read_clock())) || runs == runs_per_slice) break;
   }
   has_work_ = has_work_ || admission_.has_due();
+  if (const std::uint64_t timeouts = engine_.mishaps().timeouts;
+      std::exchange(timeouts_, timeouts) != timeouts)
+    timed_out_at_ = start;
   ticks_.end_slice(has_work_);
   restless_since_ = has_work_ ? std::min(restless_since_, start) : forever;
   // Overdue ticks may get no further slice for long.

@@ -71,6 +71,8 @@ class Runner {
   Duration lost_;  // These two are the clock's totals, as far as the engine has been told.
   Duration slept_;
   std::optional<Time> blocked_since_;
+  std::uint64_t timeouts_ = 0;
+  Time timed_out_at_ = Time::min();
   bool has_work_ = true;
   Time restless_since_ = forever;  // Each slice since then has left work.
 };
