@@ -63,7 +63,7 @@ void declare(Draft& draft, Bank& bank, TypeNumbers& type_numbers) {
   static const std::vector<std::string> federate_keys{
       "type",          "count",    "rows",           "params",     "timers", "maxwait",
       "maxwait_range", "complete", "deadline",       "cost",       "pin",    "copies",
-      "optional",      "widths",   "command_period", "time_limit", "key"};
+      "optional",      "widths",   "command_period", "time_limit", "key",    "rate"};
   bank.section.allow(bank.ingress ? ingress_keys : federate_keys);
   std::optional<std::uint32_t> type;
   if (bank.ingress && !bank.section.has("driver")) {

@@ -27,6 +27,7 @@ class Expander {
     create(number);
     set("pin", &FederateDecl::pin, [&](const Value& node) { return as_node(node); });
     set("copies", &FederateDecl::copies, as_copies);
+    set("rate", &FederateDecl::rate, [](const Value& rate) { return as_whole(rate, 1, 10'000'000); });
     if (bank_.ingress) return read_ingress();
     set("complete", &FederateDecl::complete, as_bool);
     set("cost", &FederateDecl::cost, as_duration);
@@ -102,7 +103,6 @@ class Expander {
     const auto stale = [](FederateDecl& federate) -> Duration& { return federate.ingress.stale_after; };
     set("stale_after", stale, as_period);
     set("delivery", &FederateDecl::delivery, as_duration);
-    set("rate", &FederateDecl::rate, [](const Value& rate) { return as_whole(rate, 1, 10'000'000); });
     const auto floats = [](const FederateDecl& federate) { return federate.pin == none; };
     if (section_.has("driver") && std::ranges::any_of(members(), floats)) {
       section_.error("driver", "a driver runs beside its device, so its port needs a pin");

@@ -51,6 +51,7 @@ std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluste
   const Loops loops = find_loops(topology);
   const Traffic traffic = estimate_traffic(topology);
   const std::vector<ShardLane> lanes = assign_lanes(topology);
+  check_loads(topology, traffic, lanes, findings);
   const auto nodes = static_cast<std::uint32_t>(cluster.nodes.size());
   Units units = form_units(topology, loops, traffic, lanes, nodes, findings);
   if (homes.empty()) units.stakes = avoidable_stakes(topology, {topology, ranks}, units, lanes, cluster);

@@ -1,5 +1,7 @@
 #include "plan/threads.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
@@ -24,6 +26,7 @@ std::vector<double> estimate_work(const Topology& topology, const Units& units,
   boost::unordered_flat_set<std::tuple<NodeId, Duration::rep, Duration::rep>> grids;
   for (FederateId id = 0; id < topology.size(); ++id) {
     const UnitId unit = units.of[id];
+    if (paces_itself(topology.type(id))) work[unit] += events_for_a_lone_tag * topology.federate(id).rate;
     for (const TimerSpec& timer : topology.federate(id).timers) {
       if (!units.all[unit].realtime || timer.period <= Duration{}) continue;
       if (grids.emplace(node_of[unit], timer.period.count(), (timer.offset % timer.period).count()).second)
@@ -70,6 +73,21 @@ bool lacks_room_for_followers(const Topology& topology, const Units& units,
 }
 
 }  // namespace
+
+void check_loads(const Topology& topology, const Traffic& traffic, std::span<const ShardLane> lanes,
+                 Findings& findings) {
+  for (FederateId id = 0; id < topology.size(); ++id) {
+    const double cores = traffic.cores[id];
+    if (lanes[id] != ShardLane::realtime || cores <= 1) continue;
+    findings.warning("load", topology.federate(id).location, [&] {
+      return fmt::format(
+          "{} needs about {:.1f} cores if its senders write all that they may, but a federate runs on one "
+          "thread; "
+          "split its work between several",
+          topology.federate(id).name, cores);
+    });
+  }
+}
 
 std::vector<WorkerAddress> assign_threads(const Topology& topology, const Units& units,
                                           std::span<const NodeId> node_of, const Cluster& cluster) {

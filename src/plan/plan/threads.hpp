@@ -5,6 +5,10 @@
 
 namespace tw::plan {
 
+/// Warns of a realtime federate that no thread could keep on time.
+void check_loads(const Topology& topology, const Traffic& traffic, std::span<const ShardLane> lanes,
+                 Findings& findings);
+
 /// Divides each node's realtime units among its threads, and returns each unit's worker. A node that does not
 /// state its `threads` uses as many as its work needs. The units' `of` is by FederateId.
 std::vector<WorkerAddress> assign_threads(const Topology& topology, const Units& units,

@@ -85,6 +85,29 @@ TEST(Threads, TimersWithPhasesOfTheirOwnNeedMore) {
   EXPECT_EQ(pairs.plan(with_auto_threads(1)).shards.size(), 2);
 }
 
+TEST(Threads, SourcesThatPaceThemselvesCountAtTheirRate) {
+  Pairs pairs{2000, 0us};
+  abi::TypeInfo& sensor = pairs.types[Sketch::ticker];
+  sensor.inputs.clear();
+  sensor.actions = {{.name = "again"}};
+  sensor.reactions = {{.triggers = {.timers = 1, .actions = 1}, .outputs = 1, .actions = 1}};
+  for (FederateId id = 0; id < 2000; ++id) pairs.federates[id].timers[0].period = {};
+  EXPECT_EQ(pairs.plan(with_auto_threads(1)).shards.size(), 2);
+  for (auto& federate : pairs.federates) federate.rate = 1;
+  EXPECT_EQ(pairs.plan(with_auto_threads(1)).shards.size(), 1);
+}
+
+TEST(Threads, AFederateThatNeedsMoreThanOneGetsAWarning) {
+  EXPECT_THAT(Pairs(1, 900us).problems(1), testing::IsEmpty());
+  Pairs pairs{20, 0us};
+  for (FederateId id = 1; id < 20; ++id) {
+    pairs.federates[id].timers[0].period = 10us;
+    pairs.connect(id, 20);
+  }
+  EXPECT_THAT(pairs.problems(1),
+              ElementsAre(testing::StartsWith("warning: filter[0] needs about 1.3 cores")));
+}
+
 TEST(Threads, ALightNodeCanTakeOverEachShardOfAHeavyOneOnAThreadOfItsOwn) {
   Pairs pairs{1000, 10us};
   for (FederateId id = 0; id < 1000; ++id) pairs.federates[1000 + id].pin = 0;

@@ -50,10 +50,18 @@ double encoded_size(const Schema& schema, std::size_t& position) {
   return size;
 }
 
+/// A source's actions that schedule themselves again. Only its `rate` can say how often they come.
+abi::Mask repeating_actions(const abi::TypeInfo& type) {
+  abi::Mask repeating = 0;
+  for (const abi::ReactionInfo& reaction : type.reactions)
+    repeating |= reaction.triggers.actions & reaction.actions;
+  return type.inputs.empty() ? repeating : 0;
+}
+
 /// Tags a second at which one of the triggers fires. Senders usually share a grid of tags, so the fastest
 /// trigger decides; a sum would grow without bound through fan-in and cycles.
 double tag_rate(const Topology& topology, FederateId id, std::span<const double> input_rates,
-                abi::Mask timers, abi::Mask inputs) {
+                abi::Mask timers, abi::Mask inputs, abi::Mask actions) {
   if (topology.type(id).kind == abi::Kind::ingress) return topology.federate(id).rate;
   double rate = least_rate;
   const std::vector<TimerSpec>& specs = topology.federate(id).timers;
@@ -64,14 +72,17 @@ double tag_rate(const Topology& topology, FederateId id, std::span<const double>
   for (std::size_t input = 0; input < input_rates.size(); ++input) {
     if ((inputs & abi::bit(input)) != 0) rate = std::max(rate, input_rates[input]);
   }
-  return rate;
+  return rate + ((actions & repeating_actions(topology.type(id))) != 0 ? topology.federate(id).rate : 0);
 }
 
 }  // namespace
 
+bool paces_itself(const abi::TypeInfo& type) { return repeating_actions(type) != 0; }
+
 Traffic estimate_traffic(const Topology& topology) {
   Traffic traffic{.flows = std::vector<Traffic::Flow>(topology.ports()),
-                  .load = std::vector<double>(topology.size())};
+                  .load = std::vector<double>(topology.size()),
+                  .cores = std::vector<double>(topology.size())};
   std::vector<std::vector<double>> sizes;
   for (const abi::TypeInfo& type : topology.federation.types) {
     std::vector<double>& of_type = sizes.emplace_back();
@@ -100,22 +111,23 @@ Traffic estimate_traffic(const Topology& topology) {
         input_rates[wire.input] = std::max(input_rates[wire.input], messages);
         deliveries += messages;
       }
-      const double turns = tag_rate(topology, id, input_rates, ~abi::Mask{}, ~abi::Mask{});
-      double load = turns * (1 + static_cast<double>(federate.cost / one_event)) + deliveries;
+      const double turns = tag_rate(topology, id, input_rates, ~abi::Mask{}, ~abi::Mask{}, ~abi::Mask{});
+      double load = turns + deliveries;
       bool changed = false;
       const std::vector<OutputTriggers>& outputs = topology.triggers(id);
       for (std::size_t output = 0; output < outputs.size(); ++output) {
         const bool is_presence = topology.type(id).kind == abi::Kind::ingress && output == presence_output;
         const double rate = is_presence ? least_rate
                                         : tag_rate(topology, id, input_rates, outputs[output].timers(),
-                                                   outputs[output].inputs());
+                                                   outputs[output].inputs(), outputs[output].actions());
         const double slots = std::max(1U, federate.output_widths[output]);
         Traffic::Flow& flow = traffic.flows[topology.port(id, output)];
         changed |= flow.tags != rate;
         flow = {.messages = rate / slots, .tags = rate, .bytes = sizes[federate.type][output]};
         load += slots * flow.events();
       }
-      traffic.load[id] = load;
+      traffic.load[id] = load + turns * static_cast<double>(federate.cost / one_event);
+      traffic.cores[id] = load / thread_load + turns * in_seconds(federate.cost);
       if (!changed) continue;
       for (const ConnectionId wire : topology.outgoing(id)) is_stale[topology.connection(wire).to] = true;
     }

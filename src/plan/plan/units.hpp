@@ -14,8 +14,6 @@ using UnitId = std::uint32_t;
 
 /// A node carries this many events a second without noticing, so up to here fewer packets beat an even load.
 inline constexpr double light_load = 50'000;
-/// The events a second that one thread is trusted with; see journal/threads.md.
-inline constexpr double thread_load = 1'600'000;
 
 /// Federates that go to one node as a whole: a `together` group, a loop, or a single federate.
 struct Unit {
