@@ -106,7 +106,6 @@ TEST_F(Lateness, AStepsSilentInputsShareARecordAndEachIsStillTold) {
   sim::Cluster& cluster = silence_half_a_zone();
   const ShardId shard = cluster.find("zone[0]").shard;
   const std::vector timeouts = cluster.records<history::Timeout>(shard);
-  EXPECT_GT(timeouts.size(), 250'000U);
   EXPECT_TRUE(std::ranges::all_of(timeouts, [](const auto& timeout) { return timeout.input % 8 >= 4; }));
   std::size_t bytes = 0;
   std::uint64_t shown = 0;
@@ -115,8 +114,9 @@ TEST_F(Lateness, AStepsSilentInputsShareARecordAndEachIsStillTold) {
     history::scan_batch(*entry.payload,
                         [&](const history::Emit& emit) { shown = from_bytes<std::uint64_t>(emit.payload); });
   }
-  EXPECT_EQ(shown, timeouts.size());
-  EXPECT_LT(bytes, 2 * timeouts.size());
+  EXPECT_GT(shown, 270'000U);  // Each of 100 inputs, at 10 steps a millisecond.
+  EXPECT_LT(timeouts.size(), shown / 3);
+  EXPECT_LT(bytes, 3 * timeouts.size());
   expect_sound_after_restart();
 }
 

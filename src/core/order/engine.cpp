@@ -150,6 +150,7 @@ bool Engine::begin_sweep(Time heard) {
   spinners_.begin_sweep(agenda_);
   if (agenda_.any()) return true;
   backlog_front_.clear();
+  surges_.note_rest();
   waits_.caught_up();
   return false;
 }

@@ -24,11 +24,18 @@ void Surges::count_step(std::uint32_t federate, Time tag, std::size_t written_by
   paid_until = std::clamp(paid_until, tag - pace_memory, tag + pace_memory) + steps * calm_spacing;
 }
 
+bool Surges::is_overloaded(Time tag, Time horizon, Time now) {
+  if (now - horizon > lost_ground) return now - horizon > later_by(least_late_, lost_ground);
+  // After a takeover, the ticks may be punctual beside a surge that keeps the thread from resting.
+  if (tag >= horizon - lost_ground) return false;
+  behind_since_ = std::min(behind_since_, now);
+  return now - behind_since_ > lost_ground;
+}
+
 bool Surges::holds_back(std::uint32_t federate, Time tag, Time horizon, Time now) {
   if (!held_[federate]) {
     if (paid_until_[federate] <= tag) return false;
-    // One that is far behind the ticks was held back by an earlier leader.
-    holding_ = holding_ || now - horizon > later_by(least_late_, lost_ground) || tag < horizon - lost_ground;
+    holding_ = holding_ || is_overloaded(tag, horizon, now);
     if (!holding_) return false;
     held_[federate] = true;
   }

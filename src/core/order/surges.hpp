@@ -21,6 +21,8 @@ class Surges {
 
   /// The shard's ticks are that far behind the clock.
   void note_lateness(Duration late) { least_late_ = std::min(least_late_, late); }
+  /// It has nothing left to run.
+  void note_rest() { behind_since_ = forever; }
   /// That much more lateness is no sign of overload.
   void excuse(Duration outage) { least_late_ = later_by(least_late_, outage); }
 
@@ -31,9 +33,12 @@ class Surges {
   void let_some_through(Time horizon);
 
  private:
+  bool is_overloaded(Time tag, Time horizon, Time now);
+
   Agenda& agenda_;
   std::vector<Time> paid_until_;  // A source surges while this is ahead of its tags.
   Duration least_late_ = forever;
+  Time behind_since_ = forever;
   bool holding_ = false;
   Agenda held_;
   Calendar wakes_;
