@@ -16,13 +16,14 @@ namespace tw::os {
 namespace {
 
 constexpr Duration window = std::chrono::milliseconds{100};
-/// Of one processor, apart from the worker's rests. A normal thread that gets less is starved.
-constexpr double least_normal_share = 0.04;
+/// A normal thread is starved if it gets less in a window. A worker's rests alone do not give it that much.
+constexpr Duration least_normal_work = window / 10;
+/// A worker rests for one part in so many. Otherwise the kernel's own threads on that processor would starve,
+/// or the kernel would stop it for 50 ms in each second.
+constexpr int work_per_rest = 16;
 constexpr Duration one_rest = std::chrono::microseconds{250};
 /// Sleep spares later rests up to this much, so that a burst of work needs none.
 constexpr Duration most_saved_rest = std::chrono::milliseconds{5};
-/// Other real-time threads use the processor too.
-constexpr double rest_margin = 1.3;
 
 }  // namespace
 
@@ -66,14 +67,6 @@ std::future<void> start_probe(Duration work) {
   }
 }
 
-double reserved_share() {
-  double runtime = -1;
-  double period = 0;
-  std::ifstream{"/proc/sys/kernel/sched_rt_runtime_us"} >> runtime;
-  std::ifstream{"/proc/sys/kernel/sched_rt_period_us"} >> period;
-  return runtime < 0 || period <= 0 ? 0 : 1 - runtime / period;
-}
-
 void PriorityGovernor::end_window() {
   const Duration total = working_ + sleeping_;
   const bool is_saturated = sleeping_ <= total / (realtime_ ? 20 : 10);
@@ -87,9 +80,7 @@ void PriorityGovernor::end_window() {
     realtime_ = !realtime_ && idle_before_ - before > total / 2;
   }
   is_probing_ = is_saturated && realtime_;
-  if (is_probing_ && !probe_.valid())
-    probe_ = host_.start_probe(
-        std::chrono::round<Duration>(window * (least_normal_share + rest_margin * host_.reserved_share)));
+  if (is_probing_ && !probe_.valid()) probe_ = host_.start_probe(least_normal_work);
 }
 
 PriorityGovernor::Verdict PriorityGovernor::account(Duration working, Duration sleeping) {
@@ -97,8 +88,7 @@ PriorityGovernor::Verdict PriorityGovernor::account(Duration working, Duration s
   sleeping_ += sleeping;
   if (working_ + sleeping_ >= (realtime_ ? window : 2 * window)) end_window();
   if (!realtime_) return {false};
-  const auto earned = std::chrono::round<Duration>(working * rest_margin * host_.reserved_share);
-  owed_rest_ = std::clamp(owed_rest_ + earned - sleeping, -most_saved_rest, 2 * one_rest);
+  owed_rest_ = std::clamp(owed_rest_ + working / work_per_rest - sleeping, -most_saved_rest, 2 * one_rest);
   return {true, owed_rest_ >= one_rest ? std::exchange(owed_rest_, {}) : Duration{}};
 }
 

@@ -27,9 +27,6 @@ Duration idle_time();
 /// Starts a thread of normal priority, which ends once it has had that much of a processor.
 std::future<void> start_probe(Duration work);
 
-/// The share of each second that the kernel takes from a real-time thread, in one piece, unless it sleeps.
-double reserved_share();
-
 /// Decides when a worker may have real-time priority. One that never sleeps needs it most, but would starve
 /// everything else on a small machine. So it drops to normal priority only if a normal thread gets no time.
 class PriorityGovernor {
@@ -37,15 +34,13 @@ class PriorityGovernor {
   struct Host {
     std::function<Duration()> idle_time;
     std::function<std::future<void>(Duration)> start_probe;
-    double reserved_share = 0;
   };
   struct Verdict {
     bool realtime = true;
     Duration rest{};  // To be taken now.
   };
 
-  explicit PriorityGovernor(Host host = {idle_time, start_probe, reserved_share()})
-      : host_(std::move(host)) {}
+  explicit PriorityGovernor(Host host = {idle_time, start_probe}) : host_(std::move(host)) {}
 
   /// Accounts for one round of a real-time thread's loop.
   Verdict account(Duration working, Duration sleeping);

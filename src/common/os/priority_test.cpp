@@ -9,13 +9,13 @@ using namespace std::chrono_literals;
 
 class Governing : public testing::Test {
  protected:
-  PriorityGovernor make(double reserved_share = 0) {
+  PriorityGovernor make() {
     const auto start = [this](Duration /*work*/) {
       probe_ = {};
       if (!is_starved_) probe_.set_value();
       return probe_.get_future();
     };
-    return PriorityGovernor{{[this] { return idle_; }, start, reserved_share}};
+    return PriorityGovernor{{[this] { return idle_; }, start}};
   }
 
   Duration idle_ = 1h;
@@ -25,11 +25,7 @@ class Governing : public testing::Test {
 
 TEST_F(Governing, AWorkerThatNeverSleepsKeepsItsPriorityWhileNormalThreadsRun) {
   PriorityGovernor governor = make();
-  for (int round = 0; round < 1000; ++round) {
-    const auto [realtime, rest] = governor.account(1ms, 0ms);
-    ASSERT_TRUE(realtime);
-    ASSERT_EQ(rest, 0ms);
-  }
+  for (int round = 0; round < 1000; ++round) ASSERT_TRUE(governor.account(1ms, 0ms).realtime);
 }
 
 TEST_F(Governing, OneThatStarvesThemIsDemotedUntilItHasTimeToSpare) {
@@ -54,7 +50,7 @@ TEST_F(Governing, ItIsRaisedAgainOnceOtherProcessorsAreIdle) {
 }
 
 TEST_F(Governing, ShortRestsKeepItUnderTheKernelsLimit) {
-  PriorityGovernor governor = make(0.05);
+  PriorityGovernor governor = make();
   EXPECT_EQ(governor.account(0ms, 1s).rest, 0ms);
   Duration rested{};
   for (Duration worked{}; worked < 950ms; worked += 200us) {
