@@ -1,5 +1,8 @@
 #pragma once
 
+#include <thread>
+#include <utility>
+
 #include "os/priority.hpp"
 
 namespace tw::os {
@@ -13,9 +16,11 @@ class GovernedPriority {
 
   /// Accounts for one round of the loop.
   void account(Duration working, Duration sleeping) {
-    if (!is_wanted_ || governor_.account(working, sleeping) == is_raised_) return;
-    is_raised_ = !is_raised_;
-    set_priority(is_raised_ ? Priority::worker : Priority::normal);
+    if (!is_wanted_) return;
+    const auto [realtime, rest] = governor_.account(working, sleeping);
+    if (std::exchange(is_raised_, realtime) != realtime)
+      set_priority(realtime ? Priority::worker : Priority::normal);
+    std::this_thread::sleep_for(rest);
   }
 
  private:

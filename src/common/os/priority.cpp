@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <fstream>
 #include <limits>
-#include <thread>
 #include <tuple>
 #include <utility>
 
@@ -90,13 +89,6 @@ PriorityGovernor::Verdict PriorityGovernor::account(Duration working, Duration s
   if (!realtime_) return {false};
   owed_rest_ = std::clamp(owed_rest_ + working / work_per_rest - sleeping, -most_saved_rest, 2 * one_rest);
   return {true, owed_rest_ >= one_rest ? std::exchange(owed_rest_, {}) : Duration{}};
-}
-
-void PriorityGovernor::govern(Duration working, Duration sleeping) {
-  const bool was_realtime = realtime_;
-  const auto [realtime, rest] = account(working, sleeping);
-  if (realtime != was_realtime) set_priority(realtime ? Priority::worker : Priority::normal);
-  std::this_thread::sleep_for(rest);
 }
 
 }  // namespace tw::os

@@ -44,8 +44,6 @@ class PriorityGovernor {
 
   /// Accounts for one round of a real-time thread's loop.
   Verdict account(Duration working, Duration sleeping);
-  /// The same, and has the calling thread follow the verdict.
-  void govern(Duration working, Duration sleeping);
 
  private:
   void end_window();

@@ -56,8 +56,7 @@ void WorkerThread::want_priority_for(const ShardSpec& spec) {
 
 void WorkerThread::ask_for_priority() {
   if (!wants_priority_ || std::exchange(has_asked_for_priority_, true)) return;
-  realtime_ = os::set_priority(os::Priority::worker);
-  if (!realtime_)
+  if (!priority_.raise())
     spdlog::info("real-time priority is not permitted here, so deadlines will be kept less closely");
 }
 
@@ -268,7 +267,6 @@ Duration WorkerThread::longest_nap() const {
 }
 
 void WorkerThread::loop() {
-  os::PriorityGovernor governor;
   Duration woke = clock_.monotonic();
   Duration published{};
   while (true) {
@@ -301,7 +299,7 @@ void WorkerThread::loop() {
     std::this_thread::sleep_for(nap);
     loop_.sleep(sleep - nap);
     const Duration worked = flushed - std::exchange(woke, sleep > Duration{} ? clock_.monotonic() : flushed);
-    if (realtime_) governor.govern(worked, woke - flushed);
+    priority_.account(worked, woke - flushed);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "node/rehearsal.hpp"
 #include "node/stored_copies.hpp"
 #include "node/witness.hpp"
+#include "os/governed_priority.hpp"
 #include "shard/worker/worker.hpp"
 
 namespace tw::node {
@@ -94,7 +95,7 @@ class WorkerThread final : net::Receiver, shard::Lodging {
 
   bool wants_priority_ = false;
   bool has_asked_for_priority_ = false;
-  bool realtime_ = false;  // It was granted.
+  os::GovernedPriority priority_;
   bool drained_ = around_.folder.drained();
   bool retiring_ = false;
   bool quitting_ = false;
