@@ -73,6 +73,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Three copies on one disk](one-disk.md) | How few bytes and syncs will do? |
 | [Leases with one copy](one-copy.md) | Why did one copy carry less than three? |
 | [Lateness](lateness.md) | Why does a shard that falls behind stay behind, and what does catching up cost? |
+| [Punctual work first](punctual-first.md) | How are timeouts kept cheap, and a surge or a guest kept from sinking the rest? |
 | [One cycle](cycle.md), and [sealing](sealing.md) before it | How long do ticks and a batch gather? |
 | [Waiting for memory](waiting-for-memory.md) | Why did the same work take more CPU on a busy host? |
 | [Wake-ups](wake-ups.md) | Why do four nodes take so much more than one? |

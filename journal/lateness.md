@@ -57,7 +57,7 @@ The port at scale 0.5 on four nodes, with ten times the readings in five zones f
 | One tag a visit | 70% | 15.7 s |
 | Three tags a visit | 66% | 21.2 s |
 
-The zones still share their links, their commits and the thread's time for sockets, and short visits make each step dearer. To isolate a zone, it needs a shard of its own. This is a known issue.
+The zones still share their links, their commits and the thread's time for sockets, and short visits make each step dearer. To isolate a zone, it needs a shard of its own. [A later design](punctual-first.md#a-hot-zone) did without that.
 
 **A longer cycle after many steps** ("Let many steps earn a longer cycle"). Three of the calm port's five entries in a tick hold a few stragglers. Holding those to the 5 ms grid cut the entries from 580 to 450 a second.
 But side by side the port took 5.36 and 5.33 cores with it, and 5.36 and 5.45 without.

@@ -30,6 +30,8 @@ The first setting was 50 ms and 20%. On the port, whose workers were 85% busy, i
 and one burst was enough. The present setting forgives a burst. It does not help a worker that is saturated: at 96% busy
 they were demoted 84% of the time. A federate that spins never returns to the loop, and only the kernel's own limit holds it.
 
+A saturated worker is [now lowered only if it starves others](punctual-first.md#a-saturated-worker-lost-its-priority).
+
 ## Where the port's time goes
 Scale 1 on four nodes and twelve cores, 8 s each, one run a row:
 
