@@ -4,6 +4,7 @@
 
 #include "apply/deployment.hpp"
 #include "apply/module/later.hpp"
+#include "apply/spares.hpp"
 #include "apply/terminal_file.hpp"
 #include "change/live_settings.hpp"
 #include "change/misfits.hpp"
@@ -16,14 +17,14 @@ using Kind = apply::Outcome::Kind;
 
 struct ApplyDied {};
 
-inline abi::Catalog terminal_code() { return catalog_of<Meter, Account, Ledger, Guard, Siren>(); }
+inline abi::Catalog terminal_code() { return catalog_of<Meter, Account, Ledger, Guard, Siren, Office>(); }
 
 inline constexpr CodeId first_code = 7;
 
 template <int Version>
 sim::Module later_code() {
   return {first_code + Version,
-          catalog_of<Meter, LaterAccount<Version>, Ledger, LaterGuard<Version>, Siren>()};
+          catalog_of<Meter, LaterAccount<Version>, Ledger, LaterGuard<Version>, Siren, Office>()};
 }
 
 /// The runtime logs the states of such a type with its steps.
@@ -81,7 +82,15 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
   }
 
   apply::Outcome apply(const apply::Edit& edit) { return coordinator_.apply(edit, ++authors_); }
-  apply::Outcome apply(const File& file) { return apply(edit_for(file)); }
+  apply::Outcome apply(const File& file) {
+    const std::optional<history::Edition> in_force = edition();
+    if (!in_force) throw ApplyDied{};
+    const Plan wanted = fit(file.text()).plan;
+    apply::SpareEdit spares{plan(), *in_force, wanted};
+    const apply::Outcome begun = spares.make(coordinator_, ++authors_);
+    return begun.kind == Kind::in_force ? coordinator_.apply({plan(), spares.edition(), wanted}, authors_)
+                                        : begun;
+  }
 
   /// Every node but `missed` is given the module first.
   apply::Outcome deploy(const sim::Module& module, const File& file = {}, NodeId missed = none) {

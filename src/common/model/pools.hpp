@@ -8,7 +8,7 @@ namespace tw {
 
 /// Positions in ShardSpec::federates.
 struct SeatMembers {
-  std::vector<std::uint32_t> ports;  // Never empty.
+  std::vector<std::uint32_t> ports;  // Only a spare's seat has none.
   std::vector<std::uint32_t> federates;
 
   [[nodiscard]] std::vector<std::uint32_t> all() const {
@@ -25,6 +25,9 @@ class Pools {
   Pools(Pools&&) = default;
 
   [[nodiscard]] const std::map<std::string, std::vector<SeatMembers>>& by_name() const { return pools_; }
+  /// A seat for each federate that was planned as a spare.
+  [[nodiscard]] const std::vector<SeatMembers>& spares() const { return spares_; }
+  [[nodiscard]] bool has_seats() const { return !seat_of_.empty(); }
   /// Null unless the federate is in a seat.
   [[nodiscard]] const SeatMembers* seat_of(std::uint32_t federate) const {
     return federate < seat_of_.size() ? seat_of_[federate] : nullptr;
@@ -36,13 +39,14 @@ class Pools {
       return shard.federates[port].ingress.client_tags && later_by(progress_of(port), long_silence) < event;
     };
     const SeatMembers* seat = seat_of(sender);
-    if (seat == nullptr) return false;
+    if (seat == nullptr || seat->ports.empty()) return false;
     return std::ranges::count(seat->ports, sender) > 0 ? is_silent(sender)
                                                        : std::ranges::all_of(seat->ports, is_silent);
   }
 
  private:
   std::map<std::string, std::vector<SeatMembers>> pools_;
+  std::vector<SeatMembers> spares_;
   std::vector<const SeatMembers*> seat_of_;
 };
 

@@ -74,6 +74,8 @@ struct FederateSpec {
   static constexpr std::size_t format_1_fields = 17;
   static constexpr std::size_t format_3_fields = 20;
 
+  [[nodiscard]] bool is_spare() const { return seat && seat->is_spare; }
+  [[nodiscard]] bool is_in_pool() const { return seat && !seat->pool.empty(); }
   [[nodiscard]] bool keyed() const { return indices_used > 0; }
   /// The slots of one of the type's inputs.
   [[nodiscard]] std::uint32_t input_width(std::size_t port) const {

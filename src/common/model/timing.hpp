@@ -79,9 +79,10 @@ struct IngressSpec {
 
 /// Where a federate or a port sits in a pool.
 struct SeatSpec {
-  std::string pool;  // "near[3]"
+  std::string pool;  // "near[3]". A federate that was planned as a spare has a seat of its own, in no pool.
   std::string name;  // That of the seat's first member.
   Duration expire_after = forever;
+  bool is_spare = false;  // Until `apply` puts it in use.
 
   friend bool operator==(const SeatSpec&, const SeatSpec&) = default;
 };

@@ -25,7 +25,8 @@ struct NewSettings {
   Maxwait maxwait;
   Bytes params;
   Time from = at_once;
-  Duration latest_start{};  // As in its FederateSpec. It follows the budgets and maxwaits after it.
+  Duration latest_start{};         // As in its FederateSpec. It follows the budgets and maxwaits after it.
+  std::uint64_t in_use_since = 0;  // The version that has put a spare in use.
 };
 
 struct NextParams {

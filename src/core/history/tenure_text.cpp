@@ -7,7 +7,7 @@
 namespace tw::history {
 
 std::string describe(const Tenure& tenure) {
-  if (!tenure.was_ever_held()) return "has never had a holder";
+  if (!tenure.was_ever_held()) return "is a spare, or has never had a holder";
   if (tenure.is_on()) return fmt::format("is held by {} since {}", tenure.holder, to_text(tenure.first));
   if (tenure.sign == Sign::forced)
     return fmt::format("was forced off at {} by {}", to_text(tenure.last), tenure.forced_by);

@@ -34,6 +34,7 @@ IngressPorts::IngressPorts(State& state, Recorder& recorder, Agenda& agenda, Cal
       member.floor = std::max(member.floor, Tag{state.ceiling});
     review_follower(port);
   }
+  if (state.pools.has_seats()) renew_at_ = recorder.now();
 }
 
 bool IngressPorts::follows_ceiling(std::uint32_t port) const {
@@ -48,12 +49,12 @@ void IngressPorts::review_follower(std::uint32_t port) {
   const bool is_in_vacant_seat = member.seated && member.vacant;
   if (is_in_vacant_seat) frontiers_.begin_vacancy(port);
   followers_[port] = follows_ceiling(port) && !is_in_vacant_seat;
-  if ((followers_[port] || member.seated) && renew_at_ == forever) renew_at_ = recorder_.now();
+  if (followers_[port] && renew_at_ == forever) renew_at_ = recorder_.now();
 }
 
 void IngressPorts::raise_ceiling() {
   const Time now = recorder_.now();
-  renew_at_ = followers_.any() || !state_.pools.by_name().empty() ? now + ceiling_lead / 2 : forever;
+  renew_at_ = followers_.any() || state_.pools.has_seats() ? now + ceiling_lead / 2 : forever;
   if (renew_at_ == forever) return;
   if (now + ceiling_lead > state_.ceiling) {
     state_.ceiling = now + ceiling_lead;

@@ -100,6 +100,15 @@ void Seating::sign_on(const SeatMembers& seat, history::Tenure tenure, Duration 
   }
 }
 
+void Seating::put_in_use(std::vector<std::uint32_t> spares) {
+  std::erase_if(spares, [this](std::uint32_t federate) { return !state_.members[federate].vacant; });
+  Tag first = std::max({first_free_tag({{}, spares}), Tag{state_.ceiling}, Tag{recorder_.now()}});
+  for (const std::uint32_t federate : spares)
+    first = std::max(first, without_microstep(vacancies_.first_unread(federate)));
+  for (const std::uint32_t federate : spares) vacancies_.end(federate, first);
+  for (const std::uint32_t federate : spares) start({.federate = federate, .first = first});
+}
+
 void Seating::start(const history::Tenure& tenure) {
   const std::uint32_t federate = tenure.federate;
   Member& member = state_.members[federate];

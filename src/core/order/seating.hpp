@@ -22,6 +22,8 @@ class Seating {
   /// Null if the pool is full. The seat remembers who has held it within `replay_window`.
   const SeatMembers* take(std::span<const SeatMembers> pool, const std::string& holder,
                           const std::string& session, Duration replay_window);
+  /// Starts those spares at one tag, but for any that have begun.
+  void put_in_use(std::vector<std::uint32_t> spares);
   /// Does nothing to a seat that is signed off.
   void sign_off(const SeatMembers& seat, Sign why, const std::string& forced_by = {});
   /// Call it at least as often as the ceiling is raised.

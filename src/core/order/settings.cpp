@@ -24,6 +24,7 @@ std::vector<history::NewSettings> unpack_settings(const ShardSpec& shard, ByteVi
       throw DecodeError("a setting is for no federate of the shard");
     const FederateSpec& planned = shard.federates[each.federate];
     if (!may_replace_live(planned.maxwait, each.maxwait) ||
+        (each.in_use_since != 0 && (!planned.seat || planned.is_in_pool())) ||
         (!has_live_params(shard, planned) && each.params != planned.params))
       throw DecodeError(fmt::format("{} cannot take such a setting while it runs", planned.name));
   }
@@ -60,6 +61,9 @@ void take_edition(Plan& plan, const history::Edition& edition) {
     for (history::NewSettings& settings : unpack_settings(shard, part.packed)) {
       shard.federates[settings.federate].maxwait = settings.maxwait;
       shard.federates[settings.federate].latest_start = settings.latest_start;
+      if (std::optional<SeatSpec>& seat = shard.federates[settings.federate].seat;
+          seat && settings.in_use_since != 0)
+        seat->is_spare = false;
       shard.federates[settings.federate].params = std::move(settings.params);
     }
   }

@@ -3,7 +3,7 @@
 namespace tw::order {
 
 Vacancies::Vacancies(State& state) : state_(state) {
-  if (state.pools.by_name().empty()) return;
+  if (!state.pools.has_seats()) return;
   is_vacant_.resize(state.members.size());
   near_readers_.resize(state.members.size());
   for (Channel channel = 0; channel < state.first_import(); ++channel) {

@@ -61,9 +61,9 @@ void declare(Draft& draft, Bank& bank, TypeNumbers& type_numbers) {
       "count",  "rows",   "pin",  "copies", "tags",        "progress_every", "max_ahead",
       "driver", "params", "rate", "key",    "stale_after", "delivery"};
   static const std::vector<std::string> federate_keys{
-      "type",          "count",    "rows",           "params",     "timers", "maxwait",
-      "maxwait_range", "complete", "deadline",       "cost",       "pin",    "copies",
-      "optional",      "widths",   "command_period", "time_limit", "key",    "rate"};
+      "type",           "count",      "rows", "params", "timers", "maxwait",  "maxwait_range",
+      "complete",       "deadline",   "cost", "pin",    "copies", "optional", "widths",
+      "command_period", "time_limit", "key",  "rate",   "spare"};
   bank.section.allow(bank.ingress ? ingress_keys : federate_keys);
   std::optional<std::uint32_t> type;
   if (bank.ingress && !bank.section.has("driver")) {

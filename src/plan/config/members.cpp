@@ -40,6 +40,7 @@ class Expander {
       if (type_.kind != abi::Kind::sink) throw Error("only a sink has a deadline; {} is not one", type_.name);
       return as_wait(deadline);
     });
+    read_spare();
     read_fail_safe();
     read_maxwait();
     read_timers();
@@ -59,6 +60,16 @@ class Expander {
       draft_.federation.federates.push_back(model);
     }
     bank_.widths.resize(type_.outputs.size());
+  }
+
+  void read_spare() {
+    set("spare", &FederateDecl::seat, [&](const Value& value) {
+      if (type_.kind == abi::Kind::sink) throw Error("{} is a sink, which cannot be a spare", type_.name);
+      return as_bool(value) ? std::optional{SeatSpec{.is_spare = true}} : std::nullopt;
+    });
+    for (FederateDecl& member : members()) {
+      if (member.seat) member.seat->name = member.name;
+    }
   }
 
   [[nodiscard]] std::span<FederateDecl> members() const {

@@ -44,6 +44,8 @@ void add_seat(Draft& draft, std::span<const End> banks, std::uint32_t item, Seat
   seat.name = federates[banks.front().at(item)].name;
   for (const End& end : banks) {
     FederateDecl& member = federates[pool.emplace_back(end.at(item))];
+    if (member.seat && member.seat->is_spare)
+      throw Error("{} is a spare, so no client can hold it", member.name);
     if (member.seat)
       throw Error("{} is already in a seat of {}, and can be in only one", member.name, member.seat->pool);
     member.seat = seat;

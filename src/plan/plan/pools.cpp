@@ -11,7 +11,9 @@ void check_delays_in_seats(const Federation& federation, Findings& findings) {
   for (const Connection& wire : federation.connections) {
     const FederateDecl& from = federation.federates[wire.from];
     const FederateDecl& to = federation.federates[wire.to];
-    if (wire.delay.is_zero() || !from.seat || !to.seat || from.seat->name != to.seat->name) continue;
+    if (wire.delay.is_zero() || !from.seat || !to.seat || to.seat->pool.empty() ||
+        from.seat->name != to.seat->name)
+      continue;
     findings.error("delay in a seat", wire.location, [&] {
       return fmt::format(
           "{} and {} are in one seat, so their connection may have no delay: it would bring a "
@@ -28,7 +30,7 @@ std::vector<std::vector<FederateId>> members_of_pools(const Federation& federati
   std::vector<std::vector<FederateId>> pools;
   for (FederateId id = 0; id < federation.federates.size(); ++id) {
     const std::optional<SeatSpec>& seat = federation.federates[id].seat;
-    if (!seat) continue;
+    if (!seat || seat->pool.empty()) continue;
     const auto [place, is_new] = places.try_emplace(seat->pool, pools.size());
     (is_new ? pools.emplace_back() : pools[place->second]).push_back(id);
   }

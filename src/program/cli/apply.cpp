@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "apply/shipping.hpp"
+#include "apply/spares.hpp"
 #include "apply/stopped_change.hpp"
 #include "apply/survey_watch.hpp"
 #include "base/error.hpp"
@@ -43,6 +44,7 @@ struct Application {
   bool dry_run = false;
   std::optional<change::Review> review;  // Of a change that takes a stop, as it was foreseen.
   std::string of_nodes{};                // What came of the cluster file, unless all its copies have moved.
+  bool has_put_spares_in_use = false;
 
   void take_nodes(const apply::Outcome& made) {
     if (made.kind == apply::Outcome::Kind::in_force) return;
@@ -111,7 +113,10 @@ std::string closing_line(const Application& application) {
           "The new code did harm, so the earlier code and settings are back, as version {}: {}",
           outcome.version, outcome.reason);
     default:
-      return fmt::format("Nothing was changed: {}", outcome.reason);
+      return fmt::format(
+          "{} was changed: {}",
+          application.has_put_spares_in_use ? "Spares were put in use, but nothing else" : "Nothing",
+          outcome.reason);
   }
 }
 
@@ -292,6 +297,9 @@ Application apply_file(const ApplyOptions& options) {
   application.differences = edit.differences();
   if (nodes) std::ranges::copy(nodes->edit().differences(), std::back_inserter(application.differences));
   application.obstacles = apply::try_params(edit, fit.plan, loaded.catalog);
+  apply::SpareEdit spares{stored, *in_force, fit.plan};
+  if (options.may_stop && !spares.obstacles().empty()) return with_stop();
+  std::ranges::copy(spares.obstacles(), std::back_inserter(application.obstacles));
   const apply::CodeEdit code{stored, in_force->shared.code, apply::running_code(stored, survey), wanted};
   list_modules(code, loaded.catalog, application.differences);
   if (!outdated.empty()) {
@@ -308,12 +316,16 @@ Application apply_file(const ApplyOptions& options) {
     return options.may_stop ? apply_with_stop(options, stored, survey) : application;
   std::random_device random;
   const std::uint64_t author = std::uniform_int_distribution<std::uint64_t>{1}(random);
+  application.outcome = spares.make(coordinator, author);
+  application.has_put_spares_in_use = spares.edition().version != in_force->version;
+  if (!application.succeeded()) return application;
   if (code.empty()) {
-    application.outcome = coordinator.apply(edit, author);
+    application.outcome =
+        coordinator.apply({stored, spares.edition(), fit.plan, options.drops.backlog}, author);
   } else {
     apply::SurveyWatch watch{federation, survey, options.trial, remark};
-    application.outcome =
-        apply::deploy({stored, *in_force, fit.plan, code, options.drops.backlog}, coordinator, watch, author);
+    application.outcome = apply::deploy({stored, spares.edition(), fit.plan, code, options.drops.backlog},
+                                        coordinator, watch, author);
   }
   // With no edit at all, it waits for the moves of the last one.
   if (nodes && application.outcome.kind <= apply::Outcome::Kind::decided &&

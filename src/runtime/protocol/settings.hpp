@@ -15,8 +15,9 @@ struct GetSettings {
 
 struct SettingsInForce {
   std::uint64_t version = 0;
-  history::Edition edition;       // Only the decider has one.
-  std::vector<TypeFacts> claims;  // They come with the edition.
+  history::Edition edition;        // Only the decider has one.
+  std::vector<TypeFacts> claims;   // They come with the edition.
+  bool spares_have_begun = false;  // Every clock has passed the first tags of those that are in use.
 };
 
 /// For the decider. The answer is Proposed, or Decided if this author's version is. It is refused while

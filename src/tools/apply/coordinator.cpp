@@ -32,13 +32,14 @@ std::optional<history::Edition> Coordinator::read_edition() {
   return std::move(told->edition);
 }
 
-std::vector<ShardId> Coordinator::await(const std::vector<ShardId>& shards, std::uint64_t version) {
+std::vector<ShardId> Coordinator::await(const std::vector<ShardId>& shards, std::uint64_t version,
+                                        bool with_spares) {
   Leaders::Requests requests;
   for (const ShardId shard : shards) requests[shard] = protocol::GetSettings{version};
   const Leaders::Replies done =
       leaders_.insist(std::move(requests), patience_, [&](const protocol::Reply& reply) {
         const auto* told = std::get_if<protocol::SettingsInForce>(&reply);
-        return told != nullptr && told->version >= version;
+        return told != nullptr && told->version >= version && (!with_spares || told->spares_have_begun);
       });
   std::vector<ShardId> behind = shards;
   std::erase_if(behind, [&](ShardId shard) { return done.contains(shard); });

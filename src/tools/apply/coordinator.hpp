@@ -38,12 +38,17 @@ class Coordinator {
   void claim(history::Claim more) { claim_ = std::move(more); }
   /// `author` is random. An edit with no differences only waits for the version that it is based on.
   Outcome apply(const Edit& edit, std::uint64_t author);
+  /// Returns the shards that lack that version, or whose spares in use have yet to begin.
+  std::vector<ShardId> await_spares(const std::vector<ShardId>& shards, std::uint64_t version) {
+    return await(shards, version, true);
+  }
   /// None if it is out of reach.
   std::optional<protocol::Reply> ask_decider(const protocol::Request& request);
 
  private:
   /// Returns the shards that are not yet at that version.
-  std::vector<ShardId> await(const std::vector<ShardId>& shards, std::uint64_t version);
+  std::vector<ShardId> await(const std::vector<ShardId>& shards, std::uint64_t version,
+                             bool with_spares = false);
   /// Returns why not all of them hold.
   std::optional<std::string> hold(const Edit& edit, const protocol::Proposed& proposed, Duration patience);
   Outcome decide(const Edit& edit, std::uint64_t author);

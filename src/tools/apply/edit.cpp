@@ -98,8 +98,14 @@ void Edit::set_code(const Plan& stored, history::AppliedCode code, const std::ve
 void Edit::compare(const ShardSpec& shard, history::NewSettings now, const FederateSpec& wanted, bool is_seen,
                    bool takes_backlog) {
   const std::size_t earlier = differences_.size();
+  const bool is_idle = shard.federates[now.federate].is_spare() && now.in_use_since == 0;
+  if (is_idle && !wanted.is_spare()) {
+    differences_.push_back({wanted.name, "spare", "true", "false"});
+    now.in_use_since = based_on_ + 1;
+  }
   if (now.params != wanted.params) {
-    const bool is_common = is_seen && !takes_backlog && shard.types[wanted.type].kind == abi::Kind::federate;
+    const bool is_common =
+        is_seen && !is_idle && !takes_backlog && shard.types[wanted.type].kind == abi::Kind::federate;
     for (Difference& each : params_differences(shard.types[wanted.type].params, now.params, wanted.params)) {
       each.name = wanted.name;
       each.at_common_tag = is_common;

@@ -116,7 +116,7 @@ void TenureCheck::end_entry(std::span<const std::uint8_t> known) {
       scene_.flag(Promise::content, "{} and {} are in one seat, but not in one tenure", scene_.name(federate),
                   scene_.name(other));
     }
-    if (!own.is_on() || federate != seat->ports.front()) continue;
+    if (!own.is_on() || seat->ports.empty() || federate != seat->ports.front()) continue;
     for (const SeatMembers& other : pools_.by_name().at(scene_.wiring.federate(federate).seat.value().pool)) {
       const history::Tenure& its = members_[other.ports.front()].tenure;
       if (&other == seat || known[other.ports.front()] == 0 || !its.is_on() || its.holder != own.holder)

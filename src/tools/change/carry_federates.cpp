@@ -93,7 +93,7 @@ class Survivor {
       heir_.tenure = saved_.tenure;
     if (heir_.tenure) heir_.tenure->federate = heir_.federate;
     // Its last holder's state is of no more use.
-    if (spec_.seat && saved_.is_vacant() && type_.kind != abi::Kind::ingress) return;
+    if ((spec_.seat || old_spec_.seat) && saved_.is_vacant() && type_.kind != abi::Kind::ingress) return;
     if (old_type_.kind == abi::Kind::ingress && type_.kind == abi::Kind::ingress) return carry_port();
     const Unreadable* unreadable = note_on(old_shard_.unreadable, old_position_);
     std::optional<std::string> objection = objection_to_state(unreadable);

@@ -67,13 +67,14 @@ void compare_settings(const Lineage& lineage, FederateId was, FederateId is, Pur
           .call(&F::deadline, "deadline")
           .call(&F::command_period, "command period")
           .call(&F::complete, "complete")
-          .call(&F::seat, "pool")
           .leave_out(&F::name, &F::id, &F::type, &F::maxwait, &F::inputs, &F::outputs, &F::input_widths,
-                     &F::budget, &F::latest_start)
+                     &F::budget, &F::latest_start, &F::seat)
           .leave_out(&F::rank, &F::second_phase_rank, &F::time_limit, &F::indices_used, &F::row);
   const F& before = lineage.before.federate(was);
   const F& after = lineage.after.federate(is);
   Words words = fields.differing(before, after);
+  if ((before.is_in_pool() || after.is_in_pool()) && before.seat != after.seat) words.emplace_back("pool");
+  if (before.is_spare() != after.is_spare()) words.emplace_back("spare setting");
   if (before.keyed() != after.keyed() && before.name == after.name) words.emplace_back("key");
   if (has_edited_row(lineage, is)) words.emplace_back("row");
   if (!same_widths(lineage.before, was, lineage.after, is)) words.emplace_back("widths");

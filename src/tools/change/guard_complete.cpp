@@ -21,6 +21,7 @@ Tag earliest_cause(const Crossing& crossing, FederateId id) {
 struct Standing {
   bool unchanged = false;  // It always waited, and still sends only where it may have before.
   Tag passed;              // It must be brought no tag before this.
+  Tag began{};  // If it was a spare. After the change it would no longer pass over what is sent earlier.
 };
 
 std::vector<Standing> standings(const Crossing& crossing) {
@@ -36,7 +37,10 @@ std::vector<Standing> standings(const Crossing& crossing) {
   for (FederateId is = 0; is < crossing.after.size(); ++is) {
     const FederateId was = crossing.lineage.predecessor(is);
     const history::Snapshot& heir = crossing.heir(is);
-    if (was == none || !was_guarded[was]) {
+    const bool was_spare =
+        was != none && crossing.before.federate(was).seat && !crossing.after.federate(is).seat;
+    if (was == none || !was_guarded[was] ||
+        (was_spare && crossing.still.snapshot(crossing.before, was).is_vacant())) {
       // It lacks what others sent before the stop, or may have timed them out.
       all.push_back({false, std::max(heir.floor, crossing.still.stop.next())});
     } else {
@@ -44,6 +48,7 @@ std::vector<Standing> standings(const Crossing& crossing) {
                          heir.ended == crossing.still.snapshot(crossing.before, was).ended,
                      heir.floor});
     }
+    if (was_spare) all.back().began = crossing.still.snapshot(crossing.before, was).tenure.value().first;
   }
   return all;
 }
@@ -115,7 +120,7 @@ void guard_complete_federates(const Crossing& crossing) {
       const auto [id, anew] = unvisited.back();
       unvisited.pop_back();
       if (!guarded[id] || std::exchange(reached[id][anew ? 1 : 0], true)) continue;
-      if (anew && cause < standing[id].passed) {
+      if (cause < (anew ? standing[id].passed : standing[id].began)) {
         crossing.review.obstacles.push_back(
             fmt::format("{} may still send at {}, and the change would bring that to {}, which is past "
                         "it and must miss nothing. "

@@ -1,6 +1,22 @@
 #include "change/crossing.hpp"
 
 namespace tw::change {
+namespace {
+
+void guard_spare(const Crossing& crossing, FederateId was, const FederateSpec& member) {
+  const history::Snapshot& saved = crossing.still.snapshot(crossing.before, was);
+  const bool was_idle = crossing.before.federate(was).seat && saved.is_vacant();
+  if (member.is_spare() && !was_idle)
+    crossing.review.obstacles.push_back(member.name +
+                                        " is in use, so a spare in its place needs another name");
+  if (was_idle && !member.seat && saved.floor > crossing.still.stop.next()) {
+    crossing.review.obstacles.push_back(
+        member.name +
+        " has passed over messages for tags after the stop. Put it in use with `tagwarden apply`");
+  }
+}
+
+}  // namespace
 
 void guard_seats(const Crossing& crossing) {
   const Atlas& before = crossing.before;
@@ -10,14 +26,17 @@ void guard_seats(const Crossing& crossing) {
     const FederateSpec& member = after.federate(is);
     if (member.seat) ++sizes[member.seat->name];
     const FederateId was = crossing.lineage.predecessor(is);
-    if (was == none || before.federate(was).seat.has_value() == member.seat.has_value()) continue;
+    if (was == none) continue;
+    guard_spare(crossing, was, member);
+    if (before.federate(was).is_in_pool() == member.is_in_pool()) continue;
     crossing.review.obstacles.push_back(fmt::format("{} would {} a pool, so it needs another name",
-                                                    member.name, member.seat ? "join" : "leave"));
+                                                    member.name, member.is_in_pool() ? "join" : "leave"));
   }
 
   std::map<std::string_view, std::vector<FederateId>> seats;
   for (FederateId was = 0; was < before.size(); ++was) {
-    if (const std::optional<SeatSpec>& seat = before.federate(was).seat) seats[seat->name].push_back(was);
+    if (const std::optional<SeatSpec>& seat = before.federate(was).seat; seat && !seat->pool.empty())
+      seats[seat->name].push_back(was);
   }
   const auto is_vacant = [&](FederateId was) { return crossing.still.snapshot(before, was).is_vacant(); };
   const auto next_seat = [&](FederateId was) {

@@ -150,8 +150,8 @@ void TallyReader::count_late(std::uint32_t federate, std::uint32_t input, Latene
   const FederateId sender = sources[audit::Wiring::known(input, sources.size())].sender;
   lateness.first_rank = graph_.federate(sender).rank;
   // Only the receiver's shard has the record, and it knows no other shard's holders.
-  const bool is_seated = graph_.federate(sender).seat && graph_.shard(sender).id == wiring_.spec().id;
-  if (is_seated || wiring_.federate(federate).seat)
+  const bool is_seated = graph_.federate(sender).is_in_pool() && graph_.shard(sender).id == wiring_.spec().id;
+  if (is_seated || wiring_.federate(federate).is_in_pool())
     lateness.seats[is_seated ? sender : wiring_.federate(federate).id] = lateness.tags;
   slice(lateness.tags.first).late_feeds[feed_of(graph_, sender)].add(lateness);
 }

@@ -66,6 +66,22 @@ struct Ledger : Federate {
   }
 };
 
+/// Gives each account's total, or 0 if it has sent none at that tag.
+struct Office : Federate {
+  struct State {};
+  WideInput<Bill> bills{this, "bills"};
+  Output<std::vector<std::int64_t>> totals{this, "totals"};
+
+  void declare(Reactions<State>& react) const {
+    react.on_any(bills).writes(totals).run([](WideReading<Bill> all, Writer<std::vector<std::int64_t>> out) {
+      std::vector<std::int64_t> lines(all.size());
+      for (std::size_t slot = 0; slot < all.size(); ++slot)
+        lines[slot] = all[slot].present() ? all[slot].value().total : 0;
+      out.set(lines);
+    });
+  }
+};
+
 struct Decision {
   std::int64_t number = 0;
   std::int32_t margin = 0;

@@ -21,7 +21,7 @@ void Lateness::involve(std::uint32_t reader, std::uint32_t input, Tag tag) {
   for (const std::uint32_t member : {reader, sender}) {
     if (member == none || !state_.members[member].seated) continue;
     const history::Tenure& tenure = state_.tenures.at(member);
-    if (!tenure.was_ever_held() || tag < tenure.first || tag > tenure.last) continue;
+    if (tenure.holder.empty() || tag < tenure.first || tag > tenure.last) continue;
     if (std::exchange(noted_tenures_[member], tenure.first) == tenure.first) continue;
     involved_.emplace_back(history::Involved{tenure, true}).tenure.session.clear();
   }

@@ -63,7 +63,8 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   const SeatMembers* seat = request.ticket && !channels.empty() ? seat_of(channels.front()) : nullptr;
   Tag until = Tag::never();
   if (request.ticket) {
-    if (seat == nullptr || std::ranges::count(channels, seat, seat_of) != std::ssize(channels))
+    if (seat == nullptr || seat->ports.empty() ||
+        std::ranges::count(channels, seat, seat_of) != std::ssize(channels))
       return refuse("those are not the outputs of one seat");
     const std::optional<Tag> next = next_tenure(state_, *seat, *request.ticket);
     if (!next)

@@ -17,6 +17,12 @@ constexpr int reviews_before_search = 8;
 /// decider gets under 400 questions a second from 5,000 shards.
 Duration between_questions(ShardId shard) { return 1s + shard * 10ms; }
 
+bool have_spares_begun(const order::State& state, Time now) {
+  return std::ranges::all_of(state.pools.spares(), [&](const SeatMembers& seat) {
+    return state.tenures.at(seat.federates.front()).first.time + state.spec.max_skew < now;
+  });
+}
+
 }  // namespace
 
 SettingsKeeper::SettingsKeeper(const LeaderParts& parts, order::Engine& engine, CodeKeeper& code,
@@ -34,6 +40,7 @@ void SettingsKeeper::serve(ClientId client, const protocol::GetSettings& asked) 
   wanted_ = std::max(wanted_, asked.wanted);
   if (needs_answer()) ask();
   protocol::SettingsInForce answer{settings_.version};
+  answer.spares_have_begun = have_spares_begun(parts_.state, engine_.now());
   if (asked.with_edition) {
     answer.edition = parts_.tables.edition;
     answer.claims = parts_.tables.claims;
@@ -112,6 +119,9 @@ void SettingsKeeper::on_answer(const SettingsAnswer& answer) {
     Incoming incoming{answer.version, answer.shared};
     if (!answer.packed.empty()) incoming.left = order::unpack_settings(parts_.spec, answer.packed);
     std::erase_if(incoming.left, [&](const auto& each) { return each.version <= settings_.version; });
+    for (const history::NewSettings& each : incoming.left) {
+      if (each.in_use_since != 0) incoming.in_use.push_back(each.federate);
+    }
     std::ranges::reverse(incoming.left);
     incoming_ = std::move(incoming);
   }
@@ -147,6 +157,7 @@ Duration SettingsKeeper::poll(Duration now) {
     }
     settings_.version = incoming_->version;
     take(std::move(incoming_->shared));
+    engine_.seating().put_in_use(std::move(incoming_->in_use));
     incoming_.reset();
   } else if (ends_trial) {
     take(*settings_.shared);

@@ -46,6 +46,7 @@ class SettingsKeeper {
     std::uint64_t version = 0;
     history::SharedSettings shared;
     std::vector<history::NewSettings> left;
+    std::vector<std::uint32_t> in_use{};  // Spares.
   };
 
   void ask();

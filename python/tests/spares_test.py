@@ -1,0 +1,92 @@
+"""A table's spare rows are put in use while the federation runs."""
+
+import json
+import unittest
+
+from local_cluster import cluster_of, first, tagwarden, wait_for
+
+MODULE = """
+from dataclasses import dataclass
+import tagwarden as tw
+
+class Account(tw.Federate):
+    @dataclass(frozen=True)
+    class Params:
+        deposit: int = 0
+
+    params: Params
+    state: int
+    fee = tw.Input(int)
+    balance = tw.Output(int)
+
+    def initial(self):
+        return self.params.deposit
+
+    @tw.on(fee, writes=[balance])
+    def pay(self, fee):
+        self.state -= fee
+        self.balance.set(self.state)
+"""
+FILE = """
+module = "accounts.py"
+ingress.fees = {}
+subscriber.books.from = "account.balance"
+connect = [{ from = "fees", to = "account" }]
+
+[federate.account]
+type = "Account"
+rows = "customers.csv"
+key = "number"
+complete = true
+spare = { column = "spare" }
+params.deposit = { column = "deposit" }
+"""
+
+
+class SparesTest(unittest.TestCase):
+    def setUp(self):
+        self.cluster = self.enterContext(cluster_of(FILE))
+        (self.cluster.folder / "accounts.py").write_text(MODULE)
+        self.write("0,true")
+        self.client = self.enterContext(self.cluster.start("--nodes=3", "--verify"))
+        self.books = self.enterContext(self.client.subscribe(durable="books"))
+
+    def write(self, second):
+        (self.cluster.folder / "customers.csv").write_text(
+            f"number,deposit,spare\nC1,100,\nC2,{second}\nC3,0,true\n")
+
+    def command(self, *words):
+        return tagwarden(*words, "--cluster", self.cluster.data / "cluster.toml")
+
+    def apply(self, *options):
+        done = self.command("apply", self.cluster.file, "--json", "--timeout=60s", *options)
+        return json.loads(done.stdout.splitlines()[-1])
+
+    def expect_after_a_fee(self, **balances):
+        with self.client.publisher() as publisher:
+            publisher.port("fees").publish(1)
+        self.assertEqual({each.port: each.value for each in first(self.books, len(balances))},
+                         {f"account[{key}].balance": cents for key, cents in balances.items()})
+
+    def test_a_spare_starts_from_its_row_and_then_keeps_its_state(self):
+        self.expect_after_a_fee(C1=99)
+        self.write("500,")
+        self.assertEqual(self.apply()["result"], "in force")
+        self.expect_after_a_fee(C1=98, C2=499)
+        wait_for("health", lambda: self.command("status").returncode == 0)
+
+        self.write("500,true")
+        self.assertIn("account[C2] is in use", self.apply()["obstacles"][0])
+        self.write("500,")
+        self.cluster.file.write_text('subscriber.more.from = "fees"' + FILE)
+        self.assertEqual(self.apply("--stop")["result"], "in force")
+        self.expect_after_a_fee(C1=97, C2=498)
+        self.command("stop")
+        self.assertEqual(self.cluster.wait(), 0, self.cluster.log.read_text())
+        for command in "verify", "replay":
+            done = tagwarden(command, self.cluster.data)
+            self.assertEqual(done.returncode, 0, done.stdout)
+
+
+if __name__ == "__main__":
+    unittest.main()
