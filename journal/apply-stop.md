@@ -17,6 +17,8 @@ On several hosts, new wiring took a stop, an export on each, a combine, an insta
 Preparation lapses after 15 s, so that a later, ordinary stop does not make the change. A node that withdraws offers an empty export, and the one that combines a refusal. One that ends while it combines refuses at its next start, since a migration may be what killed it.
 A node that was paused while `apply` told it to exit used to sit out its 15 s, with all the others waiting. They ask it for its export or verdict only after the stop, so it now takes that question for the order.
 
+The [outside check](outside-check.md) replaced a disk after such a change, and that node never started: its host still had the first files, and the modules that stood in for them had gone with the disk. A new folder now takes those over from another node, and checks the operator's signature on each.
+
 ## Clients
 
 A change renumbers shards, federates and channels, and a client holds those numbers in many places.

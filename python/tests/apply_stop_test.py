@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import threading
@@ -286,6 +287,21 @@ class ApplyStopTest(unittest.TestCase):
         told = json.loads(applying.communicate(timeout=PATIENCE)[0])
         self.assertEqual(told["result"], "in force", told)
         self.assertTrue(self.add_one())
+
+    def test_a_disk_is_replaced_afterwards_on_a_host_with_the_earlier_files(self):
+        self.start_separate_nodes()
+        self.assertEqual(self.apply()["result"], "in force")
+        for number, source in (1, []), (2, [f"--pack={self.cluster.data / 'node1'}"]):
+            wait_for("a disk to spare", lambda: tagwarden("status", "--copies", *self.at).returncode == 0)
+            self.nodes[number].terminate()
+            self.nodes[number].wait()
+            shutil.rmtree(self.cluster.data / f"node{number}")
+            init = "init", *self.at, "--data", self.cluster.data, f"--name=node{number}", "--replace"
+            ticket = tagwarden(*init, "0" * 80).stdout.split()[-1]  # The refusal names the right one.
+            self.assertEqual(tagwarden(*init, ticket, *source).returncode, 0)
+            self.run_node(number)
+            self.await_health()
+            self.assertTrue(self.add_one())
 
     def crash_when(self, has_come, victims):
         self.start_separate_nodes()

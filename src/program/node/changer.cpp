@@ -116,8 +116,7 @@ class Changer {
       spdlog::warn("the change is refused, so the earlier plan starts again: {}", verdict.obstacles.at(0));
     } else {
       const std::uint32_t generation = folder::FolderView{folder_}.identity().generation;
-      folder::store(folder_ / folder::release_file, Release{generation, order_.modules, pending_.replaced},
-                    0);
+      store_release(folder_, {generation, order_.modules, pending_.replaced});
     }
     change::thaw(folder_);
     std::filesystem::remove(folder_ / folder::changing_file);

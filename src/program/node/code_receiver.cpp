@@ -7,6 +7,13 @@
 
 namespace tw::node {
 
+folder::CodeBundle open_bundle(const net::Station& station, ByteView file) {
+  auto bundle = folder::unpack<folder::CodeBundle>(
+      trust::open_operators_file(station.credentials.get(), file), folder::bundle_seed, "the module");
+  if (bundle.federation != station.federation) throw Error("that code is for another federation");
+  return bundle;
+}
+
 CodeReceiver::CodeReceiver(Setup& setup)
     : setup_(setup), fetcher_([this](const std::stop_token& stop) {
         ::pthread_setname_np(::pthread_self(), "code");
@@ -19,9 +26,7 @@ void CodeReceiver::take(CodeId code, ByteView file, bool only_keeps) {
   constexpr std::size_t kept_bundles = 32;
   const std::lock_guard lock{mutex_};
   const std::filesystem::path path = offered_.path_of(folder::bundle_name(code));
-  const auto bundle = folder::unpack<folder::CodeBundle>(
-      trust::open_operators_file(setup_.station.credentials.get(), file), folder::bundle_seed, "the module");
-  if (bundle.federation != setup_.station.federation) throw Error("that code is for another federation");
+  const folder::CodeBundle bundle = open_bundle(setup_.station, file);
   folder::keep_code(setup_.folder, code, bundle);
   const auto has_its_types = [&](const ShardSpec* shard) {
     return std::ranges::find_first_of(shard->types, bundle.types, {}, &abi::TypeInfo::name) !=

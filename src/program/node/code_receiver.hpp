@@ -7,6 +7,9 @@
 
 namespace tw::node {
 
+/// Throws Error unless an operator has signed it for this federation.
+folder::CodeBundle open_bundle(const net::Station& station, ByteView file);
+
 /// Takes the code that `apply` brings, and fetches from other nodes what this one has missed. It loads only
 /// what an operator has signed, so no node can have another run code of its making.
 class CodeReceiver {

@@ -6,6 +6,7 @@
 #include "config/load.hpp"
 #include "node/fit.hpp"
 #include "node/join.hpp"
+#include "node/release.hpp"
 #include "node/setup.hpp"
 #include "os/system_clock.hpp"
 #include "storage/fresh_mount.hpp"
@@ -125,7 +126,16 @@ folder::Identity init(const InitOptions& options) {
   const auto create =
       options.replace.empty() ? folder::DataFolder::create : folder::DataFolder::create_replacement;
   storage::make_directory(options.data);
-  for (const folder::Kit& kit : kits) create(options.data / kit.node_name(), kit, identity);
+  const auto offered_in_pack = [&](const std::string& name) {
+    const std::filesystem::path file = options.pack / folder::offered_directory / name;
+    return std::filesystem::exists(file) ? std::optional{folder::read_file(file)} : std::nullopt;
+  };
+  for (const folder::Kit& kit : kits) {
+    create(options.data / kit.node_name(), kit, identity);
+    if (!options.pack.empty())
+      take_over_release({.cluster = options.cluster, .data = options.data, .name = kit.node_name()},
+                        offered_in_pack);
+  }
   return identity;
 }
 

@@ -2,12 +2,14 @@
 
 #include <thread>
 
+#include "client/node_call.hpp"
 #include "client/operator.hpp"
 #include "config/load.hpp"
 #include "folder/packed_file.hpp"
 #include "node/create.hpp"
 #include "node/fit.hpp"
 #include "node/identity.hpp"
+#include "node/release.hpp"
 #include "storage/fresh_mount.hpp"
 
 namespace tw::node {
@@ -17,8 +19,8 @@ class RunningFederation {
  public:
   RunningFederation(const Options& options, const Cluster& filed)
       : options_(options),
-        operator_(others_in(filed, options.name),
-                  {.timeout = std::chrono::seconds{5}, .identity = identity_of(options)}) {
+        others_(others_in(filed, options.name)),
+        operator_(others_, {.timeout = std::chrono::seconds{5}, .identity = identity_of(options)}) {
     const protocol::StoredPlan stored = operator_.fetch_plan();
     identity_ = parse_ticket(stored.ticket);
     plan_ = folder::unpack<Plan>(stored.file, stored.fingerprint, "the running plan");
@@ -55,9 +57,24 @@ class RunningFederation {
     storage::make_directory(options_.data);
     folder::DataFolder::create_replacement(options_.data / options_.name, packer.kit_for(node, known_),
                                            identity_);
+    if (identity_.generation > 0)
+      take_over_release(options_, std::bind_front(&RunningFederation::download, this));
   }
 
  private:
+  [[nodiscard]] std::optional<Bytes> download(const std::string& name) const {
+    const std::shared_ptr<trust::Credentials> credentials = load_credentials(options_);
+    for (const std::string& address : others_) {
+      try {
+        client::NodeCall call{client::Address::parse(address), credentials, std::chrono::seconds{5}};
+        return call.download(name);
+      } catch (const Unavailable&) {
+        continue;
+      }
+    }
+    throw Error("no other node answers");
+  }
+
   static std::vector<std::string> others_in(const Cluster& filed, const std::string& name) {
     std::vector<std::string> addresses;
     for (const NodeSpec& node : filed.nodes) {
@@ -67,6 +84,7 @@ class RunningFederation {
   }
 
   const Options& options_;
+  std::vector<std::string> others_;
   client::Operator operator_;
   folder::Identity identity_;
   Plan plan_;
