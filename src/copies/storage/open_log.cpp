@@ -85,6 +85,7 @@ class DiskLog final : public Log {
     extend_runs(runs_, {entry.index, entry.term, entry.needed_from});
     recent_bytes_ += cached_bytes(entry);
     read_ahead_.count_appended(cached_bytes(entry));
+    if (options_.appended) options_.appended(entry);
     recent_.push_back(entry);
     writer_.submit(std::move(entry));
   }

@@ -32,6 +32,8 @@ struct LogOptions {
   std::uint64_t owner = 0;
   /// Called from a background job when `Log::poll` has something new. It must be quick, and may be empty.
   std::function<void()> wake;
+  /// Sees each entry as it is appended. It must be quick, and may be empty.
+  std::function<void(const Entry&)> appended{};
 };
 
 /// Makes an empty log on a disk that has none. The id seeds its checksums, and is random unless given.

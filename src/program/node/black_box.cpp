@@ -55,6 +55,11 @@ void BlackBox::set(std::uint64_t version, const BlackBoxSpec& spec) {
   changed_.notify_all();
 }
 
+black_box::FreshEntries& BlackBox::fresh_entries(ShardId shard) {
+  const std::scoped_lock lock{mutex_};
+  return fresh_[shard];
+}
+
 BlackBox::Settings BlackBox::settings() const {
   const std::scoped_lock lock{mutex_};
   return settings_;
@@ -69,7 +74,7 @@ std::string BlackBox::failure() const {
 
 void BlackBox::record() {
   become_background("black-box");
-  black_box::Recorder recorder{folder_};
+  black_box::Recorder recorder{folder_, std::bind_front(&BlackBox::fresh_entries, this)};
   const std::stop_token leaving = leaving_.get_token();
   while (true) {
     const Settings wanted = settings();

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "black_box/desk.hpp"
+#include "black_box/fresh_entries.hpp"
 #include "node/holdings.hpp"
 #include "protocol/directory.hpp"
 
@@ -21,6 +22,8 @@ class BlackBox {
   /// Once the logs are open.
   void start();
   void set(std::uint64_t version, const BlackBoxSpec& spec);
+  /// They last as long as this.
+  black_box::FreshEntries& fresh_entries(ShardId shard);
   /// `take` is called on another thread, with a reply that is ready.
   void ask(Bytes request, std::function<void(std::shared_future<Bytes>)> take);
   /// As black_box::Recorder has it.
@@ -39,7 +42,8 @@ class BlackBox {
 
   const folder::FolderView& folder_;
   const Holdings& holdings_;
-  mutable std::mutex mutex_;  // For the next three.
+  mutable std::mutex mutex_;  // For the next four.
+  std::map<ShardId, black_box::FreshEntries> fresh_;
   Settings settings_;
   std::string failure_;
   std::optional<Duration> busy_since_;

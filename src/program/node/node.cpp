@@ -93,9 +93,6 @@ class Node final : Overseer {
   void shard_halted(ShardId shard, std::string reason) override;
   void superseded(bool by_earlier) override;
   void nodes_decided(const NodeList& list) override;
-  void black_box_set(std::uint64_t version, const BlackBoxSpec& box) override {
-    black_box_.set(version, box);
-  }
   void see_stop_through(Tag earliest, std::uint64_t number) override;
   void memory_suspect(Duration delay) override;
 
@@ -240,7 +237,8 @@ void Node::open_shards() {
                                   setup_.names.claimant(),
                                   setup_.clock,
                                   setup_.stops,
-                                  holdings_};
+                                  holdings_,
+                                  black_box_};
   const std::shared_ptr<const NodeMap> nodes = setup_.station.nodes.get();
   // A later list of nodes may bring it a shard of any kind.
   if (setup_.stops.copies.size() == replication::max_copies) {

@@ -5,6 +5,7 @@
 #include "folder/data_folder.hpp"
 #include "model/legend.hpp"
 #include "net/transport.hpp"
+#include "node/black_box.hpp"
 #include "node/device_faults.hpp"
 #include "node/fault.hpp"
 #include "node/holdings.hpp"
@@ -26,7 +27,6 @@ class Overseer {
   /// Another process runs as this node, and has shut this one out of a shard.
   virtual void superseded(bool by_earlier) = 0;
   virtual void nodes_decided(const NodeList& list) = 0;
-  virtual void black_box_set(std::uint64_t version, const BlackBoxSpec& box) = 0;
   virtual void see_stop_through(Tag earliest, std::uint64_t number) = 0;
   /// A call into the module was abandoned, so the process should start again after `delay`.
   virtual void memory_suspect(Duration delay) = 0;
@@ -52,6 +52,7 @@ struct Surroundings {
   skew::NodeClock& clock;
   const StopPlan& stops;
   Holdings& holdings;
+  BlackBox& black_box;
 };
 
 }  // namespace tw::node

@@ -47,7 +47,7 @@ class Witness final : public shard::Observer {
     recorder_.take(shard, settings);
   }
   void black_box_set(std::uint64_t version, const BlackBoxSpec& box) override {
-    around_.overseer.black_box_set(version, box);
+    around_.black_box.set(version, box);
   }
   void serving(const ShardSpec& shard, bool serving) override;
   void stop_requested(const ShardSpec& shard, std::uint32_t federate) override;

@@ -124,9 +124,12 @@ bool Recorder::read_some(ShardId shard, Follower& follower, Duration now) {
     }
     follower.read = log.first() - 1;
   }
+  FreshEntries& fresh = fresh_of_(shard);
   for (std::size_t bytes = 0; follower.read < log.last();) {
     if (bytes >= bytes_a_poll) return true;
-    const storage::Entry entry = entry_at(log, follower.read + 1);
+    // A log that ends in some term has every earlier entry of that term's leader.
+    const std::optional<storage::Entry> at_hand = fresh.take({log.last_term(), follower.read + 1});
+    const storage::Entry entry = at_hand ? *at_hand : entry_at(log, follower.read + 1);
     follower.maker->add(entry, follower.unwritten);
     follower.read = entry.index;
     follower.committed = std::max(follower.committed, header_of(*entry.payload).round);

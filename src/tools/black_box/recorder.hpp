@@ -1,15 +1,18 @@
 #pragma once
 
+#include "black_box/fresh_entries.hpp"
 #include "black_box/store.hpp"
 
 namespace tw::black_box {
 
-/// Copies the chosen federates' records from a node's logs to its black box. It reads the logs' files as any
-/// tool does, so no shard waits for it, or keeps anything for it. No call throws.
+/// Copies the chosen federates' records from a node's logs to its black box. It follows the logs' files as
+/// any tool does, so no shard waits for it, or keeps anything for it. No call throws.
 class Recorder {
  public:
+  using FreshOf = std::function<FreshEntries&(ShardId)>;
+
   /// `node` outlives it.
-  explicit Recorder(const folder::FolderView& node) : node_(node) {}
+  Recorder(const folder::FolderView& node, FreshOf fresh_of) : node_(node), fresh_of_(std::move(fresh_of)) {}
 
   /// Until the settings are `certain` it only reads ahead, since an outdated size would delete too much.
   void set(const BlackBoxSpec& spec, bool certain);
@@ -47,6 +50,7 @@ class Recorder {
   void fail(std::string failure, Duration until);
 
   const folder::FolderView& node_;
+  FreshOf fresh_of_;
   BlackBoxSpec spec_;
   bool is_certain_ = false;
   std::vector<Members> chosen_;  // By shard, once it has been worked out.
