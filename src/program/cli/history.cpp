@@ -26,11 +26,12 @@ std::string topic_of(const audit::Listing::Json& line) {
 
 void list_history(const HistoryCommandOptions& options) {
   const PastOptions& past = options.past;
+  const bool is_narrow = !past.vehicle.empty() || past.span != WallSpan{};
   Look look{.kinds = {options.kinds.begin(), options.kinds.end()}};
   if (look.kinds.empty()) {
     look.kinds.insert(audit::record_kinds().begin(), audit::record_kinds().end());
     for (const char* routine : {"step", "message", "effect", "code"}) look.kinds.erase(routine);
-    if (past.vehicle.empty() && past.span == WallSpan{}) look.kinds.erase("decision");
+    if (!is_narrow) look.kinds.erase("decision");
   }
   if (look.kinds.contains("decision")) compute_as_in(past.folders);
 
@@ -55,8 +56,8 @@ void list_history(const HistoryCommandOptions& options) {
                        past.modules.empty() ? "not all shown" : "not those that they had", first.name,
                        to_text(first.tag), first.how));
   }
-  if (!has_federates && !past.vehicle.empty())
-    remark(fmt::format("there are no such records of {}", past.vehicle));
+  if (!has_federates && is_narrow)
+    remark("there are no such records" + (past.vehicle.empty() ? "" : " of " + past.vehicle));
   if (!file) return;
   file->finish();
   fmt::print("wrote {} records to {}\n", records, options.mcap.string());

@@ -65,6 +65,8 @@ bool Recorder::poll(const std::vector<const ShardSpec*>& held, Duration now) {
     if (!store_ || now < expire_at_) return;
     expire_at_ = now + between_tries;
     store_->expire();
+    if (store_->take_shortage())
+      fail("keeps less than its size, since its disk is nearly full", now + loss_shown_for);
   };
   return attempt(now, work) && more;
 }

@@ -153,7 +153,9 @@ void Store::make_room(std::uint64_t bytes) {
     throw Error("the disk of {} is nearly full", box_.string());
 
   while (used_ + bytes > std::min(spec_.size_bytes, disk_limit)) {
-    const auto file = least_needed(marks, used_ + bytes <= spec_.size_bytes);
+    const bool is_for_disk = used_ + bytes <= spec_.size_bytes;
+    is_short_of_disk_ |= is_for_disk;
+    const auto file = least_needed(marks, is_for_disk);
     if (file == files_.end()) {
       remove_unused_support();
       throw Error("there is no room in {}", box_.string());

@@ -17,6 +17,8 @@ class Store {
   void add(ShardId shard, const Block& block);
   /// Deletes what is older than `keep_for` and near no incident or mark, and whatever no steps need any more.
   void expire();
+  /// Whether steps have had to go, since the last call, for the disk and not for the size.
+  bool take_shortage() { return std::exchange(is_short_of_disk_, false); }
 
  private:
   /// What is worth less goes first.
@@ -61,6 +63,7 @@ class Store {
   std::list<Steps> files_;  // Oldest first.
   std::map<fs::path, Support> support_;
   std::uint64_t used_ = 0;
+  bool is_short_of_disk_ = false;
   WallTime newest_{};  // Of what this process has added. Ages count from here, so no clock can empty the box.
 };
 
