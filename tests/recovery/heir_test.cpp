@@ -8,7 +8,10 @@ namespace {
 /// The relay under a budget that is shorter than an election.
 class HotHeir : public testing::Test {
  protected:
-  HotHeir() { relay.run_until(3s + 3ms); }
+  explicit HotHeir(const std::string& file = tight_file())
+      : relay(file, catalog_of<Counter, Adder, Recorder>(), 3) {
+    relay.run_until(3s + 3ms);
+  }
 
   static std::string tight_file() {
     std::string file = relay_file();
@@ -28,7 +31,7 @@ class HotHeir : public testing::Test {
     for (const auto& [tag, time] : first_releases) ASSERT_LE(time - tag.time, 40ms) << tag.time.count();
   }
 
-  Relay relay{tight_file(), catalog_of<Counter, Adder, Recorder>(), 3};
+  Relay relay;
   NodeId home = relay.home_of("adder");
 };
 
@@ -64,6 +67,20 @@ TEST_F(HotHeir, MissesNoTickWhenANodeSendsEverythingLateForThreeSeconds) {
   EXPECT_EQ(relay.status_of("adder").cause, TakeoverCause::leader_late);
   relay.fabric.clear_local_weather();
   expect_every_tick_on_time(30s);
+}
+
+class HotHeirOfASkippingTimer : public HotHeir {
+ protected:
+  HotHeirOfASkippingTimer()
+      : HotHeir(tight_file().insert(tight_file().find("[federate.adder]"), "timers.tick.skip = true\n")) {}
+};
+
+TEST_F(HotHeirOfASkippingTimer, MakesTheTicksThatCanStillBeInTime) {
+  relay.run_for(5ms);
+  relay.isolate(relay.home_of("counter"));
+  relay.run_for(1s);
+  relay.heal();
+  expect_every_tick_on_time(5s);
 }
 
 TEST_F(HotHeir, DoesNotQuarantineAFederateThatOnceReplayedDifferently) {

@@ -387,7 +387,9 @@ void Engine::skip_missed_ticks(Duration outage) {
     Timer& timer = state_.members[federate].timers[position];
     const bool missed =
         timer.period > 0ns && outage > timer.period && later_by(timer.next, timer.period) <= until;
-    if (!missed) continue;
+    // A takeover can be over while the oldest tick may still meet its budget.
+    const Duration slack = state_.members[federate].latest_start;
+    if (!missed || (slack != forever && (now() - timer.next) / 2 < slack)) continue;
     note(history::Skip{federate, position, until});
     state_.advance_timer(timer, until);
     waits_.cancel(federate);

@@ -86,7 +86,10 @@ void Courier::on_ack(const Acknowledgement& ack, Duration now, Duration unread) 
 
 /// The peer is probing, and has not acknowledged what should long have reached it.
 void Courier::resend_lost_answer(Duration now) {
-  if (next_last_chance() != forever && fits_in_one_packet()) outbox_.repeat_all();
+  if (next_last_chance() != forever && fits_in_one_packet()) {
+    outbox_.repeat_all();
+    was_asked_ = true;
+  }
   for (Flight& flight : flights_) {
     if (now - flight.sent_at < gauge_.answer_time()) return;
     if (flight.bytes > 0 && flight.wary && !flight.is_hurried() && resend(flight, now)) probe_due_ = true;

@@ -74,6 +74,8 @@ class Courier {
   [[nodiscard]] unsigned probes() const { return probes_; }
   /// The last of those was the last that could bring a frame in time.
   [[nodiscard]] bool was_last_chance() const { return was_last_chance_; }
+  /// Whether the peer has asked for an overdue packet since the last call.
+  bool take_question() { return std::exchange(was_asked_, false); }
   /// Whether part of a frame has come.
   [[nodiscard]] bool is_in_mid_frame() const {
     return std::ranges::any_of(inbound_, &InboundLane::is_in_mid_frame);
@@ -147,6 +149,7 @@ class Courier {
   /// A peer that is late again and again is busy, and questions would make it busier.
   Pace asking_{4, std::chrono::milliseconds{150}};
   bool asks_ = false;
+  bool was_asked_ = false;
   boost::container::small_vector<InboundLane, 3> inbound_;  // By lane.
   std::uint32_t trial_to_echo_ = 0;
   bool answer_by_stream_ = false;

@@ -76,6 +76,8 @@ void Tunnel::receive(ByteView packet, Route route, Duration now, const Deliver& 
 void Tunnel::expire(Duration heard) {
   const unsigned probes = courier_.probes();
   courier_.expire(heard);
+  // The answer may share its packet with the next reading, which was to be a try of its own.
+  if (courier_.take_question()) doubles_ = 1;
   if (courier_.probes() <= probes) return;
   if (courier_.was_last_chance()) {
     doubles_ = tripling_.take(heard) ? 2 : 0;
