@@ -1,3 +1,4 @@
+#include "protocol/client_frames.hpp"
 #include "recovery/relay.hpp"
 #include "shard/serve/session_shares.hpp"
 
@@ -20,6 +21,37 @@ TEST(Session, APublisherThatWasReplacedCannotComeBackEvenAfterAFailover) {
   relay.run_for(200ms);
   EXPECT_FALSE(opens(1, true));
   EXPECT_TRUE(opens(2, true));
+}
+
+TEST(Session, AResendCountsOnlyWithTheFirstOpeningOfItsTerm) {
+  Relay relay{3, "[ingress.gate]\n[federate.till]\ntype = 'Adder'\n[[connect]]\nfrom = 'gate'\nto = 'till.count'\n"};
+  relay.run_until(100ms);
+  const auto [shard, port] = relay.find("gate");
+  const auto name = [](std::uint64_t holder) { return fmt::format("~{:032x}", holder); };
+  const auto saved_by = [&, shard = shard](std::uint64_t holder) {
+    const auto reply = relay.ask(shard, protocol::OpenSession{name(holder), holder});
+    return std::get<protocol::SessionOpened>(reply.value()).saved;
+  };
+  for (const std::uint64_t holder : {1, 2, 3}) ASSERT_EQ(saved_by(holder), 0U);
+  relay.run_for(1s);
+  const Term old_term = relay.status_of("gate").term;
+  relay.kill(relay.home_of("gate"));
+  relay.run_for(3s);
+  const Term term = relay.status_of("gate").term;
+  ASSERT_EQ(saved_by(3), 0U);
+
+  const Bytes value = to_bytes(std::uint64_t{7});
+  protocol::Publish one{1, 1};
+  protocol::put_item(one.items, {.federate = port, .payload = value});
+  for (const std::uint64_t holder : {1, 2, 3}) {
+    const auto connection = relay.connect(shard, relay.leader_of(shard).value(), [](const auto&) {});
+    relay.request(connection, protocol::OpenSession{name(holder), holder, true});
+    relay.request(connection, protocol::Resend{holder == 2 ? old_term : term, one});
+  }
+  relay.run_for(500ms);
+  EXPECT_EQ(saved_by(1), 1U);
+  EXPECT_EQ(saved_by(2), 0U);
+  EXPECT_EQ(saved_by(3), 0U);
 }
 
 TEST(Session, ThoseThatCrashedPublishersLeftBehindMakeRoomForNewOnes) {

@@ -1,6 +1,5 @@
 #include "client/held_seat.hpp"
 
-#include "client/session_publisher.hpp"
 #include "client/subscription.hpp"
 
 namespace tw::client {
@@ -51,8 +50,13 @@ std::optional<Received> HeldSeat::next_command() {
   }
 }
 
+void HeldSeat::begin_sign_off(Sign why) {
+  if (!sign_off_) sign_off_ = publisher_->send_sign_at_once(ports_.front(), why);
+}
+
 void HeldSeat::sign_off(Sign why, Duration deadline) {
-  publisher_->wait_saved(publisher_->sign_off(ports_.front(), why));
+  begin_sign_off(why);
+  publisher_->wait_saved(sign_off_.value());
   try {
     // A report counts a command that nobody has read as missing.
     while (commands_->next(deadline)) {

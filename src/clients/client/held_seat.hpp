@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/hub.hpp"
+#include "client/session_publisher.hpp"
 #include "tagwarden/client_roamer.hpp"
 
 namespace tw::client {
@@ -24,11 +24,14 @@ class HeldSeat {
   void together(const std::function<void()>& sends) { publisher_->together(sends); }
   [[nodiscard]] std::uint64_t dropped() const { return publisher_->dropped(); }
   std::optional<Received> next_command();
-  /// Waits until that is saved, and then for the tenure's last commands, each for `deadline` at most.
+  /// It does not wait.
+  void begin_sign_off(Sign why);
+  /// Begins if need be. Waits until that is saved, and then for the tenure's last commands, each for `deadline` at most.
   void sign_off(Sign why, Duration deadline);
 
  private:
-  std::unique_ptr<Publisher> publisher_;
+  std::unique_ptr<SessionPublisher> publisher_;
+  std::optional<std::uint64_t> sign_off_;  // Its number, once it is sent.
   std::vector<RawPort> ports_;
   Tag first_tag_;
   std::unique_ptr<Subscription> commands_;

@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t frame_target_bytes = std::size_t{128} << 10U;
 /// Past this many, items gather into larger frames, which spares the node packets.
 constexpr std::size_t max_frames_under_way = 16;
+constexpr std::size_t most_resent_bytes = std::size_t{16} << 10U;
 constexpr Duration between_looks_for_stale = std::chrono::seconds{1};
 constexpr std::size_t replayed_receipts_at_once = 4096;
 
@@ -271,6 +272,15 @@ bool Outbox::take_frame(Bytes& out) {
   frame_ends_.push_back(first_ + end - 1);
   ever_sent_ = std::max(ever_sent_, frame_ends_.back());
   return true;
+}
+
+std::optional<protocol::Publish> Outbox::take_for_resend(Duration now) {
+  const auto is_spoilt = [now](const Entry& entry) { return entry.skipped || entry.stale_at <= now; };
+  if (!ever_opened_ || entries_.empty() || bytes() > most_resent_bytes || std::ranges::any_of(entries_, is_spoilt))
+    return std::nullopt;
+  for (Entry& entry : entries_) entry.stale_at = forever;
+  ever_sent_ = std::max(ever_sent_, first_ + entries_.size() - 1);
+  return protocol::Publish{first_, static_cast<std::uint32_t>(entries_.size()), copy_of(ByteView{bytes_}.subspan(head_))};
 }
 
 std::optional<std::uint64_t> Outbox::number_at(std::uint64_t place) const {

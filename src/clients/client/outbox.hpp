@@ -46,6 +46,10 @@ class Outbox {
   /// Appends one frame of unsent items, unless there are none or enough frames are under way. Settle first.
   bool take_frame(Bytes& out);
 
+  /// All that is unsaved, for a connection that has yet to hear of its opening. Those items keep their places
+  /// from then on. It gives none if they are many, or one is stale or was refused. Settle first.
+  std::optional<protocol::Publish> take_for_resend(Duration now);
+
   /// The publisher's number of the item in that place, if it is here.
   [[nodiscard]] std::optional<std::uint64_t> number_at(std::uint64_t place) const;
   /// Sends an empty item in that place, so that later ones keep theirs.

@@ -70,6 +70,24 @@ TEST(Outbox, NamesTheLastUnsavedPlaceOfEachPort) {
   EXPECT_THAT(outbox.unsaved(), ElementsAre(testing::FieldsAre(3, 14), testing::FieldsAre(4, 13)));
 }
 
+TEST(Outbox, WhatWasResentBeforeAnOpeningKeepsItsPlaceThoughItGoesStale) {
+  using namespace std::chrono_literals;
+  Outbox outbox{false};
+  outbox.opened(10);
+  outbox.add(1, item(1), 5s);
+  outbox.add(2, item(2), 6s);
+  EXPECT_FALSE(outbox.take_for_resend(5s));
+  const protocol::Publish resent = outbox.take_for_resend(4s).value();
+  EXPECT_EQ(resent.first_number, 11U);
+  EXPECT_EQ(resent.count, 2U);
+  outbox.add(3, item(3), 7s);
+  outbox.opened(10);
+  EXPECT_EQ(outbox.drop_stale(8s, true), 1U);
+  EXPECT_EQ(next_frame(outbox).value().items.size(), 2U);
+  outbox.saved(12);
+  EXPECT_THAT(settle(outbox), ElementsAre(1, 2));
+}
+
 TEST(Outbox, EachStaleReadingIsSavedOrCountedAndThePortKeepsItsProgress) {
   using namespace std::chrono_literals;
   Outbox outbox{false};

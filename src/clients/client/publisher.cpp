@@ -123,6 +123,12 @@ std::uint64_t SessionPublisher::send_sign(const RawPort& port, Sign sign) {
   return add(port, {}, std::nullopt, sign);
 }
 
+std::uint64_t SessionPublisher::send_sign_at_once(const RawPort& port, Sign sign) {
+  const std::unique_lock lock = enter();
+  hurry();
+  return add(port, {}, std::nullopt, sign);
+}
+
 void SessionPublisher::add_port(const RawPort& port, std::uint32_t federate) {
   hub_->run([&] {
     const std::scoped_lock lock(mutex_);

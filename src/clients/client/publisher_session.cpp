@@ -62,9 +62,10 @@ SessionLane& SessionPublisher::lane_of(ShardId shard) {
   if (!added) return lane;
   lane.listed = lane.vouched = !home_shard_;
   lane.link = hub_->link_to(shard, {.connected =
-                                        [this, &lane](const protocol::ShardStatus&) {
+                                        [this, &lane](const protocol::ShardStatus& status) {
                                           const std::scoped_lock lock(mutex_);
                                           greet(lane);
+resend(lane, status.term);
                                         },
                                     .reply = [this, &lane](protocol::Reply& reply) { on_reply(lane, reply); },
                                     .lost = [&lane] { lane.open = lane.asked = lane.close_asked = false; },
@@ -85,6 +86,12 @@ void SessionPublisher::greet(SessionLane& lane) {
   }
   lane.link->send(protocol::OpenSession{session_, holder_, lane.outbox.ever_opened(), epoch_.value(),
                                         &lane == home_ ? 0 : birth_, lane.outbox.unsaved()});
+}
+
+void SessionPublisher::resend(SessionLane& lane, Term term) const {
+  if (!options_.session.empty() || failure_) return;
+  if (std::optional<protocol::Publish> unsaved = lane.outbox.take_for_resend(boot_time()))
+    lane.link->send(protocol::Resend{term, std::move(*unsaved)});
 }
 
 void SessionPublisher::list_lanes() {

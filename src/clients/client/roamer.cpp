@@ -143,6 +143,8 @@ class RawRoamer::Journey {
   void begin_errand(Stay& stay) {
     const bool leaves = stay.watch == nullptr;
     if ((leaves && !stay.may_hold) || boot_time() < stay.try_at) return;
+    // The zone gets no more readings, and would time them out if the new thread were slow to start.
+    if (leaves && stay.seat) attempt(stay, [&] { stay.seat->begin_sign_off(stay.why); });
     stay.may_hold = true;
     dropped_ += stay.dropped();
     stay.errand = std::async(

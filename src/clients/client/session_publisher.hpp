@@ -77,6 +77,8 @@ class SessionPublisher final : public Relay {
   std::vector<RawPort> take_on(protocol::Ports found);
   std::uint64_t send(const RawPort& port, const Outgoing& message) override;
   std::uint64_t send_sign(const RawPort& port, Sign sign) override;
+  /// It takes no heed of the window.
+  std::uint64_t send_sign_at_once(const RawPort& port, Sign sign);
   Tag sign_on(std::span<const RawPort> ports) override;
   Seat take_seat(const std::string& pool, const std::string& holder) override;
   /// The same, but it does not wait for the clock to reach the first tag.
@@ -171,6 +173,7 @@ class SessionPublisher final : public Relay {
   SessionLane& lane_of(ShardId shard);
   bool awaits_nothing(const SessionLane& lane) const;
   void greet(SessionLane& lane);
+  void resend(SessionLane& lane, Term term) const;
   /// Has the home list the lanes that it lacks, and vouch for those that have been opened.
   void list_lanes();
   void on_home_answered(const protocol::ShardsListed& listed);

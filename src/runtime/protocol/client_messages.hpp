@@ -100,6 +100,16 @@ struct Publish {
   Bytes items;  // That many encoded PublishItems, which client_frames.hpp reads in place.
 };
 
+/// Follows the OpenSession of a nameless session without waiting for the answer, so that a takeover costs its
+/// messages one round trip less. The publisher still sends them again after the answer.
+///
+/// It is ignored unless that was the session's first opening under the leader of that term. A connection that
+/// was given up may deliver late, when the publisher has put other items in those places.
+struct Resend {
+  Term term = 0;
+  Publish unsaved;
+};
+
 /// Forgets the session, so its name starts again from 1.
 struct CloseSession {};
 
@@ -208,7 +218,7 @@ using Request =
     std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt, Release,
                  GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards, ForceOff,
                  GetSettings, ProposeSettings, HoldForSettings, DecideSettings, TakeSeat, AwaitServing,
-                 GetFleet, TellClock, Readmit, EditNodes, PassOn, CutShard, KeepLog, ReadLog>;
+                 GetFleet, TellClock, Readmit, EditNodes, PassOn, CutShard, KeepLog, ReadLog, Resend>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {

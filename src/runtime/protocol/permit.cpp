@@ -73,7 +73,7 @@ Objection Permit::objection_to(const Request& request, const ShardSpec& shard) c
   // A new kind of request is for operators until it is listed here.
   const auto other = [&]<class Kind>(const Kind&) -> Objection {
     using ForAnyone = boost::mp11::mp_list<Publish, GetProgress, ListShards, CloseSession, Acknowledge,
-                                           GetStatus, AwaitServing, PassOn, TellClock>;
+                                           GetStatus, AwaitServing, PassOn, TellClock, Resend>;
     if (operates || boost::mp11::mp_contains<ForAnyone, Kind>::value) return std::nullopt;
     return fmt::format("{} is not an operator", holder);
   };
@@ -105,7 +105,8 @@ ShardStatus Permit::censor(ShardStatus status) const {
 
 Request decode_request(ByteView frame) {
   auto request = from_bytes<Request>(frame);
-  if (const auto* publish = std::get_if<Publish>(&request)) {
+  const auto* resend = std::get_if<Resend>(&request);
+  if (const auto* publish = resend != nullptr ? &resend->unsaved : std::get_if<Publish>(&request)) {
     if (publish->count > max_items)
       throw DecodeError(fmt::format("one request may publish {} messages at most", max_items));
     ByteView items = publish->items;

@@ -98,6 +98,11 @@ bool Admission::is_waited_for(ClientId client, const protocol::Publish& request)
 
 void Admission::on_request(ClientId client, const protocol::Request& request,
                            const protocol::Permit& permit) {
+  if (const auto* resend = std::get_if<protocol::Resend>(&request)) {
+    if (resend->term == parts_.log.term_at(parts_.log.last()) && ingress_.was_first_to_resume(client))
+      on_request(client, resend->unsaved, permit);
+    return;
+  }
   const Time tag = first_tag(request);
   const bool queues = requests_.holds(client);
   if (!queues && tag <= limit_for_clients()) return serve(client, request, permit);

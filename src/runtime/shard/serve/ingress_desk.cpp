@@ -60,6 +60,12 @@ IngressDesk::IngressDesk(const LeaderParts& parts, order::Engine& engine, Tables
     port.route = {&output, &channel, channel.readers.data(),
                   channel.readers.empty() ? nullptr : channel.readers.front().input};
   }
+  for (const auto& [name, session] : tables.sessions) unresumed_.insert(session.holder);
+}
+
+bool IngressDesk::was_first_to_resume(ClientId client) const {
+  const auto found = connections_.find(client);
+  return found != connections_.end() && found->second.was_first_to_resume;
 }
 
 Time IngressDesk::latest_on(std::uint32_t federate) const {
@@ -166,6 +172,7 @@ void IngressDesk::open(ClientId client, const protocol::OpenSession& request,
   }
   forget(client);
   Connection& connection = connections_[client] = {request.name, request.holder};
+  connection.was_first_to_resume = unresumed_.erase(request.holder) > 0;
   connection.caller = {permit.name, request.name.starts_with(driver_session(""))};
   for (const protocol::Unsaved& port : request.unsaved | std::views::take(ports_.size())) {
     if (!fault_in_port(port.federate, permit_on(port.federate, request.name, permit)))

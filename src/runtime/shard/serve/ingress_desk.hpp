@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 
 #include "protocol/client_frames.hpp"
@@ -46,6 +47,8 @@ class IngressDesk {
   void turn_away(ClientId client, std::string reason);
   /// As the client said at its opening, of the ports that it may use.
   [[nodiscard]] std::span<const protocol::Unsaved> unsaved_of(ClientId client) const;
+  /// Whether no other connection had opened the client's session under this leader.
+  [[nodiscard]] bool was_first_to_resume(ClientId client) const;
   void close(ClientId client);
   void forget(ClientId client);
 
@@ -74,6 +77,7 @@ class IngressDesk {
     std::vector<protocol::Unsaved> unsaved;
     const history::Session* held = nullptr;  // Null once it is closed, or another connection has opened it.
     bool refused = false;
+    bool was_first_to_resume = false;
     Caller caller;
   };
 
@@ -122,6 +126,7 @@ class IngressDesk {
   order::Engine& engine_;
   Tables& tables_;
   Time opened_at_ = engine_.now();
+  std::set<std::uint64_t> unresumed_;  // The holders of the sessions that it found.
   std::vector<Port> ports_;  // By federate.
   boost::unordered_flat_map<ClientId, Connection> connections_;
   std::map<std::string, ClientId> holders_;
