@@ -24,7 +24,8 @@ TEST(Session, APublisherThatWasReplacedCannotComeBackEvenAfterAFailover) {
 }
 
 TEST(Session, AResendCountsOnlyWithTheFirstOpeningOfItsTerm) {
-  Relay relay{3, "[ingress.gate]\n[federate.till]\ntype = 'Adder'\n[[connect]]\nfrom = 'gate'\nto = 'till.count'\n"};
+  Relay relay{
+      3, "[ingress.gate]\n[federate.till]\ntype = 'Adder'\n[[connect]]\nfrom = 'gate'\nto = 'till.count'\n"};
   relay.run_until(100ms);
   const auto [shard, port] = relay.find("gate");
   const auto name = [](std::uint64_t holder) { return fmt::format("~{:032x}", holder); };

@@ -26,7 +26,8 @@ class HeldSeat {
   std::optional<Received> next_command();
   /// It does not wait.
   void begin_sign_off(Sign why);
-  /// Begins if need be. Waits until that is saved, and then for the tenure's last commands, each for `deadline` at most.
+  /// Begins if need be. Waits until that is saved, and then for the tenure's last commands, each for
+  /// `deadline` at most.
   void sign_off(Sign why, Duration deadline);
 
  private:

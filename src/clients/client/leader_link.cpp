@@ -37,7 +37,8 @@ LeaderLink::LeaderLink(boost::asio::io_context& io, const Topology& topology, Sh
     watch_ = options_.tunnels->watch(shard);
     watch_->listen(this, std::bind_front(&LeaderLink::on_takeover, this));
   }
-  ask(0);
+  const auto known = std::ranges::find(copies_, watch_ ? watch_->leader() : none, &Copy::node);
+  ask(known == copies_.end() ? 0 : known - copies_.begin());
   alarm_.set(std::min(slow_retry, options_.patience / 5));
 }
 

@@ -276,11 +276,13 @@ bool Outbox::take_frame(Bytes& out) {
 
 std::optional<protocol::Publish> Outbox::take_for_resend(Duration now) {
   const auto is_spoilt = [now](const Entry& entry) { return entry.skipped || entry.stale_at <= now; };
-  if (!ever_opened_ || entries_.empty() || bytes() > most_resent_bytes || std::ranges::any_of(entries_, is_spoilt))
+  if (!ever_opened_ || entries_.empty() || bytes() > most_resent_bytes ||
+      std::ranges::any_of(entries_, is_spoilt))
     return std::nullopt;
   for (Entry& entry : entries_) entry.stale_at = forever;
   ever_sent_ = std::max(ever_sent_, first_ + entries_.size() - 1);
-  return protocol::Publish{first_, static_cast<std::uint32_t>(entries_.size()), copy_of(ByteView{bytes_}.subspan(head_))};
+  return protocol::Publish{first_, static_cast<std::uint32_t>(entries_.size()),
+                           copy_of(ByteView{bytes_}.subspan(head_))};
 }
 
 std::optional<std::uint64_t> Outbox::number_at(std::uint64_t place) const {

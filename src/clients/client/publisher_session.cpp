@@ -65,7 +65,7 @@ SessionLane& SessionPublisher::lane_of(ShardId shard) {
                                         [this, &lane](const protocol::ShardStatus& status) {
                                           const std::scoped_lock lock(mutex_);
                                           greet(lane);
-resend(lane, status.term);
+                                          resend(lane, status.term);
                                         },
                                     .reply = [this, &lane](protocol::Reply& reply) { on_reply(lane, reply); },
                                     .lost = [&lane] { lane.open = lane.asked = lane.close_asked = false; },

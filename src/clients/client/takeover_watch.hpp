@@ -25,6 +25,8 @@ class TakeoverWatch {
 
   /// Says where the copies are now. The `watched` nodes are those, and any that may get one.
   void follow(NodeId leader, const std::vector<NodeId>& watched, const std::vector<NodeId>& holders);
+  /// The last that any link has found, or `none`.
+  [[nodiscard]] NodeId leader() const { return leader_; }
   /// Whether that copy would tell of its own accord.
   [[nodiscard]] bool covers(NodeId node) const { return questions_.contains(node); }
 

@@ -10,6 +10,10 @@ constexpr std::size_t call_head_bytes = sizeof(CallHead::call) + sizeof(CallWord
 constexpr std::size_t tunnel_lanes = 8;
 /// Most clients never have this much to send, and trying large datagrams would be all of their traffic.
 constexpr std::uint64_t bulk_bytes = small_packet_bytes * 3 / 2;
+/// A tunnel that speaks after so long may be following a takeover, which leaves no time for a repair. So its
+/// first datagrams go twice.
+constexpr Duration standing_by = std::chrono::seconds{2};
+constexpr unsigned datagrams_of_takeover = 6;
 
 }  // namespace
 
@@ -100,6 +104,11 @@ std::optional<Route> Tunnel::write(Bytes& out, Duration now) {
   if (route == Route::datagram) {
     grow(out, trust::PacketCipher::tag_bytes);
     cipher_.seal(std::span{out}.subspan(start + id_bytes));
+    if (now - std::exchange(written_at_, now) > standing_by) left_after_silence_ = datagrams_of_takeover;
+    if (left_after_silence_ > 0) {
+      --left_after_silence_;
+      doubles_ = std::max(doubles_, 1U);
+    }
     if (doubles_ > 0) double_ = copy_of(ByteView{out}.subspan(start));
   } else {
     doubles_ = 0;

@@ -80,6 +80,8 @@ class Tunnel {
   std::size_t untried_limit_ = 0;
   unsigned doubles_ = 0;  // How often the next datagram, or `double_`, is to go again.
   Bytes double_;
+  Duration written_at_ = forever;
+  unsigned left_after_silence_ = 0;  // How many more datagrams go twice.
   /// If every frame needs its last chance they are leaving late, and copies would add to the load.
   Pace tripling_{12, std::chrono::milliseconds{100}};
 };

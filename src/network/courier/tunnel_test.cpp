@@ -187,6 +187,14 @@ TEST_F(TunnelEnds, AReadingThatMissesItsBeatIsAskedForAndSoHasAThirdTryInTime) {
   EXPECT_LT(packets_, ticks * 26 / 10);
 }
 
+TEST_F(TunnelEnds, TheFirstDatagramAfterALongSilenceGoesTwice) {
+  run_for(3s);
+  const Bytes first = datagram_with(1);
+  Bytes second;
+  EXPECT_EQ(client_.tunnel.write(second, now_), Route::datagram);
+  EXPECT_EQ(second, first);
+}
+
 TEST_F(TunnelEnds, CommandsThatAllLeaveLateAddLittleMoreThanADatagramEach) {
   constexpr std::uint32_t ticks = 1000;
   loss_ = 0.01;

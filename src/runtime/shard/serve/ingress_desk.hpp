@@ -127,7 +127,7 @@ class IngressDesk {
   Tables& tables_;
   Time opened_at_ = engine_.now();
   std::set<std::uint64_t> unresumed_;  // The holders of the sessions that it found.
-  std::vector<Port> ports_;  // By federate.
+  std::vector<Port> ports_;            // By federate.
   boost::unordered_flat_map<ClientId, Connection> connections_;
   std::map<std::string, ClientId> holders_;
   std::deque<std::pair<ClientId, protocol::Saved>> unconfirmed_;
