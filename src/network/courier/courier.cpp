@@ -12,6 +12,7 @@ constexpr Duration opening = 100ms;
 /// On a link that is silent for this long between bursts, no later packet would show a loss in time. So the
 /// acknowledgements of a burst are hurried.
 constexpr Duration long_silence = 20ms;
+constexpr Duration longest_dense_gap = 6ms;
 constexpr Duration burst = 5ms;
 constexpr Duration longest_reordering = 250ms;
 constexpr std::size_t most_repeated_bytes = 4096;
@@ -88,7 +89,7 @@ void Courier::on_ack(const Acknowledgement& ack, Duration now, Duration unread) 
 void Courier::resend_lost_answer(Duration now) {
   if (next_last_chance() != forever && fits_in_one_packet()) {
     outbox_.repeat_all();
-    was_asked_ = true;
+    has_urgent_news_ = true;
   }
   for (Flight& flight : flights_) {
     if (now - flight.sent_at < gauge_.answer_time()) return;
@@ -152,7 +153,9 @@ bool Courier::fits_in_one_packet() const {
 
 Duration Courier::plan_last_chance(Duration now) {
   const Duration answer = gauge_.answer_time();
-  if (arrive_by_ == forever || arrive_by_ < now + answer / 2 || !fits_in_one_packet() ||
+  if (now - loads_sent_at_ > longest_dense_gap) dense_since_ = now;
+  const bool is_dense = trusts_dense_traffic_ && now - dense_since_ > long_silence;
+  if (arrive_by_ == forever || arrive_by_ < now + answer / 2 || (!fits_in_one_packet() && !is_dense) ||
       route_.route() != Route::datagram || outbox_.has_lost())
     return forever;
   // Only a path that has lately lost something is worth a repeat before any answer could have come.
@@ -216,7 +219,10 @@ PacketHead Courier::next_head() {
 }
 
 std::optional<Route> Courier::write(Bytes& out, Duration now) {
-  if (arrivals_.take_new_gap(now)) be_wary(now);
+  if (arrivals_.take_new_gap(now)) {
+    be_wary(now);
+    has_urgent_news_ = has_urgent_news_ || ask_at_ == forever;
+  }
   const auto alone = [&](Route route) {
     PacketHead head = next_head();
     head.ack = arrivals_.take_ack(now);
@@ -263,7 +269,7 @@ Route Courier::write_loads(Bytes& out, Duration now) {
     if (wait < -2 * ack_margin) wait = wait_of_relaxed_ack;
     head.ack_within_ms = std::clamp(wait, Duration{}, ack_delay(AckUrgency::lazily)) / 1ms;
     timed_end_ = head.number + 1;
-    if (now < wary_until_) outbox_.repeat_all();
+    if (now < wary_until_ && fits_in_one_packet()) outbox_.repeat_all();
   }
   pack(out, head);
   if (flights_.empty()) answered_at_ = now;

@@ -54,6 +54,11 @@ class Courier {
   /// the next if that is overdue, which the peer itself could tell only much later.
   void note_beat(Duration now) { ask_at_ = now < wary_until_ ? beat_.hear(now) : forever; }
 
+  /// While packets leave at short intervals, the next shows a loss as soon as a hurried acknowledgement
+  /// would. After this call, frames with time to spare then rely on that even if they are too large to
+  /// repeat.
+  void trust_dense_traffic() { trusts_dense_traffic_ = true; }
+
   /// Whether `receive` would look at the packet with this number.
   [[nodiscard]] bool is_fresh(PacketNumber number) const { return arrivals_.is_fresh(number); }
   /// The packet lay `unread` in the socket. `deliver` may call `send`. Throws DecodeError, after which the
@@ -74,8 +79,9 @@ class Courier {
   [[nodiscard]] unsigned probes() const { return probes_; }
   /// The last of those was the last that could bring a frame in time.
   [[nodiscard]] bool was_last_chance() const { return was_last_chance_; }
-  /// Whether the peer has asked for an overdue packet since the last call.
-  bool take_question() { return std::exchange(was_asked_, false); }
+  /// Whether a repair hangs on the packet just written: it answers a question, or is the first to tell of a
+  /// loss.
+  bool take_urgency() { return std::exchange(has_urgent_news_, false); }
   /// Whether part of a frame has come.
   [[nodiscard]] bool is_in_mid_frame() const {
     return std::ranges::any_of(inbound_, &InboundLane::is_in_mid_frame);
@@ -142,6 +148,8 @@ class Courier {
   Duration arrive_by_ = forever;  // The earliest of the unsent frames.
   PacketNumber timed_end_ = 0;    // No flight from this one on has a last chance.
   bool was_last_chance_ = false;
+  bool trusts_dense_traffic_ = false;
+  Duration dense_since_{};
 
   Arrivals arrivals_;
   Beat beat_;
@@ -149,7 +157,7 @@ class Courier {
   /// A peer that is late again and again is busy, and questions would make it busier.
   Pace asking_{4, std::chrono::milliseconds{150}};
   bool asks_ = false;
-  bool was_asked_ = false;
+  bool has_urgent_news_ = false;
   boost::container::small_vector<InboundLane, 3> inbound_;  // By lane.
   std::uint32_t trial_to_echo_ = 0;
   bool answer_by_stream_ = false;

@@ -21,7 +21,10 @@ Tunnel::Tunnel(const TunnelOffer& offer, trust::Session::Side side, std::size_t 
                std::size_t buffer_bytes)
     : id_(offer.id),
       cipher_(offer.secret, side),
-      courier_(call_head_bytes + max_body_bytes, buffer_bytes, tunnel_lanes) {}
+      courier_(call_head_bytes + max_body_bytes, buffer_bytes, tunnel_lanes) {
+  // A command needs more tries than that gives.
+  if (side == trust::Session::Side::caller) courier_.trust_dense_traffic();
+}
 
 std::uint64_t Tunnel::id_in(ByteView datagram) {
   return datagram.size() < id_bytes ? 0 : from_bytes<std::uint64_t>(datagram.first(id_bytes));
@@ -80,8 +83,6 @@ void Tunnel::receive(ByteView packet, Route route, Duration now, const Deliver& 
 void Tunnel::expire(Duration heard) {
   const unsigned probes = courier_.probes();
   courier_.expire(heard);
-  // The answer may share its packet with the next reading, which was to be a try of its own.
-  if (courier_.take_question()) doubles_ = 1;
   if (courier_.probes() <= probes) return;
   if (courier_.was_last_chance()) {
     doubles_ = tripling_.take(heard) ? 2 : 0;
@@ -109,6 +110,7 @@ std::optional<Route> Tunnel::write(Bytes& out, Duration now) {
       --left_after_silence_;
       doubles_ = std::max(doubles_, 1U);
     }
+    if (courier_.take_urgency()) doubles_ = std::max(doubles_, 1U);
     if (doubles_ > 0) double_ = copy_of(ByteView{out}.subspan(start));
   } else {
     doubles_ = 0;

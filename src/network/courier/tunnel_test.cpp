@@ -39,7 +39,7 @@ class TunnelEnds : public testing::Test {
 
   void turn(End& end, End& other) {
     const auto deliver = [&](CallHead /*head*/, ByteView body) {
-      end.got.emplace_back(from_bytes<std::uint32_t>(body), now_);
+      end.got.emplace_back(from_bytes<std::uint32_t>(body.first(4)), now_);
       if (watches_beat_ && &end == &node_) end.tunnel.note_beat(now_);
     };
     for (; !end.arriving.empty() && end.arriving.front().due <= now_; end.arriving.pop_front()) {
@@ -82,7 +82,7 @@ class TunnelEnds : public testing::Test {
 
   const TunnelOffer offer_{77, trust::PacketCipher::make_secret()};
   End client_{{offer_, Side::caller, 1000, 100'000}};
-  End node_{{offer_, Side::node, 1000, 100'000}};
+  End node_{{offer_, Side::node, 3000, 100'000}};
   Duration now_ = 1s;
   double loss_ = 0;
   bool watches_beat_ = false;
@@ -183,7 +183,7 @@ TEST_F(TunnelEnds, AReadingThatMissesItsBeatIsAskedForAndSoHasAThirdTryInTime) {
   run_for(100ms);
   ASSERT_EQ(node_.got.size(), ticks);
   const auto is_late = [&](const auto& got) { return got.second > start + got.first * 10ms + 15ms; };
-  EXPECT_LE(std::ranges::count_if(node_.got, is_late), 5);  // Two tries would leave about 16.
+  EXPECT_LE(std::ranges::count_if(node_.got, is_late), 5);
   EXPECT_LT(packets_, ticks * 26 / 10);
 }
 
@@ -193,6 +193,26 @@ TEST_F(TunnelEnds, TheFirstDatagramAfterALongSilenceGoesTwice) {
   Bytes second;
   EXPECT_EQ(client_.tunnel.write(second, now_), Route::datagram);
   EXPECT_EQ(second, first);
+}
+
+TEST_F(TunnelEnds, LargeAndFrequentReadingsNeedNoAcknowledgementsOfTheirOwn) {
+  constexpr std::uint32_t readings = 30'000;
+  constexpr Duration period = 3300us;
+  loss_ = 0.01;
+  packets_ = 0;
+  const Duration start = now_;
+  for (std::uint32_t number = 0; number < readings; ++number) {
+    Bytes reading = to_bytes(number);
+    reading.resize(number % 4 == 0 ? 2200 : 150, 0);
+    client_.tunnel.send({1}, reading, client_.tunnel.courier().arrival_allowing(wait_of_relaxed_ack, now_));
+    if (number % 3 == 0) node_.tunnel.send({2}, to_bytes(number), now_ + 25ms);
+    run_for(period);
+  }
+  run_for(100ms);
+  ASSERT_EQ(node_.got.size(), readings);
+  const auto is_late = [&](const auto& got) { return got.second > start + got.first * period + 15ms; };
+  EXPECT_LE(std::ranges::count_if(node_.got, is_late), 3);
+  EXPECT_LT(packets_, readings * 18 / 10);  // They and the commands fill 1.6.
 }
 
 TEST_F(TunnelEnds, CommandsThatAllLeaveLateAddLittleMoreThanADatagramEach) {
