@@ -259,6 +259,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [`tail` and `stop` exited with 0 too soon](bug-stop-passes-for-finished.md)
 - [A node exited with 1 after a stop, so systemd started the federation again](bug-stop-undone-by-service-manager.md)
 - [A Python `on_lapse` that blocked let commands release the brake](bug-stuck-on-lapse-leaves-brake-off.md)
+- [Nodes that saw a large stop through crashed](bug-crashes-in-a-large-stop.md)
 - [`tail` missed a stop while the node that it asked was frozen](bug-tail-misses-stop-at-frozen-node.md)
 - [An outage's tardy messages quarantined a correct federate, or aborted its nodes](bug-tardy-backlog.md)
 - [A thawed node's page showed its old reading](bug-thawed-page-shows-old-reading.md)

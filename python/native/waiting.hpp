@@ -6,8 +6,8 @@
 #include <unistd.h>
 
 #include <future>
-#include <thread>
 
+#include "base/detached.hpp"
 #include "native/casters.hpp"
 
 namespace tw::python {
@@ -50,7 +50,7 @@ template <class Work>
 auto interruptibly(Work work) {
   std::promise<decltype(work())> promise;
   auto result = promise.get_future();
-  std::thread{[work = std::move(work), promise = std::move(promise)]() mutable {
+  run_detached([work = std::move(work), promise = std::move(promise)]() mutable {
     try {
       // What it owns goes first, so that a caller who closes it next is the last owner.
       const auto once = [&] { return Work{std::move(work)}(); };
@@ -63,7 +63,7 @@ auto interruptibly(Work work) {
     } catch (...) {
       promise.set_exception(std::current_exception());
     }
-  }}.detach();
+  });
   while (unlocked([&] { return result.wait_for(between_signal_checks); }) != std::future_status::ready)
     check_signals();
   return result.get();

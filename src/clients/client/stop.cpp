@@ -64,12 +64,15 @@ class Coordinator {
 
  private:
   struct Shard {
-    std::unique_ptr<LeaderLink> link;
+    std::unique_ptr<LeaderLink> link;  // Once it has been called.
     bool queued = false;
     bool asked = false;
     std::string refusal;
     std::optional<protocol::ShardStatus> greeting;  // Kept until the stop begins.
     Instant greeted_at;
+
+    [[nodiscard]] bool has_leader() const { return link && link->leader() != nullptr; }
+    [[nodiscard]] bool is_out_of_reach() const { return !link || link->searching(); }
   };
 
   struct Hurry {
@@ -110,10 +113,10 @@ class Coordinator {
   }
 
   void on_connected(ShardId shard, const protocol::ShardStatus& status) {
+    calls_.finish(shard);
     if (!tally_) {
       shards_[shard].greeting = status;
       shards_[shard].greeted_at = greeted_at_ = steady_now();
-      calls_.finish(shard);
       return begin_if_all_called();
     }
     shards_[shard].asked = false;
@@ -144,14 +147,13 @@ class Coordinator {
 
   void ask(ShardId shard) {
     Shard& target = shards_[shard];
-    if (target.link->leader() != nullptr && !target.asked && !std::exchange(target.queued, true))
-      requests_.enqueue(shard);
+    if (target.has_leader() && !target.asked && !std::exchange(target.queued, true)) requests_.enqueue(shard);
   }
 
   void send(ShardId shard) {
     Shard& target = shards_[shard];
     target.queued = false;
-    if (target.link->leader() == nullptr) return requests_.finish(shard);
+    if (!target.has_leader()) return requests_.finish(shard);
     target.asked = true;
     target.link->send(tally_->ask(shard));
   }
@@ -175,7 +177,7 @@ class Coordinator {
       if (std::exchange(headway_, tally_->headway()) != tally_->headway())
         moved_at_ = std::max(moved_at_, now);
       for (ShardId shard = 0; shard < shards_.size(); ++shard) {
-        if (shards_[shard].link->leader() == nullptr) tally_->lost(shard);
+        if (!shards_[shard].has_leader()) tally_->lost(shard);
       }
       if (!hurry_ && (now - moved_at_ >= options_.timeout || now - begun_at_ >= options_.limit ||
                       options_.give_up.stop_requested())) {
@@ -198,15 +200,20 @@ class Coordinator {
     alarm_.set(interval_);
   }
 
+  [[nodiscard]] std::string trouble(ShardId shard) const {
+    const std::unique_ptr<LeaderLink>& link = shards_[shard].link;
+    return link ? link->trouble() : fmt::format("shard {} has not been called yet", shard);
+  }
+
   /// Unreachable shards come first, since they are the likely cause of the rest.
   [[nodiscard]] std::vector<std::string> obstacles() const {
     if (!tally_) return {fmt::format("{} of {} shards have been called", called_, shards_.size())};
     std::vector<std::string> lines;
-    for (const Shard& shard : shards_) {
-      if (shard.link->searching()) lines.push_back(shard.link->trouble());
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+      if (shards_[shard].is_out_of_reach()) lines.push_back(trouble(shard));
     }
     for (ShardId shard = 0; shard < shards_.size(); ++shard) {
-      if (shards_[shard].link->searching()) continue;
+      if (shards_[shard].is_out_of_reach()) continue;
       if (!shards_[shard].refusal.empty()) {
         lines.push_back(fmt::format("shard {} refuses: {}", shard, shards_[shard].refusal));
       }
@@ -221,8 +228,8 @@ class Coordinator {
     std::vector<std::string> slow;
     for (ShardId shard = 0; tally_ && shard < shards_.size(); ++shard) {
       const bool is_missing = tally_->has_yet_to_agree(shard);
-      if (shards_[shard].link->searching() && (is_missing || shard == decider_))
-        unreachable.push_back(shards_[shard].link->trouble());
+      if (shards_[shard].is_out_of_reach() && (is_missing || shard == decider_))
+        unreachable.push_back(trouble(shard));
       if (is_missing) slow.push_back(fmt::format("shard {} has not agreed to the stop tag", shard));
     }
     return unreachable.empty() ? slow : unreachable;

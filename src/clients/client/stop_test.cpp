@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 #include <random>
 #include <thread>
@@ -33,6 +34,11 @@ class Crowd {
   Crowd& operator=(const Crowd&) = delete;
 
   [[nodiscard]] std::string address() const { return "127.0.0.1:" + std::to_string(port_); }
+
+  /// No shard answers any longer, and `asked` runs instead. Call it before the first request.
+  void freeze_shards(std::function<void()> asked) {
+    boost::asio::post(io_, [this, asked = std::move(asked)] { asked_in_vain_ = asked; });
+  }
 
   /// The rest may be read after this.
   void halt() {
@@ -77,6 +83,7 @@ class Crowd {
       call.hello = from_bytes<protocol::Hello>(frame);
       framing::append_frame(out, protocol::HelloReply{protocol::Welcome{}});
     } else if (const auto* purpose = std::get_if<protocol::ShardPurpose>(&call.hello->purpose)) {
+      if (asked_in_vain_) return asked_in_vain_();
       framing::append_frame(out, serve(shards_.at(purpose->shard), from_bytes<protocol::Request>(frame)));
     } else {
       framing::append_frame(out, direct(from_bytes<protocol::Question>(frame)));
@@ -125,6 +132,7 @@ class Crowd {
   std::uint32_t upheaval_;
   std::mt19937 random_{1};
   std::size_t exits_ = 0;
+  std::function<void()> asked_in_vain_;
   std::thread thread_;
 };
 
@@ -135,6 +143,19 @@ TEST(Stop, CompletesOnAThousandNodesWhoseLeadersKeepChanging) {
   ASSERT_TRUE(result.complete());
   for (const protocol::ShardStatus& shard : crowd.shards()) ASSERT_EQ(shard.furthest, result.tag);
   EXPECT_EQ(crowd.exits(), 1000U);
+}
+
+TEST(Stop, IsCalledOffIfGivenUpBeforeEveryShardWasCalled) {
+  constexpr std::uint32_t shards = 200;
+  std::stop_source give_up;
+  Crowd crowd{shards, 50};
+  crowd.freeze_shards([&] { give_up.request_stop(); });
+  const StopResult result =
+      stop_federation({crowd.address()}, {.timeout = 60s, .give_up = give_up.get_token()});
+  crowd.halt();
+  EXPECT_EQ(result.ending, protocol::Ending::called_off);
+  EXPECT_EQ(result.obstacles.size(), shards);
+  EXPECT_EQ(crowd.exits(), 0U);
 }
 
 }  // namespace

@@ -4,7 +4,8 @@
 #include <boost/asio/post.hpp>
 #include <map>
 #include <mutex>
-#include <thread>
+
+#include "base/detached.hpp"
 
 namespace tw::framing {
 namespace {
@@ -42,7 +43,7 @@ class Names final : public asio::io_context::service {
   };
 
   void ask(const std::string& host) try {
-    std::thread([this, host, lifeline = lifeline_] {
+    run_detached([this, host, lifeline = lifeline_] {
       asio::io_context own;
       error_code error;
       HostAddresses found;
@@ -50,7 +51,7 @@ class Names final : public asio::io_context::service {
         found.push_back(entry.endpoint().address());
       const std::scoped_lock lock{lifeline->mutex};
       if (!lifeline->cut) answer(host, error, std::move(found));
-    }).detach();
+    });
   } catch (const std::system_error&) {
     answer(host, asio::error::try_again, {});
   }
