@@ -220,7 +220,7 @@ void Engine::step(std::uint32_t federate, Tag tag, bool goes_on) {
   tags_.add(tag.time);
   if (stepper_.turn().fired.timers == 0 && Surges::may_surge(member))
     surges_.count_step(federate, tag.time, stepper_.effects().payloads.size());
-  urgency_.add(tag.time, std::min(member.latest_start, member.patience()));
+  urgency_.add_step(tag.time, std::min(member.latest_start, member.patience()));
   furthest_ = later(furthest_, tag);
   const Duration old_maxwait = member.maxwait;
   const bool had_ended = member.ended;

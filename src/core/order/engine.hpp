@@ -47,8 +47,8 @@ class Engine {
   void begin_cycle() { cycle_began_ = now(); }
   /// About how many different times the steps since the last call have had.
   int take_tag_count() { return std::exchange(tags_, {}).count(); }
-  /// Of the most pressing of the unsealed work, or `forever`.
-  [[nodiscard]] Time latest_start() const { return urgency_.due(); }
+  /// Of the most pressing of the unsealed work.
+  [[nodiscard]] LatestStarts latest_starts() const { return urgency_.starts(); }
   /// Call as the open batch is sealed.
   News take_news() {
     urgency_.clear();

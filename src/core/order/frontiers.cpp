@@ -95,7 +95,7 @@ void Frontiers::advance(Channel channel, Tag frontier) {
   if (frontier <= state.frontier) return;
   if (state.exported) {
     mark_moved(channel);
-    urgency_.add(state.frontier.time, state_.members[state.writer].latest_start);
+    urgency_.add_export(state.frontier.time, state_.members[state.writer].latest_start);
   }
   state.frontier = frontier;
   for (const Reader& reader : state.readers) {

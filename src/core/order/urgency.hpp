@@ -4,22 +4,32 @@
 
 namespace tw::order {
 
-/// The latest start of the most pressing work in the open batch. What is long overdue has no deadline left to
-/// save, so it does not count: lateness must not make more entries.
+struct LatestStarts {
+  Time of_all = forever;
+  Time of_exports = forever;  // Of the work that other shards wait for.
+};
+
+/// The latest starts of the most pressing work in the open batch. What is long overdue has no deadline left
+/// to save, so it does not count: lateness must not make more entries.
 class Urgency {
  public:
   explicit Urgency(const Recorder& clock) : clock_(clock) {}
 
-  void add(Time tag, Duration latest_start) {
-    const Time due = later_by(tag, latest_start);
-    if (due >= clock_.now() - history::hold_tolerance) due_ = std::min(due_, due);
+  void add_step(Time tag, Duration latest_start) { lower(starts_.of_all, later_by(tag, latest_start)); }
+  void add_export(Time tag, Duration latest_start) {
+    add_step(tag, latest_start);
+    lower(starts_.of_exports, later_by(tag, latest_start));
   }
-  void clear() { due_ = forever; }
-  [[nodiscard]] Time due() const { return due_; }
+  void clear() { starts_ = {}; }
+  [[nodiscard]] LatestStarts starts() const { return starts_; }
 
  private:
+  void lower(Time& least, Time due) const {
+    if (due >= clock_.now() - history::hold_tolerance) least = std::min(least, due);
+  }
+
   const Recorder& clock_;
-  Time due_ = forever;
+  LatestStarts starts_;
 };
 
 }  // namespace tw::order

@@ -29,7 +29,7 @@ Duration least_slack_of(const order::State& state) {
   return slack;
 }
 
-Duration half_way(Duration from, Duration to) { return to == forever ? forever : from / 2 + to / 2; }
+Duration before(Duration time, Duration reserve) { return time == forever ? forever : time - reserve; }
 
 }  // namespace
 
@@ -81,20 +81,21 @@ void Cycle::end(int tags) {
   tags_ = tags;
 }
 
-Duration Cycle::seal_at(Duration latest_start, Index uncommitted) const {
+Duration Cycle::seal_at(order::LatestStarts starts, Index uncommitted) const {
   const Duration cycle_ends = phase_ == Phase::ended ? began_
                               : is_running()         ? began_ + longest_
                                                      : next_at(uncommitted);
-  return std::max(std::min(cycle_ends, half_way(std::max(began_, sealed_at_), latest_start)),
-                  sealed_at_ + std::min(length(uncommitted), short_cycle));
+  // Later shards may each lose a little on a slow disk or line, so they are left a hop more.
+  const Duration slack_ends =
+      before(std::min(starts.of_all, before(starts.of_exports, state_.spec.hop)), short_cycle);
+  return std::max(std::min(cycle_ends, slack_ends), sealed_at_ + std::min(length(uncommitted), short_cycle));
 }
 
 Duration Cycle::may_wait_until(Duration latest_start) const {
   if (ticks_ != Ticks::many_together || latest_start == forever || least_slack_ == forever)
     return Duration::min();
   // A takeover is timed to use up the shard's least slack, so that much is left to it.
-  return std::clamp(half_way(sealed_at_, latest_start - least_slack_), sealed_at_ + short_cycle,
-                    sealed_at_ + longest_);
+  return std::clamp(before(latest_start, least_slack_), sealed_at_ + short_cycle, sealed_at_ + longest_);
 }
 
 void Cycle::sealed(Duration now) {

@@ -4,10 +4,11 @@
 // cycles: it lets through the tags that are due, runs them, and seals one entry.
 //
 // A cycle is only as long as pays. After one with a single tag, the next may begin at once, so a chain or a
-// lone request never waits. Many tags make it longer, and no work waits for over half of its slack.
+// lone request never waits. Many tags make it longer, and it ends before any work in it runs out of slack.
 
 #include "model/shard_spec.hpp"
 #include "order/state.hpp"
+#include "order/urgency.hpp"
 
 namespace tw::shard {
 
@@ -27,8 +28,8 @@ class Cycle {
   /// `tags`: how many different ones the shard has had since the last ended.
   void end(int tags);
 
-  /// When to seal an entry that somebody waits for, and whose most pressing work has that latest start.
-  [[nodiscard]] Duration seal_at(Duration latest_start, Index uncommitted) const;
+  /// When to seal an entry that somebody waits for.
+  [[nodiscard]] Duration seal_at(order::LatestStarts starts, Index uncommitted) const;
   /// Between shared ticks, work trickles in from other shards. Until then it may wait to ride on a later
   /// entry.
   [[nodiscard]] Duration may_wait_until(Duration latest_start) const;

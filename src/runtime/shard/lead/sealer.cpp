@@ -19,11 +19,13 @@ bool Sealer::is_awaited() const {
 }
 
 Duration Sealer::awaited_due_at(Duration now) const {
-  const Time local = engine_.latest_start();
-  const Duration latest_start = local == forever ? forever : later_by(local - engine_.now(), now);
-  const Duration due = cycle_.seal_at(latest_start, gate_.uncommitted_entries());
+  order::LatestStarts starts = engine_.latest_starts();
+  for (Time* start : {&starts.of_all, &starts.of_exports}) {
+    if (*start != forever) *start = later_by(*start - engine_.now(), now);
+  }
+  const Duration due = cycle_.seal_at(starts, gate_.uncommitted_entries());
   // A client that awaits its answer may send nothing meanwhile.
-  return gate_.has_actions() ? due : std::max(due, cycle_.may_wait_until(latest_start));
+  return gate_.has_actions() ? due : std::max(due, cycle_.may_wait_until(starts.of_all));
 }
 
 Duration Sealer::due_at(Duration now) const {
