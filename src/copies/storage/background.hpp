@@ -71,8 +71,17 @@ class Background {
     runner_.overlap(guarded(std::move(wait)), guarded(std::move(then)));
   }
 
-  void report(const Progress& progress) {
-    tell([&] { news_.progress = progress; });
+  void set_awaits_syncs(bool awaits) {
+    if (awaits_syncs_ == awaits) return;
+    awaits_syncs_ = awaits;
+    if (awaits && has_news_ && wake_) wake_();
+  }
+
+  void report(const Progress& progress, const Progress& before) {
+    keep([&] { news_.progress = progress; });
+    const bool is_routine = progress.cuts == before.cuts && progress.ballots == before.ballots &&
+                            progress.disk_full == before.disk_full;
+    if ((awaits_syncs_ || !is_routine) && wake_) wake_();
   }
   void report(Fetched fetched) {
     tell([&] { news_.fetched.push_back(std::move(fetched)); });
@@ -116,12 +125,15 @@ class Background {
   }
 
   template <class Change>
+  void keep(Change change) {
+    const std::lock_guard lock{mutex_};
+    change();
+    has_news_ = true;
+  }
+
+  template <class Change>
   void tell(Change change) {
-    {
-      const std::lock_guard lock{mutex_};
-      change();
-      has_news_ = true;
-    }
+    keep(change);
     if (wake_) wake_();
   }
 
@@ -130,6 +142,7 @@ class Background {
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::atomic<bool> failed_ = false;
   std::atomic<bool> has_news_ = false;
+  std::atomic<bool> awaits_syncs_ = true;
   std::mutex mutex_;
   News news_;
 };
