@@ -101,6 +101,17 @@ TEST_F(Cycles, ATimeoutAndItsStepDoNotWait) {
   EXPECT_LT(longest_lag("guard"), 21500us);
 }
 
+TEST_F(Cycles, WorkThatCanStillAffordTheCycleMakesNoEntryOfItsOwn) {
+  sim::Cluster& cluster = start(R"(
+    federate.sensor = { type = "Counter", timers.tick.period = "2ms", pin = 1 }
+    federate.adder = { type = "Adder", pin = 0 }
+    budget.sum = { federates = "adder", within = "40ms" }
+    connect = [{ from = "sensor.count", to = "adder.count" }])");
+  cluster.set_lag("sensor", 24ms);
+  EXPECT_LT(entries_in_100_ms(), 42U);
+  EXPECT_LT(longest_lag("adder"), 31ms);
+}
+
 class SharedTicks : public Cycles {
  protected:
   /// Node 0 has ten ticks at each multiple of 10 ms, and a message from node 1 every 2 ms.

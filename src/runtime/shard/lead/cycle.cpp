@@ -9,6 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// Ticks are held back for no more than this share of the least slack.
+constexpr int cycles_in_slack = 4;
 /// In the longest cycle.
 constexpr double many_ticks = 3;
 /// Other tags may come from clients that send no more until they are answered, so each but the first earns
@@ -68,8 +70,7 @@ Duration Cycle::next_at(Index uncommitted) const {
 void Cycle::begin(Duration now, Time local) {
   if (!std::exchange(knows_slack_, true)) {
     least_slack_ = least_slack_of(state_);
-    // Under half, since a tick that has waited that long has yet to be run.
-    longest_ = std::clamp(least_slack_ / 3, short_cycle, order::longest_cycle);
+    longest_ = std::clamp(least_slack_ / cycles_in_slack, short_cycle, order::longest_cycle);
   }
   phase_ = Phase::running;
   began_ = now;
@@ -94,8 +95,10 @@ Duration Cycle::seal_at(order::LatestStarts starts, Index uncommitted) const {
 Duration Cycle::may_wait_until(Duration latest_start) const {
   if (ticks_ != Ticks::many_together || latest_start == forever || least_slack_ == forever)
     return Duration::min();
-  // A takeover is timed to use up the shard's least slack, so that much is left to it.
-  return std::clamp(before(latest_start, least_slack_), sealed_at_ + short_cycle, sealed_at_ + longest_);
+  // A takeover is timed to use up the shard's least slack. It may take longer, so half of the rest is left
+  // too.
+  const Duration half_way = sealed_at_ / 2 + (latest_start - least_slack_) / 2;
+  return std::clamp(half_way, sealed_at_ + short_cycle, sealed_at_ + order::longest_cycle);
 }
 
 void Cycle::sealed(Duration now) {
