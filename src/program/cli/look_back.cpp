@@ -42,7 +42,7 @@ class Viewer {
         filter_{look.kinds, named, origin, options.span, options.vehicle} {
     for (FederateId id = 0; id < graph_.size() && !options.vehicle.empty(); ++id) {
       const FederateSpec& federate = graph_.federate(id);
-      if (!federate.seat && key_of(federate.name) != options.vehicle) filter_.federates[id] = false;
+      if (!federate.is_in_pool() && key_of(federate.name) != options.vehicle) filter_.federates[id] = false;
     }
     if (!options.modules.empty()) return;
     for (const ShardSpec& shard : plan.shards)
@@ -199,7 +199,7 @@ class BlackBoxReview {
       if (wanted.blocks.federates.empty()) continue;
       std::ranges::copy_if(
           wanted.blocks.federates, std::back_inserter(wanted.regardless),
-          [&](std::uint32_t one) { return options_.vehicle.empty() || !spec.federates[one].seat; });
+          [&](std::uint32_t one) { return options_.vehicle.empty() || !spec.federates[one].is_in_pool(); });
       black_box::Playback playback{generation.sources, std::move(wanted),
                                    [this](const std::string& text) { boxes_.warn(text); }};
       Viewer::Shard& shard = viewer.add(spec, playback.federates());

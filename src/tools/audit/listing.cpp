@@ -59,7 +59,7 @@ Listing::Listing(const Graph& graph, const ShardSpec& shard, const Filter& filte
       holders_(shard.federates.size()) {
   for (std::uint32_t federate = 0; federate < shard.federates.size() && !filter.holder.empty(); ++federate) {
     const FederateSpec& spec = shard.federates[federate];
-    if (filter.federates[spec.id] && !spec.seat) concerned_.insert(federate);
+    if (filter.federates[spec.id] && !spec.is_in_pool()) concerned_.insert(federate);
   }
 }
 
@@ -74,7 +74,7 @@ bool Listing::wanted(std::string_view kind, std::uint32_t federate) const {
   if (federate != none) {
     const FederateSpec& spec = wiring_.federate(federate);
     if (!filter_.federates[spec.id] ||
-        (spec.seat && !filter_.holder.empty() && holders_[federate] != filter_.holder))
+        (spec.is_in_pool() && !filter_.holder.empty() && holders_[federate] != filter_.holder))
       return false;
   } else if (!filter_.holder.empty() && concerned_.empty()) {
     return false;
@@ -84,7 +84,7 @@ bool Listing::wanted(std::string_view kind, std::uint32_t federate) const {
 }
 
 void Listing::note_holder(const history::Tenure& tenure) {
-  if (!wiring_.federate(tenure.federate).seat) return;
+  if (!wiring_.federate(tenure.federate).is_in_pool()) return;
   holders_[tenure.federate] = tenure.holder;
   if (tenure.is_on() && tenure.holder == filter_.holder) {
     concerned_.insert(tenure.federate);
