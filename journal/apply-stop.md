@@ -18,6 +18,7 @@ Preparation lapses after 15 s, so that a later, ordinary stop does not make the 
 A node that was paused while `apply` told it to exit used to sit out its 15 s, with all the others waiting. They ask it for its export or verdict only after the stop, so it now takes that question for the order.
 
 The [outside check](outside-check.md) replaced a disk after such a change, and that node never started: its host still had the first files, and the modules that stood in for them had gone with the disk. A new folder now takes those over from another node, and checks the operator's signature on each.
+It also killed a node between its preparation and the stop. That node withdrew as it started, took the order to exit for an ordinary stop, and stayed down with exit code 0. The order now says that it is for a change.
 
 ## Clients
 

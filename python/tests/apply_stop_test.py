@@ -275,12 +275,28 @@ class ApplyStopTest(unittest.TestCase):
         restart = tagwarden("restart", "--trial=100ms", *self.at)
         self.assertEqual(restart.returncode, 0, restart.stdout)
 
-    def test_a_node_that_misses_the_order_to_exit_still_takes_part(self):
+    def begin_apply_and_await_preparation(self):
         self.start_separate_nodes()
         applying = self.begin_apply()
         while len(list(self.cluster.data.glob("*/changing"))) < 3:
             self.assertIsNone(applying.poll())
-        time.sleep(0.05)  # For its answer to leave.
+        time.sleep(0.05)  # For their answers to leave.
+        return applying
+
+    def test_a_node_that_restarts_before_the_order_to_exit_does_not_stay_down(self):
+        applying = self.begin_apply_and_await_preparation()
+        applying.send_signal(signal.SIGSTOP)
+        self.nodes[2].kill()
+        self.nodes[2].wait()
+        self.run_node(2)
+        wait_for("its start", lambda: "UNREACHABLE" not in tagwarden("status", *self.at).stdout)
+        applying.send_signal(signal.SIGCONT)
+        told = json.loads(applying.communicate(timeout=PATIENCE)[0])
+        self.assertIsNone(self.nodes[2].poll())
+        self.assertEqual(self.add_one(), told["result"] == "in force", told)
+
+    def test_a_node_that_misses_the_order_to_exit_still_takes_part(self):
+        applying = self.begin_apply_and_await_preparation()
         self.nodes[2].send_signal(signal.SIGSTOP)
         time.sleep(6)
         self.nodes[2].send_signal(signal.SIGCONT)

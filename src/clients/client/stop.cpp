@@ -357,8 +357,9 @@ void tell_nodes_to_exit(Hub& hub, const Addresses& found, const StopOptions& opt
   }
   std::vector<Errand> calls;
   for (const auto& [node, address] : suspects) {
-    Errand& call = calls.emplace_back(make_errand(
-        node, protocol::DirectoryPurpose{}, protocol::Question{protocol::Exit{{result.tag, result.ending}}}));
+    Errand& call = calls.emplace_back(
+        make_errand(node, protocol::DirectoryPurpose{},
+                    protocol::Question{protocol::Exit{{result.tag, result.ending}, options.for_change}}));
     call.address = address;
     call.is_for_any = true;
   }

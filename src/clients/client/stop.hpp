@@ -26,6 +26,7 @@ struct StopOptions {
   /// Whether the nodes exit even if the stop cannot take place, instead of its being called off.
   bool as_outage = false;
   bool exit_nodes = true;
+  bool for_change = false;  // As in protocol::Exit.
   /// Whether to return only once their processes have ended, and so let go of their folders and ports.
   bool await_exit = false;
   /// If the addresses are a cluster file's: each by the name of its node.

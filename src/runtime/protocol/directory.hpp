@@ -47,6 +47,7 @@ struct StopOutcome {
 /// which is how a second coordinator of the same stop learns the outcome.
 struct Exit {
   StopOutcome outcome;
+  bool for_change = false;  // The node starts again, even if it is no longer prepared for that.
 };
 
 /// The answer is a NodeStatus.

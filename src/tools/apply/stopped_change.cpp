@@ -80,6 +80,7 @@ Outcome StoppedChange::make(client::StopOptions stop) {
     addresses.reserve(order_.nodes.size());
     for (const protocol::NodeEntry& node : order_.nodes)
       addresses.push_back(client::Address{node.host, node.port}.text());
+    stop.for_change = true;
     stop.limit = stop.timeout;  // The brakes are on meanwhile.
     const client::StopResult stopped = client::stop_federation(addresses, stop);
     if (stopped.ending == protocol::Ending::called_off)
