@@ -60,6 +60,28 @@ Scale 1, calm, 90c3fedf, single runs of 18 s in this order on one cluster.
 Such a leader has 20 to 50 links. Each parcel from another zone completes a guard or two and gets an entry of its own, so 100 ticks make 550 to 900 commits. Its worker woke 5,700 to 7,500 times a second, for 50 µs each. Its neighbours pay as well: one that led almost nothing was 57% busy.
 An heir cannot help there, since it is as full as the leader. The shard goes back and forth.
 
+## Fewer commits were not enough
+
+With [entries that gather](cycle.md), the median leader made 265 commits a second and the busiest 726. One run on another cluster was 96.8% on time and 92.8% informed, with 306 takeovers. Most late decisions came from the node of the largest zone.
+
+That node had one more job. The first shard decides stops and settings, so every worker calls its three copies, and the planner had put the most burdened node first. Those copies held 256 sockets against a median of 108. The ring now begins among nodes of middling burden.
+**The hub itself remains**, and would hold over 2,000 sockets on 1,000 machines. A tree of shards that pass the questions on is the likely cure.
+
+Three more changes were tried on a third cluster, with the new ring. The reports were lost, since the first machine's files were too large to fetch and we gave the cluster back before we looked. So the new ring's gain is not known, and only these figures are left, from single runs in this order.
+
+| | Median machine busy | Shards taken up, with about 120 at the start |
+|---|---|---|
+| No further change | 57% | 416 |
+| Every shard gathers, for twice as long | 52% | 320 |
+| A worker wakes at most every 0.5 ms | 55% | 400 |
+| Zones cut at 150,000 events a second | 63% | 505 |
+| All three | 56% | 404 |
+| No further change | 57% | 365 |
+
+None was kept. In the one run whose logs were read, takeovers came in bunches just before the odd seconds of the wall clock, as [earlier stalls](small-machines.md#what-the-timings-showed) did every 2 s. That is the hosts' doing, but it tips over only machines that have little room.
+
+These runs also crashed five nodes, all while they saw a stop through. And they showed that when a stop of `--stop-at` cannot complete, every node in the end calls every other, which is not mended.
+
 ## Sockets at the ledger
 
 At scale 10 the ledger's shard has 124 links. Each end calls all three copies of the other, with two sockets for each, so that makes about 750. Two cures were weighed, and neither was built.
@@ -72,3 +94,13 @@ At scale 10 the ledger's shard has 124 links. Each end calls all three copies of
 ## The field port
 
 One box of 32 cores carries 750 vehicles, so it cannot say whether anything but processor time stands in the way of 3,000. Forty nodes and forty hosts for the vehicles are about the least that have the cores and the packets for it.
+
+The nodes had four cores each and the vehicles' hosts three. The kernel delayed round trips between the two groups to 4-6 ms, and dropped 1% each way. These are single runs of 14 s, with edee97ad.
+
+| | On time at the vehicle | Informed | Ledger | The busiest node's packets a second |
+|---|---|---|---|---|
+| 1,500 vehicles, no surge | 76.5% | 0% | Exact | 54,000 |
+| 3,000 vehicles, with the surge | 41.3% | 0% | Exact | 83,000 |
+
+So all 3,000 connect, roam and are billed, at 2.1 million messages a second, and the median node takes 1.4 cores. But one zone lives in one shard, and the nodes of the largest zones drowned in packets. Their timeouts then reached nearly every other zone, probably through the yard's plans. Some hosts also withheld up to 44% of a machine's time.
+One of the 80 processes of vehicles crashed at its end, which was not traced.

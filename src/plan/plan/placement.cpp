@@ -66,7 +66,8 @@ std::vector<NodeId> cut(const Units& units, std::uint32_t parts, std::uint32_t n
 }
 
 /// Renumbers the nodes that nothing is pinned to, so that the most burdened stand beside the least in the
-/// ring. Neighbours carry each other's copies.
+/// ring. Neighbours carry each other's copies. Every node calls the first shard's, since it decides stops, so
+/// the ring begins among those of middling burden.
 std::vector<NodeId> alternate(const Units& units, const Burdens& burdens, std::uint32_t nodes) {
   std::vector<NodeId> renamed = counting(nodes);
   std::vector<NodeId> places = renamed;
@@ -76,6 +77,7 @@ std::vector<NodeId> alternate(const Units& units, const Burdens& burdens, std::u
   std::erase(places, none);
   std::vector<NodeId> ranked = places;
   std::ranges::stable_sort(ranked, std::greater{}, [&](NodeId node) { return burdens.of(node); });
+  if (places.size() > 2) std::ranges::rotate(places, places.begin() + 2);
   for (std::size_t place = 0; place < places.size(); ++place)
     renamed[ranked[place % 2 == 0 ? place / 2 : places.size() - 1 - place / 2]] = places[place];
   return renamed;

@@ -4,6 +4,7 @@
 #include <random>
 #include <set>
 
+#include "model/stop_plan.hpp"
 #include "plan/fixtures/sketch.hpp"
 #include "plan/lookup.hpp"
 #include "plan/summary.hpp"
@@ -242,6 +243,13 @@ TEST(Placement, FloatingFederatesFollowTheirPinnedNeighbours) {
   }
   const Plan plan = sketch.plan(4);
   for (std::uint32_t index = 0; index < 40; ++index) EXPECT_EQ(node_of(plan, filter + index), index * 3 % 4);
+}
+
+TEST(Placement, TheShardThatEveryNodeCallsIsNotBesideTheLargestZone) {
+  const Zones zones{1000, 200};
+  const Plan plan = zones.plan(24);
+  for (const WorkerAddress copy : plan_stops(plan).copies)
+    EXPECT_NE(copy.node, node_of(plan, zones.first_zone));
 }
 
 TEST(Placement, LargeApartGroupIsSpreadEvenly) {
