@@ -37,7 +37,8 @@ TEST_F(ProcessSkew, ASlowClockRaisesAnAlarmAndEachLateMessageIsListedInAnInciden
     EXPECT_EQ(records.size(), incident["timeouts"].get<std::size_t>() + incident["tardy"].get<std::size_t>());
     listed.insert(records.begin(), records.end());
   }
-  const std::vector<json> recorded = records_of("receiver", "timeout,tardy");
+  std::vector<json> recorded = records_of("receiver", "timeout,tardy");
+  for (json& record : recorded) record.erase("time");  // Only `history` gives the time of day.
   EXPECT_EQ(listed, std::multiset<json>(recorded.begin(), recorded.end()));
 
   test::Program& unknown = start({"incidents", "tagwarden-data", "--list=999"});
