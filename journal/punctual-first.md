@@ -61,8 +61,8 @@ A shard lets its ticks through in order, so that after an outage its sources sta
 Such sources then run in spare time, and only while little is uncommitted, so the commits of the others stay short. They are held only if the shard loses ground with no outage to explain it. Otherwise a pause would blind a quick sensor's reader for nothing.
 A first rule for new leaders also held any such source that was 10 ms behind the ticks. One seed in 3,100 showed that to delay an ordinary recovery, so the thread must now have been without a rest too.
 
-At scale 0.5 with `--surge 20`, the zones outside it went from 50.8% on time to 99.7%, and their p99.9 from 6.7 s to 48 ms. Half of that run is before the surge.
-The price is that the hot zones decide on time and blind, with 4 million tardy readings, where they decided seconds late and mostly informed. That is what their maxwaits ask for. A surge from clients is not covered.
+At scale 0.5 with `--surge 20`, the zones outside it went from 50.8% on time to 99.7%, and their p99.9 from 6.7 s to 48 ms. Half of that run is before the surge. Another seed did [much less well](#all-together).
+The price is that the hot zones decide on time and blind, with 4 million tardy readings, where they decided seconds late. That is what their maxwaits ask for. A surge from clients is not covered.
 
 ## A guest that sinks its host
 
@@ -77,3 +77,25 @@ Spare time is a fifth of the thread at least, so a host that is over 80% busy st
 
 A source that schedules its own action again counted as one event a second. So the scattered `jitter` got one thread on each node, 70% busy, with its followers on it too. Such a source now counts at its `rate`, 100 by default as for a port, with a tag of its own for each event.
 `check` now also warns of a federate that needs more than a core by itself, as the scattered `hub` and `c` do.
+
+## All together
+
+An idle machine of 32 cores, with three runs of 5ed5f37b and 18140d44 in turn, on seeds that nothing was tuned to. The first pair ran on the fresh machine, whose host withheld 20 and 6 s.
+
+| On time, % | Before | After |
+|---|---|---|
+| Three times the port, from 1 s after a pause of 100 ms on every node | 4.6, 9.0, 99.9 | **20.9**, 100, 100 |
+| Zones outside a surge of twenty times, at scale 0.5 | 51, 51, 51; p99.9 of 6 to 11 s | 90, 92, 89; 0.4 to 0.8 s |
+| Scattered `jitter` | 96, 11, 100; 7.8 to 9.5 cores | 100, 100, 100; **12.6 to 15.2 cores** |
+| Scattered `burst` | 4, 8, 5; 18 cores | 11, 14, 17; **24 cores** |
+| All nodes killed for 3 s, before the worker rested on every kernel | 32, 44, 51 | 47, 49, 50 |
+
+`jitter` pays for a second leading thread on each node, and for threads for its followers. That was kept, since without them one run in three collapsed.
+
+## What is left
+
+- Three times the port still collapsed in each first run on a fresh virtual machine. In one local profile, two thirds of all samples were in the kernel's first touch of new pages, so that is the likely trigger. It was not traced there.
+- A hot zone is not yet isolated. The guess is that its shard takes in the other shards' spare-time readings as live work.
+- The full `burst` is overloaded. A quarter of it was 98% on time on four nodes, but with 24 shards each has 23 links, and each thread was half busy before the burst began.
+- An outage is still worked off at 2.5 times the clock. Timeouts and overruns are under a tenth of that time, so only a cheaper event or more threads would shorten it.
+- A pinned node's return cost bystanders 2 of 632,400 decisions in one run, against 2,371 in one before. That is too few runs to call it mended.
