@@ -171,7 +171,6 @@ struct Device : tw::Sink {
   }
 };
 
-// Takes `lasts` for each tick, on any processor. What it writes does not depend on the clock.
 // Opens `orders` orders, each of which expires in an hour. Only `retry` writes the output.
 struct Book : tw::Federate {
   struct Params {
