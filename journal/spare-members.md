@@ -22,6 +22,10 @@ A message to a vacant seat is dropped, and each shard picks the first tag above 
 A common tag would need a vacant member to keep messages while its shard waits for the decision. Instead `apply` makes several versions: readers, then their senders, and then the file's other edits, which may begin to route to the new member.
 It goes on from each only once that shard's clock is `max_skew` past the first tag. An `apply` that follows a dead one first waits in the same way. Spares of one shard begin at one tag, so only a cycle across shards is refused.
 
+## Evidence
+
+tests/apply puts cranes and their accounts in use while nodes are killed, paused and cut off, and `apply` dies at any request. Every tick must be billed once, and `verify` must pass. Seeds 1000 to 1299 and 2000 to 2299 did. With all spares in one version, one of the first twelve lost charges.
+
 ## What is left out
 
 A member does not become a spare again. That would drop its state and whatever is on its way to it, which a change lists and asks about.

@@ -2,6 +2,7 @@
 
 #include "apply/module/terminal.hpp"
 #include "apply/terminal_file.hpp"
+#include "client/node_call.hpp"
 #include "clients/fixture.hpp"
 
 namespace tw::test {
@@ -138,6 +139,24 @@ TEST_F(Applying, GivesTheNextRunsReportItsBudget) {
   Program& next = start({"up", "edited.toml", "--for=1s", "--no-realtime"});
   ASSERT_EQ(next.exit_code(), 0) << next.err();
   EXPECT_THAT(next.out(), HasSubstr("budget avoid (900 ms)"));
+}
+
+TEST_F(Applying, LeavesAGenerationThatTellsAClientOnlyWhatItMaySubscribeTo) {
+  create(1, File{}.text());
+  ASSERT_EQ(command({"certify"}).exit_code(), 0);
+  ASSERT_EQ(command({"certify", "--client=clerk", "--subscribe=meter.count"}).exit_code(), 0);
+  run_all();
+  await_health();
+  ASSERT_EQ(apply({.more = "federate.added.type = 'Meter'"}, {"--stop"}).at("result"), "in force");
+  client::NodeCall call{client::Address::parse(addresses_[0]),
+                        std::make_shared<trust::Credentials>(folder_ / "keys/client-clerk.pem"), long_enough};
+  const auto missed_of = [&](const std::string& name) {
+    const auto port = call.ask<protocol::Ports>(protocol::FindEndedPorts{0, {{name}}}).ports.at(0);
+    return call.ask<protocol::Messages>(protocol::GetMissed{0, port.shard, {port.channel}, {1}}).messages;
+  };
+  EXPECT_EQ(missed_of("meter.count").at(0).payload, to_bytes(std::int64_t{1}));
+  EXPECT_THAT([&] { missed_of("ledger.statement"); },
+              testing::ThrowsMessage<ClientError>(testing::HasSubstr("may not subscribe")));
 }
 
 }  // namespace
