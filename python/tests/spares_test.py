@@ -51,9 +51,9 @@ class SparesTest(unittest.TestCase):
         self.client = self.enterContext(self.cluster.start("--nodes=3", "--verify"))
         self.books = self.enterContext(self.client.subscribe(durable="books"))
 
-    def write(self, second):
+    def write(self, second, third="0,true"):
         (self.cluster.folder / "customers.csv").write_text(
-            f"number,deposit,spare\nC1,100,\nC2,{second}\nC3,0,true\n")
+            f"number,deposit,spare\nC1,100,\nC2,{second}\nC3,{third}\n")
 
     def command(self, *words):
         return tagwarden(*words, "--cluster", self.cluster.data / "cluster.toml")
@@ -77,10 +77,10 @@ class SparesTest(unittest.TestCase):
 
         self.write("500,true")
         self.assertIn("account[C2] is in use", self.apply()["obstacles"][0])
-        self.write("500,")
+        self.write("500,", "30,")
         self.cluster.file.write_text('subscriber.more.from = "fees"' + FILE)
         self.assertEqual(self.apply("--stop")["result"], "in force")
-        self.expect_after_a_fee(C1=97, C2=498)
+        self.expect_after_a_fee(C1=97, C2=498, C3=29)
         self.command("stop")
         self.assertEqual(self.cluster.wait(), 0, self.cluster.log.read_text())
         for command in "verify", "replay":

@@ -9,7 +9,8 @@ void guard_spare(const Crossing& crossing, FederateId was, const FederateSpec& m
   if (member.is_spare() && !was_idle)
     crossing.review.obstacles.push_back(member.name +
                                         " is in use, so a spare in its place needs another name");
-  if (was_idle && !member.seat && saved.floor > crossing.still.stop.next()) {
+  if (was_idle && !member.seat && crossing.still.stop != no_stop_yet &&
+      saved.floor > crossing.still.stop.next()) {
     crossing.review.obstacles.push_back(
         member.name +
         " has passed over messages for tags after the stop. Put it in use with `tagwarden apply`");
