@@ -77,6 +77,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Lateness](lateness.md) | Why does a shard that falls behind stay behind, and what does catching up cost? |
 | [Punctual work first](punctual-first.md) | How are timeouts kept cheap, and a surge or a guest kept from sinking the rest? |
 | [One cycle](cycle.md), and [sealing](sealing.md) before it | How long do ticks and a batch gather? |
+| [The cost of a commit](cost-of-a-commit.md) | Where do the nodes' cores go, and how much slack may be spent on fewer commits? |
 | [Waiting for memory](waiting-for-memory.md) | Why did the same work take more CPU on a busy host? |
 | [Wake-ups](wake-ups.md) | Why do four nodes take so much more than one? |
 | [Fan-in and loops](fan-in-and-loops.md) | What was quadratic? |
@@ -299,4 +300,5 @@ None of these is in the tree.
 | Frames on TCP, with a low retransmit timer | 80d687e | 4724864 | [It needs Linux 6.15, and the right congestion control](transport.md#packet-loss) |
 | A lease with no second copy, in a shard that has one | a1f38c6 | 2c378ee | [One dead node could hold up a shard](leases.md#the-choice) |
 | Feeding the third copy once a heartbeat | 5a62a9e | 2ecef60 | [It saved no CPU under leases](wake-ups.md#feeding-the-third-copy-less-often-built-and-removed) |
+| Work waits until only a takeover's planned time is left | 2725b94b | a37c4502 | [It added 4 ms to the worst lag in a takeover](cost-of-a-commit.md#fewer-commits) |
 | One batch on its way, on small hosts | af252b4 | dc20f97 | [It cost a round trip at each hop](small-machines.md#one-batch-on-its-way-removed) |

@@ -82,7 +82,7 @@ Counted in the engine's sweep, the runner, the sealing rules and the worker's pr
 | Lengths of a slice | 2, chosen by three timers | 2: live, and overdue |
 | Constants | 18 | 17 |
 
-The later [limit on haste](lateness.md#what-it-showed) makes that 7 reasons and 18 constants again.
+The later [limit on haste](lateness.md#what-it-showed) makes that 7 reasons and 18 constants again, and [sealing by slack](cost-of-a-commit.md#fewer-commits) 7 and 16.
 
 ## All the changes together, against 0.2.0
 
