@@ -25,7 +25,6 @@ class ProbedLog final : public storage::Log {
     probe_.appended(node_, shard_, entry, term_at(last()));
     log_->append(std::move(entry));
   }
-  void set_awaits_syncs(bool awaits) override { log_->set_awaits_syncs(awaits); }
   void keep_cached_from(Index index) override { log_->keep_cached_from(index); }
   void truncate_after(Index index) override {
     reported_ = std::min(reported_, index);

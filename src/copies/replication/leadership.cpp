@@ -83,11 +83,6 @@ void Leadership::advance_commit() {
   }
 }
 
-bool Leadership::awaits_own_disk() const {
-  return std::ranges::any_of(followers_,
-                             [this](const Follower& peer) { return peer.counted > local_.log().synced(); });
-}
-
 Feeder::Pacing Leadership::pacing_for(const Follower& peer, bool hurried) const {
   const auto stand_in = std::ranges::find_if(
       followers_, [&](const Follower& other) { return other.id != peer.id && current(other); });

@@ -24,8 +24,6 @@ class Leadership {
   /// It has heard no follower for so long that it must step down.
   [[nodiscard]] bool is_cut_off() const { return local_.has_come(cut_off_at()); }
   [[nodiscard]] bool accepts_proposals() const;
-  /// Otherwise its own next sync can commit nothing, until a follower's answer brings it a turn anyway.
-  [[nodiscard]] bool awaits_own_disk() const;
   [[nodiscard]] std::optional<std::uint64_t> followers_free_bytes() const;
   [[nodiscard]] Status status() const;
 

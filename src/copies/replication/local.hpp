@@ -77,7 +77,6 @@ class Local {
   CatchUpAllowance& allowance() { return allowance_; }
 
   [[nodiscard]] const storage::Log& log() const { return log_; }
-  void set_awaits_syncs(bool awaits) { log_.set_awaits_syncs(awaits); }
   std::optional<storage::Entry> read(Index index) { return log_.read(index); }
   /// Of the entries that the log holds there. Nothing while one is being read.
   std::optional<std::vector<EntryStamp>> read_stamps(const StampPlaces& places);

@@ -383,7 +383,6 @@ Duration PeerCopy::poll(Duration now) {
   if (!leading()) poll_as_follower();
   if (leading()) poll_as_leader();
   check_role();
-  local_.set_awaits_syncs(!leading() || as<Leadership>().awaits_own_disk());
   const Duration wake = local_.end_poll();
   lookout_.end_poll(wake);
   return wake;

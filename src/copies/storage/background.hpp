@@ -71,17 +71,8 @@ class Background {
     runner_.overlap(guarded(std::move(wait)), guarded(std::move(then)));
   }
 
-  void set_awaits_syncs(bool awaits) {
-    if (awaits_syncs_ == awaits) return;
-    awaits_syncs_ = awaits;
-    if (awaits && has_news_ && wake_) wake_();
-  }
-
-  void report(const Progress& progress, const Progress& before) {
-    keep([&] { news_.progress = progress; });
-    const bool is_routine = progress.cuts == before.cuts && progress.ballots == before.ballots &&
-                            progress.disk_full == before.disk_full;
-    if ((awaits_syncs_ || !is_routine) && wake_) wake_();
+  void report(const Progress& progress) {
+    tell([&] { news_.progress = progress; });
   }
   void report(Fetched fetched) {
     tell([&] { news_.fetched.push_back(std::move(fetched)); });
@@ -125,15 +116,12 @@ class Background {
   }
 
   template <class Change>
-  void keep(Change change) {
-    const std::lock_guard lock{mutex_};
-    change();
-    has_news_ = true;
-  }
-
-  template <class Change>
   void tell(Change change) {
-    keep(change);
+    {
+      const std::lock_guard lock{mutex_};
+      change();
+      has_news_ = true;
+    }
     if (wake_) wake_();
   }
 
@@ -142,7 +130,6 @@ class Background {
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::atomic<bool> failed_ = false;
   std::atomic<bool> has_news_ = false;
-  std::atomic<bool> awaits_syncs_ = true;
   std::mutex mutex_;
   News news_;
 };

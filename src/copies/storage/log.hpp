@@ -80,8 +80,6 @@ class Log {
 
   /// Takes note of finished background work. The disk changes no answer below except during this call.
   virtual void poll() = 0;
-  /// Without that, entries that reach the disk wake nobody, and the owner learns of them at its next poll.
-  virtual void set_awaits_syncs(bool /*awaits*/) {}
 
   /// The log holds [first, last]. It is empty when last == first - 1.
   [[nodiscard]] virtual Index first() const = 0;

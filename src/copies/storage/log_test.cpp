@@ -193,23 +193,6 @@ TEST_F(SimulatedLog, EntriesStayInMemoryForAReaderThatFollowsButNotWithoutLimit)
   EXPECT_FALSE(log->read(2));
 }
 
-TEST(Waking, AnOwnerThatAwaitsNoSyncIsWokenOnlyOnceItDoes) {
-  int wakes = 0;
-  LogOptions options = small_log_options();
-  options.wake = [&wakes] { ++wakes; };
-  LogRig rig{options};
-  rig.commit_through(1);
-  wakes = 0;
-  rig.log->set_awaits_syncs(false);
-  rig.log->append(sample_entry(2));
-  rig.runner.run_all();
-  EXPECT_EQ(wakes, 0);
-  rig.log->set_awaits_syncs(true);
-  EXPECT_EQ(wakes, 1);
-  rig.log->poll();
-  EXPECT_EQ(rig.log->synced(), 2U);
-}
-
 TEST_F(SimulatedLog, ThinningKeepsEveryIndexAndTermFreesSpaceAndHappensOnce) {
   for (Index index = 1; index <= 400; ++index) {
     log->append(sample_entry(index, 1 + index / 100, 1000));

@@ -500,7 +500,7 @@ void LogWriter::report() {
   progress_.first = state_.first;
   progress_.synced = tail().last;
   progress_.stored_bytes = catalog_.stored_bytes();
-  if (progress_ != reported_) background_.report(progress_, std::exchange(reported_, progress_));
+  if (progress_ != std::exchange(reported_, progress_)) background_.report(progress_);
 }
 
 }  // namespace tw::storage

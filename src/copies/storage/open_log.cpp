@@ -76,7 +76,6 @@ class DiskLog final : public Log {
     return read_ahead_.read(index, std::max(uncached, synced_));
   }
 
-  void set_awaits_syncs(bool awaits) override { background_.set_awaits_syncs(awaits); }
   void keep_cached_from(Index index) override { cached_from_ = index; }
 
   void append(Entry entry) override {
