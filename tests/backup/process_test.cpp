@@ -3,6 +3,7 @@
 #include "apply/module/terminal.hpp"
 #include "apply/terminal_file.hpp"
 #include "clients/fixture.hpp"
+#include "module/source.hpp"
 #include "storage/disk.hpp"
 #include "tagwarden/client_spool.hpp"
 
@@ -181,7 +182,10 @@ TEST_F(Backups, HasTheSettingsAndTheCodeThatWereApplied) {
   EXPECT_THAT(json::parse(mismatch.out()).at("edits").dump(), HasSubstr("account[0]"));
   EXPECT_THAT(json::parse(mismatch.out()).at("losses"), testing::IsEmpty());
 
-  write("books.toml", later);
+  ASSERT_EQ(start({"restore", "monday", "--code-to=kept"}).exit_code(), 0);
+  const CodeId id = module::Source(module::Files{{std::string{module::library_name}, LATER_MODULE}}).id;
+  write("books.toml",
+        fmt::format("module = \"kept/code/{}/module.so\"{}", code_name(id), later.substr(later.find('\n'))));
   shrink_cluster_to(2);
   restore();
   run_all();

@@ -6,6 +6,8 @@
 #include "base/scratch_directory.hpp"
 #include "change/random.hpp"
 #include "link/messages.hpp"
+#include "model/session_homes.hpp"
+#include "tagwarden/module.hpp"
 
 namespace tw::changes {
 namespace {
@@ -54,7 +56,9 @@ class SlowOperator final : public apply::Leaders {
       std::swap(left.back(), left[dice_.below(left.size())]);
       const auto& [shard, request] = left.back();
       before_asking(request);
-      cluster_.run_for(1ms * dice_.below(15));
+      cluster_.run_for(
+          1ms *
+          dice_.below(std::holds_alternative<protocol::CutShard>(request) && dice_.one_in(2) ? 120 : 10));
       const std::optional<NodeId> leader = cluster_.leader_of(shard);
       if (!leader) continue;
       if (const auto* cut = std::get_if<protocol::CutShard>(&request); cut != nullptr && dice_.one_in(4))
@@ -154,46 +158,48 @@ std::unique_ptr<sim::Cluster> start_original(Sample& sample, Dice& dice) {
 // Without timeouts the inputs decide everything. After the restore each client sends at the first tag that
 // its port takes, which a receiver would have passed if it had used a frontier from after the cut.
 TEST(RandomBackup, ARestoredFederationEndsInTheSameStatesAsOneThatNeverFailed) {
-  for_each_seed([](std::uint64_t seed) {
-    Sample sample = random_federation::generate(seed, {.timeouts = false});
-    SCOPED_TRACE(random_federation::describe(sample.federation));
-    Dice dice{seed};
-    const auto original = start_original(sample, dice);
-    SlowOperator keeper{*original, dice};
-    keeper.before_asking = Gremlin{*original, dice};
-    ASSERT_EQ(keeper.back_up(500'000), std::nullopt);
-    const Plan plan = place(sample.federation, dice).value();
-    const change::Carried carried = keeper.restore(plan, sample.catalog);
-    ASSERT_FALSE(carried.review.refused()) << to_text(carried.review);
+  for_each_seed(
+      [](std::uint64_t seed) {
+        Sample sample = random_federation::generate(seed, {.timeouts = false});
+        SCOPED_TRACE(random_federation::describe(sample.federation));
+        Dice dice{seed};
+        const auto original = start_original(sample, dice);
+        SlowOperator keeper{*original, dice};
+        keeper.before_asking = Gremlin{*original, dice};
+        ASSERT_EQ(keeper.back_up(500'000), std::nullopt);
+        const Plan plan = place(sample.federation, dice).value();
+        const change::Carried carried = keeper.restore(plan, sample.catalog);
+        ASSERT_FALSE(carried.review.refused()) << to_text(carried.review);
 
-    const Time cut = carried.review.stop.time;
-    const Time end = cut + 100ms;
-    const auto restored = start_after_change(plan, sample.catalog, carried, cut + 1ms, cut, Tag{end});
-    Cluster one_node = config::local_cluster(1);
-    one_node.copies = 1;
-    sim::Cluster unharmed{plan::make_plan(sample.federation, one_node).plan.value(), sample.catalog};
-    unharmed.options.stop_at = Tag{end};
-    unharmed.start_all();
-    await_leaders(*restored);
-    await_leaders(unharmed);
-    for (const std::string& port : tagged_ports(sample.federation)) {
-      const auto first = std::make_shared<std::optional<Tag>>();
-      ask_of_port(*restored, port, protocol::GetProgress{{restored->find(port).federate}},
-                  [first](const auto& reply) {
-                    if (const auto* told = reply ? std::get_if<protocol::PortProgress>(&*reply) : nullptr)
-                      *first = told->tags.at(0);
-                  });
-      for (int tries = 0; tries < 100 && !*first; ++tries) restored->run_for(10ms);
-      ASSERT_TRUE(*first);
-      for (sim::Cluster* cluster : {restored.get(), &unharmed})
-        publish(*cluster, port, first->value(), Tag{end + 1s});
-    }
-    for (sim::Cluster* cluster : {restored.get(), &unharmed}) {
-      cluster->run_until(std::max(cluster->now(), end));
-      expect_clean_stop(*cluster, end);
-    }
-    EXPECT_EQ(final_states(*restored, sample.catalog), final_states(unharmed, sample.catalog));
-  });
+        const Time cut = carried.review.stop.time;
+        const Time end = cut + 100ms;
+        const auto restored = start_after_change(plan, sample.catalog, carried, cut + 1ms, cut, Tag{end});
+        Cluster one_node = config::local_cluster(1);
+        one_node.copies = 1;
+        sim::Cluster unharmed{plan::make_plan(sample.federation, one_node).plan.value(), sample.catalog};
+        unharmed.options.stop_at = Tag{end};
+        unharmed.start_all();
+        await_leaders(*restored);
+        await_leaders(unharmed);
+        for (const std::string& port : tagged_ports(sample.federation)) {
+          const auto first = std::make_shared<std::optional<Tag>>();
+          ask_of_port(*restored, port, protocol::GetProgress{{restored->find(port).federate}},
+                      [first](const auto& reply) {
+                        if (const auto* told = reply ? std::get_if<protocol::PortProgress>(&*reply) : nullptr)
+                          *first = told->tags.at(0);
+                      });
+          for (int tries = 0; tries < 100 && !*first; ++tries) restored->run_for(10ms);
+          ASSERT_TRUE(*first);
+          for (sim::Cluster* cluster : {restored.get(), &unharmed})
+            publish(*cluster, port, *first, Tag{end + 1s});
+        }
+        for (sim::Cluster* cluster : {restored.get(), &unharmed}) {
+          cluster->run_until(std::max(cluster->now(), end));
+          expect_clean_stop(*cluster, end);
+        }
+        EXPECT_EQ(final_states(*restored, sample.catalog), final_states(unharmed, sample.catalog));
+      },
+      50);
 }
 
 TEST(RandomBackup, OneWithTimeoutsKeepsThePromisesAfterARestore) {
@@ -213,6 +219,84 @@ TEST(RandomBackup, OneWithTimeoutsKeepsThePromisesAfterARestore) {
     restored->run_for(100ms);
     expect_clean_stop(*restored, start + 100ms);
   });
+}
+
+struct Till : Federate {
+  struct State {
+    std::int64_t total = 100;
+  };
+
+  Input<std::int64_t> amount{this, "amount"};
+  Timer fee{this, "fee", {.period = 1ms}};
+
+  void declare(Reactions<State>& react) const {
+    react.on(fee).run([](State& state) { ++state.total; });
+    react.on(amount).run([](State& state, const Event<std::int64_t>& got) { state.total += *got; });
+  }
+};
+
+TEST(BackupOfASeat, ThatWasTakenSinceItsLastSnapshotAndHasMadeNoStepHasTheInitialState) {
+  const abi::Catalog code = catalog_of<Till>();
+  sim::Cluster original{R"(
+ingress.amounts = { count = 1, tags = "client" }
+federate.till = { type = "Till", count = 1, complete = true }
+connect = [{ from = "amounts", to = "till" }]
+pool.tills.federates = ["amounts", "till"]
+)",
+                        code, 1, 1};
+  original.options.snapshot_interval = 5s;
+  original.start_all();
+  await_leaders(original);
+  const Placement till = original.find("till[0]");
+  while (original.records<history::RoundDone>(till.shard).empty()) original.run_for(100ms);
+  ask_of_port(original, "amounts[0]", protocol::TakeSeat{"tills", "AGV-1"});
+  original.run_for(200ms);
+  Dice dice{1};
+  SlowOperator keeper{original, dice};
+  ASSERT_EQ(keeper.back_up(500'000), std::nullopt);
+  ASSERT_THAT(original.records<history::RoundDone>(till.shard), testing::SizeIs(1));
+  const change::Carried carried = keeper.restore(original.plan(), code);
+  ASSERT_FALSE(carried.review.refused()) << to_text(carried.review);
+  std::map<std::uint32_t, history::Snapshot> sown;
+  for (const change::SeedEntry& entry : carried.seeds.at(till.shard))
+    history::scan_batch(entry.batch,
+                        [&](const history::Snapshot& snapshot) { sown[snapshot.federate] = snapshot; });
+  EXPECT_EQ(sown[till.federate].tenure.value().holder, "AGV-1");
+  EXPECT_EQ(sown[till.federate].state, to_bytes(Till::State{}));
+}
+
+TEST(BackupOfASession, ThatBeganAfterItsHomeWasCutKeepsItsCount) {
+  const abi::Catalog code = catalog_of<Till>();
+  sim::Cluster original{R"(
+ingress.amounts.count = 2
+federate.till = { type = "Till", count = 2 }
+connect = [{ from = "amounts", to = "till" }]
+apart = [{ federates = "amounts" }]
+)",
+                        code, 2, 1};
+  original.start_all();
+  original.run_until(1s);
+  const ShardId home = home_of_session("night", session_homes(original.plan())).value();
+  const Placement port =
+      original.find(original.find("amounts[0]").shard == home ? "amounts[1]" : "amounts[0]");
+  Dice dice{1};
+  SlowOperator keeper{original, dice};
+  keeper.before_asking = [&, is_first = true](const protocol::Request& next) mutable {
+    const auto* asked = std::get_if<protocol::CutShard>(&next);
+    if (asked == nullptr || asked->stage != protocol::CutShard::Stage::cut || !std::exchange(is_first, false))
+      return;
+    original.ask(home, next);
+    original.ask(home, protocol::OpenSession{.name = "night", .holder = 1, .epoch = 5});
+    const shard::ClientId client =
+        original.connect(port.shard, original.leader_of(port.shard).value(), [](const auto&) {});
+    original.request(client, protocol::OpenSession{.name = "night", .holder = 1, .epoch = 5, .birth = 5});
+    original.request(
+        client,
+        protocol::Publish{1, 1, to_bytes(protocol::PublishItem{port.federate, to_bytes(std::int64_t{7})})});
+    original.run_for(20ms);
+  };
+  ASSERT_EQ(keeper.back_up(500'000), std::nullopt);
+  EXPECT_EQ(keeper.restore(original.plan(), code).review.kept.sessions, 1);
 }
 
 class BackupOfAChain : public testing::Test {
@@ -274,6 +358,25 @@ TEST_F(BackupOfAChain, KeepsItsCutForLongerThanALeaseAndLetsGoAtTheEnd) {
   original_->run_for(3s);
   EXPECT_FALSE(marks_parcels());
   EXPECT_GT(first_entry(), last_then);
+}
+
+TEST_F(BackupOfAChain, BeginsAgainIfLateRequestsCutANewLeader) {
+  using Stage = protocol::CutShard::Stage;
+  SlowOperator keeper{*original_, dice_};
+  keeper.before_asking = [this, is_first = true](const protocol::Request& next) mutable {
+    const auto* asked = std::get_if<protocol::CutShard>(&next);
+    if (asked == nullptr || asked->stage != Stage::confirm || !std::exchange(is_first, false)) return;
+    const NodeId leader = original_->leader_of(0).value();
+    original_->kill(leader);
+    original_->start(leader);
+    original_->run_for(3s);
+    for (const ShardSpec& shard : original_->plan().shards) {
+      for (const Stage stage : {Stage::prepare, Stage::cut})
+        original_->ask(shard.id, protocol::CutShard{asked->backup, stage});
+    }
+  };
+  ASSERT_EQ(keeper.back_up(500'000), std::nullopt);
+  EXPECT_THAT(keeper.said, testing::StartsWith("shard 0 has a new leader; trying again"));
 }
 
 TEST_F(BackupOfAChain, GivesUpOnAShardThatIsDown) {

@@ -11,14 +11,14 @@ namespace tw::changes {
 using random_federation::Dice;
 using random_federation::Sample;
 
-inline void for_each_seed(const std::function<void(std::uint64_t)>& run) {
+inline void for_each_seed(const std::function<void(std::uint64_t)>& run, std::uint64_t seeds = 20) {
   const auto setting = [](const char* name, std::uint64_t otherwise) {
     const char* text = std::getenv(name);
     return text != nullptr ? std::stoull(text) : otherwise;
   };
   const std::uint64_t first = setting("TAGWARDEN_FIRST_SEED", 1);
   for (std::uint64_t seed = first;
-       seed < first + setting("TAGWARDEN_SEEDS", 20) && !testing::Test::HasFailure(); ++seed) {
+       seed < first + setting("TAGWARDEN_SEEDS", seeds) && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     run(seed);
   }

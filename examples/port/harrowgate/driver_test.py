@@ -4,6 +4,7 @@ import csv
 import itertools
 import json
 import math
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -185,6 +186,36 @@ class DriverTest(unittest.TestCase):
         self.assertEqual(len(list(self.data.glob("keys/client-vehicle*.pem"))), 12)
         self.assertLessEqual({"cores", "fail_safe_stops"}, report["vehicles"].keys())
         self.assertGreater(report["ledger"]["moves"], 0)
+
+    def test_a_backup_of_the_field_port_goes_on_to_an_exact_ledger_on_fewer_nodes(self) -> None:
+        elsewhere = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        cuts: list[int] = []
+
+        def has_run_on_after_a_backup() -> bool:
+            if not cuts and '"number":2,' in self.printed():
+                cuts.append(json.loads(subprocess.check_output([
+                    TAGWARDEN, "backup", elsewhere / "backup", "--cluster", self.data / "cluster.toml",
+                    "--json", "--timeout=90s"]))["tag"]["time_ns"])
+            return bool(cuts) and f'"number":{cuts[0] // 10**9 + 3},' in self.printed()
+
+        original = self.run_until(has_run_on_after_a_backup, *SMALL_FIELD)
+        lost, self.data = self.data, elsewhere / "restored"
+        subprocess.run([TAGWARDEN, "restore", elsewhere / "backup", lost / "port/federation.toml",
+                        "--nodes=2", "--data", self.data], capture_output=True, check=True)
+        for kept in ("keys", "port"):
+            shutil.copytree(lost / kept, self.data / kept)
+        shutil.copy(lost / "cluster.toml", self.data)
+        # The driver's books go back to the backup's tag, as the runbook says. The spools stay as they are.
+        for name, edit in (("settings.json", {"nodes": 2}), ("reports/000000.json", {"stopped_ns": cuts[0]})):
+            path = self.data / "port" / name
+            path.write_text(json.dumps(json.loads(path.read_text()) | edit))
+        (self.data / "port/statements.jsonl").write_text("".join(
+            line for line in self.printed().splitlines(True)
+            if json.loads(line)["tag"]["time_ns"] <= cuts[0]))
+        wanted = original["ledger"]["checked"] + 1
+        restored = self.run_until(lambda: f'"number":{wanted},' in self.printed())
+        self.assertEqual(restored["verify"]["violations"], 0)
+        self.assertGreaterEqual(restored["ledger"]["moves"], max(original["ledger"]["moves"], 1))
 
     def records(self, *arguments: str) -> list[dict[str, Any]]:
         return [json.loads(line) for line in subprocess.run(

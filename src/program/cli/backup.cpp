@@ -25,6 +25,7 @@ struct RestoreOptions {
   std::filesystem::path file;
   std::filesystem::path data;
   std::filesystem::path out;
+  std::filesystem::path code_to;
   bool json = false;
 };
 
@@ -78,6 +79,12 @@ void take_backup(const BackupOptions& options) {
                                                 static_cast<double>(bytes) / 1e6, extent_of_backup(head)));
 }
 
+void unpack_backups_code(const RestoreOptions& options) {
+  backup::Reader file{options.file};
+  backup::unpack_code(file, options.code_to, remark);
+  fmt::print("The backup's modules are in {}.\n", (options.code_to / folder::code_directory).string());
+}
+
 void restore_backup(const RestoreOptions& options) {
   os::use_plain_math();
   const auto [head, made] = backup::restore(options.file, options.data, options.out, options.change);
@@ -121,7 +128,12 @@ void add_restore(CLI::App& app) {
   const auto options = std::make_shared<RestoreOptions>();
   CLI::App& command = *app.add_subcommand("restore", "Make a new federation from a backup, on any cluster");
   command.add_option("backup", options->file, "The file that backup wrote")->required()->type_name("FILE");
-  add_federation_options(command, options->change.federation, options->data);
+  CLI::Option* file = add_federation_options(command, options->change.federation, options->data);
+  allow_in_place_of(command, file,
+                    command
+                        .add_option("--code-to", options->code_to,
+                                    "Restore nothing, but write the backup's modules to this folder")
+                        ->type_name("DIR"));
   command
       .add_option("--out", options->out,
                   "Write a folder for `change install` on each host, in place of --data")
@@ -131,8 +143,9 @@ void add_restore(CLI::App& app) {
       command, options->change,
       command.add_option("--cluster", options->change.cluster, "The new cluster file [as before]")
           ->type_name("FILE"));
-  command.add_flag("--dry-run", options->change.dry_run,
-                   "Check the backup and try it all, but write nothing");
+  command
+      .add_flag("--dry-run", options->change.dry_run, "Check the backup and try it all, but write nothing")
+      ->excludes("--code-to");
   add_drop_options(command, options->change.drops);
   add_backlog_option(command, options->change.drops);
   command.add_flag("--json", options->json, "Print JSON");
@@ -141,7 +154,8 @@ void add_restore(CLI::App& app) {
       "Exit codes: 0 restored, or it would work; 1 an error, such as a damaged file; 2 the federation file "
       "does\n"
       "not fit, and nothing was written.");
-  command.callback([options] { restore_backup(*options); });
+  command.callback(
+      [options] { (options->code_to.empty() ? restore_backup : unpack_backups_code)(*options); });
 }
 
 }  // namespace tw::cli

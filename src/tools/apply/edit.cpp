@@ -3,17 +3,16 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <nlohmann/json.hpp>
 #include <numeric>
 #include <ranges>
 #include <set>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "change/params.hpp"
 #include "config/select.hpp"
 #include "model/complete_readers.hpp"
 #include "model/member_name.hpp"
-#include "module/json.hpp"
 #include "order/settings.hpp"
 #include "plan/lookup.hpp"
 #include "tagwarden/codec.hpp"
@@ -26,18 +25,6 @@ std::string maxwait_text(const Maxwait& maxwait) {
   if (maxwait.least == maxwait.most) return to_text(maxwait.initial);
   return fmt::format("{} ({} to {})", to_text(maxwait.initial), to_text(maxwait.least),
                      to_text(maxwait.most));
-}
-
-std::vector<Difference> params_differences(const Schema& schema, const Bytes& before, const Bytes& after) {
-  const nlohmann::json old = module::to_json(schema, before);
-  const nlohmann::json now = module::to_json(schema, after);
-  std::vector<Difference> found;
-  for (const auto& [field, value] : now.items()) {
-    if (old.at(field).dump() != value.dump())
-      found.push_back({{}, "params." + field, old.at(field).dump(), value.dump()});
-  }
-  if (found.empty()) found.push_back({{}, "params", old.dump(), now.dump()});
-  return found;
 }
 
 std::string shortened(const std::string& text) {
@@ -106,11 +93,10 @@ void Edit::compare(const ShardSpec& shard, history::NewSettings now, const Feder
   if (now.params != wanted.params) {
     const bool is_common =
         is_seen && !is_idle && !takes_backlog && shard.types[wanted.type].kind == abi::Kind::federate;
-    for (Difference& each : params_differences(shard.types[wanted.type].params, now.params, wanted.params)) {
-      each.name = wanted.name;
-      each.at_common_tag = is_common;
-      differences_.push_back(std::move(each));
-    }
+    for (auto& [setting, before, after] :
+         change::params_differences(shard.types[wanted.type].params, now.params, wanted.params))
+      differences_.push_back(
+          {wanted.name, std::move(setting), std::move(before), std::move(after), is_common});
     // Making a sink would open it.
     if (shard.types[wanted.type].kind == abi::Kind::federate) renewed_.push_back(wanted.id);
     if (is_common) common_params_[shard.id].push_back(now.federate);

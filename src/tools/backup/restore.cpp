@@ -74,16 +74,19 @@ std::vector<change::SavedShard> read_shards(Reader& file, const Plan& plan, cons
   return shards;
 }
 
+void unpack_code(Reader& file, const fs::path& directory, const change::Progress& progress) {
+  const change::Progress tell = now_and_then(progress);
+  for (Record record; !std::holds_alternative<End>(record = file.next());) {
+    tell(fmt::format("checking the backup: {}%", file.percent_read()));
+    if (const auto* code = std::get_if<Code>(&record)) folder::keep_code(directory, code->id, code->files);
+  }
+}
+
 Restored restore(const fs::path& file, const fs::path& data, const fs::path& pack,
                  const change::Options& options) {
   const ScratchDirectory modules;
-  const change::Progress tell = now_and_then(options.progress);
   Reader reader{file};
-  for (Record record; !std::holds_alternative<End>(record = reader.next());) {
-    tell(fmt::format("checking {}: {}%", file.string(), reader.percent_read()));
-    if (const auto* code = std::get_if<Code>(&record))
-      folder::keep_code(modules.path(), code->id, code->files);
-  }
+  unpack_code(reader, modules.path(), options.progress);
   reader.rewind();
   const Head& head = reader.head();
   const auto replay = [&](const Plan& before, const abi::Catalog& loaded) {

@@ -11,6 +11,9 @@ namespace tw::backup {
 std::vector<change::SavedShard> read_shards(Reader& file, const Plan& plan, const change::OldCode& code,
                                             CodeStore* kept, const change::Progress& progress);
 
+/// Checks the whole file, and puts each of its modules in `directory`/code, in a folder with the code's name.
+void unpack_code(Reader& file, const std::filesystem::path& directory, const change::Progress& progress);
+
 struct Restored {
   Head head;
   change::Combined made;

@@ -5,6 +5,7 @@
 
 #include "change/compare.hpp"
 #include "change/crossing.hpp"
+#include "change/params.hpp"
 #include "module/load.hpp"
 
 namespace tw::change {
@@ -45,20 +46,24 @@ bool has_other_params_left(const Crossing& crossing, FederateId was, const Bytes
           std::ranges::any_of(own->next, is_other));
 }
 
-/// Null if it would do the same as before.
-const char* alteration_of(const Crossing& crossing, const abi::Catalog& code, FederateId was, FederateId is) {
+/// Empty if it would do the same as before.
+std::string alteration_of(const Crossing& crossing, const abi::Catalog& code, FederateId was, FederateId is) {
   const abi::TypeInfo& type = crossing.after.type(is);
   if (!compare(crossing.before.type(was), type).empty()) return "other code";
   const Bytes& params = crossing.after.federate(is).params;
-  if (crossing.before.federate(was).params != params || has_other_params_left(crossing, was, params))
-    return "other params";
-  if (type.kind != abi::Kind::federate) return nullptr;  // The log names no other code.
+  if (const Bytes& old = crossing.before.federate(was).params; old != params) {
+    const ParamDifference first = params_differences(type.params, old, params).front();
+    return fmt::format("other params ({} {:.60} -> {:.60})", first.setting, first.before, first.after);
+  }
+  if (has_other_params_left(crossing, was, params)) return "other params";
+  if (type.kind != abi::Kind::federate) return {};  // The log names no other code.
   const module::Source* source = module::source_of(*code.find(type.name));
   const history::Snapshot& saved = crossing.still.snapshot(crossing.before, was);
   const auto is_same = [&](const history::CodeSpan& span) { return span.code == source->id; };
   if (source == nullptr || (source->id == saved.code && std::ranges::all_of(saved.code_spans, is_same)))
-    return nullptr;
-  return saved.code == unknown_code ? "code that is not known to be the same" : "other code";
+    return {};
+  return saved.code == unknown_code ? "code that is not known to be the same"
+                                    : "other code than " + code_name(saved.code);
 }
 
 }  // namespace
@@ -70,12 +75,14 @@ void guard_backlogs(const Crossing& crossing, const abi::Catalog& code,
     const FederateId was = crossing.lineage.predecessor(is);
     if (was == none || !backlogs[is]) continue;
     const std::string& name = crossing.before.federate(was).name;
-    const char* alteration = alteration_of(crossing, code, was, is);
-    if (alteration == nullptr || allowed.contains(name)) continue;
-    crossing.review.obstacles.push_back(fmt::format(
-        "{0} still has work from before the stop, or a sender has, and it would do that with {1}. Let "
-        "it catch up with the old files first, or accept that with --apply-to-backlog '{0}'",
-        name, alteration));
+    const std::string alteration = alteration_of(crossing, code, was, is);
+    if (alteration.empty() || allowed.contains(name)) continue;
+    crossing.review.obstacles.push_back(
+        fmt::format("{0} still has work from before the stop, or a sender has, and it would do that with "
+                    "{1}. {2}, or accept that with --apply-to-backlog '{0}'",
+                    name, alteration,
+                    crossing.review.restores ? "Restore it with the files of that time"
+                                             : "Let it catch up with the old files first"));
   }
 }
 

@@ -79,6 +79,13 @@ void rerun(const ShardSpec& spec, storage::LogReader& log, const shard::Round& r
   std::erase_if(saved.unreadable, [](const Unreadable& each) { return each.reason.empty(); });
 }
 
+/// As after a seat's sign-on, until its first step or snapshot.
+bool starts_afresh(const order::State& state, std::uint32_t federate) {
+  const order::Member& member = state.members[federate];
+  if (member.type->logs_state) return !state.logged[federate];
+  return member.instance && !holds_a_state(*member.instance);
+}
+
 void read_federates(const ShardSpec& spec, storage::LogReader& log, const shard::Round& round, Shelf& shelf,
                     SavedShard& saved) {
   const abi::Catalog catalog = stand_ins(spec.types);
@@ -95,7 +102,7 @@ void read_federates(const ShardSpec& spec, storage::LogReader& log, const shard:
     history::Snapshot& snapshot = saved.federates.emplace_back(order::take_snapshot(state, federate));
     if (state.broken.contains(federate)) {
       saved.unreadable.push_back({federate, "it has taken steps since its last snapshot"});
-    } else if (state.is_blank[federate]) {
+    } else if (state.is_blank[federate] || starts_afresh(state, federate)) {
       snapshot.state_version = never_ran;
     }
   }

@@ -10,11 +10,12 @@ class Holder final : public abi::Instance {
   void react(const abi::Turn& /*turn*/, abi::Effects& /*effects*/) override {
     throw Error("the log does not say which code made that step, so it takes --module");
   }
-  void save(Bytes& out) const override { append(out, state_); }
-  void load(ByteView state, std::uint32_t /*state_version*/) override { state_ = copy_of(state); }
+  void save(Bytes& out) const override {
+    if (state) append(out, *state);
+  }
+  void load(ByteView saved, std::uint32_t /*state_version*/) override { state = copy_of(saved); }
 
- private:
-  Bytes state_;
+  std::optional<Bytes> state;
 };
 
 class StandIn final : public abi::Type {
@@ -36,6 +37,10 @@ abi::Catalog stand_ins(std::span<const abi::TypeInfo> types) {
   abi::Catalog catalog;
   for (const abi::TypeInfo& info : types) catalog.types.push_back(std::make_shared<StandIn>(info));
   return catalog;
+}
+
+bool holds_a_state(const abi::Instance& stand_in) {
+  return dynamic_cast<const Holder&>(stand_in).state.has_value();
 }
 
 }  // namespace tw::change
