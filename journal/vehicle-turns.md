@@ -42,6 +42,25 @@ These are from two ends on a simulated clock, with 2.5 ms each way.
 
 Calm runs of 300 vehicles were 98.7% informed before the second change and 99.7% after (one each).
 
+## On 32 cores
+
+**3,000 vehicles still do not fit.** These are single runs of 7 s on eight nodes, free-running and on bad radios, with logs in memory and syncs of 1 ms. 97cda676 also has other savings in the workers. The host's other tenants took much of the processors' time. That wait is given for each pair of runs, so only the rows with a surge are like for like.
+
+| Vehicles | Surge | Commit | Wait for the host, s | On time | Informed | Fail-safe stops | Nodes' cores | Vehicles' cores |
+|---|---|---|---|---|---|---|---|---|
+| 1,050 | No | 541f04e3 | 36 | 74.6% | 15.4% | 28,090 | 18.7 | 9.8 |
+| | | 97cda676 | 0.3 | 99.9998% | 99.997% | 2 | 9.2 | 6.9 |
+| 1,500 | No | 541f04e3 | 36 | 28.0% | 0 | 56,409 | 20.0 | 10.2 |
+| | | 97cda676 | 0.3 | 99.9997% | 99.86% | 3,846 | 14.7 | 11.5 |
+| 750, twice | Yes | 541f04e3 | 226, 162 | 30.7%, 30.5% | 5.5%, 0 | 25,097, 20,519 | 14.6, 13.7 | 7.7, 7.9 |
+| | | 97cda676 | 207, 152 | 4.3%, 15.4% | 0, 0.3% | 5,862, 9,335 | 14.3, 14.1 | 9.5, 9.3 |
+| 1,050 | Yes | 541f04e3 | 162 | 1.1% | 0 | 1,401 | 20.0 | 5.6 |
+| | | 97cda676 | 152 | 4.1% | 0 | 5,579 | 17.4 | 9.0 |
+| 3,000 | Yes | Both | 226, 207 | No report | | | | |
+
+So on a starved host, 750 vehicles did worse than before. Their threads now compete with the nodes' at one priority, which may be why. The surge was not run on an idle host. The 3,846 stops came in a run with seven takeovers, and were not traced.
+A vehicle's tick took 66 and 77 µs here, against 53 to 60 with 125 on a thread of normal priority. Each thread wakes 2,000 times a second, so longer turns are the next thing to try. They would add about 1 ms to a round trip.
+
 ## Takeovers
 
 These are single runs of 180 vehicles on four nodes and bad radios, on a busy host. The node that is killed or cut off leads about 55 of them.

@@ -2,4 +2,4 @@
 
 from rig import expect_deadlines
 
-expect_deadlines("--nodes 4 --scale 0.01 --unaligned --vehicles 4", "--scale 0.5 --radio")
+expect_deadlines("--nodes 4 --scale 0.01 --unaligned --vehicles 4", "--scale 0.5 --radio --surge")
