@@ -135,6 +135,13 @@ TEST_F(SharedTicks, WorkWithSlackToSpareRidesOnLaterEntries) {
   EXPECT_LT(longest_lag("dense"), 1500us);
 }
 
+TEST_F(SharedTicks, NothingWaitsForThatWhileCommitsAreSlowerThanPlanned) {
+  start_with_budget("80ms");
+  cluster_->run_until(20ms);
+  cluster_->host(0).fastest_sync = cluster_->host(0).slowest_sync = 9ms;
+  EXPECT_GT(entries_in_100_ms(), 45U);
+}
+
 TEST_F(SharedTicks, WorkWhoseSlackATakeoverNeedsDoesNotWaitForThat) {
   start_with_budget("40ms");
   EXPECT_GT(entries_in_100_ms(), 50U);

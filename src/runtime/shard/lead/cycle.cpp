@@ -98,7 +98,8 @@ Duration Cycle::may_wait_until(Duration latest_start) const {
   // A takeover is timed to use up the shard's least slack. It may take longer, so half of the rest is left
   // too.
   const Duration half_way = sealed_at_ / 2 + (latest_start - least_slack_) / 2;
-  return std::clamp(half_way, sealed_at_ + short_cycle, sealed_at_ + order::longest_cycle);
+  return std::min(std::clamp(half_way, sealed_at_ + short_cycle, sealed_at_ + order::longest_cycle),
+                  latest_start - state_.spec.hop);
 }
 
 void Cycle::sealed(Duration now) {

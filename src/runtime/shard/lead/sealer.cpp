@@ -24,8 +24,10 @@ Duration Sealer::awaited_due_at(Duration now) const {
     if (*start != forever) *start = later_by(*start - engine_.now(), now);
   }
   const Duration due = cycle_.seal_at(starts, gate_.uncommitted_entries());
-  // A client that awaits its answer may send nothing meanwhile.
-  return gate_.has_actions() ? due : std::max(due, cycle_.may_wait_until(starts.of_all));
+  // A client that awaits its answer may send nothing meanwhile. Commits that are slower than planned leave
+  // no slack to spare.
+  const bool is_pressing = gate_.has_actions() || gate_.waiting_since() < engine_.now() - parts_.spec.hop;
+  return is_pressing ? due : std::max(due, cycle_.may_wait_until(starts.of_all));
 }
 
 Duration Sealer::due_at(Duration now) const {
