@@ -302,4 +302,5 @@ None of these is in the tree.
 | A lease with no second copy, in a shard that has one | a1f38c6 | 2c378ee | [One dead node could hold up a shard](leases.md#the-choice) |
 | Feeding the third copy once a heartbeat | 5a62a9e | 2ecef60 | [It saved no CPU under leases](wake-ups.md#feeding-the-third-copy-less-often-built-and-removed) |
 | Work waits until only a takeover's planned time is left | 2725b94b | a37c4502 | [It added 4 ms to the worst lag in a takeover](cost-of-a-commit.md#fewer-commits) |
+| A leader's own sync wakes it only once a follower has answered | 53b4bc75 | d1e11fa6 | [It saved no processor time](cost-of-a-commit.md#fewer-commits) |
 | One batch on its way, on small hosts | af252b4 | dc20f97 | [It cost a round trip at each hop](small-machines.md#one-batch-on-its-way-removed) |

@@ -47,15 +47,26 @@ The bolder rule made 215 entries a second. It was measured on an otherwise idle 
 
 A real takeover needs more than the plan gives it, and the last row shows the wait added to it. Deadlines under faults come before cores, so both went back. At half the scale, eight cuts had shown no difference: 35 ms with either rule.
 
-With the rule that was kept, the calm port took 4.34 cores against 4.96, with about 330 entries a second, and its brakes' median and p99.9 were no worse. The yard's median rose from 31 to 43 ms of its 100.
-At scale 0.01 the brakes' p99.9 rose from 4 to about 6 ms, and the yard's median from 18 to between 32 and 42.
-The chain of twelve hops took 3.42 and 3.55 ms at the median, against 3.32 and 3.62.
+The rule that was kept was measured only on the busy host.
+
+| Cores; p99.9 in ms | 541f04e3 | Kept |
+|---|---|---|
+| Calm, twice | 4.96, 5.06; 11.4, 10.1 | 4.34, 4.55; 10.5, 11.6 |
+| Pinned, one run each in turn | 14.1; 14.2 | 9.7; 16.6 |
+| Free-running, the same | 8.7; 12.3 | 8.5; 12.1 |
+
+By its disk threads' wake-ups, the calm port then makes about 330 entries a second in each shard. The yard's median rose from 31 to 44 ms of its 100.
+At scale 0.01 the brakes' p99.9 rose from 4 to about 7 ms, and the yard's median from 18 to 32.
+The chain of twelve hops took 3.42 and 3.55 ms at the median, against 3.32 and 3.62. A lone client's median round trip was 1.26 ms against 1.23, as the mean of six pairs, with the client's own changes since.
+
+That the reserve alone would protect a slow disk was a wrong guess. With syncs of 5 ms, fewer brakes were informed than at 541f04e3 in four pairs of four, by 0.1 to 0.6%.
+Now nothing waits for a later entry while one has been on its way for over a hop, nor past a hop before its latest start. Four more pairs then had 99.74 to 99.96% informed, against 99.62 to 99.96%.
 
 | Other change | Its gain by itself |
 |---|---|
 | Pressing work is sealed half way to its latest start, and not at once | With 300 vehicles, 385 entries a second in place of 750. |
 | It is sealed 1 ms before its latest start, or a hop sooner if other shards wait | Not measured alone. The trace showed most of the remaining extra entries about 1 ms ahead of a cycle's own. |
-| A leader's own sync wakes it only if a follower has answered | 9% fewer wake-ups of workers at scale 0.01, and no change in cores that could be measured. |
+| A leader's own sync wakes it only if a follower has answered | 9% fewer wake-ups of workers at scale 0.01, but no fewer cores, and a lone client took 0.04 ms longer. Built in 53b4bc75, and removed in d1e11fa6. |
 
 The spacing behind uncommitted entries and the limit on hurried ones became one least spacing, and the count of ticks at run time is gone. With the new rule there are still seven reasons for a batch's time. Of the 18 constants, 16 are left.
 
