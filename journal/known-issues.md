@@ -145,3 +145,8 @@ Letting a vouched process outbid any number was rejected, since an old host coul
 
 Two tests, `Vacancies.AVouchedCopy...`, stall the disk during a vouch. Both fail without the fix, one with the seed's halt. With it, 200 seeds of the simulator passed.
 Of 4,000 fresh seeds of the random faults with vacancies, the same two made no progress before and after it (500890 and 501670, both with tried backups). The first passes now that an empty disk [forgets false hearsay](vacancy.md). The second was [the fault of the test](vacancy.md#stalls-that-were-traced).
+
+## A publisher that rightly gave up
+
+The outside check failed once on a busy host, when a publisher exited after its 10 s without progress. The nodes had stopped for 3.4 s, and had started again just inside a cut of 6 s, through which they could not all meet. The next fault killed the publisher's leader about 0.3 s after its election, which is less than a client's retry in an outage.
+The cuts are drawn by tag and the other faults follow each other, so a slow host can line them up in this way. A longer timeout for the clients would have hidden real stalls. The checker now excuses just that pattern, and counts it.

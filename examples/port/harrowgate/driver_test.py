@@ -257,6 +257,7 @@ class DriverTest(unittest.TestCase):
                                 "--fault", "at=3s,vehicle=7,cut=300ms")
         avoid = report["budgets"]["avoid"]
         self.assertGreaterEqual(avoid["owed"] - avoid["on_time"], 25)
+        self.assertGreater(report["vehicles"]["fail_safe_stops"], 0)
         self.assertEqual(report["verify"]["violations"], 0)
         own = {line["federate"] for line in self.records("--kind=tenure") if line["holder"] == "vehicle7"}
         late = [(line["input"], line["intended"]["time_ns"]) for line in self.records("--kind=tardy")

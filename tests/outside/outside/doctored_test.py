@@ -313,6 +313,19 @@ class DoctoredRecords(Doctoring):
         note(self.record.folder, "reading", output="clerk.00000.cursor", now_ns=0)
         self.assert_caught("from start", "clerk")
 
+    def test_a_publisher_that_gives_up_with_no_cut_to_excuse_it(self) -> None:
+        ended = self.record.clients_origin + 1000 * SECOND
+        self.record.diary.extend([
+            {"event": "outage", "since_ns": ended - 10 * SECOND, "wall_ns": ended - 7 * SECOND,
+             "printed": {}},
+            {"event": "exit", "wall_ns": ended, "output": "gate.00000.receipts", "code": 2,
+             "said": "no leader"}])
+        for at, length in ((0, 0), (993_000, 3000), (995_000, 6000)):
+            self.record.diary.append({"event": "network", "faults": [f"at={at}ms,node=0,cut={length}ms"]})
+            self.assert_caught("clients go on", "gate")
+        self.record.diary.append({"event": "network", "faults": ["at=993000ms,node=0,cut=6000ms"]})
+        self.assert_passes()
+
     def test_a_backdated_message_saved(self) -> None:
         note(self.record.folder, "exit", output="meter.00000.backdated", code=0, said="")
         self.assert_caught("refused", "meter")
