@@ -31,7 +31,7 @@ const std::set<std::string>& record_kinds() {
   static const std::set<std::string> kinds{
       "step",       "message", "effect",   "timeout", "tardy",   "overrun", "maxwait",  "end",   "skip",
       "quarantine", "release", "leader",   "stop",    "gap",     "shift",   "stall",    "lease", "code",
-      "holding",    "tenure",  "settings", "move",    "dropped", "readmit", "decision", "mark"};
+      "holding",    "tenure",  "settings", "move",    "dropped", "readmit", "decision", "lack",  "mark"};
   return kinds;
 }
 
