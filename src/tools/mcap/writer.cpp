@@ -141,7 +141,7 @@ Bytes Writer::chunk_indexes(std::uint64_t shift) const {
   Bytes out;
   for (const Chunk& chunk : chunks_) {
     Bytes offsets;
-    for (const auto [id, offset] : chunk.index_offsets) {
+    for (const auto& [id, offset] : chunk.index_offsets) {
       encode(offsets, id);
       encode(offsets, offset + shift);
     }
