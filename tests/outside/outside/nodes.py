@@ -53,6 +53,7 @@ class Nodes:
             for name, port in zip(self.names, free_ports(count))))
         subprocess.run(self.target.command("certify"), check=True, stdout=subprocess.DEVNULL)
         self.ticket = re.findall(TICKET, self.init("--start-in", f"{START_IN_S}s"))[0]
+        self.has_changed = False
 
     def command(self, verb: str, *words: str) -> list[str]:
         return self.target.command(verb, str(self.federation), "--data", str(self.data), *words)
@@ -132,9 +133,10 @@ class Nodes:
 
     def replace(self, name: str) -> None:
         """After a change the first file no longer fits, and the nodes have logged another ticket."""
+        self.has_changed |= any(self.data.glob("*/generation-0"))  # A replaced folder does not show it.
         shutil.rmtree(self.data / name)
         other = next(each for each in self.names if each != name)
-        if (self.data / other / "generation-0").exists():
+        if self.has_changed:
             ticket = re.findall(TICKET, (self.record / other / "node.log").read_text())[-1]
             subprocess.check_output(self.target.command(
                 "init", f"--data={self.data}", "--name", name, f"--pack={self.data / other}", "--replace",
