@@ -18,6 +18,19 @@ struct TickingReader : Federate {
   }
 };
 
+struct ReaderOfTwo : Federate {
+  struct State {};
+  Timer tick{this, "tick", {.period = 10ms}};
+  Input<std::uint64_t> count{this, "count"};
+  Input<std::string> hint{this, "hint"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(tick).run([](State& /*state*/) {});
+    react.on(count).run([](State& /*state*/) {});
+    react.on(hint).run([](State& /*state*/) {});
+  }
+};
+
 class Cycles : public testing::Test {
  protected:
   /// `dense` ticks every 50 us on node 0, under a budget of 40 ms.
@@ -27,7 +40,7 @@ class Cycles : public testing::Test {
       budget.soon = {{ federates = "dense", within = "40ms" }}
       {})",
                                          period, more);
-    cluster_.emplace(file, catalog_of<Counter, Adder, TickingReader>(), 2, 1);
+    cluster_.emplace(file, catalog_of<Counter, Adder, TickingReader, ReaderOfTwo>(), 2, 1);
     for (const NodeId node : {0, 1})
       cluster_->host(node).fastest_sync = cluster_->host(node).slowest_sync = 5us;
     cluster_->start_all();
@@ -99,6 +112,21 @@ TEST_F(Cycles, ATimeoutAndItsStepDoNotWait) {
   cluster.run_until(1200ms);
   EXPECT_GT(cluster.records<history::Timeout>(cluster.find("guard").shard).size(), 15U);
   EXPECT_LT(longest_lag("guard"), 21500us);
+}
+
+TEST_F(Cycles, NorDoTheyIfAnotherInputWasAbsentLongBefore) {
+  sim::Cluster& cluster = start(R"(
+    federate.sensor = { type = "Counter", timers.tick.period = "1ms", pin = 1 }
+    federate.guard = { type = "ReaderOfTwo", maxwait = "31ms", pin = 0 }
+    budget.brake = { federates = "guard", within = "40ms" }
+    connect = [{ from = "sensor.count", to = "guard.count" },
+               { from = "sensor.chatter", to = "guard.hint", absent_after = "20ms" }])");
+  ASSERT_EQ(cluster.find("guard").shard, cluster.find("dense").shard);
+  cluster.run_until(1s);
+  cluster.kill(1);
+  cluster.run_until(1200ms);
+  EXPECT_GT(longest_lag("guard"), 31ms);
+  EXPECT_LT(longest_lag("guard"), 31500us);
 }
 
 TEST_F(Cycles, WorkThatCanStillAffordTheCycleMakesNoEntryOfItsOwn) {

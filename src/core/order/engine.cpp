@@ -207,8 +207,11 @@ void Engine::step(std::uint32_t federate, Tag tag, bool goes_on) {
   if (state_.voids(federate, failure)) return;
   if (failure) [[unlikely]]
     return quarantine(federate, tag, *failure);
-  if (later_by(tag.time, member.patience()) < now() - history::hold_tolerance) [[unlikely]]
-    waits_.account(federate, tag);
+  if (const Time wait_ended = later_by(tag.time, member.patience()); wait_ended <= now()) [[unlikely]] {
+    // Its latest start may be long past, as with a short `absent_after`, but this limit can still be kept.
+    urgency_.add_step(tag.time, member.patience());
+    if (wait_ended < now() - history::hold_tolerance) waits_.account(federate, tag);
+  }
   history::Writer& batch = recorder_.timed(tag.time);
   batch.step(federate, tag, member.open, consumed);
   if (member.type->kind == abi::Kind::sink) {
