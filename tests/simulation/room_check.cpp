@@ -27,11 +27,11 @@ void check_room(World& world, const Faults& faults) {
       // A write that met a full disk has left entries that count only once it has been tried again. And a
       // trim counts before the disk has it.
       const auto is_unsettled = [&] {
+        host.log(shard.id)->poll();
         return host.log(shard.id)->disk_full() || held_on(disk).value().first < host.log(shard.id)->first();
       };
       for (int waits = 0; waits < 100 && is_unsettled(); ++waits)
         world.cluster.run_for(std::chrono::milliseconds{10});
-      host.log(shard.id)->poll();
       const std::uint64_t counted = host.log(shard.id)->stored_bytes();
       // Entries that were taken back leave their bytes in a segment until it is trimmed.
       const std::uint64_t held = held_on(disk).value().bytes;
