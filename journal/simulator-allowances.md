@@ -6,7 +6,7 @@ The simulator fails a run in which a tag starts late with no cause that the manu
 | Allowance | Was | Verdict | Now |
 |---|---|---|---|
 | After a freeze | A whole maxwait | Too loose. The manual gives half the pause at most. | The lesser of a maxwait and half the time that has been lost since the tag. |
-| After a fence | A whole maxwait | Too loose. The manual gives none. | None. |
+| After a fence | A whole maxwait | Too loose. The manual gives none. | None, which was [wrong](#the-grace-after-a-fence). |
 | A message that waited for its receiver's freeze | Only for a federate with no timer | Too strict. A federate cannot start a tag at which it has no tick before that tag's first message has come. | For any tag that is not a tick. |
 | A slow ring, when room is short, gives more time for a stop | To every federate | Too loose. A fence spreads only along links. | To the shards that are joined to the ring. |
 | The same ring excuses a refused client | Every client | Too loose, for that reason. | The clients of those shards. |
@@ -18,3 +18,21 @@ With all five, seeds 1 to 3,000 and 1,000,000 to 1,001,500 pass. I did not break
 
 Three things are still loose. A ring excuses every shard that is joined to it in either direction, without asking whether each was really full. The times of messages' arrivals are the product's own record.
 The grace after several freezes is reckoned from their sum, where the manual counts only two of them.
+
+## The grace after a fence
+
+Seed 1000411 failed at d1e11fa6. Its fence was lifted at 9.012 s, and a federate with a maxwait of 25 ms timed out a dead sender at 9.037 s. The product has given that maxwait since 6febe780, but the manual left it out, and the check had been narrowed to the manual.
+Few seeds notice, since the check does not know when in 250 ms the fence is reviewed, and the grace usually fits in that.
+
+| Option | Result |
+|---|---|
+| Take the grace out of the product | 100 cramped seeds pass, with as many tardy messages as before, so it looked useless. But a receiver with a maxwait of 500 ms, whose sender stood at the same fence, timed out 3,764 saved messages. With the grace it times out none. |
+| Put it in the manual and the check | Chosen. The check is wider by one maxwait, for federates with inputs only. Two `Fence` tests in tests/recovery hold what the grace is for, and when it ends. |
+
+## Two more seeds
+
+Seed 5320054 failed at d1e11fa6: a sink's step was 4 ms past its maxwait, and its entry stayed open for another 1.7 ms. That looked like a false alarm, since the step itself began in time.
+But a federate's latest start is at most its shortest `absent_after`, and work that is 5 ms past its latest start hurried no entry. So a guard with an `absent_after` of 20 ms and a maxwait of 31 ms had its timeouts out at 35 ms, with the cycle.
+A step whose maxwait has just run out now counts by that. The check is unchanged.
+
+Seed 1310107 failed at bef43b7e, in the comparison of a log's count of bytes with its disk. The check waited until no trim was under way, and only then polled the log, which brought news of the next trim. It now polls first.

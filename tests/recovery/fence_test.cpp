@@ -290,6 +290,41 @@ TEST(Fence, BrakesStopBeforeTheDiskIsFullAndGoOnOnceTheReaderIsBack) {
     EXPECT_EQ(overrun.cause, history::OverrunCause::capped);
 }
 
+/// `join` stands at its fence, and so does `radar`, its sender on another node.
+struct FencedJoin : FencedSite {
+  FencedJoin()
+      : FencedSite{federate("lidar", "Counter", 0) + federate("radar", "Counter", 1) +
+                   federate("join", "Join", 0, "maxwait = \"500ms\"") + wire("lidar.chatter", "join.in") +
+                   wire("radar.chatter", "join.gate") + "[subscriber.books]\nfrom = \"lidar.chatter\"\n"} {
+    disk_of("join").set_capacity(last_reserve + 3 * fence_quota);
+    run_until(100s);
+    EXPECT_EQ(status_of("join").hold, protocol::Hold::quota);
+  }
+};
+
+TEST(Fence, ASenderThatWasHeldBackTooIsNotTimedOutAfterwards) {
+  FencedJoin site;
+  site.read_as_books("lidar");
+  site.expect_well();
+  EXPECT_THAT(site.happenings.counted, testing::IsEmpty());
+}
+
+TEST(Fence, ADeadSenderIsTimedOutOneMaxwaitAfterwards) {
+  FencedJoin site;
+  site.kill(1);
+  site.read_as_books("lidar");
+  const ShardId shard = site.find("join").shard;
+  const auto has_gone_on = [&] {
+    const auto steps = site.records<history::Step>(shard);
+    return !steps.empty() && steps.back().tag.time > 99s;
+  };
+  while (!has_gone_on() && site.now() < 110s) site.run_for(10ms);
+  site.run_for(450ms);
+  EXPECT_THAT(site.happenings.counted, testing::IsEmpty());
+  site.run_for(55ms);
+  EXPECT_THAT(site.happenings.counted, testing::SizeIs(1));
+}
+
 TEST(Fence, OverdueTicksLeaveRoomOnTheDisk) {
   FencedSite site{federate("lidar", "Counter", 0) +
                   federate("guard", "FencedGuard", 0, "maxwait = \"20ms\"") +

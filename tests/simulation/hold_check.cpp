@@ -194,11 +194,13 @@ class HoldCheck {
     return end;
   }
 
-  /// Room was short once the tag was due, and the tag ran as soon as that was over. A fence gives no grace.
+  /// Room was short once the tag was due, and its inputs got one maxwait at most after that.
   [[nodiscard]] bool stood_at_fence(const history::Overrun& overrun) const {
     const Time ended = shortages_.last_end(shard_.id, written_->author, written_->time);
-    return ended >= overrun.tag.time &&
-           clock_ <= later_by(std::max(ended, grace_ends(overrun)), history::hold_tolerance);
+    if (ended < overrun.tag.time) return false;
+    const bool has_inputs = !shard_.federates[overrun.federate].inputs.empty();
+    const Time limit = has_inputs ? wait_ends(overrun.federate, ended) : ended;
+    return clock_ <= later_by(std::max(limit, grace_ends(overrun)), history::hold_tolerance);
   }
 
   /// Its code was seen to run while this batch was open, no later than the log says.
