@@ -167,6 +167,8 @@ def peers(arguments: list[str]) -> bool:
     add("--only", action="append", choices=WORKLOADS, help="this workload; repeatable [all]")
     add("--size", type=number_from(int, 1, 200_000), metavar="N",
         help="run a once, with N pipelines [search]")
+    add("--width", type=number_from(int, 1, 16), metavar="N",
+        help="run a with N threads in each node, or N processes for each stage of a peer [search]")
     add("--sync-ms", type=number_from(int, 0, 1000), default=0, metavar="N",
         help="make each of Tagwarden's syncs take this long, for logs in memory [0]")
     add("--plots", type=Path, metavar="DIR", help="draw the results here")
@@ -180,19 +182,20 @@ def peers(arguments: list[str]) -> bool:
     trial = Trial(options.seed, options.seconds, options.data, realtime=False, patience_seconds=1,
                   sync_ms=options.sync_ms)
     system = ("system", 27, plain("system"))
+    width = ("width", 5, plain("width"))
 
     def run_all() -> Iterator[Figures]:
         print(f"seed {trial.seed}, on {len(cores)} cores; not built: {', '.join(unbuilt) or 'none'}\n")
-        table = Table([system, *RUN, ("gap ms", 6, plain("longest_gap_ms", ".0f"))])
-        for run in compare(systems, options.only or WORKLOADS, options.size, trial):
+        table = Table([system, width, *RUN, ("gap ms", 6, plain("longest_gap_ms", ".0f"))])
+        for run in compare(systems, options.only or WORKLOADS, options.size, options.width, trial):
             table.add(run)
             yield run
 
     runs = record(options, run_all())
     if best := list(loads(runs)):
         print("\nThe largest loads that passed, with the worst cores, p99.9 and memory of their runs:\n")
-        table = Table([system, ("runs", 4, plain("runs")), *(column for column in RUN if column[0] in (
-            "size", "msgs/s", "p99.9", "cores", "us/msg", "MiB"))])
+        table = Table([system, width, ("runs", 4, plain("runs")), *(column for column in RUN if column[0] in (
+            "size", "msgs/s", "p99.9", "cores", "us/msg", "MiB")), ("failed at", 9, plain("too_much"))])
         for run in best:
             table.add(run)
     if options.plots:

@@ -2,7 +2,7 @@
 
 import dataclasses
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from .board import ALWAYS
@@ -27,23 +27,23 @@ class System:
     peer: Peer | None = None
     copies: int = 1
     nodes: int | None = None  # Or one for each stage.
-    threads: int = 1  # Under load.
+    widths: tuple[int, ...] = (2, 3)  # In a: the threads of a node, or the parts of a peer.
     workloads: list[str] = field(default_factory=lambda: WORKLOADS)
 
 
 SYSTEMS = {
-    "stages": System("Tagwarden, a node per stage", 18_000, threads=4),
-    "one-node": System("Tagwarden, one node", 24_000, nodes=1, threads=8, workloads=WORKLOADS[:4]),
-    "three-copies": System("Tagwarden, three copies", 9000, copies=3, threads=2),
+    "stages": System("Tagwarden, a node per stage", 18_000, widths=(4, 3)),
+    "one-node": System("Tagwarden, one node", 24_000, nodes=1, widths=(8, 10), workloads=WORKLOADS[:4]),
+    "three-copies": System("Tagwarden, three copies", 9000, copies=3),
     "dds": System("Cyclone DDS", 8000, Peer("dds", 2)),
     "jetstream": System("JetStream, one copy", 500, Peer("jetstream", 2, copies=1)),
     "jetstream-3": System("JetStream, three copies", 250, Peer("jetstream", 2, copies=3)),
     "helics": System("HELICS, one process", 3000, Peer("helics", CORES, one_process=True),
-                     workloads=WORKLOADS[:4]),
+                     widths=(CORES,), workloads=WORKLOADS[:4]),
 }
 
 
-def run(system: System, name: str, size: int, trial: Trial) -> Figures:
+def run(system: System, name: str, size: int, trial: Trial, width: int | None = None) -> Figures:
     workload: Workload
     fault = name[2:] if name.startswith("d-") else ""
     if fault:
@@ -54,12 +54,13 @@ def run(system: System, name: str, size: int, trial: Trial) -> Figures:
     else:
         workload, hops = (pipelines(size, 2), 3) if name == "a" else (pipelines(1, size - 1), size)
     if system.peer:
-        figures = run_peer(system.peer, workload.sheet, hops, trial, fault)
+        peer = dataclasses.replace(system.peer, parts=width or system.peer.parts)
+        figures = run_peer(peer, workload.sheet, hops, trial, fault)
     else:
         figures = run_workload(dataclasses.replace(
             workload, copies=system.copies, nodes=system.nodes or max(workload.nodes, system.copies),
-            threads=system.threads if name == "a" else 1), trial)
-    return {"system": system.title, "shape": name, "size": size, "seed": trial.seed} | figures
+            threads=width or 1), trial)
+    return {"system": system.title, "shape": name, "size": size, "width": width, "seed": trial.seed} | figures
 
 
 def search(first_try: int, attempt: Callable[[int], Figures]) -> Iterator[Figures]:
@@ -92,20 +93,44 @@ def largest(runs: list[Figures]) -> list[Figures]:
     return [each for each in runs if each["size"] == best]
 
 
-def compare(systems: list[str], workloads: list[str], size: int | None, trial: Trial) -> Iterator[Figures]:
+def search_widths(first_try: int, widths: Sequence[int],
+                  attempt: Callable[[int, int], Figures]) -> Iterator[Figures]:
+    """A further width is searched only if it passes a load that the earlier ones could not."""
+    best = 0
+    for width in widths:
+        runs = []
+        for figures in search(math.ceil(best * PRECISION) or first_try, lambda size: attempt(size, width)):
+            yield figures
+            runs.append(figures)
+            if not passed(figures) and figures["size"] <= math.ceil(best * PRECISION):
+                break
+        best = max([best, *(each["size"] for each in largest(runs))])
+
+
+def compare(systems: list[str], workloads: list[str], size: int | None, width: int | None,
+            trial: Trial) -> Iterator[Figures]:
     """With a `size`, workload a is run once at that size."""
-    sizes = {"a": size, "b": 12, "c": 200, "c-sparse": 200, "d-kill": 100, "d-pause": 100}
+    sizes = {"b": 12, "c": 200, "c-sparse": 200, "d-kill": 100, "d-pause": 100}
     for name in workloads:
         for system in (SYSTEMS[key] for key in systems if name in SYSTEMS[key].workloads):
-            if fixed := sizes[name]:
-                yield run(system, name, fixed, trial)
+            widths = [width] if width else system.widths
+            if name != "a":
+                yield run(system, name, sizes[name], trial)
+            elif size:
+                yield run(system, name, size, trial, widths[0])
             else:
-                yield from search(system.first_try, lambda count: run(system, name, count, trial))
+                yield from search_widths(system.first_try, widths,
+                                         lambda count, wide: run(system, name, count, trial, wide))
 
 
 def loads(runs: list[Figures]) -> Iterator[Figures]:
-    """Each system's largest load, with the worst figures of its runs at that load."""
+    """Each system's largest load, with the worst figures of its runs, and the next load that failed."""
     for title in dict.fromkeys(each["system"] for each in runs):
-        if best := largest([each for each in runs if (each["system"], each["shape"]) == (title, "a")]):
-            yield best[0] | {"runs": len(best)} | {key: max(each[key] for each in best)
-                                                   for key in ("cores", "p999_ms", "peak_rss_mib")}
+        own = [each for each in runs if (each["system"], each["shape"]) == (title, "a")]
+        by_width = (largest([each for each in own if each.get("width") == width])
+                    for width in dict.fromkeys(each.get("width") for each in own))
+        if not (best := max(filter(None, by_width), key=lambda found: int(found[0]["size"]), default=None)):
+            continue
+        failed = (each["size"] for each in own if each["size"] > best[0]["size"] and not passed(each))
+        worst = {key: max(each[key] for each in best) for key in ("cores", "p999_ms", "peak_rss_mib")}
+        yield best[0] | {"runs": len(best), "too_much": min(failed, default=None)} | worst

@@ -2,7 +2,7 @@
 
 import unittest
 
-from .side_by_side import MOST_RUNS, PRECISION, REPEATS, largest, search
+from .side_by_side import MOST_RUNS, PRECISION, REPEATS, largest, loads, search, search_widths
 
 
 def best_of(first_try, passes):
@@ -26,3 +26,17 @@ class SearchTest(unittest.TestCase):
     def test_it_ends_if_nothing_passes(self) -> None:
         runs, best = best_of(100_000, lambda size: False)
         self.assertEqual((len(runs), best), (MOST_RUNS, []))
+
+    def test_the_best_width_counts_wherever_it_stands(self) -> None:
+        limits = {1: 900, 2: 2000, 3: 1200}
+
+        def attempt(size, width):
+            return {"system": "any", "shape": "a", "size": size, "width": width, "failure": "", "owed": 1,
+                    "on_time": size <= limits[width], "cores": 1, "p999_ms": 1, "peak_rss_mib": 1}
+
+        for widths in ((1, 2, 3), (2, 1, 3)):
+            runs = list(search_widths(1000, widths, attempt))
+            [best] = loads(runs)
+            self.assertEqual((best["width"], best["runs"]), (2, REPEATS))
+            self.assertTrue(best["size"] <= 2000 < best["too_much"] <= best["size"] * PRECISION, best)
+            self.assertEqual([each["width"] for each in runs].count(3), 1)
