@@ -31,19 +31,6 @@ struct ReaderOfTwo : Federate {
   }
 };
 
-struct SlowScanner : Federate {
-  struct State {};
-  Timer tick{this, "tick", {.period = 50ms}};
-  Output<std::string> scan{this, "scan"};
-
-  void declare(Reactions<State>& react) const {
-    react.on(tick).writes(scan).run([](Writer<std::string> out) {
-      sim::Host::spend(5us);
-      out.set(std::string(1000, 'x'));
-    });
-  }
-};
-
 class Cycles : public testing::Test {
  protected:
   /// `dense` ticks every 50 us on node 0, under a budget of 40 ms.
@@ -53,7 +40,7 @@ class Cycles : public testing::Test {
       budget.soon = {{ federates = "dense", within = "40ms" }}
       {})",
                                          period, more);
-    cluster_.emplace(file, catalog_of<Counter, SlowScanner, Adder, TickingReader, ReaderOfTwo>(), 2, 1);
+    cluster_.emplace(file, catalog_of<Counter, Adder, TickingReader, ReaderOfTwo>(), 2, 1);
     for (const NodeId node : {0, 1})
       cluster_->host(node).fastest_sync = cluster_->host(node).slowest_sync = 5us;
     cluster_->start_all();
@@ -151,20 +138,6 @@ TEST_F(Cycles, WorkThatCanStillAffordTheCycleMakesNoEntryOfItsOwn) {
   cluster.set_lag("sensor", 24ms);
   EXPECT_LT(entries_in_100_ms(), 42U);
   EXPECT_LT(longest_lag("adder"), 31ms);
-}
-
-TEST_F(Cycles, ALargeTickLeavesInInstalments) {
-  sim::Cluster& cluster = start(R"(
-    federate.scanner = { type = "SlowScanner", count = 600, pin = 0 }
-    budget.scans = { federates = "scanner", within = "40ms" })",
-                                "50ms");
-  ASSERT_TRUE(cluster.stop_at({100ms}));
-  std::size_t large_entries = 0;
-  for (const storage::Entry& entry : cluster.history(cluster.find("scanner[0]").shard)) {
-    EXPECT_LT(entry.payload->size(), 200'000U);
-    large_entries += entry.payload->size() > 128'000 ? 1 : 0;
-  }
-  EXPECT_GE(large_entries, 3 * 3U);
 }
 
 class SharedTicks : public Cycles {

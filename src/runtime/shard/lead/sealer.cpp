@@ -10,9 +10,6 @@ constexpr Duration unawaited_spacing = std::chrono::milliseconds{25};
 // most.
 constexpr int work_per_save = 3;
 constexpr std::size_t full_batch_bytes_with_states = 4 * full_batch_bytes;
-// A large tick leaves in entries of this size, so that disks and later shards work on one while it makes the
-// next. Smaller ones would cost more in commits than in bytes (journal/large-ticks.md).
-constexpr std::size_t instalment_bytes = std::size_t{128} << 10U;
 
 }  // namespace
 
@@ -22,7 +19,6 @@ bool Sealer::is_awaited() const {
 }
 
 Duration Sealer::awaited_due_at(Duration now) const {
-  if (cycle_.is_running() && gate_.batch().size() >= instalment_bytes) return Duration::min();
   order::LatestStarts starts = engine_.latest_starts();
   for (Time* start : {&starts.of_all, &starts.of_exports}) {
     if (*start != forever) *start = later_by(*start - engine_.now(), now);
