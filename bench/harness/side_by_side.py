@@ -35,7 +35,7 @@ SYSTEMS = {
     "stages": System("Tagwarden, a node per stage", 18_000, widths=(4, 3)),
     "one-node": System("Tagwarden, one node", 24_000, nodes=1, widths=(8, 10), workloads=WORKLOADS[:4]),
     "three-copies": System("Tagwarden, three copies", 9000, copies=3),
-    "dds": System("Cyclone DDS", 8000, Peer("dds", 2)),
+    "dds": System("Cyclone DDS", 9000, Peer("dds", 2), widths=(3, 4)),
     "jetstream": System("JetStream, one copy", 500, Peer("jetstream", 2, copies=1)),
     "jetstream-3": System("JetStream, three copies", 250, Peer("jetstream", 2, copies=3)),
     "helics": System("HELICS, one process", 3000, Peer("helics", CORES, one_process=True),
