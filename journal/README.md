@@ -72,6 +72,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | Speed | The question |
 |---|---|
 | [The baseline](baseline.md), [benchmarks](benchmarks.md) | What is measured, against what, and how? |
+| [Large ticks](large-ticks.md) | What limits the load beside Cyclone DDS? |
 | [The yardstick](yardstick.md) | How is traffic that nobody tuned for made, and when is a decision informed in it? |
 | [Three copies on one disk](one-disk.md) | How few bytes and syncs will do? |
 | [Leases with one copy](one-copy.md) | Why did one copy carry less than three? |
@@ -303,4 +304,5 @@ None of these is in the tree.
 | Feeding the third copy once a heartbeat | 5a62a9e | 2ecef60 | [It saved no CPU under leases](wake-ups.md#feeding-the-third-copy-less-often-built-and-removed) |
 | Work waits until only a takeover's planned time is left | 2725b94b | a37c4502 | [It added 4 ms to the worst lag in a takeover](cost-of-a-commit.md#fewer-commits) |
 | A leader's own sync wakes it only once a follower has answered | 53b4bc75 | d1e11fa6 | [It saved no processor time](cost-of-a-commit.md#fewer-commits) |
+| Sealing a large tick in instalments | 3f28500d | 7eb1e760 | [It took more CPU, and carried no more load](large-ticks.md#sealing-a-large-tick-in-instalments-removed) |
 | One batch on its way, on small hosts | af252b4 | dc20f97 | [It cost a round trip at each hop](small-machines.md#one-batch-on-its-way-removed) |
