@@ -29,10 +29,15 @@ Few seeds notice, since the check does not know when in 250 ms the fence is revi
 | Take the grace out of the product | 100 cramped seeds pass, with as many tardy messages as before, so it looked useless. But a receiver with a maxwait of 500 ms, whose sender stood at the same fence, timed out 3,764 saved messages. With the grace it times out none. |
 | Put it in the manual and the check | Chosen. The check is wider by one maxwait, for federates with inputs only. Two `Fence` tests in tests/recovery hold what the grace is for, and when it ends. |
 
-## Two more seeds
+## Four more seeds
 
 Seed 5320054 failed at d1e11fa6: a sink's step was 4 ms past its maxwait, and its entry stayed open for another 1.7 ms. That looked like a false alarm, since the step itself began in time.
 But a federate's latest start is at most its shortest `absent_after`, and work that is 5 ms past its latest start hurried no entry. So a guard with an `absent_after` of 20 ms and a maxwait of 31 ms had its timeouts out at 35 ms, with the cycle.
 A step whose maxwait has just run out now counts by that. The check is unchanged.
 
 Seed 1310107 failed at bef43b7e, in the comparison of a log's count of bytes with its disk. The check waited until no trim was under way, and only then polled the log, which brought news of the next trim. It now polls first.
+
+Seed 2000320621 failed at d1e11fa6, since its federation went on 1.5 s after a complete stop. A retired node had started just before the stop, and found the deciding shard only afterwards. A real coordinator repeats the stop's end until the nodes have exited, which keeps such a start from counting.
+The simulated one did not, while the run waited 2 s for a subscriber. It now does.
+
+Seed 325224 failed there too, with two empty disks. One copy had set its unwitnessed log aside, and 7 ms later the simulator wiped another. The shard rightly asked for a vouch. The simulator is meant to make one copy forget at a time, and now counts a log that is set aside.

@@ -80,6 +80,11 @@ bool DiskFaults::explains_doubt(NodeId node, ShardId shard) const {
          (vouched_.contains({node, shard}) && copies_lost(shard) > 0);
 }
 
+void DiskFaults::note_refill(NodeId node, ShardId shard) {
+  lost_[shard].insert(node);
+  joined_.erase({node, shard});
+}
+
 void DiskFaults::answer_refusal(NodeId node, ShardId shard) {
   sim::Host& host = world_.cluster.host(node);
   if (suspects_[shard].node == node) return host.wipe(shard);

@@ -28,7 +28,8 @@ class DiskFaults {
 
   /// A log may be unwitnessed only if it is old, or if its only witness has forgotten.
   [[nodiscard]] bool explains_doubt(NodeId node, ShardId shard) const;
-  void note_refill(NodeId node, ShardId shard) { lost_[shard].insert(node); }
+  /// Its log is set aside, so no other copy may forget until it has taken part again.
+  void note_refill(NodeId node, ShardId shard);
   /// Replaces a log that was refused if it is old, and else vouches for it. Its node is not running.
   void answer_refusal(NodeId node, ShardId shard);
 

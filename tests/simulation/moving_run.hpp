@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 /// One seed's run in which copies move from node to node.
 class MovingRun {
  public:
-  MovingRun(std::uint64_t seed, Detail detail) : world_(seed, detail.story) {
+  MovingRun(std::uint64_t seed, Detail detail) : detail_(detail), world_(seed, detail.story) {
     if (seed % 3 == 0) world_.cluster.use_packets();
     if (detail.story) fmt::print("{}", describe(world_.scenario));
     world_.cluster.options.snapshot_interval = world_.scenario.snapshot_interval;
@@ -37,6 +37,7 @@ class MovingRun {
     for (const sim::Happenings::Entry& halt : world_.cluster.happenings.halts)
       world_.outcome.fail("halt", "shard {} halted on node {}: {}", halt.shard, halt.node, halt.text);
     const std::vector<History> histories = chronicle_.histories();
+    if (detail_.history) print_histories(world_, histories);
     check_histories(world_, histories, stopped);
     wiretap_.check(histories);
     for (const auto& client : clients_) client->check(histories[client->shard()]);
@@ -189,9 +190,11 @@ class MovingRun {
       return false;
     }
     for (const ShardSpec& shard : world_.shards()) committed[shard.id] = chronicle_.last_safe(shard.id);
-    return await("not every subscriber had everything", are_clients_satisfied);
+    return await("not every subscriber had everything",
+                 [&] { return hold_stop(world_), are_clients_satisfied(); });
   }
 
+  Detail detail_;
   World world_;
   Chronicle chronicle_{world_};
   Wiretap wiretap_{world_};

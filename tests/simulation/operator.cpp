@@ -103,6 +103,14 @@ Stop stop(World& world, const std::function<bool()>& meanwhile, Coordination how
   return {tally.tag(), tally.complete(), tally.outcome().has_value()};
 }
 
+void hold_stop(World& world) {
+  const ShardId decider = world.cluster.decider();
+  const auto status = ask_leader(world, decider, protocol::GetStatus{});
+  if (!status || !status->decided_stop.has_taken_place) return;
+  const protocol::DecidedStop& made = status->decided_stop;
+  ask_leader(world, decider, protocol::ConcludeStop{made.tag.value(), made.ending, made.number});
+}
+
 void abandon_stop(World& world) {
   const ShardId decider = world.cluster.decider();
   const auto before = ask_leader(world, decider, protocol::GetStatus{});

@@ -31,6 +31,9 @@ Stop stop(World& world, const std::function<bool()>& meanwhile, Coordination how
 /// Begins a stop that some shards hear of, and dies.
 void abandon_stop(World& world);
 
+/// As a coordinator does until the nodes have exited. Otherwise a node that has just started ends the stop.
+void hold_stop(World& world);
+
 /// Every copy's state, for a failure's message.
 std::string survey(World& world);
 
