@@ -42,7 +42,7 @@ A random federation is backed up while nodes are killed, cut off and lose power.
 | The log is not kept | By two cases |
 | A new session passes for a closed one | By its case |
 
-With timeouts there is no single right answer, so a second test only audits the restored run. Of seeds 1 to 240, two did not finish in 15 s: the simulated original was still busy with its own steps, before any restore. The others pass.
+With timeouts there is no single right answer, so a second test only audits the restored run. Of seeds 1 to 240, two did not finish in 15 s: the simulated original was still busy with its own steps, before any restore. In those, 103 and 211, tardy handlers feed a cycle, which makes 0.8 and over 2 million timeouts and tardy messages in a simulated second, with or without a backup. The others pass.
 
 The field port, with 60 vehicles, was backed up 15 times under `--chaos` and 22 times under `--changes`, which adds and retires a node. Each backup was then tried with `--dry-run`.
 
