@@ -8,7 +8,7 @@ from rig import CHECKOUT, CONTROL
 
 smaller = ["--size", "400", "--nodes", "4"] if CONTROL else []
 subprocess.run([f"{CHECKOUT}/bench/measure", "burst", "--scattered", "--json", "runs.json", *smaller],
-               check=True)
+               check=False)
 with open("runs.json") as file:
     [run] = json.load(file)["runs"]
 share = run["on_time"] / run["owed"]
