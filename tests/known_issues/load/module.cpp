@@ -171,6 +171,28 @@ struct Device : tw::Sink {
   }
 };
 
+// Takes `lasts` for each tick, on any processor. What it writes does not depend on the clock.
+struct Busy : tw::Federate {
+  struct Params {
+    tw::Duration lasts{};
+  };
+  struct State {
+    std::uint64_t n = 0;
+  };
+  tw::WideInput<Blob> in{this, "in"};
+  tw::Timer tick{this, "tick", {.period = 10ms}};
+  tw::Output<Blob> out{this, "out"};
+  void declare(tw::Reactions<State, Params>& react) const {
+    react.on(in).run([](State& s) { ++s.n; });
+    react.on(tick).writes(out).run([](const State& s, const Params& p, tw::Writer<Blob> o) {
+      for (const auto until = std::chrono::steady_clock::now() + p.lasts;
+           std::chrono::steady_clock::now() < until;) {
+      }
+      o.set({s.n, {}});
+    });
+  }
+};
+
 // Opens `orders` orders, each of which expires in an hour. Only `retry` writes the output.
 struct Book : tw::Federate {
   struct Params {
@@ -197,4 +219,4 @@ struct Book : tw::Federate {
   }
 };
 
-TAGWARDEN_MODULE(Book, Device, Account, Zone, Source, Spread, Join, Watch, Drain, Chain)
+TAGWARDEN_MODULE(Book, Busy, Device, Account, Zone, Source, Spread, Join, Watch, Drain, Chain)
