@@ -91,6 +91,23 @@ The same commit keeps no second index for a type's only action, reads a long num
 
 Other allocators with huge pages gained nothing. In two rounds the C library's took 4.68 and 4.20 cores, mimalloc 5.22 and 4.67, and jemalloc 5.22 and 4.73. Both missed more deadlines, and took 1.7 to 5.5 times the memory.
 
+## The whole port, before and after
+
+541f04e3 and 5b338eb4 ran in turn, three times each, on a contended host ([table](../docs/performance.md#the-reference-port)). Much else changed between them, so no figure belongs to one change.
+By the medians, the later build takes 16% fewer cores on four calm nodes, and 38% fewer with pinned sensors. These settings were worse than the earlier range, and **in them the work is not shown to pay**:
+
+| On time, % | 541f04e3 | 5b338eb4 |
+|---|---|---|
+| One real disk | 100, 100, 100 | 94.9, 96.6, 91.0 |
+| Syncs of 5 ms | 100, 100, 100 | 100, 97.5, 95.4, on a tenth more cores |
+| Free-running | 100, 100, 100 | 100, 96.7, 60.5, on a tenth more cores |
+| A node cut off | 100, 100, 100 | 10.9, 98.5, 100 |
+| A node 15 ms late | 100, 97.9, 99.6 | 94.1, 100, 100 |
+
+The smallest port's p99.9 also rose from 4 ms to 5, 11 and 5.
+The host withheld 169 s in the later build's first pass, which may explain that one. But it withheld only 5 and 10 s in the others, against 20 to 54 s for the earlier build.
+On a quieter machine 5b338eb4 then missed nothing in three runs on the real disk. The earlier build and the other four settings did not run there, so a regression is neither shown nor ruled out.
+
 ## What is left
 
 - No target for cores is met. Free-running leaders take about 0.6 µs of the runtime's own code for each step, and their profile is flat.

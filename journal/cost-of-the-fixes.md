@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each cell has three runs of the port for 20 s, in turn with the other build on an idle machine with 32 cores. [Performance](../docs/performance.md#what-the-fixes-cost) has the latest.
+Each cell has three runs of the port for 20 s, in turn with the other build on an idle machine with 32 cores. `git show 5b338eb4:docs/performance.md` has the latest.
 
 ## Ending leases alone
 
@@ -30,7 +30,7 @@ The run of 68% is the worst of twelve on one disk since then, and was not traced
 
 ## The later fixes as a whole
 
-64c1cd4 and 2b8701e ran in turn, three times each. [Performance](../docs/performance.md#what-the-fixes-cost) has the table. The hosts' CPU was 485, 519 and 517 s before, and 525, 545 and 528 s after: 2% more by the medians, and outside the earlier range.
+64c1cd4 and 2b8701e ran in turn, three times each. `git show 5b338eb4:docs/performance.md` has the table. The hosts' CPU was 485, 519 and 517 s before, and 525, 545 and 528 s after: 2% more by the medians, and outside the earlier range.
 With syncs of 1 ms the cores rose from 3.1-3.6 to 3.7-3.9. The likely causes are a reading of the clock between steps and a look-up for each parcel; they were not timed apart.
 On one disk the runs differ far more than the builds. The worst, 50%, was of the earlier build. The later one's worst came in a run whose processors waited 38 s for their host, against about 1 s in most.
 

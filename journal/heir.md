@@ -88,7 +88,7 @@ At scale 0.1, two of 8 nodes were lost 21 s apart, and nothing was missed.
 ## What the cores buy
 
 4b15a14e has heirs, [threads for followers](threads.md#threads-for-followers) and [overlapping syncs](commit-thread.md#overlapping-syncs), and 2ca6df47 has none of them. They ran in turn, three times each, with one seed and one setting at a time.
-[Performance](../docs/performance.md#this-version) has the table. Much else changed between them, so these runs do not say what each change did.
+`git show 5b338eb4:docs/performance.md` has the table. Much else changed between them, so these runs do not say what each change did.
 
 **Twelve of the thirteen settings took more cores, in every run.** Only a single node, which has no followers, stayed in its range. By the medians the calm port went from 3.5 to 4.9 cores, or 38% more. Scale 0.01 took 10% more, free-running sensors 16%, syncs of 5 ms 45%, and pinned sensors 51%.
 The host kept the later build waiting longer, but that does not explain the rise: a whole pass took 1.27 times the processor time, and 1.28 times in the one pair where both waited under 3 s.

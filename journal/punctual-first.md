@@ -92,6 +92,8 @@ An idle machine of 32 cores, with three runs of 5ed5f37b and 18140d44 in turn, o
 
 `jitter` pays for a second leading thread on each node, and for threads for its followers. That was kept, since without them one run in three collapsed.
 
+Later, on a contended host, three times the port was 38, 53 and 100% on time with 5b338eb4, against 100, 10 and 18% with 541f04e3. Its first run was less informed (5% against 11% at worst) and took more cores (23.7 against 21.6). Free-running sensors and a cut each [collapsed once](cost-of-a-commit.md#the-whole-port-before-and-after), which they did not with 541f04e3. So on such a host this work is not shown to pay.
+
 ## What is left
 
 - Three times the port still collapsed in each first run on a fresh virtual machine. In one local profile, two thirds of all samples were in the kernel's first touch of new pages, so that is the likely trigger. It was not traced there.

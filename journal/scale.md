@@ -66,7 +66,7 @@ A start of 1,000 was refused, so 500 ran once at scale 1 and once at scale 5, wi
 
 ## 1,000 machines
 
-They could be had on the third request, for one set of four runs ([figures](../docs/performance.md#1000-machines)). For comparison, the old placement on 500 had been 98.6% on time and 80% informed at scale 1,
+They could be had on the third request, for one set of four runs (figures in `git show 5b338eb4:docs/performance.md`). For comparison, the old placement on 500 had been 98.6% on time and 80% informed at scale 1,
 and 92.5% and 51% at scale 5.
 
 What held: the median node at scale 10 cost what it does at scale 1 on 100 (3,200 packets a second against 3,000, and 78 MiB against 77), the planner's estimate of 3,100 and 5,500 packets was within 4%, and every stop completed.

@@ -60,7 +60,7 @@ Having the follower forward a batch's messages would cut a hop from three crossi
 
 ## What is left
 
-At 764d34f, 100 machines were healthy for five minutes, and through kills and pauses ([figures](../docs/performance.md#separate-machines)).
+At 764d34f, 100 machines were healthy for five minutes, and through kills and pauses (figures in `git show 5b338eb4:docs/performance.md`).
 
 - **Loss still fills the busiest machine.** It went from 5,300 packets a second to 8,700, and was throttled for most of the run. Timeouts add to that, since each ends the lease.
 - **A link's first loss took 60 ms to repair** on links that speak ten times a second, the likely cause of the 11 timeouts on 16 machines. It has [since been cured](transport.md#the-first-loss-on-a-sparse-link) on one box.
