@@ -115,3 +115,17 @@ On a quieter machine 5b338eb4 then missed nothing in three runs on the real disk
 - A follower wakes twice for each entry. Only a disk thread that answered by itself would spare the second.
 - Billing takes 0.3 cores on four nodes and 0.7 on eight, for 50 small commits a second in each shard.
 - Records are no smaller, except for that of a publish.
+
+## Looking for those misses again
+
+The two builds then ran in turn on another machine of 32 cores. The first two rows ran beside other work.
+
+| On time, % | 541f04e3 | 3ba7285c |
+|---|---|---|
+| Syncs of 5 ms | 100, 100 | 100, 100 |
+| Free-running, 8 nodes | 100, 100 | 100, 100 |
+| 4 nodes on one disk | 97.7, 100, 100 | 99.88, 100, 100 |
+| Syncs of 5 ms, with all nodes paused for 150 ms and then one for 80 ms | 95.3, 95.9 | 95.3, 95.7 |
+| Free-running, with the same pauses | 96.6, 96.1 | **94.8, 95.2** |
+
+So the misses in calm did not come back. But with free-running sensors a stall cost the later build 20 to 55% more decisions, in both pairs. That was not traced, and would make a contended host hurt it more.
