@@ -150,3 +150,10 @@ Of 4,000 fresh seeds of the random faults with vacancies, the same two made no p
 
 The outside check failed once on a busy host, when a publisher exited after its 10 s without progress. The nodes had stopped for 3.4 s, and had started again just inside a cut of 6 s, through which they could not all meet. The next fault killed the publisher's leader about 0.3 s after its election, which is less than a client's retry in an outage.
 The cuts are drawn by tag and the other faults follow each other, so a slow host can line them up in this way. A longer timeout for the clients would have hidden real stalls. The checker now excuses just that pattern, and counts it.
+
+On a host with a load of about 100, two outages in a row and a slow start under the address sanitizer used up the same 10 s. That was not excused.
+
+## A recorder whose clock was behind
+
+Under the address sanitizer, the outside check once waited in vain for a healthy status. A federate with a maxwait of 20 ms stayed uninformed for two minutes, which looked like lateness that outlasts its cause.
+But its input was always 85 to 100 ms late, and came from a client that tags by the recorder's clock. The recorder set that clock by `status`, whose exit takes about 100 ms under that sanitizer, and was 105 ms behind. So the verdict was right. A local run now bounds that error by the origin in its ticket.

@@ -28,6 +28,7 @@ class Target:
 
     program: Path
     cluster: Path
+    origin_by_ns: int = 2**63  # Tag 0 has come by then, on every node's clock.
 
     def command(self, *words: str) -> list[str]:
         return [str(self.program), *words, "--cluster", str(self.cluster)]

@@ -12,8 +12,10 @@ from pathlib import Path
 
 from .clients import Target
 from .record import note
-from .wiring import SECOND
+from .wiring import MS, SECOND
 
+ORIGIN_IN_TICKET = slice(16, 24)
+MOST_SKEW = 5 * MS
 START_IN_S = 1
 TICKET = r"\b[0-9a-f]{32,}\b"
 
@@ -53,6 +55,8 @@ class Nodes:
             for name, port in zip(self.names, free_ports(count))))
         subprocess.run(self.target.command("certify"), check=True, stdout=subprocess.DEVNULL)
         self.ticket = re.findall(TICKET, self.init("--start-in", f"{START_IN_S}s"))[0]
+        origin_ns = int.from_bytes(bytes.fromhex(self.ticket)[ORIGIN_IN_TICKET], "little")
+        self.target = Target(program, self.target.cluster, origin_ns + MOST_SKEW)
         self.has_changed = False
 
     def command(self, verb: str, *words: str) -> list[str]:

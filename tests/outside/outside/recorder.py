@@ -46,7 +46,7 @@ def wait_for(what: str, patience_s: float, done: Callable[[], bool]) -> None:
 
 
 def find_origin(target: Target, patience_s: float) -> int:
-    """The wall-clock time of tag 0. It errs by a few milliseconds, and only on the late side."""
+    """The wall-clock time of tag 0. It errs only on the late side, at most by the time of a `status`."""
     estimates: list[int] = []
 
     def sample() -> bool:
@@ -56,7 +56,7 @@ def find_origin(target: Target, patience_s: float) -> int:
 
     for _ in range(3):
         wait_for("a shard to tell the time", patience_s, sample)
-    return min(estimates)
+    return min(*estimates, target.origin_by_ns)
 
 
 def find_shards(target: Target, federates: list[str], patience_s: float) -> dict[str, int]:
