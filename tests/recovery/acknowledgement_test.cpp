@@ -41,7 +41,7 @@ TEST(Acknowledgement, ANewSenderIsNotToldHowFarTheOldOneHadGot) {
   inbound.poll(0, false, {});
   receive({.sender = 1, .through = 10, .term = 1});
   // The sender has a new leader before the receiver has sealed its batch.
-  inbound.receive(link::Hello{11}, {});
+  inbound.receive({}, link::Hello{11}, {});
   inbound.sealed(1);
   inbound.poll(1, false, {});
   receive({.sender = 11, .through = 12, .term = 2});

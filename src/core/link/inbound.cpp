@@ -40,6 +40,7 @@ Inbound::Inbound(const ShardSpec& shard, std::uint32_t link, Epoch epoch, histor
       overtaken_(overtaken),
       engine_(engine),
       wire_(wire),
+      search_(calls_one_copy(shard)),
       overtakable_(spec_.imports.size()),
       session_{epoch, 0},
       seen_(position.committed()) {
@@ -87,6 +88,7 @@ void Inbound::start_over(Duration now) {
 void Inbound::receive(WorkerAddress from, const Parcel& parcel, ByteView messages,
                       const history::Passage& passage, Duration now) {
   if (parcel.session != session_ || parcel.sender < sender_epoch_) return;
+  search_.point_at(from);
   if (sender_ && (from != *sender_ || parcel.sender != sender_epoch_)) return start_over(now);
   if (parcel.serial <= serial_) return;
   if (parcel.serial != serial_ + 1) return start_over(now);
@@ -163,7 +165,8 @@ void Inbound::record_position(const Parcel& parcel) {
   engine_.note(position_);
 }
 
-void Inbound::receive(const Hello& hello, Duration now) {
+void Inbound::receive(WorkerAddress from, const Hello& hello, Duration now) {
+  if (hello.sender >= sender_epoch_) search_.point_at(from);
   if (!sender_) {
     subscribe_at_ = now;
   } else if (hello.sender > sender_epoch_) {
@@ -210,7 +213,8 @@ Duration Inbound::subscribe(Duration now) {
   if (now < subscribe_at_) return subscribe_at_;
   Subscribe request{session_, position_, seen_, overtaken_, {}, closed_before()};
   if (overtakable_.any()) boost::to_block_range(overtakable_, std::back_inserter(request.overtakable));
-  for (const WorkerAddress copy : spec_.copies) wire_.send(copy, spec_.from, request);
+  for (const WorkerAddress copy : search_.callees(spec_.copies, retry_))
+    wire_.send(copy, spec_.from, request);
   subscribe_at_ = now + retry_;
   retry_ = std::min(2 * retry_, keepalive);
   return subscribe_at_;

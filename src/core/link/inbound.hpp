@@ -5,6 +5,7 @@
 
 #include "link/messages.hpp"
 #include "link/repeats.hpp"
+#include "link/search.hpp"
 #include "order/engine.hpp"
 
 namespace tw::link {
@@ -20,7 +21,7 @@ class Inbound {
   /// Throws DecodeError if the parcel does not fit the link, and is then unchanged.
   void receive(WorkerAddress from, const Parcel& parcel, ByteView messages, const history::Passage& passage,
                Duration now);
-  void receive(const Hello& hello, Duration now);
+  void receive(WorkerAddress from, const Hello& hello, Duration now);
   void receive(const Ahead& ahead);
   /// Frames to or from that worker may have been lost.
   void reconnected(WorkerAddress peer, Duration now);
@@ -67,6 +68,7 @@ class Inbound {
   history::Ranges& overtaken_;
   order::Engine& engine_;
   Wire& wire_;
+  Search search_;
 
   boost::dynamic_bitset<std::uint8_t> overtakable_;
   SessionId session_;

@@ -150,7 +150,8 @@ Duration Outbound::flush(Index released, Duration now) {
       speak_at_ = std::min(speak_at_, messages_.size() < small_parcel ? sent_at_ + spec_.spacing : now);
     if (now >= speak_at_) send_parcel(now);
   } else if (now >= speak_at_) {
-    for (const WorkerAddress copy : spec_.copies) wire_.send(copy, spec_.to, Hello{epoch_});
+    for (const WorkerAddress copy : search_.callees(spec_.copies, hello_retry_))
+      wire_.send(copy, spec_.to, Hello{epoch_});
     speak_at_ = now + hello_retry_;
     hello_retry_ = std::min(2 * hello_retry_, keepalive);
   }

@@ -4,6 +4,7 @@
 
 #include "history/batch.hpp"
 #include "link/arrears.hpp"
+#include "link/search.hpp"
 #include "storage/log.hpp"
 
 namespace tw::link {
@@ -106,6 +107,7 @@ class Outbound {
   const Tenure& tenure_;
   history::Receipt& receipt_;
   Wire& wire_;
+  Search search_{calls_one_copy(spec_)};
 
   std::optional<WorkerAddress> receiver_;
   SessionId session_;

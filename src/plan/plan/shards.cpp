@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <map>
 
+#include "model/link_timing.hpp"
+
 namespace tw::plan {
 namespace {
 
 constexpr std::uint32_t most_copies = 3;
 constexpr double busy_events_a_second = 50'000;
-constexpr Duration bulk_commit_spacing = std::chrono::milliseconds{10};
 /// Its senders have news at every tick, and each parcel costs it a wake-up, and mostly a commit too.
 constexpr Duration spacing_from_busy_shards = std::chrono::milliseconds{100};
 constexpr std::size_t few_links = 8;
@@ -85,7 +86,7 @@ void space_bulk_commits(Plan& plan, const Traffic& traffic) {
   const auto is_busy = [&](WorkerAddress copy) { return urgent_load[copy.node] >= busy_events_a_second; };
   for (ShardSpec& shard : plan.shards) {
     if (!shard.realtime && std::ranges::any_of(shard.copies, is_busy))
-      shard.commit_spacing = bulk_commit_spacing;
+      shard.commit_spacing = link::bulk_commit_spacing;
   }
 }
 

@@ -55,13 +55,14 @@ void Links::receive(WorkerAddress from, const Envelope& envelope, ByteView messa
     const history::Passage passage = clocks_.passage(from, envelope.sent);
     return inbound_from(envelope.from).receive(from, parcel, message, passage, now);
   }
-  std::visit(Overloaded{[&](const link::Hello& hello) { inbound_from(envelope.from).receive(hello, now); },
-                        [&](const link::Ahead& ahead) { inbound_from(envelope.from).receive(ahead); },
-                        [&](const link::Subscribe& subscribe) {
-                          outbound_to(envelope.from).receive(from, subscribe, parts_.log, now);
-                        },
-                        [&](const link::Ack& ack) { outbound_to(envelope.from).receive(ack, now); }},
-             from_bytes<link::Control>(message));
+  std::visit(
+      Overloaded{[&](const link::Hello& hello) { inbound_from(envelope.from).receive(from, hello, now); },
+                 [&](const link::Ahead& ahead) { inbound_from(envelope.from).receive(ahead); },
+                 [&](const link::Subscribe& subscribe) {
+                   outbound_to(envelope.from).receive(from, subscribe, parts_.log, now);
+                 },
+                 [&](const link::Ack& ack) { outbound_to(envelope.from).receive(ack, now); }},
+      from_bytes<link::Control>(message));
 }
 
 void Links::reconnected(WorkerAddress peer, Duration now) {
