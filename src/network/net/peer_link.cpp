@@ -19,6 +19,8 @@ constexpr Duration quiet_failures = 1500ms;
 constexpr Duration most_clock_error = 5s;
 /// TCP is what a link falls back on when a path drops large packets in silence, so it sends none.
 constexpr int segment_bytes = 1200;
+/// A whole frame. No envelope or detour begins like it.
+constexpr std::array<std::uint8_t, 1> offer_to_close{0xFE};
 
 }  // namespace
 
@@ -41,6 +43,7 @@ PeerLink::~PeerLink() {
 }
 
 void PeerLink::send(Flow flow, ByteView head, const SharedBytes& body) {
+  used_ = true;
   if (connection_) {
     connection_->send(flow, head, body);
     return;
@@ -61,6 +64,22 @@ std::vector<PeerLink::Waiting> PeerLink::take_waiting() {
 void PeerLink::keep_connected() {
   kept_ = true;
   if (!connection_ && phase_ == Phase::idle) call();
+}
+
+void PeerLink::review_use() {
+  offered_to_close_ = is_idle();
+  used_ = false;
+  if (offered_to_close_) connection_->send(Flow{}, offer_to_close, nullptr);
+}
+
+void PeerLink::on_frame(ByteView frame) {
+  if (!std::ranges::equal(frame, offer_to_close)) {
+    used_ = true;
+    return deliver(station_, receiver_, peer_, frame);
+  }
+  if (!is_idle()) return;
+  connection_->close();
+  lose("it was idle", false);
 }
 
 /// How long a round trip may take before it is better to start afresh than to wait for TCP's retry.
@@ -150,7 +169,7 @@ void PeerLink::begin_attempt(Stream stream) {
               : "this node cannot open the link's UDP socket, or the path's MTU is too small"));
   };
   Conduit::Handlers handlers{.greeting = [this](ByteView frame) { on_greeting(frame); },
-                             .frame = [this](ByteView frame) { deliver(station_, receiver_, peer_, frame); },
+                             .frame = [this](ByteView frame) { on_frame(frame); },
                              .closed = on_closed,
                              .obstructed = on_obstructed};
   attempt_ =
@@ -217,6 +236,8 @@ void PeerLink::establish(ByteView secret) {
   end_attempt();
   connection_->start(secret, side);
   for (const Waiting& frame : take_waiting()) connection_->send(frame.flow, frame.head, frame.body);
+  used_ = true;
+  offered_to_close_ = false;
   backoff_ = {};
   failing_since_.reset();
   if (!std::exchange(last_failure_, {}).empty()) {
@@ -235,6 +256,7 @@ void PeerLink::watch_certificates() {
 
 void PeerLink::lose(const std::string& reason, bool fault) {
   const bool lapsed = std::exchange(connection_, nullptr)->needs_renewal();
+  if (offered_to_close_ && used_) wanted_ = true;  // Frames that followed the offer may be lost.
   if (fault) station_.warn(fmt::format("hung up on {}: {}", station_.describe(peer_.node), reason));
   if (phase_ == Phase::idle) rest(fault && !lapsed ? pause_after_refusal : first_backoff);
   receiver_.on_peer_lost(peer_);

@@ -7,6 +7,8 @@
 // has come, the called side keeps its old connection: the call may be a stale one that waited out a pause.
 //
 // A node whose certificate has been renewed calls again while the old connection still works.
+//
+// An end that has no use for an idle connection says so, and the other closes it if it has none either.
 
 #include <mutex>
 #include <random>
@@ -34,7 +36,11 @@ class PeerLink {
   }
   /// Connects now and after every loss, whether or not there is anything to send.
   void keep_connected();
-  void stop_keeping() { kept_ = false; }
+  /// Once there is a connection, it stays however idle it is.
+  void keep_open() { stays_open_ = true; }
+  void stop_keeping() { kept_ = stays_open_ = false; }
+  /// Offers to close the connection if it has carried nothing since the last call.
+  void review_use();
   /// Takes a call from the peer, whose Hello has been checked.
   void answer(Stream stream);
 
@@ -66,6 +72,8 @@ class PeerLink {
   void on_greeting(ByteView frame);
   [[nodiscard]] std::optional<std::string> objection_to(ByteView reply) const;
   void establish(ByteView secret);
+  void on_frame(ByteView frame);
+  [[nodiscard]] bool is_idle() const { return connection_ && !kept_ && !stays_open_ && !used_; }
   void watch_certificates();
   void lose(const std::string& reason, bool fault);
 
@@ -92,6 +100,9 @@ class PeerLink {
   std::size_t waiting_bytes_ = 0;
   bool wanted_ = false;
   bool kept_ = false;
+  bool stays_open_ = false;
+  bool used_ = false;  // These two are since the last review.
+  bool offered_to_close_ = false;
 
   // The call that is being made or answered.
   Phase phase_ = Phase::idle;

@@ -22,6 +22,15 @@ void Transport::keep_connected(WorkerAddress peer) {
   if (station_.nodes.get()->has(peer) && !station_.spec_of(peer.node).retired) link_to(peer).keep_connected();
 }
 
+void Transport::keep_open(WorkerAddress peer) {
+  if (peer.node != self_.node && station_.nodes.get()->has(peer)) link_to(peer).keep_open();
+}
+
+void Transport::close_idle_links() {
+  links_reviewed_at_ = monotonic();
+  for (auto& [peer, link] : links_) link.review_use();
+}
+
 void Transport::keep_none_connected() {
   for (auto& [peer, link] : links_) link.stop_keeping();
 }
@@ -86,6 +95,8 @@ Duration Transport::flush() {
       neighbour.transport->post_frames(self_, std::exchange(neighbour.frames, {}));
   }
   const Duration now = monotonic();
+  constexpr Duration longest_idle = std::chrono::seconds{15};
+  if (now - links_reviewed_at_ > longest_idle) close_idle_links();
   Duration due = forever;
   for (Conduit* conduit : exchange_.conduits) due = std::min(due, conduit->pump(now));
   loop_.flush();

@@ -24,8 +24,13 @@ class Transport final : public shard::Network {
   void add_neighbour(Transport& neighbour);
   /// Stays connected to a worker of another node, so that the first frame to it waits for no handshake.
   void keep_connected(WorkerAddress peer);
-  /// Links that are up stay so, but none is made again until there is something to send.
+  /// Makes no connection to that worker, but never closes one for being idle.
+  void keep_open(WorkerAddress peer);
+  /// Undoes those two. Links that are up stay so while they are in use.
   void keep_none_connected();
+  /// Ends the connections that neither end keeps, and that have carried nothing since the last call. `flush`
+  /// calls it now and then.
+  void close_idle_links();
 
   /// These two take a call whose Hello has been checked. Any thread may call them.
   void answer_peer(const protocol::PeerPurpose& caller, Stream stream);
@@ -66,6 +71,7 @@ class Transport final : public shard::Network {
   ClientTable clients_;
   TunnelDesk desk_{loop_, receiver_, clients_.rations()};
   std::map<WorkerAddress, PeerLink> links_;
+  Duration links_reviewed_at_ = monotonic();
   Detours detours_;
   std::map<std::uint32_t, Neighbour> neighbours_;
   std::atomic<std::size_t> posted_bytes_ = 0;  // From neighbours, and not yet delivered.

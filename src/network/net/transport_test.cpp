@@ -195,6 +195,34 @@ TEST_F(Network, ASendMakesTheConnectionAndTheAnswerSharesIt) {
   EXPECT_THAT(node(2).events, IsEmpty());
 }
 
+TEST_F(Network, AnIdleConnectionEndsAndTheNextSendMakesAnother) {
+  node(0).send(1, "one");
+  run_until([&] { return node(1).frames.size() == 1; });
+  node(1).transport.close_idle_links();
+  for (int review = 0; review < 2; ++review) node(0).transport.close_idle_links();
+  run_until([&] { return node(0).events.size() == 2; });
+  node(1).send(0, "two");
+  run_until([&] { return !node(0).frames.empty(); });
+  EXPECT_THAT(node(0).events, ElementsAre("connected 1", "lost 1", "connected 1"));
+  EXPECT_THAT(node(1).frames, ElementsAre("0.0: one"));
+  for (const NodeId id : {0, 1}) EXPECT_THAT(node(id).warnings, IsEmpty());
+}
+
+TEST_F(Network, AConnectionStaysWhileItIsUsedOrOneEndKeepsIt) {
+  const auto send_after_reviews = [this](int reviews) {
+    for (; reviews > 0; --reviews) {
+      for (const NodeId id : {0, 1}) node(id).transport.close_idle_links();
+    }
+    node(1).frames.clear();
+    node(0).send(1, "still there");
+    run_until([&] { return !node(1).frames.empty() || node(1).events.size() > 1; });
+  };
+  for (int round = 0; round < 3; ++round) send_after_reviews(1);
+  node(1).transport.keep_open({0, 0});
+  send_after_reviews(3);
+  EXPECT_THAT(node(1).events, ElementsAre("connected 0"));
+}
+
 TEST_F(Network, CallsThatCrossEndInOneConnection) {
   node(1).transport.keep_connected({0, 0});
   connect(0, 1);

@@ -1,6 +1,7 @@
 #include "node/worker_thread.hpp"
 
 #include "base/random.hpp"
+#include "link/search.hpp"
 #include "model/complete_readers.hpp"
 #include "model/heir_timing.hpp"
 #include "model/node_map.hpp"
@@ -246,18 +247,26 @@ void WorkerThread::heed_verdicts() {
 }
 
 /// Only the pairs that talk when all is well, or once one heir has taken over. The rest connect when they
-/// must.
+/// must, and stay connected if a takeover that cannot wait may need them.
 void WorkerThread::connect_ahead(const ShardSpec& spec, const Places& places) {
   const auto connect = [&](WorkerAddress peer) {
     if (peer.node != self_.node) transport_.keep_connected(peer);
   };
   for (std::size_t copy = 0; copy < spec.copies.size(); ++copy) connect(holder_of(spec.copies, places, copy));
-  const auto first_home = [this](ShardId shard, const std::vector<WorkerAddress>& planned) {
-    return nodes_->sites_of(shard, planned).homes.front();
+  const auto keep_open = [this](const Sites& sites) {
+    for (const WorkerAddress peer : sites.all()) transport_.keep_open(peer);
   };
-  if (first_home(spec.id, spec.copies) != self_ && heir_timing(spec).wait == Duration{}) return;
-  for (const OutboundLinkSpec& link : spec.outbound) connect(first_home(link.to, link.copies));
-  for (const InboundLinkSpec& link : spec.inbound) connect(first_home(link.from, link.copies));
+  const Sites own = nodes_->sites_of(spec.id, spec.copies);
+  keep_open(own);
+  const bool may_be_heir = heir_timing(spec).wait > Duration{};
+  const auto prepare_link = [&](const Sites& far, bool can_wait) {
+    if (own.homes.front() == self_ || (may_be_heir && !can_wait)) connect(far.homes.front());
+    if (!can_wait) keep_open(far);
+  };
+  for (const OutboundLinkSpec& out : spec.outbound)
+    prepare_link(nodes_->sites_of(out.to, out.copies), link::calls_one_copy(out));
+  for (const InboundLinkSpec& in : spec.inbound)
+    prepare_link(nodes_->sites_of(in.from, in.copies), link::calls_one_copy(spec));
 }
 
 Duration WorkerThread::longest_nap() const {
