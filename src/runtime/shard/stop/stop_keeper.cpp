@@ -15,6 +15,10 @@ constexpr int patience = 12;               // Three seconds: enough for a coordi
 constexpr int patience_before_asking = 5;  // A coordinator of 5,000 shards comes by once a second.
 constexpr int time_to_exit = 6;            // A coordinator repeats itself twice a second.
 
+/// So many shards see a planned stop through whatever the decider does, since its node may be cut off from
+/// some.
+constexpr ShardId standing_coordinators = 4;
+
 constexpr Duration overdue_after = 500ms;
 
 /// A replay must make those ticks again. Only timers with `skip` have any, and logs from before format 4.
@@ -142,6 +146,7 @@ void StopKeeper::on_answer(const StopAnswer& answer) {
   if (decides() || answer.serial < least_serial_) return;
   least_serial_ = answer.serial + 1;
   unanswered_ = 0;
+  decider_lacks_stop_ = !answer.stop;
   const order::State& state = parts_.state;
   const history::Stops& decided = answer.stops;
   const std::optional<Tag> own = state.stop;
@@ -201,6 +206,15 @@ bool StopKeeper::must_be_seen_through() const {
   return stops_.has_taken_place() || is_planned() || (parts_.state.stop_requested && !may_be_over_);
 }
 
+bool StopKeeper::is_to_coordinate() const {
+  if (!is_planned()) return unattended_ > patience;
+  // Every shard has the planned stop, and one coordinator is enough. So they take turns, in growing groups.
+  const ShardId self = parts_.spec.id;
+  if (unattended_ <= patience * (1 + static_cast<int>(std::bit_width(self)))) return false;
+  // A coordinator calls every node. It can do nothing without the decider, which sees to a stop that it has.
+  return decides() || self < standing_coordinators || (decider_lacks_stop_ && !waits_for_decider());
+}
+
 bool StopKeeper::waits_for_decider() const {
   return unanswered_ > patience_before_asking && parts_.state.stop;
 }
@@ -217,9 +231,7 @@ bool StopKeeper::review() {
   unattended_ = parts_.state.stop ? unattended_ + 1 : 0;
   if (unattended_ > patience_before_asking) ask();
   if (must_be_seen_through()) {
-    // Every shard has the planned stop, and one coordinator is enough. So they take turns, in growing groups.
-    const int turn = is_planned() ? static_cast<int>(std::bit_width(parts_.spec.id)) : 0;
-    if (unattended_ > patience * (1 + turn)) hand_to_node();
+    if (is_to_coordinate()) hand_to_node();
   } else if (decides() && unattended_ > patience) {
     parts_.observer.warn(parts_.spec, "whoever began the stop has gone, so the federation goes on");
     end(parts_.state.stop->time);

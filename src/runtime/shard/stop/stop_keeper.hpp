@@ -46,6 +46,7 @@ class StopKeeper {
   [[nodiscard]] bool decides() const { return plan_.decider == parts_.spec.id; }
   [[nodiscard]] bool is_planned() const { return planned_.time <= parts_.engine.now(); }
   [[nodiscard]] bool must_be_seen_through() const;
+  [[nodiscard]] bool is_to_coordinate() const;
   [[nodiscard]] bool has_agreed() const;
   void log() { parts_.note(stops_); }
   void halt_from(Tag tag);
@@ -68,7 +69,8 @@ class StopKeeper {
   const StopPlan& plan_;
   StopLine& line_;
   Tag planned_;
-  bool may_be_over_ = false;  // The stop that an earlier leader left, until the decider has answered.
+  bool may_be_over_ = false;         // The stop that an earlier leader left, until the decider has answered.
+  bool decider_lacks_stop_ = false;  // By its last answer.
   std::optional<std::pair<std::uint64_t, Tag>> agreed_;  // The number and tag of a committed proposal.
   protocol::DecidedStop sealed_;
   protocol::DecidedStop committed_;
