@@ -13,7 +13,7 @@ namespace tw::gather {
 struct ReleaseColumns {
   std::vector<ShardId> shards;  // These four have an item for each moment.
   std::vector<Duration> tag_steps;
-  std::vector<Duration> lags;
+  std::vector<Duration> release_steps;  // Those are whole grains, which a lag is not.
   std::vector<std::uint32_t> counts;
   std::vector<std::uint32_t> federates;
 

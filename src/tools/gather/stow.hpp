@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/stored_fields.hpp"
-#include "report/spans.hpp"
+#include "gather/gaps.hpp"
 
 namespace tw::gather {
 
@@ -18,13 +18,14 @@ concept LeftToCodec = detail::layout<T>
 .fixed || std::is_same_v<T, std::string>;
 
 template <class T>
+concept StoredAsGaps = std::is_same_v<T, report::Spans> || std::is_same_v<T, report::Trail>;
+
+template <class T>
 void stow(Bytes& out, const T& value) {
   if constexpr (LeftToCodec<T>) {
     encode(out, value);
-  } else if constexpr (std::is_same_v<T, report::Spans>) {
-    std::vector<std::array<Time::rep, 2>> ends;
-    for (const auto& span : value) ends.push_back({span.lower(), span.upper()});
-    encode(out, ends);
+  } else if constexpr (StoredAsGaps<T>) {
+    put_gaps(out, value);
   } else if constexpr (detail::is_a<T, std::pair>) {
     stow(out, value.first);
     stow(out, value.second);
@@ -41,10 +42,8 @@ template <class T>
 void unstow(ByteView& in, T& value, std::uint32_t format) {
   if constexpr (LeftToCodec<T>) {
     decode_stored(in, value, format);
-  } else if constexpr (std::is_same_v<T, report::Spans>) {
-    std::vector<std::array<Time::rep, 2>> ends;
-    decode(in, ends);
-    for (const auto& [from, until] : ends) value.add({from, until});
+  } else if constexpr (StoredAsGaps<T>) {
+    take_gaps(in, value);
   } else if constexpr (detail::is_a<T, std::pair>) {
     unstow(in, value.first, format);
     unstow(in, value.second, format);

@@ -5,6 +5,7 @@
 #include "audit/verifier.hpp"
 #include "folder/packed_file.hpp"
 #include "gather/stow.hpp"
+#include "report/blindness.hpp"
 
 namespace tw::gather {
 namespace {
@@ -57,11 +58,15 @@ Summary sum_up(const std::filesystem::path& node_folder) {
     reader.last = entry.index;
   });
 
+  std::vector<report::Tally> tallies(plan.shards.size());
+  for (auto& [id, reader] : readers) tallies[id] = reader.tally.take();
+  report::forget_needless_tags(plan, graph, paths, tallies);
+
   const Reading last = summary.readings.empty() ? Reading{} : summary.readings.back();
   for (auto& [id, reader] : readers) {
-    const bool stop_completed = last.stop_completed && !reader.tally.tally().went_on_after(last.stopped);
+    const bool stop_completed = last.stop_completed && !tallies[id].went_on_after(last.stopped);
     audit::Findings findings = verifier.finish_alone(id, stop_completed);
-    summary.copies.push_back({id, reader.last_term, reader.last, reader.tally.take(), findings.shards[id],
+    summary.copies.push_back({id, reader.last_term, reader.last, std::move(tallies[id]), findings.shards[id],
                               std::move(findings.violations), findings.pending, reader.digests.take(),
                               audit::lacks_log(folder.log_path(id))});
   }

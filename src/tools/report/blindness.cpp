@@ -73,6 +73,12 @@ std::vector<SharedSpans> spread(const audit::Graph& graph, std::vector<Spans> ow
 
 constexpr Span all_time{Time::min(), forever};
 
+std::vector<Time> times_in(const Trail& trail) {
+  std::vector<Time> times;
+  trail.list({}, all_time, times);
+  return times;
+}
+
 /// The tags of a connection's messages, without its delay.
 std::vector<Time> sent_on(const audit::Graph& graph, const std::vector<Tally>& tallies,
                           const audit::Source& source) {
@@ -115,9 +121,7 @@ void add_missed(const audit::Graph& graph, const std::vector<Tally>& tallies, st
       const audit::Source& source = graph.sources(id)[place];
       if (!is_held(graph, id, source)) continue;
       const std::vector<Time> sent = sent_on(graph, tallies, source);
-      std::vector<Time> missed;
-      trail.list({}, all_time, missed);
-      for (const Time time : missed) {
+      for (const Time time : times_in(trail)) {
         const auto next = std::ranges::upper_bound(sent, time - source.delay.after);
         const Time end = end_of_hold(graph.federate(id), time,
                                      next == sent.end() ? forever : later_by(*next, source.delay.after));
@@ -125,6 +129,78 @@ void add_missed(const audit::Graph& graph, const std::vector<Tally>& tallies, st
       }
     }
   }
+}
+
+/// `own` has further tags at which each federate is taken to be blind.
+std::vector<SharedSpans> blindness_with(const audit::Graph& graph, const std::vector<Tally>& tallies,
+                                        std::vector<Spans> own) {
+  for (const Tally& tally : tallies) {
+    for (const auto& [id, spans] : tally.timed_out) own[id] = spans + own[id];
+  }
+  std::vector<SharedSpans> blind = spread_timeouts(graph, own);
+  add_missed(graph, tallies, own);
+  const std::vector<SharedSpans> behind = spread(
+      graph, std::move(own), [&](FederateId id, const audit::Source& source, const SharedSpans& senders) {
+        if (senders->empty() || !is_held(graph, id, source)) return delayed(senders, source.delay.after);
+        return held(graph.federate(id), sent_on(graph, tallies, source), source.delay.after, *senders);
+      });
+  for (FederateId id = 0; id < graph.size(); ++id) absorb(blind[id], behind[id]);
+  return blind;
+}
+
+/// Takes each tardy message from another shard to have blinded its receiver for as long as any can.
+std::vector<SharedSpans> most_blindness(const audit::Graph& graph, const std::vector<Tally>& tallies) {
+  std::vector<Spans> own(graph.size());
+  for (const Tally& tally : tallies) {
+    for (const auto& [input, trail] : tally.footprints.tardy) {
+      const auto [id, place] = input;
+      if (graph.shard(graph.sources(id)[place].sender).id == graph.shard(id).id) continue;
+      for (const Time time : times_in(trail))
+        own[id].add({time.count(), later_by(time, longest_hold).count()});
+    }
+  }
+  return blindness_with(graph, tallies, std::move(own));
+}
+
+/// By id: whether a federate of another shard is upstream that has inputs, and so may be blind.
+std::vector<bool> find_fed_from_outside(const audit::Graph& graph) {
+  std::vector<std::vector<FederateId>> readers(graph.size());
+  std::vector<FederateId> open;
+  for (FederateId id = 0; id < graph.size(); ++id) {
+    for (const audit::Source& source : graph.sources(id)) {
+      if (graph.sources(source.sender).empty()) continue;
+      (graph.shard(source.sender).id == graph.shard(id).id ? readers[source.sender] : open).push_back(id);
+    }
+  }
+  std::vector<bool> fed(graph.size());
+  while (!open.empty()) {
+    const FederateId id = open.back();
+    open.pop_back();
+    if (!fed[id]) open.insert(open.end(), readers[id].begin(), readers[id].end());
+    fed[id] = true;
+  }
+  return fed;
+}
+
+Trail steps_at_ticks(const FederateSpec& federate, const Trail& steps) {
+  Trail ticks;
+  for (const Time time : times_in(steps)) {
+    if (ticks_at(federate, time)) ticks.add(time);
+  }
+  return ticks;
+}
+
+/// The messages that `held` and `add_missed` look at.
+Trail messages_that_matter(const std::vector<Time>& sent, const Spans& blind,
+                           const std::vector<Time>& missed) {
+  std::vector<bool> kept(sent.size() + 1);
+  for (const Time time : missed) kept[std::ranges::upper_bound(sent, time) - sent.begin()] = true;
+  Trail trail;
+  for (std::size_t place = 0; place < sent.size(); ++place) {
+    if (boost::icl::contains(blind, sent[place].count())) kept[place] = kept[place + 1] = true;
+    if (kept[place]) trail.add(sent[place]);
+  }
+  return trail;
 }
 
 }  // namespace
@@ -137,19 +213,42 @@ std::vector<SharedSpans> spread_timeouts(const audit::Graph& graph, std::vector<
 }
 
 std::vector<SharedSpans> find_blindness(const audit::Graph& graph, const std::vector<Tally>& tallies) {
-  std::vector<Spans> own(graph.size());
-  for (const Tally& tally : tallies) {
-    for (const auto& [id, spans] : tally.timed_out) own[id] = spans;
+  return blindness_with(graph, tallies, std::vector<Spans>(graph.size()));
+}
+
+void forget_needless_tags(const Plan& plan, const audit::Graph& graph, const Paths& paths,
+                          std::vector<Tally>& tallies) {
+  const std::vector<SharedSpans> blind = most_blindness(graph, tallies);
+  const std::vector<bool> fed_from_outside = find_fed_from_outside(graph);
+  for (const ShardSpec& shard : plan.shards) {
+    Footprints& footprints = tallies[shard.id].footprints;
+    for (auto& [id, steps] : footprints.steps) {
+      if (!paths.every_step[id]) steps = steps_at_ticks(graph.federate(id), steps);
+    }
+    std::vector<bool> stays_whole = paths.owing[shard.id];
+    // Any of these messages may have been tardy at the other end.
+    for (const OutboundLinkSpec& link : shard.outbound) {
+      for (const Channel channel : link.channels) stays_whole[channel] = true;
+    }
+    std::map<Channel, FederateId> senders;
+    std::map<Channel, std::vector<Time>> missed;
+    for (const FederateSpec& reader : shard.federates) {
+      for (std::uint32_t input = 0; const audit::Source& source : graph.sources(reader.id)) {
+        const auto tardy = footprints.tardy.find({reader.id, input++});
+        if (graph.shard(source.sender).id != shard.id) continue;
+        senders[source.channel] = source.sender;
+        if (tardy == footprints.tardy.end()) continue;
+        for (const Time time : times_in(tardy->second))
+          missed[source.channel].push_back(time - source.delay.after);
+      }
+    }
+    for (const auto& [channel, sender] : senders) {
+      const auto trail = footprints.messages.find(channel);
+      if (trail == footprints.messages.end() || stays_whole[channel] || fed_from_outside[sender]) continue;
+      Trail rest = messages_that_matter(times_in(trail->second), *blind[sender], missed[channel]);
+      if (rest.runs.size() < trail->second.runs.size()) trail->second = std::move(rest);
+    }
   }
-  std::vector<SharedSpans> blind = spread_timeouts(graph, own);
-  add_missed(graph, tallies, own);
-  const std::vector<SharedSpans> behind = spread(
-      graph, std::move(own), [&](FederateId id, const audit::Source& source, const SharedSpans& senders) {
-        if (senders->empty() || !is_held(graph, id, source)) return delayed(senders, source.delay.after);
-        return held(graph.federate(id), sent_on(graph, tallies, source), source.delay.after, *senders);
-      });
-  for (FederateId id = 0; id < graph.size(); ++id) absorb(blind[id], behind[id]);
-  return blind;
 }
 
 }  // namespace tw::report

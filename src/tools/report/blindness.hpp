@@ -27,4 +27,9 @@ inline constexpr Duration blind_memory = 5 * longest_hold;
 /// message that falls on a tick of its receiver counts for that tick alone.
 std::vector<SharedSpans> find_blindness(const audit::Graph& graph, const std::vector<Tally>& tallies);
 
+/// Drops the tags of steps and messages that can change no figure, whatever happened in other shards. Each
+/// tally is either of a shard's whole history, or empty.
+void forget_needless_tags(const Plan& plan, const audit::Graph& graph, const Paths& paths,
+                          std::vector<Tally>& tallies);
+
 }  // namespace tw::report

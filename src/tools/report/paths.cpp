@@ -57,22 +57,26 @@ std::vector<Lead> leads_to(const audit::Graph& graph, std::span<const FederateId
   return leads;
 }
 
-Paths::Paths(const Plan& plan, const audit::Graph& graph) : federates(graph.size()), holders(graph.size()) {
+Paths::Paths(const Plan& plan, const audit::Graph& graph)
+    : federates(graph.size()), every_step(graph.size()), holders(graph.size()) {
   for (const ShardSpec& shard : plan.shards) channels.emplace_back(shard.own_channels());
   std::vector<FederateId> members;
   for (const Budget& budget : plan.budgets)
     members.insert(members.end(), budget.federates.begin(), budget.federates.end());
   for (const FederateId id : members) {
+    every_step[id] = true;
     for (const OutputSpec& output : graph.federate(id).outputs)
       std::fill_n(channels[graph.shard(id).id].begin() + output.first_channel, output.width, true);
   }
   for (const Lead& lead : leads_to(graph, members)) {
     federates[lead.federate] = true;
+    if (lead.inputs != 0) every_step[lead.federate] = true;
     for (const audit::Source& source : graph.sources(lead.federate)) {
       if ((lead.inputs & abi::bit(source.port)) != 0)
         channels[graph.shard(source.sender).id][source.channel] = true;
     }
   }
+  owing = channels;
 
   std::vector<bool> visited(graph.size());
   for (std::vector<FederateId> open = std::move(members); !open.empty();) {

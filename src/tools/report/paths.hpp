@@ -32,8 +32,10 @@ bool is_held(const audit::Graph& graph, FederateId receiver, const audit::Source
 struct Paths {
   Paths(const Plan& plan, const audit::Graph& graph);
 
-  std::vector<bool> federates;              // By id.
+  std::vector<bool> federates;   // By id.
+  std::vector<bool> every_step;  // By id. Of the other federates, only the steps at their ticks count.
   std::vector<std::vector<bool>> channels;  // By shard, and own channel.
+  std::vector<std::vector<bool>> owing;     // Those of them that bear on what was owed.
   std::vector<bool> holders;                // By id: those upstream of a member that have a held input.
 };
 

@@ -1,0 +1,1 @@
+tagwarden_tests(many_nodes tw_gather tw_sim)
