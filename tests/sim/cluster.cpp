@@ -226,6 +226,7 @@ void Cluster::send(WorkerAddress from, WorkerAddress to, Bytes frame) {
       std::holds_alternative<shard::FillRequest>(from_bytes<shard::MoveMessage>(rest)))
     host(from.node).volumes().at(envelope.to).was_prefilled = true;
   if (wiretap) wiretap(frame);
+  if (from.node != to.node) happenings.connections.insert({std::min(from, to), std::max(from, to)});
   if (wires && from.node != to.node) return wires->send(from, to, frame);
   fabric.carry(from.node, to.node, [this, from, to, frame = std::make_shared<const Bytes>(std::move(frame))] {
     host(to.node).post(to.worker,

@@ -47,6 +47,8 @@ struct Happenings {
   std::vector<Release> releases;
   std::map<ShardId, std::vector<protocol::Owing>> behind;  // At each shard's last full status.
   std::map<FederateId, std::size_t> overruns;
+  /// The connections that real nodes would have made for the frames so far, with the lower address first.
+  std::set<std::pair<WorkerAddress, WorkerAddress>> connections;
   /// The highest committed total of releases, timeouts and tardy messages that any leader has told of.
   std::map<FederateId, std::uint64_t> counted;
 };

@@ -185,6 +185,10 @@ void Host::start(const shard::ReplicaOptions& options) {
   options_.stop_plan = plan_stops(plan_);
   options_.feeds_complete = [this](FederateId id) { return find_complete_readers(plan_)[id] != nullptr; };
   if (module.id != unknown_code) options_.codes = &process_->code;
+  if (nodes_->cluster().nodes.size() > shard::RelayTree::roots) {
+    constexpr std::uint32_t relay = shard::RelayTree::relaying_worker;
+    process_->threads.try_emplace(relay, *this, relay, process_->code.catalog());
+  }
   try {
     for (const auto& [shard, volume] : volumes_) open(shard);
     stand_by_for_new_shards();

@@ -19,10 +19,9 @@ inline bool is_sign_of_life(Flow flow) {
 /// Copies of one shard get round a broken path by electing, which its neighbours cannot.
 inline bool may_take_detour(Flow flow) {
   using Kind = shard::Envelope::Kind;
-  const auto kind = static_cast<Kind>(flow >> 56U);
-  return kind == Kind::link_control || kind == Kind::parcel || kind == Kind::stop_question ||
-         kind == Kind::stop_answer || kind == Kind::claim || kind == Kind::claims ||
-         kind == Kind::settings_question || kind == Kind::settings_answer || kind == Kind::move;
+  const shard::Envelope envelope{static_cast<Kind>(flow >> 56U)};
+  return envelope.between_shards() || envelope.asks_decider() || envelope.may_be_from_decider() ||
+         envelope.kind == Kind::relayed;
 }
 
 }  // namespace tw::net

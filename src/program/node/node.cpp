@@ -246,6 +246,8 @@ void Node::open_shards() {
          ++number)
       workers_.try_emplace(number, surroundings, number);
   }
+  if (nodes->cluster().nodes.size() > shard::RelayTree::roots)
+    workers_.try_emplace(shard::RelayTree::relaying_worker, surroundings, shard::RelayTree::relaying_worker);
   const auto give = [&](const ShardSpec& spec, void (WorkerThread::*how)(const ShardSpec&)) {
     const std::uint32_t number = nodes->worker_on(setup_.station.node, spec.copies).worker;
     (workers_.try_emplace(number, surroundings, number).first->second.*how)(spec);

@@ -80,9 +80,10 @@ void Locator::answer(WorkerAddress from, ShardId shard, const Invitation& invita
   lodging_.take(*lodger.planned, invitation.to_fill);
 }
 
-void Locator::redirect(WorkerAddress from, ShardId shard) {
-  if (may_hold(shard) && likely_holders(shard).size() > known_.at(shard).planned.size())
-    send_move(network_, from, shard, Whereabouts{places_of(shard), true});
+std::optional<Bytes> Locator::redirection(ShardId shard) const {
+  if (!may_hold(shard) || likely_holders(shard).size() <= known_.at(shard).planned.size())
+    return std::nullopt;
+  return to_other_copy(Envelope::Kind::move, shard, MoveMessage{Whereabouts{places_of(shard), true}});
 }
 
 }  // namespace tw::shard

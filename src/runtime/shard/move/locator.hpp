@@ -35,8 +35,8 @@ class Locator {
   void give_up(ShardId shard) { lodging_.give_up(*lodgers_.at(shard).planned); }
   /// `copies` is how many the worker has.
   void answer(WorkerAddress from, ShardId shard, const Invitation& invitation, std::size_t copies);
-  /// That worker has asked this one a question for the shard's leader.
-  void redirect(WorkerAddress from, ShardId shard);
+  /// The frame, if any, for a worker that has asked this one a question for the shard's leader.
+  [[nodiscard]] std::optional<Bytes> redirection(ShardId shard) const;
   /// The copy whose place this worker has, or `none`.
   [[nodiscard]] std::uint32_t named_copy(ShardId shard, const Places& news) const;
 

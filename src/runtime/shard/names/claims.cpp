@@ -4,12 +4,9 @@
 
 namespace tw::shard {
 
-Duration send_claim(Claimant& claimant, ShardId from, ShardId keeper, std::span<const WorkerAddress> holders,
-                    Network& network, Duration now) {
-  if (const std::optional<ClaimRequest> request = claimant.next_request(now)) {
-    const Bytes frame = to_shard(Envelope::Kind::claim, keeper, from, *request);
-    for (const WorkerAddress copy : holders) network.send(copy, frame, nullptr);
-  }
+Duration send_claim(Claimant& claimant, ShardId from, ShardId keeper, StopLine& line, Duration now) {
+  if (const std::optional<ClaimRequest> request = claimant.next_request(now))
+    line.tell_holders(to_shard(Envelope::Kind::claim, keeper, from, *request), now);
   return std::chrono::milliseconds{10};  // Another thread may get the answer.
 }
 
@@ -24,8 +21,7 @@ void answer_claim(const CopyContext& copy, Tables& tables, CommitGate& gate, Wor
   if (request.judged_against == tables.claims.size() && !request.claim.types.empty())
     log_claim(request.claim, tables, gate, copy.options.claimant);
   Bytes frame = to_shard(Envelope::Kind::claims, its_shard, copy.spec.id, tables.claims);
-  gate.after_commit(
-      [&network = copy.network, from, frame = std::move(frame)] { network.send(from, frame, nullptr); });
+  gate.after_commit([&line = copy.stop_line, from, frame = std::move(frame)] { line.tell(from, frame); });
 }
 
 }  // namespace tw::shard

@@ -50,8 +50,8 @@ Duration Takeover::pursue_claim() {
   lacks_names_ = copy_.decides_stops() ? !claimant.objections().empty() : !claimant.may_run(copy_.spec);
   review_reluctance();
   if (!is_claiming_) return forever;
-  return send_claim(claimant, copy_.spec.id, copy_.options.stop_plan.decider, copy_.stop_line.holders(),
-                    copy_.network, copy_.monotonic());
+  return send_claim(claimant, copy_.spec.id, copy_.options.stop_plan.decider, copy_.stop_line,
+                    copy_.monotonic());
 }
 
 bool Takeover::stand_by() {

@@ -100,7 +100,7 @@ void SettingsKeeper::ask() {
   const StopPlan& plan = parts_.copy.options.stop_plan;
   if (parts_.copy.decides_stops()) return on_question(parts_.copy.self, self, question);
   parts_.copy.stop_line.tell_decider(
-      to_shard(Envelope::Kind::settings_question, plan.decider, self, question));
+      to_shard(Envelope::Kind::settings_question, plan.decider, self, question), parts_.copy.monotonic());
 }
 
 void SettingsKeeper::on_question(WorkerAddress from, ShardId its_shard, const SettingsQuestion& question) {

@@ -51,9 +51,7 @@ Duration StopLine::poll(Duration now) {
   const StopQuestion question{next_serial_++, is_new_, resume_at_};
   const Bytes frame = to_other_copy(Envelope::Kind::stop_question, decider_, question);
   is_searching_ = asking_since_ && now - *asking_since_ > (in_reach_.empty() ? short_wait : long_wait);
-  for (const WorkerAddress copy : holders()) {
-    if (asking_since_ || copy == likeliest_) network_.send(copy, frame, nullptr);
-  }
+  relays_.ask(asking_since_ ? holders() : std::span<const WorkerAddress>{&likeliest_, 1}, frame, now);
   asking_since_ = asking_since_.value_or(now);
   ask_at_ = now + std::clamp((now - *asking_since_) / 16, shortest_retry, longest_retry);
   return ask_at_ - now;
@@ -72,11 +70,7 @@ bool StopLine::hear(WorkerAddress from, const StopAnswer& answer) {
 }
 
 void StopLine::answer(WorkerAddress to, const StopAnswer& answer) {
-  network_.send(to, to_other_copy(Envelope::Kind::stop_answer, decider_, answer), nullptr);
-}
-
-void StopLine::tell_decider(ByteView frame) {
-  for (const WorkerAddress copy : copies_) tell(copy, frame);
+  tell(to, to_other_copy(Envelope::Kind::stop_answer, decider_, answer));
 }
 
 }  // namespace tw::shard

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "model/stop_plan.hpp"
-#include "shard/worker/environment.hpp"
+#include "shard/stop/relay_tree.hpp"
 
 namespace tw::shard {
 
@@ -27,7 +27,7 @@ struct StopAnswer {
 
 class StopLine {
  public:
-  explicit StopLine(Network& network) : network_(network) {}
+  explicit StopLine(RelayTree& relays) : relays_(relays) {}
 
   /// Only the first call counts. `seed` is different at every start.
   void open(const StopPlan& plan, std::optional<Time> resume_at, std::uint64_t seed);
@@ -59,11 +59,13 @@ class StopLine {
   void answer(WorkerAddress to, const StopAnswer& answer);
 
   // For the other business that shards have with the decider. Nothing is sent again.
-  void tell_decider(ByteView frame);
-  void tell(WorkerAddress to, ByteView frame) { network_.send(to, frame, nullptr); }
+  void tell_decider(ByteView frame, Duration now) { relays_.ask(copies_, frame, now); }
+  /// The same, but also wherever it is searching.
+  void tell_holders(ByteView frame, Duration now) { relays_.ask(holders(), frame, now); }
+  void tell(WorkerAddress to, ByteView frame) { relays_.answer(to, frame); }
 
  private:
-  Network& network_;
+  RelayTree& relays_;
   ShardId decider_ = 0;
   std::vector<WorkerAddress> copies_;
   std::vector<WorkerAddress> everywhere_;

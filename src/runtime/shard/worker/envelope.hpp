@@ -28,6 +28,7 @@ struct Envelope {
     move,
     proxy,
     sign_of_life,  // Of the consensus, but in a lane where no entry is ahead of it.
+    relayed,       // To or from the decider, by way of other nodes.
     beacon
   };
 
@@ -41,6 +42,14 @@ struct Envelope {
 
   [[nodiscard]] bool is_of_consensus() const { return kind == Kind::consensus || kind == Kind::sign_of_life; }
   [[nodiscard]] bool between_shards() const { return kind == Kind::link_control || kind == Kind::parcel; }
+  [[nodiscard]] bool asks_decider() const {
+    return kind == Kind::stop_question || kind == Kind::claim || kind == Kind::settings_question;
+  }
+  /// A `move` says where its copies have gone.
+  [[nodiscard]] bool may_be_from_decider() const {
+    return kind == Kind::stop_answer || kind == Kind::claims || kind == Kind::settings_answer ||
+           kind == Kind::move;
+  }
 
   void pack(Bytes& out) const {
     encode(out, kind);

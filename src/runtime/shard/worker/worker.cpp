@@ -14,7 +14,7 @@ Worker::Worker(WorkerAddress self, const abi::Catalog& catalog, Shelf& shelf, Cl
       shelf_(shelf),
       clock_(clock, node_clock, self),
       network_(network, clock_),
-      stop_line_(network),
+      relays_(self, network),
       presence_(network, clock, std::bind_front(&Worker::gather_signs, this)),
       observer_(observer),
       lodging_(lodging) {
@@ -119,6 +119,21 @@ void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {
   // Its sender does no work until it has heard of our clock, and we may have nothing else to tell it.
   if (envelope.kind == Envelope::Kind::beacon) network_.send(from, {}, nullptr);
   if (far_off_ || envelope.kind == Envelope::Kind::beacon) return;
+  if (envelope.kind == Envelope::Kind::relayed) return on_relayed_frame(from, frame);
+  if (envelope.asks_decider()) relays_.on_direct_question(from);
+  dispatch(from, envelope, frame);
+}
+
+void Worker::on_relayed_frame(WorkerAddress relay, ByteView message) {
+  std::optional<RelayTree::Delivery> delivery = relays_.receive(relay, message, clock_.source().monotonic());
+  if (!delivery) return;
+  const Envelope envelope = Envelope::unpack(delivery->frame);
+  if (!envelope.asks_decider() && !envelope.may_be_from_decider())
+    throw DecodeError("that kind of frame is never relayed");
+  dispatch(delivery->from, envelope, delivery->frame);
+}
+
+void Worker::dispatch(WorkerAddress from, const Envelope& envelope, ByteView frame) {
   if (envelope.kind == Envelope::Kind::stop_answer) {
     const auto answer = from_bytes<StopAnswer>(frame);
     if (!stop_line_.hear(from, answer)) return;
@@ -128,10 +143,9 @@ void Worker::on_peer_frame(WorkerAddress from, ByteView frame) {
   if (envelope.kind == Envelope::Kind::move)
     return on_move_frame(from, envelope.to, from_bytes<MoveMessage>(frame));
   const auto found = replicas_.find(envelope.to);
-  const bool is_question = envelope.kind == Envelope::Kind::stop_question ||
-                           envelope.kind == Envelope::Kind::claim ||
-                           envelope.kind == Envelope::Kind::settings_question;
-  if (locator_ && is_question) locator_->redirect(from, envelope.to);
+  if (locator_ && envelope.asks_decider()) {
+    if (const std::optional<Bytes> news = locator_->redirection(envelope.to)) relays_.answer(from, *news);
+  }
   if (found != replicas_.end()) return found->second->on_peer_frame(from, envelope, frame);
   // Where copies move, the sender may have another list of nodes.
   if (!locator_) throw DecodeError("the frame is for a shard that has no copy here");
@@ -143,6 +157,7 @@ void Worker::on_peer_connected(WorkerAddress peer) {
 }
 
 void Worker::on_peer_lost(WorkerAddress peer) {
+  relays_.on_lost(peer);
   stop_line_.on_lost(peer);
   for (auto& [shard, replica] : replicas_) replica->on_peer_lost(peer);
 }

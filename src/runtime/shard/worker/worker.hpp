@@ -78,6 +78,8 @@ class Worker {
   [[nodiscard]] Counters counters() const;
 
  private:
+  void on_relayed_frame(WorkerAddress relay, ByteView message);
+  void dispatch(WorkerAddress from, const Envelope& envelope, ByteView frame);
   void on_move_frame(WorkerAddress from, ShardId shard, MoveMessage message);
   void on_whereabouts(WorkerAddress from, ShardId shard, const Whereabouts& news);
   void relocate_decider();
@@ -99,7 +101,8 @@ class Worker {
   LesserShare copies_share_;
   bool far_off_ = false;
   BeaconNetwork network_;
-  StopLine stop_line_;  // Without beacons: who decides stops has no bearing on whose clocks are compared.
+  RelayTree relays_;  // Without beacons: who decides stops has no bearing on whose clocks are compared.
+  StopLine stop_line_{relays_};
   Presence presence_;
   Observer& observer_;
   Lodging* lodging_;
