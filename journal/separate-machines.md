@@ -65,7 +65,7 @@ An heir cannot help there, since it is as full as the leader. The shard goes bac
 With [entries that gather](cycle.md), the median leader made 265 commits a second and the busiest 726. One run on another cluster was 96.8% on time and 92.8% informed, with 306 takeovers. Most late decisions came from the node of the largest zone.
 
 That node had one more job. The first shard decides stops and settings, so every worker calls its three copies, and the planner had put the most burdened node first. Those copies held 256 sockets against a median of 108. The ring now begins among nodes of middling burden.
-**The hub itself remains**, and would hold over 2,000 sockets on 1,000 machines. A tree of shards that pass the questions on is the likely cure.
+The hub itself would have held over 2,000 sockets on 1,000 machines. [A tree of relays](hubs.md) has since removed it.
 
 Three more changes were tried on a third cluster, with the new ring. The reports were lost, since the first machine's files were too large to fetch and we gave the cluster back before we looked. So the new ring's gain is not known, and only these figures are left, from single runs in this order.
 
@@ -80,11 +80,11 @@ Three more changes were tried on a third cluster, with the new ring. The reports
 
 None was kept. In the one run whose logs were read, takeovers came in bunches just before the odd seconds of the wall clock, as [earlier stalls](small-machines.md#what-the-timings-showed) did every 2 s. That is the hosts' doing, but it tips over only machines that have little room.
 
-These runs also crashed five nodes, all while they saw a stop through. And they showed that when a stop of `--stop-at` cannot complete, every node in the end calls every other, which is not mended.
+These runs also crashed five nodes, all while they saw a stop through. And they showed that when a stop of `--stop-at` cannot complete, every node in the end calls every other, which has [since been bounded](hubs.md#everybody-became-a-coordinator).
 
 ## Sockets at the ledger
 
-At scale 10 the ledger's shard has 124 links. Each end calls all three copies of the other, with two sockets for each, so that makes about 750. Two cures were weighed, and neither was built.
+At scale 10 the ledger's shard has 124 links. Each end calls all three copies of the other, with two sockets for each, so that makes about 750. Two cures were weighed, and the second was [built later](hubs.md#links-called-all-three-copies).
 
 | Cure | Why not |
 |---|---|
