@@ -1,11 +1,8 @@
 #include "node/node.hpp"
 
-#include <fcntl.h>
-#include <sys/prctl.h>
-#include <sys/resource.h>
+#include <unistd.h>
 
 #include <boost/asio/posix/stream_descriptor.hpp>
-#include <csignal>
 #include <future>
 
 #include "base/overloaded.hpp"
@@ -29,11 +26,10 @@
 #include "node/meter.hpp"
 #include "node/monitor.hpp"
 #include "node/node_news.hpp"
+#include "node/process_setup.hpp"
 #include "node/service_manager.hpp"
 #include "node/setup.hpp"
 #include "node/worker_thread.hpp"
-#include "os/forks.hpp"
-#include "storage/followed_folders.hpp"
 
 namespace tw::node {
 namespace {
@@ -528,52 +524,6 @@ void Node::superseded(bool by_earlier) {
 
 void Node::see_stop_through(Tag earliest, std::uint64_t number) {
   loop_.post([this, earliest, number] { coordinate_stop(earliest, number); });
-}
-
-void prepare_process(const Options& options) {
-  ::prctl(PR_SET_NAME, "tagwarden");  // Started through /proc/self/exe, it would be listed as "exe".
-  std::signal(SIGPIPE, SIG_IGN);
-  os::cut_forks_loose();
-  rlimit files{};
-  ::getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &files);
-  // Once there are threads, whichever makes the kernel enlarge its table of descriptors stands still for tens
-  // of milliseconds. That would be a worker, in the middle of a failover.
-  constexpr rlim_t most_descriptors = 16'384;
-  ::close(::fcntl(STDERR_FILENO, F_DUPFD, static_cast<int>(std::min(files.rlim_cur, most_descriptors) - 1)));
-
-  if (!options.status_fd) return;
-  if (::fcntl(*options.status_fd, F_SETFL, O_NONBLOCK) < 0) {
-    throw Error("--status-fd {} is not an open descriptor", *options.status_fd);
-  }
-  ::fcntl(*options.status_fd, F_SETFD, FD_CLOEXEC);
-  os::withhold_from_forks(*options.status_fd);
-  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-}
-
-/// Users' code may change the working folder.
-Options with_absolute_paths(Options options, const std::filesystem::path& named_folder) {
-  for (auto* path : {&options.cluster, &options.data, &options.keys, &options.releases, &options.bookmarks}) {
-    if (!path->empty()) *path = std::filesystem::absolute(*path);
-  }
-  // Code follows a link that has been switched to another release, but the data stays where it is.
-  const auto anchor_code = [&](std::filesystem::path& path) {
-    std::error_code gone;
-    path = std::filesystem::exists(named_folder / path, gone)
-               ? std::filesystem::canonical(named_folder, gone) / path
-               : std::filesystem::absolute(path);
-  };
-  if (!options.federation.empty()) anchor_code(options.federation);
-  std::ranges::for_each(options.modules, anchor_code);
-  return options;
-}
-
-/// Keys that were given by their whole path are looked for there, whichever folder has been put in its place.
-void follow_folders(const Options& as_typed) {
-  if ((as_typed.keys.empty() ? as_typed.cluster : as_typed.keys).is_relative())
-    storage::follow_folder(std::filesystem::current_path());
-  storage::follow_folder(std::filesystem::absolute(as_typed.data / ""));
 }
 
 }  // namespace

@@ -1,0 +1,61 @@
+#include "node/process_setup.hpp"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/error.hpp"
+#include "os/forks.hpp"
+#include "storage/followed_folders.hpp"
+
+namespace tw::node {
+
+void prepare_process(const Options& options) {
+  ::prctl(PR_SET_NAME, "tagwarden");  // Started through /proc/self/exe, it would be listed as "exe".
+  std::signal(SIGPIPE, SIG_IGN);
+  os::cut_forks_loose();
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &files);
+  // Once there are threads, whichever makes the kernel enlarge its table of descriptors stands still for tens
+  // of milliseconds. That would be a worker, in the middle of a failover.
+  constexpr rlim_t most_descriptors = 16'384;
+  ::close(::fcntl(STDERR_FILENO, F_DUPFD, static_cast<int>(std::min(files.rlim_cur, most_descriptors) - 1)));
+
+  if (!options.status_fd) return;
+  if (::fcntl(*options.status_fd, F_SETFL, O_NONBLOCK) < 0) {
+    throw Error("--status-fd {} is not an open descriptor", *options.status_fd);
+  }
+  ::fcntl(*options.status_fd, F_SETFD, FD_CLOEXEC);
+  os::withhold_from_forks(*options.status_fd);
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+}
+
+Options with_absolute_paths(Options options, const std::filesystem::path& named_folder) {
+  for (auto* path : {&options.cluster, &options.data, &options.keys, &options.releases, &options.bookmarks}) {
+    if (!path->empty()) *path = std::filesystem::absolute(*path);
+  }
+  // Code follows a link that has been switched to another release, but the data stays where it is.
+  const auto anchor_code = [&](std::filesystem::path& path) {
+    std::error_code gone;
+    path = std::filesystem::exists(named_folder / path, gone)
+               ? std::filesystem::canonical(named_folder, gone) / path
+               : std::filesystem::absolute(path);
+  };
+  if (!options.federation.empty()) anchor_code(options.federation);
+  std::ranges::for_each(options.modules, anchor_code);
+  return options;
+}
+
+void follow_folders(const Options& as_typed) {
+  if ((as_typed.keys.empty() ? as_typed.cluster : as_typed.keys).is_relative())
+    storage::follow_folder(std::filesystem::current_path());
+  storage::follow_folder(std::filesystem::absolute(as_typed.data / ""));
+}
+
+}  // namespace tw::node

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+
+#include "node/node.hpp"
+
+namespace tw::node {
+
+/// Sets the process's name, signals and descriptors. Call it before any thread starts.
+void prepare_process(const Options& options);
+
+/// Users' code may change the working folder.
+Options with_absolute_paths(Options options, const std::filesystem::path& named_folder);
+
+/// Keys that were given by their whole path are looked for there, whichever folder has been put in its place.
+void follow_folders(const Options& as_typed);
+
+}  // namespace tw::node
