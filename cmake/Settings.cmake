@@ -18,6 +18,12 @@ if(TAGWARDEN_SANITIZE)
   # Asio uses fences, about which GCC warns in every file.
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   add_link_options(-fsanitize=${TAGWARDEN_SANITIZE})
+  # A thin archive only names its objects, which take gigabytes here.
+  set(CMAKE_CXX_ARCHIVE_CREATE "<CMAKE_AR> qcT <TARGET> <OBJECTS>")
+endif()
+# The checks bring millions of pointers, which every process would have to relocate as it starts.
+if(TAGWARDEN_SANITIZE MATCHES "undefined")
+  add_link_options($<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:-no-pie>)
 endif()
 
 if(TAGWARDEN_FUZZ)

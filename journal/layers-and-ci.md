@@ -24,6 +24,24 @@ The libraries are grouped into nine layers, and `shard` is split by job. A scrip
 
 Precompiled headers gained 12% in one group and nothing in another, and were left out. The three passes of tests still take turns, since load had caused most of the recorded chance failures.
 
+## Two kinds of test
+
+By ccea1b71 the tests had grown, and their three passes alone took 388, 807 and 440 s. A whole run took 1,590 s with a warm compiler cache, and 2,239 s with one that was largely cold. That run used 42,000 s of processor time, so no order alone could bring it under 1,310 s.
+
+The logs showed where the time went. The simulator's six tests each take 12 of ctest's 16 slots, so they left four for tests that mostly wait. Under the address sanitizer they ran on alone for the last 250 s.
+
+| Change | What it gains by itself | What it costs |
+|---|---|---|
+| Simulated suites run in a second ctest, at the lowest priority, beside the passes | The plain pass falls from 388 to 252 s, and the address sanitizer's from 807 to 382 s. | Up to 16 more busy processes, which give way to the others. |
+| 282 more simulated tests are left out under the thread sanitizer. `strace` showed that their suites start no thread or process. | That pass falls from 440 to 313 s. | Nothing, while they stay so. |
+| Programs with the undefined-behaviour checks are linked at a fixed address | `tagwarden` had 136 MB of relocations. A start falls from 0.31 to 0.15 s of processor time and from 57,000 to 18,000 page faults, and the file from 564 to 428 MB. A test starts dozens. | That build no longer tests the program at a random address. The other two do. |
+| Thin archives under the sanitizers | Each library's objects are on disk once, and no longer twice. | |
+| The stated costs are above any measured time | In a folder that had run before, the tests that were meant to start first started after 200 to 450 s. | |
+
+The passes' new times come from replaying the logged times of each test in the new order, and not from a run.
+
+Cheaper compiler settings were tried on one group of tests, and left out. With the address sanitizer it took 76 s as it is, 77 s with no debug information, 73 s with huge pages and a larger heap, 64 s at `-O0` and 55 s at `-Og`. The last two would slow the tests themselves. No check of clang-tidy takes over 14% of its time.
+
 ## Tests that failed by chance
 
 None got a retry or a wider limit.
