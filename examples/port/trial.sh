@@ -9,7 +9,9 @@ Usage: trial NAME DATA START_IN SECONDS [OPTIONS OF tagwarden node]
 Run it on every host within START_IN seconds. NAME is a node's, or one of --vehicles-on.
 DATA is a new folder, with the same name on each.
 The hosts fetch the ticket and the summaries from each other by plain HTTP, on port 7380.
+Each waits PATIENCE seconds, or 120, for the ticket, for the stop and for another's summary.
 The first host of the cluster file prints the report, and leaves it in DATA/report.json.
+DATA/short-report.json is the same with its long lists cut.
 END
   exit 1
 fi
@@ -20,10 +22,11 @@ warm_up=2
 last_second=$((warm_up + $4))
 shift 4
 port=7380
-fetches_at_once=32
-patience=120
+fetches_at_once=64
+patience=${PATIENCE:-120}
 run=$(basename "$data")
 served=$data/served/$run
+node_failure=0
 
 # A line for each host: its name, its address, and the file that it ends with.
 hosts=$(python3 -c '
@@ -38,7 +41,8 @@ read -r _ address result <<<"$(awk -v me="$me" '$1 == me' <<<"$hosts")"
 
 fetch_within() {
   curl --silent --no-progress-meter --fail --noproxy '*' --retry-all-errors --retry-delay 1 --retry "$1" \
-    --retry-max-time "$1" --connect-timeout 10 --parallel --parallel-max "$fetches_at_once" "${@:2}"
+    --retry-max-time "$1" --connect-timeout 10 --speed-time 20 --parallel --parallel-immediate \
+    --parallel-max "$fetches_at_once" "${@:2}"
 }
 
 run_node() {
@@ -47,9 +51,13 @@ run_node() {
     mv "$data/ticket" "$served"
     "$kit/host" ask tail --durable statements --timeout 1d >"$data/statements" &
   else
-    "$kit/host" join "$me" "$data" "$(fetch_within "$patience" "http://$first_address:$port/$run/ticket")"
+    ticket=$(fetch_within "$patience" "http://$first_address:$port/$run/ticket")
+    # Its shards wait for it, even if it has missed the start.
+    "$kit/host" join "$me" "$data" "$ticket" || "$kit/host" replace "$me" "$data" "$ticket"
   fi
-  "$kit/host" run "$me" "$data" --stop-at "$((last_second + 1))s" "$@"
+  # The figures are wanted even if the stop never completes, or this node fails.
+  END_AFTER=$((start_in + last_second + patience)) \
+    "$kit/host" run "$me" "$data" --stop-at "$((last_second + 1))s" "$@" || node_failure=$?
 }
 
 run_vehicles() {
@@ -62,7 +70,7 @@ run_vehicles() {
 }
 
 await_fetch() {
-  for ((waited = 0; waited < 2 * patience; ++waited)); do
+  for ((waited = 0; waited < start_in + 2 * patience; ++waited)); do
     grep -q "$result HTTP/1.1\" 200" "$data/served.log" && sleep 2 && return
     sleep 1
   done
@@ -73,9 +81,15 @@ await_fetch() {
 report() {
   # What a host without a file did counts as missed.
   awk -v at=":$port/$run/" '{ print "url = http://" $2 at $3 }' <<<"$hosts" |
-    fetch_within "$patience" --create-dirs --output-dir "$data/summaries" --remote-name-all --config - || true
-  "$kit/host" merge "$data"/summaries/*.summary --until "${last_second}s" --report "$data/report.json"
-  [[ -z $(ls "$kit/vehicles") ]] || PYTHONPATH=$kit python3 -B -m harrowgate.fleet_hosts "$kit" "$data"
+    fetch_within "$patience" --create-dirs --output-dir "$data/summaries" --remote-name-all \
+      --remove-on-error --config - || true
+  local failure=0
+  export PYTHONPATH=$kit
+  "$kit/host" merge "$data"/summaries/*.summary --until "${last_second}s" --report "$data/report.json" ||
+    failure=$?
+  [[ -z $(ls "$kit/vehicles") ]] || python3 -B -m harrowgate.fleet_hosts "$kit" "$data" || failure=$?
+  python3 -B -m harrowgate.short_report <"$data/report.json" >"$data/short-report.json"
+  return "$failure"
 }
 
 finish() {
@@ -85,9 +99,14 @@ finish() {
 
 mkdir "$data"
 mkdir -p "$served"
-python3 -m http.server --directory "$data/served" --bind "$address" "$port" &>"$data/served.log" &
+# All hosts call for the ticket at once, and by default only five calls may wait.
+python3 -c 'import runpy, socketserver
+socketserver.TCPServer.request_queue_size = 4096
+runpy.run_module("http.server", run_name="__main__")' \
+  --directory "$data/served" --bind "$address" "$port" &>"$data/served.log" &
 exec 3>&2
 trap finish EXIT
 if [[ -d $kit/vehicles/$me ]]; then run_vehicles; else run_node "$@"; fi &>"$data/$me.log"
 mv "$data/$result" "$served"
 if [[ $me == "$first" ]]; then report; else await_fetch; fi
+exit "$node_failure"

@@ -8,26 +8,35 @@ import unittest
 from pathlib import Path
 
 from .kit import main
+from .short_report import shorten
 
 NODES = ["quay", "yard", "gate"]
 NETWORK = f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}"
 
 
 class KitTest(unittest.TestCase):
-    def run_trial(self, vehicle_hosts):
-        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+    def write_kit(self, vehicle_hosts=()):
+        folder = self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         (folder / "cluster.toml").write_text("".join(
             f'[[node]]\nname = "{name}"\nhost = "{NETWORK}.{number}"\nport = 7300\n'
             for number, name in enumerate(NODES, 1)))
         flags = ["--scale=0.004", *(["--vehicles-on", ",".join(vehicle_hosts)] if vehicle_hosts else [])]
         self.assertEqual(main([str(folder / "cluster.toml"), str(folder / "kit"), *flags]), 0)
-        hosts = []
-        for name in NODES + vehicle_hosts:
-            (folder / name).mkdir()
-            hosts.append(subprocess.Popen(
-                [folder / "kit/trial", name, folder / name / "run", "15", "1", "--no-realtime"]))
+
+    def start(self, name, start_in=15, patience=120):
+        (self.folder / name).mkdir()
+        return subprocess.Popen(
+            [self.folder / "kit/trial", name, self.folder / name / "run", str(start_in), "1", "--no-realtime"],
+            env={**os.environ, "PATIENCE": str(patience)})
+
+    def read(self, report):
+        return json.loads((self.folder / "quay/run" / report).read_text())
+
+    def run_trial(self, vehicle_hosts):
+        self.write_kit(vehicle_hosts)
+        hosts = [self.start(name) for name in NODES + vehicle_hosts]
         self.assertEqual({host.wait(240) for host in hosts}, {0})
-        report = json.loads((folder / "quay/run/report.json").read_text())
+        report = self.read("report.json")
         self.assertEqual(set(report["machines"]["each"]), set(NODES))
         self.assertEqual(report["verify"]["violations"], 0)
         self.assertGreater(report["budgets"]["avoid"]["owed"], 0)
@@ -35,6 +44,20 @@ class KitTest(unittest.TestCase):
 
     def test_three_hosts_run_and_their_summaries_merge(self):
         self.assertNotIn("vehicles", self.run_trial([]))
+
+    def test_there_is_a_report_even_if_a_host_never_comes_and_so_no_stop_completes(self):
+        self.write_kit()
+        hosts = [self.start(name, start_in=8, patience=12) for name in NODES[:2]]
+        self.assertNotIn(0, [host.wait(240) for host in hosts])
+        report = self.read("short-report.json")
+        self.assertEqual(report["machines"]["missing"], ["gate"])
+        self.assertFalse(report["stop_completed"])
+
+    def test_a_short_report_keeps_the_worst_machines_and_counts_what_it_cuts(self):
+        each = {f"n{late}": {"late_releases": late} for late in range(1000)}
+        report = shorten({"incidents": list(range(10)), "machines": {"each": each, "missing": []}})
+        self.assertEqual(report["incidents"], [0, 1, 2, "and 7 more"])
+        self.assertEqual(list(report["machines"]["each"]), ["n999", "n998", "n997"])
 
     def test_vehicles_on_two_more_hosts_are_counted_and_billed(self):
         report = self.run_trial([f"{NETWORK}.11", f"{NETWORK}.12"])
