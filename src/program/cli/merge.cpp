@@ -26,8 +26,7 @@ void add_fault(const std::string& spec, const Plan& plan, gather::MergeOptions& 
 }
 
 void merge(MergeCommandOptions options) {
-  std::vector<gather::Summary> summaries;
-  std::ranges::transform(options.summaries, std::back_inserter(summaries), gather::load_summary);
+  std::vector<gather::Summary> summaries = gather::load_summaries(options.summaries);
   Plan plan = folder::read_plan(options.pack, summaries.front().identity.plan_fingerprint);
   const auto version = [](const gather::Summary& summary) { return summary.nodes.version; };
   plan.cluster = with_nodes(plan.cluster, std::ranges::max_element(summaries, {}, version)->nodes);

@@ -80,6 +80,17 @@ audit::Violations lost_copies(const Plan& plan, const std::vector<Summary>& summ
   return audit::take_stock(plan, holdings).lost;
 }
 
+/// The highest stands for its shard.
+auto merit_of(NodeId node, const CopySummary& copy) {
+  return std::tuple{copy.last > 0, copy.last_term, copy.last, copy.digests.whole, none - node};
+}
+
+void forget_tags(report::Tally& tally) {
+  tally.slices.clear();
+  tally.timed_out.clear();
+  tally.footprints = {};
+}
+
 /// By shard; null where no copy has an entry. The others are compared with it.
 std::vector<CopySummary*> choose_copies(const Plan& plan, std::vector<Summary>& summaries,
                                         audit::Findings& findings) {
@@ -93,9 +104,8 @@ std::vector<CopySummary*> choose_copies(const Plan& plan, std::vector<Summary>& 
   std::vector<CopySummary*> chosen(copies.size());
   for (ShardId shard = 0; shard < copies.size(); ++shard) {
     if (copies[shard].empty()) continue;
-    const auto [holder, best] = std::ranges::max(copies[shard], {}, [](const auto& copy) {
-      return std::tuple{copy.second->last_term, copy.second->last, copy.second->digests.whole};
-    });
+    const auto [holder, best] = std::ranges::max(
+        copies[shard], {}, [](const auto& copy) { return merit_of(copy.first, *copy.second); });
     chosen[shard] = best;
     for (const auto& [node, copy] : copies[shard]) {
       const auto& nodes = plan.cluster.nodes;
@@ -150,6 +160,25 @@ Json machines(const Plan& plan, const std::vector<report::Tally>& tallies,
 }
 
 }  // namespace
+
+std::vector<Summary> load_summaries(const std::vector<fs::path>& files) {
+  std::vector<Summary> summaries;
+  summaries.reserve(files.size());
+  std::map<ShardId, std::pair<NodeId, CopySummary*>> best;
+  for (const fs::path& file : files) {
+    Summary& summary = summaries.emplace_back(load_summary(file));
+    summary.releases.federates.shrink_to_fit();
+    for (CopySummary& copy : summary.copies) {
+      std::pair other{summary.node, &copy};
+      const auto [entry, is_first] = best.try_emplace(copy.shard, other);
+      if (is_first) continue;
+      const auto& [node, so_far] = entry->second;
+      if (merit_of(summary.node, copy) > merit_of(node, *so_far)) std::swap(entry->second, other);
+      forget_tags(other.second->tally);
+    }
+  }
+  return summaries;
+}
 
 Json merge(const Plan& plan, std::vector<Summary> summaries, const MergeOptions& options) {
   check_and_sort(plan, summaries);

@@ -11,6 +11,9 @@ struct MergeOptions {
   std::vector<report::NodeFault> faults;
 };
 
+/// Of the copies that `merge` will only compare with another, it keeps no tags. Throws Error.
+std::vector<Summary> load_summaries(const std::vector<std::filesystem::path>& files);
+
 /// The run's report, as `up --verify` would write it, with `machines` added. Each shard is judged by the copy
 /// that got furthest, so a node's summary may be missing. Throws Error.
 nlohmann::ordered_json merge(const Plan& plan, std::vector<Summary> summaries, const MergeOptions& options);

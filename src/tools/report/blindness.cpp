@@ -36,9 +36,21 @@ void absorb(SharedSpans& into, const SharedSpans& more) {
   *into += *more;
 }
 
+/// Neighbours in a bank mostly time out together.
+std::vector<SharedSpans> share(std::vector<Spans> own) {
+  std::vector<SharedSpans> shared;
+  shared.reserve(own.size());
+  for (Spans& spans : own) {
+    const bool repeats = !shared.empty() && *shared.back() == spans;
+    shared.push_back(repeats ? shared.back() : std::make_shared<Spans>(std::move(spans)));
+  }
+  return shared;
+}
+
 /// `carry` gives the tags at which a sender's blind ones blind the receiver of one of its connections.
 template <class Carry>
-std::vector<SharedSpans> spread(const audit::Graph& graph, std::vector<Spans> own, const Carry& carry) {
+std::vector<SharedSpans> spread(const audit::Graph& graph, std::vector<SharedSpans> blind,
+                                const Carry& carry) {
   const std::vector<std::size_t> loops = number_loops(graph);
   std::vector<FederateId> order(graph.size());
   std::iota(order.begin(), order.end(), 0);
@@ -50,8 +62,6 @@ std::vector<SharedSpans> spread(const audit::Graph& graph, std::vector<Spans> ow
   };
 
   // One sweep along the connections that close no loop, one step along those that do, and the sweep again.
-  std::vector<SharedSpans> blind(graph.size());
-  for (const FederateId id : order) blind[id] = std::make_shared<Spans>(std::move(own[id]));
   const auto sweep = [&] {
     for (const FederateId id : order) {
       for (const audit::Source& source : graph.sources(id)) {
@@ -139,8 +149,9 @@ std::vector<SharedSpans> blindness_with(const audit::Graph& graph, const std::ve
   }
   std::vector<SharedSpans> blind = spread_timeouts(graph, own);
   add_missed(graph, tallies, own);
-  const std::vector<SharedSpans> behind = spread(
-      graph, std::move(own), [&](FederateId id, const audit::Source& source, const SharedSpans& senders) {
+  std::vector<SharedSpans> behind = share(std::move(own));
+  behind = spread(
+      graph, std::move(behind), [&](FederateId id, const audit::Source& source, const SharedSpans& senders) {
         if (senders->empty() || !is_held(graph, id, source)) return delayed(senders, source.delay.after);
         return held(graph.federate(id), sent_on(graph, tallies, source), source.delay.after, *senders);
       });
@@ -206,7 +217,8 @@ Trail messages_that_matter(const std::vector<Time>& sent, const Spans& blind,
 }  // namespace
 
 std::vector<SharedSpans> spread_timeouts(const audit::Graph& graph, std::vector<Spans> timed_out) {
-  return spread(graph, std::move(timed_out),
+  std::vector<SharedSpans> own = share(std::move(timed_out));
+  return spread(graph, std::move(own),
                 [](FederateId /*receiver*/, const audit::Source& source, const SharedSpans& blind) {
                   return delayed(blind, source.delay.after);
                 });
