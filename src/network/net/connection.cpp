@@ -40,7 +40,8 @@ Tcp::socket moved_to(EventLoop& loop, Tcp::socket socket) {
   moved.non_blocking(true, ignored);
   moved.set_option(Tcp::no_delay{true}, ignored);
   moved.set_option(Tcp::socket::keep_alive{true}, ignored);
-  set_tcp_option(moved, TCP_KEEPIDLE, 30);
+  // Tunnels and firewalls may forget a path after half a minute, and a takeover cannot wait for a new one.
+  set_tcp_option(moved, TCP_KEEPIDLE, 15);
   set_tcp_option(moved, TCP_KEEPINTVL, 5);
   return moved;
 }

@@ -9,8 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr NodeId children_per_node = 8;
-constexpr NodeId parents_per_node = 4;
 /// Neighbours in the cluster file are likely to share a rack.
 constexpr NodeId between_parents = 5;
 constexpr std::size_t longest_way = 16;

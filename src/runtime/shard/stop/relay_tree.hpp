@@ -18,6 +18,10 @@ class RelayTree {
  public:
   /// So many nodes call the decider's copies themselves.
   static constexpr NodeId roots = 16;
+  static constexpr NodeId children_per_node = 8;
+  static constexpr NodeId parents_per_node = 4;
+  /// With those whose better parents are silent.
+  static constexpr NodeId most_children = children_per_node * parents_per_node;
   /// The worker that relays. In a cluster of more than `roots` nodes, every node must run it.
   static constexpr std::uint32_t relaying_worker = 1;
 
