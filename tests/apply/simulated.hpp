@@ -55,11 +55,10 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
   static constexpr NodeId nodes = 4;
 
   explicit Terminal(std::uint64_t seed = 1, std::uint32_t copies = 3, const File& file = {},
-                    bool python = false)
-      : sim::Cluster(file.text(), in_language(terminal_code(), python), nodes, copies, seed),
-        python_(python) {
+                    bool python = false, NodeId size = nodes)
+      : sim::Cluster(file.text(), in_language(terminal_code(), python), size, copies, seed), python_(python) {
     options.snapshot_interval = 100ms;
-    for (NodeId node = 0; node < nodes; ++node)
+    for (NodeId node = 0; node < size; ++node)
       host(node).module = {first_code, in_language(terminal_code(), python)};
     start_all();
     run_until(500ms);
@@ -96,7 +95,7 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
   apply::Outcome deploy(const sim::Module& module, const File& file = {}, NodeId missed = none) {
     const std::optional<history::Edition> in_force = edition();
     if (!in_force) throw ApplyDied{};
-    for (NodeId node = 0; node < nodes; ++node) {
+    for (NodeId node = 0; node < plan().cluster.nodes.size(); ++node) {
       if (node != missed) host(node).kept_code.emplace(module.id, in_language(module.catalog, python_));
     }
     apply::CodeByType wanted;

@@ -36,6 +36,27 @@ TEST(Apply, GivesGuardsNewParamsAndAMaxwaitWithTheirStatesAndNoMissedTick) {
   }
 }
 
+TEST(Apply, ReachesAShardBehindTwoRelaysEvenIfTheyHaveDied) {
+  const auto with_price = [](int price) {
+    return File{
+        .price = price,
+        .more = fmt::format("federate.far = {{ type = 'Account', pin = 150, params.price = {} }}", price),
+        .more_connections = "{ from = 'meter', to = 'far' }, { from = 'far', to = 'ledger' }, "};
+  };
+  Terminal terminal{1, 3, with_price(1), false, 160};
+  EXPECT_EQ(terminal.apply(with_price(2)).kind, Kind::in_force);
+  const std::pair<WorkerAddress, WorkerAddress> between_relays{{0, 1}, {16, 1}};
+  EXPECT_TRUE(terminal.happenings.connections.contains(between_relays));
+  terminal.lose_power(16);
+  terminal.lose_power(0);
+  terminal.run_for(2s);
+  const apply::Outcome outcome = terminal.apply(with_price(3));
+  EXPECT_EQ(outcome.kind, Kind::in_force);
+  const std::map<Time, std::int64_t> prices = terminal.stop_and_read_prices();
+  EXPECT_EQ(prices.size(), 3U);
+  EXPECT_THAT(*prices.rbegin(), Pair(first_tick_from(outcome.from.value()), 3));
+}
+
 TEST(Apply, MovesTheTimeoutsOfASilentSender) {
   Terminal terminal;
   terminal.set_lag("lidar", 40ms);

@@ -1,1 +1,1 @@
-tagwarden_tests(many_nodes tw_gather tw_sim)
+tagwarden_tests(many_nodes tw_apply tw_gather tw_sim)

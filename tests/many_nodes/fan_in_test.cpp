@@ -1,136 +1,9 @@
 // No node is called by all the others, or calls them all.
 
-#include "recovery/relay.hpp"
-#include "shard/names/claimant.hpp"
+#include "many_nodes/crowd.hpp"
 
 namespace tw::recovery {
 namespace {
-
-class Crowd : public sim::Cluster {
- public:
-  Crowd(const std::string& file, NodeId nodes, std::uint32_t copies = 3)
-      : Crowd(sim::plan_text(file, catalog_of<Counter, Adder>(), nodes, copies)) {}
-  explicit Crowd(Plan plan) : sim::Cluster(std::move(plan), catalog_of<Counter, Adder>()) {}
-
-  /// Since `happenings.connections` was last cleared.
-  [[nodiscard]] std::size_t peers_of(NodeId node) const {
-    std::set<NodeId> peers;
-    for (const auto& [one, other] : happenings.connections) {
-      if (one.node == node) peers.insert(other.node);
-      if (other.node == node) peers.insert(one.node);
-    }
-    return peers.size();
-  }
-
-  [[nodiscard]] std::size_t most_peers() const {
-    std::size_t most = 0;
-    for (NodeId node = 0; node < plan().cluster.nodes.size(); ++node) most = std::max(most, peers_of(node));
-    return most;
-  }
-
-  [[nodiscard]] std::vector<NodeId> homes_of(ShardId shard) const {
-    return nodes().homes_of(shard, plan().shards[shard].copies).homes;
-  }
-
-  [[nodiscard]] std::set<NodeId> coordinators() const {
-    std::set<NodeId> all;
-    for (const sim::Happenings::Entry& entry : happenings.unattended_stops) all.insert(entry.node);
-    return all;
-  }
-
-  /// After the next start, no shard's timers tick until the decider has answered it.
-  void stop_and_exit() {
-    ASSERT_TRUE(stop_at({now() + 4s}, 30s));
-    ASSERT_TRUE(conclude_stop());
-    for (NodeId node = 0; node < plan().cluster.nodes.size(); ++node) kill(node);
-    run_for(1s);
-  }
-
-  /// Of those that have a leader.
-  std::size_t count_running_shards() {
-    return std::ranges::count_if(plan().shards, [this](const ShardSpec& shard) {
-      return leader_of(shard.id) &&
-             !std::get<protocol::ShardStatus>(ask(shard.id, protocol::GetStatus{.brief = true}).value()).stop;
-    });
-  }
-};
-
-std::string counter_on_each(NodeId nodes) {
-  return fmt::format(R"(
-[federate.counter]
-type = "Counter"
-count = {}
-timers.tick.period = "200ms"
-pin = {{ start = 0, step = 1 }}
-)",
-                     nodes);
-}
-
-/// The roots, its own children, and its neighbours.
-constexpr std::size_t few_peers = 16 + 8 + 4;
-
-TEST(RelayTree, CarriesTheEndOfAStopToEveryShardOverFewConnections) {
-  constexpr NodeId nodes = 160;  // The last are two relays away.
-  Crowd crowd{counter_on_each(nodes), nodes};
-  crowd.start_all();
-  crowd.run_for(3s);
-  crowd.stop_and_exit();
-  crowd.start_all();
-  crowd.run_for(3s);
-  EXPECT_EQ(crowd.count_running_shards(), nodes);
-  EXPECT_LE(crowd.most_peers(), few_peers);
-}
-
-TEST(RelayTree, GoesRoundSilentRelaysAndReturnsToThem) {
-  constexpr NodeId nodes = 24;
-  for (const std::set<NodeId>& dead : {std::set<NodeId>{0}, {0, 5}, {0, 5, 10, 15}}) {
-    // Those with one copy do not decide.
-    Crowd crowd{counter_on_each(nodes) + "copies = 1\n[federate.decider]\ntype = 'Counter'\npin = 2", nodes};
-    ASSERT_EQ(crowd.homes_of(crowd.decider()).front(), 2U);
-    crowd.start_all();
-    crowd.run_for(1s);
-    crowd.stop_and_exit();
-    for (NodeId node = 0; node < nodes; ++node) {
-      if (!dead.contains(node)) crowd.start(node);
-    }
-    crowd.run_for(3s);
-    EXPECT_EQ(crowd.count_running_shards(), nodes + 1 - dead.size());
-    const auto last_has_called_decider = [&] {
-      return std::ranges::any_of(crowd.happenings.connections, [](const auto& ends) {
-        return ends.first.node == 2 && ends.second.node == nodes - 1;
-      });
-    };
-    EXPECT_EQ(last_has_called_decider(), dead.size() == 4);
-
-    crowd.start_all();
-    crowd.run_for(3s);
-    crowd.happenings.connections.clear();
-    crowd.run_for(3s);
-    EXPECT_FALSE(last_has_called_decider());
-    EXPECT_EQ(crowd.peers_of(nodes - 1), 1U);
-  }
-}
-
-TEST(RelayTree, CarriesClaimsAndStaysInUseWhileTheDeciderIsDown) {
-  constexpr NodeId nodes = 48;
-  std::deque<shard::Claimant> claimants;
-  Crowd crowd{counter_on_each(nodes) + "copies = 1\n[federate.decider]\ntype = 'Counter'\npin = 30", nodes};
-  const std::vector<NodeId> late = crowd.homes_of(crowd.decider());
-  const auto start = [&](NodeId node) {
-    crowd.options.claimant = &claimants.emplace_back(shard::Claims{});
-    claimants.back().claim(NameTable{crowd.plan()}, {{"Counter", {{"count", " value 7", "seven"}}}});
-    crowd.start(node);
-  };
-  for (NodeId node = 0; node < nodes; ++node) {
-    if (std::ranges::count(late, node) == 0) start(node);
-  }
-  crowd.run_for(7s);
-  EXPECT_TRUE(std::ranges::none_of(claimants, &shard::Claimant::may_run_all));
-  std::ranges::for_each(late, start);
-  crowd.run_for(3s);
-  EXPECT_TRUE(std::ranges::all_of(claimants, &shard::Claimant::may_run_all));
-  EXPECT_LE(crowd.most_peers(), few_peers);
-}
 
 TEST(PlannedStopOfMany, HasFewCoordinatorsHoweverLongItTakes) {
   for (const bool decider_is_lost : {false, true}) {
@@ -171,7 +44,8 @@ connect = [{{ from = "counter.count", to = "adder" }}]
     return plan;
   }
 
-  BulkHub() {
+  explicit BulkHub(bool copies_move = false) {
+    if (copies_move) crowd_.let_copies_move();
     crowd_.start_all();
     crowd_.run_until(4s);
   }
@@ -194,6 +68,53 @@ TEST_F(BulkHub, ASendersNewLeaderCallsOneCopyOfIt) {
   crowd_.kill(sender_[0]);
   crowd_.run_for(2s);
   EXPECT_LE(std::max(crowd_.peers_of(hub_[1]), crowd_.peers_of(hub_[2])), 2U);
+}
+
+class MovingHub : public BulkHub {
+ protected:
+  MovingHub() : BulkHub(true) {}
+};
+
+TEST_F(MovingHub, CallsNoMoreCopiesOfItsSendersOnceOneOfItsOwnHasMoved) {
+  crowd_.happenings.connections.clear();
+  crowd_.lose_power(hub_[1]);
+  crowd_.run_for(5s);
+  ASSERT_THAT(crowd_.holders_of(crowd_.find("adder[0]").shard), testing::Not(testing::Contains(hub_[1])));
+  constexpr std::size_t spares = 5;
+  EXPECT_LE(crowd_.peers_of(hub_[0]), senders + 3 + spares);
+}
+
+TEST_F(MovingHub, FindsASenderAgainAfterBothHaveLeftAllTheirHomes) {
+  for (std::size_t copy = 0; copy < 3; ++copy) {
+    crowd_.lose_power(hub_[copy]);
+    crowd_.lose_power(sender_[copy]);
+    crowd_.run_for(6s);
+  }
+  // So that nobody remembers where the other shard is.
+  std::vector<NodeId> alive;
+  for (NodeId node = 0; node < crowd_.plan().cluster.nodes.size(); ++node) {
+    if (crowd_.host(node).running()) crowd_.kill(alive.emplace_back(node));
+  }
+  for (const NodeId node : alive) crowd_.start(node);
+  crowd_.run_until(31s);
+  ASSERT_TRUE(crowd_.stop_at({32s}));
+  const audit::Findings findings = crowd_.verify(true);
+  EXPECT_EQ(findings.violations.count, 0U);
+  EXPECT_EQ(findings.messages_checked(), senders * 3201);
+}
+
+TEST(FirstStart, NoCopyMovesUntilJustBeforeTheFirstTag) {
+  Crowd crowd{"federate.counter.type = 'Counter'", 5};
+  crowd.let_copies_move();
+  for (NodeId node = 0; node < 5; ++node) crowd.host(node).clock_offset = -10s;
+  const std::vector<NodeId> homes = crowd.homes_of(0);
+  crowd.start_all();
+  crowd.run_until(1s);
+  crowd.lose_power(homes[1]);
+  crowd.run_until(8s);
+  EXPECT_EQ(crowd.holders_of(0), homes);
+  crowd.run_until(10s);
+  EXPECT_NE(crowd.holders_of(0), homes);
 }
 
 TEST_F(BulkHub, TwoNewLeadersFindEachOther) {

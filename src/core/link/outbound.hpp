@@ -80,13 +80,14 @@ class Outbound {
 
   /// The receiver has committed every message up to that entry.
   [[nodiscard]] bool delivered(Index index) const { return receipt_.clear >= std::min(index, last_message_); }
+  [[nodiscard]] bool in_touch(Duration now) const { return heard_at_ >= now - silence_limit; }
   /// What the receiver says of its room, for as long as it is heard.
   [[nodiscard]] std::optional<Full> receiver_full(Duration now) const {
-    return heard_at_ < now - silence_limit ? std::nullopt : receiver_full_;
+    return in_touch(now) ? receiver_full_ : std::nullopt;
   }
   /// It has messages for a receiver that does not answer.
   [[nodiscard]] bool is_abandoned(Duration now) const {
-    return receipt_.clear < last_message_ && heard_at_ < now - silence_limit;
+    return receipt_.clear < last_message_ && !in_touch(now);
   }
   /// The entries from the receiver's position to the last with a message for it.
   [[nodiscard]] Index backlog() const { return last_message_ - std::min(last_message_, receipt_.clear); }

@@ -43,6 +43,7 @@ class Leader {
   }
   void on_claim(WorkerAddress from, ShardId its_shard, const ClaimRequest& request);
   SettingsKeeper& settings() { return settings_; }
+  [[nodiscard]] std::vector<ShardId> unheard_shards() const { return links_.unheard(copy_.monotonic()); }
   void on_reconnect(WorkerAddress peer) { links_.reconnected(peer, copy_.monotonic()); }
   /// `answer` sends the client the shard's status.
   void on_request(ClientId client, const protocol::Request& request, const protocol::Permit& permit,

@@ -69,6 +69,17 @@ void Links::reconnected(WorkerAddress peer, Duration now) {
   for (auto& [shard, link] : inbound_) link.reconnected(peer, now);
 }
 
+std::vector<ShardId> Links::unheard(Duration now) const {
+  std::vector<ShardId> shards;
+  for (const auto& [shard, link] : inbound_) {
+    if (!link.in_touch()) shards.push_back(shard);
+  }
+  for (const link::Outbound& link : exports_.links()) {
+    if (!link.in_touch(now)) shards.push_back(link.spec().to);
+  }
+  return shards;
+}
+
 void Links::sealed(Index index) {
   for (auto& [shard, link] : inbound_) link.sealed(index);
 }

@@ -29,6 +29,8 @@ class Links final : private link::Wire {
   bool catch_up(Duration now);
 
   [[nodiscard]] bool hears(ShardId sender) const { return inbound_.at(sender).in_touch(); }
+  /// The shards that are silent on a link, in either direction.
+  [[nodiscard]] std::vector<ShardId> unheard(Duration now) const;
   link::Exports& exports() { return exports_; }
   [[nodiscard]] const link::Exports& exports() const { return exports_; }
 

@@ -75,6 +75,8 @@ std::vector<WorkerAddress> Mover::candidates_for(CopyId copy) const {
 }
 
 std::optional<history::Move> Mover::fill(replication::Vacancy vacancy, Duration now) {
+  // A new federation's nodes are started one by one, and have until just before its first tag.
+  if (copy_.clock.local() < -copy_.options.repair_after && !has_new_home(vacancy.copy)) return std::nullopt;
   const WorkerAddress home = home_of(vacancy.copy);
   // The shards of one node take turns, so that they do not all fill at once, and each offer counts those
   // before.

@@ -157,7 +157,8 @@ void Replica::review_places(Duration now, const replication::Status& own) {
   if (leader_)
     std::erase_if(unlogged_moves_, [this](const history::Move& move) { return leader_->log(move); });
   takeover_.set_drained(drained_ || mover_.steps_aside());
-  announcer_.poll(now, has_joined(), consensus_.leading());
+  announcer_.poll(now, has_joined(), consensus_.leading(),
+                  leader_ ? leader_->unheard_shards() : std::vector<ShardId>{});
 }
 
 void Replica::set_drained(bool drained) {
