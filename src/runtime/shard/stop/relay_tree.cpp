@@ -88,6 +88,11 @@ void RelayTree::on_lost(WorkerAddress peer) {
   if (in_use_ < parents_.size() && parents_[in_use_] == peer) use_parent(in_use_ + 1);
 }
 
+void RelayTree::on_retired(std::span<const NodeId> nodes) {
+  const auto is_retired = [&](WorkerAddress parent) { return std::ranges::count(nodes, parent.node) > 0; };
+  if (std::erase_if(parents_, is_retired) > 0) use_parent(0);
+}
+
 void RelayTree::answer(WorkerAddress asker, ByteView frame) {
   const auto way = ways_back_.find(asker);
   if (way == ways_back_.end()) return network_.send(asker, frame, nullptr);

@@ -42,6 +42,7 @@ class RelayTree {
   std::optional<Delivery> receive(WorkerAddress from, ByteView message, Duration now);
   void on_direct_question(WorkerAddress asker) { ways_back_.erase(asker); }
   void on_lost(WorkerAddress peer);
+  void on_retired(std::span<const NodeId> nodes);
 
  private:
   /// The asker, and then the relays in the order that they had its question.

@@ -18,8 +18,10 @@ Worker::Worker(WorkerAddress self, const abi::Catalog& catalog, Shelf& shelf, Cl
       presence_(network, clock, std::bind_front(&Worker::gather_signs, this)),
       observer_(observer),
       lodging_(lodging) {
+  if (lodging == nullptr) return;
   // Not beside beacons, since who is told of moves has no bearing on whose clocks are compared.
-  if (lodging != nullptr) locator_.emplace(self, network, *lodging);
+  locator_.emplace(self, network, *lodging);
+  follow_nodes();
 }
 
 Worker::~Worker() = default;
@@ -48,6 +50,7 @@ void Worker::add(const ShardSpec& spec, storage::Log& log, ReplicaOptions option
 void Worker::stand_by(const ShardSpec& spec) { locator_.value().watch(spec, false); }
 
 void Worker::follow_nodes() {
+  relays_.on_retired(lodging_->nodes().list().retired);
   relocate_decider();
   for (auto& [id, replica] : replicas_) replica->relocate(locator_.value());
 }
