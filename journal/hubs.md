@@ -37,10 +37,43 @@ The lasting cost was not the calls themselves. Every copy of a sender with an he
 Where the planner spaces a link, each end now tries one copy, for 310 ms at first and then 200 ms each, and a receiver turns at once to whoever greets it. So if either leader is at home, the first call finds it.
 A reply that names the leader would be quicker when both are away, but needs a new message and the same rotation for dead copies.
 
-The new leader of a simulated shard with 12 senders had 38 peers, and now has 15. By that rule the ledger's 124 links take 248 sockets, so its node will probably still pass 300 with its other work.
-A shard whose copies have moved also still tells every possible holder of each linked shard.
+The new leader of a simulated shard with 12 senders had 38 peers, and now has 15. By that rule the ledger's 124 links take 248 sockets.
+
+A shard with a moved copy told all eight possible holders of each linked shard, every second, which would be 2,000 sockets at the ledger. But a leader at its home can always be found. So a link that can wait now gets no such news, and any other only at its copies.
+Two leaders that have both left all their homes need more, so a link that stays silent for a second gets the full search. Telling only the far leader was rejected, since its heir would learn of a move only during a takeover.
 
 Connections that a search leaves behind close after 15 to 30 idle seconds. Both ends must agree, or one that keeps the connection would call again for ever. Those that a quick takeover may need stay, so that none waits for a handshake that it did not wait for before.
+
+## Rehearsing a thousand
+
+What needs no machines was tried alone, with the plan of scale 10 on 1,000 nodes. `kit` takes 16 CPU seconds. A node is ready in under 0.2 s with 28 to 48 MB, and `sum-up` takes under 2 CPU seconds and 0.5 GB, though with most of its neighbours absent.
+
+| Found | Before | After |
+|---|---|---|
+| A node asked for five open files for each other node, and the decider's for eight more | 5,886 and 13,496 | 2,950 to 3,426 |
+| The ticket's server let five calls wait. Of 1,000 at once, so many had no answer in 10 s | 726 | 0 |
+| `merge` kept the tags of all three copies, and equal spans for each federate. With made-up summaries of 22 s, 66% informed | 5.2 GB | 3.0 GB, and the same report |
+| That report's size | 3.6 MB | 6 kB beside it |
+| A node that never starts keeps three shards from starting, so the stop never completes | No summary from any host | Nodes end at a time limit |
+
+The server's figures are from the last of three tries. In the first two it was pinned to a core of a badly overloaded box, and the longer queue was worse. `merge` takes 70 CPU seconds on those summaries, most of them to blame 6,400 incidents.
+Idle connections are now probed after 15 s and not 30, since some networks forget a path that soon. That was not measured.
+
+New tests of the relays cover `apply`, a decider that has left all its homes, and relays that die in use. All passed at once. But a retired relay was probed once a second for ever, and now is not.
+
+Sockets and packets below are counted from the plan, and not measured. They leave out a node's listeners and clients.
+
+| Node | Sockets, with every leader at home | If every copy has led | The planner's packets a second |
+|---|---|---|---|
+| The median | 54 | 94 | 3,000 |
+| The ledger's leader | 268 | 676 | 2,500 |
+| Its two followers | 38 | 80, and 248 more to lead it | 1,700 |
+| That of 3,372 accounts | 270 | 636 | 3,200 |
+| The decider's three | 106 to 190 | 136 to 346 | 3,000 to 3,500 |
+| The busiest zone's | 212 | 216 | 9,900 |
+
+The hubs close what they no longer use, so they would reach their second figure only if all their senders changed leaders twice within half a minute. Three other nodes would keep over 300, since each stands by for large zones.
+By the planner's estimate 32 nodes pass 6,000 packets. The largest zones have about 25 links each way, and [cutting them smaller](separate-machines.md#fewer-commits-were-not-enough) did not help on 100 machines. That is left.
 
 ## Summaries
 

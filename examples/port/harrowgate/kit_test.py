@@ -24,9 +24,10 @@ class KitTest(unittest.TestCase):
         self.assertEqual(main([str(folder / "cluster.toml"), str(folder / "kit"), *flags]), 0)
 
     def start(self, name, start_in=15, patience=120):
-        (self.folder / name).mkdir()
+        data = self.folder / name / "run"
+        data.parent.mkdir()
         return subprocess.Popen(
-            [self.folder / "kit/trial", name, self.folder / name / "run", str(start_in), "1", "--no-realtime"],
+            [self.folder / "kit/trial", name, data, str(start_in), "1", "--no-realtime"],
             env={**os.environ, "PATIENCE": str(patience)})
 
     def read(self, report):
