@@ -47,6 +47,15 @@ struct ZoneWatcher : Federate {
   }
 };
 
+struct SlowReader : Federate {
+  struct State {};
+  WideInput<std::uint64_t> counts{this, "counts"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(counts).run([](State& /*state*/) { sim::Host::spend(300us); });
+  }
+};
+
 struct SteadyWorker : Federate {
   struct State {};
   Timer tick{this, "tick", {.period = 10ms}};
@@ -59,7 +68,8 @@ struct SteadyWorker : Federate {
 class Lateness : public testing::Test {
  protected:
   sim::Cluster& start(std::string_view file, std::uint32_t copies = 1) {
-    cluster_.emplace(file, catalog_of<SelfPacedSensor, ZoneWatcher, SteadyWorker>(), 3, copies).start_all();
+    const abi::Catalog catalog = catalog_of<SelfPacedSensor, ZoneWatcher, SlowReader, SteadyWorker>();
+    cluster_.emplace(file, catalog, 3, copies).start_all();
     return *cluster_;
   }
 
@@ -146,6 +156,24 @@ TEST_F(Lateness, AZoneWithSilentInputsKeepsUpWithItsShardAfterAPause) {
     });
   }
   expect_sound_after_restart();
+}
+
+TEST_F(Lateness, AZoneThatWaitsOutItsMaxwaitKeepsPaceWhileSweepsAreLong) {
+  sim::Cluster& cluster = start(R"(
+    federate.hot = { type = "SelfPacedSensor", count = 2, params.surges = true, pin = 1 }
+    federate.sensor = { type = "SelfPacedSensor", count = 200, pin = { cycle = [1, 2] } }
+    federate.backlogged = { type = "SlowReader", count = 1, maxwait = "25ms", pin = 0 }
+    federate.zone = { type = "ZoneWatcher", count = 1, maxwait = "25ms", pin = 0 }
+    budget.soon = { federates = ["backlogged", "zone"], within = "40ms" }
+    connect = [{ from = "hot.count", to = "backlogged[0].counts" },
+               { from = "sensor.count", to = "zone[0].counts" }])");
+  ASSERT_EQ(cluster.find("backlogged[0]").shard, cluster.find("zone[0]").shard);
+  ASSERT_LT(cluster.find("backlogged[0]").federate, cluster.find("zone[0]").federate);
+  cluster.run_until(900ms);
+  cluster.kill(2);
+  cluster.run_until(1300ms);
+  EXPECT_GT(longest_lag("backlogged[0]"), 40ms);
+  EXPECT_LT(longest_lag("zone[0]"), 40ms);
 }
 
 TEST_F(Lateness, ASurgeOfTwiceWhatTheThreadCanDoWaitsForThePunctual) {

@@ -8,8 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int visits_per_run = 32;
-/// A visit starts no further tag after this long, or once its tags span `late_tick`. Visits to backlogs share
-/// that time in each sweep.
+/// A visit starts no further tag after this long.
 constexpr Duration longest_visit = 250us;
 /// A tick that is this late already waits for the work before it, for up to so many sweeps.
 constexpr Duration late_tick = 20ms;
@@ -89,8 +88,8 @@ bool Engine::run(Time heard, const std::function<bool()>& is_out_of_time) {
     if (!agenda_[next]) continue;
     const Time reached = state_.members[federate].floor.time;
     if (!goes_on) visited_from_ = reached;
-    stays_ = reached - visited_from_ < late_tick &&
-             now() < (reached < horizon_ - late_tick ? sweep_began_ : visit_began_) + longest_visit;
+    // As far as a sweep takes the ticks, so that a federate with many tags loses no ground to them.
+    stays_ = reached - visited_from_ < longest_cycle && now() < visit_began_ + longest_visit;
   }
   return true;
 }
@@ -128,7 +127,6 @@ bool Engine::gives_up_waiting(std::uint32_t federate, Time heard) {
 
 bool Engine::begin_sweep(Time heard) {
   backlog_front_.end_sweep(now());
-  sweep_began_ = now();
   // A deadline that the last sweep left standing waits for a sender's tick.
   if (waits_.has_put_off_timeout()) cycle_began_ = std::max(cycle_began_, now());
   const Time first_alarm = wakes_.next();
