@@ -11,4 +11,4 @@
 **That burst, and the way from the broker to the device, cannot be mended here** (`command-held-after-ping`). Whatever packet releases a command, the bridge has sent it in time, and the line or the broker may then hold it for any time.
 QoS 2 only makes PUBREL that packet. To reset the connection recalls nothing that has arrived. Only the device sees the delay, so it must check `expires_unix_ms`.
 
-**Test.** `BridgeFaults.APausedBrokerIsGivenNoCommand`, which failed before.
+**Test.** `OutgoingFaults.APausedBrokerIsGivenNoCommand`, which failed before.

@@ -23,7 +23,7 @@ The name is now a hash of the topic, or of the durable subscriber. Further route
 
 **Cost.** The client ids change, so a bridge does not displace one of an earlier version. A route whose topic is edited in place, as from `bank/0` to `bank/{}`, no longer displaces its old self.
 
-**Tests.** `BridgeFaults.ABridgeThatWasReplacedRepeatsNoCommandWhenItComesBack` and `ABridgeIsReplacedThoughItsRouteHasMovedInTheFile`, which each failed before.
+**Tests.** `OutgoingFaults.ABridgeThatWasReplacedRepeatsNoCommandWhenItComesBack` and `ABridgeIsReplacedThoughItsRouteHasMovedInTheFile`, which each failed before.
 
 ## Any edit of the routes
 
@@ -43,7 +43,7 @@ A route connects only while its bridge holds the fence. Otherwise one bridge cou
 **Cost.** With several routes of commands: one more connection and thread, and a second ping for each burst, beside the first. A command that comes during a ping waits for the next, so up to two round trips.
 During an overlap, a route that only one of the files has is served only in its bridge's turns.
 
-**Tests.** `BridgeFaults.ABridgeIsReplacedThoughAnotherRouteToItsTopicNowComesFirst`, `ABridgeIsReplacedThoughAllItsTopicsAreEdited` and `ABridgeIsReplacedByOneThatJoinsItsRoutes`, which each failed before.
+**Tests.** `OutgoingFaults.ABridgeIsReplacedThoughAnotherRouteToItsTopicNowComesFirst`, `ABridgeIsReplacedThoughAllItsTopicsAreEdited` and `ABridgeIsReplacedByOneThatJoinsItsRoutes`, which each failed before.
 
 ## The fence's pings were held up
 

@@ -8,4 +8,4 @@
 
 **Cost.** They go at the pace of the slowest. The find's script waits for one route to finish far ahead of the other, so it was rerun with the stop after 1,000 events.
 
-**Test.** `BridgeFaults.AnEventIsAcknowledgedOnlyOnceEachRouteOfItsSubscriberHasSentIt`, which failed before.
+**Test.** `OutgoingFaults.AnEventIsAcknowledgedOnlyOnceEachRouteOfItsSubscriberHasSentIt`, which failed before.

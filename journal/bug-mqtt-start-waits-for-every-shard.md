@@ -23,4 +23,4 @@ A route for a whole bank had the same fault within it, so its subscription now b
 
 **Cost.** One more question for each `[[in]]` route at the start. The directory does not judge a certificate's rights, so only the shard refuses those.
 
-**Test.** `BridgeFaults.AWrongFileMakesNoConnectionThoughAShardIsDown`, which failed before.
+**Test.** `OutgoingFaults.AWrongFileMakesNoConnectionThoughAShardIsDown`, which failed before.

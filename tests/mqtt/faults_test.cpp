@@ -6,10 +6,6 @@
 namespace tw::test {
 namespace {
 
-std::string commands(std::string_view port, std::string_view topic) {
-  return fmt::format("[[out]]\nport = '{}'\ntopic = '{}'\ndeadline = '1h'\n", port, topic);
-}
-
 class BridgeFaults : public Bridge {
  protected:
   void send(std::int64_t first, std::int64_t last) const {
@@ -48,38 +44,6 @@ class BridgeFaults : public Bridge {
 
   void expect_booked(std::int64_t last) const {
     expect_balances(*connect().subscribe<Balance>({.durable = "books"}), 1, last);
-  }
-
-  /// Both files send `ledger[0]` to `brake/0`. Each bridge serves it while the other is frozen.
-  void expect_no_command_twice(const std::string& old_routes, const std::string& new_routes) {
-    launch(1,
-           "ingress.gate.count = 2\nfederate.ledger = { type = 'Ledger', count = 2 }\n"
-           "connect = [{ from = 'gate', to = 'ledger' }]\n");
-    start_broker();
-    Device device(port_, "brake/0");
-    const auto publisher = connect().publisher();
-    const auto gate = publisher->port<Charge>("gate[0]");
-    std::int64_t charged = 0;
-    const auto amount_of = [](const Device::Heard& heard) {
-      return json::parse(heard.payload).at("amount").get<std::int64_t>();
-    };
-    const auto charge_until_heard = [&] {
-      return device.listen([&, before = charged](const auto& so_far) {
-        publisher->wait_saved(publisher->publish(gate, {++charged}));
-        return !so_far.empty() && amount_of(so_far.back()) > before;
-      });
-    };
-    Program& old = start_bridge(old_routes);
-    old.signal(SIGSTOP);
-    Program& next = start_bridge(new_routes);
-    next.signal(SIGSTOP);
-    old.signal(SIGCONT);
-    charge_until_heard();
-    crash(old);
-    next.signal(SIGCONT);
-    std::set<std::int64_t> amounts;
-    for (const Device::Heard& heard : charge_until_heard())
-      EXPECT_TRUE(amounts.insert(amount_of(heard)).second) << heard.payload << " came twice";
   }
 
   Program* bridge_ = nullptr;
@@ -341,157 +305,6 @@ TEST_F(BridgeFaults, AfterAPauseOnlyWhatHasExpiredIsLeftOut) {
   bridge.signal(SIGCONT);
   send(2, 2);
   expect_booked(2);
-}
-
-TEST_F(BridgeFaults, APausedBrokerIsGivenNoCommand) {
-  launch(1);
-  start_broker();
-  Device device(port_, "brake");
-  Client client = connect();
-  const auto publisher = client.publisher();
-  start_bridge("[[out]]\ntopic = 'brake'\nport = 'ledger'\ndeadline = '2s'\n");
-  ::kill(broker_.id(), SIGSTOP);
-  charge(*publisher, 1, 3);
-  std::this_thread::sleep_for(2100ms);
-  ::kill(broker_.id(), SIGCONT);
-  const auto& heard = device.listen([&](const auto& so_far) {
-    charge(*publisher, 4, 4);
-    return !so_far.empty();
-  });
-  EXPECT_EQ(json::parse(heard.front().payload).at("amount"), 4);
-}
-
-TEST_F(BridgeFaults, ABridgeThatWasReplacedRepeatsNoCommandWhenItComesBack) {
-  launch(1);
-  start_broker();
-  Device device(port_, "brake");
-  Client client = connect();
-  const auto publisher = client.publisher();
-  constexpr std::string_view route = "[[out]]\ntopic = 'brake'\nport = 'ledger'\ndeadline = '1h'\n";
-  Program& old = start_bridge(route);
-  old.signal(SIGSTOP);
-  Program& next = start_bridge(route);
-  // More than the burst that the old one gives up with its connection.
-  charge(*publisher, 1, 300);
-  device.listen(300);
-  crash(next);
-  old.signal(SIGCONT);
-  old.await_text("connected to the broker");
-  charge(*publisher, 301, 301);
-  EXPECT_EQ(json::parse(device.listen(301)[300].payload).at("amount"), 301);
-}
-
-TEST_F(BridgeFaults, ABridgeIsReplacedThoughItsRouteHasMovedInTheFile) {
-  launch(1);
-  start_broker();
-  Device device(port_, "brake");
-  const std::string route = "[[out]]\ntopic = 'brake'\nport = 'ledger'\ndeadline = '1h'\n";
-  Program& old = start_bridge(route);
-  old.signal(SIGSTOP);
-  Program& next = start_bridge("[[out]]\ntopic = 'horn'\nport = 'metered'\ndeadline = '1h'\n" + route);
-  next.signal(SIGSTOP);
-  old.signal(SIGCONT);
-  old.await_text("connected to the broker");
-  charge(*connect().publisher(), 1, 3);
-  device.listen(3);
-  crash(old);
-  next.signal(SIGCONT);
-  const auto& heard = device.listen([&](const auto& so_far) {
-    charge(*connect().publisher(), 4, 4);
-    return so_far.size() > 3;
-  });
-  EXPECT_EQ(json::parse(heard[3].payload).at("amount"), 4);
-}
-
-TEST_F(BridgeFaults, ABridgeIsReplacedThoughAnotherRouteToItsTopicNowComesFirst) {
-  expect_no_command_twice(commands("ledger[0]", "brake/0"),
-                          commands("ledger[1]", "brake/0") + commands("ledger[0]", "brake/0"));
-}
-
-TEST_F(BridgeFaults, ABridgeIsReplacedThoughAllItsTopicsAreEdited) {
-  expect_no_command_twice(commands("ledger[0]", "brake/0") + commands("gate[0]", "horn/0"),
-                          commands("ledger", "brake/{}") + commands("gate", "horn/{}"));
-}
-
-TEST_F(BridgeFaults, ABridgeIsReplacedByOneThatJoinsItsRoutes) {
-  expect_no_command_twice(commands("ledger[0]", "brake/0") + commands("ledger[1]", "brake/1"),
-                          commands("ledger", "brake/{}"));
-}
-
-TEST_F(BridgeFaults, AWrongFileMakesNoConnectionThoughAShardIsDown) {
-  launch(3, two_pinned_ledgers);
-  start_broker();
-  kill_node(1);
-  const std::string routes = commands("ledger[0]", "brake/0") + commands("ledger[1]", "brake/1");
-  for (const auto& [route, cause] : {std::pair{"topic = 'a'\nport = 'gaet'", "gaet"},
-                                     {"topic = 'a'\nport = 'gate'", "needs a {}"},
-                                     {"topic = 'a'\nport = 'ledger[0]'", "not an ingress port"}}) {
-    Program& bridge = try_bridge(routes + "[[in]]\n" + route);
-    expect_failure(bridge, cause);
-  }
-  const Device after_the_last(port_, "none");
-  EXPECT_EQ(in_broker_log("as quay"), 0);
-}
-
-TEST_F(BridgeFaults, RoutesWithOneTopicDoNotTakeEachOthersConnection) {
-  launch(1);
-  start_broker();
-  Device device(port_, "brake");
-  Program& bridge = start_bridge(
-      "[[out]]\ntopic = 'brake'\nport = 'ledger'\ndeadline = '1h'\n"
-      "[[out]]\ntopic = 'brake'\nport = 'gate'\ndeadline = '1h'\n");
-  charge(*connect().publisher(), 1, 1);
-  device.listen(2);
-  EXPECT_THAT(bridge.err(), testing::Not(HasSubstr("no connection")));
-}
-
-TEST_F(BridgeFaults, BookedCommandsThatAFederatePassesOnOutlastTheBridge) {
-  launch(1);
-  start_broker();
-  Device device(port_, "orders");
-  Client client = connect();
-  const auto publisher = client.publisher();
-  const auto meter = publisher->port<Charge>("meter");
-  Program* bridge = &start_bridge(commands("metered", "orders"));
-  // It books further ahead until a restart has come in time.
-  std::int64_t booked = 0;
-  Time due = Time::min();
-  for (Duration lead = 2s; client.now() >= due; lead *= 2) {
-    due = client.now() + lead;
-    publisher->wait_saved(publisher->publish(meter, {++booked}, Tag{due}));
-    crash(*bridge);
-    bridge = &start_bridge(commands("metered", "orders"));
-  }
-  device.listen([&](const auto& heard) {
-    return !heard.empty() && json::parse(heard.back().payload).at("amount") == booked;
-  });
-  EXPECT_GE(client.now(), due);
-}
-
-TEST_F(BridgeFaults, AnEventIsAcknowledgedOnlyOnceEachRouteOfItsSubscriberHasSentIt) {
-  launch(1);
-  start_broker("allow_anonymous true\nmessage_size_limit 20");
-  Client client = connect();
-  const auto publisher = client.publisher();
-  constexpr std::string_view routes =
-      "[[out]]\ntopic = 'billing'\ndurable = 'books'\nformat = 'encoded'\n"
-      "[[out]]\ntopic = 'archive'\ndurable = 'books'\nformat = 'envelope'\n";
-  // An envelope is too large and cannot be set aside, so the second route waits.
-  write("quay-oversized", "");
-  {
-    Device billing(port_, "billing");
-    Program& bridge = start_bridge(routes);
-    charge(*publisher, 1, 1);
-    billing.listen(1);
-    bridge.await_text("its route waits");
-    counts_at_exit(bridge);
-  }
-  broker_.terminate();
-  start_broker();
-  Device archive(port_, "archive");
-  start_bridge(routes);
-  charge(*publisher, 2, 2);
-  EXPECT_EQ(json::parse(archive.listen(1).front().payload).at("value").at("amount"), 1);
 }
 
 TEST_F(BridgeFaults, ItStartsWithoutAShardThatIsDownAndTakesItUpLater) {
