@@ -33,7 +33,7 @@ Recording only around incidents would need the lead-up in memory, and a mark mad
 
 ## MCAP
 
-Neither Debian 12 nor the conda-forge index that was searched has the makers' C++ library, and `./dev` builds from Debian's packages alone. Fetching it in the build, or keeping a copy in the tree, would cost more than the 200 lines that write the format with the codec and zstd that are here anyway.
+Debian 12 lacks the makers' C++ library, and `./dev` builds from Debian's packages alone. Fetching it in the build, or keeping a copy in the tree, would cost more than the 200 lines that write the format with the codec and zstd that are here anyway.
 A test reads the export with the makers' `@mcap/core`, by its index and as a stream, with checksums on. Only `./dev test` needs npm for that. No viewer was tried.
 
 ## What it costs

@@ -30,7 +30,7 @@ A fact was written on two pages, and a later change reached only one. The tests 
 Two pages had different runs of the same four set-ups, one with no commit. The kinder table went; [it is kept here](bug-work-left-before-its-commit.md#cost).
 The formatter had also run three declarations together in `driver.hpp`'s comment. Two options' help was behind the code: `--stopped-at` needs no `--resume-at`, and `history` also leaves `code` out by default.
 
-## Where the brief promises more
+## Where the promises fall short of the goals
 
 Ending leases closed the contradictions after a power cut, and the [grace](bug-grace-without-end.md) is now three hops. The others were left as they stand, and no promise was weakened.
 

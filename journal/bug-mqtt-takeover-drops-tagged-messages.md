@@ -9,7 +9,7 @@ An [earlier try](bug-mqtt-drops-and-gaps.md) sorted one connection's messages, a
 
 | 25 breaks, never saved | Before | After |
 |---|---|---|
-| RabbitMQ from conda-forge | 140 of 2,793 | 0 of 2,854 |
+| RabbitMQ | 140 of 2,793 | 0 of 2,854 |
 | The finder's mock | 207 of 3,280, in the earlier try | 0 of 3,321 |
 
 To hang up cleanly and connect again needs no sort, but trusts the broker to put messages back in their old order, which the mock does not. To acknowledge into a file would put confirmed messages on one disk.

@@ -94,4 +94,4 @@ A p99.9 of "130 ms" stood beside a true maximum of 103 ms, since it was interpol
 ## Traces
 
 One input's waits overlap, 25 ms each at a period of 10 ms, and slices on a thread must nest. So each record is an asynchronous slice of its own.
-Perfetto's trace processor is in neither Debian 12 nor conda-forge, so the tests check nesting, order and counts themselves. No trace has been opened in Perfetto yet.
+Perfetto's trace processor is not in Debian 12, so the tests check nesting, order and counts themselves. No trace has been opened in Perfetto yet.

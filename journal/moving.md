@@ -38,7 +38,7 @@ Every shard that does not need a lost node must get three copies again. In half 
 All 14 moves came 15.0 to 15.3 s after their loss, and the check found no violation. 99.990% of the brake decisions were on time. Of 432 timeouts, 324 came from the three failovers, and 83 from a stall 0.1 s after the first moves, which was not traced.
 Four of five copies went to one spare, since their leaders all chose from the same offers. Shards now take turns, half a second apart.
 
-**F3**, once, at scale 0.25 instead of 1, on the same overloaded machine (8 nodes, logs in memory, `--verify`), lost three nodes 60 s apart. The 15 moves came 15.2 to 18.0 s after their loss, with no incident at any and no violation.
+**The port**, run once at scale 0.25 on the same overloaded machine (8 nodes, logs in memory, `--verify`), lost three nodes 60 s apart. The 15 moves came 15.2 to 18.0 s after their loss, with no incident at any and no violation.
 776 of 11.1 million brake decisions were missed, in the three failovers and in small stalls, so "no decision missed" is not met. In a run at scale 0.1, every shard had three current copies 18.3 s after the loss.
 
 About 1,650 simulator seeds with lost nodes were run. Two early ones failed, since the harness called a shard whole too early. The 1,000 run since that was mended all passed.

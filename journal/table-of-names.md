@@ -70,7 +70,7 @@ Our guess of the size was wrong. We expected 280 new lines for about 520 deleted
 | `ROUTE_CLEAR` is refused beside `PATH_CLEAR`, unless each is its enum's name | Any rule that passes it also passes `OPEN_DOOR` for `SHUT_DOOR`. A refusal is safe, and an alias ends it. |
 | `faults &= ~Fault.HOT` clears unknown bits | `~Fault.HOT is Fault.WET` holds in Python, so `&` cannot tell clearing one from keeping the other. |
 
-The rule for `k` stays, since without it the commonest C++ style would need aliases beside every Python enum. It let `kV kW` pass for `V W`, which a second reader called a wrong answer that could be refused. So it no longer applies to an enum with a name such as `kV`, `kWh` or `kPa`. That list errs toward a refusal, which prints the aliases. `kA` and `kB` are left off it, as they are far more often letters than units.
+The rule for `k` stays, since without it the commonest C++ style would need aliases beside every Python enum. It let `kV kW` pass for `V W`, which is a wrong answer that can be refused. So it no longer applies to an enum with a name such as `kV`, `kWh` or `kPa`. That list errs toward a refusal, which prints the aliases. `kA` and `kB` are left off it, as they are far more often letters than units.
 
 ## Tests
 
