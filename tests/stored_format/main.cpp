@@ -148,8 +148,9 @@ class Depot : public DepotFixture {
   void run_until_the_disks_fall_behind() {
     const Duration slow_from = stored::made * conveyor_period + std::chrono::seconds{2};
     const auto started = std::chrono::steady_clock::now();
-    start_nodes({"--fault=at=0s,node=all,skew=" + to_text(-age),
-                 fmt::format("--fault=at={},node=all,sync=2s", to_text(age + slow_from))});
+    // It does not wait for health, which a busy host may not reach before the disks turn slow.
+    launch_nodes({"--fault=at=0s,node=all,skew=" + to_text(-age),
+                  fmt::format("--fault=at={},node=all,sync=2s", to_text(age + slow_from))});
     Client client = connect();
     expect_tallies(*client.subscribe<Tally>({.durable = "tallies"}), 1, stored::made);
     std::this_thread::sleep_until(started + slow_from + std::chrono::milliseconds{600});
