@@ -5,8 +5,9 @@ from .check_edges import (check_cursor_subscriber, check_forgeries, check_from_s
 from .check_edits import check_tariffs, stops_of_changes
 from .check_federates import check_connection, check_editions, check_steps, check_ticks
 from .check_fleet import check_fleet
-from .check_outages import check_outage, check_stops, waited_out_its_timeout
+from .check_outages import check_outage, check_stops
 from .check_sinks import check_sink
+from .check_stalls import check_stalls
 from .check_status import check_decisions, check_health, check_quarantines
 from .record import Record
 from .runaway import check_runaway
@@ -19,10 +20,9 @@ def check_progress(record: Record, verdict: Verdict) -> None:
     for event in record.events("node failed"):
         verdict.fail("progress", f"{event['node']} exited with {event['code']}")
     for event in record.events("exit"):
-        if waited_out_its_timeout(record, event):
-            verdict.checked["publishers whose timeout an outage and a cut used up"] += 1
-        elif not event["output"].endswith((".cursor", ".backdated", ".wild", ".forged")):
+        if not event["output"].endswith((".cursor", ".backdated", ".wild", ".forged")):
             verdict.fail("clients go on", f"{event['output']} ended with {event['code']}: {event['said']}")
+    check_stalls(record, verdict)
     for event in record.events("fault"):
         verdict.checked[f"faults: {event['kind']}"] += 1
 

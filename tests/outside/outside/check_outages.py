@@ -1,17 +1,13 @@
 """What may be seen while no shard has a majority, and what a clean stop leaves behind."""
 
-import re
 from typing import NamedTuple
 
 from .check_edges import Streams
 from .record import Json, Record, last_line, tag_of
 from .verdict import Verdict
-from .wiring import MS, SECOND, Tag
+from .wiring import Tag
 
 NEVER = 2**63
-PUBLISH_TIMEOUT = 10 * SECOND
-START_UP = SECOND  # Of a node.
-LONGEST_ABSENCE = 3 * SECOND  # Of one that is killed.
 
 
 class Stop(NamedTuple):
@@ -84,15 +80,3 @@ def check_drained(record: Record, name: str, streams: Streams, earlier: Tag, sto
     given = {got.tag: got.token[0] for got in record.deliveries(name) if got.wall_ns < stop.until_ns}
     if any(tag not in given for tag in owed) or len(given) != max(given.values(), default=0):
         verdict.fail("stop", f"{name} lacked messages through {stop.tag} when the nodes exited")
-
-
-def waited_out_its_timeout(record: Record, ended: Json) -> bool:
-    """After an outage of all nodes all must meet, so a cut prolongs it. The next fault may follow at once."""
-    if ended["code"] != 2 or not ended["output"].endswith(".receipts") or "no leader" not in ended["said"]:
-        return False
-    faults = " ".join(fault for event in record.events("network") for fault in event["faults"])
-    cuts = [range(begins := record.clients_origin + int(at) * MS, begins + int(length) * MS)
-            for at, length in re.findall(r"at=(\d+)ms,node=\d+,cut=(\d+)ms", faults)]
-    return any(abs(ended["wall_ns"] - outage["since_ns"] - PUBLISH_TIMEOUT) < SECOND
-               and outage["wall_ns"] + START_UP in cut and ended["wall_ns"] < cut.stop + LONGEST_ABSENCE
-               for outage in record.events("outage") for cut in cuts)

@@ -55,7 +55,7 @@ def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, m
 
     def deal() -> None:
         try:
-            faults.run(rounds)
+            faults.run(rounds, lambda: any(publisher.is_stalled for publisher in recorder.publishers))
         except (Stuck, subprocess.TimeoutExpired) as stuck:
             note(folder, "stuck", what=str(stuck), status=nodes.target.ask("status"))
 

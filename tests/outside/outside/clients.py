@@ -14,6 +14,7 @@ from .record import Json, last_line, note
 from .wiring import MS, SECOND
 
 READERS_CYCLE_S, READERS_AWAY_S = 6, 1.5
+STALL = 10 * SECOND  # After so long without progress, `publish` gives up by default.
 
 
 def readers_away_for() -> float | None:
@@ -119,9 +120,30 @@ class Publisher(Client):
         self.messages = 0
         self.began = setting.now()
         self.frontier = (0, 0)
+        self.printed = (0, 0)  # The run, and the size of its receipts.
+        self.served_ns = time.time_ns()  # When it last got a receipt, or was owed none.
+        self.is_stalled = False
 
     def arguments(self) -> list[str]:
-        return ["publish", "--session", self.name]
+        return ["publish", "--session", self.name, "--timeout", "1h"]
+
+    def tend(self, faults: bool) -> None:
+        """A stalled run is spared, since it must get going again by itself."""
+        self.watch_receipts()
+        super().tend(faults and not self.is_stalled)
+
+    def is_owed_receipts(self) -> bool:
+        return bool(self.process and (last_line(self.outputs[-1]) or {}).get("line", 0) < len(self.lines))
+
+    def watch_receipts(self) -> None:
+        now_ns, before = time.time_ns(), self.printed
+        if self.process:
+            self.printed = len(self.outputs), self.outputs[-1].stat().st_size
+        if self.printed != before or not self.is_owed_receipts():
+            if self.is_stalled:
+                note(self.setting.folder, "stall", port=self.name, since_ns=self.served_ns)
+            self.served_ns = now_ns
+        self.is_stalled = now_ns - self.served_ns >= STALL
 
     def started(self, stdin: IO[bytes]) -> None:
         threading.Thread(target=self.feed, args=(stdin, len(self.outputs)), daemon=True).start()

@@ -313,18 +313,34 @@ class DoctoredRecords(Doctoring):
         note(self.record.folder, "reading", output="clerk.00000.cursor", now_ns=0)
         self.assert_caught("from start", "clerk")
 
-    def test_a_publisher_that_gives_up_with_no_cut_to_excuse_it(self) -> None:
-        ended = self.record.clients_origin + 1000 * SECOND
-        self.record.diary.extend([
-            {"event": "outage", "since_ns": ended - 10 * SECOND, "wall_ns": ended - 7 * SECOND,
-             "printed": {}},
-            {"event": "exit", "wall_ns": ended, "output": "gate.00000.receipts", "code": 2,
-             "said": "no leader"}])
-        for at, length in ((0, 0), (993_000, 3000), (995_000, 6000)):
-            self.record.diary.append({"event": "network", "faults": [f"at={at}ms,node=0,cut={length}ms"]})
-            self.assert_caught("clients go on", "gate")
-        self.record.diary.append({"event": "network", "faults": ["at=993000ms,node=0,cut=6000ms"]})
+    def test_a_publisher_that_gives_up(self) -> None:
+        note(self.record.folder, "exit", output="gate.00000.receipts", code=2, said="no leader")
+        self.assert_caught("clients go on", "gate")
+
+    def stall(self, *outages_s: tuple[int, int], **said: object) -> None:
+        """The gate gets no receipt for 12 s."""
+        began = self.record.diary[-1]["wall_ns"]
+        self.tell(12, **said)
+        self.record.diary.extend({"event": "away", "since_ns": began + first * SECOND,
+                                  "wall_ns": began + last * SECOND} for first, last in outages_s)
+        self.record.diary.append(
+            {"event": "stall", "port": "gate", "since_ns": began, "wall_ns": began + 12 * SECOND})
+
+    def test_a_stall_through_chained_outages(self) -> None:
+        self.stall((0, 3), (5, 8), (9, 10), led=[])
         self.assert_passes()
+
+    def test_a_stall_that_outlasts_its_outage(self) -> None:
+        self.stall((0, 3), led=[], down=["host0"])
+        self.assert_caught("clients go on", "answers of")
+
+    def test_a_stall_beside_a_leader(self) -> None:
+        self.stall((0, 12), led=[self.record.shards["gate"]])
+        self.assert_caught("clients go on", "answers of")
+
+    def test_a_stall_with_no_fault(self) -> None:
+        self.stall(led=[])
+        self.assert_caught("clients go on", "no fault")
 
     def test_a_backdated_message_saved(self) -> None:
         note(self.record.folder, "exit", output="meter.00000.backdated", code=0, said="")

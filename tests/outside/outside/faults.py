@@ -61,10 +61,12 @@ class Faults:
     def extra_faults(self) -> list[Callable[[str], None]]:
         return []
 
-    def run(self, rounds: int) -> None:
+    def run(self, rounds: int, is_stalled: Callable[[], bool]) -> None:
+        """A stalled publisher must recover without the help of another fault."""
         for _ in range(rounds):
             for fault in self.dice.sample(self.deck, len(self.deck)):
                 time.sleep(self.dice.uniform(0.1, 1))
+                wait_for("a stalled publisher to get a receipt", self.patience_s, lambda: not is_stalled())
                 victim = self.dice.choice(self.nodes.names)
                 note(self.nodes.record, "fault", kind=fault.__name__.replace("_", " "), node=victim)
                 fault(victim)
@@ -102,9 +104,11 @@ class Faults:
             time.sleep(self.dice.choice([0, 0, 0.1]))
 
     def freeze(self, names: list[str]) -> None:
+        self.nodes.note_away(names)
         self.nodes.send(names, signal.SIGSTOP)
         self.linger()
         self.nodes.send(names, signal.SIGCONT)
+        self.nodes.note_back(names)
 
     def lose_disk(self, names: list[str], lose: Callable[[], None]) -> None:
         """Only one disk's loss at a time is survived, so the one before must have been made good."""

@@ -13,7 +13,8 @@ from typing import IO, Callable
 
 from .clients import Client, DurableSubscriber, Publisher, Setting, Target, readers_away_for
 from .record import note, whole_lines
-from .recorder import Load, Stuck, find_origin, stop, wait_for
+from .recorder import Load, Stuck, find_origin, find_shards, stop, wait_for
+from .watcher import Watcher
 from .wiring import SECOND
 
 RIDERS = [f"AGV-{number}" for number in range(4)]
@@ -82,8 +83,10 @@ class FleetRecorder:
         self.setting = Setting(target, folder, find_origin(target, load.patience_s), load.seed,
                                load.client_life_s / 2)
         note(folder, "origin", origin_ns=self.setting.origin_ns)
+        note(folder, "placed", shards=find_shards(target, ["gate"], load.patience_s))
         self.vehicles = [Vehicle(self.setting, name, load.rate / 5) for name in (*RIDERS, CRANE)]
         self.gatehouse = Gatehouse(self.setting, "gate", False, load.rate)
+        self.publishers: list[Publisher] = [self.gatehouse]
         self.office = DurableSubscriber(self.setting, "office")
         self.clients: list[Client] = [*self.vehicles, self.gatehouse, self.office]
         self.load_ends = time.monotonic() + load.seconds
@@ -152,8 +155,9 @@ class FleetRecorder:
     def run(self, more_faults: Callable[[], bool] = lambda: False) -> None:
         folder = self.setting.folder
         try:
-            self.load_while(lambda: time.monotonic() < self.load_ends or more_faults())
-            note(folder, "settled", horizon_ns=self.settle())
+            with Watcher(self.setting.target, folder):
+                self.load_while(lambda: time.monotonic() < self.load_ends or more_faults())
+                note(folder, "settled", horizon_ns=self.settle())
             stop(self.setting.target, folder, self.load.patience_s)
         except Stuck as stuck:
             note(folder, "stuck", what=str(stuck), status=self.setting.target.ask("status"))

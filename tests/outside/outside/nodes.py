@@ -46,6 +46,7 @@ class Nodes:
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.network_faults: list[str] = []
         self.too_few = copies // 2  # So many nodes are no majority of any shard.
+        self.away_since: dict[str, int] = {}  # By node that was ended or paused.
         self.no_majority_since: int | None = None
         self.parent = ThreadPoolExecutor(1)  # Nodes die with the thread that started them, so this one lasts.
         data.mkdir(parents=True)
@@ -78,9 +79,11 @@ class Nodes:
             self.running[name] = self.parent.submit(
                 subprocess.Popen, ["setpriv", "--pdeathsig=KILL", *command], cwd=home, process_group=0,
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log).result()
+        self.note_back([name])
 
     def end(self, names: list[str], how: signal.Signals | None, patience_s: float) -> None:
         """With no signal, waits for them to exit by themselves."""
+        self.note_away(names)
         if how:
             self.send(names, how)
         for name in names:
@@ -90,6 +93,13 @@ class Nodes:
                 note(self.record, "node failed", node=name, code=code)
             if len(self.running) == self.too_few:
                 self.no_majority_since = time.time_ns()
+
+    def note_away(self, names: list[str]) -> None:
+        self.away_since |= dict.fromkeys(names, time.time_ns())
+
+    def note_back(self, names: list[str]) -> None:
+        for name in self.away_since.keys() & names:
+            note(self.record, "away", node=name, since_ns=self.away_since.pop(name))
 
     def note_outage(self, since_ns: int) -> None:
         """Too few nodes have run since then. Notes how much the clients have printed meanwhile."""

@@ -48,6 +48,7 @@ class Watcher:
             "asked_ns": asked_ns, "healthy": bool(status.get("healthy")),
             "troubles": [trouble["text"] for trouble in status.get("troubles", [])[:5]],
             "down": [node["name"] for node in status.get("nodes", []) if not node["up"]],
+            "led": [shard["id"] for shard in shards if shard["leader"]],
             "current": [shard["id"] for shard in shards if shard["copies_current"] or shard["id"] in moving],
             "quarantined": [each for shard in shards for each in shard["quarantined"]]}
         note(self.folder, "status", **self.latest)
