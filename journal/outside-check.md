@@ -350,6 +350,25 @@ One run at each commit, with buffered writes. A power loss of all five was a fre
 
 In the second, a disk was emptied at the first go-ahead after new code, and its shard recovered unaided. With the first came a control in which a sync did nothing. It broke `saved is kept` 718 times, so those cuts do drop writes.
 
+## Chained outages and a publisher's 10 s
+
+On a busy host the short test sometimes failed because `publish` gave up after its 10 s. The check was at fault. Its seed always cuts a node off from 37 to 43 s, while its other faults follow each other, so a slow host slides two kills onto that cut.
+In a run that showed it, a publisher waited for 10.1 s. About 8 s of that were the faults themselves, its shard had a leader 1.4 s after the cut, and the receipt came within another 0.6 s.
+
+| Option | Verdict |
+|---|---|
+| Excuse that one pattern | It was tried, and another chain failed. |
+| Only a longer timeout | A stuck client would pass, since every client is killed within 16 s. |
+| Wait for receipts after each fault | No outages would be chained any more. |
+| Note each wait of 10 s, and judge it by the faults that were dealt | Chosen. Nothing changes until then. From there the same process must recover, with no kill or further fault to help it. Time with no fault is counted in answers of `status`, which slow down with the host. |
+
+The check still needs a processor. That run had the lowest priority, and when the host's load passed 80 its nodes starved. So it failed `progress` and `clients go on`, and no other check.
+
+## Power cuts during moves, edits and backups
+
+Killing a process loses no unsynced write, so one machine left a question open. Do heirs, seats, spools, moves, edits and backups keep their promises when a power cut drops such writes?
+Five hosts are the fewest on which one can be lost for good while another loses power and copies still have somewhere to go. The clients need a sixth.
+
 ## Limits
 
 - Clocks on the separate machines were taken to be within 100 ms, so there `never early` says nothing about a 20 ms maxwait. On one machine it allows 5 ms.

@@ -1,6 +1,7 @@
 """The steps, each a command: `local` does them all on one machine."""
 
 import argparse
+import re
 import shutil
 import signal
 import subprocess
@@ -15,7 +16,8 @@ from .editions import next_edition
 from .edits import Edits
 from .faults import MODULE, Faults, network_faults
 from .fleet import FleetRecorder
-from .nodes import Nodes
+from .long_faults import LongFaults
+from .nodes import Nodes, first_pin
 from .record import Record, note
 from .recorder import Load, Recorder, Stuck
 from .runaway import record_runaway
@@ -35,19 +37,22 @@ def recorder_of(target: Target, folder: Path, load: Load) -> Recorder | FleetRec
 
 
 def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, more_faults: bool,
-              edits: bool, only: list[str], load: Load) -> Path:
+              dealer: type[Faults], only: list[str], load: Load) -> Path:
     """Runs nodes, faults and clients in `work`, and returns the record's folder."""
     folder = work / "record"
     federation = FLEET if load.fleet else FEDERATION
     if more_faults and load.fleet:
         raise Stuck("--more-faults needs the sinks of federation.toml, so it does not go with --fleet")
-    if edits and (more_faults or load.fleet):
-        raise Stuck("--edits goes with neither --more-faults nor --fleet")
-    if more_faults:  # Some of them change the module, so the nodes need their own.
-        federation = Path(shutil.copy(FEDERATION, work))
+    if issubclass(dealer, Edits) and (more_faults or load.fleet):
+        raise Stuck("--edits and --long-faults go with neither --more-faults nor --fleet")
+    # Some faults change the module, and a large cluster has other pins. Then the nodes need their own files.
+    if more_faults or (first_pin(count) and not load.fleet):
+        federation = work / FEDERATION.name
+        federation.write_text(re.sub(r"(?<=\npin = )\d", lambda old: str(first_pin(count) + int(old[0])),
+                                     FEDERATION.read_text()))
         shutil.copy(program.parent.parent / "lib" / MODULE, work)
     nodes = Nodes(program, federation, work / "data", folder, count, copies)
-    faults = (Edits if edits else Faults)(nodes, load.seed, load.patience_s, more_faults, only)
+    faults = dealer(nodes, load.seed, load.patience_s, more_faults, only)
     if not only:
         seconds = rounds * (WITH_MORE_FAULTS if more_faults else SECONDS_A_ROUND)
         nodes.network_faults = network_faults(load.seed, count, max(load.seconds, seconds))
@@ -103,8 +108,9 @@ def local(options: argparse.Namespace) -> int:
     if options.runaway:
         folder = run_runaway(options.program.resolve(), work, options.nodes, options.copies, options.patience)
     else:
+        dealer = LongFaults if options.long_faults else Edits if options.edits else Faults
         folder = run_local(options.program.resolve(), work, options.nodes, options.copies, options.rounds,
-                           options.more_faults, options.edits, options.only, load_of(options))
+                           options.more_faults, dealer, options.only, load_of(options))
     code = judge(folder, options.skew_ms)
     if code == 0 and not options.keep:
         shutil.rmtree(work)
@@ -145,13 +151,15 @@ def parser() -> argparse.ArgumentParser:
     top = argparse.ArgumentParser(description=__doc__)
     steps = top.add_subparsers(required=True)
     step = steps.add_parser("local", parents=[load, clocks], help="run nodes and faults, record and check")
-    step.add_argument("--nodes", type=int, default=5, choices=range(3, 17), metavar="3..16")
+    step.add_argument("--nodes", type=int, default=5, choices=range(3, 25), metavar="3..24")
     step.add_argument("--copies", type=int, default=3, choices=(1, 2, 3), help="under 3, no disk is lost")
     step.add_argument("--rounds", type=int, default=4, help="how often each kind of fault comes")
     step.add_argument("--more-faults", action="store_true",
                       help="add other code, a sender that stays away, a killed stop and decay")
     step.add_argument("--edits", action="store_true",
                       help="add settings, code and stopped changes by `apply`, with faults in their middle")
+    step.add_argument("--long-faults", action="store_true",
+                      help="add those edits, nodes that are lost until their copies move, and long calms")
     step.add_argument("--only", action="append", default=[], metavar="FAULT",
                       help="deal just this one, such as kill_all, on a sound network; may be repeated")
     step.add_argument("--work", type=Path, help="where to make the run's folder")

@@ -125,7 +125,7 @@ class Publisher(Client):
         self.is_stalled = False
 
     def arguments(self) -> list[str]:
-        return ["publish", "--session", self.name, "--timeout", "1h"]
+        return ["publish", "--session", self.name, "--timeout", "5min"]
 
     def tend(self, faults: bool) -> None:
         """A stalled run is spared, since it must get going again by itself."""

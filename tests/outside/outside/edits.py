@@ -34,11 +34,15 @@ class Edits(Faults):
         added = f'[federate.added]\ntype = "Relay"\ncount = {self.stops}\npin = {{ step = 1 }}\n'
         return text.replace("[federate.", added + "[federate.", 1) if self.stops else text
 
-    def apply(self, victim: str, within_s: float, *options: str) -> None:
-        """After the fault, the operator applies the file again until it is in force."""
+    def prepare(self, *options: str) -> tuple[str, ...]:
+        """Writes the file, and returns the command that applies it."""
         file = self.desk / "federation.toml"
         file.write_text(self.text())
-        words = "apply", str(file), "--trial=500ms", *options
+        return "apply", str(file), "--trial=500ms", *options
+
+    def apply(self, victim: str, within_s: float, *options: str) -> None:
+        """After the fault, the operator applies the file again until it is in force."""
+        words = self.prepare(*options)
         mishap = self.dice.choice([self.kill, self.kill_two, self.kill_all, self.pause, self.pause_all, None])
         apply_dies = self.dice.random() < 0.3
         self.await_health()
@@ -52,6 +56,10 @@ class Edits(Faults):
                 first.kill()
             if mishap:
                 mishap(victim)
+        self.put_in_force(*options)
+
+    def put_in_force(self, *options: str) -> None:
+        words = self.prepare(*options)
 
         def is_in_force() -> bool:
             answer = self.nodes.target.ask(*words)

@@ -39,6 +39,7 @@ class Faults:
     def __init__(self, nodes: Nodes, seed: int, patience_s: float, more: bool, only: list[str]) -> None:
         self.nodes, self.patience_s = nodes, patience_s
         self.dice = random.Random(f"{seed} faults")
+        self.beats_node = nodes.names[(nodes.first_pin + BEAT_PIN) % len(nodes.names)]
         self.deck: list[Callable[[str], None]] = [
             self.kill, self.kill_two, self.kill_all, self.kill_while_recovering, self.terminate, self.pause,
             self.pause_all, self.wipe, self.old_disk, self.kill_all_and_wipe, self.kill_all_and_old_disk,
@@ -148,7 +149,7 @@ class Faults:
 
     def kill_all_and_keep_a_sender_away(self, _: str) -> None:
         """For longer than a lease, and then the sentry's next tick, take."""
-        sender = self.nodes.names[BEAT_PIN % len(self.nodes.names)]
+        sender = self.beats_node
         self.kill_in_calm(self.nodes.names)
         self.bring_back([name for name in self.nodes.names if name != sender])
         time.sleep(3.5)
@@ -156,7 +157,7 @@ class Faults:
 
     def kill_all_and_lose_a_sender(self, _: str) -> None:
         """It stays away until the sentry has decided without it, if the sentry's shard has no copy there."""
-        target, sender = self.nodes.target, self.nodes.names[BEAT_PIN % len(self.nodes.names)]
+        target, sender = self.nodes.target, self.beats_node
         self.await_health()
         sentry, status = find_shards(target, ["sentry"], self.patience_s)["sentry"], target.ask("status")
         can_lead = any(shard["id"] == sentry and all(copy["node"] != sender for copy in shard["copies"])

@@ -17,6 +17,8 @@ from .wiring import MS, SECOND
 ORIGIN_IN_TICKET = slice(16, 24)
 MOST_SKEW = 5 * MS
 START_IN_S = 1
+NODES_WITHOUT_RELAYS = 16
+PINS = 5  # As in federation.toml.
 TICKET = r"\b[0-9a-f]{32,}\b"
 
 
@@ -37,11 +39,17 @@ def free_ports(count: int) -> list[int]:
     raise OSError("no free ports on loopback")
 
 
+def first_pin(count: int) -> int:
+    """On a large cluster the pinned federates run on the last nodes, which need relays."""
+    return count - PINS if count > NODES_WITHOUT_RELAYS else 0
+
+
 class Nodes:
     def __init__(self, program: Path, federation: Path, data: Path, record: Path, count: int,
                  copies: int = 3) -> None:
         self.federation, self.data, self.record, self.copies = federation, data, record, copies
         self.names = [f"host{number}" for number in range(count)]
+        self.first_pin = first_pin(count)
         self.target = Target(program, data / "cluster.toml")
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.network_faults: list[str] = []
