@@ -324,7 +324,7 @@ class DoctoredRecords(Doctoring):
         self.record.diary.extend({"event": "away", "since_ns": began + first * SECOND,
                                   "wall_ns": began + last * SECOND} for first, last in outages_s)
         self.record.diary.append(
-            {"event": "stall", "port": "gate", "since_ns": began, "wall_ns": began + 12 * SECOND})
+            {"event": "stall", "port": "gate", "since_ns": began + 1, "wall_ns": began + 12 * SECOND})
 
     def test_a_stall_through_chained_outages(self) -> None:
         self.stall((0, 3), (5, 8), (9, 10), led=[])
