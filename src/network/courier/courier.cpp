@@ -7,6 +7,8 @@ using namespace std::chrono_literals;
 
 /// After a loss, acknowledgements are hurried and resent bytes go twice for this long.
 constexpr Duration wary_for = 30s;
+/// A tunnel may stand by for minutes, so a clean path is known by its packets and not by its age.
+constexpr PacketNumber packets_to_prove_path = 3000;
 /// What goes missing while the two ends are still opening their sockets says nothing about the path.
 constexpr Duration opening = 100ms;
 /// On a link that is silent for this long between bursts, no later packet would show a loss in time. So the
@@ -135,12 +137,17 @@ void Courier::be_wary(Duration now) {
   if (now - opening > first_heard_at_) hurry_until_ = wary_until_ = now + wary_for;
 }
 
+bool Courier::may_lose(Duration now) const {
+  return now < wary_until_ || (expects_loss_ && next_number_ < packets_to_prove_path);
+}
+
 void Courier::expire(Duration heard) {
   give_up_overtaken(heard);
   if (heard >= probe_at()) probe(heard);
   if (heard < ask_at_) return;
   ask_at_ = forever;
   asks_ = asking_.take(heard);
+  has_urgent_news_ = has_urgent_news_ || asks_;
 }
 
 Duration Courier::arrival_allowing(Duration ack_wait, Duration now) const {
@@ -159,8 +166,7 @@ Duration Courier::plan_last_chance(Duration now) {
       route_.route() != Route::datagram || outbox_.has_lost())
     return forever;
   // Only a path that has lately lost something is worth a repeat before any answer could have come.
-  return std::max(arrive_by_ - answer / 2 - last_chance_margin,
-                  now + (now < wary_until_ ? ack_margin : answer));
+  return std::max(arrive_by_ - answer / 2 - last_chance_margin, now + (may_lose(now) ? ack_margin : answer));
 }
 
 Duration Courier::next_last_chance() const {
@@ -269,7 +275,7 @@ Route Courier::write_loads(Bytes& out, Duration now) {
     if (wait < -2 * ack_margin) wait = wait_of_relaxed_ack;
     head.ack_within_ms = std::clamp(wait, Duration{}, ack_delay(AckUrgency::lazily)) / 1ms;
     timed_end_ = head.number + 1;
-    if (now < wary_until_ && fits_in_one_packet()) outbox_.repeat_all();
+    if (may_lose(now) && fits_in_one_packet()) outbox_.repeat_all();
   }
   pack(out, head);
   if (flights_.empty()) answered_at_ = now;

@@ -52,12 +52,15 @@ class Courier {
 
   /// The packet that is being received is one of a steady series. On a path with loss, the peer is asked for
   /// the next if that is overdue, which the peer itself could tell only much later.
-  void note_beat(Duration now) { ask_at_ = now < wary_until_ ? beat_.hear(now) : forever; }
+  void note_beat(Duration now) { ask_at_ = may_lose(now) ? beat_.hear(now) : forever; }
 
   /// While packets leave at short intervals, the next shows a loss as soon as a hurried acknowledgement
   /// would. After this call, frames with time to spare then rely on that even if they are too large to
   /// repeat.
   void trust_dense_traffic() { trusts_dense_traffic_ = true; }
+
+  /// After this call a path counts as one with loss, until it has carried enough to show that it is not.
+  void expect_loss() { expects_loss_ = true; }
 
   /// Whether `receive` would look at the packet with this number.
   [[nodiscard]] bool is_fresh(PacketNumber number) const { return arrivals_.is_fresh(number); }
@@ -79,8 +82,8 @@ class Courier {
   [[nodiscard]] unsigned probes() const { return probes_; }
   /// The last of those was the last that could bring a frame in time.
   [[nodiscard]] bool was_last_chance() const { return was_last_chance_; }
-  /// Whether a repair hangs on the packet just written: it answers a question, or is the first to tell of a
-  /// loss.
+  /// Whether a repair hangs on the packet just written: it asks or answers a question, or is the first to
+  /// tell of a loss.
   bool take_urgency() { return std::exchange(has_urgent_news_, false); }
   /// Whether part of a frame has come.
   [[nodiscard]] bool is_in_mid_frame() const {
@@ -123,6 +126,7 @@ class Courier {
   Route write_loads(Bytes& out, Duration now);
   AckUrgency urgency_for(std::size_t bytes, bool may_wait, Duration now);
   void be_wary(Duration now);
+  [[nodiscard]] bool may_lose(Duration now) const;
 
   std::size_t max_frame_bytes_;
   std::size_t buffer_bytes_;
@@ -149,6 +153,7 @@ class Courier {
   PacketNumber timed_end_ = 0;    // No flight from this one on has a last chance.
   bool was_last_chance_ = false;
   bool trusts_dense_traffic_ = false;
+  bool expects_loss_ = false;
   Duration dense_since_{};
 
   Arrivals arrivals_;

@@ -22,6 +22,8 @@ Tunnel::Tunnel(const TunnelOffer& offer, trust::Session::Side side, std::size_t 
     : id_(offer.id),
       cipher_(offer.secret, side),
       courier_(call_head_bytes + max_body_bytes, buffer_bytes, tunnel_lanes) {
+  // A vehicle meets a new path at each crossing, and the first loss would blind its whole zone.
+  courier_.expect_loss();
   // A command needs more tries than that gives.
   if (side == trust::Session::Side::caller) courier_.trust_dense_traffic();
 }

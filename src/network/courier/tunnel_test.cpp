@@ -53,6 +53,7 @@ class TunnelEnds : public testing::Test {
     end.tunnel.expire(now_);
     for (Bytes packet; const std::optional<Route> route = end.tunnel.write(packet, now_); packet.clear()) {
       ++packets_;
+      if (is_lost_ && is_lost_(end)) continue;
       if (route == Route::stream || !std::bernoulli_distribution{loss_}(random_))
         other.arriving.push_back({now_ + 2500us, *route, packet});
     }
@@ -85,6 +86,7 @@ class TunnelEnds : public testing::Test {
   End node_{{offer_, Side::node, 3000, 100'000}};
   Duration now_ = 1s;
   double loss_ = 0;
+  std::function<bool(const End& sender)> is_lost_;
   bool watches_beat_ = false;
   std::size_t packets_ = 0;
   std::mt19937 random_{1};  // NOLINT(cert-msc*): the same losses each time.
@@ -185,6 +187,28 @@ TEST_F(TunnelEnds, AReadingThatMissesItsBeatIsAskedForAndSoHasAThirdTryInTime) {
   const auto is_late = [&](const auto& got) { return got.second > start + got.first * 10ms + 15ms; };
   EXPECT_LE(std::ranges::count_if(node_.got, is_late), 5);
   EXPECT_LT(packets_, ticks * 26 / 10);
+}
+
+TEST_F(TunnelEnds, TheFirstLossOnAPathThatHasStoodByIsRepairedAsSoonAsAnyOther) {
+  watches_beat_ = true;
+  run_for(1min);
+  for (std::uint32_t number = 0; number < 20; ++number) tick(number, 6ms, 25ms);
+  const Duration sent = now_;
+  is_lost_ = [&](const End& sender) { return &sender == &client_ && (now_ == sent || now_ == sent + 10ms); };
+  for (std::uint32_t number = 20; number < 25; ++number) tick(number, 6ms, 25ms);
+  EXPECT_THAT(node_.got.at(20), testing::Pair(20, testing::Le(sent + 15ms)));
+}
+
+TEST_F(TunnelEnds, AReadingComesInTimeThoughItAndTheNextAndTheQuestionAreLost) {
+  watches_beat_ = true;
+  for (std::uint32_t number = 0; number < 20; ++number) tick(number, 1ms, 25ms);
+  const Duration sent = now_;
+  int questions = 0;
+  is_lost_ = [&](const End& sender) {
+    return &sender == &client_ ? now_ == sent || now_ == sent + 10ms : now_ > sent + 5ms && ++questions == 1;
+  };
+  for (std::uint32_t number = 20; number < 25; ++number) tick(number, 1ms, 25ms);
+  EXPECT_THAT(node_.got.at(20), testing::Pair(20, testing::Le(sent + 15ms)));
 }
 
 TEST_F(TunnelEnds, TheFirstDatagramAfterALongSilenceGoesTwice) {
