@@ -68,7 +68,13 @@ class RawRoamer {
     send(port.place, encoded_, tag, next);
   }
   void send(std::size_t port, ByteView payload, Tag tag, Tag next);
-  /// As Publisher::together. `sends` may only publish.
+  /// Only the promise, as for a sensor that has yet to make its first reading.
+  template <class T>
+  void advance(RoamingPort<T> port, Tag next) {
+    raw_advance(port.place, next);
+  }
+  void raw_advance(std::size_t port, Tag next);
+  /// As Publisher::together. `sends` may only publish and advance.
   void together(const std::function<void()>& sends);
   /// Readings for which a seat's window had no room, that went stale, or whose seat was lost just then.
   [[nodiscard]] std::uint64_t dropped() const;

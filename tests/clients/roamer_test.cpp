@@ -127,6 +127,28 @@ TEST_F(Roaming, AVehicleStandsWhileOneSeatThatCountsIsLostAndStaysOutOfAFullZone
   EXPECT_EQ(vehicle.obeyed, Wanderer::stopped);
 }
 
+TEST_F(Roaming, ANewSeatHoldsNobodyUpWhileItIsSetUpNorUntilItsFirstReading) {
+  std::string federation = terminal();
+  launch(1, federation.insert(federation.find("tags ="), "max_ahead = \"2h\"\n"));
+  Wanderer vehicle{connect()};
+  const auto ticks = connect().subscribe<Statement>({.ports = {"shift[C].so_far"}});
+  const auto ticks_for_half_a_second = [&](const auto& meanwhile) {
+    std::optional<Time> until;
+    for (const Duration end = boot_time() + long_enough; boot_time() < end; meanwhile()) {
+      const std::optional<Received> tick = ticks->next(5ms);
+      if (tick && !until) until = vehicle.client.now() + 500ms;
+      if (tick && tick->tag.time > until) return true;
+    }
+    return false;
+  };
+  vehicle.roamer.advance(vehicle.moves, Tag{vehicle.client.now() + 1h});
+  vehicle.roamer.stay_in(PoolNames{"near[1]"});
+  vehicle.roamer.poll();
+  EXPECT_TRUE(ticks_for_half_a_second([] {}));
+  EXPECT_TRUE(ticks_for_half_a_second([&] { vehicle.roamer.poll(); }));
+  EXPECT_EQ(vehicle.trouble, "");
+}
+
 TEST_F(Roaming, NoCallWaitsForAFederationThatIsDown) {
   launch(1, terminal());
   Wanderer vehicle{connect(forever)};

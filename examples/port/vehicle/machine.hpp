@@ -14,8 +14,11 @@ class Sensor {
   /// When its next reading is taken.
   [[nodiscard]] tw::Time next() const { return next_; }
 
-  void skip_to(tw::Time time) {
-    if (next_ < time) begin_period(beat_.first + beat_.begun_by(time) * beat_.period, 1);
+  /// Returns whether it was behind that time, as it is when it is switched on.
+  bool skip_to(tw::Time time) {
+    if (next_ >= time) return false;
+    begin_period(beat_.first + beat_.begun_by(time) * beat_.period, 1);
+    return true;
   }
   /// Returns the reading's time. While a ship is in, each period has `surge` of them.
   tw::Time take(std::uint32_t surge) {

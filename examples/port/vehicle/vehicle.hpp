@@ -98,7 +98,9 @@ class Vehicle {
 
   template <class T>
   void send(tw::RoamingPort<T> port, Sensor& sensor, tw::Time until, const auto& read) {
-    for (sensor.skip_to(until - 1s); sensor.next() <= until; readings_ += roamer_.is_signed_off() ? 0 : 1) {
+    // Otherwise the zone would wait for its first reading.
+    if (sensor.skip_to(until - 1s)) roamer_.advance(port, tw::Tag{sensor.next()});
+    for (; sensor.next() <= until; readings_ += roamer_.is_signed_off() ? 0 : 1) {
       const tw::Time taken = sensor.take(surge());
       roamer_.publish(port, read(taken), tw::Tag{taken}, tw::Tag{sensor.next()});
     }

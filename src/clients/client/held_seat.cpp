@@ -3,25 +3,12 @@
 #include "client/subscription.hpp"
 
 namespace tw::client {
-namespace {
-
-/// A new seat's ports promise this much silence first, or its zone would wait while the subscription begins.
-constexpr Duration settling_in = std::chrono::milliseconds{100};
-
-}  // namespace
 
 HeldSeat::HeldSeat(const std::shared_ptr<Hub>& hub, const RoamerOptions& options, const std::string& pool,
                    std::span<const TypedBank> ports, const TypedBank& commands) {
   auto publisher = std::make_unique<SessionPublisher>(
       hub, PublisherOptions{.window_bytes = options.window_bytes}, std::nullopt);
-  const Seat seat = publisher->ask_for_seat(pool, options.holder);
-  first_tag_ = std::max(seat.first_tag, Tag{hub->clock().now() + settling_in});
-  protocol::FindPorts all;
-  for (const TypedBank& bank : ports) all.patterns.push_back(seat.name_of(bank.name));
-  const std::vector<RawPort> unchecked = publisher->take_on(hub->find_ports(all, nullptr, {}));
-  publisher->together([&] {
-    for (const RawPort& port : unchecked) publisher->advance(port, first_tag_);
-  });
+  const Seat seat = publisher->take_silent_seat(pool, options.holder);
   commands_ = make_subscription(hub,
                                 {.ports = {commands.name},
                                  .timed_for = options.timed_for,
@@ -34,11 +21,24 @@ HeldSeat::HeldSeat(const std::shared_ptr<Hub>& hub, const RoamerOptions& options
   publisher_ = std::move(publisher);
 }
 
+void HeldSeat::begin(std::span<const Tag> promised) {
+  first_tag_ = publisher_->end_silence();
+  together([&] {
+    for (std::size_t port = 0; port < promised.size(); ++port) advance(port, promised[port]);
+  });
+}
+
+void HeldSeat::advance(std::size_t port, Tag next) {
+  if (next > first_tag_) publisher_->try_send(ports_.at(port), {.progress = next});
+}
+
 bool HeldSeat::try_send(std::size_t port, ByteView payload, Tag tag, Tag next) {
-  if (next <= first_tag_) return true;
+  if (tag < first_tag_) {
+    advance(port, next);
+    return true;
+  }
   note_items(ports_);
-  const Outgoing message = tag < first_tag_ ? Outgoing{.progress = next} : Outgoing{payload, tag, next};
-  return publisher_->try_send(ports_.at(port), message).has_value();
+  return publisher_->try_send(ports_.at(port), {payload, tag, next}).has_value();
 }
 
 std::optional<Received> HeldSeat::next_command() {
@@ -51,6 +51,7 @@ std::optional<Received> HeldSeat::next_command() {
 }
 
 void HeldSeat::begin_sign_off(Sign why) {
+  publisher_->end_silence();
   if (!sign_off_) sign_off_ = publisher_->send_sign_at_once(ports_.front(), why);
 }
 

@@ -19,6 +19,9 @@ class HeldSeat {
   HeldSeat(const std::shared_ptr<Hub>& hub, const RoamerOptions& options, const std::string& pool,
            std::span<const TypedBank> ports, const TypedBank& commands);
 
+  /// Until this call the seat promises silence by itself. By port, the program has `promised` that much.
+  void begin(std::span<const Tag> promised);
+  void advance(std::size_t port, Tag next);
   /// Returns false if there was no room. A reading from before the seat's first tag is passed over.
   bool try_send(std::size_t port, ByteView payload, Tag tag, Tag next);
   void together(const std::function<void()>& sends) { publisher_->together(sends); }

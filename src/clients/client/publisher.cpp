@@ -58,6 +58,7 @@ SessionPublisher::~SessionPublisher() {
   crossing = {};
   hub_->run([&] {
     alive_.reset();
+    silence_.renewal.reset();
     lanes_.clear();
   });
 }
@@ -125,7 +126,6 @@ std::uint64_t SessionPublisher::send_sign(const RawPort& port, Sign sign) {
 
 std::uint64_t SessionPublisher::send_sign_at_once(const RawPort& port, Sign sign) {
   const std::unique_lock lock = enter();
-  hurry();
   return add(port, {}, std::nullopt, sign);
 }
 

@@ -28,6 +28,7 @@ class RawRoamer::Journey {
   std::size_t add_port(client::TypedBank bank) {
     if (!stays_.empty()) throw ClientError("a roamer's ports must be named before it takes a seat");
     ports_.push_back(std::move(bank));
+    promised_.emplace_back();
     return ports_.size() - 1;
   }
 
@@ -64,7 +65,16 @@ class RawRoamer::Journey {
     return all;
   }
 
+  void advance(std::size_t port, Tag next) {
+    promised_.at(port) = next;
+    for (Stay& stay : stays_) {
+      if (stay.seat) attempt(stay, [&] { stay.seat->advance(port, next); });
+    }
+  }
+
   void send(std::size_t port, ByteView payload, Tag tag, Tag next) {
+    note_items(promised_);
+    promised_.at(port) = next;
     for (Stay& stay : stays_) {
       bool is_taken = false;
       if (stay.seat) attempt(stay, [&] { is_taken = stay.seat->try_send(port, payload, tag, next); });
@@ -79,7 +89,7 @@ class RawRoamer::Journey {
     for (Stay& stay : stays_) {
       note_use(&stay);
       if (stay.errand.valid() && stay.errand.wait_for(Duration{}) == std::future_status::ready)
-        attempt(stay, [&] { stay.may_hold = (stay.seat = stay.errand.get()) != nullptr; });
+        attempt(stay, [&] { end_errand(stay); });
       if (!stay.errand.valid()) stay.seat&& stay.watch != nullptr ? read_commands(stay) : begin_errand(stay);
     }
     stays_.remove_if([](const Stay& stay) { return stay.watch == nullptr && !stay.may_hold; });
@@ -161,6 +171,12 @@ class RawRoamer::Journey {
         std::move(stay.seat), std::move(stay.failed));
   }
 
+  void end_errand(Stay& stay) {
+    stay.seat = stay.errand.get();
+    stay.may_hold = stay.seat != nullptr;
+    if (stay.seat) stay.seat->begin(promised_);
+  }
+
   void read_commands(Stay& stay) {
     while (stay.seat && stay.watch != nullptr) {
       std::optional<Received> command;
@@ -222,6 +238,7 @@ class RawRoamer::Journey {
   const RoamerOptions options_;
   const client::TypedBank commands_;
   std::vector<client::TypedBank> ports_;
+  std::vector<Tag> promised_;  // By port. A new seat need not wait for the next reading to hear it.
   std::function<void(std::span<const ByteView>)> obey_;
   std::stop_source closing_;
   std::array<Watch, most_pools> watches_;
@@ -255,6 +272,7 @@ void RawRoamer::send(std::size_t port, ByteView payload, Tag tag, Tag next) {
   note_items(encoded_);
   journey_->send(port, payload, tag, next);
 }
+void RawRoamer::raw_advance(std::size_t port, Tag next) { journey_->advance(port, next); }
 void RawRoamer::together(const std::function<void()>& sends) { journey_->together(sends); }
 std::uint64_t RawRoamer::dropped() const { return journey_->dropped(); }
 bool RawRoamer::stop(Duration patience) { return journey_->stop(patience); }

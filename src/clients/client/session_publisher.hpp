@@ -74,15 +74,17 @@ class SessionPublisher final : public Relay {
   std::vector<RawPort> raw_ports(const std::string& pattern, const Schema* expected) override;
   std::vector<RawPort> raw_ports(const std::string& pattern, const Schema& expected,
                                  const Facts& facts) override;
-  std::vector<RawPort> take_on(protocol::Ports found);
   std::uint64_t send(const RawPort& port, const Outgoing& message) override;
   std::uint64_t send_sign(const RawPort& port, Sign sign) override;
   /// It takes no heed of the window.
   std::uint64_t send_sign_at_once(const RawPort& port, Sign sign);
   Tag sign_on(std::span<const RawPort> ports) override;
   Seat take_seat(const std::string& pool, const std::string& holder) override;
-  /// The same, but it does not wait for the clock to reach the first tag.
-  Seat ask_for_seat(const std::string& pool, const std::string& holder);
+  /// The same, but it does not wait for the clock to reach the first tag. From the moment that the seat is
+  /// given, the hub's thread keeps promising silence for its ports, so nobody waits while they are looked up.
+  Seat take_silent_seat(const std::string& pool, const std::string& holder);
+  /// Ends those promises, and returns the first tag that they have left.
+  Tag end_silence();
   void keep_to(ShardId shard) { only_shard_ = shard; }
   void add_port(const RawPort& port, std::uint32_t federate) override;
   void outlast_changes(Duration since) override;
@@ -117,8 +119,17 @@ class SessionPublisher final : public Relay {
     Duration stale_after = forever;
   };
 
+  /// What the hub's thread promises for a new seat.
+  struct Silence {
+    bool is_wanted = false;
+    Tag until;
+    std::uint64_t last_number = 0;
+    std::optional<Alarm> renewal;
+  };
+
   // Ports, sending, and waiting for receipts (publisher.cpp).
   [[nodiscard]] std::unique_lock<std::mutex> enter() const;
+  std::vector<RawPort> take_on(protocol::Ports found);
   [[nodiscard]] const Route& route_of(const RawPort& port) const;
   [[nodiscard]] std::uint64_t first_unsaved() const;
   [[nodiscard]] bool full(const SessionLane& lane) const;
@@ -138,13 +149,15 @@ class SessionPublisher final : public Relay {
   void tell_clock(SessionLane& lane);
 
   // What a publisher asks a shard: progress, seats and queues (publisher_questions.cpp).
+  Seat ask_for_seat(const std::string& pool, const std::string& holder);
+  void promise_silence(SessionLane& lane);
   void await_clock(Tag first) const;
   template <class End>
   std::vector<End> ask_about(std::span<const RawPort> ports, End PortRange::*end);
   void await_answers(std::unique_lock<std::mutex>& lock);
   template <class Question>
   static const Question* take_question(SessionLane& lane);
-  static void on_seat(SessionLane& lane, const protocol::SeatTaken& told);
+  void on_seat(SessionLane& lane, const protocol::SeatTaken& told);
   static void on_progress(SessionLane& lane, const protocol::PortProgress& told);
 
   // Comparing a replay with what the session has saved (publisher_replay.cpp).
@@ -273,6 +286,7 @@ class SessionPublisher final : public Relay {
   /// A port has a new handle in each tenure, so that nothing meant for one goes out in the next.
   std::map<std::pair<std::string, std::optional<Time>>, std::uint32_t> handles_;
   std::map<std::string, Time> tenures_;  // The latest that it has had of each member of a seat.
+  Silence silence_;
   LeftOut left_out_;
   std::vector<history::BrokerQueue> earlier_queues_;
   std::uint64_t numbered_ = 0;

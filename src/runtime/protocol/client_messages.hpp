@@ -306,6 +306,7 @@ struct SeatTaken {
   std::optional<Seat> seat;
   std::string refusal;  // If there is none.
   bool is_full = false;
+  std::vector<std::uint32_t> tagged_ports;  // Those of its ports that the client tags.
 };
 
 struct PoolStanding {

@@ -93,10 +93,13 @@ protocol::SeatTaken give_seat(order::Engine& engine, const protocol::TakeSeat& r
         .is_full = true};
   }
   Seat seat{request.pool, request.holder, state.tenures.at(members->ports.front()).first};
-  for (const std::uint32_t port : members->ports)
+  std::vector<std::uint32_t> tagged_ports;
+  for (const std::uint32_t port : members->ports) {
     seat.first_tag = std::max(seat.first_tag, engine.next_ingress_tag(port));
+    if (state.spec.federates[port].ingress.client_tags) tagged_ports.push_back(port);
+  }
   for (const std::uint32_t member : members->all()) seat.members.push_back(state.spec.federates[member].name);
-  return {std::move(seat)};
+  return {.seat = std::move(seat), .tagged_ports = std::move(tagged_ports)};
 }
 
 void list_pools(const order::State& state, protocol::ShardStatus& status) {
