@@ -257,6 +257,9 @@ class DriverTest(unittest.TestCase):
                                 "--fault", "at=3s,vehicle=7,cut=300ms")
         avoid = report["budgets"]["avoid"]
         self.assertGreaterEqual(avoid["owed"] - avoid["on_time"], 25)
+        lapses = report["vehicles"]["lapses"]
+        self.assertEqual(sum(lapse["missed"] for lapse in lapses), avoid["owed"] - avoid["on_time"])
+        self.assertTrue(any(lapse["from_ns"] < 3.15e9 < lapse["until_ns"] for lapse in lapses), lapses)
         self.assertGreater(report["vehicles"]["fail_safe_stops"], 0)
         self.assertEqual(report["verify"]["violations"], 0)
         own = {line["federate"] for line in self.records("--kind=tenure") if line["holder"] == "vehicle7"}

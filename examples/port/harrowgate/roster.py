@@ -49,9 +49,12 @@ class Duty:
         if start < end:
             yield range(start, end)
 
+    def owed_ticks(self, ticks: range) -> Iterator[range]:
+        for shift in self.shifts(ticks.start * TICK_NS, ticks.stop * TICK_NS):
+            yield range(-(-shift.start // TICK_NS), -(-shift.stop // TICK_NS))
+
     def owed(self, ticks: range) -> int:
-        return sum(-(-shift.stop // TICK_NS) + -shift.start // TICK_NS
-                   for shift in self.shifts(ticks.start * TICK_NS, ticks.stop * TICK_NS))
+        return sum(map(len, self.owed_ticks(ticks)))
 
 
 def is_carrier(post: int) -> bool:

@@ -28,6 +28,7 @@ SENSOR_FAULT = re.compile(r"federates\s*=\s*(lidar|radar|pose|move)\b(?:\[([^\]]
 WARM_UP_NS = 2 * SECOND_NS
 NOTICE_NS = SECOND_NS  # From an order until the vehicle begins or ends its work.
 LONGEST_LEAVE_S = 30
+BETWEEN_LAPSES_NS = 10 * TICK_NS
 
 
 def numbers_in(pattern: str, count: int) -> Iterator[int]:
@@ -79,18 +80,41 @@ def measured_ticks(report: dict[str, Any]) -> range:
     return range(-(-first_ns // TICK_NS), last_ns // TICK_NS)
 
 
+def find_lapses(ticks: range, duties: list[Duty], on_time: Counter[int]) -> list[dict[str, int]]:
+    """The stretches of tags in which decisions were missed."""
+    more_owed: Counter[int] = Counter()
+    for duty in duties:
+        for shift in duty.owed_ticks(ticks):
+            more_owed[shift.start] += 1
+            more_owed[shift.stop] -= 1
+    lapses: list[dict[str, int]] = []
+    owed = 0
+    for tick in ticks:
+        owed += more_owed[tick]
+        if on_time[tick] >= owed:
+            continue
+        if not lapses or tick * TICK_NS - lapses[-1]["until_ns"] >= BETWEEN_LAPSES_NS:
+            lapses.append({"from_ns": tick * TICK_NS, "missed": 0})
+        lapses[-1]["until_ns"] = (tick + 1) * TICK_NS
+        lapses[-1]["missed"] += owed - on_time[tick]
+    return lapses
+
+
 def count_decisions(report: dict[str, Any], results: list[dict[str, Any]], duties: list[Duty]) -> list[str]:
     """The nodes count by seat, so they miss a vehicle that has none, and count one on a border twice.
     This puts the processes' results into the report, and returns the failures."""
     ticks = measured_ticks(report)
     figures: Counter[str] = Counter()
     got: Counter[str] = Counter()
+    on_time_at: Counter[int] = Counter()
     for result in results:
         figures.update(result["figures"], processes=1)
         for tick, on_time, received, commands in result["decisions"]:
             if tick in ticks:
                 got.update(on_time=on_time, received=received, commands=commands)
-    report["vehicles"] = dict(figures)
+                on_time_at[tick] += on_time
+    lapses = find_lapses(ticks, duties, on_time_at)
+    report["vehicles"] = {**figures, "lapses": lapses}
     report["messages_per_second"] += got["commands"] * SECOND_NS / (max(1, len(ticks)) * TICK_NS)
     avoid = report["budgets"]["avoid"]
     avoid["by_seat"] = {key: avoid[key] for key in ("owed", "on_time", "informed", "missing")}
@@ -103,6 +127,9 @@ def count_decisions(report: dict[str, Any], results: list[dict[str, Any]], dutie
     print(f"at the vehicles: {owed:,} decisions owed, {avoid['on_time'] / max(1, owed):.3%} on time, "
           f"{avoid['informed'] / max(1, owed):.3%} informed; "
           f"{report['messages_per_second']:,.0f} messages a second with the commands")
+    for lapse in sorted(lapses, key=lambda lapse: -lapse["missed"])[:5]:
+        print(f"  {lapse['from_ns'] / SECOND_NS:.2f} s to {lapse['until_ns'] / SECOND_NS:.2f} s: "
+              f"{lapse['missed']:,} missed")
     idle = figures["never_connected"]
     return [f"{idle} vehicles never got to work"] if idle else []
 
