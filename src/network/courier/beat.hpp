@@ -22,11 +22,15 @@ class Beat {
     const Duration usual = sorted[2];
     const bool is_steady = sorted[3] - sorted[1] <= jitter || sorted[2] - sorted[0] <= jitter;
     // At a quicker one, the next comes sooner than an answer could.
-    return is_steady && usual >= 2 * jitter && usual <= 100ms ? now + usual + jitter : forever;
+    if (!is_steady || usual < 2 * jitter || usual > 100ms) return overdue_at_ = forever;
+    // One that is late does not put off the next.
+    return overdue_at_ =
+               now > overdue_at_ ? std::max(overdue_at_ + usual, now + jitter) : now + usual + jitter;
   }
 
  private:
   Duration heard_at_{};
+  Duration overdue_at_ = forever;
   std::array<Duration, 5> gaps_{};
   std::size_t count_ = 0;
 };

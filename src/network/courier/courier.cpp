@@ -21,6 +21,7 @@ constexpr std::size_t most_repeated_bytes = 4096;
 constexpr std::size_t usual_heads_bytes = 64;
 /// Both ends let packets gather.
 constexpr Duration last_chance_margin = 2ms;
+constexpr Duration most_stall_margin = 4ms;
 constexpr Duration ack_margin = 1ms;
 constexpr std::size_t most_unprompted_bytes = std::size_t{128} << 10U;
 /// No head is longer, so a packet of this size that has one still takes a chunk.
@@ -42,6 +43,9 @@ void Courier::receive(ByteView packet, Route route, Duration now, const Deliver&
   first_heard_at_ = std::min(first_heard_at_, now);
   if (head.ack) on_ack(*head.ack, now, unread);
   if (head.urgency == AckUrgency::now) resend_lost_answer(now);
+  // The peer would have acknowledged the last packet by now, and no other has left to repeat it.
+  if (now - loads_sent_at_ > gauge_.answer_time() && next_last_chance() != forever && fits_in_one_packet())
+    outbox_.repeat_all();
   if (head.echo) on_echo(*head.echo, now);
   if (head.trial) trial_to_echo_ = std::max(trial_to_echo_, size);
   // The peer may have turned to TCP because it is our datagrams that do not arrive.
@@ -165,8 +169,11 @@ Duration Courier::plan_last_chance(Duration now) {
   if (arrive_by_ == forever || arrive_by_ < now + answer / 2 || (!fits_in_one_packet() && !is_dense) ||
       route_.route() != Route::datagram || outbox_.has_lost())
     return forever;
+  // A frame that leaves late gets few other tries, so its last must also bear a stall at either end.
+  const Duration lacking = arrival_allowing(wait_of_relaxed_ack, now) - arrive_by_;
+  const Duration margin = last_chance_margin + std::clamp(lacking / 2, Duration{}, most_stall_margin);
   // Only a path that has lately lost something is worth a repeat before any answer could have come.
-  return std::max(arrive_by_ - answer / 2 - last_chance_margin, now + (may_lose(now) ? ack_margin : answer));
+  return std::max(arrive_by_ - answer / 2 - margin, now + (may_lose(now) ? ack_margin : answer));
 }
 
 Duration Courier::next_last_chance() const {

@@ -211,6 +211,29 @@ TEST_F(TunnelEnds, AReadingComesInTimeThoughItAndTheNextAndTheQuestionAreLost) {
   EXPECT_THAT(node_.got.at(20), testing::Pair(20, testing::Le(sent + 15ms)));
 }
 
+TEST_F(TunnelEnds, AReadingThatCameLateDoesNotPutOffTheQuestionForTheNext) {
+  watches_beat_ = true;
+  for (std::uint32_t number = 0; number < 20; ++number) tick(number, 6ms, 25ms);
+  const Duration sent = now_;
+  is_lost_ = [&](const End& sender) {
+    return &sender == &client_ && (now_ - sent) % 10ms == 0ms && now_ <= sent + 20ms;
+  };
+  for (std::uint32_t number = 20; number < 25; ++number) tick(number, 6ms, 25ms);
+  EXPECT_THAT(node_.got.at(21), testing::Pair(21, testing::Le(sent + 25ms)));
+}
+
+TEST_F(TunnelEnds, ALostCommandThatNoOtherFollowsComesWithTimeToSpareForAStall) {
+  for (const auto& [time_left, spare] : {std::pair{30ms, 15ms}, std::pair{14ms, 5ms}}) {
+    for (std::uint32_t number = 0; number < 20; ++number) tick(number, 0ms, 25ms);
+    const Duration sent = now_;
+    is_lost_ = [this, sent](const End& sender) { return &sender == &node_ && now_ == sent; };
+    tick(20, 0ms, time_left);
+    client_.tunnel.send({1}, to_bytes(std::uint32_t{21}), now_ + 25ms);
+    run_for(30ms);
+    EXPECT_THAT(client_.got.back(), testing::Pair(20, testing::Le(sent + time_left - spare)));
+  }
+}
+
 TEST_F(TunnelEnds, TheFirstDatagramAfterALongSilenceGoesTwice) {
   run_for(3s);
   const Bytes first = datagram_with(1);
