@@ -32,6 +32,17 @@ struct Ration {
   static Ration for_operator() { return {Allowance{2}}; }
   static Ration for_client() { return {Allowance{4}, Allowance{12}, Allowance{8}}; }
 
+  /// A stall of the thread makes one request look long, and its sender would be put off for three times as
+  /// long again. So one long request in each second counts as a short one.
+  void charge_request(Duration from, Duration to) {
+    constexpr Duration short_request = std::chrono::microseconds{250};
+    if (to - from > short_request && to >= next_excuse_at) {
+      next_excuse_at = to + std::chrono::seconds{1};
+      from = to - short_request;
+    }
+    requests.charge(from, to);
+  }
+
   /// Gathering what a client is sent is the shard's work and cannot be timed here, so it is charged by size.
   void charge_gathering(std::size_t bytes) {
     constexpr Duration a_byte = std::chrono::nanoseconds{2};
@@ -45,6 +56,7 @@ struct Ration {
   Allowance requests;
   std::optional<Allowance> writes;
   std::optional<Allowance> gathering;
+  Duration next_excuse_at{};
 };
 
 }  // namespace tw::net

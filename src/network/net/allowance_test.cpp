@@ -30,5 +30,13 @@ TEST(Allowance, ALongRequestIsPaidForAfterwards) {
   EXPECT_FALSE(allowance.is_spent(start + 20ms));
 }
 
+TEST(Ration, AStallInOneRequestPutsNobodyOffButLongRequestsDo) {
+  Ration ration = Ration::for_client();
+  ration.charge_request(start, start + 10ms);
+  EXPECT_FALSE(ration.requests.is_spent(start + 10ms));
+  ration.charge_request(start + 10ms, start + 20ms);
+  EXPECT_TRUE(ration.requests.is_spent(start + 40ms));
+}
+
 }  // namespace
 }  // namespace tw::net

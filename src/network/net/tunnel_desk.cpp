@@ -55,7 +55,7 @@ void TunnelDesk::handle(shard::ClientId client, Call& call, CallWord word, std::
       receiver_.on_client_frame(client, shared.shard, body, *shared.permit);
     }
     const Duration began = std::exchange(now, monotonic());
-    call.ration->requests.charge(began, now);
+    call.ration->charge_request(began, now);
   }
   if (word == CallWord::close) calls_.erase(client);
 }
