@@ -365,19 +365,19 @@ void EdgeThread::on_ping_answered(shard::ClientId pinger, ByteView body) {
 void EdgeThread::note_time(ByteView reply) {
   if (reply.front() != status_kind) return;
   const auto status = from_bytes<protocol::ShardStatus>(reply.subspan(1));
-  if (status.serving) origin_ = monotonic() - status.now;
+  if (status.serving) clock_.hear(status.now, monotonic());
 }
 
 /// Hurrying a message that is late already would only add to the load that made it so.
 Duration EdgeThread::arrival_for(const Client& client, const Call& call, ByteView reply) const {
-  if (!call.is_relaxed && !(call.deadline && origin_)) return as_soon_as_may_be;
+  if (!call.is_relaxed && !(call.deadline && clock_.is_set())) return as_soon_as_may_be;
   const Duration now = monotonic();
-  if (call.deadline && origin_ && tw::take(reply, 1).front() == protocol::messages_kind) {
+  if (call.deadline && clock_.is_set() && tw::take(reply, 1).front() == protocol::messages_kind) {
     // The client knows the time only to within a crossing, and takes the worst.
     const Duration doubt = client.tunnel.courier().answer_time() / 2;
     std::uint32_t count = 0;
     for (decode(reply, count); count > 0; --count) {
-      const Duration age = now + doubt - *origin_ - protocol::take_message(reply).tag.time;
+      const Duration age = clock_.at(now) + doubt - protocol::take_message(reply).tag.time;
       if (age < *call.deadline) return now + std::min(*call.deadline - age, unawaited_within);
     }
   }

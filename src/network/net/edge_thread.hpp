@@ -10,6 +10,7 @@
 #include "net/connection.hpp"
 #include "net/shared_ping.hpp"
 #include "net/station.hpp"
+#include "net/tag_clock.hpp"
 
 namespace tw::net {
 
@@ -159,8 +160,8 @@ class EdgeThread final : public BatchTaker {
   std::map<std::pair<ShardId, bool>, Pinger> pingers_;
   SharedCount own_bytes_ = std::make_shared<std::atomic<std::size_t>>();  // Nobody reads it.
   OpenBatches for_workers_;
-  std::optional<Duration> origin_;  // The `monotonic` time from which tags count, by the last ping.
-  bool had_work_ = false;           // In the last turn.
+  TagClock clock_;
+  bool had_work_ = false;  // In the last turn.
   Duration finish_by_ = forever;
   std::thread thread_;
 };
