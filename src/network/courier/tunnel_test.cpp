@@ -192,10 +192,10 @@ TEST_F(TunnelEnds, AReadingThatMissesItsBeatIsAskedForAndSoHasAThirdTryInTime) {
 TEST_F(TunnelEnds, TheFirstLossOnAPathThatHasStoodByIsRepairedAsSoonAsAnyOther) {
   watches_beat_ = true;
   run_for(1min);
-  for (std::uint32_t number = 0; number < 20; ++number) tick(number, 6ms, 25ms);
+  for (std::uint32_t number = 0; number < 20; ++number) tick(number, 1ms, 25ms);
   const Duration sent = now_;
   is_lost_ = [&](const End& sender) { return &sender == &client_ && (now_ == sent || now_ == sent + 10ms); };
-  for (std::uint32_t number = 20; number < 25; ++number) tick(number, 6ms, 25ms);
+  for (std::uint32_t number = 20; number < 25; ++number) tick(number, 1ms, 25ms);
   EXPECT_THAT(node_.got.at(20), testing::Pair(20, testing::Le(sent + 15ms)));
 }
 
@@ -213,12 +213,12 @@ TEST_F(TunnelEnds, AReadingComesInTimeThoughItAndTheNextAndTheQuestionAreLost) {
 
 TEST_F(TunnelEnds, AReadingThatCameLateDoesNotPutOffTheQuestionForTheNext) {
   watches_beat_ = true;
-  for (std::uint32_t number = 0; number < 20; ++number) tick(number, 6ms, 25ms);
+  for (std::uint32_t number = 0; number < 20; ++number) tick(number, 1ms, 25ms);
   const Duration sent = now_;
   is_lost_ = [&](const End& sender) {
     return &sender == &client_ && (now_ - sent) % 10ms == 0ms && now_ <= sent + 20ms;
   };
-  for (std::uint32_t number = 20; number < 25; ++number) tick(number, 6ms, 25ms);
+  for (std::uint32_t number = 20; number < 25; ++number) tick(number, 1ms, 25ms);
   EXPECT_THAT(node_.got.at(21), testing::Pair(21, testing::Le(sent + 25ms)));
 }
 
