@@ -66,10 +66,9 @@ std::vector<NodeId> cut(const Units& units, std::uint32_t parts, std::uint32_t n
 }
 
 /// Renumbers the nodes that nothing is pinned to, so that the most burdened stand beside the least in the
-/// ring, one in every `period`. The first nodes also decide stops, so the ring begins among those of middling
-/// burden.
-std::vector<NodeId> alternate(const Units& units, const Burdens& burdens, std::uint32_t nodes,
-                              std::size_t period) {
+/// ring. Neighbours carry each other's copies. Every node calls the first shard's, since it decides stops, so
+/// the ring begins among those of middling burden.
+std::vector<NodeId> alternate(const Units& units, const Burdens& burdens, std::uint32_t nodes) {
   std::vector<NodeId> renamed = counting(nodes);
   std::vector<NodeId> places = renamed;
   for (const Unit& unit : units.all) {
@@ -79,10 +78,8 @@ std::vector<NodeId> alternate(const Units& units, const Burdens& burdens, std::u
   std::vector<NodeId> ranked = places;
   std::ranges::stable_sort(ranked, std::greater{}, [&](NodeId node) { return burdens.of(node); });
   if (places.size() > 2) std::ranges::rotate(places, places.begin() + 2);
-  auto heaviest = ranked.begin();
-  auto lightest = ranked.rbegin();
   for (std::size_t place = 0; place < places.size(); ++place)
-    renamed[place % period == period - 2 ? *heaviest++ : *lightest++] = places[place];
+    renamed[ranked[place % 2 == 0 ? place / 2 : places.size() - 1 - place / 2]] = places[place];
   return renamed;
 }
 
@@ -93,8 +90,7 @@ std::vector<NodeId> place_by_packets(const Units& units, std::uint32_t nodes, do
   const auto parts = static_cast<std::uint32_t>(std::ceil(nodes * std::min(1.0, share / light_load)));
   Burdens burdens{pieces, cut(pieces, parts, nodes), nodes, most_load};
   burdens.ease();
-  // What must be `apart` will step to the next node.
-  const std::vector<NodeId> renamed = alternate(pieces, burdens, nodes, 2);
+  const std::vector<NodeId> renamed = alternate(pieces, burdens, nodes);
   std::vector<NodeId> node_of = pieces.of;
   for (NodeId& node : node_of) node = renamed[burdens.node_of()[node]];
   return node_of;
@@ -181,11 +177,6 @@ std::vector<WorkerAddress> place(const Topology& topology, const Units& units, c
     Burdens burdens{bundles, std::move(node_of), nodes, most_load};
     burdens.employ_idle_nodes();
     node_of = burdens.node_of();
-  }
-  if (nodes > few_nodes) {
-    // Neighbours carry each other's copies, and following two busy shards costs more than leading one.
-    const std::vector<NodeId> renamed = alternate(bundles, {bundles, node_of, nodes, most_load}, nodes, 3);
-    for (NodeId& node : node_of) node = renamed[node];
   }
   std::vector<UnitId> bundle_of = units.of;
   for (UnitId& unit : bundle_of) unit = bundles.of[unit];
