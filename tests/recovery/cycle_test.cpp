@@ -143,15 +143,18 @@ TEST_F(Cycles, WorkThatCanStillAffordTheCycleMakesNoEntryOfItsOwn) {
 class SharedTicks : public Cycles {
  protected:
   /// Node 0 has ten ticks at each multiple of 10 ms, and a message from node 1 every 2 ms.
-  void start_with_budget(const std::string& within) {
+  void start_with_budget(const std::string& within, const std::string& more = "") {
     start(fmt::format(R"(
       federate.bank = {{ type = "Counter", count = 9, timers.tick.period = "10ms", pin = 0 }}
       federate.far = {{ type = "Counter", timers.tick.period = "2ms", pin = 1 }}
       federate.adder = {{ type = "Adder", pin = 0 }}
       budget.bank = {{ federates = "bank", within = "40ms" }}
       budget.sum = {{ federates = "adder", within = "{}" }}
-      connect = [{{ from = "far.count", to = "adder.count" }}])",
-                      within),
+      [[connect]]
+      from = "far.count"
+      to = "adder.count"
+      {})",
+                      within, more),
           "10ms");
   }
 };
@@ -163,8 +166,24 @@ TEST_F(SharedTicks, WorkWithSlackToSpareRidesOnLaterEntries) {
   EXPECT_LT(longest_lag("dense"), 1500us);
 }
 
-TEST_F(SharedTicks, NothingWaitsForThatWhileCommitsAreSlowerThanPlanned) {
+TEST_F(SharedTicks, SlowCommitsMakeNoMoreEntriesForWorkThatEndsHere) {
   start_with_budget("80ms");
+  cluster_->run_until(20ms);
+  cluster_->host(0).fastest_sync = cluster_->host(0).slowest_sync = 9ms;
+  EXPECT_LT(entries_in_100_ms(), 40U);
+}
+
+TEST_F(SharedTicks, WorkThatGoesOnDoesNotWaitWhileCommitsAreSlowerThanPlanned) {
+  start_with_budget("80ms", R"(
+      [[connect]]
+      from = "adder.sum"
+      to = "next.count"
+      [federate.next]
+      type = "Adder"
+      pin = 1
+      [budget.next]
+      federates = "next"
+      within = "90ms")");
   cluster_->run_until(20ms);
   cluster_->host(0).fastest_sync = cluster_->host(0).slowest_sync = 9ms;
   EXPECT_GT(entries_in_100_ms(), 45U);
@@ -174,6 +193,47 @@ TEST_F(SharedTicks, WorkWhoseSlackATakeoverNeedsDoesNotWaitForThat) {
   start_with_budget("40ms");
   EXPECT_GT(entries_in_100_ms(), 50U);
   EXPECT_LT(longest_lag("adder"), 1500us);
+}
+
+TEST(ManyLinks, TheParcelsOfATickShareEntries) {
+  // Twelve nodes each send one every 10 ms, spread over that time.
+  std::string file = R"(budget.soon = { federates = "reader", within = "40ms" }
+                        federate.reader = { type = "TickingReader", count = 12, pin = 0 })";
+  for (int node = 1; node <= 12; ++node) {
+    file += fmt::format(R"(
+      [federate.far{0}]
+      type = "Counter"
+      timers.tick.offset = "{1}us"
+      pin = {0}
+      [[connect]]
+      from = "far{0}.count"
+      to = "reader[{2}].count")",
+                        node, node * 800, node - 1);
+  }
+  sim::Cluster cluster{file, catalog_of<Counter, TickingReader>(), 13, 1};
+  cluster.start_all();
+  ASSERT_TRUE(cluster.stop_at({200ms}));
+  EXPECT_LT(cluster.history(cluster.find("reader[0]").shard).size(), 90U);
+}
+
+TEST(ManyLinks, NewsForAReaderWhoseParcelsWaitAnywayMakesNoEntryAtEachTick) {
+  // A reader with no deadline and this many links has them spaced.
+  std::string file = R"(budget.soon = { federates = "far1", within = "40ms" }
+                        federate.reader = { type = "Adder", count = 12, pin = 0 })";
+  for (int node = 1; node <= 12; ++node) {
+    file += fmt::format(R"(
+      [federate.far{0}]
+      type = "Counter"
+      pin = {0}
+      [[connect]]
+      from = "far{0}.count"
+      to = "reader[{1}].count")",
+                        node, node - 1);
+  }
+  sim::Cluster cluster{file, catalog_of<Counter, Adder>(), 13, 1};
+  cluster.start_all();
+  cluster.run_until(1s);
+  EXPECT_LT(cluster.history(cluster.find("far2").shard).size(), 70U);
 }
 
 TEST_F(Cycles, AVisitRunsAllOfAFederatesReadyTags) {

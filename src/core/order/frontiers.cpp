@@ -93,10 +93,8 @@ void Frontiers::raise(Output& output, Tag frontier) {
 void Frontiers::advance(Channel channel, Tag frontier) {
   ChannelState& state = state_.channels[channel];
   if (frontier <= state.frontier) return;
-  if (state.exported) {
-    mark_moved(channel);
-    urgency_.add_export(state.frontier.time, state_.members[state.writer].latest_start);
-  }
+  if (state.exported) mark_moved(channel);
+  if (state.awaited) urgency_.add_export(state.frontier.time, state_.members[state.writer].latest_start);
   state.frontier = frontier;
   for (const Reader& reader : state.readers) {
     const Tag known = reader.delay.apply(frontier);
@@ -114,7 +112,9 @@ void Frontiers::set_overtaken(Channel channel, bool overtaken) {
 }
 
 void Frontiers::mark_moved(Channel channel) {
-  if (!std::exchange(state_.channels[channel].moved, true)) moved_.push_back(channel);
+  if (std::exchange(state_.channels[channel].moved, true)) return;
+  moved_.push_back(channel);
+  has_awaited_move_ |= state_.channels[channel].awaited;
 }
 
 void Frontiers::hear(ShardId from, const LoopReport& report) {
@@ -167,6 +167,7 @@ News Frontiers::take_news() {
     news.frontiers.emplace_back(channel, state_.channels[channel].frontier);
   }
   moved_.clear();
+  has_awaited_move_ = false;
   news.loop_reports.reserve(unreported_loops_.count());
   for (auto loop = unreported_loops_.find_first(); loop != Agenda::npos;
        loop = unreported_loops_.find_next(loop)) {

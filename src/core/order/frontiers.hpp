@@ -55,6 +55,7 @@ class Frontiers {
   [[nodiscard]] const Loop& loop(std::uint32_t position) const { return loops_[position]; }
 
   [[nodiscard]] bool has_news() const { return !moved_.empty() || unreported_loops_.any(); }
+  [[nodiscard]] bool has_awaited_news() const { return has_awaited_move_ || unreported_loops_.any(); }
   News take_news();
   /// Makes the next news complete for a receiver that has forgotten everything.
   void repeat_for(const OutboundLinkSpec& link);
@@ -88,6 +89,7 @@ class Frontiers {
   Agenda capped_{state_.members.size()};
   Vacancies vacancies_{state_};
   std::vector<Channel> moved_;
+  bool has_awaited_move_ = false;
   std::vector<Loop> loops_;
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> loop_positions_;  // By id.
   boost::dynamic_bitset<> stale_loops_;  // Their own reports may have changed.

@@ -142,7 +142,10 @@ void State::wire_channels() {
       channels[link.first_channel + i].loop = link.imports[i].loop;
   }
   for (const OutboundLinkSpec& link : spec.outbound) {
-    for (const Channel channel : link.channels) channels[channel].exported = true;
+    for (const Channel channel : link.channels) {
+      channels[channel].exported = true;
+      channels[channel].awaited |= link.spacing == Duration{};
+    }
   }
   readers_.reserve(inputs_.size());
   for (std::uint32_t federate = 0; federate < members.size(); ++federate) {

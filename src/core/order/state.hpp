@@ -28,6 +28,7 @@ struct ChannelState {
   std::uint64_t messages = 0;  // Kept across restarts only in a loop.
   Tag frontier;
   bool exported = false;
+  bool awaited = false;  // It is exported on a link whose parcels do not wait anyway.
   bool feeds_sink = false;
   bool subscribed = false;  // A client has read it under this leader.
   bool moved = false;       // It is exported, and its frontier has not been collected since it last moved.

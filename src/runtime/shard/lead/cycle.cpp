@@ -18,6 +18,8 @@ constexpr double many_ticks = 3;
 constexpr Duration length_per_tag = 125us;
 /// Work with no slack may still wait this long after the last entry. A hop allows for it.
 constexpr Duration short_cycle = 1ms;
+/// A tick's parcels come one by one, and each would make an entry.
+constexpr Duration gathering_per_link = 250us;
 
 /// Each of its rounds would wait for a cycle.
 bool shares_a_loop(const ShardSpec& spec) {
@@ -93,12 +95,14 @@ Duration Cycle::seal_at(order::LatestStarts starts, Index uncommitted) const {
 }
 
 Duration Cycle::may_wait_until(Duration latest_start) const {
-  if (ticks_ != Ticks::many_together || latest_start == forever || least_slack_ == forever)
-    return Duration::min();
+  if (ticks_ != Ticks::many_together || least_slack_ == forever) return Duration::min();
+  const Duration gathering = std::min(std::ssize(state_.spec.inbound) * gathering_per_link, longest_ * 2 / 3);
+  const Duration soonest = sealed_at_ + std::max(short_cycle, gathering);
+  if (latest_start == forever) return soonest;
   // A takeover is timed to use up the shard's least slack. It may take longer, so half of the rest is left
   // too.
   const Duration half_way = sealed_at_ / 2 + (latest_start - least_slack_) / 2;
-  return std::min(std::clamp(half_way, sealed_at_ + short_cycle, sealed_at_ + order::longest_cycle),
+  return std::min(std::clamp(half_way, soonest, sealed_at_ + order::longest_cycle),
                   latest_start - state_.spec.hop);
 }
 

@@ -14,7 +14,8 @@ constexpr std::size_t full_batch_bytes_with_states = 4 * full_batch_bytes;
 }  // namespace
 
 bool Sealer::is_awaited() const {
-  return engine_.frontiers().has_news() || engine_.results() != sealed_results_ || gate_.has_actions() ||
+  return engine_.frontiers().has_awaited_news() || engine_.results() != sealed_results_ ||
+         gate_.has_actions() ||
          (subscriptions_.any() && engine_.subscribed_messages() != sealed_subscribed_) || parts_.state.stop;
 }
 
@@ -25,8 +26,9 @@ Duration Sealer::awaited_due_at(Duration now) const {
   }
   const Duration due = cycle_.seal_at(starts, gate_.uncommitted_entries());
   // A client that awaits its answer may send nothing meanwhile. Commits that are slower than planned leave
-  // no slack to spare.
-  const bool is_pressing = gate_.has_actions() || gate_.waiting_since() < engine_.now() - parts_.spec.hop;
+  // no slack to spare for work that has more of them ahead.
+  const bool is_slow = gate_.waiting_since() < engine_.now() - parts_.spec.hop;
+  const bool is_pressing = gate_.has_actions() || (is_slow && starts.of_exports != forever);
   return is_pressing ? due : std::max(due, cycle_.may_wait_until(starts.of_all));
 }
 
