@@ -104,3 +104,7 @@ The nodes had four cores each and the vehicles' hosts three. The kernel delayed 
 
 So all 3,000 connect, roam and are billed, at 2.1 million messages a second, and the median node takes 1.4 cores. But one zone lives in one shard, and the nodes of the largest zones drowned in packets. Their timeouts then reached nearly every other zone, probably through the yard's plans. Some hosts also withheld up to 44% of a machine's time.
 One of the 80 processes of vehicles crashed at its end, which was not traced.
+
+## A hundred machines, once more
+
+The questions are what the lost reports would have told: whether fewer commits, fewer wake-ups or no heirs make calm healthy, and how much of the rest is the hosts' own stalls. The relays, faults and loss have not run on separate machines either.

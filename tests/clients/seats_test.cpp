@@ -52,6 +52,22 @@ TEST_F(Seats, AHolderGetsItsLastMessageHoweverSoonTheNextComes) {
   }
 }
 
+TEST_F(Seats, AHoldersTenuresFollowEachOtherThoughItsSeatsDiffer) {
+  launch(1, terminal());
+  Client client = connect();
+  const auto vehicle = client.publisher();
+  Tag last_move;
+  for (int shift = 0; shift < 10; ++shift) {
+    if (shift % 2 == 0) await_free("near[0]", 2);
+    const Seat seat = vehicle->take_seat("near[0]", "AGV");
+    EXPECT_GT(seat.first_tag, last_move);
+    const auto moves = vehicle->port<Charge>(seat.name_of("moves"));
+    last_move = std::max(seat.first_tag, Tag{client.now() + 150ms});
+    vehicle->publish(moves, {shift}, last_move);
+    vehicle->wait_saved(vehicle->sign_off(moves, Sign::left));
+  }
+}
+
 TEST_F(Seats, AHoldersSubscriptionResumesToItsEndAfterHandoversAndTheLossOfEachNode) {
   launch(3, terminal());
   Client client = connect();

@@ -8,6 +8,19 @@ namespace {
 
 constexpr Duration between_looks_for_silence = std::chrono::milliseconds{250};
 
+/// Past the holder's earlier tenures, whose last messages may have been tagged ahead of the clock.
+Tag first_tag_for(const State& state, std::span<const SeatMembers> pool, std::string_view holder) {
+  Tag first;
+  for (const SeatMembers& seat : pool) {
+    const history::Tenure& tenure = state.tenures.at(seat.ports.front());
+    if (tenure.holder == holder) first = std::max(first, tenure.last.next());
+    for (const history::PastHolder& past : tenure.past_holders) {
+      if (past.holder == holder) first = std::max(first, past.until);
+    }
+  }
+  return without_microstep(first);
+}
+
 }  // namespace
 
 const SeatMembers* seat_held_by(const State& state, std::span<const SeatMembers> pool,
@@ -71,8 +84,9 @@ const SeatMembers* Seating::take(std::span<const SeatMembers> pool, const std::s
   for (const SeatMembers& seat : pool) {
     if (is_free(state_, seat) && (best == nullptr || rank(seat) < rank(*best))) best = &seat;
   }
-  if (best != nullptr)
-    sign_on(*best, {.first = first_free_tag(*best), .holder = holder, .session = session}, replay_window);
+  if (best == nullptr) return nullptr;
+  const Tag first = std::max(first_free_tag(*best), first_tag_for(state_, pool, holder));
+  sign_on(*best, {.first = first, .holder = holder, .session = session}, replay_window);
   return best;
 }
 

@@ -17,7 +17,7 @@ std::optional<std::string> fault_in_holder(const order::State& state, const hist
 bool must_put_off_sign_off(const order::State& state, std::uint32_t port);
 
 /// The first tag of the tenure after that one, or Tag::never() if it is the latest. Nothing if the seat knows
-/// no such tenure. A holder may have had two seats of a pool at one tag.
+/// no such tenure.
 std::optional<Tag> next_tenure(const order::State& state, const SeatMembers& seat,
                                const protocol::Ticket& ticket);
 protocol::SeatTaken give_seat(order::Engine& engine, const protocol::TakeSeat& request,
