@@ -93,3 +93,8 @@ A seat's federate may time an input out and make its last step. The message that
 A federate needs only the tag of its latest last step: whatever is due by then is a past holder's. After several handovers that also reports a message that was sent between two tenures, which errs on the safe side.
 Actions and delayed messages that are due after the last step are not late, and get a `Dropped` record. `verify` derives both kinds by itself.
 In 401 fleet seeds, 417 messages came too late for a past holder, and 982 actions and 306 delayed messages were dropped. With the old drop put back, the eighth seed failed.
+
+## A holder's tenures overlapped
+
+The outside check gave a spool two shifts before the run's first tag. It got two seats that both began at tag 0, and billing read its moves as 1, 4, 2, 5, 3, 6. The same could follow any message that was tagged ahead of the clock, since a tenure's first tag depended only on its seat.
+It now also comes after the holder's earlier tenures in that pool. A floor kept in the spool would not have covered ports that stamp their messages, or other publishers. The price is that a holder who had gone far ahead cannot escape that by leaving and returning.

@@ -108,3 +108,45 @@ One of the 80 processes of vehicles crashed at its end, which was not traced.
 ## A hundred machines, once more
 
 The questions are what the lost reports would have told: whether fewer commits, fewer wake-ups or no heirs make calm healthy, and how much of the rest is the hosts' own stalls. The relays, faults and loss have not run on separate machines either.
+
+These are single calm runs of 14 s at scale 1, with one seed on one cluster, in this order. All but the last four rows are d0627be5 with throw-away switches.
+
+| | On time | Informed | p99.9, ms | Takeovers | A node's cores: median, most |
+|---|---|---|---|---|---|
+| No change, twice | 93.4, 94.5% | 87.4, 90.8% | 315, 466 | 254, 256 | 0.32, 0.54 |
+| Work that ends in a shard may wait for the next tick | 96.4% | 93.0% | 190 | 196 | 0.29, 0.47 |
+| No heirs | 95.6% | 88.7% | 114 | 30 | 0.31, 0.53 |
+| At least 3 ms between entries | 97.7% | 95.3% | 216 | 159 | 0.30, 0.45 |
+| Both waits, and a worker wakes at most every 0.5 ms | 99.4% | 98.4% | 78 | 131 | 0.27, 0.39 |
+| The same with no heirs | 99.4% | 98.2% | 71 | 21 | 0.25, 0.44 |
+| No change, with no real-time priority | 98.1% | 98.4% | 199 | 146 | 0.29, 0.44 |
+| The kept rules, in another ring | 98.1% | 94.2% | 84 | 296 | 0.33, 0.46 |
+| **The kept rules** | 98.4% | 95.5% | 134 | 275 | 0.33, 0.46 |
+| That ring alone | 97.1% | 91.2% | 73 | 358 | 0.35, 0.49 |
+| That ring and both waits | 99.4% | 98.2% | 69 | 173 | 0.28, 0.40 |
+
+A third run with no change was lost, because its stop took 17 s and our script gave up. So a drift of the farm between the first row and the later ones is not ruled out.
+
+Three rules were kept, and were measured only together.
+
+- A shard leaves 0.25 ms between entries for each inbound link, up to 3.3 ms. A flat 3 ms would add to every takeover on eight nodes too, where it saves nothing.
+- A slow commit no longer hurries work that ends in the shard. That had made more entries exactly when a host was short of time.
+- News for a spaced link hurries no entry. Each tick's moves had made one, for a tally that hears of them only ten times a second.
+
+Waiting for the next tick gains most, but takes 3 ms from [what a takeover needs](cost-of-a-commit.md#fewer-commits). The limit on wake-ups added nothing to the product of the two waits' savings.
+In the other ring each busy node has two idle neighbours to itself, since a node between the two largest zones had been the busiest of all. It cost 10% more packets and a quarter more sockets, and showed no gain beside the kept rules. It is in the commit "Try a ring in which no node follows two busy shards".
+
+One run of 60 s had both waits and no real-time priority, under 27 kills, pauses and partitions, of which the first few came before its start. It was 98.5% on time and 98.8% informed, and `verify` found no violation in 129 million messages. A calm run of that build then gave 97.6%, so the faults were lost in the noise.
+
+## The hosts' own limit
+
+A bare program with no product code ran on the same 100 machines for 14 s. It synced 16 KiB, exchanged datagrams of 2 kB with its two neighbours, and computed. A timer of the highest priority ran beside it.
+
+| Syncs and packets a second, and computing | Median machine busy | The timer was over 8 ms late | Over 20 ms | Machines with a stall over 15 ms |
+|---|---|---|---|---|
+| None | | 9 times | 1 | 1 |
+| 500, 3,000, 15% | 48% | 124 | 30 | 7 |
+| 700, 5,000, 20% | 65% | 5,483 | 589 | 92 |
+
+So a host withholds the core well before its machine looks full, probably because its own work for the syncs and packets counts against that core. The leaders of the largest zones are 65 to 80% busy. They meet six stalls of over 20 ms in such a run, on a path with 23 ms of slack, and their heirs are little better off.
+On these hosts the port can be healthy only if no machine is over about half busy. It was, with leases. With commits first, no variant above came near that.
