@@ -16,6 +16,8 @@ namespace {
 constexpr double most_chosen_threads = 16;
 /// A tag that no other timer of the node shares is a visit of its own to all that it reaches, in cold memory.
 constexpr double events_for_a_lone_tag = 6;
+/// A seat's holder shares its frames with no other, and each is checked, logged and answered by itself.
+constexpr double events_for_a_holders_message = 12;
 /// A unit leaves an overloaded thread only for one that is lighter by this many times its work.
 constexpr double least_gap = 1.1;
 
@@ -27,6 +29,8 @@ std::vector<double> estimate_work(const Topology& topology, const Units& units,
   for (FederateId id = 0; id < topology.size(); ++id) {
     const UnitId unit = units.of[id];
     if (paces_itself(topology.type(id))) work[unit] += events_for_a_lone_tag * topology.federate(id).rate;
+    if (topology.type(id).kind == abi::Kind::ingress && topology.federate(id).seat)
+      work[unit] += events_for_a_holders_message * topology.federate(id).rate;
     for (const TimerSpec& timer : topology.federate(id).timers) {
       if (!units.all[unit].realtime || timer.period <= Duration{}) continue;
       if (grids.emplace(node_of[unit], timer.period.count(), (timer.offset % timer.period).count()).second)

@@ -97,6 +97,16 @@ TEST(Threads, SourcesThatPaceThemselvesCountAtTheirRate) {
   EXPECT_EQ(pairs.plan(with_auto_threads(1)).shards.size(), 1);
 }
 
+TEST(Threads, PortsNeedMoreIfEachHasAHolderOfItsOwn) {
+  Pairs pairs{1500, 0us};
+  pairs.types[Sketch::ticker] = {.kind = abi::Kind::ingress, .outputs = {{.name = "out"}}};
+  const auto ports = std::span{pairs.federates}.first(1500);
+  for (auto& port : ports) port.timers.clear();
+  EXPECT_EQ(pairs.plan(with_auto_threads(1)).shards.size(), 1);
+  for (auto& port : ports) port.seat = {.pool = port.name, .name = port.name};
+  EXPECT_EQ(pairs.plan(with_auto_threads(1)).shards.size(), 2);
+}
+
 TEST(Threads, AFederateThatNeedsMoreThanOneGetsAWarning) {
   EXPECT_THAT(Pairs(1, 900us).problems(1), testing::IsEmpty());
   Pairs pairs{20, 0us};
