@@ -10,12 +10,13 @@ namespace tw::net {
 namespace {
 
 /// A thread's turn costs as much as several packets, so the next thread is used only once one has this many.
-constexpr std::size_t tunnels_to_fill_thread = 256;
+constexpr std::size_t tunnels_to_fill_thread = 64;
 
 }  // namespace
 
 Edge::Edge(const Station& station, std::size_t threads, bool realtime) {
-  while (threads_.size() < threads) threads_.emplace_back(station, threads_.size(), realtime);
+  for (std::size_t number = threads; number-- > 0;)
+    threads_.emplace_front(station, number, realtime, threads_.empty() ? nullptr : &threads_.front());
 }
 
 void Edge::claim(const Tcp::endpoint& address) {

@@ -16,6 +16,9 @@ class Edge {
 
   /// The threads have a worker's priority if `realtime` is set.
   Edge(const Station& station, std::size_t threads, bool realtime);
+  ~Edge() { finish(); }
+  Edge(const Edge&) = delete;
+  Edge& operator=(const Edge&) = delete;
 
   /// Takes the UDP address, unless it has it already or another program has. Until then tunnels use TCP.
   /// Call it before any link to a peer is made, since those join the same port.

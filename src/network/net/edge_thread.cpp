@@ -36,10 +36,11 @@ std::uint16_t slot_in(std::uint64_t id) { return id >> 8U; }
 
 }  // namespace
 
-EdgeThread::EdgeThread(const Station& station, std::size_t number, bool realtime)
+EdgeThread::EdgeThread(const Station& station, std::size_t number, bool realtime, EdgeThread* next)
     : station_(station),
       number_(number),
       last_call_(tunnelled | number_ << 55U),
+      turns_([this] { return turn(); }, next != nullptr ? &next->turns_ : nullptr),
       thread_([this, realtime] { run(realtime); }) {}
 
 EdgeThread::~EdgeThread() {
@@ -80,23 +81,36 @@ void EdgeThread::run(bool realtime) {
   os::GovernedPriority priority;
   if (realtime) priority.raise();
   for (Duration woke = monotonic();;) {
-    Duration due = turn();
+    auto [expects_more, due] = turns_.take();
     const Duration now = monotonic();
     if (finish_by_ != forever) {
       if (now >= finish_by_ || has_delivered_all(now)) break;
       due = std::min(due, now + 10ms);
     }
-    // After a turn with work another is likely, and a plain sleep is the cheapest way to wait for it.
-    const Duration gathering = gathering_for(clients_.size());
-    if (!had_work_ || gathering == Duration{}) {
-      loop_.sleep(due == forever ? forever : due - now);
+    if (turns_.sleep_if_relieved()) {
+      woke = monotonic();
+      continue;
+    }
+    const bool stands_in = turns_.stands_in();
+    if (!expects_more && !stands_in) {
+      wait_for_work(due == forever ? forever : due - now);
     } else if (due > now) {
+      // A plain sleep is the cheapest way to wait.
+      const Duration gathering = stands_in ? longest_gathering : gathering_for(clients_.size());
       std::this_thread::sleep_for(woke + gathering - now);
     }
     const Duration worked = now - std::exchange(woke, monotonic());
     priority.account(worked, woke - now);
+    turns_.account(worked, woke - now);
   }
+  turns_.give_all_back();
   for (auto& [id, client] : clients_) client.connection->close();
+}
+
+void EdgeThread::wait_for_work(Duration most) {
+  if (socket_.is_open() && !std::exchange(awaits_datagram_, true))
+    socket_.async_wait(Udp::socket::wait_read, [this](ErrorCode /*error*/) { awaits_datagram_ = false; });
+  loop_.sleep(most);
 }
 
 bool EdgeThread::has_delivered_all(Duration now) const {
@@ -107,7 +121,7 @@ bool EdgeThread::has_delivered_all(Duration now) const {
   });
 }
 
-Duration EdgeThread::turn() {
+SharedTurns::Outcome EdgeThread::turn() {
   loop_.receive();
   const Duration now = monotonic();
   const bool more = read_datagrams(now);
@@ -115,7 +129,7 @@ Duration EdgeThread::turn() {
   for_workers_.hand_over();
 
   timetable_.ring_due(now, [this](Client& client) { stir(client); });
-  had_work_ = !stirred_.empty();
+  const bool expects_more = !stirred_.empty() && gathering_for(clients_.size()) > Duration{};
   for (std::size_t next = 1; next <= stirred_.size(); ++next) {
     if (next < stirred_.size()) prefetch_all(stirred_[next]);
     pump(*stirred_[next - 1], now);
@@ -124,7 +138,7 @@ Duration EdgeThread::turn() {
   writer_.send(socket_.native_handle());
   loop_.flush();
   for_workers_.hand_over();
-  return more ? now : std::min(ping_due, timetable_.earliest());
+  return {expects_more, more ? now : std::min(ping_due, timetable_.earliest())};
 }
 
 void EdgeThread::admit(Stream stream, Destinations destinations, std::shared_ptr<HolderShare> share) {
@@ -183,8 +197,6 @@ bool EdgeThread::read_datagrams(Duration now) {
   for (int reads = 0; reader_.read(socket_.native_handle(), take_in);) {
     if (++reads == most_reads_in_turn) return true;
   }
-  if (!std::exchange(awaits_datagram_, true))
-    socket_.async_wait(Udp::socket::wait_read, [this](ErrorCode /*error*/) { awaits_datagram_ = false; });
   return false;
 }
 

@@ -9,6 +9,7 @@
 #include "courier/timetable.hpp"
 #include "net/connection.hpp"
 #include "net/shared_ping.hpp"
+#include "net/shared_turns.hpp"
 #include "net/station.hpp"
 #include "net/tag_clock.hpp"
 
@@ -33,7 +34,8 @@ class EdgeThread final : public BatchTaker {
  public:
   static constexpr std::size_t max_calls_in_tunnel = 4096;
 
-  EdgeThread(const Station& station, std::size_t number, bool realtime);
+  /// It may take the turns of `next`, until it has been joined.
+  EdgeThread(const Station& station, std::size_t number, bool realtime, EdgeThread* next);
   ~EdgeThread() override;
   EdgeThread(const EdgeThread&) = delete;
   EdgeThread& operator=(const EdgeThread&) = delete;
@@ -104,8 +106,8 @@ class EdgeThread final : public BatchTaker {
   };
 
   void run(bool realtime);
-  /// Returns when the next is due.
-  Duration turn();
+  SharedTurns::Outcome turn();
+  void wait_for_work(Duration most);
   [[nodiscard]] bool has_delivered_all(Duration now) const;
 
   void admit(Stream stream, Destinations destinations, std::shared_ptr<HolderShare> share);
@@ -161,8 +163,8 @@ class EdgeThread final : public BatchTaker {
   SharedCount own_bytes_ = std::make_shared<std::atomic<std::size_t>>();  // Nobody reads it.
   OpenBatches for_workers_;
   TagClock clock_;
-  bool had_work_ = false;  // In the last turn.
   Duration finish_by_ = forever;
+  SharedTurns turns_;
   std::thread thread_;
 };
 
