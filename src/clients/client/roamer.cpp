@@ -217,6 +217,13 @@ class RawRoamer::Journey {
     obey_(std::span{latest}.first(seats));
   }
 
+  /// A fail-safe must not wait for a real-time thread of commands, which in turn waits for the fail-safe.
+  [[nodiscard]] std::function<void()> priority_for_watchdog() const {
+    client::Hub& hub = *client_.hub_;
+    if (!hub.run([&] { return hub.thread().priority.was_granted(); })) return {};
+    return [] { os::set_priority(os::Priority::sync); };
+  }
+
   /// It runs on the watchdog's threads.
   void lapse(std::size_t device) {
     if (device != whole_vehicle) {
@@ -244,7 +251,7 @@ class RawRoamer::Journey {
   std::array<Watch, most_pools> watches_;
   std::atomic<std::uint64_t> stops_ = 0;
   Watchdog watchdog_{std::vector(most_pools + 1, options_.schedule),
-                     [this](std::size_t device) { lapse(device); }};
+                     [this](std::size_t device) { lapse(device); }, priority_for_watchdog()};
   std::list<Stay> stays_;
   std::uint64_t dropped_ = 0;
 };

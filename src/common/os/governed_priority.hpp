@@ -13,6 +13,7 @@ class GovernedPriority {
  public:
   /// Returns false if that is not permitted. Until then the thread is left as it is.
   bool raise() { return is_wanted_ = is_raised_ = set_priority(Priority::worker); }
+  [[nodiscard]] bool was_granted() const { return is_wanted_; }
 
   /// Accounts for one round of the loop.
   void account(Duration working, Duration sleeping) {
