@@ -34,7 +34,7 @@ class IoThread {
   class Member : public Hook {
    public:
     /// The thread fetches this much of each two turns ahead.
-    static constexpr std::size_t head_bytes = 12 * cache_line_bytes;
+    static constexpr std::size_t head_bytes = 13 * cache_line_bytes;
 
     virtual ~Member() = default;
     /// Starts fetching what else its turn will use, one turn ahead.

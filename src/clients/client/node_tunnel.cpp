@@ -248,6 +248,9 @@ void NodeTunnel::pump_soon() {
 
 void NodeTunnel::fetch_ahead(Duration now) const {
   if (arriving_.due() <= now || (has_datagrams() && !arriving_.delays())) for_arrival_.fetch();
+  arriving_.fetch_if_due(now);
+  leaving_.fetch_if_due(now);
+  if (node_) prefetch(&node_->lapsed);
 }
 
 void NodeTunnel::take_turn(bool has_datagrams) {

@@ -266,6 +266,7 @@ void SessionPublisher::post_pump(SessionLane& lane) {
 }
 
 bool SessionPublisher::is_relaxed() const {
+  note_use(&hub_->options().patience);
   return !options_.on_saved && steady_now() > hurried_at_ + 1s &&
          hub_->options().patience >= 3 * net::longest_wait_of_receipt;
 }

@@ -34,7 +34,7 @@ class WorkingSet {
     std::uint64_t lines : 8;
   };
 
-  static constexpr std::size_t most_pieces = 31;
+  static constexpr std::size_t most_pieces = 39;
   static constexpr std::size_t most_lines = 64;
   /// It forgets all this often, and then listens for a few visits.
   static constexpr unsigned visits_between_renewals = 64;
@@ -65,6 +65,7 @@ class WorkingSet {
     const std::uint64_t first = start / cache_line_bytes;
     const std::uint64_t lines = std::min(most_lines, (start + bytes - 1) / cache_line_bytes + 1 - first);
     for (Piece& piece : std::span{pieces_}.first(count_)) {
+      if (piece.first_line < first && first + lines <= piece.first_line + piece.lines) return;
       if (piece.first_line != first) continue;
       piece.lines = std::max<std::uint64_t>(piece.lines, lines);
       return;

@@ -27,6 +27,7 @@ void fetch_for_steps(const auto& with_links) {
     if (member->gives_results || member->type->has_actions) prefetch<2>(&member->beat);
     if (member->type->has_actions) prefetch(&member->own_actions);
     if (!member->actions.empty()) prefetch<2>(&*member->actions.begin());
+    if (member->seated) prefetch(&member->last_tag);
     prefetch(member->timers.data());
     prefetch(member->outputs.data());
     for (const Input& input : first_few(member->inputs)) prefetch<2>(&input);
@@ -75,8 +76,10 @@ class BatchScout {
   }
 
   void before_message() {
-    for (const Reader& reader : fetch_for_messages(state_, messages_))
+    for (const Reader& reader : fetch_for_messages(state_, messages_)) {
       prefetch<3>(&state_.members[reader.federate]);
+      if (state_.pools.has_seats()) prefetch<2>(&state_.members[reader.federate].vacated_at);
+    }
     ++messages_.next;
   }
 

@@ -1,5 +1,7 @@
 #include "courier/courier.hpp"
 
+#include "base/working_set.hpp"
+
 namespace tw::net {
 namespace {
 
@@ -55,6 +57,7 @@ void Courier::receive(ByteView packet, Route route, Duration now, const Deliver&
     if (chunk->lane >= lanes_) throw DecodeError("a packet has too many lanes");
     while (inbound_.size() <= chunk->lane) inbound_.emplace_back(max_frame_bytes_);
     InboundLane& lane = inbound_[chunk->lane];
+    note_use(&lane);
     while (const std::optional<ByteView> frame = lane.next_in(*chunk)) deliver(*frame);
     if (chunk->bytes.empty()) continue;
     lane.add(chunk->offset, chunk->bytes);
@@ -134,6 +137,7 @@ bool Courier::resend(Flight& flight, Duration now) {
 void Courier::settle(Flight& flight) { in_flight_ -= std::exchange(flight.bytes, 0); }
 
 void Courier::drop_settled() {
+  note_items(flights_.tail());
   while (!flights_.empty() && flights_.front().bytes == 0) flights_.pop_front();
 }
 
@@ -287,6 +291,7 @@ Route Courier::write_loads(Bytes& out, Duration now) {
   pack(out, head);
   if (flights_.empty()) answered_at_ = now;
   Flight& flight = flights_.tail().emplace_back();
+  note_items(flights_.tail());
   flight.number = head.number;
   flight.sent_at = now;
   flight.last_chance = last_chance;

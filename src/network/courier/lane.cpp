@@ -18,7 +18,8 @@ void OutboundLane::push(ByteView head, const SharedBytes& body) {
     end_ = place.end;
     bodies_.tail().push_back({place, heads_end_, std::move(bytes)});
   };
-  note_items(heads_.tail());
+  note_items(heads_.tail(), bodies_.tail());
+  note_use(acknowledged_.all().data());
   const bool is_long = head.size() > longest_kept_head;
   const std::size_t before = heads_.size();
   encode(heads_.tail(), static_cast<std::uint32_t>(head.size() + (body ? body->size() : 0)));
@@ -57,6 +58,8 @@ void OutboundLane::append_to(Bytes& out, Range range) const {
 
 void OutboundLane::acknowledge(Range range) {
   acknowledged_.add(range);
+  note_use(acknowledged_.all().data());
+  note_items(bodies_.tail());
   const std::uint64_t first = acknowledged_.first_missing();
   for (; !bodies_.empty() && bodies_.front().place.end <= first; bodies_.pop_front())
     bodies_.front().bytes.reset();

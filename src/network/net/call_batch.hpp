@@ -69,6 +69,17 @@ class CallBatch {
 
   [[nodiscard]] std::span<const Word> words() const { return words_; }
 
+  /// Returns all that it holds, and keeps its own memory unless that is much. One copy into memory of the
+  /// right size costs less than growing a batch in memory that another thread used last.
+  CallBatch take_all() {
+    constexpr std::size_t most_kept_bytes = std::size_t{256} << 10U;
+    if (bodies_.size() + words_.size() * sizeof(Word) > most_kept_bytes) return std::exchange(*this, {});
+    CallBatch all = *this;
+    words_.clear();
+    bodies_.clear();
+    return all;
+  }
+
   /// `visit` gets each word and its body, in order.
   template <class Visit>
   void for_each(Visit visit) const {
@@ -86,8 +97,9 @@ class OpenBatches {
  public:
   CallBatch& to(BatchTaker* taker) { return batches_[taker]; }
   void hand_over() {
-    for (auto& [taker, batch] : batches_) taker->take(std::move(batch));
-    batches_.clear();
+    for (auto& [taker, batch] : batches_) {
+      if (!batch.words().empty()) taker->take(batch.take_all());
+    }
   }
 
  private:

@@ -220,6 +220,7 @@ template <class Open>
 void EdgeThread::receive(Client& client, Open open) {
   if (client.is_ending || *client.unhandled > max_unhandled_bytes) return;
   if (client.has_lapsed()) return disconnect(client, Connection::lapsed);
+  const WorkingSet::Visit visit{client.elsewhere};
   try {
     open([this, &client](CallHead head, ByteView body) { on_client_word(client, head, body); });
   } catch (const DecodeError& error) {

@@ -41,7 +41,7 @@ void TunnelDesk::open(shard::ClientId client, const std::shared_ptr<SharedCall>&
   const std::optional<std::string> objection =
       objection_to_client(calls_.size(), max_tunnelled_calls, shared->holder, trusted, ration);
   if (objection) leaving_.to(shared->edge).add(client, CallWord::close, to_bytes(*objection));
-  calls_[client] = {shared, objection ? nullptr : std::move(ration)};
+  calls_[client] = {shared, shared->edge, objection ? nullptr : std::move(ration)};
 }
 
 void TunnelDesk::handle(shard::ClientId client, Call& call, CallWord word, std::size_t counted, ByteView body,
@@ -102,7 +102,7 @@ void TunnelDesk::send(shard::ClientId client, ByteView frame) {
     call.shared->handed_over += counted;
     call.ration->charge_gathering(counted);
   }
-  leaving_.to(call.shared->edge).add(client, CallWord::frame, frame, counted);
+  leaving_.to(call.edge).add(client, CallWord::frame, frame, counted);
 }
 
 std::size_t TunnelDesk::unsent(shard::ClientId client) const {

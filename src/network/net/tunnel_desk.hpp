@@ -32,6 +32,7 @@ class TunnelDesk final : public BatchTaker {
 
   struct Call {
     std::shared_ptr<SharedCall> shared;
+    BatchTaker* edge = nullptr;  // As in `shared`, which is seldom in the cache.
     std::shared_ptr<Ration> ration;
     std::list<Waiting> waiting;  // For its ration.
     Uncounted sent;

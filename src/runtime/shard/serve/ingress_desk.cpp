@@ -327,6 +327,7 @@ void IngressDesk::fetch_ahead(ClientId client, const protocol::Publish& request)
     const std::uint32_t federate = protocol::take_item(items).federate;
     if (federate >= ports_.size()) continue;
     prefetch<2>(ports.emplace_back(&ports_[federate]));
+    prefetch(&parts_.spec.federates[federate].ingress);
     prefetch<order::Member::hot_lines - 1>(&parts_.state.members[federate]);
   }
   if (const auto found = connections_.find(client); found != connections_.end()) {
