@@ -1,4 +1,5 @@
 #include "clients/seats_fixture.hpp"
+#include "os/priority.hpp"
 #include "tagwarden/client_roamer.hpp"
 
 namespace tw::test {
@@ -147,6 +148,30 @@ TEST_F(Roaming, ANewSeatHoldsNobodyUpWhileItIsSetUpNorUntilItsFirstReading) {
   EXPECT_TRUE(ticks_for_half_a_second([] {}));
   EXPECT_TRUE(ticks_for_half_a_second([&] { vehicle.roamer.poll(); }));
   EXPECT_EQ(vehicle.trouble, "");
+}
+
+TEST_F(Roaming, AFailSafeOutranksTheRealTimeThreadThatWaitsForIt) {
+  const ClientThread thread;
+  if (!thread.make_realtime()) GTEST_SKIP() << "real-time priority is not permitted";
+  launch(1, terminal());
+  const auto priority_beside = [](const Client& client) {
+    std::atomic<int> priority = -1;
+    const auto note_priority = [&] {
+      sched_param own{};
+      ::sched_getparam(0, &own);
+      priority = own.sched_priority;
+    };
+    {
+      const Roamer<Statement> roamer{client,
+                                     {.schedule = {10ms, 1s}, .fail_safe = note_priority},
+                                     [](const Statement& one, const Statement&) { return one; },
+                                     [](const Statement&) {}};
+    }
+    return priority.load();
+  };
+  EXPECT_EQ(priority_beside(connect()), 0);
+  EXPECT_GT(priority_beside(Client{addresses_, {.timeout = long_enough, .thread = thread}}),
+            static_cast<int>(os::Priority::worker));
 }
 
 TEST_F(Roaming, NoCallWaitsForAFederationThatIsDown) {

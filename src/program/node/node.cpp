@@ -41,9 +41,9 @@ constexpr Duration time_to_quit = 10s;
 /// A service manager that restarted the node would start the whole federation again.
 constexpr int failed_after_stop = 3;
 
-/// One for each four processors.
+/// One for each two processors. Those that are not needed sleep.
 std::size_t edge_threads() {
-  return std::clamp<std::size_t>(std::thread::hardware_concurrency() / 4, 1, net::Edge::max_threads);
+  return std::clamp<std::size_t>(std::thread::hardware_concurrency() / 2, 1, net::Edge::max_threads);
 }
 
 /// The main thread: it takes calls and signals, and decides when the process ends.
