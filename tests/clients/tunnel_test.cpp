@@ -116,6 +116,28 @@ TEST_F(Tunnels, ClientsOnOneThreadAndABadRadioGetEveryMessageOnceAcrossTakeovers
   }
 }
 
+TEST_F(Tunnels, ClientsOfSeveralEdgeThreadsGetEverythingAsSteadyTrafficComesAndGoes) {
+  launch(1);
+  const ClientOptions options{.timeout = long_enough, .thread = ClientThread{}};
+  std::vector<std::unique_ptr<Publisher>> idle;
+  std::vector<std::unique_ptr<Subscription>> readers;
+  for (int number = 0; number < 140; ++number) {
+    Client client{addresses_, options};
+    if (number % 20 == 0) readers.push_back(client.subscribe<Balance>({.ports = {"ledger.balance"}}));
+    charge(*idle.emplace_back(client.publisher()), number + 1, number + 1);
+    idle.back()->flush();
+    for (const auto& reader : readers) expect_balances(*reader, number + 1, number + 1);
+  }
+  std::int64_t last = std::ssize(idle);
+  for (Publisher* const publisher : {idle.front().get(), idle.back().get()}) {
+    const auto gate = publisher->port<Charge>("gate");
+    const std::int64_t first = last + 1;
+    for (; last < first + 200; std::this_thread::sleep_for(500us)) publisher->publish(gate, {++last});
+    for (const auto& reader : readers) expect_balances(*reader, first, last);
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
 TEST_F(Tunnels, ATaskOnTheClientsThreadRunsWhenDueAndWhenWokenAndNeverAfterItsEnd) {
   launch(3);
   constexpr std::int64_t charges = 50;
