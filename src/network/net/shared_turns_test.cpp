@@ -12,8 +12,11 @@ using namespace std::chrono_literals;
 /// The test takes each one's turns and makes up the times. Threads are only there to sleep.
 struct CountedTurns {
   explicit CountedTurns(CountedTurns* next)
-      : turns([this] { return ++taken, SharedTurns::Outcome{has_work, due}; },
-              next != nullptr ? &next->turns : nullptr) {}
+      : turns(
+            [this] {
+              return ++taken, SharedTurns::Outcome{has_work, due};
+            },
+            next != nullptr ? &next->turns : nullptr) {}
 
   void work(int percent, Duration length = 10ms) {
     for (; length > Duration{}; length -= 1ms) {

@@ -277,7 +277,8 @@ std::vector<CodeId> CodeKeeper::running(bool only_needed) const {
   };
   for (std::uint32_t federate = 0; federate < state.made_by.size(); ++federate) {
     // Each ping comes here, and the members are not in the cache.
-    if (state.made_by[federate] == unknown_code || (!codes.empty() && state.made_by[federate] == codes.back()))
+    if (state.made_by[federate] == unknown_code ||
+        (!codes.empty() && state.made_by[federate] == codes.back()))
       continue;
     const order::Member& member = state.members[federate];
     if (!member.quarantined && !(only_needed && member.type->logs_state && !behind_.contains(federate)))
