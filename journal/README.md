@@ -85,6 +85,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Fan-in and loops](fan-in-and-loops.md) | What was quadratic? |
 | [Gateways](gateways.md) | How do half a million readings a second come in through clients? |
 | [Scale](scale.md), [small machines](small-machines.md) | What runs out on hundreds of one-core machines? |
+| [Separate machines](separate-machines.md) | Is a large cluster of one-core machines healthy, and what grows with it? |
 | [Hubs](hubs.md) | How do sockets, coordinators and summaries stay few or small in a large cluster? |
 
 | For users | The question |

@@ -13,10 +13,18 @@ But a bar is dated afresh when its process restarts itself, so it would have out
 
 **Cost.** Such a follower runs the shard's other federates too, for as long as the bar lasts.
 
-**Left.** A copy that is cut off at the release, for so long that it skips that entry, keeps its bar. A second `release` lifts it.
+## A release that the node missed
 
-## Two ways that stay open
+Two ways remained, and a model that checked a record under faults showed both on real nodes. A copy was cut off until the release had been trimmed from the logs. Or another federate's crash restarted the node before its replay had reached the release. Both came from a bar having no lasting date.
 
-A model that checked a record under faults showed both on real nodes: `released-quarantined-after-cut` is the case above, and in `release-forgotten-at-self-restart` another federate's crash restarts the node before its replay has reached the release. Both come from a bar having no lasting date.
+| Option | Verdict |
+|---|---|
+| Lift the bar at any later round whose checkpoint has no quarantine for the federate | A crash that only this node meets is never logged, so each new round would lift the bar and cost another restart. |
+| Keep each federate's last release in the checkpoint | It changes the stored format, and the list never shrinks. |
+| Lift it at such a round only if the copy has seen the quarantine in the log | Taken. Only a release ends a quarantine. |
 
-**Design, not built.** Hand the date down with the verdict, and move it on as the replay does. Lift the bar when a replay begins at a later round whose checkpoint has no quarantine for the federate. The risk is a crash that only this node meets: each new round would then lift its bar, and cost another restart. Nothing is lost meanwhile, and a second `release` ends it, so it was left.
+The date, and whether the quarantine was seen, are handed down with the verdict when the process restarts itself.
+
+**Tests.** Two of the three `Barred.*` fail without the fix, and the third guards against the first option. Both scripts for real nodes showed the bug before it, and passed after it.
+
+**Left.** A copy that misses both the quarantine and the release cannot tell its crash from one that only it met. It keeps its bar, and a second `release` lifts that.

@@ -92,7 +92,7 @@ Four of 50,000 failed in the simulator, and five of 180,000 runs of the sequenti
 
 In the same run, `outside.promises_hold_under_faults` failed with "picket gave bell nothing for 10.7 s". Its record shows that the picket stood at a stop tag, as it must, for the 11 s that other shards needed to work off a backlog of 22 s under TSan. The check owed it commands meanwhile. It now leaves out the time from a sink's last command before a stop tag, if that is within 1 s of the tag, to the end of a stop that completed. The limit of 10 s, the workload and the seed are unchanged. The same record passes with that, and fails without it.
 
-A model that wrote neither change accepted both as strict on what is promised. The exemption has no doctored record yet. It also saw a lead: `status` counts a shard's time at a stop tag from the tag, and not from when the shard got there. `status-counts-from-stop-tag` shows it. A leader does not report when it got there, and no fix was tried.
+A model that wrote neither change accepted both as strict on what is promised. The exemption has no doctored record yet. It also saw a lead: `status` said that a shard had stood at a stop tag since that tag's time, even while it still worked. A leader does not report when it got there, so `status` now says when the stop was due, and whether the shard has work left.
 
 ## Fresh seeds and the port on 8ed4efd
 

@@ -16,5 +16,15 @@ TEST(Legacy, CallsThatFailInOneProcessAreOneOffence) {
   EXPECT_EQ(legacy.convictions(7), 1U);
 }
 
+TEST(Legacy, AVerdictKeepsItsLatestDateUntilTheFederateFailsAgain) {
+  Legacy legacy{std::nullopt};
+  legacy.convict({7, Offence::spun});
+  legacy.date_verdict(7, {40});
+  legacy.date_verdict(7, {42, true});
+  EXPECT_EQ(legacy.verdicts().at(0).date, (order::BarDate{42, true}));
+  legacy.convict({7, Offence::spun});
+  EXPECT_EQ(legacy.verdicts().at(0).date, std::nullopt);
+}
+
 }  // namespace
 }  // namespace tw::containment

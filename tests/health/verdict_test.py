@@ -272,7 +272,7 @@ class VerdictTest(Rig):
         self.launch(BRAKES + BILLING, "--nodes=2")
         eventually("the leaders", lambda: self.status().get("copies_current"))
         self.start(TAGWARDEN, "stop", "--timeout=1h", "--cluster", self.data / "cluster.toml")
-        self.assertIn("tagwarden stop", self.await_trouble("stopped", "has stood at the stop tag")["advice"])
+        self.assertIn("tagwarden stop", self.await_trouble("stopped", "tag .*, which was due")["advice"])
         self.await_share_under(0.01)
 
     def test_the_quota_cuts_the_replay_window(self):

@@ -86,5 +86,73 @@ TEST(Remembered, AReleaseLiftsTheBarOfACopyThatTakesOverMuchLater) {
   relay.expect_exact(7s, 701);
 }
 
+/// The adder has failed on its home node, which has then followed another leader for a while.
+class Barred : public testing::Test {
+ protected:
+  Barred() {
+    relay_.run_until(500ms);
+    bar();
+    relay_.run_until(1s);
+    in_quarantine_ = relay_.history(adder_.shard).back().index;
+    set_drained(true);
+    relay_.run_until(2s);
+    EXPECT_NE(relay_.leader_of(adder_.shard), home_.node);
+    EXPECT_EQ(relay_.status_of("adder").quarantined.size(), 1U);
+  }
+
+  void bar(std::optional<order::BarDate> date = {}) {
+    relay_.host(home_.node).post(home_.worker, [=, this](shard::Worker& worker) {
+      worker.bar(adder_.shard, adder_.federate, {"it hung"}, date);
+    });
+  }
+
+  void set_drained(bool drained) {
+    relay_.host(home_.node).post(home_.worker, [=](shard::Worker& worker) { worker.set_drained(drained); });
+  }
+
+  void release() { ASSERT_TRUE(relay_.ask(adder_.shard, protocol::Release{adder_.federate})); }
+
+  bool is_quarantined_once_home() {
+    set_drained(false);
+    relay_.run_until(40s);
+    EXPECT_EQ(relay_.leader_of(adder_.shard), home_.node);
+    return !relay_.status_of("adder").quarantined.empty();
+  }
+
+  Relay relay_{3, "retention.replay_window = '1s'\n"};
+  const Placement adder_ = relay_.find("adder");
+  const WorkerAddress home_ = relay_.plan().shards[adder_.shard].copies[0];
+  Index in_quarantine_ = 0;
+};
+
+TEST_F(Barred, ACopyThatIsCutOffUntilTheReleaseIsTrimmedStillHonoursIt) {
+  relay_.isolate(home_.node);
+  release();
+  relay_.run_until(25s);
+  relay_.heal();
+  ASSERT_FALSE(is_quarantined_once_home());
+  relay_.expect_exact(41s, 4101);
+}
+
+TEST_F(Barred, ANodeThatRestartsItselfAfterTheReleaseStillHonoursIt) {
+  release();
+  relay_.run_until(3s);
+  relay_.kill(home_.node);
+  relay_.start(home_.node);
+  bar(order::BarDate{in_quarantine_, true});
+  ASSERT_FALSE(is_quarantined_once_home());
+  relay_.expect_exact(41s, 4101);
+}
+
+TEST_F(Barred, AFailureAfterTheReleaseOutlastsRoundsThatKnowNothingOfIt) {
+  release();
+  relay_.run_until(3s);
+  bar();
+  relay_.isolate(home_.node);
+  relay_.run_until(25s);
+  relay_.heal();
+  EXPECT_TRUE(is_quarantined_once_home());
+}
+
 }  // namespace
 }  // namespace tw::recovery

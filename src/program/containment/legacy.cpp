@@ -32,7 +32,8 @@ enum class Kind : std::uint32_t {
   occasion,
   started,
   replaced,
-  in_terminal
+  in_terminal,
+  dated
 };
 
 template <class Record>
@@ -68,6 +69,7 @@ struct Legacy::Record {
   std::uint32_t detail = 0;   // An offence, an occasion or a count.
   KeptLog log;
   CodeId code = unknown_code;
+  order::BarDate date;
 };
 
 Legacy::Legacy(std::optional<int> status_fd)
@@ -123,6 +125,10 @@ void Legacy::convict(const Verdict& verdict) {
   append({Kind::occasion, verdict.federate, static_cast<std::uint32_t>(verdict.occasion)});
 }
 
+void Legacy::date_verdict(FederateId federate, order::BarDate date) {
+  append({.kind = Kind::dated, .subject = federate, .date = date});
+}
+
 void Legacy::pardon(FederateId federate) { append({Kind::pardoned, federate}); }
 
 void Legacy::keep(ShardId shard, KeptLog log) { append({.kind = Kind::kept, .subject = shard, .log = log}); }
@@ -139,6 +145,8 @@ std::vector<Verdict> Legacy::verdicts() const {
       standing[record.subject] = {record.subject, static_cast<Offence>(record.detail)};
     if (record.kind == Kind::occasion && standing.contains(record.subject))
       standing[record.subject].occasion = static_cast<order::Occasion>(record.detail);
+    if (record.kind == Kind::dated && standing.contains(record.subject))
+      standing[record.subject].date = record.date;
     if (record.kind == Kind::pardoned) standing.erase(record.subject);
   }
   std::vector<Verdict> verdicts;

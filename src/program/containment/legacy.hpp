@@ -39,6 +39,7 @@ class Legacy {
   explicit Legacy(std::optional<int> status_fd);
 
   void convict(const Verdict& verdict);
+  void date_verdict(FederateId federate, order::BarDate date);
   void pardon(FederateId federate);
   /// Those that stand, from this process and the ones before it.
   [[nodiscard]] std::vector<Verdict> verdicts() const;

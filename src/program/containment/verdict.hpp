@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "model/federation.hpp"
+#include "order/bar_date.hpp"
 #include "order/occasion.hpp"
 
 namespace tw::containment {
@@ -17,7 +19,8 @@ struct Verdict {
   const void* place = nullptr;   // The instruction that it had come to.
   const char* reason = nullptr;  // With any Python traceback. Null in one from an earlier process.
   order::Occasion occasion{};
-  bool is_trial = false;  // As in order::Calls.
+  bool is_trial = false;               // As in order::Calls.
+  std::optional<order::BarDate> date;  // Once its shard has barred the federate.
 };
 
 /// Safe in a signal handler.

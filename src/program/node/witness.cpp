@@ -51,6 +51,10 @@ void Witness::quarantined(const ShardSpec& shard, const history::Quarantine& qua
                 to_text(quarantine.tag), quarantine.reason);
 }
 
+void Witness::bar_dated(const ShardSpec& shard, std::uint32_t federate, order::BarDate date) {
+  around_.containment.legacy().date_verdict(shard.federates[federate].id, date);
+}
+
 void Witness::unbarred(const ShardSpec& shard, std::uint32_t federate) {
   around_.containment.legacy().pardon(shard.federates[federate].id);
 }

@@ -53,6 +53,7 @@ class Witness final : public shard::Observer {
   void stop_requested(const ShardSpec& shard, std::uint32_t federate) override;
   void stop_unattended(const ShardSpec& shard, Tag stop, std::uint64_t number) override;
   void quarantined(const ShardSpec& shard, const history::Quarantine& quarantine) override;
+  void bar_dated(const ShardSpec& shard, std::uint32_t federate, order::BarDate date) override;
   void unbarred(const ShardSpec& shard, std::uint32_t federate) override;
   void warn(const ShardSpec& shard, const std::string& text) override;
   void moved(const ShardSpec& shard, const history::Move& move) override;

@@ -222,7 +222,8 @@ void WorkerThread::add(const StoredCopy& copy) {
   for (const containment::Verdict& verdict : around_.containment.legacy().verdicts()) {
     const std::uint32_t federate = position_in(*copy.spec, verdict.federate);
     if (federate != none)
-      worker_->bar(copy.spec->id, federate, {describe(verdict.offence), true, verdict.occasion});
+      worker_->bar(copy.spec->id, federate, {describe(verdict.offence), true, verdict.occasion},
+                   verdict.date);
   }
 }
 

@@ -246,7 +246,8 @@ class Judge {
     } else if (status.stop && later_by(status.stop->time, grace) < status.now) {
       add(copy, "",
           {Kind::stopped,
-           fmt::format("STOPPED: shard {} has stood at the stop tag {} for {}", copy.shard,
+           fmt::format("STOPPED: shard {} {} the stop tag {}, which was due {} ago", copy.shard,
+                       status.lag > Duration{} ? "has work left before" : "stands at",
                        tw::to_text(*status.stop), rough(status.now - status.stop->time)),
            "Unless a stop is still under way, finish it with `tagwarden stop`, and start the nodes again."});
     }

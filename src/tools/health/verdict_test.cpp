@@ -100,7 +100,15 @@ TEST_F(VerdictTest, EachOfTheseIsTroubleThoughEveryCopyKeepsUp) {
       },
       Kind::port_ahead, "gate refuses every tag");
   expect_trouble(
-      0, [](auto& s) { s.stop = Tag{90s}; }, Kind::stopped, "at the stop tag 90s for 10s");
+      0, [](auto& s) { s.stop = Tag{90s}; }, Kind::stopped,
+      "stands at the stop tag 90s, which was due 10s ago");
+  expect_trouble(
+      0,
+      [](auto& s) {
+        s.stop = Tag{90s};
+        s.lag = 12s;
+      },
+      Kind::stopped, "has work left before the stop tag 90s");
   expect_trouble(
       0, [](auto& s) { s.unreleased_for = 3s; }, Kind::commits, "has waited for 3s");
   expect_trouble(

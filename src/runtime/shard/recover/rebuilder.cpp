@@ -101,10 +101,21 @@ std::optional<Rebuilder::Rebuilt> Rebuilder::finish() {
   return Rebuilt{std::move(replayer_), *round};
 }
 
-void Rebuilder::bar(std::uint32_t federate, order::Failure failure) {
+void Rebuilder::bar(std::uint32_t federate, order::Failure failure, std::optional<order::BarDate> date) {
   if (replayer_ && !replayer_->state().broken.contains(federate)) abandon();
   barred_[federate] = std::move(failure);
-  barred_at_[federate] = log_.last();
+  date_bar(federate, date && date->entry <= log_.last() ? *date : order::BarDate{log_.last()});
+}
+
+void Rebuilder::date_bar(std::uint32_t federate, order::BarDate date) {
+  barred_at_[federate] = date;
+  observer_.bar_dated(spec_, federate, date);
+}
+
+void Rebuilder::lift_bar(std::uint32_t federate) {
+  barred_at_.erase(federate);
+  barred_.erase(federate);
+  observer_.unbarred(spec_, federate);
 }
 
 // A takeover that was cut short has replayed entries that may since have been replaced.
@@ -117,6 +128,7 @@ bool Rebuilder::fits_log() const {
 bool Rebuilder::begin() {
   const Round* round = rounds_.latest(log_);
   if (round == nullptr || round->replay_from() < log_.first()) return false;
+  honour_releases_before(*round);
   replayer_ = std::make_unique<Replayer>(spec_, catalog_, shelf_, *round, barred_, codes_);
   replayer_->state().interrupted = &interrupted_;
   std::erase_if(distrusted_, [&](const auto& each) { return each.first != round->index; });
@@ -139,6 +151,7 @@ bool Rebuilder::replay_portion(Index last, Duration portion) {
     replayer_->feed(*entry);
     loaded_ = 0;
     bytes += entry->payload->size();
+    note_quarantines(entry->index);
     if (honour_releases(entry->index) || distrust_earlier_code()) {
       abandon();
       return true;
@@ -158,16 +171,30 @@ bool Rebuilder::distrust_earlier_code() {
   return distrusted_.size() > before;
 }
 
+void Rebuilder::note_quarantines(Index index) {
+  for (const auto& [federate, date] : barred_at_) {
+    if (!date.quarantined && index >= date.entry && replayer_->state().quarantined.contains(federate))
+      date_bar(federate, {index, true});
+  }
+}
+
+void Rebuilder::honour_releases_before(const Round& round) {
+  for (auto next = barred_at_.begin(); next != barred_at_.end();) {
+    const auto [federate, date] = *next++;
+    if (date.quarantined && round.done.checkpoint > date.entry &&
+        std::ranges::count(round.checkpoint.quarantined, federate, &history::Quarantine::federate) == 0)
+      lift_bar(federate);
+  }
+}
+
 bool Rebuilder::honour_releases(Index index) {
   bool afresh = false;
   for (const std::uint32_t federate : replayer_->released()) {
     const auto bar = barred_at_.find(federate);
     if (bar == barred_at_.end()) {
       afresh |= index > begun_at_;
-    } else if (index > bar->second) {
-      barred_at_.erase(bar);
-      barred_.erase(federate);
-      observer_.unbarred(spec_, federate);
+    } else if (index > bar->second.entry) {
+      lift_bar(federate);
       afresh = true;
     }
   }

@@ -59,8 +59,9 @@ class Rebuilder {
   /// Why the log cannot be replayed at all.
   [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
 
-  /// Runs none of that federate's code until the log holds a later release.
-  void bar(std::uint32_t federate, order::Failure failure);
+  /// Runs none of that federate's code until the log holds a later release. A bar from an earlier process
+  /// keeps its `date`.
+  void bar(std::uint32_t federate, order::Failure failure, std::optional<order::BarDate> date = {});
   /// Those whose calls have run out of time since it was last asked, in any state that it built.
   order::Barred take_interrupted() { return std::exchange(interrupted_, {}); }
   [[nodiscard]] bool awaits_release() const { return !barred_.empty(); }
@@ -71,6 +72,11 @@ class Rebuilder {
   bool replay_portion(Index last, Duration portion);
   /// Goes on from the federate `next`.
   bool load_portion(std::uint32_t& next, bool only_of_other_code);
+  void date_bar(std::uint32_t federate, order::BarDate date);
+  void lift_bar(std::uint32_t federate);
+  void note_quarantines(Index index);
+  /// A quarantine that has ended before that round shows a release which this copy may never read.
+  void honour_releases_before(const Round& round);
   /// Returns whether the entry just replayed gives a broken federate another chance.
   bool honour_releases(Index index);
   /// Returns whether it has shown that a federate's earlier code cannot start it, or give up its state.
@@ -89,7 +95,7 @@ class Rebuilder {
   order::Barred barred_;
   order::Barred interrupted_;
   std::multimap<Index, history::Quarantine> distrusted_;  // By the round after which the log says so.
-  std::map<std::uint32_t, Index> barred_at_;              // Only a release after this entry lifts the bar.
+  std::map<std::uint32_t, order::BarDate> barred_at_;
   std::optional<std::string> failure_;
   std::uint32_t loaded_ = 0;  // The federates before this one are ready to run, as the replay stands.
   std::uint32_t tried_ = 0;

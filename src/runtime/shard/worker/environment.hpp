@@ -11,6 +11,7 @@
 #include "base/ids.hpp"
 #include "history/notes.hpp"
 #include "model/shard_spec.hpp"
+#include "order/bar_date.hpp"
 #include "protocol/standing.hpp"
 #include "shard/serve/totals.hpp"
 #include "skew/clock_watch.hpp"
@@ -103,6 +104,8 @@ class Observer {
   /// The node is to see the stop of that number through, since nobody else may.
   virtual void stop_unattended(const ShardSpec& /*shard*/, Tag /*stop*/, std::uint64_t /*number*/) {}
   virtual void quarantined(const ShardSpec& /*shard*/, const history::Quarantine& /*quarantine*/) {}
+  /// The date to give Worker::bar again if the process restarts itself.
+  virtual void bar_dated(const ShardSpec& /*shard*/, std::uint32_t /*federate*/, order::BarDate /*date*/) {}
   /// A release has lifted what Worker::bar laid on a federate.
   virtual void unbarred(const ShardSpec& /*shard*/, std::uint32_t /*federate*/) {}
   /// Something an operator should know, such as a malformed frame or a full quota.

@@ -327,9 +327,9 @@ void Replica::set_lag(std::uint32_t federate, Duration lag) {
   if (leader_) leader_->set_lag(federate, lag);
 }
 
-void Replica::bar(std::uint32_t federate, order::Failure failure) {
+void Replica::bar(std::uint32_t federate, order::Failure failure, std::optional<order::BarDate> date) {
   if (leader_) leader_->quarantine(federate, failure);
-  takeover_.rebuilder().bar(federate, std::move(failure));
+  takeover_.rebuilder().bar(federate, std::move(failure), date);
 }
 
 void Replica::step_down_if_deposed() {

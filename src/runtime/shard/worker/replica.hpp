@@ -77,7 +77,7 @@ class Replica {
   }
 
   void set_lag(std::uint32_t federate, Duration lag);
-  void bar(std::uint32_t federate, order::Failure failure);
+  void bar(std::uint32_t federate, order::Failure failure, std::optional<order::BarDate> date = {});
   [[nodiscard]] bool has_joined() const;
   [[nodiscard]] bool has_halted() const { return halted_.has_value(); }
   /// Drops its leader and what that had not proposed. If it still leads, the next poll makes another.

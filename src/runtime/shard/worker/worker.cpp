@@ -267,8 +267,9 @@ void Worker::set_lag(ShardId shard, std::uint32_t federate, Duration lag) {
   replicas_.at(shard)->set_lag(federate, lag);
 }
 
-void Worker::bar(ShardId shard, std::uint32_t federate, order::Failure failure) {
-  replicas_.at(shard)->bar(federate, std::move(failure));
+void Worker::bar(ShardId shard, std::uint32_t federate, order::Failure failure,
+                 std::optional<order::BarDate> date) {
+  replicas_.at(shard)->bar(federate, std::move(failure), date);
 }
 
 bool Worker::has_joined(ShardId shard) const { return replicas_.at(shard)->has_joined(); }

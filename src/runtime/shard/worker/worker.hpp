@@ -60,7 +60,8 @@ class Worker {
   void set_lag(ShardId shard, std::uint32_t federate, Duration lag);
 
   /// Runs none of that federate's code until an operator releases it. A copy that leads quarantines it.
-  void bar(ShardId shard, std::uint32_t federate, order::Failure failure);
+  void bar(ShardId shard, std::uint32_t federate, order::Failure failure,
+           std::optional<order::BarDate> date = {});
   /// Whether that copy has passed the restart rule, and has not halted.
   [[nodiscard]] bool has_joined(ShardId shard) const;
   /// For good.
