@@ -8,6 +8,11 @@
 #include "client/turnstile.hpp"
 
 namespace tw::client {
+namespace {
+
+bool is_to_stay(const Errand& errand) { return errand.kept != nullptr && errand.answer; }
+
+}  // namespace
 
 void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration linger) {
   if (errands.empty()) return;
@@ -22,7 +27,7 @@ void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration 
   std::optional<Turnstile> turnstile;
   const auto finish = [&](std::size_t errand) {
     turnstile->finish(errand);
-    connections[errand].reset();
+    if (!is_to_stay(errands[errand])) connections[errand].reset();
     if (--unfinished == 0) finished.set_value();
   };
 
@@ -41,6 +46,7 @@ void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration 
       turnstile->finish(i);
     };
     const auto on_closed = [&, i](const std::string& cause) {
+      if (is_to_stay(errands[i])) return;
       errands[i].failure = cause;
       errands[i].closed = true;
       if (errands[i].answer) --lingering;
@@ -48,10 +54,16 @@ void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration 
     };
     std::optional<Address>& address = errands[i].address;
     if (!address) address = hub.topology().address_of(errands[i].node);
-    connections[i] =
-        std::make_unique<Connection>(hub.io(), *address, errands[i].purpose, hub.topology().credentials,
-                                     &hub.topology(), Connection::Handlers{on_frame, on_closed});
+    if (errands[i].kept != nullptr) connections[i] = std::move(*errands[i].kept);
+    if (connections[i] && !connections[i]->has_closed()) {
+      connections[i]->set_handlers({on_frame, on_closed});
+    } else {
+      connections[i] =
+          std::make_unique<Connection>(hub.io(), *address, errands[i].purpose, hub.topology().credentials,
+                                       &hub.topology(), Connection::Handlers{on_frame, on_closed});
+    }
     append(connections[i]->outgoing(), errands[i].frames);
+    connections[i]->flush();
     moved_at = steady_now();
   };
 
@@ -68,6 +80,11 @@ void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration 
     all_finished.wait_for(std::chrono::milliseconds{10});
   hub.run([&] {
     turnstile.reset();
+    for (std::size_t i = 0; i < errands.size(); ++i) {
+      if (!is_to_stay(errands[i])) continue;
+      connections[i]->set_handlers({[](ByteView /*frame*/) {}, [](const std::string& /*cause*/) {}});
+      *errands[i].kept = std::move(connections[i]);
+    }
     connections.clear();
   });
 }

@@ -15,6 +15,8 @@ struct Errand {
   Bytes frames;
   std::optional<Address> address;  // Where it is called. Unless it is given, `canvass` fills in the node's.
   bool is_for_any = false;         // Whichever node is at that address may answer.
+  /// If given, the connection is taken from there while it is open, and is left there after an answer.
+  std::unique_ptr<Connection>* kept = nullptr;
 
   std::optional<Bytes> answer;  // The first frame back.
   std::string failure = "no answer";

@@ -89,6 +89,8 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   }
 
   [[nodiscard]] bool connected() const { return connected_; }
+  [[nodiscard]] bool has_closed() const { return closed_; }
+  void set_handlers(Handlers handlers) { handlers_ = std::move(handlers); }
 
   [[nodiscard]] std::shared_ptr<const trust::Peer> peer() const {
     return session_ ? session_->peer() : nullptr;
@@ -244,6 +246,10 @@ Duration Connection::silence() const {
 Duration Connection::dead_air() const { return std::min(silence(), socket_->since_acknowledged()); }
 
 bool Connection::reached() const { return socket_->connected(); }
+
+void Connection::set_handlers(Handlers handlers) { socket_->set_handlers(std::move(handlers)); }
+
+bool Connection::has_closed() const { return socket_->has_closed(); }
 
 std::shared_ptr<const trust::Peer> Connection::peer() const { return socket_->peer(); }
 

@@ -34,6 +34,10 @@ class Connection final : public Call {
   [[nodiscard]] Duration dead_air() const override;
   [[nodiscard]] bool reached() const override;
 
+  /// Not from within a handler.
+  void set_handlers(Handlers handlers);
+  [[nodiscard]] bool has_closed() const;
+
   /// Null without certificates, and until the handshake is complete.
   [[nodiscard]] std::shared_ptr<const trust::Peer> peer() const;
   boost::asio::ip::tcp::socket& socket();

@@ -52,7 +52,9 @@ Operator::Operator(const std::vector<std::string>& addresses, const ClientOption
   hub_->require_operator();
 }
 
-Operator::~Operator() = default;
+Operator::~Operator() {  // NOLINT(bugprone-exception-escape): only a child of `fork` could throw.
+  hub_->run([this] { to_leaders_.clear(); });
+}
 
 Survey Operator::survey() {
   Survey survey = outline();
@@ -195,6 +197,7 @@ std::map<ShardId, protocol::Reply> Operator::ask_leaders(const std::map<ShardId,
   for (const auto& [shard, request] : requests) {
     const NodeId node = likely_leaders_.try_emplace(shard, shards.at(shard).copies.front()).first->second;
     errands.push_back(make_errand(node, protocol::ShardPurpose{shard}, request));
+    errands.back().kept = &to_leaders_[shard];
   }
   canvass(*hub_, errands, patience);
   std::map<ShardId, protocol::Reply> replies;
@@ -206,6 +209,7 @@ std::map<ShardId, protocol::Reply> Operator::ask_leaders(const std::map<ShardId,
       replies.emplace(shard, std::move(reply));
       continue;
     }
+    hub_->run([&] { to_leaders_.erase(shard); });
     NodeId& node = likely_leaders_[shard];
     std::vector<NodeId> copies = shards[shard].copies;
     std::ranges::copy(shards[shard].spares, std::back_inserter(copies));

@@ -10,6 +10,7 @@
 
 namespace tw::client {
 
+class Connection;
 class Hub;
 class LeaderCall;
 
@@ -43,7 +44,8 @@ class Operator {
   /// From the first node within reach that offers it.
   std::optional<Bytes> download(const std::string& name);
   /// Sends each shard's request to the copy that is likeliest to lead it, all side by side. Only leaders'
-  /// replies are returned. For the other shards, the next call tries another copy.
+  /// replies are returned. For the other shards, the next call tries another copy. Leaders stay connected,
+  /// since a handshake costs far more than a request.
   std::map<ShardId, protocol::Reply> ask_leaders(const std::map<ShardId, protocol::Request>& requests,
                                                  Duration patience);
 
@@ -90,6 +92,7 @@ class Operator {
   std::unique_ptr<LeaderCall> call_;
   std::map<std::pair<ShardId, std::uint32_t>, std::string> names_;
   std::map<ShardId, NodeId> likely_leaders_;
+  std::map<ShardId, std::unique_ptr<Connection>> to_leaders_;  // They end on the hub's thread.
 };
 
 }  // namespace tw::client

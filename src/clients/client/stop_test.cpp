@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "client/alarm.hpp"
+#include "client/operator.hpp"
 #include "framing/frame.hpp"
 #include "protocol/directory.hpp"
 #include "protocol/handshake.hpp"
@@ -48,6 +49,7 @@ class Crowd {
 
   [[nodiscard]] const std::vector<protocol::ShardStatus>& shards() const { return shards_; }
   [[nodiscard]] std::size_t exits() const { return exits_; }
+  [[nodiscard]] std::size_t calls_to_shards() const { return calls_to_shards_; }
 
  private:
   struct Call {
@@ -81,6 +83,7 @@ class Crowd {
   void answer(Call& call, ByteView frame, Bytes& out) {
     if (!call.hello) {
       call.hello = from_bytes<protocol::Hello>(frame);
+      calls_to_shards_ += std::holds_alternative<protocol::ShardPurpose>(call.hello->purpose) ? 1 : 0;
       framing::append_frame(out, protocol::HelloReply{protocol::Welcome{}});
     } else if (const auto* purpose = std::get_if<protocol::ShardPurpose>(&call.hello->purpose)) {
       if (asked_in_vain_) return asked_in_vain_();
@@ -132,6 +135,7 @@ class Crowd {
   std::uint32_t upheaval_;
   std::mt19937 random_{1};
   std::size_t exits_ = 0;
+  std::size_t calls_to_shards_ = 0;
   std::function<void()> asked_in_vain_;
   std::thread thread_;
 };
@@ -143,6 +147,24 @@ TEST(Stop, CompletesOnAThousandNodesWhoseLeadersKeepChanging) {
   ASSERT_TRUE(result.complete());
   for (const protocol::ShardStatus& shard : crowd.shards()) ASSERT_EQ(shard.furthest, result.tag);
   EXPECT_EQ(crowd.exits(), 1000U);
+}
+
+TEST(Operator, CallsAShardAgainOnlyAfterItsLeaderHasChanged) {
+  Crowd crowd{1, 10};
+  std::size_t changes = 0;
+  {
+    Operator federation{{crowd.address()}, {}};
+    for (int answers = 0; answers < 100;) {
+      if (federation.ask_leaders({{0, protocol::GetStatus{}}}, 60s).empty()) {
+        ++changes;
+      } else {
+        ++answers;
+      }
+    }
+  }
+  crowd.halt();
+  EXPECT_GT(changes, 0U);
+  EXPECT_EQ(crowd.calls_to_shards(), changes + 1);
 }
 
 TEST(Stop, IsCalledOffIfGivenUpBeforeEveryShardWasCalled) {
