@@ -3,6 +3,7 @@
 #include "apply/module/terminal.hpp"
 #include "apply/terminal_file.hpp"
 #include "client/node_call.hpp"
+#include "client/operator.hpp"
 #include "clients/fixture.hpp"
 
 namespace tw::test {
@@ -124,6 +125,23 @@ TEST_F(Applying, BringsCodeToANodeThatWasDownAndGoesBackFromCodeThatCrashes) {
     Program& program = start({tool, "tagwarden-data"});
     EXPECT_EQ(program.exit_code(), 0) << program.out() << program.err();
   }
+}
+
+TEST_F(Applying, DoesNotWaitForAFrozenNodeThatItsShardsHaveLeftOut) {
+  launch(3, File{.budget = "900ms"}.text());
+  await_health();
+  nodes_[2]->signal(SIGSTOP);
+  client::Operator federation{addresses_, {.timeout = 2s}};
+  await("a vacancy", [&] {
+    return std::ranges::any_of(federation.survey().shards, [](const client::ShardState& shard) {
+      return shard.leader() != nullptr && shard.leader()->status->vacant == 2U;
+    });
+  });
+  module_ = fs::path{module_}.replace_filename("terminal_1.so");
+  edit("edited.toml", {.price = 2, .budget = "900ms"});
+  const json made = output_of({"apply", "edited.toml", "--json", "--timeout=1h", "--trial=200ms"}, 0).at(0);
+  EXPECT_EQ(made.at("result"), "in force");
+  kill_node(2);
 }
 
 TEST_F(Applying, GivesTheNextRunsReportItsBudget) {

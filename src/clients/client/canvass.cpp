@@ -10,11 +10,14 @@
 namespace tw::client {
 namespace {
 
+constexpr Duration wait_for_absent = std::chrono::milliseconds{400};
+
 bool is_to_stay(const Errand& errand) { return errand.kept != nullptr && errand.answer; }
 
 }  // namespace
 
-void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration linger) {
+void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration linger,
+             const std::function<bool(const std::vector<NodeId>&)>& are_absent) {
   if (errands.empty()) return;
   raise_open_file_limit();
   std::vector<std::unique_ptr<Connection>> connections(errands.size());
@@ -72,10 +75,19 @@ void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration 
                       std::min<Duration>(timeout / 4, std::chrono::milliseconds{500}), start);
     for (std::size_t i = 0; i < errands.size(); ++i) turnstile->enqueue(i);
   });
+  const auto rest_are_absent = [&] {
+    std::vector<NodeId> silent;
+    for (std::size_t i = 0; i < errands.size(); ++i) {
+      if (connections[i] && !connections[i]->has_spoken()) silent.push_back(errands[i].node);
+    }
+    return silent.size() == unfinished && are_absent(silent);
+  };
   // A thousand handshakes take this thread a while, and that is not the nodes' fault.
-  while (all_finished.wait_until(moved_at.load() + timeout) != std::future_status::ready &&
-         steady_now() < moved_at.load() + timeout)
-    continue;
+  while (all_finished.wait_until(std::min(moved_at.load() + timeout, instant_in(wait_for_absent / 4))) !=
+         std::future_status::ready) {
+    const Duration quiet = steady_now() - moved_at.load();
+    if (quiet >= timeout || (are_absent && quiet >= wait_for_absent && hub.run(rest_are_absent))) break;
+  }
   while (lingering > 0 && steady_now() < moved_at.load() + linger)
     all_finished.wait_for(std::chrono::milliseconds{10});
   hub.run([&] {

@@ -33,7 +33,10 @@ Errand make_errand(NodeId node, Connection::Purpose purpose, const Message& mess
 
 /// Runs the errands side by side, and returns when each is answered or has failed, or when all have begun and
 /// none has been answered for `timeout`. Nodes that have answered get `linger` more to hang up.
-void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration linger = {});
+/// Once only nodes that say nothing at all are left, it returns sooner if `are_absent` is true of them. That
+/// runs on the hub's thread.
+void canvass(Hub& hub, std::vector<Errand>& errands, Duration timeout, Duration linger = {},
+             const std::function<bool(const std::vector<NodeId>&)>& are_absent = {});
 
 /// Looks for the nodes whose errands got no answer at the seeds that the directory does not list, as behind
 /// forwarded ports. Returns those that it finds, whose addresses the hub then takes.

@@ -131,6 +131,13 @@ bool LeaderLink::can_wait(const Copy& copy) const {
          });
 }
 
+bool LeaderLink::has_young_call() const {
+  return std::ranges::any_of(copies_, [this](const Copy& copy) {
+    return copy.connection && copy.asked && copy.state.empty() &&
+           boot_time() - copy.asked_at < options_.between_calls;
+  });
+}
+
 void LeaderLink::tick() {
   if (nodes_version_ != topology_.nodes_version) follow_nodes();
   if (topology_.outdated) {
@@ -166,6 +173,7 @@ void LeaderLink::tick() {
     const bool would_tell = !outage && watch_ && watch_->covers(copies_[copy].node);
     if (copy == leader_ || would_tell || can_wait(copies_[copy])) continue;
     const Call* const probe = copies_[copy].connection.get();
+    if (probe == nullptr && has_young_call()) continue;
     if (probe != nullptr && copies_[copy].limit.gives_up_on(*probe, probe->silence())) drop(copy, "");
     ask(copy);
   }

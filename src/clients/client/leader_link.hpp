@@ -36,6 +36,9 @@ class LeaderLink {
     bool pings = true;
     Tunnels* tunnels =
         nullptr;  // Without them each call is a TCP connection, as suits one that is soon over.
+    /// How long a call may go unanswered before another copy is called too. An owner of many links makes
+    /// their answers late, and more calls would make them later.
+    Duration between_calls{};
   };
 
   /// A handler may call the link, but not destroy it. Only the first two must be given.
@@ -95,6 +98,7 @@ class LeaderLink {
     [[nodiscard]] bool has_spare(std::uint32_t number) const { return spare && spare_number == number; }
   };
 
+  [[nodiscard]] bool has_young_call() const;
   [[nodiscard]] Duration leader_silence() const;
   void note_silence();
   void end_idleness();

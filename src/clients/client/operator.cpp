@@ -38,6 +38,26 @@ std::optional<Expected> answer_to(Errand& errand) {
   return std::nullopt;
 }
 
+/// The homes that some shard's leader goes on without, by the answers so far.
+std::set<NodeId> nodes_left_out(const Survey& survey, std::vector<Errand>& errands) {
+  std::map<NodeId, NodeAnswer> answers;
+  for (Errand& errand : errands) {
+    if (auto status = answer_to<protocol::Answer, protocol::NodeStatus>(errand))
+      answers[errand.node] = std::move(*status);
+  }
+  Survey so_far = survey;
+  take_answers(so_far, std::move(answers));
+  std::set<NodeId> nodes;
+  for (const ShardState& shard : so_far.shards) {
+    if (shard.leader() == nullptr) continue;
+    const protocol::ShardStatus& status = shard.leader()->status.value();
+    for (const NodeId home : shard.planned) {
+      if (status.vacant == home || std::ranges::count(status.holders, home) == 0) nodes.insert(home);
+    }
+  }
+  return nodes;
+}
+
 std::optional<history::Quarantine> quarantine_of(const protocol::ShardStatus& status,
                                                  std::uint32_t federate) {
   const auto found = std::ranges::find(status.quarantined, federate, &history::Quarantine::federate);
@@ -127,8 +147,15 @@ void Operator::update(Survey& survey, const std::vector<NodeId>& nodes, bool bri
     errands.reserve(asked.size());
     for (const NodeId node : asked)
       errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, question));
-    canvass(*hub_, errands, hub_->options().timeout);
+    canvass(*hub_, errands, hub_->options().timeout, {}, [&](const std::vector<NodeId>& silent) {
+      if (!passes_over_absent_) return false;
+      const std::set<NodeId> left_out = nodes_left_out(survey, errands);
+      return std::ranges::all_of(
+          silent, [&](NodeId node) { return unanswered_.contains(node) || left_out.contains(node); });
+    });
     for (Errand& errand : errands) {
+      unanswered_.erase(errand.node);
+      if (!errand.answer) unanswered_.insert(errand.node);
       auto status = answer_to<protocol::Answer, protocol::NodeStatus>(errand);
       answers[errand.node] = status ? NodeAnswer{std::move(*status)} : NodeAnswer{errand.failure};
       if (!errand.address) continue;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,9 @@ class Operator {
 
   /// Asks every node at once. Those that are silent for the timeout count as unreachable.
   Survey survey();
+  /// From now on a survey hardly waits for a silent node that did not answer the last one, or whose shards go
+  /// on without it.
+  void pass_over_absent_nodes() { passes_over_absent_ = true; }
   /// Asks briefly, and only the nodes that may have those shards. It first waits for that list of nodes.
   Survey survey(const std::vector<ShardId>& shards, std::uint64_t nodes_version);
   /// The nodes and shards, with nobody asked yet.
@@ -91,6 +95,8 @@ class Operator {
   std::unique_ptr<Hub> hub_;
   std::unique_ptr<LeaderCall> call_;
   std::map<std::pair<ShardId, std::uint32_t>, std::string> names_;
+  bool passes_over_absent_ = false;
+  std::set<NodeId> unanswered_;  // When they were last surveyed.
   std::map<ShardId, NodeId> likely_leaders_;
   std::map<ShardId, std::unique_ptr<Connection>> to_leaders_;  // They end on the hub's thread.
 };

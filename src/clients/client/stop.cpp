@@ -19,7 +19,7 @@ using namespace std::chrono_literals;
 using protocol::Ending;
 
 constexpr Duration exit_wait = 2s;
-constexpr Duration exit_wait_per_node = 10ms;
+constexpr Duration exit_wait_per_node = 2ms;
 /// A node leaves a stuck worker or driver behind before this.
 constexpr Duration longest_exit = 20s;
 constexpr int most_exit_calls = 4;
@@ -28,6 +28,7 @@ constexpr Duration holding_interval = 500ms;
 // Once it waits no longer for the shards to drain:
 constexpr Duration agreement_wait = 6s;  // That takes a few commits.
 constexpr Duration leader_wait = 1s;     // For one that must agree, and may be between leaders.
+constexpr Duration between_calls_per_shard = 1ms;
 constexpr std::size_t most_requests = 64;
 
 /// Polling slows with the number of shards, so that it stays under 5,000 requests a second.
@@ -83,7 +84,9 @@ class Coordinator {
   void call(ShardId shard) {
     ++called_;
     shards_[shard].link = std::make_unique<LeaderLink>(
-        hub_.io(), hub_.topology(), shard, LeaderLink::Options{.patience = patience_, .pings = false},
+        hub_.io(), hub_.topology(), shard,
+        LeaderLink::Options{
+            .patience = patience_, .pings = false, .between_calls = between_calls_per_shard * shards_.size()},
         LeaderLink::Handlers{.connected = [this, shard](const auto& status) { on_connected(shard, status); },
                              .reply = [this, shard](const auto& reply) { on_reply(shard, reply); }});
   }

@@ -41,6 +41,11 @@ class Crowd {
     boost::asio::post(io_, [this, asked = std::move(asked)] { asked_in_vain_ = asked; });
   }
 
+  /// Each shard has three copies, and a call to one takes that long. Call it before the first request.
+  void slow_down_calls(Duration each) {
+    boost::asio::post(io_, [this, each] { call_takes_ = each; });
+  }
+
   /// The rest may be read after this.
   void halt() {
     io_.stop();
@@ -83,7 +88,10 @@ class Crowd {
   void answer(Call& call, ByteView frame, Bytes& out) {
     if (!call.hello) {
       call.hello = from_bytes<protocol::Hello>(frame);
-      calls_to_shards_ += std::holds_alternative<protocol::ShardPurpose>(call.hello->purpose) ? 1 : 0;
+      if (std::holds_alternative<protocol::ShardPurpose>(call.hello->purpose)) {
+        ++calls_to_shards_;
+        std::this_thread::sleep_for(call_takes_);
+      }
       framing::append_frame(out, protocol::HelloReply{protocol::Welcome{}});
     } else if (const auto* purpose = std::get_if<protocol::ShardPurpose>(&call.hello->purpose)) {
       if (asked_in_vain_) return asked_in_vain_();
@@ -123,6 +131,8 @@ class Crowd {
     for (NodeId node = 0; node < shards_.size(); ++node) {
       overview.nodes.push_back({"node" + std::to_string(node), "127.0.0.1", port_});
       overview.shards.push_back({.copies = {node}, .makes_every_tick = true});
+      for (NodeId next = node + 1; next < node + 3 && call_takes_ > 0s; ++next)
+        overview.shards.back().copies.push_back(static_cast<NodeId>(next % shards_.size()));
     }
     return overview;
   }
@@ -134,6 +144,7 @@ class Crowd {
   std::vector<protocol::ShardStatus> shards_;
   std::uint32_t upheaval_;
   std::mt19937 random_{1};
+  Duration call_takes_{};
   std::size_t exits_ = 0;
   std::size_t calls_to_shards_ = 0;
   std::function<void()> asked_in_vain_;
@@ -147,6 +158,14 @@ TEST(Stop, CompletesOnAThousandNodesWhoseLeadersKeepChanging) {
   ASSERT_TRUE(result.complete());
   for (const protocol::ShardStatus& shard : crowd.shards()) ASSERT_EQ(shard.furthest, result.tag);
   EXPECT_EQ(crowd.exits(), 1000U);
+}
+
+TEST(Stop, DoesNotCallEveryCopyOfAThousandShardsBecauseItsCallsAreSlow) {
+  Crowd crowd{1000, 1'000'000};
+  crowd.slow_down_calls(5ms);
+  EXPECT_TRUE(stop_federation({crowd.address()}, {.timeout = 60s}).complete());
+  crowd.halt();
+  EXPECT_LT(crowd.calls_to_shards(), 2000U);
 }
 
 TEST(Operator, CallsAShardAgainOnlyAfterItsLeaderHasChanged) {

@@ -219,8 +219,9 @@ bool comes_up(const ConnectOptions& connect) {
   for (; std::chrono::steady_clock::now() < end;
        std::this_thread::sleep_for(std::chrono::milliseconds{100})) {
     try {
-      if (std::ranges::all_of(connect.as_operator().survey().shards, &client::ShardState::leader))
-        return true;
+      client::Operator federation = connect.as_operator();
+      federation.pass_over_absent_nodes();
+      if (std::ranges::all_of(federation.survey().shards, &client::ShardState::leader)) return true;
     } catch (const Unavailable&) {
       continue;
     }
@@ -253,6 +254,7 @@ Application apply_with_stop(const ApplyOptions& options, const Plan& stored, con
 
 Application apply_file(const ApplyOptions& options) {
   client::Operator federation = options.connect.as_operator();
+  federation.pass_over_absent_nodes();
   const protocol::StoredPlan fetched = federation.fetch_plan();
   const auto stored = folder::unpack<Plan>(fetched.file, fetched.fingerprint, "the running plan");
   RunningLeaders leaders{federation};
