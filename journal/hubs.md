@@ -75,6 +75,23 @@ Sockets and packets below are counted from the plan, and not measured. They leav
 The hubs close what they no longer use, so they would reach their second figure only if all their senders changed leaders twice within half a minute. Three other nodes would keep over 300, since each stands by for large zones.
 By the planner's estimate 32 nodes pass 6,000 packets. The largest zones have about 25 links each way, and [cutting them smaller](separate-machines.md#fewer-commits-were-not-enough) did not help on 100 machines. That is left.
 
+## An operator's commands
+
+These are single runs on one box with a load of 40 to 400, so the caller's CPU seconds, in brackets, say more than the rest. `apply` changed a tariff at a common tag. `stop` came 6 s after 41 nodes were restarted.
+
+| Processes and shards | `status` | `apply` | `stop` |
+|---|---|---|---|
+| 128 and 128, before | 1.2 s (0.2) | 2.4 and 1.8 s (0.5) | 2.5 s (0.7) |
+| 256 and 256, before | 2.9 and 1.5 s (0.4) | 19.5 and 4.1 s (0.8) | Called off after 24 s (5.5) |
+| 256 and 512, after | 2.1 s (0.3) | 3.6 and 2.2 s (0.9) | 4.3 s (1.7) |
+
+The 19.5 s was not traced. The cost is nearly all handshakes. At scale 10 `status` would make 1,000 of them in 32 rounds, `apply` 2,130 and `stop` 3,130, which is 1.2 to 3.8 CPU seconds. `apply` also reads the whole federation, which was not timed at that size.
+`status` printed 58 lines, and 104 with 41 nodes down, since each of its lists ends at 20.
+
+- **A slow stop made itself slower.** After 100 ms without an answer it called a shard's other copies, and after a second its spares. Against 1,000 mock shards that take 5 ms for each call, it made 12,546 calls and gave up after 84 s. A call now has 1 ms for each shard of the cluster before the next is made, and that stop completes in 10 s. Small clusters wait no longer than before.
+- **`apply` made a new call at each stage.** With a common tag that is four or more for a shard, one of them within the half second that the first proposal allows. The connections now stay: the last row made 769 calls.
+- **Each survey of `apply` waited its whole timeout for a silent node,** and new code takes many surveys. A shorter timeout would have dropped nodes that are only slow. It now waits 0.4 s for a node that says nothing at all, if a leader has gone on without it or it missed the last survey.
+
 ## Summaries
 
 These are one node's of four, for the free-running port at scale 0.04. The merged reports were the same to the byte.
