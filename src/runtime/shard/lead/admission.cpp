@@ -86,6 +86,13 @@ Time Admission::first_tag(const protocol::Request& request) const {
   return item.tag.value_or(std::min(item.progress.value_or(stamp), stamp)).time;
 }
 
+Time Admission::turn_of(const protocol::Request& request) {
+  const Time tag = first_tag(request);
+  if (limit() == forever || tag == Time::min() || (parts_.state.stop && tag > parts_.state.stop->time)) return tag;
+  // A calm client is no part of the backlog, and its readers would only wait for it.
+  return paces_.is_bystander(std::get<protocol::Publish>(request), parts_.engine.now()) ? Time::min() : tag;
+}
+
 bool Admission::is_waited_for(ClientId client, const protocol::Publish& request) const {
   ByteView items = request.items;
   for (std::size_t left = request.count; left > 0; --left) {
@@ -103,7 +110,7 @@ void Admission::on_request(ClientId client, const protocol::Request& request,
       on_request(client, resend->unsaved, permit);
     return;
   }
-  const Time tag = first_tag(request);
+  const Time tag = turn_of(request);
   const bool queues = requests_.holds(client);
   if (!queues && tag <= limit_for_clients()) return serve(client, request, permit);
   if (requests_.bytes() > most_waiting_bytes) {
@@ -112,8 +119,11 @@ void Admission::on_request(ClientId client, const protocol::Request& request,
     return ingress_.turn_away(client,
                               fmt::format("shard {} is sent more messages than it can run", parts_.spec.id));
   }
-  requests_.add(client, tag, to_bytes(request).size(),
-                [this, client, request, permit] { serve(client, request, permit); });
+  std::shared_ptr<const protocol::Permit> kept = permits_[client].lock();
+  if (!kept) permits_[client] = kept = std::make_shared<const protocol::Permit>(permit);
+  const auto* publish = std::get_if<protocol::Publish>(&request);
+  requests_.add(client, tag, publish != nullptr ? publish->items.size() : to_bytes(request).size(),
+                [this, client, request = request, kept] { serve(client, request, *kept); });
 }
 
 void Admission::serve(ClientId client, const protocol::Request& request, const protocol::Permit& permit) {
@@ -139,6 +149,7 @@ void Admission::serve(ClientId client, const protocol::Request& request, const p
 
 void Admission::forget(ClientId client) {
   requests_.forget(client);
+  permits_.erase(client);
   ingress_.forget(client);
 }
 
