@@ -18,7 +18,8 @@ constexpr Duration surge_portion = 1ms;
 
 void Surges::count_step(std::uint32_t federate, Time tag, std::size_t written_bytes) {
   Time& paid_until = paid_until_[federate];
-  paid_until = std::clamp(paid_until, tag - pace_memory, tag + pace_memory) + calm_spacing_of(written_bytes);
+  paid_until =
+      std::clamp(paid_until, tag - pace_memory, tag + pace_memory) + calm_spacing_of(written_bytes) / 3;
 }
 
 bool Surges::is_overloaded(Time tag, Time horizon, Time now) {
