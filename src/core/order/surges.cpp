@@ -1,12 +1,14 @@
 #include "order/surges.hpp"
 
-#include "order/calm_pace.hpp"
-
 namespace tw::order {
 namespace {
 
 using namespace std::chrono_literals;
 
+/// A source surges if its steps are closer than this, which is twice the pace that the planner assumes.
+constexpr Duration calm_spacing = 5ms;
+/// So many bytes count as one more step.
+constexpr std::size_t bytes_of_a_step = 1024;
 /// How far back its pace counts.
 constexpr Duration pace_memory = 10ms;
 /// The shard is overloaded once it has lost this much with no outage.
@@ -17,9 +19,9 @@ constexpr Duration surge_portion = 1ms;
 }  // namespace
 
 void Surges::count_step(std::uint32_t federate, Time tag, std::size_t written_bytes) {
+  const auto steps = static_cast<Duration::rep>(1 + written_bytes / bytes_of_a_step);
   Time& paid_until = paid_until_[federate];
-  paid_until =
-      std::clamp(paid_until, tag - pace_memory, tag + pace_memory) + calm_spacing_of(written_bytes) / 3;
+  paid_until = std::clamp(paid_until, tag - pace_memory, tag + pace_memory) + steps * calm_spacing;
 }
 
 bool Surges::is_overloaded(Time tag, Time horizon, Time now) {

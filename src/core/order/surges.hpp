@@ -15,9 +15,7 @@ class Surges {
         held_(agenda.size()),
         wakes_(agenda.size()) {}
 
-  static bool may_surge(const Member& member) {
-    return (member.type->has_actions && member.inputs.empty()) || (member.seated && member.timers.empty());
-  }
+  static bool may_surge(const Member& member) { return member.type->has_actions && member.inputs.empty(); }
   /// One of those has made a step that no timer caused.
   void count_step(std::uint32_t federate, Time tag, std::size_t written_bytes);
 

@@ -86,13 +86,6 @@ Time Admission::first_tag(const protocol::Request& request) const {
   return item.tag.value_or(std::min(item.progress.value_or(stamp), stamp)).time;
 }
 
-Time Admission::turn_of(const protocol::Request& request) {
-  const Time tag = first_tag(request);
-  if (limit() == forever || tag == Time::min() || (parts_.state.stop && tag > parts_.state.stop->time)) return tag;
-  // A calm client is no part of the backlog, and its readers would only wait for it.
-  return paces_.is_bystander(std::get<protocol::Publish>(request), parts_.engine.now()) ? Time::min() : tag;
-}
-
 bool Admission::is_waited_for(ClientId client, const protocol::Publish& request) const {
   ByteView items = request.items;
   for (std::size_t left = request.count; left > 0; --left) {
@@ -110,7 +103,7 @@ void Admission::on_request(ClientId client, const protocol::Request& request,
       on_request(client, resend->unsaved, permit);
     return;
   }
-  const Time tag = turn_of(request);
+  const Time tag = first_tag(request);
   const bool queues = requests_.holds(client);
   if (!queues && tag <= limit_for_clients()) return serve(client, request, permit);
   if (requests_.bytes() > most_waiting_bytes) {

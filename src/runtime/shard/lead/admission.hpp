@@ -4,7 +4,6 @@
 #include "protocol/permit.hpp"
 #include "shard/lead/fence.hpp"
 #include "shard/lead/links.hpp"
-#include "shard/lead/port_paces.hpp"
 #include "shard/lead/waiting_frames.hpp"
 #include "shard/serve/ingress_desk.hpp"
 
@@ -58,8 +57,6 @@ class Admission {
   [[nodiscard]] Time limit_for_clients() const;
   [[nodiscard]] bool stop_needs_no_ingress() const;
   [[nodiscard]] Time first_tag(const protocol::Request& request) const;
-  /// The request may enter once the limit has reached this.
-  Time turn_of(const protocol::Request& request);
   /// The fence admits one of the request's ports, or one whose items the client has behind it.
   [[nodiscard]] bool is_waited_for(ClientId client, const protocol::Publish& request) const;
   void serve(ClientId client, const protocol::Request& request, const protocol::Permit& permit);
@@ -72,7 +69,6 @@ class Admission {
   IngressDesk ingress_;
   WaitingFrames parcels_;
   WaitingFrames requests_;
-  PortPaces paces_{parts_.state.members.size()};
   /// One copy for all of a client's requests that wait.
   boost::unordered_flat_map<ClientId, std::weak_ptr<const protocol::Permit>> permits_;
   std::optional<Tag> counted_stop_;
