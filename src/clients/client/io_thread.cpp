@@ -61,7 +61,7 @@ void IoThread::take_turns() {
 
 void IoThread::rest(Instant turn_began, unsigned idle_turns) {
   // A reading and its command each pass here, so it takes more clients than at a node to be worth the wait.
-  const Duration gathering = std::max(net::gathering_for(clients) / 2, net::gathering_for(clients / 4));
+  const Duration gathering = std::max(net::gathering_for(clients) / 2, net::gathering_for(clients / 2));
   if (idle_turns > clients / clients_for_idle_turn || gathering == Duration{}) return wait_for_work();
   if (awaited_sockets_.is_open()) awaited_sockets_.release();
   std::this_thread::sleep_until(turn_began + gathering);
