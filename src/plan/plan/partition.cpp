@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/pending/disjoint_sets.hpp>
 #include <mutex>
 #include <numeric>
 
@@ -16,6 +17,7 @@ namespace {
 
 // METIS adds weights up in 32 bits, so they are scaled to about this sum.
 constexpr double weight_sum = 1e8;
+constexpr double most_of_a_share = 1.1;
 
 idx_t scaled(double weight, double sum) { return 1 + static_cast<idx_t>(weight / sum * weight_sum); }
 
@@ -67,6 +69,39 @@ Adjacency adjacency(std::size_t vertices, std::span<const Tie> ties) {
   return graph;
 }
 
+/// Around a heavy vertex METIS may leave a part far over its share. Whatever has no tie to the rest of that
+/// part can go to the lightest at no cost. Each part keeps its heaviest such island.
+void even_out(std::span<const double> weights, std::span<const Tie> ties, std::uint32_t parts,
+              std::vector<std::uint32_t>& part_of) {
+  boost::disjoint_sets_with_storage<> islands{weights.size()};
+  for (const Tie& tie : ties) {
+    if (part_of[tie.a] == part_of[tie.b]) islands.union_set(tie.a, tie.b);
+  }
+  std::vector<double> of_parts(parts);
+  std::vector<double> of_islands(weights.size());
+  for (std::size_t vertex = 0; vertex < weights.size(); ++vertex) {
+    of_parts[part_of[vertex]] += weights[vertex];
+    of_islands[islands.find_set(vertex)] += weights[vertex];
+  }
+  const double too_much = most_of_a_share * std::accumulate(weights.begin(), weights.end(), 0.0) / parts;
+  std::vector<std::size_t> order(weights.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater{}, [&](std::size_t island) { return of_islands[island]; });
+  std::vector<std::size_t> seen(parts);
+  for (const std::size_t island : order) {
+    if (seen[part_of[island]]++ == 0) continue;
+    double& own = of_parts[part_of[island]];
+    if (own <= too_much || of_islands[island] == 0) continue;
+    const auto lightest = std::ranges::min_element(of_parts);
+    if (*lightest + of_islands[island] >= own) continue;
+    own -= of_islands[island];
+    *lightest += of_islands[island];
+    part_of[island] = static_cast<std::uint32_t>(lightest - of_parts.begin());
+  }
+  for (std::size_t vertex = 0; vertex < weights.size(); ++vertex)
+    part_of[vertex] = part_of[islands.find_set(vertex)];
+}
+
 }  // namespace
 
 std::vector<std::uint32_t> partition(std::span<const double> weights, std::span<const Tie> ties,
@@ -94,7 +129,9 @@ std::vector<std::uint32_t> partition(std::span<const double> weights, std::span<
                                          &count, nullptr, nullptr, options.data(), &cut, result.data());
   if (status != METIS_OK)
     throw Error("METIS could not cut {} vertices into {} parts (code {})", vertices, parts, status);
-  return {result.begin(), result.end()};
+  std::vector<std::uint32_t> part_of(result.begin(), result.end());
+  even_out(weights, ties, parts, part_of);
+  return part_of;
 }
 
 std::vector<std::uint32_t> partition_each(std::span<const double> weights, std::span<const Tie> ties,
