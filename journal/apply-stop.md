@@ -63,3 +63,8 @@ A zone of ten machines was added to the port under `up`, on four nodes with thei
 
 At full size the stop and the exports took 0.8 s, combining 0.7 s, installing 0.1 s, and the start 1.0 s.
 With 90 roaming vehicles, all were served again with no restart. That run stood for 7 s, since `up` waited for its `--start-in` a second time, which it no longer does. It also showed that `publish --session` failed, as every publisher that may replay then did.
+
+## Host names
+
+The first run on separate machines found that `apply --stop`, and `apply` of code, always failed if the cluster file named its hosts. Every test had used addresses.
+A name is looked up on a thread of its own, which did not count as work for the caller's event loop. So a blocking call that had nothing else to wait for ended at once with "no answer". A look-up now counts.

@@ -1,5 +1,6 @@
 #include "framing/look_up.hpp"
 
+#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 #include <map>
@@ -22,7 +23,9 @@ class Names final : public asio::io_context::service {
   void find(const std::string& host, OnLookedUp done) {
     Name& name = names_[host];
     if (name.addresses.empty()) {
-      name.waiting.push_back(std::move(done));
+      // A context with no other work would stop before the answer came.
+      name.waiting.emplace_back([done = std::move(done), work = asio::make_work_guard(get_io_context())](
+                                    error_code error, const HostAddresses& found) { done(error, found); });
     } else {
       asio::post(get_io_context(), [done = std::move(done), known = name.addresses] { done({}, known); });
     }

@@ -5,7 +5,6 @@
 #include <pthread.h>
 
 #include <bit>
-#include <boost/asio/executor_work_guard.hpp>
 #include <thread>
 
 namespace {
@@ -29,14 +28,11 @@ extern "C" int pthread_detach(pthread_t thread) noexcept {
 namespace tw::framing {
 namespace {
 
-TEST(LookUp, ItsThreadCannotEndWhileItIsBeingDetached) {
+TEST(LookUp, KeepsItsContextRunningAndItsThreadCannotEndWhileItIsBeingDetached) {
   boost::asio::io_context io;
-  const auto keep_running = boost::asio::make_work_guard(io);
   HostAddresses found;
-  look_up(io, "localhost", [&](boost::system::error_code /*error*/, const HostAddresses& addresses) {
-    found = addresses;
-    io.stop();
-  });
+  look_up(io, "localhost",
+          [&](boost::system::error_code /*error*/, const HostAddresses& addresses) { found = addresses; });
   io.run();
   EXPECT_FALSE(found.empty());
   EXPECT_THAT(had_ended(), testing::ElementsAre(false));
