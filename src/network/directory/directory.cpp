@@ -168,7 +168,7 @@ protocol::Answer Directory::answer(const protocol::Question& question) {
             [&](const protocol::Describe&) -> Answer {
               return overview_ ? *overview_ : overview_.emplace(overview());
             },
-            [&](const protocol::FindPorts& find) -> Answer { return find_ports(find.patterns); },
+            [&](const protocol::FindPorts& find) -> Answer { return find_ports(find); },
             [&](const protocol::FindSubscriber& find) -> Answer { return find_subscriber(find.name); },
             [&](const protocol::FindFederates& find) -> Answer { return find_federates(find.pattern); },
             [&](const protocol::Exit& exit) -> Answer { return protocol::Exiting{exit.outcome}; },
@@ -215,9 +215,9 @@ std::vector<FederateId> Directory::select(std::string_view pattern) {
   return members;
 }
 
-protocol::Ports Directory::find_ports(const std::vector<std::string>& patterns) {
+protocol::Ports Directory::find_ports(const protocol::FindPorts& find) {
   PortList list{table_};
-  for (const std::string_view pattern : patterns) {
+  for (const std::string_view pattern : find.patterns) {
     check_length(pattern);
     const std::size_t dot = find_output_dot(pattern);
     std::optional<Indexed> output;
@@ -226,6 +226,7 @@ protocol::Ports Directory::find_ports(const std::vector<std::string>& patterns) 
     for (const FederateId id : select(pattern.substr(0, dot))) {
       const Placement place = plan_.placements[id];
       list.add_outputs(plan_.shards[place.shard], place.federate, output);
+      if (find.only_first) break;
     }
     if (list.size() == before) throw Error("{} has no outputs", pattern);
   }

@@ -26,7 +26,7 @@ class Directory {
   struct Names;
 
   [[nodiscard]] protocol::Overview overview() const;
-  protocol::Ports find_ports(const std::vector<std::string>& patterns);
+  protocol::Ports find_ports(const protocol::FindPorts& find);
   [[nodiscard]] protocol::Ports find_subscriber(const std::string& name) const;
   protocol::Federates find_federates(const std::string& pattern);
   std::vector<FederateId> select(std::string_view pattern);

@@ -57,6 +57,12 @@ class DirectoryTest : public testing::Test {
   Directory directory{plan};
 };
 
+TEST_F(DirectoryTest, ABanksTypeCanBeLearntFromItsFirstMemberAlone) {
+  const auto found = std::get<protocol::Ports>(directory.answer(protocol::FindPorts{{"meter"}, true}));
+  EXPECT_THAT(found.ports, ElementsAre(testing::Field(&protocol::PortEntry::name, "meter[0]")));
+  EXPECT_EQ(found.schemas, find({"meter"}).schemas);
+}
+
 TEST(Directory, AnIngressPortNamesACompleteFederateThatItFeedsThroughOthers) {
   constexpr std::string_view chain = R"(
     ingress = { far = {}, apart = {} }

@@ -24,6 +24,7 @@ struct Describe {};
 /// "tally[2].charges[40]". The answer is Ports, in the order asked.
 struct FindPorts {
   std::vector<std::string> patterns;
+  bool only_first = false;  // Of the federates that each pattern names.
 };
 
 /// The answer is Ports, with the outputs that this durable subscriber reads.

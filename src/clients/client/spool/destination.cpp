@@ -90,8 +90,10 @@ class PortOfSpool final : public SpoolDestination {
 std::unique_ptr<SpoolDestination> find_destination(const std::shared_ptr<Hub>& hub,
                                                    const SpoolOptions& options,
                                                    const std::optional<RawSpool::Type>& type) {
-  const protocol::Ports found = hub->find_ports(protocol::FindPorts{{options.port}},
-                                                type ? &type->schema : nullptr, type ? type->facts : Facts{});
+  // Otherwise each vehicle of a fleet would be told of every other's seat.
+  const protocol::FindPorts wanted{.patterns = {options.port}, .only_first = !options.pool.empty()};
+  const protocol::Ports found =
+      hub->find_ports(wanted, type ? &type->schema : nullptr, type ? type->facts : Facts{});
   if (options.pool.empty() && found.ports.size() != 1)
     throw ClientError(fmt::format("{} names {} ports, not one", options.port, found.ports.size()));
   if (found.ports.at(0).ingress == protocol::Ingress::no)
