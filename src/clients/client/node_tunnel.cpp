@@ -17,6 +17,8 @@ constexpr Duration between_reopenings = 20ms;
 /// A node that is slow to shake hands or to answer is most likely busy, and a new call would make it busier.
 /// Datagrams find their way again by themselves.
 constexpr Duration silence_of_busy_node = 4s;
+constexpr Duration time_to_reach_host = 50ms;
+constexpr Duration time_to_end_handshake = 1s;
 
 Duration steady_time() { return steady_now().time_since_epoch(); }
 
@@ -79,16 +81,13 @@ class NodeTunnel::TunnelledCall final : public Call {
   bool relaxed_ = false;
 };
 
-NodeTunnel::NodeTunnel(IoThread& thread, const Topology& topology, Address address, const BadRadio& radio,
-                       Duration wait)
+NodeTunnel::NodeTunnel(IoThread& thread, const Topology& topology, Address address, const BadRadio& radio)
     : thread_(thread),
       leaving_(radio, thread.random),
       arriving_(radio, thread.random),
       topology_(topology),
       address_(std::move(address)),
-      longest_silence_(jittered(silence_of_busy_node)) {
-  dial_alarm_.emplace(thread.io, [this] { dial(); }).set(wait);
-}
+      longest_silence_(jittered(silence_of_busy_node)) {}
 
 NodeTunnel::~NodeTunnel() {
   close_socket();
@@ -102,6 +101,12 @@ std::unique_ptr<Call> NodeTunnel::call(ShardId shard, Call::Handlers handlers) {
 
 Duration NodeTunnel::dead_air() const {
   return connection_ ? std::min<Duration>(steady_now() - heard_at_, connection_->dead_air()) : Duration{};
+}
+
+bool NodeTunnel::is_shaking_hands() const {
+  if (!connection_ || tunnel_) return false;
+  if (!connection_->reached()) return connection_->silence() < time_to_reach_host;
+  return connection_->silence() < (connection_->has_spoken() ? time_to_end_handshake : head_start);
 }
 
 bool NodeTunnel::is_stuck() const {
@@ -138,7 +143,6 @@ void NodeTunnel::on_connection_frame(ByteView frame) {
 }
 
 void NodeTunnel::set_up(const net::TunnelOffer& offer) {
-  dial_alarm_.reset();
   // To where the connection went, which may be a forwarded port.
   boost::system::error_code ignored;
   const auto remote = connection_->socket().remote_endpoint(ignored);

@@ -10,19 +10,23 @@ namespace tw::client {
 /// A client's end of its tunnel to one node, with the sockets. Use it on its thread.
 class NodeTunnel final : public IoThread::Member, public std::enable_shared_from_this<NodeTunnel> {
  public:
-  /// It dials after `wait`. The thread and the topology outlive it and its calls.
-  NodeTunnel(IoThread& thread, const Topology& topology, Address address, const BadRadio& radio,
-             Duration wait);
+  /// The thread and the topology outlive it and its calls.
+  NodeTunnel(IoThread& thread, const Topology& topology, Address address, const BadRadio& radio);
   ~NodeTunnel() override;
   NodeTunnel(const NodeTunnel&) = delete;
   NodeTunnel& operator=(const NodeTunnel&) = delete;
 
+  /// Calls wait until it has been dialled, once.
+  void dial();
   /// Only if it has not ended. The call keeps it alive.
   std::unique_ptr<Call> call(ShardId shard, Call::Handlers handlers);
 
   [[nodiscard]] const Address& address() const { return address_; }
   [[nodiscard]] bool has_ended() const { return ended_; }
   [[nodiscard]] bool was_set_up() const { return tunnel_.has_value(); }
+  [[nodiscard]] bool awaits_dialling() const { return !connection_ && !ended_ && !calls_.empty(); }
+  /// It has been dialled, and may well be set up soon.
+  [[nodiscard]] bool is_shaking_hands() const;
   /// It has waited so long for any sign of the node's host that a new one may get through sooner.
   [[nodiscard]] bool is_stuck() const;
 
@@ -37,7 +41,6 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   void send(net::CallHead head, ByteView body = {}, bool is_relaxed = false);
   [[nodiscard]] Duration dead_air() const;
 
-  void dial();
   void on_connection_frame(ByteView frame);
   void set_up(const net::TunnelOffer& offer);
   void open_socket();
@@ -78,7 +81,6 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   const Topology& topology_;
   Address address_;
   Duration longest_silence_;
-  std::optional<Alarm> dial_alarm_;
   std::optional<Connection> connection_;
   net::Udp::endpoint node_address_;
   std::size_t buffer_bytes_ = 0;

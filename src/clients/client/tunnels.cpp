@@ -8,24 +8,68 @@ using namespace std::chrono_literals;
 constexpr Duration first_backoff = 10ms;
 constexpr unsigned most_doublings = 5;
 constexpr Duration between_seed_calls = 4s;
+constexpr Duration between_looks_at_handshakes = 10ms;
+/// A client of many nodes dials several at once.
+constexpr std::size_t waiting_for_each_handshake = 10;
 
 }  // namespace
 
+std::unique_ptr<Call> Tunnels::call(NodeId node, ShardId shard, Call::Handlers handlers) {
+  NodeTunnel& tunnel = to(node);
+  std::unique_ptr<Call> call = tunnel.call(shard, std::move(handlers));
+  if (!tunnel.awaits_dialling()) return call;
+  const protocol::ShardEntry& entry = topology_.shards.at(shard);
+  const std::size_t copy = std::ranges::find(entry.copies, node) - entry.copies.begin();
+  nodes_[node].rank = std::min(nodes_[node].rank, {!entry.realtime, copy});
+  dial_alarm_.set({});
+  return call;
+}
+
+void Tunnels::dial_due() {
+  std::vector<Node*> due;
+  std::size_t under_way = 0;
+  Instant next = Instant::max();
+  for (auto& [id, node] : nodes_) {
+    if (!node.tunnel) continue;
+    if (node.tunnel->awaits_dialling() && node.failures == 0) node.tunnel->dial();
+    under_way += node.tunnel->is_shaking_hands() ? 1 : 0;
+    if (!node.tunnel->awaits_dialling()) continue;
+    if (node.dial_at <= steady_now()) {
+      due.push_back(&node);
+    } else {
+      next = std::min(next, node.dial_at);
+    }
+  }
+  std::ranges::sort(due, {}, &Node::rank);
+  for (const Node* node : due) {
+    if (under_way++ <= due.size() / waiting_for_each_handshake) {
+      node->tunnel->dial();
+    } else {
+      next = std::min(next, instant_in(between_looks_at_handshakes));
+    }
+  }
+  dial_alarm_.set_for(next);
+}
+
 NodeTunnel& Tunnels::to(NodeId node) {
-  auto& [tunnel, failures, seed] = nodes_[node];
+  auto& [tunnel, failures, seed, dial_at, rank] = nodes_[node];
   Address address = topology_.address_of(node);
   Duration wait{};
   if (tunnel) {
     const bool at_seed = tunnel->address() == seed;
     if (!tunnel->has_ended() && !tunnel->is_stuck() && (at_seed || tunnel->address() == address))
       return *tunnel;
+    // Its calls would otherwise never end.
+    if (tunnel->awaits_dialling()) tunnel->dial();
     const bool worked = tunnel->was_set_up();
     if (seed && at_seed == worked) address = *seed;
     if (!worked) identify_seeds();
     failures = tunnel->has_ended() && !worked ? failures + 1 : 0;
     if (failures > 0) wait = jittered(first_backoff * (1U << std::min(failures - 1, most_doublings)));
   }
-  tunnel = std::make_shared<NodeTunnel>(thread_, topology_, std::move(address), radio_, wait);
+  tunnel = std::make_shared<NodeTunnel>(thread_, topology_, std::move(address), radio_);
+  dial_at = instant_in(wait);
+  rank = {true, none};
   return *tunnel;
 }
 

@@ -10,14 +10,15 @@ namespace tw::client {
 ///
 /// A node that does not answer where the directory says is tried at the seed where it does, if there is one.
 /// That is how a client works through forwarded ports.
+///
+/// After an outage a whole fleet is asking for every copy of its shards, and needs only the leaders. So nodes
+/// that have refused a call are dialled in turn, the likeliest leader first.
 class Tunnels {
  public:
   Tunnels(IoThread& thread, DirectoryLink& directory, BadRadio radio)
       : thread_(thread), directory_(directory), radio_(std::move(radio)) {}
 
-  std::unique_ptr<Call> call(NodeId node, ShardId shard, Call::Handlers handlers) {
-    return to(node).call(shard, std::move(handlers));
-  }
+  std::unique_ptr<Call> call(NodeId node, ShardId shard, Call::Handlers handlers);
   /// Whether a call to that node would need no handshake.
   [[nodiscard]] bool is_ready(NodeId node) const;
   std::shared_ptr<TakeoverWatch> watch(ShardId shard);
@@ -32,9 +33,12 @@ class Tunnels {
     std::shared_ptr<NodeTunnel> tunnel;
     unsigned failures = 0;        // In a row.
     std::optional<Address> seed;  // Where it has answered, other than where the directory says.
+    Instant dial_at{};
+    std::pair<bool, std::size_t> rank;  // The least of its calls: with no deadlines, and which copy.
   };
 
   NodeTunnel& to(NodeId node);
+  void dial_due();
   /// Asks the seeds that the directory does not list who they are.
   void identify_seeds();
 
@@ -43,6 +47,7 @@ class Tunnels {
   const Topology& topology_ = directory_.topology();
   BadRadio radio_;
   std::map<NodeId, Node> nodes_;
+  Alarm dial_alarm_{thread_.io, [this] { dial_due(); }};
   std::map<Address, std::unique_ptr<Connection>> seed_calls_;
   Instant identify_at_{};
   std::map<ShardId, std::weak_ptr<TakeoverWatch>> watches_;

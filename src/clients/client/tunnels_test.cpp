@@ -1,0 +1,85 @@
+#include "client/tunnels.hpp"
+
+#include <gtest/gtest.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/write.hpp>
+
+namespace tw::client {
+namespace {
+
+using namespace std::chrono_literals;
+using boost::asio::ip::tcp;
+
+/// Stand-ins for four nodes, which refuse calls until they listen and then say nothing.
+class ReturningNodes : public testing::Test {
+ protected:
+  ReturningNodes() {
+    const tcp::endpoint anywhere{boost::asio::ip::address_v4::loopback(), 0};
+    protocol::Overview overview{.shards = {{.copies = {0}}, {.copies = {3, 2, 1}, .realtime = true}}};
+    while (nodes_.size() < 4) {
+      nodes_.emplace_back(io_, tcp::v4()).bind(anywhere);
+      overview.nodes.push_back({"node", "127.0.0.1", nodes_.back().local_endpoint().port()});
+    }
+    tcp::acceptor seed{io_, anywhere};
+    thread_->run([&] {
+      directory_.emplace(thread_->io, std::vector{Address{"127.0.0.1", seed.local_endpoint().port()}},
+                         nullptr,
+                         DirectoryLink::Handlers{.ready = [this](const ClockSample&) { ready_.set_value(); },
+                                                 .troubled = [](const std::string&) {}});
+    });
+    seed.accept(to_directory_);
+    Bytes out;
+    framing::append_frame(out, protocol::HelloReply{protocol::Welcome{}});
+    framing::append_frame(out, protocol::Answer{overview});
+    boost::asio::write(to_directory_, boost::asio::buffer(out.data(), out.size()));
+    is_ready_.wait();
+    thread_->run([&] { tunnels_.emplace(*thread_, *directory_, BadRadio{}); });
+  }
+
+  ~ReturningNodes() override {
+    thread_->run([&] {
+      calls_.clear();
+      tunnels_.reset();
+      directory_.reset();
+    });
+  }
+
+  void call_all() {
+    for (NodeId node = 0; node < nodes_.size(); ++node)
+      calls_[node] = tunnels_->call(node, node == 0 ? 0 : 1, {nullptr, [this](const auto&) { ++refusals_; }});
+  }
+
+  boost::asio::io_context io_;
+  std::vector<tcp::acceptor> nodes_;
+  tcp::socket to_directory_{io_};
+  std::promise<void> ready_;
+  std::future<void> is_ready_ = ready_.get_future();
+  std::shared_ptr<IoThread> thread_ = IoThread::start();
+  std::optional<DirectoryLink> directory_;
+  std::optional<Tunnels> tunnels_;
+  std::map<NodeId, std::unique_ptr<Call>> calls_;
+  std::atomic<std::size_t> refusals_ = 0;
+};
+
+TEST_F(ReturningNodes, AreDialledInTurnWithTheLikeliestLeaderFirstAndOnlyWhileTheyAreWanted) {
+  thread_->run([&] { call_all(); });
+  while (refusals_ < nodes_.size()) std::this_thread::sleep_for(1ms);
+  for (tcp::acceptor& node : nodes_) node.listen();
+  const Instant all_due = thread_->run([&] {
+    call_all();
+    calls_.erase(2);
+    std::this_thread::sleep_for(20ms);
+    return steady_now();
+  });
+  std::vector<tcp::socket> taken;
+  for (const NodeId node : {3, 1, 0}) {
+    taken.emplace_back(nodes_[node].accept());
+    EXPECT_GE(steady_now() - all_due, (std::ssize(taken) - 1) * 50ms) << node;
+  }
+  nodes_[2].non_blocking(true);
+  EXPECT_THROW(nodes_[2].accept(), boost::system::system_error);
+}
+
+}  // namespace
+}  // namespace tw::client
