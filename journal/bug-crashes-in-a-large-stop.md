@@ -15,3 +15,5 @@ A loop of `look_up` calls on one core, beside a process that woke every 30 µs, 
 `Stop.IsCalledOffIfGivenUpBeforeEveryShardWasCalled` died of SIGSEGV without the fix.
 
 **Left.** One `port_vehicles` process of 80 died of SIGSEGV in an earlier run. It could meet the first fault, but makes far fewer look-ups, so its cause is not known.
+Reading its order of shutdown found another fault. Any exception in `main` destroyed the vehicles while their tasks still ran, before the error was printed. A bad line of input killed four processes of four in that way, and now ends them with its message. Nothing shows that the earlier run had such an exception.
+Under the thread sanitizer, 120 overloaded vehicles met kills, pauses, an outage and changes for 50 s, with no report.

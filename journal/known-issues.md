@@ -123,6 +123,7 @@ These notes of what a fix left have no script and no row in the README. Nobody h
 | Clocks | [A client's clock](bug-a-client-took-one-nodes-clock.md), [commands' ages](bug-old-command-fresh-by-wrong-clock.md), [time from the logs](bug-time-from-logs-omits-outage.md) |
 | Python | [An async `__call__`](bug-python-code-never-run.md), [rounding](bug-python-second-module-loses-rounding.md), [frozen values](bug-python-shared-frozen.md) |
 | Files and types | [Two readers of a plain integer](bug-ends-disagree-on-meanings.md), [sorted rows](bug-rows-sorted-and-edited.md), [totals](bug-totals-become-federates.md) |
+| The port | [One crash of `port_vehicles`](bug-crashes-in-a-large-stop.md) |
 | The bridge | [Messages in flight](bug-mqtt-broker-loses-in-flight.md). Overlapping bridges may leave 0.5 s with no command at the handover. |
 | Tools | [`restart` beside an old trouble](bug-restart-excuses-new-harm.md), [`status --copies`](bug-false-go-aheads.md), [overruns after a silent link](bug-overrun-hid-in-the-socket.md), [`tail` at a frozen node](bug-tail-misses-stop-at-frozen-node.md), [a stretch of incidents in doubt](bug-failed-incident-log-unreported.md) |
 

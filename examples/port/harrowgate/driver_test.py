@@ -6,6 +6,7 @@ import json
 import math
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -15,7 +16,9 @@ from pathlib import Path
 from typing import Any
 
 from .layout import lay_out
-from .processes import TAGWARDEN
+from .processes import TAGWARDEN, VEHICLES
+from .roster import draw_duties
+from .vehicles import commission
 
 RUN = Path(__file__).resolve().parent.parent / "run"
 GATEWAYS_AND_A_KILL = ("--scale", "0.004", "--nodes", "3", "--gateways", "2", "--unaligned",
@@ -186,6 +189,18 @@ class DriverTest(unittest.TestCase):
         self.assertEqual(len(list(self.data.glob("keys/client-vehicle*.pem"))), 12)
         self.assertLessEqual({"cores", "fail_safe_stops"}, report["vehicles"].keys())
         self.assertGreater(report["ledger"]["moves"], 0)
+
+    def test_a_process_whose_vehicles_are_at_work_says_why_it_fails(self) -> None:
+        layout = lay_out(0.004, 1, False)
+        order = commission(layout, draw_duties(layout)[0], self.data, [])
+        order["commission"]["identity"] = ""
+        with socket.create_server(("127.0.0.1", 0)) as silent:
+            terminal = {"addresses": [f"127.0.0.1:{silent.getsockname()[1]}"], "data": str(self.data),
+                        "seed": 1, "radio": False, "last_stop": 0}
+            done = subprocess.run([VEHICLES], input=f"{json.dumps(terminal)}\n{json.dumps(order)}\njunk\n",
+                                  capture_output=True, text=True, check=False, timeout=90)
+        self.assertEqual(done.returncode, 1)
+        self.assertIn("parse error", done.stderr)
 
     def test_a_backup_of_the_field_port_goes_on_to_an_exact_ledger_on_fewer_nodes(self) -> None:
         elsewhere = Path(self.enterContext(tempfile.TemporaryDirectory()))

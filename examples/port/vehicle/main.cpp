@@ -136,12 +136,13 @@ int main() try {
   setrlimit(RLIMIT_NOFILE, &files);
   std::string line;
   std::getline(std::cin, line);
-  const port::Terminal terminal = nlohmann::json::parse(line);
-  std::list<port::Squad> squads;
+  // An error must not destroy these, since their threads are still at work.
+  static const port::Terminal terminal = nlohmann::json::parse(line);
+  static std::list<port::Squad> squads;
   port::serve(terminal, squads);
   port::tell_driver(port::sum_up(squads));
   std::_Exit(0);  // The nodes are gone, and each vehicle would wait to take its leave of them.
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';
-  return 1;
+  std::_Exit(1);
 }
