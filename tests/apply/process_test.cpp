@@ -159,6 +159,13 @@ TEST_F(Applying, GivesTheNextRunsReportItsBudget) {
   EXPECT_THAT(next.out(), HasSubstr("budget avoid (900 ms)"));
 }
 
+TEST_F(Applying, ReachesHostsByName) {
+  host_ = "localhost";
+  launch(1, File{}.text());
+  await_health();
+  EXPECT_EQ(apply({.more = "federate.added.type = 'Meter'"}, {"--stop"}).at("result"), "in force");
+}
+
 TEST_F(Applying, LeavesAGenerationThatTellsAClientOnlyWhatItMaySubscribeTo) {
   create(1, File{}.text());
   ASSERT_EQ(command({"certify"}).exit_code(), 0);

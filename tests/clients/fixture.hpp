@@ -69,6 +69,7 @@ class BooksTest : public ProcessTest {
     Cluster cluster = config::local_cluster(nodes);
     cluster.copies = copies_;
     for (NodeSpec& node : cluster.nodes) {
+      node.host = host_;
       node.port = ports_.emplace_back(io_).number();
       addresses_.push_back(fmt::format("{}:{}", node.host, node.port));
     }
@@ -153,6 +154,7 @@ class BooksTest : public ProcessTest {
 
   std::string module_ = BOOKS_MODULE;
   std::string start_in_ = "0s";
+  std::string host_ = "127.0.0.1";
   std::uint32_t copies_ = 3;
   boost::asio::io_context io_;
   std::vector<launch::ReservedPort> ports_;
