@@ -8,8 +8,11 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int visits_per_run = 32;
-/// A visit starts no further tag after this long.
+/// A visit starts no further tag after this long, or once its tags span a cycle. Visits to backlogs share
+/// that time in each sweep.
 constexpr Duration longest_visit = 250us;
+/// But each gets this many steps first, so that a wide federate gains on senders that keep the usual pace.
+constexpr std::size_t steps_per_input = 2;
 /// A tick that is this late already waits for the work before it, for up to so many sweeps.
 constexpr Duration late_tick = 20ms;
 constexpr int most_draining_sweeps = 8;
@@ -86,10 +89,14 @@ bool Engine::run(Time heard, const std::function<bool()>& is_out_of_time) {
     if (stepper_.feeds_back() || !recorder_.has_room()) return true;
     stepped = true;
     if (!agenda_[next]) continue;
-    const Time reached = state_.members[federate].floor.time;
+    const Member& member = state_.members[federate];
+    const Time reached = member.floor.time;
     if (!goes_on) visited_from_ = reached;
-    // As far as a sweep takes the ticks, so that a federate with many tags loses no ground to them.
-    stays_ = reached - visited_from_ < longest_cycle && now() < visit_began_ + longest_visit;
+    steps_in_visit_ = goes_on ? steps_in_visit_ + 1 : 1;
+    const bool shares_time =
+        reached < horizon_ - late_tick && steps_in_visit_ >= steps_per_input * member.inputs.size();
+    stays_ = reached - visited_from_ < longest_cycle &&
+             now() < (shares_time ? sweep_began_ : visit_began_) + longest_visit;
   }
   return true;
 }
@@ -127,6 +134,7 @@ bool Engine::gives_up_waiting(std::uint32_t federate, Time heard) {
 
 bool Engine::begin_sweep(Time heard) {
   backlog_front_.end_sweep(now());
+  sweep_began_ = now();
   // A deadline that the last sweep left standing waits for a sender's tick.
   if (waits_.has_put_off_timeout()) cycle_began_ = std::max(cycle_began_, now());
   const Time first_alarm = wakes_.next();

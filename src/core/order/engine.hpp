@@ -207,7 +207,9 @@ class Engine {
   std::function<void(std::uint32_t, Tag)> prepare_;
   std::size_t cursor_ = Agenda::npos;  // The federate visited last in this sweep.
   bool stays_ = false;                 // It has another tag due, and time left for it.
+  Time sweep_began_{};
   Time visit_began_{};
+  std::size_t steps_in_visit_ = 0;
   Time visited_from_{};  // The visit's first tag.
   Time cycle_began_ = forever;
   DistinctTimes tags_;
