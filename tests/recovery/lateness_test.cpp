@@ -48,11 +48,14 @@ struct ZoneWatcher : Federate {
 };
 
 struct SlowReader : Federate {
+  struct Params {
+    Duration cost = 300us;
+  };
   struct State {};
   WideInput<std::uint64_t> counts{this, "counts"};
 
-  void declare(Reactions<State>& react) const {
-    react.on(counts).run([](State& /*state*/) { sim::Host::spend(300us); });
+  void declare(Reactions<State, Params>& react) const {
+    react.on(counts).run([](State& /*state*/, const Params& params) { sim::Host::spend(params.cost); });
   }
 };
 
@@ -190,6 +193,34 @@ TEST_F(Lateness, ASurgeOfTwiceWhatTheThreadCanDoWaitsForThePunctual) {
   EXPECT_LT(longest_lag("hot[0]"), 1500ms);  // It gets all the time that is left.
   ASSERT_TRUE(cluster.stop_at({5100ms}));
   EXPECT_EQ(cluster.verify(true).violations.count, 0U);
+}
+
+TEST_F(Lateness, NarrowReadersOfADenseBacklogWaitForThePunctual) {
+  sim::Cluster& cluster = start(R"(
+    federate.hot = { type = "SelfPacedSensor", count = 100, params.surges = true, pin = 1 }
+    federate.reader = { type = "SlowReader", count = 100, params.cost = "20us", maxwait = "25ms", pin = 0 }
+    federate.steady = { type = "SteadyWorker", pin = 0 }
+    budget.soon = { federates = ["reader", "steady"], within = "40ms" }
+    connect = [{ from = "hot.count", to = "reader.counts" }])");
+  cluster.run_until(1s);
+  cluster.host(1).pause();
+  cluster.run_for(100ms);
+  cluster.host(1).resume();
+  cluster.run_until(2s);
+  EXPECT_GT(longest_lag("reader[0]"), 500ms);
+  EXPECT_LT(longest_lag("steady"), 40ms);
+}
+
+TEST_F(Lateness, AHeldSurgePausesForAReceiverThatItMakesLate) {
+  sim::Cluster& cluster = start(R"(
+    federate.hot = { type = "SelfPacedSensor", count = 200, params = { surges = true, cost = "5us" }, pin = 1 }
+    federate.reader = { type = "SlowReader", count = 200, params.cost = "3us", maxwait = "25ms", pin = 0 }
+    federate.steady = { type = "SteadyWorker", count = 70, pin = 0 }
+    budget.soon = { federates = ["reader", "steady"], within = "40ms" }
+    connect = [{ from = "hot.count", to = "reader.counts" }])");
+  cluster.run_until(3s);
+  EXPECT_LT(longest_lag("steady[69]"), 40ms);
+  EXPECT_LT(longest_lag("reader[0]"), 1900ms);
 }
 
 TEST_F(Lateness, AGuestThatTheThreadHasNoRoomForDoesNotSinkItsHost) {

@@ -188,6 +188,12 @@ std::size_t Exports::repay(std::uint32_t position, storage::Log& log, std::size_
 
 bool Exports::has_backlog() const { return std::ranges::any_of(links_, &Outbound::is_catching_up); }
 
+Duration Exports::surge_paused_until() const {
+  Duration until = Duration::min();
+  for (const Outbound& link : links_) until = std::max(until, link.surge_paused_until());
+  return until;
+}
+
 bool Exports::catch_up(storage::Log& log) {
   return take_turns(links_.size(), backlog_turn_,
                     [&](std::uint32_t link) { return serve_backlog(link, log, backlog_bytes_per_poll); });

@@ -33,6 +33,7 @@ class Exports {
   Duration poll(storage::Log& log, order::Frontiers& frontiers, Duration now);
   /// A receiver is being served from the log.
   [[nodiscard]] bool has_backlog() const;
+  [[nodiscard]] Duration surge_paused_until() const;
   /// Serves a little of the long backlogs. Returns whether it did anything.
   bool catch_up(storage::Log& log);
   /// The same for the overtaken entries.

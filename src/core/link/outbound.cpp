@@ -95,6 +95,9 @@ void Outbound::receive(const Ack& ack, Duration now) {
   bytes_acknowledged_ = std::max(bytes_acknowledged_, ack.bytes);
   arrears_.close_before(ack.closed_before);
   receiver_full_ = ack.full;
+  // One pause does not prolong another, so a surge goes on however late its receiver stays.
+  if (now >= surge_paused_until_)
+    surge_paused_until_ = now + 2 * std::clamp(ack.tick_lateness, Duration{}, keepalive);
   if (is_held()) live_ = false;
   held_at_message_ &= is_held();
   heard_at_ = now;

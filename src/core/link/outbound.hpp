@@ -85,6 +85,8 @@ class Outbound {
   [[nodiscard]] std::optional<Full> receiver_full(Duration now) const {
     return in_touch(now) ? receiver_full_ : std::nullopt;
   }
+  /// A surge is spare work here, but live work for its receiver. So it pauses while that catches up.
+  [[nodiscard]] Duration surge_paused_until() const { return surge_paused_until_; }
   /// It has messages for a receiver that does not answer.
   [[nodiscard]] bool is_abandoned(Duration now) const {
     return receipt_.clear < last_message_ && !in_touch(now);
@@ -130,6 +132,7 @@ class Outbound {
   Duration heard_at_ = Duration::min();
   Duration hello_retry_;
   std::optional<Full> receiver_full_;
+  Duration surge_paused_until_ = Duration::min();
 
   Arrears arrears_;
   history::Writer messages_;

@@ -89,7 +89,8 @@ void Leader::work(Time heard) {
 }
 
 bool Leader::catch_up(Time heard) {
-  const bool ran = may_log() && runner_.run_overdue(heard);
+  const bool may_surge = engine_.holds_surge() && links_.exports().surge_paused_until() <= copy_.monotonic();
+  const bool ran = may_log() && runner_.run_overdue(heard, may_surge);
   if (!serving() || failure_) return ran;
   const bool delivered = !sinks_closed_ && sinks_.catch_up(copy_.monotonic());
   return links_.catch_up(copy_.monotonic()) || delivered || ran;
@@ -147,6 +148,8 @@ Duration Leader::release() {
   // Whatever lets it log again, such as a commit, also brings a turn.
   if (!may_log()) return time_until(wake, now);
   wake = std::min({wake, fence_.due_at(now), snapshot_at_});
+  if (engine_.holds_surge() && links_.exports().surge_paused_until() > now)
+    wake = std::min(wake, links_.exports().surge_paused_until());
   return std::min(time_until(wake, now), runner_.time_to_next_turn());
 }
 

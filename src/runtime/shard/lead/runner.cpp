@@ -78,8 +78,8 @@ void Runner::end_cycle() {
   if (cycle_.is_running()) cycle_.end(engine_.take_tag_count());
 }
 
-bool Runner::run_overdue(Time heard) {
-  const bool has_surge = !blocked_since_ && engine_.holds_surge() && ticks_.has_room_for_surge();
+bool Runner::run_overdue(Time heard, bool may_surge) {
+  const bool has_surge = may_surge && !blocked_since_ && ticks_.has_room_for_surge();
   if (state() != State::overdue && !has_surge) return false;
   read_clock();
   if (is_far_behind() && !ticks_.commits_keep_up()) return false;

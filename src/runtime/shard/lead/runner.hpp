@@ -33,8 +33,9 @@ class Runner {
   /// A turn that began at `start` calls one of these two, as the leader may log or not.
   void run_live(Time heard, Time start);
   void block(Time start);
-  /// For spare time, if the leader may log. Returns whether it ran.
-  bool run_overdue(Time heard);
+  /// For spare time, if the leader may log. Returns whether it ran. `may_surge`: a surge is held, and its
+  /// receivers can take more.
+  bool run_overdue(Time heard, bool may_surge);
 
   [[nodiscard]] State state() const;
   /// Also while it is blocked.
