@@ -66,6 +66,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [The edge](edge.md) | How do thousands of clients on bad radios keep their deadlines, and cost a shard little? |
 | [A vehicle's cost](vehicle-cost.md) | How few packets and how little processor time can a vehicle take, and how does a fleet connect at once? |
 | [A vehicle's turn](vehicle-turns.md) | Why is a vehicle's tick so dear, why does lateness add packets, and what does a takeover cost a vehicle? |
+| [Room for more vehicles](field-capacity.md) | What does a wake-up cost, which thread fills first, and what does a surge do to other zones? |
 | [Spurious fail-safe stops](spurious-stops.md) | Why did vehicles stop in calm runs, and how soon is a fleet served after an outage? |
 | [Security](security.md) | Who may call, and what does TLS or a flood cost? |
 | [Threads](threads.md) | Which threads are there, and how do they sleep? |
