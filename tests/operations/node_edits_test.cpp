@@ -136,6 +136,21 @@ TEST_F(EditedNodes, ANodeThatWasDownCatchesUpAndALateOneIsFilledWithNoApply) {
   expect_balances(*client.subscribe<Balance>({.durable = "books"}), 1, 6);
 }
 
+TEST_F(EditedNodes, ANewNodeThatStartsWhileItsShardsHaveNoLeaderJoinsOnceTheyDo) {
+  begin(3);
+  edit({3}, {});
+  EXPECT_EQ(output_of({"apply", "books.toml", "--json", "--timeout=3s"}, 2).at(0).at("result"), "decided");
+  for (const NodeId node : {0, 1, 2}) kill_node(node);
+  start_host(0);
+  nodes_[0]->await_text("ready on");
+  start_host(3);
+  nodes_[3]->await_text("waits for its shards to have leaders");
+  for (const NodeId node : {1, 2}) start_host(node);
+  apply();
+  await_health();
+  EXPECT_GT(copies_on(3), 0);
+}
+
 TEST_F(EditedNodes, ALostNodeThatIsRetiredIsGoneForGood) {
   begin(4);
   charge(*connect().publisher(), 1, 3);

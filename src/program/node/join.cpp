@@ -39,17 +39,25 @@ class RunningFederation {
   }
 
   /// A folder may be missing because its disk is not mounted, so none that may have a copy is replaced
-  /// unasked.
-  bool is_new(NodeId node) {
+  /// unasked. Nothing if a shard has no leader to tell.
+  std::optional<bool> is_new(NodeId node) {
     if (node < plan_.cluster.nodes.size()) return false;
     std::vector<ShardId> shards;
     for (const ShardHomes& shard : known_.list.shards) {
       if (std::ranges::count(shard.all(), node) > 0) shards.push_back(shard.shard);
     }
     const client::Survey survey = operator_.survey(shards, known_.list.version);
-    return std::ranges::all_of(shards, [&](ShardId shard) {
-      return survey.shards[shard].leader() != nullptr && survey.shards[shard].copy_on(node) == nullptr;
-    });
+    const auto names_it = [node](const client::CopyState& copy) {
+      return copy.status && std::ranges::count(copy.status->holders, node) > 0;
+    };
+    std::optional<bool> answer = true;
+    for (const ShardId id : shards) {
+      const client::ShardState& shard = survey.shards[id];
+      const client::CopyState* leader = shard.leader();
+      if (leader != nullptr ? names_it(*leader) : std::ranges::any_of(shard.copies, names_it)) return false;
+      if (leader == nullptr) answer.reset();
+    }
+    return answer;
   }
 
   void make_folder(NodeId node) const {
@@ -104,7 +112,18 @@ void join_if_new(const Options& options) try {
                options.name);
   for (; node == none; node = federation.look_up())
     std::this_thread::sleep_for(std::chrono::milliseconds{200});
-  if (federation.is_new(node)) federation.make_folder(node);
+  std::optional<bool> is_new = federation.is_new(node);
+  if (!is_new.has_value())
+    fmt::print(stderr,
+               "{} waits for its shards to have leaders, which can say whether it is new. If it has lost its "
+               "disk, use `tagwarden init --replace`\n",
+               options.name);
+  while (!is_new.has_value()) {
+    std::this_thread::sleep_for(std::chrono::milliseconds{200});
+    federation.look_up();
+    is_new = federation.is_new(node);
+  }
+  if (*is_new) federation.make_folder(node);
 } catch (const ClientError& error) {
   throw Error("{}. A new node needs none, but must reach one in its cluster file: {}",
               describe_missing_folder(options.data / options.name), error.what());

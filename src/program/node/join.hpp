@@ -8,8 +8,8 @@
 namespace tw::node {
 
 /// Makes the folder of a node that `apply` has added, if it has none and has yet to get a copy. It first
-/// waits for `apply`, if the running federation lacks the node. In any other case it does nothing. Throws
-/// Error.
+/// waits for `apply`, if the running federation lacks the node, and for the leaders of its shards. In any
+/// other case it does nothing. Throws Error.
 void join_if_new(const Options& options);
 
 /// Makes an empty folder to stand in for that of any node. Only the names and paths in `options` count.
