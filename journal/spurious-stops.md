@@ -24,6 +24,7 @@ So a watchdog fires at about 36 ms, which is how a run that misses nothing can h
 | A new seat timed out its lidar, at a crossing and in the first 50 ms of each run | The seat had promised silence up to a fixed tag. The lidar's next reading, and so its next promise, was up to 40 ms later. | A roamer remembers each port's last promise, and gives it to a new seat. `advance` makes one before the first reading. |
 | Setting a seat up took 82 of the 100 ms that it had promised | It takes five questions to a directory, over TCP and between threads of normal priority. The first came before any promise. | The shard's answer names the seat's ports. The client's own thread promises at once, and every 40 ms until the program has the seat. |
 | Two lost packets in a row timed out a seat on a border, twice in 46 crossings | A tunnel repeated nothing until it had seen a loss, and each crossing may bring a new tunnel. A publisher that had waited for its seat also had no beat for a second. | A path counts as lossy for its first 3,000 packets, and the wait for a seat is forgotten. |
+| Three readings of 2.7 million timed out, each after two losses and no question | A repair, or the end of a surge, had made the gaps between readings look unsteady. | A beat is trusted for five more gaps, and a quick one is watched for its end. |
 | A command's last try left 2 ms late, and its vehicle stopped | The edge took the time from the latest answer to a ping, which had waited for up to 5 ms. | It goes by the freshest answer of the last second. |
 | One vehicle's readings were put off for 9 ms | Its worker stalled during its request, and its ration was charged for that. | One long request a second is excused. Charging the thread's processor time was tried first, and did not help: a virtual machine counts many stalls as that. |
 | 57 stops at once, and 5 more five seconds later | The host stalled for 9 ms, and an heir took over. Then the shard went home. | [Takeovers](../docs/internals/takeovers.md) describes how clients follow. |

@@ -19,13 +19,15 @@ class Beat {
       gaps_[count_++ % gaps_.size()] = gap;
     auto sorted = gaps_;
     std::ranges::sort(sorted);
-    const Duration usual = sorted[2];
-    const bool is_steady = sorted[3] - sorted[1] <= jitter || sorted[2] - sorted[0] <= jitter;
-    // At a quicker one, the next comes sooner than an answer could.
-    if (!is_steady || usual < 2 * jitter || usual > 100ms) return overdue_at_ = forever;
+    if (sorted[3] - sorted[1] <= jitter || sorted[2] - sorted[0] <= jitter) {
+      // At a quicker one the next comes sooner than an answer could, so only its end is watched for.
+      usual_ = sorted[2] >= 2 * jitter ? sorted[2] : 10ms;
+      if (sorted[2] > 0ms) trusted_until_ = count_ + gaps_.size();
+    }
+    if (count_ >= trusted_until_ || usual_ > 100ms) return overdue_at_ = forever;
     // One that is late does not put off the next.
-    return overdue_at_ =
-               now > overdue_at_ ? std::max(overdue_at_ + usual, now + jitter) : now + usual + jitter;
+    overdue_at_ = now > overdue_at_ ? std::max(overdue_at_ + usual_, now + jitter) : now + usual_ + jitter;
+    return overdue_at_;
   }
 
  private:
@@ -33,6 +35,8 @@ class Beat {
   Duration overdue_at_ = forever;
   std::array<Duration, 5> gaps_{};
   std::size_t count_ = 0;
+  Duration usual_{};
+  std::size_t trusted_until_ = 0;  // A count. A loss upsets the gaps, and the next may soon follow.
 };
 
 }  // namespace tw::net
