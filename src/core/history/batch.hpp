@@ -4,8 +4,10 @@
 // shards use the same encoding.
 //
 // Each record starts with a varint: its kind in the low three bits, an id above them. A federate or
-// a channel is given by its distance from the last one.
+// a channel is given by its distance from the last one. A message's payload may be given by its distance from
+// an equal one earlier in the run.
 
+#include <array>
 #include <cstdint>
 #include <utility>
 
@@ -64,6 +66,14 @@ struct Backdrop {
 /// Of its time. Differences wrap around, so that no tag makes one overflow.
 constexpr std::uint64_t bits_of(Tag tag) { return static_cast<std::uint64_t>(tag.time.count()); }
 
+/// No entry is this large. A payload's size from here on says instead how far back, from its own first byte,
+/// the size of an equal payload begins. From format 4.
+inline constexpr std::uint64_t shared_payload = std::uint64_t{1} << 28U;
+
+/// Where a Writer has put a payload that one later record may share. So messages take at most twice the bytes
+/// of their batch. It is only a hint: the Writer compares the bytes.
+enum class Spot : std::uint32_t {};
+
 /// Builds a run of records.
 class Writer {
  public:
@@ -74,16 +84,23 @@ class Writer {
     out_.number(head(second_phase ? Kind::replies : Kind::step, move(last_.federate, federate)), consumed);
   }
 
-  void emit(std::uint32_t channel, Tag tag, ByteView payload) { message(Kind::emit, channel, tag, payload); }
-  void arrive(std::uint32_t channel, Tag tag, ByteView payload) {
-    message(Kind::arrive, channel, tag, payload);
+  Spot arrive(std::uint32_t channel, Tag tag, ByteView payload) {
+    message(Kind::arrive, channel, tag);
+    return put(payload);
   }
 
-  void effect(std::uint32_t federate, std::uint32_t input, bool tardy, Tag tag, ByteView payload) {
+  /// These two share the payload at `like` if it is equal and in this run, and then clear that.
+  Spot emit(std::uint32_t channel, Tag tag, ByteView payload, Spot* like = nullptr) {
+    message(Kind::emit, channel, tag);
+    return share(payload, like) ? Spot{} : put(payload);
+  }
+
+  void effect(std::uint32_t federate, std::uint32_t input, bool tardy, Tag tag, ByteView payload,
+              Spot* like = nullptr) {
     at(tag);
     out_.number(head(Kind::effect, std::uint64_t{input} * 2 + (tardy ? 1 : 0)),
-                move(last_.federate, federate), payload.size());
-    out_.bytes(payload);
+                move(last_.federate, federate));
+    if (!share(payload, like)) put(payload);
   }
 
   template <class Alternative>
@@ -106,6 +123,7 @@ class Writer {
   /// Starts a new run, keeping the memory.
   void clear() {
     ++run_;
+    earlier_bytes_ += static_cast<std::uint32_t>(size());
     out_.clear();
     noteworthy_ = false;
     last_ = {};
@@ -136,7 +154,10 @@ class Writer {
   }
 
   void at(Tag tag) {
-    if (tag == last_.tag) return;
+    if (tag != last_.tag) change_tag(tag);
+  }
+
+  void change_tag(Tag tag) {
     const std::uint64_t difference = zigzag(static_cast<std::int64_t>(bits_of(tag) - bits_of(last_.tag)));
     if (tag.microstep == 0 && last_.tag != Tag::never() && difference != 0 &&
         std::in_range<std::uint32_t>(difference)) {
@@ -147,13 +168,35 @@ class Writer {
     stamp(Kind::at, tag.microstep, tag.time);
   }
 
-  void message(Kind kind, std::uint32_t channel, Tag tag, ByteView payload) {
+  void message(Kind kind, std::uint32_t channel, Tag tag) {
     at(tag);
-    out_.number(head(kind, move(last_.channel, channel)), payload.size());
+    out_.number(head(kind, move(last_.channel, channel)));
+  }
+
+  Spot put(ByteView payload) {
+    const Spot spot{earlier_bytes_ + static_cast<std::uint32_t>(size())};
+    out_.number(payload.size());
     out_.bytes(payload);
+    return spot;
+  }
+
+  bool share(ByteView payload, Spot* like) {
+    if (like == nullptr || *like == Spot{} || payload.size() < varint_bytes(shared_payload)) return false;
+    const std::size_t offset = static_cast<std::uint32_t>(*like) - earlier_bytes_;
+    if (offset + varint_bytes(payload.size()) + payload.size() > size()) return false;
+    const std::uint8_t* earlier = &view()[offset];
+    std::array<std::uint8_t, max_varint_bytes> length{};
+    for (const std::uint8_t byte : ByteView{length.data(), put_varint(length.data(), payload.size())}) {
+      if (byte != *earlier++) return false;
+    }
+    if (std::memcmp(earlier, payload.data(), payload.size()) != 0) return false;
+    out_.number(shared_payload + size() - offset);
+    *like = {};
+    return true;
   }
 
   Scribe out_;
+  std::uint32_t earlier_bytes_ = 0;  // Of earlier runs. It wraps around, as spots do.
   std::uint64_t run_ = 1;
   bool noteworthy_ = false;
   Backdrop last_;
@@ -193,7 +236,7 @@ struct Effect {
 /// Reads a run of records one by one. Ids are not checked against any shard. Throws DecodeError.
 class Reader {
  public:
-  explicit Reader(ByteView records = {}) : in_(records) {}
+  explicit Reader(ByteView records = {}) : start_(records.data()), in_(records) {}
 
   [[nodiscard]] bool done() const { return in_.empty(); }
 
@@ -244,7 +287,7 @@ class Reader {
     const auto format = static_cast<std::uint32_t>(id / note_ids_per_format + 1);
     if (position >= std::variant_size_v<Note> || format > format_version)
       throw DecodeError("unknown record " + std::to_string(id));
-    const ByteView body = payload();
+    const ByteView body = take(in_, take_varint(in_));
     boost::mp11::mp_with_index<std::variant_size_v<Note>>(position, [&](auto held) {
       using Alternative = std::variant_alternative_t<held, Note>;
       if constexpr (std::is_invocable_v<Visitor&, const Alternative&>) {
@@ -260,8 +303,21 @@ class Reader {
     return last += static_cast<std::uint32_t>(unzigzag(distance));
   }
   std::uint32_t number() { return static_cast<std::uint32_t>(take_varint(in_)); }
-  ByteView payload() { return take(in_, take_varint(in_)); }
+  [[gnu::always_inline]] ByteView payload() {
+    const std::uint8_t* const size_at = in_.data();
+    const std::uint64_t size = take_varint(in_);
+    if (size > in_.size() || size >= shared_payload) return find_shared({start_, size_at}, size);
+    return std::exchange(in_, in_.subspan(size)).first(size);
+  }
 
+  static ByteView find_shared(ByteView before, std::uint64_t size) {
+    if (size < shared_payload || size - shared_payload > before.size())
+      throw DecodeError("a payload is not within its batch");
+    before = before.last(size - shared_payload);
+    return take(before, take_varint(before));
+  }
+
+  const std::uint8_t* start_;
   ByteView in_;
   Backdrop last_;
 };

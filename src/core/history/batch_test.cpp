@@ -84,6 +84,62 @@ TEST(Batch, KeepsNotesOfAnySizeAndExtremeTimes) {
   }
 }
 
+std::vector<Bytes> payloads_in(ByteView records) {
+  std::vector<Bytes> found;
+  scan_records(records, [&](const auto& record) -> decltype(void(record.payload.subspan(0))) {
+    found.push_back(copy_of(record.payload));
+  });
+  return found;
+}
+
+TEST(Batch, SharesAnEqualPayloadOnceAcrossJoinedRuns) {
+  for (const std::size_t size : {8, 127, 128, 1'000'000}) {
+    const Bytes payload(size, 7);
+    Writer batch;
+    batch.arrive(1, Tag{}, payload);
+    batch.clear();
+    Spot spot = batch.arrive(1, Tag{}, payload);
+    const std::size_t first = batch.size();
+    EXPECT_EQ(batch.emit(2, Tag{}, payload, &spot), Spot{});
+    EXPECT_EQ(batch.size(), first + 6);
+    spot = batch.emit(3, Tag{}, payload, &spot);
+    const std::size_t third = batch.size();
+    EXPECT_GT(third, first + 6 + size);
+    batch.effect(0, 0, false, Tag{}, payload, &spot);
+    EXPECT_EQ(batch.size(), third + 7);
+
+    Bytes twice = copy_of(batch.view());
+    append(twice, batch.view());
+    EXPECT_TRUE(payloads_in(twice) == std::vector(8, payload)) << size;
+  }
+}
+
+TEST(Batch, KeepsAPayloadWhateverSpotItIsOffered) {
+  const std::vector<Bytes> payloads{Bytes(9, 9), Bytes(8, 9), Bytes(10, 9), Bytes{9, 9, 9, 9, 9, 9, 9, 9, 1}};
+  for (const Bytes& payload : payloads) {
+    for (std::uint32_t place = 0; place < 80; ++place) {
+      Writer batch;
+      batch.arrive(1, Tag{}, payload);
+      batch.clear();
+      batch.arrive(1, Tag{}, payloads.front());
+      Spot spot{place};
+      batch.emit(2, Tag{}, payload, &spot);
+      EXPECT_TRUE(payloads_in(batch.view()) == (std::vector{payloads.front(), payload})) << place;
+    }
+  }
+}
+
+TEST(Batch, RefusesASharedPayloadThatIsNotWhollyBeforeItsRecord) {
+  const auto after_two_bytes = [](std::uint64_t distance) {
+    Bytes records{0x04, 0x02, 0x7B, 0x7C, 0x04};
+    append_varint(records, shared_payload + distance);
+    return payloads_in(records);
+  };
+  EXPECT_TRUE(after_two_bytes(4) == std::vector(2, Bytes{0x7B, 0x7C}));
+  for (const std::uint64_t distance : {0UL, 1UL, 2UL, 3UL, 6UL, 1UL << 63U})
+    EXPECT_THROW(after_two_bytes(distance), DecodeError) << distance;
+}
+
 TEST(Packed, RefusesWhatDoesNotFit) {
   EXPECT_THROW(from_packed<bool>(Bytes{2}), DecodeError);
   EXPECT_THROW(from_packed<std::uint16_t>(Bytes{0x80, 0x80, 0x04}), DecodeError);

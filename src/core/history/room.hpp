@@ -12,6 +12,7 @@ inline constexpr std::size_t most_step_mib = 128;
 /// No step or snapshot goes into a batch of this size.
 inline constexpr std::size_t batch_bytes_for_work = std::size_t{16} << 20U;
 /// Nor a parcel into one of this size. It has the messages of one entry at most, or of several small ones.
+/// Payloads that the entry shared add no more than the bytes for work.
 inline constexpr std::size_t batch_bytes_for_parcels = std::size_t{64} << 20U;
 /// Of one federate. No step goes into a batch that has yet to get this much in all.
 inline constexpr std::size_t most_state_bytes = std::size_t{64} << 20U;

@@ -112,7 +112,10 @@ void Inbound::check(const Parcel& parcel, ByteView messages) const {
     if (std::size_t{run.first} + run.count > channels)
       throw DecodeError("a frontier is for no channel of the link");
   }
+  std::size_t bytes = 0;
   const auto check_message = [&](const history::Arrive& message) {
+    bytes += message.payload.size();
+    if (bytes > messages.size()) throw DecodeError("a parcel's messages are larger than the parcel");
     if (message.channel >= channels) throw DecodeError("a message is for no channel of the link");
     if (message.tag < Tag{} || message.tag >= Tag::never()) throw DecodeError("a message has no valid tag");
     if (parcel.repays &&

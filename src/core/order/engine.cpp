@@ -222,7 +222,8 @@ void Engine::step(std::uint32_t federate, Tag tag, bool goes_on) {
   batch.step(federate, tag, member.open, consumed);
   if (member.type->kind == abi::Kind::sink) {
     for (const Input* input : stepper_.present()) {
-      batch.effect(federate, member.position_of(*input), false, tag, input->queue.front().payload);
+      batch.effect(federate, member.position_of(*input), false, tag, input->queue.front().payload,
+                   &state_.channels[input->channel].last_payload);
     }
   }
   ++activity_;
@@ -262,10 +263,15 @@ void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwai
   if (member.vacant) [[unlikely]] {
     for (const history::Dropped& dropped : stepper_.dropped()) note(dropped);
   }
+  // A router or a filter passes on what it was given.
+  history::Spot* const given = stepper_.present().size() == 1
+                                   ? &state_.channels[stepper_.present().front()->channel].last_payload
+                                   : nullptr;
   for (const abi::Effects::Write& write : effects.writes) {
     if (write.action) continue;
     const Channel channel = stepper_.channel_of(write);
-    recorder_.timed().emit(channel, tag, effects.payload(write));
+    state_.channels[channel].last_payload =
+        recorder_.timed().emit(channel, tag, effects.payload(write), given);
     dispatch_.route(channel, tag, effects.payload(write));
   }
   if (member.maxwait < old_maxwait) member.lowered.lower(tag, old_maxwait, recorder_.logged_time());
@@ -278,7 +284,7 @@ void Engine::record_effects(std::uint32_t federate, Tag tag, Duration old_maxwai
 
 void Engine::arrive(Channel channel, Tag tag, ByteView payload) {
   count_activity(tag);
-  recorder_.timed().arrive(channel, tag, payload);
+  state_.channels[channel].last_payload = recorder_.timed().arrive(channel, tag, payload);
   for (const Reader& reader : state_.channels[channel].readers)
     waits_.note_arrival(reader.federate, reader.delay.apply(tag).time);
   dispatch_.route(channel, tag, payload);

@@ -109,7 +109,7 @@ void IngressPorts::emit(std::uint32_t port, std::uint16_t output, Tag tag, ByteV
   const Channel channel = member.outputs[output].first_channel;
   history::Writer& batch = recorder_.timed(tag.time);
   batch.step(port, tag, false, 0);
-  batch.emit(channel, tag, payload);
+  state_.channels[channel].last_payload = batch.emit(channel, tag, payload);
   member.floor = tag.next();
   agenda_[port] = true;
   dispatch_.route(channel, tag, payload);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/code_store.hpp"
+#include "history/batch.hpp"
 #include "model/pools.hpp"
 #include "order/member.hpp"
 #include "order/shared_shelf.hpp"
@@ -27,6 +28,7 @@ struct ChannelState {
   std::uint32_t loop = none;
   std::uint64_t messages = 0;  // Kept across restarts only in a loop.
   Tag frontier;
+  history::Spot last_payload{};
   bool exported = false;
   bool awaited = false;  // It is exported on a link whose parcels do not wait anyway.
   bool feeds_sink = false;

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <boost/icl/interval_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <limits>
 
 #include "history/batch.hpp"
@@ -49,15 +50,18 @@ class Sieve {
     if (needs(step.federate)) kept_.step(step.federate, step.tag, step.second_phase, step.consumed);
   }
   void operator()(const history::Emit& emit) {
-    if (needs_.channels.at(emit.channel) <= index_) kept_.emit(emit.channel, emit.tag, emit.payload);
+    if (needs_.channels.at(emit.channel) > index_) return;
+    history::Spot& spot = spots_[emit.payload.data()];
+    spot = kept_.emit(emit.channel, emit.tag, emit.payload, &spot);
   }
   void operator()(const history::Arrive& arrive) {
     if (needs_.channels.at(arrive.channel) <= index_)
-      kept_.arrive(arrive.channel, arrive.tag, arrive.payload);
+      spots_[arrive.payload.data()] = kept_.arrive(arrive.channel, arrive.tag, arrive.payload);
   }
   void operator()(const history::Effect& effect) {
     if (needs_.sinks <= index_)
-      kept_.effect(effect.federate, effect.input, effect.tardy, effect.tag, effect.payload);
+      kept_.effect(effect.federate, effect.input, effect.tardy, effect.tag, effect.payload,
+                   &spots_[effect.payload.data()]);
   }
   template <class Note>
   requires requires(Note note) { note.federate; }
@@ -71,6 +75,8 @@ class Sieve {
   const Needs& needs_;
   Index index_;
   history::Writer& kept_;
+  /// Records that shared a payload go on sharing it, or thinning could make an entry larger.
+  boost::unordered_flat_map<const std::uint8_t*, history::Spot> spots_;
 };
 
 }  // namespace
