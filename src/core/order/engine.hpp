@@ -82,6 +82,11 @@ class Engine {
   StateLog& states() { return states_; }
   /// Whether the open batch can take more steps or snapshots.
   [[nodiscard]] bool has_room() const { return recorder_.has_room(); }
+  /// It passed on its one message, or gave it to a sink, without logging the payload again.
+  [[nodiscard]] bool last_step_shared_payload() const {
+    return stepper_.present().size() == 1 &&
+           state_.channels[stepper_.present().front()->channel].last_payload == history::Spot{};
+  }
   [[nodiscard]] const State& state() const { return state_; }
 
   /// The first tag that an ingress port can still take; Tag::never() once its stream has ended.

@@ -58,23 +58,51 @@ bool Admission::stop_needs_no_ingress() const {
   return channels_past_stop_ == channels.size() && parts_.engine.reached_stop();
 }
 
+Duration Admission::pace() const {
+  return engine_.next_deadline() <= engine_.now() ? forever : clock_.monotonic();
+}
+
 void Admission::on_link_frame(WorkerAddress from, const Envelope& envelope, ByteView message) {
-  const bool queues = parcels_.holds(envelope.from);
-  if (envelope.kind != Envelope::Kind::parcel || (!queues && limit() == forever))
-    return links_.receive(from, envelope, message, clock_.monotonic());
-  const Time tag = first_tag_in(message);
-  // A link whose readers keep up is no part of the backlog, and they would time it out for nothing.
-  if (!queues && (tag <= limit() || !feeds_backlog(envelope.from)))
-    return links_.receive(from, envelope, message, clock_.monotonic());
-  parcels_.add(envelope.from, tag, message.size(), [this, from, envelope, copy = copy_of(message)] {
+  const Duration now = clock_.monotonic();
+  if (envelope.kind != Envelope::Kind::parcel) return links_.receive(from, envelope, message, now);
+  if (!pacer_.must_wait(envelope.from, now))
+    return pacer_.note_taken(envelope.from, take_parcel(from, envelope, message), now);
+  pacer_.add(envelope.from, message.size(), [this, from, envelope, copy = copy_of(message)] {
     try {
-      links_.receive(from, envelope, copy, clock_.monotonic());
+      return take_parcel(from, envelope, copy);
     } catch (const DecodeError& error) {
-      parts_.observer.warn(parts_.spec,
-                           fmt::format("a parcel from shard {} is dropped: {}", envelope.from, error.what()));
+      warn_of_dropped_parcel(envelope.from, error);
+      return std::uint64_t{0};
     }
   });
+  // A shard that cannot log runs no slice, and must still hear its senders.
+  while (pacer_.has_due(now)) pacer_.open_due(now, now);
+  while (pacer_.bytes() > most_waiting_bytes) pacer_.open_due(forever, now);
+}
+
+std::uint64_t Admission::take_parcel(WorkerAddress from, const Envelope& envelope, ByteView message) {
+  // A link whose readers keep up is no part of the backlog, and they would time it out for nothing.
+  if (!parcels_.holds(envelope.from) &&
+      (limit() == forever || first_tag_in(message) <= limit() || !feeds_backlog(envelope.from))) {
+    const std::uint64_t before = engine_.activity();
+    links_.receive(from, envelope, message, clock_.monotonic());
+    return engine_.activity() - before;
+  }
+  parcels_.add(envelope.from, first_tag_in(message), message.size(),
+               [this, from, envelope, copy = copy_of(message)] {
+                 try {
+                   links_.receive(from, envelope, copy, clock_.monotonic());
+                 } catch (const DecodeError& error) {
+                   warn_of_dropped_parcel(envelope.from, error);
+                 }
+               });
   while (parcels_.bytes() > most_waiting_bytes) parcels_.open_next();
+  return 0;
+}
+
+void Admission::warn_of_dropped_parcel(ShardId sender, const DecodeError& error) const {
+  parts_.observer.warn(parts_.spec,
+                       fmt::format("a parcel from shard {} is dropped: {}", sender, error.what()));
 }
 
 Time Admission::first_tag(const protocol::Request& request) const {
@@ -147,6 +175,7 @@ void Admission::forget(ClientId client) {
 }
 
 void Admission::admit_some() {
+  if (!pacer_.empty()) pacer_.open_due(pace(), clock_.monotonic());
   if (parcels_.has_due(limit())) parcels_.open_next();
   if (requests_.has_due(limit_for_clients())) requests_.open_next();
 }

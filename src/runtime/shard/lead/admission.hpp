@@ -4,6 +4,7 @@
 #include "protocol/permit.hpp"
 #include "shard/lead/fence.hpp"
 #include "shard/lead/links.hpp"
+#include "shard/lead/parcel_pacer.hpp"
 #include "shard/lead/waiting_frames.hpp"
 #include "shard/serve/ingress_desk.hpp"
 
@@ -28,6 +29,7 @@ class Admission {
   Admission(const LeaderParts& parts, order::Engine& engine, Tables& tables, Links& links, const Fence& fence,
             NoRoom no_room)
       : parts_(parts),
+        engine_(engine),
         links_(links),
         fence_(fence),
         clock_(parts.copy.clock.source()),
@@ -41,16 +43,25 @@ class Admission {
   void forget(ClientId client);
   [[nodiscard]] const IngressDesk& ingress() const { return ingress_; }
 
-  /// Frames wait that the shard now needs, so nothing may time out.
+  /// Frames wait that the shard now needs.
   [[nodiscard]] bool has_due() const {
-    if (parcels_.empty() && requests_.empty()) [[likely]]
+    if (parcels_.empty() && requests_.empty() && pacer_.empty()) [[likely]]
       return false;
-    return parcels_.has_due(limit()) || requests_.has_due(limit_for_clients());
+    return parcels_.has_due(limit()) || requests_.has_due(limit_for_clients()) || has_due_in_pacer();
   }
+  /// Nothing may time out, since its message may be among the frames that wait.
+  [[nodiscard]] bool bars_timeouts() const { return !pacer_.empty() || has_due(); }
+  [[nodiscard]] ParcelPacer& pacer() { return pacer_; }
   /// Lets in a due frame of each kind.
   void admit_some();
 
  private:
+  [[nodiscard]] bool has_due_in_pacer() const { return !pacer_.empty() && pacer_.has_due(pace()); }
+  /// The time by which the pacer's parcels are judged. Once a deadline has passed, all are due.
+  [[nodiscard]] Duration pace() const;
+  /// Returns how many messages have entered the shard.
+  std::uint64_t take_parcel(WorkerAddress from, const Envelope& envelope, ByteView message);
+  void warn_of_dropped_parcel(ShardId sender, const DecodeError& error) const;
   /// Some of that shard's messages have long been queued here.
   [[nodiscard]] bool feeds_backlog(ShardId sender) const;
   [[nodiscard]] Time limit() const;
@@ -62,12 +73,14 @@ class Admission {
   void serve(ClientId client, const protocol::Request& request, const protocol::Permit& permit);
 
   LeaderParts parts_;
+  order::Engine& engine_;
   Links& links_;
   const Fence& fence_;
   Clock& clock_;
   NoRoom no_room_;
   IngressDesk ingress_;
-  WaitingFrames parcels_;
+  ParcelPacer pacer_;
+  WaitingFrames parcels_;  // They have passed the pacer.
   WaitingFrames requests_;
   /// One copy for all of a client's requests that wait.
   boost::unordered_flat_map<ClientId, std::weak_ptr<const protocol::Permit>> permits_;

@@ -52,7 +52,7 @@ Leader::Leader(const LeaderContext& context, std::unique_ptr<Replayer> replayed,
       backups_(parts_, links_, context.trimmer, settings_, epoch_),
       requests_(parts_, state_, admission_, subscriptions_, stops_, settings_, backups_, tables_.nodes),
       runner_(parts_, engine_, cycle_, clock_log_, admission_, stops_),
-      sealer_(parts_, engine_, gate_, cycle_, subscriptions_) {
+      sealer_(parts_, engine_, gate_, cycle_, subscriptions_, admission_.pacer()) {
   gate_.after_commit([this, started = copy_.clock.started()] {
     engine_.listen_from(std::max(runner_.read_clock(), started + time_to_connect));
     runner_.wake();

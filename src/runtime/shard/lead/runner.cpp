@@ -133,12 +133,17 @@ void Runner::run_slice(Time heard, Time start) {
   const std::function<bool()> is_out_of_time = [this, end = parts_.copy.monotonic() + slice_length()] {
     return parts_.copy.monotonic() >= end;
   };
-  for (int runs = 1; (has_work_ = engine_.run(admission_.has_due() ? Time::min() : heard, is_out_of_time));
-       ++runs) {
+  for (int runs = 1;
+       (has_work_ = engine_.run(admission_.bars_timeouts() ? Time::min() : heard, is_out_of_time)); ++runs) {
     // After a crash no step counts, but those that are due may crash too, and this is the last slice.
     const bool is_last = order::memory_suspect;
     if (is_last) heard = Time::min();
     if ((!is_last && is_over(slice, read_clock())) || runs == runs_per_slice) break;
+  }
+  if (!has_work_) {
+    admission_.pacer().note_rest();
+    // So that this parcel's results are sealed before the next comes in.
+    if (!admission_.pacer().empty()) end_cycle();
   }
   has_work_ = has_work_ || admission_.has_due();
   if (const std::uint64_t timeouts = engine_.mishaps().timeouts;

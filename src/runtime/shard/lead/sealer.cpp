@@ -20,6 +20,9 @@ bool Sealer::is_awaited() const {
 }
 
 Duration Sealer::awaited_due_at(Duration now) const {
+  // The rest of that parcel's steps would have to log their payloads again.
+  if (now < pacer_.busy_until() && engine_.last_step_shared_payload() && !gate_.has_actions())
+    return pacer_.busy_until();
   order::LatestStarts starts = engine_.latest_starts();
   for (Time* start : {&starts.of_all, &starts.of_exports}) {
     if (*start != forever) *start = later_by(*start - engine_.now(), now);

@@ -2,6 +2,7 @@
 
 #include "shard/lead/cycle.hpp"
 #include "shard/lead/leader_parts.hpp"
+#include "shard/lead/parcel_pacer.hpp"
 #include "shard/serve/subscriptions.hpp"
 
 namespace tw::shard {
@@ -13,12 +14,13 @@ inline constexpr std::size_t full_batch_bytes = std::size_t{1} << 20U;
 class Sealer {
  public:
   Sealer(const LeaderParts& parts, order::Engine& engine, CommitGate& gate, Cycle& cycle,
-         const Subscriptions& subscriptions)
+         const Subscriptions& subscriptions, const ParcelPacer& pacer)
       : parts_(parts),
         engine_(engine),
         gate_(gate),
         cycle_(cycle),
         subscriptions_(subscriptions),
+        pacer_(pacer),
         last_active_(gate.open_index()) {}
 
   /// Something is waiting to be sealed.
@@ -53,6 +55,7 @@ class Sealer {
   CommitGate& gate_;
   Cycle& cycle_;
   const Subscriptions& subscriptions_;
+  const ParcelPacer& pacer_;
   Duration next_save_at_ = Duration::min();
   std::uint64_t sealed_results_ = 0;
   std::uint64_t sealed_subscribed_ = 0;
