@@ -42,4 +42,47 @@ Shares of all samples in one run of 10 s at 2.4 million, on a busy machine:
 | The rest, mostly writing the logs and deleting them afterwards | 19% |
 
 Twice 2.7 million allows 1.85 µs a message for everything, with no core ever idle. The nodes alone take 1.8-2.3 µs.
-Roughly half of the time goes with the bytes. A pipeline's three messages put seven payloads in the logs, and each log has three copies: one as each is sent, one as each arrives, and one for the sink. The sink's record could point to the arrival instead, which we estimate at 7% of the time. That changes the format, and was not built. Nothing that we found in the profile would double the load.
+Roughly half of the time goes with the bytes. A pipeline's three messages put seven payloads in the logs, and each log has three copies: one as each is sent, one as each arrives, and one for the sink.
+
+## Sharing a payload within its batch
+
+A payload that is logged costs about 0.4 µs in all: it is copied, encrypted and sent twice, and checksummed and written three times. Three of a pipeline's seven repeat one that the same batch has just logged.
+
+| Option | Verdict |
+|---|---|
+| Compress each entry | Not built. Every federation would pay for it, and every reader of a log. |
+| Find equal payloads by a hash table in the writer | Not built. It costs a miss of the cache for each message, shared or not. |
+| Point to a payload in an earlier entry | Not built. Trimming, thinning and every reader rely on an entry standing alone. |
+| Let any number of records share one payload | Not built. An entry of 100 KB could then hold 128 MB of messages, and the limits on parcels go by an entry's size. |
+| **Each channel remembers where its last payload lies, and one record may share it** | Kept. The writer compares the bytes, so a wrong hint costs only the gain. |
+
+A reference takes five bytes. Two runs each at 3.0 million on a quiet machine, in turn:
+
+| | Cores | Median lag, ms | MB/s on loopback |
+|---|---|---|---|
+| Before | 6.67, 6.24 | 26.2, 23.9 | 1,169, 1,161 |
+| Sharing | 5.79, 4.96 | 23.0, 19.4 | 841, 799 |
+
+Every sink gains. **The other two payloads are saved only because these relays pass their input on unchanged**, as a router or a filter does. The port's federates do not, so it saves only on its commands, which are about 5% of its log.
+
+## A late shard stayed late
+
+We expected sharing to carry 3.6 million, since 3.0 left four cores idle. It had nothing on time there, in any of 15 runs. Their bytes showed why: a pipeline took about 1,150 on loopback, where a punctual run takes 800.
+A run's first ticks are 40 ms late or more, while memory is first touched. A late shard took in all of its parcels at once, and sealed them before their steps ran. So it shared nothing, and it copied each message into a deep queue. That cost more than the cores had left, and it never caught up.
+
+Now a link's next parcel waits while the shard runs one of 2,000 messages or more, and the batch stays open while those steps share.
+Nothing times out while a parcel waits, and a deadline that passes lets all of them in. A link waits 4 µs for each message at most, so other work cannot starve it.
+Lowering a swamped shard's 50 ms of reading ahead would have been less code. It was not tried, since a wide federate's recovery from an outage rests on that figure.
+
+These are single runs of 4 s with one thread for each node, on a busy machine, timed from the first tick:
+
+| Pipelines | Before: median lag in ms; MB/s | Sharing | And one parcel at a time |
+|---|---|---|---|
+| 5,500 | | 19; 437 | 23; 437 |
+| 6,500 | | 30; 584 | 23; 516 |
+| 7,000 | 900; 845 | 196; 751 | 24; 558 |
+| 7,000 | 410; 895 | 90; 699 | 158; 614 |
+| 8,000 | 740; 976 | 835; 927 | 159; 694 |
+
+We also tried idle priority for the report's reader and for the threads that reserve segments, unreserved segments, huge pages, link-time optimisation, and instalments at the sources alone.
+None got a run at 3.6 million out of that state, so those runs say nothing about their gain in a punctual one. None was kept.
