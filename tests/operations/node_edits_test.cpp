@@ -151,6 +151,20 @@ TEST_F(EditedNodes, ANewNodeThatStartsWhileItsShardsHaveNoLeaderJoinsOnceTheyDo)
   EXPECT_GT(copies_on(3), 0);
 }
 
+TEST_F(EditedNodes, ANewNodeThatLostPowerAsItMadeItsFolderMakesItAgain) {
+  begin(3);
+  edit({3}, {});
+  fs::create_directory(folder_ / "tagwarden-data/node3");
+  write("tagwarden-data/node3/tagwarden-lock", "");
+  write("tagwarden-data/node3/plan", "torn");
+  start_host(3);
+  await("a word", [&] { return !nodes_[3]->err().empty(); });
+  ASSERT_THAT(nodes_[3]->err(), HasSubstr("waits to be added"));
+  apply();
+  await_health();
+  EXPECT_GT(copies_on(3), 0);
+}
+
 TEST_F(EditedNodes, ALostNodeThatIsRetiredIsGoneForGood) {
   begin(4);
   charge(*connect().publisher(), 1, 3);

@@ -5,6 +5,7 @@
 #include "client/node_call.hpp"
 #include "client/operator.hpp"
 #include "config/load.hpp"
+#include "folder/files.hpp"
 #include "folder/packed_file.hpp"
 #include "node/create.hpp"
 #include "node/fit.hpp"
@@ -14,6 +15,13 @@
 
 namespace tw::node {
 namespace {
+
+/// Its making was cut short, so it has no log.
+bool is_half_made(const std::filesystem::path& path) {
+  return exists(path / folder::lock_file) && !folder::is_data_folder(path) &&
+         std::ranges::none_of(storage::contents_of(path),
+                              [&](const std::string& name) { return is_directory(path / name); });
+}
 
 class RunningFederation {
  public:
@@ -102,7 +110,8 @@ class RunningFederation {
 }  // namespace
 
 void join_if_new(const Options& options) try {
-  if (!storage::is_vacant(options.data / options.name)) return;
+  const std::filesystem::path path = options.data / options.name;
+  if (!storage::is_vacant(path) && !is_half_made(path)) return;
   const Cluster filed = config::read_cluster(options.cluster);
   if (filed.find(options.name) == none || filed.nodes.size() < replication::max_copies) return;
   RunningFederation federation{options, filed};
