@@ -150,3 +150,7 @@ A bare program with no product code ran on the same 100 machines for 14 s. It sy
 
 So a host withholds the core well before its machine looks full, probably because its own work for the syncs and packets counts against that core. The leaders of the largest zones are 65 to 80% busy. They meet six stalls of over 20 ms in such a run, on a path with 23 ms of slack, and their heirs are little better off.
 On these hosts the port can be healthy only if no machine is over about half busy. It was, with leases. With commits first, no variant above came near that.
+
+## A thousand machines
+
+The hosts are the limit on 100, so 1,000 will not be healthy either. The question is whether anything else grows: whether they start, keep their promises under faults and loss, and stop, with under 300 sockets each. Only mocks have tried the relays and the stop at that size.
