@@ -41,7 +41,7 @@ The traces also suggested four changes to the repeats. These are 200,000 ticks o
 | All four | 3 | 47 | 2.49 |
 
 The readings gain only from the changes together. At 1% loss they cost 1.5% more datagrams, and the close calls fell from 25 to 3.
-An earlier last try for every command would, on paper, cost 6% more datagrams, since fewer acknowledgements could wait for a reading.
+Five commands of 2.3 million still came over 37 ms old by their watchdogs, after one or two losses. So every last try is now a millisecond sooner. That costs another 1% of datagrams, since fewer acknowledgements can wait for a reading.
 
 ## After an outage
 

@@ -21,9 +21,9 @@ constexpr Duration burst = 5ms;
 constexpr Duration longest_reordering = 250ms;
 constexpr std::size_t most_repeated_bytes = 4096;
 constexpr std::size_t usual_heads_bytes = 64;
-/// Both ends let packets gather.
-constexpr Duration last_chance_margin = 2ms;
-constexpr Duration most_stall_margin = 4ms;
+/// Both ends let packets gather, and a turn may run over.
+constexpr Duration last_chance_margin = 3ms;
+constexpr Duration most_stall_margin = 3ms;
 constexpr Duration ack_margin = 1ms;
 constexpr std::size_t most_unprompted_bytes = std::size_t{128} << 10U;
 /// No head is longer, so a packet of this size that has one still takes a chunk.
