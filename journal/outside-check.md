@@ -369,6 +369,44 @@ The check still needs a processor. That run had the lowest priority, and when th
 Killing a process loses no unsynced write, so one machine left a question open. Do heirs, seats, spools, moves, edits and backups keep their promises when a power cut drops such writes?
 Five hosts are the fewest on which one can be lost for good while another loses power and copies still have somewhere to go. The clients need a sixth.
 
+Three federations ran at once on five virtual machines of 2 cores, so that each cut hit them all.
+
+| Federation | What its record shows |
+|---|---|
+| The witness | The five promises, sinks, cursors and edits. |
+| The fleet | Seats, sign-offs and spools. Two more vehicles had their spools on disks that lost power. |
+| A quay, whose script is not in this repository | Ten vehicles as clients, half of them on a lossy radio, two roamers, guards with heirs, and a ledger. Two of its backups were restored afterwards, and the ledger had to come out exact. |
+
+An operator kept applying settings, code and changes with a stop, adding and retiring nodes, and taking backups. Writes were buffered, and each sync was held for up to 2 ms.
+Before most cuts of the first run, syncs stalled for up to 1 s and the files were summed. All 51 disks that were compared afterwards had lost writes. In a control with no `fdatasync`, one cut broke `same content` 156 times.
+
+| At f6f9677e | Hosts by name, 360 s | Hosts by address, 510 s |
+|---|---|---|
+| Power losses of all five; of two; of one | 10; 2; 4 | 11; 0; 7 |
+| Partitions; empty disks; hosts lost until their copies moved | 2; 1; 1 | 10; 0; 0 |
+| With a cut in their middle: new code; changes with a stop; additions and retirements; backups | 1; 0; 4; 22 | 5; 7; 8; 22 |
+| The witness's saved messages; the fleet's billed moves; the quay's poses | 107,835; 14,697; 297,890 | 153,003; 18,579; 348,960 |
+| Exact restores | 2 | 2 |
+
+Nothing was lost and no answer was wrong, and the fleet and the quay passed both runs. The witness passed neither.
+
+- In the first, `apply` of code or with a stop was refused hundreds of times with "no answer". A call gave up while a host's name was being looked up, and every test had used addresses. That is fixed.
+- Its sinks' files were gathered 16 s before its end, so `sink`, `stop` and `decides` failed for that end. `lag` failed until the check was told that the recorder's clock was 104 ms behind, and not within 100 ms.
+- In the second, the operator's script tried for three minutes to retire a node with a pinned federate, which was rightly refused. Only `progress` failed.
+
+In both, a new node lost power between its addition and the making of its folder, and then refused to start without `init --replace`.
+Apart from these runs, power was cut straight after `backup`, `restore` and `change`. Each result started, and had every saved message.
+
+## Relays, closed connections and names
+
+| On one machine | Result |
+|---|---|
+| `--long-faults` on 24 nodes, seed 2101 | Passed. |
+| A ledger of 26 accounts on 26 nodes, with no timer, so that nothing is sent in a calm. Calms of 33 s came before edits and stops, with relays or the ledger's node dead or frozen. | Billing was exact, and within 1.5 s of each step. But with frozen nodes `apply` waited its whole timeout at each stage, and the first run was given up there after 150 s. |
+| Every operator's job, with a name, a folder and a key for each node, in C++ and Python | Passed, once that look-up was fixed. |
+| A spool that works two shifts before tag 0 | Billing saw its moves as 1, 4, 2, 5, since it had two seats at once. [That is fixed](seats.md). |
+| The quay with a black box | In one run of two, the box lacked a tardy record from the last entry before a change, and did not say so. |
+
 ## Limits
 
 - Clocks on the separate machines were taken to be within 100 ms, so there `never early` says nothing about a 20 ms maxwait. On one machine it allows 5 ms.
