@@ -1,3 +1,6 @@
+#include <sys/resource.h>
+
+#include <fstream>
 #include <future>
 
 #include "clients/fixture.hpp"
@@ -92,6 +95,18 @@ class Tunnels : public BooksTest {
 
 std::size_t threads_in_this_process() {
   return std::distance(std::filesystem::directory_iterator{"/proc/self/task"}, {});
+}
+
+TEST(ClientThread, NeedNotWaitForTheKernelToMakeRoomForASocket) {
+  const ClientThread thread;
+  std::ifstream status{"/proc/self/status"};
+  for (std::string word; status >> word && word != "FDSize:";) {
+  }
+  rlim_t room = 0;
+  status >> room;
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  EXPECT_GE(room, std::min<rlim_t>(files.rlim_cur, 10'000));
 }
 
 TEST_F(Tunnels, ClientsOnOneThreadAndABadRadioGetEveryMessageOnceAcrossTakeovers) {

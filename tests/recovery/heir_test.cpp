@@ -69,6 +69,61 @@ TEST_F(HotHeir, MissesNoTickWhenANodeSendsEverythingLateForThreeSeconds) {
   expect_every_tick_on_time(30s);
 }
 
+TEST_F(HotHeir, KeepsTheShardUntilEvenOneClientHasHadTimeToDialTheRestartedNode) {
+  const ShardId shard = relay.find("adder").shard;
+  const NodeId heir = relay.status_of("adder").heir;
+  relay.kill(home);
+  relay.run_for(500ms);
+  relay.request(relay.connect(shard, heir, [](const auto&) {}), protocol::OpenSession{"gate", 1});
+  relay.start(home);
+  relay.run_for(4s);
+  EXPECT_EQ(relay.leader_of(shard), heir);
+  relay.run_for(3s);
+  EXPECT_EQ(relay.leader_of(shard), home);
+}
+
+/// A client has its question open at the heir of a node that is cut off, and has just had the answer.
+class ClientOfHeir : public HotHeir {
+ protected:
+  ClientOfHeir() {
+    const auto watch = relay.connect(shard, heir, [this](const auto& reply) { news = reply; });
+    relay.request(watch, protocol::AwaitTakeover{});
+    relay.run_for(50ms);
+    EXPECT_FALSE(news);
+    relay.isolate(home);
+    for (const Time end = relay.now() + 1s; !news && relay.now() < end;) relay.run_for(20us);
+    const auto call =
+        relay.connect(shard, heir, [this](const auto& reply) { replies.push_back(reply.value()); });
+    relay.request(call, protocol::AwaitServing{});
+    relay.request(call, protocol::OpenSession{"gate", 1});
+  }
+
+  ShardId shard = relay.find("adder").shard;
+  NodeId heir = relay.status_of("adder").heir;
+  std::optional<protocol::Reply> news;
+  std::vector<protocol::Reply> replies;
+};
+
+TEST_F(ClientOfHeir, IsCalledOverBeforeTheVoteAndNeedNotAskAgain) {
+  const auto told = std::get<protocol::ShardStatus>(news.value());
+  EXPECT_EQ(told.role, "candidate");
+  relay.run_for(100ms);
+  ASSERT_EQ(replies.size(), 2U);
+  EXPECT_TRUE(std::get<protocol::ShardStatus>(replies[0]).serving);
+  EXPECT_EQ(std::get<protocol::ShardStatus>(replies[0]).term, told.term);
+  EXPECT_TRUE(std::holds_alternative<protocol::SessionOpened>(replies[1]));
+}
+
+TEST_F(ClientOfHeir, IsSentAwayIfTheVoteFailsAndWhatItSentAheadIsDropped) {
+  relay.isolate(heir);
+  relay.run_for(500ms);
+  relay.heal();
+  relay.isolate(home);
+  relay.run_for(2s);
+  ASSERT_EQ(replies.size(), 1U);
+  EXPECT_TRUE(std::holds_alternative<protocol::NotLeader>(replies[0]));
+}
+
 class HotHeirOfASkippingTimer : public HotHeir {
  protected:
   HotHeirOfASkippingTimer()

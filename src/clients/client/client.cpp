@@ -3,10 +3,11 @@
 #include "client/hub.hpp"
 #include "client/publisher.hpp"
 #include "client/subscription.hpp"
+#include "os/descriptor_table.hpp"
 
 namespace tw {
 
-ClientThread::ClientThread() : thread_(client::IoThread::start()) {}
+ClientThread::ClientThread() : thread_(client::IoThread::start()) { os::enlarge_descriptor_table(); }
 
 bool ClientThread::make_realtime() const {
   thread_->home.require("client thread");

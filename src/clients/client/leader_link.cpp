@@ -265,6 +265,7 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
   const std::string state = status.detail.empty() ? status.role : status.role + ", " + status.detail;
   if (copy == leader_) {
     if (!status.serving) return drop(copy, state);
+    if (std::exchange(copies_[copy].is_taking_over, false)) return meet_leader(status);
     review_at_ = clock_due_ = instant_in(between_clock_samples);
     if (!handlers_.is_idle && options_.tunnels != nullptr)
       options_.tunnels->clock_kept_until = clock_due_ + between_clock_samples;
@@ -272,24 +273,34 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
     return tell_clock(copy, status);
   }
   copies_[copy].state = state;
-  const bool current = leader_ && !copies_[copy].passes_on
+  const bool current = leader_ && !copies_[copy].passes_on && !copies_[*leader_].is_taking_over
                            ? status.term > term_
                            : status.term >= term_ || steady_now() - content_at_ > long_search;
   if (!status.serving) return consider_detour(copy, status.leader);
-  if (!current) return;
+  if (current) turn_to(copy, status);
+}
+
+void LeaderLink::turn_to(std::size_t copy, const protocol::ShardStatus& status) {
   if (leader_) drop(*leader_, "");
   leader_ = copy;
-  term_ = status.term;
   silent_since_ = Instant::max();
   copies_[copy].state.clear();
   content_at_ = steady_now();
   hang_up_on_others();
-  tell_clock(copy, status);
-  clock_due_ = {};  // That sample took as long as the handshake.
-  review_at_ = content_at_ + first_review;
-  await_silence(content_at_, {});
-  watch_followers(status);
+  meet_leader(status);
   handlers_.connected(status);
+}
+
+void LeaderLink::meet_leader(const protocol::ShardStatus& status) {
+  // A candidate may fail before any other copy has heard of its term.
+  if (status.serving) {
+    term_ = status.term;
+    tell_clock(leader_.value(), status);
+  }
+  clock_due_ = {};  // That sample took as long as the handshake or the takeover.
+  review_at_ = instant_in(first_review);
+  await_silence(steady_now(), {});
+  watch_followers(status);
 }
 
 void LeaderLink::consider_detour(std::size_t copy, NodeId named_leader) {
@@ -311,8 +322,14 @@ void LeaderLink::on_takeover(NodeId node, const protocol::ShardStatus& status, D
     return;
   drop(copy, "");
   dial(copy);
-  copies_[copy].asked_at = asked_at;
-  on_status(copy, status);
+  Copy& next = copies_[copy];
+  next.asked_at = status.serving ? asked_at : boot_time();
+  if (status.serving) return on_status(copy, status);
+  // The answer comes before any message, whose age may depend on it.
+  next.connection->send(protocol::Request{protocol::AwaitServing{}});
+  next.asked = next.is_taking_over = true;
+  learn_of(node);
+  turn_to(copy, status);
 }
 
 void LeaderLink::watch_followers(const protocol::ShardStatus& status) {
@@ -348,7 +365,7 @@ void LeaderLink::drop(std::size_t copy, const std::string& state) {
   copies_[copy].connection.reset();
   copies_[copy].spare.reset();
   copies_[copy].state = state;
-  copies_[copy].passes_on = false;
+  copies_[copy].passes_on = copies_[copy].is_taking_over = false;
   if (copy != leader_) return;
   leader_.reset();
   owing_since_.reset();

@@ -93,7 +93,8 @@ class LeaderLink {
     std::string state;
     AnswerLimit limit;
     bool passes_on = false;
-    bool is_guess = false;  // It is a spare, and no copy has said that it holds one.
+    bool is_taking_over = false;  // It counts as the leader, but does not serve yet.
+    bool is_guess = false;        // It is a spare, and no copy has said that it holds one.
 
     [[nodiscard]] bool has_spare(std::uint32_t number) const { return spare && spare_number == number; }
   };
@@ -115,6 +116,8 @@ class LeaderLink {
   void keep_spare(std::size_t copy);
   void on_frame(std::size_t copy, ByteView frame);
   void on_status(std::size_t copy, const protocol::ShardStatus& status);
+  void turn_to(std::size_t copy, const protocol::ShardStatus& status);
+  void meet_leader(const protocol::ShardStatus& status);
   void consider_detour(std::size_t copy, NodeId named_leader);
   void on_takeover(NodeId node, const protocol::ShardStatus& status, Duration asked_at);
   void watch_followers(const protocol::ShardStatus& status);

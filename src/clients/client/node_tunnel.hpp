@@ -20,6 +20,9 @@ class NodeTunnel final : public IoThread::Member, public std::enable_shared_from
   void dial();
   /// Only if it has not ended. The call keeps it alive.
   std::unique_ptr<Call> call(ShardId shard, Call::Handlers handlers);
+  void double_next_datagrams() {
+    if (tunnel_) tunnel_->double_next_datagrams();
+  }
 
   [[nodiscard]] const Address& address() const { return address_; }
   [[nodiscard]] bool has_ended() const { return ended_; }

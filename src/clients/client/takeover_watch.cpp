@@ -5,7 +5,6 @@
 namespace tw::client {
 namespace {
 
-/// Tunnels to followers are dialled this late, so that a fleet's handshakes with its leaders come first.
 constexpr Duration between_watch_reviews = std::chrono::seconds{4};
 constexpr Duration first_review_of_bulk = std::chrono::seconds{8};
 
@@ -15,7 +14,7 @@ void TakeoverWatch::follow(NodeId leader, const std::vector<NodeId>& watched,
                            const std::vector<NodeId>& holders) {
   if (leader == leader_ && watched == watched_ && holders == holders_) return;
   if (watched_.empty()) {
-    alarm_.set(jittered(is_realtime_ ? between_watch_reviews : first_review_of_bulk));
+    alarm_.set(is_realtime_ ? tunnels_.wait_before_followers() : jittered(first_review_of_bulk));
   } else if (watched != watched_) {
     alarm_.set(jittered(between_watch_reviews / 4));
   }
@@ -42,11 +41,12 @@ void TakeoverWatch::ask(NodeId node) {
     const auto reply = from_bytes<protocol::Reply>(frame);
     const auto* status = std::get_if<protocol::ShardStatus>(&reply);
     if (status == nullptr) return;
+    tunnels_.double_datagrams_to(node);
     for (const auto& [owner, listener] : listeners_) listener(node, *status, asked_at);
   };
   const auto closed = [this, node](const std::string& /*cause*/) { questions_.erase(node); };
   questions_[node] = tunnels_.call(node, shard_, {answered, closed});
-  questions_[node]->send(protocol::Request{protocol::AwaitServing{}});
+  questions_[node]->send(protocol::Request{protocol::AwaitTakeover{}});
 }
 
 }  // namespace tw::client

@@ -10,7 +10,7 @@ namespace tw::client {
 
 class Tunnels;
 
-/// Keeps a question open at each follower of a shard, which it answers when it begins to serve. So a client
+/// Keeps a question open at each follower of a shard, which it answers when it takes over. So a client
 /// follows a takeover without waiting for silence. All of a client's links to the shard share one.
 class TakeoverWatch {
  public:

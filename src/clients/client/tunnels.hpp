@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/directory_link.hpp"
+#include "client/leaders_first.hpp"
 #include "client/node_tunnel.hpp"
 #include "client/takeover_watch.hpp"
 
@@ -22,6 +23,8 @@ class Tunnels {
   /// Whether a call to that node would need no handshake.
   [[nodiscard]] bool is_ready(NodeId node) const;
   std::shared_ptr<TakeoverWatch> watch(ShardId shard);
+  Duration wait_before_followers() { return leaders_first_.wait_before_followers(steady_now()); }
+  void double_datagrams_to(NodeId node) { nodes_.at(node).tunnel->double_next_datagrams(); }
   /// The nodes, or their addresses, may have changed.
   void ask_for_nodes() { directory_.probe(); }
 
@@ -50,6 +53,7 @@ class Tunnels {
   Alarm dial_alarm_{thread_.io, [this] { dial_due(); }};
   std::map<Address, std::unique_ptr<Connection>> seed_calls_;
   Instant identify_at_{};
+  LeadersFirst leaders_first_;
   std::map<ShardId, std::weak_ptr<TakeoverWatch>> watches_;
 };
 

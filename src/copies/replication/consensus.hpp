@@ -140,6 +140,8 @@ class Consensus {
   [[nodiscard]] virtual bool is_successor() const { return false; }
   /// It is to stay warm, and then takes over as soon as the leader is late.
   [[nodiscard]] virtual bool is_heir() const { return false; }
+  /// It stands as the heir or in a handover, so it is all but sure to lead within a few syncs.
+  [[nodiscard]] virtual bool stands_unopposed() const { return false; }
   /// For a leader.
   [[nodiscard]] virtual TakeoverCause cause() const { return TakeoverCause::no_leader; }
   /// For that long, neither stand nor help another copy to, unless the leader resigns or its connection

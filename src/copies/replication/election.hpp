@@ -40,6 +40,9 @@ class Election {
   [[nodiscard]] TakeoverCause cause() const { return cause_; }
   /// While it stands as the heir: the copy that agreed to that.
   [[nodiscard]] std::optional<CopyId> seconder() const { return seconder_; }
+  [[nodiscard]] bool stands_unopposed() const {
+    return seconder_ || (candidacy_ && !canvass_ && cause_ == TakeoverCause::handed_over);
+  }
   [[nodiscard]] bool canvassing() const { return canvass_.has_value(); }
   /// It stands in this term, canvasses for the next, or both.
   [[nodiscard]] bool is_campaigning() const { return canvass_ || candidacy_; }

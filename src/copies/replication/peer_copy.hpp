@@ -46,6 +46,7 @@ class PeerCopy final : public Consensus {
   void set_cold(bool cold) override { cold_ = cold; }
   [[nodiscard]] bool is_successor() const override { return successor_; }
   [[nodiscard]] bool is_heir() const override { return is<Voter>() && election_.is_heir(); }
+  [[nodiscard]] bool stands_unopposed() const override { return election_.stands_unopposed(); }
   [[nodiscard]] TakeoverCause cause() const override { return election_.cause(); }
   void be_patient(Duration duration) override { election_.suspend_for(duration); }
   void set_hurried(bool hurried) override { hurried_ = hurried; }

@@ -10,10 +10,6 @@ constexpr std::size_t call_head_bytes = sizeof(CallHead::call) + sizeof(CallWord
 constexpr std::size_t tunnel_lanes = 8;
 /// Most clients never have this much to send, and trying large datagrams would be all of their traffic.
 constexpr std::uint64_t bulk_bytes = small_packet_bytes * 3 / 2;
-/// A tunnel that speaks after so long may be following a takeover, which leaves no time for a repair. So its
-/// first datagrams go twice.
-constexpr Duration standing_by = std::chrono::seconds{2};
-constexpr unsigned datagrams_of_takeover = 6;
 
 }  // namespace
 
@@ -99,7 +95,7 @@ std::optional<Route> Tunnel::write(Bytes& out, Duration now) {
     if (--doubles_ == 0) double_ = {};
     return Route::datagram;
   }
-  if (untried_limit_ > 0 && courier_.held() > bulk_bytes)
+  if (untried_limit_ > 0 && courier_.held() > bulk_bytes && left_to_double_ == 0)
     courier_.set_datagram_limit(std::exchange(untried_limit_, 0), now);
   const std::size_t start = out.size();
   encode(out, id_);
@@ -107,9 +103,8 @@ std::optional<Route> Tunnel::write(Bytes& out, Duration now) {
   if (route == Route::datagram) {
     grow(out, trust::PacketCipher::tag_bytes);
     cipher_.seal(std::span{out}.subspan(start + id_bytes));
-    if (now - std::exchange(written_at_, now) > standing_by) left_after_silence_ = datagrams_of_takeover;
-    if (left_after_silence_ > 0) {
-      --left_after_silence_;
+    if (left_to_double_ > 0) {
+      --left_to_double_;
       doubles_ = std::max(doubles_, 1U);
     }
     if (courier_.take_urgency()) doubles_ = std::max(doubles_, 1U);

@@ -58,6 +58,8 @@ class Tunnel {
   void try_datagrams(std::size_t largest, Duration now);
 
   void send(CallHead head, ByteView body = {}, Duration arrive_by = as_soon_as_may_be);
+  /// For a takeover, which leaves no time to repair a loss.
+  void double_next_datagrams() { left_to_double_ = datagrams_of_takeover; }
 
   /// These two throw DecodeError if the other end has broken the protocol, and the tunnel is then of no more
   /// use. `deliver` may call `send`.
@@ -71,6 +73,8 @@ class Tunnel {
   [[nodiscard]] const Courier& courier() const { return courier_; }
 
  private:
+  static constexpr unsigned datagrams_of_takeover = 12;
+
   void receive(ByteView packet, Route route, Duration now, const Deliver& deliver);
 
   std::uint64_t id_;
@@ -80,8 +84,7 @@ class Tunnel {
   std::size_t untried_limit_ = 0;
   unsigned doubles_ = 0;  // How often the next datagram, or `double_`, is to go again.
   Bytes double_;
-  Duration written_at_ = forever;
-  unsigned left_after_silence_ = 0;  // How many more datagrams go twice.
+  unsigned left_to_double_ = 0;
   /// If every frame needs its last chance they are leaving late, and copies would add to the load.
   Pace tripling_{12, std::chrono::milliseconds{100}};
 };

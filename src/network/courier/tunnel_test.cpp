@@ -109,6 +109,15 @@ TEST_F(TunnelEnds, ADatagramThatIsChangedAnywhereOrCutShortOrReplayedChangesNoth
   EXPECT_THAT(node_.got, testing::ElementsAre(testing::Pair(5, now_)));
 }
 
+TEST_F(TunnelEnds, InATakeoverALossCostsNoTimeEvenIfTheTunnelWasInUse) {
+  tick(0, 6ms, 25ms);
+  run_for(100ms);
+  client_.tunnel.double_next_datagrams();
+  datagram_with(1);
+  run_for(3ms);
+  EXPECT_THAT(node_.got, testing::Contains(testing::Key(1)));
+}
+
 TEST_F(TunnelEnds, AnEndDoesNotTakeItsOwnDatagram) {
   node_.tunnel.send({1}, to_bytes(std::uint32_t{5}));
   Bytes own;
@@ -232,14 +241,6 @@ TEST_F(TunnelEnds, ALostCommandThatNoOtherFollowsComesWithTimeToSpareForAStall) 
     run_for(30ms);
     EXPECT_THAT(client_.got.back(), testing::Pair(20, testing::Le(sent + time_left - spare)));
   }
-}
-
-TEST_F(TunnelEnds, TheFirstDatagramAfterALongSilenceGoesTwice) {
-  run_for(3s);
-  const Bytes first = datagram_with(1);
-  Bytes second;
-  EXPECT_EQ(client_.tunnel.write(second, now_), Route::datagram);
-  EXPECT_EQ(second, first);
 }
 
 TEST_F(TunnelEnds, LargeAndFrequentReadingsNeedNoAcknowledgementsOfTheirOwn) {

@@ -28,6 +28,8 @@ constexpr Duration silence_without_connection = 10s;
 constexpr Duration longest_finish = 2s;
 constexpr Duration silence_at_finish = 300ms;
 
+constexpr std::uint8_t await_takeover_kind =
+    boost::mp11::mp_find<protocol::Request, protocol::AwaitTakeover>::value;
 constexpr std::uint8_t status_kind = boost::mp11::mp_find<protocol::Reply, protocol::ShardStatus>::value;
 constexpr std::uint8_t receipt_kind = boost::mp11::mp_find<protocol::Reply, protocol::Saved>::value;
 
@@ -246,6 +248,7 @@ void EdgeThread::on_client_word(Client& client, CallHead head, ByteView body) {
     on_ping(call);
   } else {
     if (std::ranges::equal(body, SharedPing::detour())) call.shares_pings = false;
+    call.awaits_takeover = !body.empty() && body.front() == await_takeover_kind;
     if (call.is_relaxed) client.tunnel.note_beat(loop_.round_began());
     pass_on(call, body);
   }
@@ -349,6 +352,8 @@ void EdgeThread::on_worker_word(const CallBatch::Word& word, ByteView body) {
     send(*client, {number, CallWord::close}, body);
     return close_call(*client, number);
   }
+  if (call.awaits_takeover) client->tunnel.double_next_datagrams();
+  if (!clock_.is_set()) note_time(body);
   if (call.is_relaxed && body.front() == receipt_kind) {
     hold_receipt(*client, number, body);
   } else {

@@ -58,6 +58,7 @@ class EdgeThread final : public BatchTaker {
     std::optional<Duration> deadline;
     bool is_relaxed = false;
     bool shares_pings = true;
+    bool awaits_takeover = false;
     bool has_pinged = false;  // And has no answer yet.
   };
   using Calls = boost::container::small_flat_map<std::uint32_t, Call, 3>;

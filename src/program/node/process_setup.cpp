@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "base/error.hpp"
+#include "os/descriptor_table.hpp"
 #include "os/forks.hpp"
 #include "storage/followed_folders.hpp"
 
@@ -22,10 +23,7 @@ void prepare_process(const Options& options) {
   ::getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &files);
-  // Once there are threads, whichever makes the kernel enlarge its table of descriptors stands still for tens
-  // of milliseconds. That would be a worker, in the middle of a failover.
-  constexpr rlim_t most_descriptors = 16'384;
-  ::close(::fcntl(STDERR_FILENO, F_DUPFD, static_cast<int>(std::min(files.rlim_cur, most_descriptors) - 1)));
+  os::enlarge_descriptor_table();
 
   if (!options.status_fd) return;
   if (::fcntl(*options.status_fd, F_SETFL, O_NONBLOCK) < 0) {

@@ -202,7 +202,11 @@ struct TakeSeat {
   std::string holder;
 };
 
-/// The answer is a brief ShardStatus, as soon as this copy serves.
+/// The answer is a brief ShardStatus, as soon as this copy serves or is about to.
+struct AwaitTakeover {};
+
+/// The answer is a brief ShardStatus. A copy that is about to serve holds that back until it does, and the
+/// later requests too. If it gives up, it drops them and says NotLeader.
 struct AwaitServing {};
 
 /// Asks a follower to pass all later frames to the leader and back. It says NotLeader once it no longer can.
@@ -214,11 +218,11 @@ struct EditNodes {
   std::optional<NodeList> wanted;
 };
 
-using Request =
-    std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt, Release,
-                 GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards, ForceOff,
-                 GetSettings, ProposeSettings, HoldForSettings, DecideSettings, TakeSeat, AwaitServing,
-                 GetFleet, TellClock, Readmit, EditNodes, PassOn, CutShard, KeepLog, ReadLog, Resend>;
+using Request = std::variant<OpenSession, Publish, CloseSession, Subscribe, Acknowledge, GetStatus, StopAt,
+                             Release, GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards,
+                             ForceOff, GetSettings, ProposeSettings, HoldForSettings, DecideSettings,
+                             TakeSeat, AwaitServing, GetFleet, TellClock, Readmit, EditNodes, PassOn,
+                             CutShard, KeepLog, ReadLog, Resend, AwaitTakeover>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {

@@ -73,7 +73,7 @@ Objection Permit::objection_to(const Request& request, const ShardSpec& shard) c
   // A new kind of request is for operators until it is listed here.
   const auto other = [&]<class Kind>(const Kind&) -> Objection {
     using ForAnyone = boost::mp11::mp_list<Publish, GetProgress, ListShards, CloseSession, Acknowledge,
-                                           GetStatus, AwaitServing, PassOn, TellClock, Resend>;
+                                           GetStatus, AwaitTakeover, AwaitServing, PassOn, TellClock, Resend>;
     if (operates || boost::mp11::mp_contains<ForAnyone, Kind>::value) return std::nullopt;
     return fmt::format("{} is not an operator", holder);
   };

@@ -27,7 +27,8 @@ void Requests::serve(ClientId client, const protocol::Request& request, const pr
           },
           [&](const protocol::Acknowledge& ack) { subscriptions_.acknowledge(client, ack.cursor); },
           [&](const protocol::GetStatus&) { answer(); }, [&](const protocol::Explain&) { answer(); },
-          [&](const protocol::AwaitServing&) { answer(); }, [](const protocol::PassOn&) {},
+          [&](const protocol::AwaitTakeover&) { answer(); }, [&](const protocol::AwaitServing&) { answer(); },
+          [](const protocol::PassOn&) {},
           [&](const protocol::StopAt& stop) {
             stops_.propose(stop);
             parts_.after_commit(std::move(answer));

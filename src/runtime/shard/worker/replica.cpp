@@ -38,7 +38,10 @@ Replica::Replica(const ShardSpec& spec, WorkerAddress self, const ReplicaOptions
           }),
       upkeep_(copy_, consensus_, shelf),
       takeover_(copy_, consensus_, catalog, upkeep_),
-      clients_(copy_, std::bind_front(&Replica::status, this), std::bind_front(&Replica::open_proxy, this)) {
+      clients_(
+          copy_, std::bind_front(&Replica::status, this),
+          [this] { return address_of_leader().value_or(WorkerAddress{none}).node; },
+          std::bind_front(&Replica::open_proxy, this)) {
   if (options.fills_first) filling_.emplace(copy_);
 }
 
@@ -227,6 +230,7 @@ Duration Replica::poll_consensus() {
   const Duration wake = consensus_.poll(copy_.monotonic());
   follow_holders();
   step_down_if_deposed();
+  clients_.follow_election(consensus_);
   return wake;
 }
 
@@ -250,8 +254,11 @@ bool Replica::take_over() {
 Duration Replica::release() {
   upkeep_.take(leader_->settings().logged());
   wind_down_if_last();  // Its heirs may have left since.
-  const Duration wait = leader_->release();
-  if (!clients_.is_serving() && leader_->serving()) clients_.start_serving();
+  Duration wait = leader_->release();
+  if (!clients_.is_serving() && leader_->serving()) {
+    clients_.start_serving(*leader_);
+    wait = {};
+  }
   if (leader_->failure()) {
     halt(std::string{*leader_->failure()});
   } else if (leader_->wants_replay()) {
@@ -268,7 +275,7 @@ void Replica::review_handback(Duration now) {
   const bool has_room =
       2 * (busy - std::exchange(busy_at_review_, busy)) < now - std::exchange(reviewed_at_, now);
   const bool stays = has_room && consensus_.cause() == TakeoverCause::leader_late;
-  consensus_.delay_handback({clients_.time_to_redial(), stays ? after_stall : Duration{}});
+  consensus_.delay_handback({clients_.time_to_redial(!has_room), stays ? after_stall : Duration{}});
 }
 
 void Replica::inspect(Duration now) {
