@@ -69,6 +69,20 @@ TEST_F(HotHeir, MissesNoTickWhenANodeSendsEverythingLateForThreeSeconds) {
   expect_every_tick_on_time(30s);
 }
 
+TEST_F(HotHeir, OfANodesSecondShardIsNotOnTheThreadThatWouldGetItsFirst) {
+  const NodeId burdened = relay.status_of("adder").heir;
+  relay.isolate(home);
+  relay.run_for(1s);
+  relay.heal();
+  relay.run_for(3s);
+  std::vector<NodeId> heirs;
+  for (const char* federate : {"counter", "adder", "recorder"}) {
+    const protocol::ShardStatus status = relay.status_of(federate);
+    if (status.leader == burdened) heirs.push_back(status.heir);
+  }
+  EXPECT_THAT(heirs, testing::UnorderedElementsAre((burdened + 1) % 3, (burdened + 2) % 3));
+}
+
 TEST_F(HotHeir, KeepsTheShardUntilEvenOneClientHasHadTimeToDialTheRestartedNode) {
   const ShardId shard = relay.find("adder").shard;
   const NodeId heir = relay.status_of("adder").heir;

@@ -103,6 +103,13 @@ std::optional<WorkerAddress> Replica::address_of_leader() const {
   return spec_.copies[*leader];
 }
 
+bool Replica::inherits_ahead_of(const Replica& other) const {
+  if (!consensus_.is_heir() || (other.consensus_.is_heir() && other.spec_.id <= spec_.id)) return false;
+  const std::optional<WorkerAddress> own = address_of_leader();
+  const std::optional<WorkerAddress> its = other.address_of_leader();
+  return own && its && own->node == its->node;
+}
+
 bool Replica::open_proxy(ClientId client, const protocol::Permit& permit) {
   const std::optional<WorkerAddress> leader = address_of_leader();
   return leader && proxy_.open(client, *leader, permit);

@@ -68,7 +68,9 @@ class Replica {
   [[nodiscard]] bool is_far_behind() const { return leader_ && leader_->is_far_behind(); }
   /// Whether any shard that this thread leads is far behind.
   void set_hurried(bool hurried);
-  /// Whether any of them is a guest.
+  /// Whether this copy would get its shard in the same failure as `other`, and has the better claim to.
+  [[nodiscard]] bool inherits_ahead_of(const Replica& other) const;
+  /// Whether the thread leads a guest, or would get another along with this shard.
   void set_has_guest(bool has_guest) { consensus_.set_has_guest(has_guest); }
 
   /// Adds its signs of life, to be repeated for at most that long.

@@ -198,7 +198,11 @@ bool Worker::use_spare_time() {
       std::ranges::any_of(replicas_, [](const auto& each) { return each.second->is_guest(); });
   for (auto& [shard, replica] : replicas_) {
     replica->set_hurried(hurried);
-    replica->set_has_guest(has_guest);
+    // A node's shards fail together, and one thread may have no room for two of them.
+    const auto comes_first = [&own = *replica](const auto& each) {
+      return each.second->inherits_ahead_of(own);
+    };
+    replica->set_has_guest(has_guest || std::ranges::any_of(replicas_, comes_first));
     worked |= replica->catch_up(heard_);
     presence_.show_if_turn_is_long();
   }
