@@ -44,8 +44,11 @@ void Detours::on_peer_frame(WorkerAddress from, ByteView frame) {
   if (frame.empty() || frame.front() != detour_mark) return receiver_.on_peer_frame(from, frame);
   Label label;
   decode(frame, label);
-  if (label.far.node == station_.node || !station_.nodes.get()->has(label.far))
-    throw DecodeError("a detour names none of the cluster's other workers");
+  if (label.far.node == station_.node) throw DecodeError("a detour names the node that it was sent to");
+  if (!station_.nodes.get()->has(label.far)) {
+    if (label.leg == Label::Leg::first) refuse(from, label.far, flow_of_(frame));
+    return station_.met_unknown_node();
+  }
   if (label.leg == Label::Leg::first) return pass_on(from, label.far, frame);
   if (label.leg == Label::Leg::second) return receiver_.on_peer_frame(label.far, frame);
   Way& way = ways_[label.far];
@@ -57,7 +60,11 @@ void Detours::pass_on(WorkerAddress from, WorkerAddress to, ByteView frame) {
   const Flow flow = flow_of_(frame);
   PeerLink& onward = link_to_(to);
   onward.send(flow, labelled(Label::Leg::second, from), std::make_shared<const Bytes>(copy_of(frame)));
-  if (onward.is_failing()) link_to_(from).send(flow, labelled(Label::Leg::refusal, to), nullptr);
+  if (onward.is_failing()) refuse(from, to, flow);
+}
+
+void Detours::refuse(WorkerAddress from, WorkerAddress to, Flow flow) {
+  link_to_(from).send(flow, labelled(Label::Leg::refusal, to), nullptr);
 }
 
 void Detours::on_peer_connected(WorkerAddress peer) {

@@ -45,6 +45,7 @@ class Detours final : public Receiver {
 
   PeerLink* choose(WorkerAddress to);
   void pass_on(WorkerAddress from, WorkerAddress to, ByteView frame);
+  void refuse(WorkerAddress from, WorkerAddress to, Flow flow);
 
   const Station& station_;
   Receiver& receiver_;

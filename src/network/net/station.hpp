@@ -29,7 +29,7 @@ struct Station {
   std::function<void(const std::string&)> warn;
   /// A link was refused, since the peer's wall clock reads that now, give or take the bound.
   std::function<void(NodeId, Time wall, Duration bound)> met_far_clock = [](NodeId, Time, Duration) {};
-  /// A node has called that `nodes` lacks, so there may be a later list.
+  /// A node that `nodes` lacks has called or was named, so there may be a later list.
   std::function<void()> met_unknown_node = [] {};
   std::shared_ptr<trust::Credentials> credentials;  // These two are null on a node without certificates.
   std::shared_ptr<Dialer> dialer;

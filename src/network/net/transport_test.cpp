@@ -142,6 +142,43 @@ TEST_F(Network, FramesBetweenShardsGoRoundABrokenPath) {
   EXPECT_THAT(node(2).frames, IsEmpty());
 }
 
+/// Node 2 has just been added, and the path between it and node 0 is broken.
+class NewNodeBehindABrokenPath : public Network {
+ protected:
+  void learn(NodeId node_id, bool of_new_node) {
+    Cluster believed = cluster_;
+    if (node_id != 1) believed.nodes[2 - node_id].port = silent_.local_endpoint().port();
+    if (!of_new_node) believed.nodes.pop_back();
+    node(node_id).station.nodes.set(NodeMap{believed});
+  }
+
+  void expect_detour_once_it_is_known(NodeId unaware, NodeId from, NodeId to) {
+    bool asks_for_list = false;
+    node(unaware).station.met_unknown_node = [&] { asks_for_list = true; };
+    for (const NodeId each : {0, 1, 2}) learn(each, each != unaware);
+    connect(from, 1);
+    const auto complains = testing::Contains(testing::HasSubstr("malformed"));
+    run_until([&] {
+      node(from).send(to, "parcel");
+      return asks_for_list || testing::Value(node(unaware).warnings, complains);
+    });
+    ASSERT_THAT(node(unaware).warnings, testing::Not(complains));
+    EXPECT_THAT(node(to).frames, IsEmpty());
+    learn(unaware, true);
+    run_until([&] {
+      node(from).send(to, "parcel");
+      return !node(to).frames.empty();
+    });
+    EXPECT_THAT(node(to).frames, testing::Each(fmt::format("{}.0: parcel", from)));
+  }
+
+  Tcp::acceptor silent_{io_, {asio::ip::address_v4::loopback(), 0}};
+};
+
+TEST_F(NewNodeBehindABrokenPath, TheThirdNodeAsksForTheList) { expect_detour_once_it_is_known(1, 0, 2); }
+
+TEST_F(NewNodeBehindABrokenPath, TheReceiverAsksForTheList) { expect_detour_once_it_is_known(0, 2, 0); }
+
 TEST_F(Network, NoFrameGoesRoundARefusal) {
   connect(0, 2);
   connect(1, 2);
