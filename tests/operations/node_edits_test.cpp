@@ -165,6 +165,34 @@ TEST_F(EditedNodes, ANewNodeThatLostPowerAsItMadeItsFolderMakesItAgain) {
   EXPECT_GT(copies_on(3), 0);
 }
 
+TEST_F(EditedNodes, ANodeThatWaitsToBeAddedOutlastsAnApplyWithAStop) {
+  begin(3);
+  edit({3}, {});
+  start_host(3);
+  nodes_[3]->await_text("waits to be added");
+  write("books.toml", fmt::format("module = \"{}\"\n{}subscriber.audit.from = \"ledger.balance\"\n", module_,
+                                  three_ledgers));
+  Program& change = start({"apply", "books.toml", "--cluster=cluster-of-0.toml", "--stop", "--timeout=60s"});
+  ASSERT_EQ(change.exit_code(), 0) << change.out() << change.err();
+  ASSERT_NO_FATAL_FAILURE(apply()) << nodes_[3]->err();
+  await_health();
+  EXPECT_GT(copies_on(3), 0);
+}
+
+TEST_F(EditedNodes, ANodeThatWaitsToBeAddedOutlastsAnOutage) {
+  begin(3);
+  edit({3}, {});
+  start_host(3);
+  nodes_[3]->await_text("waits to be added");
+  for (const NodeId node : {0, 1, 2}) kill_node(node);
+  nodes_[3]->await_text("no node answers");
+  ASSERT_THAT(nodes_[3]->err(), HasSubstr("goes on waiting"));
+  for (const NodeId node : {0, 1, 2}) start_host(node);
+  apply();
+  await_health();
+  EXPECT_GT(copies_on(3), 0);
+}
+
 TEST_F(EditedNodes, ALostNodeThatIsRetiredIsGoneForGood) {
   begin(4);
   charge(*connect().publisher(), 1, 3);

@@ -197,6 +197,8 @@ std::optional<protocol::Explanation> Operator::explain(ShardId shard, NodeId lea
   return answer_to<protocol::Reply, protocol::Explanation>(errands[0]);
 }
 
+bool Operator::is_outdated() const { return hub_->is_outdated(); }
+
 protocol::StoredPlan Operator::fetch_plan() { return hub_->fetch_plan(); }
 
 KnownNodes Operator::fetch_nodes() { return hub_->fetch_nodes(); }

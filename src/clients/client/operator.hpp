@@ -43,6 +43,9 @@ class Operator {
   /// Nothing if that node does not lead the shard, or does not answer.
   std::optional<protocol::Explanation> explain(ShardId shard, NodeId leader, const protocol::Explain& asked);
 
+  /// A request has found that the federation was changed in a stop, so that only a new Operator can reach it.
+  [[nodiscard]] bool is_outdated() const;
+
   protocol::StoredPlan fetch_plan();
   KnownNodes fetch_nodes();
   /// From the first node within reach that offers it.

@@ -35,6 +35,7 @@ class RunningFederation {
   }
 
   [[nodiscard]] const folder::Identity& identity() const { return identity_; }
+  [[nodiscard]] bool is_outdated() const { return operator_.is_outdated(); }
 
   /// `none` if it has no node of that name yet.
   NodeId look_up() {
@@ -107,6 +108,49 @@ class RunningFederation {
   KnownNodes known_;
 };
 
+/// Once it has reached the federation, it waits through any stop, change or outage of that.
+class Newcomer {
+ public:
+  Newcomer(const Options& options, const Cluster& filed)
+      : options_(options), filed_(filed), federation_(std::make_unique<RunningFederation>(options, filed)) {}
+
+  void join() {
+    std::optional<bool> is_new = ask();
+    for (; !is_new.has_value(); is_new = ask()) std::this_thread::sleep_for(std::chrono::milliseconds{200});
+    if (*is_new) federation_->make_folder(node_);
+  }
+
+ private:
+  /// Whether it is new. Nothing if it must wait.
+  std::optional<bool> ask() try {
+    if (!federation_) federation_ = std::make_unique<RunningFederation>(options_, filed_);
+    node_ = federation_->look_up();
+    if (node_ == none) {
+      say("waits to be added by `tagwarden apply`, with a cluster file that has it");
+      return std::nullopt;
+    }
+    const std::optional<bool> is_new = federation_->is_new(node_);
+    if (!is_new.has_value())
+      say("waits for its shards to have leaders, which can say whether it is new. If it has lost its disk, "
+          "use `tagwarden init --replace`");
+    return is_new;
+  } catch (const ClientError& error) {
+    if (!federation_ || !federation_->is_outdated()) say(fmt::format("goes on waiting: {}", error.what()));
+    federation_.reset();
+    return std::nullopt;
+  }
+
+  void say(const std::string& state) {
+    if (std::exchange(said_, state) != state) fmt::print(stderr, "{} {}\n", options_.name, state);
+  }
+
+  const Options& options_;
+  const Cluster& filed_;
+  std::unique_ptr<RunningFederation> federation_;
+  NodeId node_ = none;
+  std::string said_;
+};
+
 }  // namespace
 
 void join_if_new(const Options& options) try {
@@ -114,25 +158,7 @@ void join_if_new(const Options& options) try {
   if (!storage::is_vacant(path) && !is_half_made(path)) return;
   const Cluster filed = config::read_cluster(options.cluster);
   if (filed.find(options.name) == none || filed.nodes.size() < replication::max_copies) return;
-  RunningFederation federation{options, filed};
-  NodeId node = federation.look_up();
-  if (node == none)
-    fmt::print(stderr, "{} waits to be added by `tagwarden apply`, with a cluster file that has it\n",
-               options.name);
-  for (; node == none; node = federation.look_up())
-    std::this_thread::sleep_for(std::chrono::milliseconds{200});
-  std::optional<bool> is_new = federation.is_new(node);
-  if (!is_new.has_value())
-    fmt::print(stderr,
-               "{} waits for its shards to have leaders, which can say whether it is new. If it has lost its "
-               "disk, use `tagwarden init --replace`\n",
-               options.name);
-  while (!is_new.has_value()) {
-    std::this_thread::sleep_for(std::chrono::milliseconds{200});
-    federation.look_up();
-    is_new = federation.is_new(node);
-  }
-  if (*is_new) federation.make_folder(node);
+  Newcomer{options, filed}.join();
 } catch (const ClientError& error) {
   throw Error("{}. A new node needs none, but must reach one in its cluster file: {}",
               describe_missing_folder(options.data / options.name), error.what());
