@@ -161,6 +161,26 @@ TEST_F(Backups, OutlastsTheLossOfANodeAndAKilledOneLeavesTheEarlierFile) {
   expect_balances(*connect().subscribe<Balance>({.durable = "books"}), 1, 30'000);
 }
 
+TEST_F(Backups, BeginsAgainAfterAnApplyWithAStop) {
+  launch(3, billed_seats);
+  charge(*connect().publisher(), 1, 30'000);
+  Program& backup = command({"backup", "monday", "--rate=200kB", "--timeout=90s"});
+  backup.await_text("shards at");
+  backup.signal(SIGSTOP);
+  write("books.toml", fmt::format("module = \"{}\"\n{}subscriber.audit.from = \"ledger.balance\"\n", module_,
+                                  billed_seats));
+  Program& apply = command({"apply", "books.toml", "--stop", "--timeout=90s"});
+  EXPECT_EQ(apply.exit_code(), 0) << apply.out() << apply.err();
+  charge(*connect().publisher(), 30'001, 30'003);
+  backup.signal(SIGCONT);
+  ASSERT_EQ(backup.exit_code(), 0) << backup.err();
+  EXPECT_THAT(backup.err(), HasSubstr("the backup begins again"));
+  lose_every_node();
+  restore();
+  run_all();
+  expect_balances(*connect().subscribe<Balance>({.durable = "books"}), 1, 30'003);
+}
+
 TEST_F(Backups, HasTheSettingsAndTheCodeThatWereApplied) {
   module_ = TERMINAL_MODULE;
   launch(3, terminal::File{.budget = "900ms"}.text());

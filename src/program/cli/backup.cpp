@@ -48,12 +48,8 @@ std::string extent_of_backup(const backup::Head& head) {
                      to_text(head.whole_until()), utc_of_backup(head), to_text(head.tag()));
 }
 
-void take_backup(const BackupOptions& options) {
-  constexpr std::uint64_t least_rate = 1'000;
-  const std::uint64_t rate = parse_size(options.rate);
-  if (rate < least_rate) throw Error("--rate must be 1kB or more");
-  backup::Writer file{options.file};
-  client::Operator federation = options.connect.as_operator();
+backup::Head copy_generation(client::Operator& federation, backup::Writer& file, std::uint64_t rate,
+                             Duration patience) {
   protocol::StoredPlan plan = federation.fetch_plan();
   backup::Head head{node::parse_ticket(plan.ticket), std::move(plan.file), federation.fetch_nodes().list};
   const auto fetch_code = [&](CodeId code) {
@@ -65,12 +61,34 @@ void take_backup(const BackupOptions& options) {
   RunningLeaders leaders{federation};
   if (const auto trouble = backup::take(leaders, head, file,
                                         {.shards = static_cast<ShardId>(federation.outline().shards.size()),
-                                         .patience = options.connect.timeout(),
+                                         .patience = patience,
                                          .bytes_per_second = rate,
                                          .draw = random_number,
                                          .fetch_code = fetch_code,
-                                         .progress = remark}))
+                                         .progress = remark,
+                                         .is_outdated = [&] { return federation.is_outdated(); }}))
     throw Unavailable("no backup was made: " + *trouble);
+  return head;
+}
+
+backup::Head copy_federation(const ConnectOptions& connect, backup::Writer& file, std::uint64_t rate) {
+  while (true) {
+    client::Operator federation = connect.as_operator();
+    try {
+      return copy_generation(federation, file, rate, connect.timeout());
+    } catch (const std::runtime_error&) {
+      if (!federation.is_outdated()) throw;
+    }
+    remark("the federation was stopped and changed meanwhile, so the backup begins again");
+  }
+}
+
+void take_backup(const BackupOptions& options) {
+  constexpr std::uint64_t least_rate = 1'000;
+  const std::uint64_t rate = parse_size(options.rate);
+  if (rate < least_rate) throw Error("--rate must be 1kB or more");
+  backup::Writer file{options.file};
+  const backup::Head head = copy_federation(options.connect, file, rate);
   const std::uint64_t bytes = file.finish();
   nlohmann::ordered_json json{{"file", options.file.string()}, {"bytes", bytes}};
   json.update(describe_backup(head));

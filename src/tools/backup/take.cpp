@@ -199,6 +199,7 @@ std::optional<std::string> take(apply::Leaders& leaders, Head& head, Writer& fil
       attempt.copy_to(file);
       return std::nullopt;
     } catch (const Setback& setback) {
+      if (options.is_outdated()) return setback.what();
       attempt.release();
       if (!head.cuts.empty() && ++lost_cuts < most_lost_cuts)
         give_up_at = later_by(leaders.monotonic(), options.patience);

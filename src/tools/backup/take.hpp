@@ -17,6 +17,8 @@ struct TakeOptions {
   /// Gives a module's files, or none if no node keeps it.
   std::function<std::vector<folder::CodeBundle::File>(CodeId)> fetch_code;
   change::Progress progress = [](const std::string&) {};
+  /// Whether `leaders` are those from before a change, so that no further try can help.
+  std::function<bool()> is_outdated = [] { return false; };
 };
 
 /// Cuts the federation, fills in `head.cuts`, and writes all but the file's end. Returns why it gave up, if
