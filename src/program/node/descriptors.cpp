@@ -18,17 +18,17 @@ constexpr std::size_t for_link = 4;    // TCP and UDP, twice while one connectio
 constexpr std::size_t for_page = 160;  // Its server keeps to 128 connections.
 constexpr std::size_t brief_calls_at_once = 128;
 
-/// A stop stays connected to each shard's leader, and the page to each node. Their other calls take turns.
-std::size_t for_own_calls(const Cluster& cluster, bool has_page) {
+}  // namespace
+
+// A stop stays connected to each shard's leader, and the page to each node. Their other calls take turns.
+std::size_t descriptors_for_own_calls(const Cluster& cluster, bool has_page) {
   std::size_t calls = 2 * std::min(cluster.nodes.size(), brief_calls_at_once);
   for (const NodeSpec& node : cluster.nodes) calls += node.threads + 1 + (has_page ? 1 : 0);
   return calls;
 }
 
-}  // namespace
-
-net::CallerLimits room_for_callers(const NodeMap& nodes, NodeId self, std::span<const ShardSpec> shards,
-                                   const StopPlan& stops) {
+std::size_t own_descriptors(const NodeMap& nodes, NodeId self, std::span<const ShardSpec> shards,
+                            const StopPlan& stops) {
   const Cluster& cluster = nodes.cluster();
   const std::size_t roots = std::min<std::size_t>(cluster.nodes.size(), shard::RelayTree::roots);
   std::set<std::pair<std::uint32_t, WorkerAddress>> links;
@@ -52,12 +52,16 @@ net::CallerLimits room_for_callers(const NodeMap& nodes, NodeId self, std::span<
   const NodeSpec& node = cluster.nodes[self];
   const std::size_t relayed_for = (node.threads + 1) * std::min<std::size_t>(cluster.nodes.size() - roots,
                                                                              shard::RelayTree::most_children);
-  const std::size_t own = for_process + for_worker * (node.python_worker() + 1) + for_copy * shards.size() +
-                          for_link * (links.size() + relayed_for) +
-                          for_own_calls(cluster, node.web_port != 0) + (node.web_port != 0 ? for_page : 0);
+  return for_process + for_worker * (node.python_worker() + 1) + for_copy * shards.size() +
+         for_link * (links.size() + relayed_for) + descriptors_for_own_calls(cluster, node.web_port != 0) +
+         (node.web_port != 0 ? for_page : 0);
+}
+
+net::CallerLimits room_for_callers(const NodeMap& nodes, NodeId self, std::span<const ShardSpec> shards,
+                                   const StopPlan& stops) {
   rlimit files{};
   ::getrlimit(RLIMIT_NOFILE, &files);
-  return net::CallerLimits::within(files.rlim_cur, own);
+  return net::CallerLimits::within(files.rlim_cur, own_descriptors(nodes, self, shards, stops));
 }
 
 }  // namespace tw::node
