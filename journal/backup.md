@@ -59,3 +59,8 @@ This was not shown to be nothing. The host was shared, with a load of 26 to 50 o
 | 300 | 99.799%, 99.999% | 93.926%, 100.000% |
 
 In the best pair, the 99.9th percentile of the lag was 29.9 ms with backups and 28.2 ms without.
+
+## A change in a stop
+
+An `apply --stop` ended a backup with "start the client again", since a client's numbers hold for one generation. The cut cannot be carried over either, because the logs and the plan are new. So the backup connects afresh and begins again.
+There is no limit on how often, since each time takes another act of an operator.

@@ -85,12 +85,28 @@ These are single runs on one box with a load of 40 to 400, so the caller's CPU s
 | 256 and 256, before | 2.9 and 1.5 s (0.4) | 19.5 and 4.1 s (0.8) | Called off after 24 s (5.5) |
 | 256 and 512, after | 2.1 s (0.3) | 3.6 and 2.2 s (0.9) | 4.3 s (1.7) |
 
-The 19.5 s was not traced. The cost is nearly all handshakes. At scale 10 `status` would make 1,000 of them in 32 rounds, `apply` 2,130 and `stop` 3,130, which is 1.2 to 3.8 CPU seconds. `apply` also reads the whole federation, which was not timed at that size.
+The cost is nearly all handshakes. At scale 10 `status` would make 1,000 of them in 32 rounds, `apply` 2,130 and `stop` 3,130, which is 1.2 to 3.8 CPU seconds. `apply` also reads the whole federation, which was not timed at that size.
 `status` printed 58 lines, and 104 with 41 nodes down, since each of its lists ends at 20.
 
 - **A slow stop made itself slower.** After 100 ms without an answer it called a shard's other copies, and after a second its spares. Against 1,000 mock shards that take 5 ms for each call, it made 12,546 calls and gave up after 84 s. A call now has 1 ms for each shard of the cluster before the next is made, and that stop completes in 10 s. Small clusters wait no longer than before.
 - **`apply` made a new call at each stage.** With a common tag that is four or more for a shard, one of them within the half second that the first proposal allows. The connections now stay: the last row made 769 calls.
 - **Each survey of `apply` waited its whole timeout for a silent node,** and new code takes many surveys. A shorter timeout would have dropped nodes that are only slow. It now waits 0.4 s for a node that says nothing at all, if a leader has gone on without it or it missed the last survey.
+
+The 19.5 s was not traced, and what follows is from reading the code. `apply` waits on no timer of 15 s. Only links between workers close when idle, and the next frame opens one again at once.
+The likeliest cause is the common tag. It is proposed 1, 2, 4 and then 8 s ahead, the shards get half of that to agree, and `apply` then sleeps until the tag. So three misses cost 10.5 s, and more when a round of new handshakes overruns its time, as was likely before the connections stayed.
+A survey that waits its 10 s for one node, with two misses, would give the same sum. `apply` prints nothing of either, and a node that has only just fallen silent can still cost a survey its whole timeout.
+
+## A coordinator's open files
+
+On 1,000 nodes with one thread each, a node keeps 2,256 files for its own calls. These are the most connections that a stop had at once, to 1,000 mock shards with three copies.
+
+| The shards | Connections |
+|---|---|
+| Answer, and change leaders at one request in 50 | 1,062 |
+| Take calls, and answer no request | 5,816 and 5,761 |
+
+The second is a known issue. A search has up to two calls to each copy, and with five spares for a shard that would be 16. A cap over all shards would let the silent ones starve the search for the others, unless they took turns, and that was not built.
+A node's part of the plan does not give the number of shards, so it reckons one for each worker. Slow, pinned or Python federates on every node would make more, which was not measured.
 
 ## Summaries
 

@@ -46,3 +46,10 @@ A later seed cut all power and wiped a node that held another copy than its plan
 
 **The port**, once, at scale 0.05 on 4 nodes for 60 s, with `--changes --verify`. The machine was overloaded by other work, and logs were in memory. Adding a node took 6.7 s and retiring one 3.7 s, with 8 moves in all and no violation.
 99.999% of the brake decisions were on time, and the only 6 timeouts came before the first edit.
+
+## Found on separate machines
+
+A node that waited to be added held one client, and exited at its first error: after every `apply --stop`, and when no node answered for 5 s. It now connects afresh. Only its first call may still end it, since that is how a wrong cluster file or a missing disk shows.
+
+A node called a detour malformed, 39 ms before it got the list with the node that the detour named. That cost a warning and the frame, but no connection. It now asks for the list, and a third node refuses, so that the sender tries another.
+By reading, no other frame between workers is judged so. A call from an unknown node is refused on purpose, and is made again within a second. A client with certificates likewise refuses a node that it has not heard of, until one that it knows gives it the list.
