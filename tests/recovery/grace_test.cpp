@@ -127,6 +127,16 @@ connect = [{ from = "counter.count", to = "filter.raw" }, { from = "filter.count
     EXPECT_LT(overrun.held, 20ms) << to_text(overrun.tag);
 }
 
+TEST(Grace, IsOneHopWhileABudgetCanStillBeMet) {
+  order::Grace grace{4ms};
+  const order::Input input{};
+  grace.take_over(1020ms);
+  grace.listen_from(1023ms);
+  EXPECT_EQ(grace.deadline(input, 1000ms, 17ms, 1023ms, 17ms), 1027ms);
+  EXPECT_EQ(grace.deadline(input, 900ms, 17ms, 1023ms, 17ms), 1035ms);
+  EXPECT_EQ(grace.deadline(input, 1000ms, 17ms, 1023ms), 1035ms);
+}
+
 TEST(Grace, LastsWhileASenderAdvancesForOneMaxwaitAtMost) {
   order::Grace grace{4ms};
   order::Input silent;

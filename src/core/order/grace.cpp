@@ -9,7 +9,8 @@ void Grace::thaw(Time now, Duration frozen_for) {
   thaws_.push_back({now, frozen_for});
 }
 
-Time Grace::extend(Time usual, const Input& input, Time event, Duration wait, Time now) {
+Time Grace::extend(Time usual, const Input& input, Time event, Duration wait, Time now,
+                   Duration latest_start) {
   Time end = usual;
   const auto allow = [&](Time from, Duration most, Time listening) {
     if (event >= from || later_by(from, most) <= end) return;
@@ -19,7 +20,12 @@ Time Grace::extend(Time usual, const Input& input, Time event, Duration wait, Ti
                            : later_by(std::max(listening, last_advance(input, now)), hearing_);
     end = std::max(end, std::min(later_by(from, most), heard));
   };
-  allow(taken_over_, wait, listening_from_);
+  // After a quick takeover a budget can still be met, unless all wait for one sender that has failed too.
+  const bool has_budget_left =
+      latest_start != forever && listening_from_ - hearing_ < later_by(event, latest_start);
+  const Duration to_hear_most =
+      has_budget_left ? listening_from_ - taken_over_ + hearing_ / hops_to_hear : wait;
+  allow(taken_over_, std::min(wait, to_hear_most), listening_from_);
   // Senders on the same host were frozen too. Only the freezes on either side of the usual deadline count, or
   // each grace could end in the next freeze, for ever.
   const auto allow_after = [&](const Thaw& thaw) {

@@ -21,10 +21,11 @@ class Grace {
   void end_stop(Time now) { stop_ended_ = now; }
   void thaw(Time now, Duration frozen_for);
 
-  /// For an input that has `wait` for an event at that time.
-  Time deadline(const Input& input, Time event, Duration wait, Time now) {
+  /// For an input that has `wait` for an event at that time. `latest_start` is its federate's.
+  Time deadline(const Input& input, Time event, Duration wait, Time now, Duration latest_start = forever) {
     const Time usual = later_by(std::max(event, stop_ended_), wait);
-    return event < last_outage_ && usual != forever ? extend(usual, input, event, wait, now) : usual;
+    return event < last_outage_ && usual != forever ? extend(usual, input, event, wait, now, latest_start)
+                                                    : usual;
   }
   /// That it is known further is no sign of its sender.
   void note_timeout(const Input& input);
@@ -41,7 +42,7 @@ class Grace {
     Time since{};
   };
 
-  Time extend(Time usual, const Input& input, Time event, Duration wait, Time now);
+  Time extend(Time usual, const Input& input, Time event, Duration wait, Time now, Duration latest_start);
   Time last_advance(const Input& input, Time now);
 
   Duration hearing_;

@@ -39,7 +39,7 @@ Time Waits::deadline(std::uint32_t federate, const Input& input, Tag event) {
   if (input.reply && !member.open && input.is_silent_since_timeout() && wait != forever) return event.time;
   if (wait != forever && input.is_silent_since_timeout() && is_long_silent(federate, input, event))
     return event.time;
-  return grace_.deadline(input, event.time, wait, recorder_.now());
+  return grace_.deadline(input, event.time, wait, recorder_.now(), member.latest_start);
 }
 
 bool Waits::satisfied(std::uint32_t federate, Tag event) {
