@@ -104,10 +104,13 @@ std::optional<WorkerAddress> Replica::address_of_leader() const {
 }
 
 bool Replica::inherits_ahead_of(const Replica& other) const {
-  if (!consensus_.is_heir() || (other.consensus_.is_heir() && other.spec_.id <= spec_.id)) return false;
+  if (!consensus_.is_heir() || &other == this) return false;
   const std::optional<WorkerAddress> own = address_of_leader();
   const std::optional<WorkerAddress> its = other.address_of_leader();
-  return own && its && own->node == its->node;
+  if (!own || !its || own->node != its->node) return false;
+  // Two heirs take turns to give way, since only one of their shards may have another follower with room.
+  const bool is_lower_ahead = copy_.monotonic() / std::chrono::seconds{1} % 2 == 0;
+  return !other.consensus_.is_heir() || (spec_.id < other.spec_.id) == is_lower_ahead;
 }
 
 bool Replica::open_proxy(ClientId client, const protocol::Permit& permit) {
