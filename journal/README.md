@@ -31,6 +31,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [The list of nodes](node-list.md) | How is a node added or retired without a new plan? |
 | [Failover](failover.md) | How does a follower get ready within 100 ms? |
 | [The heir](heir.md) | How is a late leader replaced within the slack, with no storm of false alarms? |
+| [The last misses](last-misses.md) | Why did a takeover or a planned change still cost a few decisions? |
 | [Backlog](backlog.md), [the quota](quota.md) | Where do messages wait, and what bounds them? |
 | [Overtaking](overtaking.md), [catching up](catching-up.md), [overload](overload.md) | How does live work go on behind an outage, or under too much load? |
 | [Coming back](coming-back.md) | How does a pinned node make up for ten seconds within one? |

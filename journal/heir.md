@@ -111,7 +111,7 @@ The p99.9 also rose from 9 to 10 ms on a single node, and from 12 to 13 ms in on
 
 ## What is left
 
-- **Clients need more time than the budget leaves.** They hear of the new leader only once it serves, and then open their sessions and send again. That costs about two ticks of the shard's vehicles.
+- **Clients on a radio need about all the time that the budget leaves**, [even when they follow during the vote](last-misses.md).
 - **A large shard's backlog.** It has two or three ticks to make up, and each takes 3 to 5 ms.
 - One handback stood for 36 ms in a traced run. A successor could pass for warm while it waited for its disk, and could drop its replay in mid-handover. Both are mended, but neither was shown to be that cause.
 - Of 4,000 fresh seeds of `RandomFaults` with heirs, none lost an entry. Seed 900921, with quick repairs, ended with two copies stuck in recovery, one of which doubted the other's log. It had [nothing to do with heirs](vacancy.md#stalls-that-were-traced).
