@@ -21,7 +21,10 @@ class GovernedPriority {
     const auto [realtime, rest] = governor_.account(working, sleeping);
     if (std::exchange(is_raised_, realtime) != realtime)
       set_priority(realtime ? Priority::worker : Priority::normal);
+    if (rest == Duration{}) return;
+    const auto end = std::chrono::steady_clock::now() + rest;
     std::this_thread::sleep_for(rest);
+    governor_.credit(std::chrono::steady_clock::now() - end);
   }
 
  private:

@@ -15,8 +15,11 @@ namespace tw::os {
 namespace {
 
 constexpr Duration window = std::chrono::milliseconds{100};
-/// A normal thread is starved if it gets less in a window. A worker's rests alone do not give it that much.
-constexpr Duration least_normal_work = window / 10;
+/// On a busy host any normal thread waits for a window now and then, and a worker that is lowered for that
+/// loses its shard.
+constexpr int windows_per_probe = 5;
+/// A normal thread is starved if it gets less in those. A worker's rests alone do not give it that much.
+constexpr Duration least_normal_work = windows_per_probe * window / 10;
 /// A worker rests for one part in so many. Otherwise the kernel's own threads on that processor would starve,
 /// or the kernel would stop it for 50 ms in each second.
 constexpr int work_per_rest = 16;
@@ -71,15 +74,18 @@ void PriorityGovernor::end_window() {
   const bool is_saturated = sleeping_ <= total / (realtime_ ? 20 : 10);
   working_ = sleeping_ = {};
   const bool probe_ended = probe_.valid() && probe_.wait_for(Duration{}) == std::future_status::ready;
-  if (probe_ended) probe_ = {};
+  const bool is_judged = windows_to_verdict_ == 1;
+  windows_to_verdict_ = std::max(windows_to_verdict_ - 1, 0);
   if (!is_saturated) {
     realtime_ = true;
-  } else if (!realtime_ || (is_probing_ && !probe_ended)) {
+    windows_to_verdict_ = 0;
+  } else if (!realtime_ || (is_judged && !probe_ended)) {
     const Duration before = std::exchange(idle_before_, host_.idle_time());
     realtime_ = !realtime_ && idle_before_ - before > total / 2;
   }
-  is_probing_ = is_saturated && realtime_;
-  if (is_probing_ && !probe_.valid()) probe_ = host_.start_probe(least_normal_work);
+  if (!is_saturated || !realtime_ || windows_to_verdict_ > 0) return;
+  windows_to_verdict_ = windows_per_probe;
+  if (probe_ended || !probe_.valid()) probe_ = host_.start_probe(least_normal_work);
 }
 
 PriorityGovernor::Verdict PriorityGovernor::account(Duration working, Duration sleeping) {

@@ -44,6 +44,8 @@ class PriorityGovernor {
 
   /// Accounts for one round of a real-time thread's loop.
   Verdict account(Duration working, Duration sleeping);
+  /// A rest took that much longer than it was to.
+  void credit(Duration overslept) { owed_rest_ -= overslept; }
 
  private:
   void end_window();
@@ -54,7 +56,7 @@ class PriorityGovernor {
   Duration idle_before_{};
   Duration owed_rest_{};
   std::future<void> probe_;
-  bool is_probing_ = false;
+  int windows_to_verdict_ = 0;
   bool realtime_ = true;
 };
 
