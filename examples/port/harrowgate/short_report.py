@@ -18,7 +18,7 @@ def cut_lists(value: Any) -> Any:
 
 def shorten(report: dict[str, Any]) -> Any:
     """Keeps the first items of each list, and the machines with the most late releases."""
-    worst = sorted(report["machines"]["each"].items(), key=lambda machine: -machine[1]["late_releases"])
+    worst = sorted(report["machines"]["each"].items(), key=lambda machine: -int(machine[1]["late_releases"]))
     return cut_lists({**report, "machines": {**report["machines"], "each": dict(worst[:KEPT])}})
 
 
