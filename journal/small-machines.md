@@ -68,3 +68,5 @@ At 764d34f, 100 machines were healthy for five minutes, and through kills and pa
 - **On 1,000 machines a few slow ones decide the result.** [Scale](scale.md#1000-machines) tells of those runs.
 - **Four machines with 1% loss and 1 ms of delay keep the deadline, but not the informed share.** Each tick's burst is dozens of packets, so most hops have a repair, and the yard takes 83-86 ms. On one box, where a crossing costs nothing beyond the 1 ms, the same setting is healthy.
 - **Scale 1 on 16 machines no longer collapses** (99.9% on time, from 22% on a busier day), but is not healthy. Its largest incidents were put down to the network, and were not traced.
+
+With 8f43b70, which had leases, nine in ten of 100 one-core machines had from 0.7 to 1.5 times the packets that `plan` estimated for calm. The estimate has risen since.

@@ -27,7 +27,7 @@ case $1 in
     # A node that is killed comes back, as it would under a service manager.
     killed=$((128 + 9)) year=$((365 * 24 * 3600))
     code=$killed
-    while left=$((${END_AFTER:-year} - SECONDS)) && ((code == killed && left > 0)); do
+    while left=$((${END_AFTER:-$year} - SECONDS)) && ((code == killed && left > 0)); do
       code=0
       timeout --foreground "$left" "$kit/tagwarden" node --module "$kit/port.so" "${node[@]}" --measure \
         "${@:4}" || code=$?

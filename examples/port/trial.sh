@@ -92,6 +92,7 @@ report() {
   return "$failure"
 }
 
+# shellcheck disable=SC2317  # The trap calls it.
 finish() {
   (($? == 0)) || tail -3 "$data/$me.log" >&3
   jobs -pr | xargs -r kill
