@@ -19,7 +19,7 @@ These are three runs of 4 s each at 44a0c80a, on a quiet machine, as `./dev benc
 | With instalments | 2 | 3.6 | 0, 0, 81.0 | 7.9-8.6 |
 | With instalments | 2 | 4.2 and 4.8 | 0 in all six | 8.4-8.7 |
 
-DDS was not tried above 2.7 million, and the whole search has not been run. At 3.0 µs a message, ten cores bound it at about 3.3 million.
+DDS was not tried above 2.7 million there; [the whole search](#the-whole-search) came later. At 3.0 µs a message, ten cores bound it at about 3.3 million.
 
 ## Sealing a large tick in instalments, removed
 
@@ -42,7 +42,7 @@ Shares of all samples in one run of 10 s at 2.4 million, on a busy machine:
 | The rest, mostly writing the logs and deleting them afterwards | 19% |
 
 Twice 2.7 million allows 1.85 µs a message for everything, with no core ever idle. The nodes alone take 1.8-2.3 µs.
-Roughly half of the time goes with the bytes. A pipeline's three messages put seven payloads in the logs, and each log has three copies: one as each is sent, one as each arrives, and one for the sink.
+Roughly half of the time goes with the bytes. A pipeline's three messages then put seven payloads in the logs, and each log has three copies: one as each is sent, one as each arrives, and one for the sink.
 
 ## Sharing a payload within its batch
 
@@ -86,3 +86,46 @@ These are single runs of 4 s with one thread for each node, on a busy machine, t
 
 We also tried idle priority for the report's reader and for the threads that reserve segments, unreserved segments, huge pages, link-time optimisation, and instalments at the sources alone.
 None got a run at 3.6 million out of that state, so those runs say nothing about their gain in a punctual one. None was kept.
+
+## The whole search
+
+709ce8c1 is from just before both changes, and 6446e383 has both. They ran in turn on one machine, whose host withheld 25, 17, 6 and 1 s of processor time around these four searches.
+
+| | Width | Million messages/s | Failed at | Most cores |
+|---|---|---|---|---|
+| 709ce8c1 | 3 | 2.47 | 2.70 | 7.2 |
+| 6446e383 | 2 | 2.99 | 3.31 | 6.0 |
+| Cyclone DDS | 4 | 2.73 | 3.02 | 8.4 |
+| 6446e383, on the disk | 3 | 2.02 | 2.20 | 5.1 |
+
+So the two changes gained a fifth there. But the earlier build had passed 3.0 million on the quiet machine above, so the machine decides as much. DDS gained again from a fourth process, and a fifth was not tried.
+On the disk we estimate that the logs took 0.6 GB/s, of the 1.4 that `dd` wrote.
+
+**The tail is now the limit, before the processors.** At 3.3 million the nodes took 6.5 cores, the median was 29 ms, and 6% were late. Four stages that each run a whole tick before they commit leave about 10 ms for any stall.
+Of two runs past the limit with three threads, in memory and on the disk, both still fell into the state that shares nothing. We did not trace why. Instalments may be worth another trial, now that cores are left.
+
+The port ran twice with each build. The second pair was in the contended stretch.
+
+| On time, %; cores | 709ce8c1 | 6446e383 |
+|---|---|---|
+| Calm, 4 nodes | 100, 100; 4.08, 4.10 | 100, 100; 3.99, 4.51 |
+| Every node killed for 3 s | 46.8, 30.4; 4.2, 4.8 | 44.3, 39.4; 4.4, 4.7 |
+| Scale 3 | 100, 69.2; 15.3, 18.9 | 100, **15.3**; 15.5, 21.8 |
+
+It gained nothing. At scale 3 the later build was worse in both pairs, with a p99.9 of 23 ms against 16 in the first. Two pairs on that host neither show a regression nor rule one out.
+
+## The floor
+
+One profile of the later build, at 1.8 million messages a second on a busy machine:
+
+| Part | µs for each message |
+|---|---|
+| The engine, links, sinks and users' code, where no function has 6% | 0.55 |
+| Pages, checksums, copies and writes for the logs | 0.25 |
+| The cipher, the workers' copies and the kernel's network | 0.25 |
+| The report of `up` | 0.12 |
+| Wake-ups and the rest | 0.14 |
+| Clock readings | 0.06 |
+
+At that price ten cores that were never idle would carry 7 million. Twice DDS's load would take three quarters of them, where the deadline now fails at two thirds. The machine of the search took about 1.6 times as long for each message, and could not carry it at all.
+Reusing segments would spare the 0.15 µs for pages, but a run of 4 s ends before the first trim.
