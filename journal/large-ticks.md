@@ -102,7 +102,7 @@ So the two changes gained a fifth there. But the earlier build had passed 3.0 mi
 On the disk we estimate that the logs took 0.6 GB/s, of the 1.4 that `dd` wrote.
 
 **The tail is now the limit, before the processors.** At 3.3 million the nodes took 6.5 cores, the median was 29 ms, and 6% were late. Four stages that each run a whole tick before they commit leave about 10 ms for any stall.
-Of two runs past the limit with three threads, in memory and on the disk, both still fell into the state that shares nothing. We did not trace why. Instalments may be worth another trial, now that cores are left.
+Two runs past the limit with three threads, one in memory and one on the disk, still fell into the state that shares nothing. We did not trace why. Instalments may be worth another trial, now that cores are left.
 
 The port ran twice with each build. The second pair was in the contended stretch.
 
@@ -113,6 +113,7 @@ The port ran twice with each build. The second pair was in the contended stretch
 | Scale 3 | 100, 69.2; 15.3, 18.9 | 100, **15.3**; 15.5, 21.8 |
 
 It gained nothing. At scale 3 the later build was worse in both pairs, with a p99.9 of 23 ms against 16 in the first. Two pairs on that host neither show a regression nor rule one out.
+By its plan, a shard there gets about 1,000 messages in each tick over ten links, so its parcels should wait only once it is already late.
 
 ## The floor
 
