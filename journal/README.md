@@ -81,6 +81,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Leases with one copy](one-copy.md) | Why did one copy carry less than three? |
 | [Lateness](lateness.md) | Why does a shard that falls behind stay behind, and what does catching up cost? |
 | [Punctual work first](punctual-first.md) | How are timeouts kept cheap, and a surge or a guest kept from sinking the rest? |
+| [Stalls](stalls.md) | Why did a short stall leave the port late for seconds? |
 | [One cycle](cycle.md), and [sealing](sealing.md) before it | How long do ticks and a batch gather? |
 | [The cost of a commit](cost-of-a-commit.md) | Where do the nodes' cores go, and how much slack may be spent on fewer commits? |
 | [Waiting for memory](waiting-for-memory.md) | Why did the same work take more CPU on a busy host? |

@@ -128,4 +128,4 @@ The two builds then ran in turn on another machine of 32 cores. The first two ro
 | Syncs of 5 ms, with all nodes paused for 150 ms and then one for 80 ms | 95.3, 95.9 | 95.3, 95.7 |
 | Free-running, with the same pauses | 96.6, 96.1 | **94.8, 95.2** |
 
-So the misses in calm did not come back. But with free-running sensors a stall cost the later build 20 to 55% more decisions, in both pairs. That was not traced, and would make a contended host hurt it more.
+So the misses in calm did not come back. But with free-running sensors a stall cost the later build 20 to 55% more decisions, in both pairs. That was [traced later](stalls.md).

@@ -97,7 +97,7 @@ Later, on a contended host, three times the port was 38, 53 and 100% on time wit
 ## What is left
 
 - Three times the port still collapsed in each first run on a fresh virtual machine. In one local profile, two thirds of all samples were in the kernel's first touch of new pages, so that is the likely trigger. It was not traced there.
-- A hot zone is not yet isolated. The guess is that its shard takes in the other shards' spare-time readings as live work.
+- A hot zone is not yet isolated. Its shard takes in the other shards' spare-time readings as live work, which was [mended later](stalls.md#a-held-surge-flooded-its-receivers).
 - The full `burst` is overloaded. A quarter of it was 98% on time on four nodes, but with 24 shards each has 23 links, and each thread was half busy before the burst began.
 - An outage is still worked off at 2.5 times the clock. Timeouts and overruns are under a tenth of that time, so only a cheaper event or more threads would shorten it.
 - A pinned node's return cost bystanders 2 of 632,400 decisions in one run, against 2,371 in one before. That is too few runs to call it mended.
