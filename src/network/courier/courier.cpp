@@ -173,11 +173,13 @@ Duration Courier::plan_last_chance(Duration now) {
   if (arrive_by_ == forever || arrive_by_ < now + answer / 2 || (!fits_in_one_packet() && !is_dense) ||
       route_.route() != Route::datagram || outbox_.has_lost())
     return forever;
-  // A frame that leaves late gets few other tries, so its last must also bear a stall at either end.
-  const Duration lacking = arrival_allowing(wait_of_relaxed_ack, now) - arrive_by_;
-  const Duration margin = last_chance_margin + std::clamp(lacking / 2, Duration{}, most_stall_margin);
+  // A frame that leaves late gets few other tries, so its last should also bear a stall at either end. But
+  // that is not worth a repeat before the answer is due.
+  const Duration latest = arrive_by_ - answer / 2 - last_chance_margin;
+  const Duration spare = latest - (now + answer);
+  const Duration for_stall = std::min({(wait_of_relaxed_ack - spare) / 2, spare, most_stall_margin});
   // Only a path that has lately lost something is worth a repeat before any answer could have come.
-  return std::max(arrive_by_ - answer / 2 - margin, now + (may_lose(now) ? ack_margin : answer));
+  return std::max(latest - std::max(for_stall, Duration{}), now + (may_lose(now) ? ack_margin : answer));
 }
 
 Duration Courier::next_last_chance() const {
@@ -210,6 +212,10 @@ void Courier::probe(Duration now) {
   was_last_chance_ = now >= next_last_chance();
   if (was_last_chance_) {
     timed_end_ = 0;
+    was_answer_due_ = std::ranges::any_of(flights_, [&](const Flight& it) {
+      return it.bytes > 0 && it.last_chance <= now &&
+             it.last_chance - it.sent_at >= gauge_.usual_answer_time();
+    });
     for (Flight& flight : flights_) flight.last_chance = forever;
     if (outbox_.held() <= most_repeated_bytes) outbox_.repeat_all();
   }
@@ -283,7 +289,7 @@ Route Courier::write_loads(Bytes& out, Duration now) {
   if (is_timed) {
     Duration wait = last_chance - now - gauge_.answer_time() - ack_margin;
     // No acknowledgement could come in time to spare the repeat.
-    if (wait < -2 * ack_margin) wait = wait_of_relaxed_ack;
+    if (last_chance - now < gauge_.usual_answer_time()) wait = wait_of_relaxed_ack;
     head.ack_within_ms = std::clamp(wait, Duration{}, ack_delay(AckUrgency::lazily)) / 1ms;
     timed_end_ = head.number + 1;
     if (may_lose(now) && fits_in_one_packet()) outbox_.repeat_all();

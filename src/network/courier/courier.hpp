@@ -82,6 +82,8 @@ class Courier {
   [[nodiscard]] unsigned probes() const { return probes_; }
   /// The last of those was the last that could bring a frame in time.
   [[nodiscard]] bool was_last_chance() const { return was_last_chance_; }
+  /// And there had been time for an acknowledgement, so something has most likely been lost.
+  [[nodiscard]] bool was_answer_due() const { return was_answer_due_; }
   /// Whether a repair hangs on the packet just written: it asks or answers a question, or is the first to
   /// tell of a loss.
   bool take_urgency() { return std::exchange(has_urgent_news_, false); }
@@ -152,6 +154,7 @@ class Courier {
   Duration arrive_by_ = forever;  // The earliest of the unsent frames.
   PacketNumber timed_end_ = 0;    // No flight from this one on has a last chance.
   bool was_last_chance_ = false;
+  bool was_answer_due_ = false;
   bool trusts_dense_traffic_ = false;
   bool expects_loss_ = false;
   Duration dense_since_{};

@@ -28,6 +28,7 @@ class PathGauge {
   [[nodiscard]] bool is_congested() const { return congested_; }
   /// How long an acknowledgement that is sent at once may take.
   [[nodiscard]] Duration answer_time() const;
+  [[nodiscard]] Duration usual_answer_time() const { return round_trip_.value_or(answer_time()); }
   /// How long a packet that another has overtaken is waited for.
   [[nodiscard]] Duration reordering() const { return reordering_; }
 

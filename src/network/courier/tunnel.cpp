@@ -83,7 +83,8 @@ void Tunnel::expire(Duration heard) {
   courier_.expire(heard);
   if (courier_.probes() <= probes) return;
   if (courier_.was_last_chance()) {
-    doubles_ = tripling_.take(heard) ? 2 : 0;
+    doubles_ =
+        tripling_.take(heard) || (courier_.was_answer_due() && tripling_after_loss_.take(heard)) ? 2 : 0;
   } else if (probes == 0) {
     doubles_ = 1;
   }

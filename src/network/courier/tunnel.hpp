@@ -87,6 +87,8 @@ class Tunnel {
   unsigned left_to_double_ = 0;
   /// If every frame needs its last chance they are leaving late, and copies would add to the load.
   Pace tripling_{12, std::chrono::milliseconds{100}};
+  /// Those must not use up the copies of a frame that has really been lost.
+  Pace tripling_after_loss_{6, std::chrono::milliseconds{100}};
 };
 
 }  // namespace tw::net

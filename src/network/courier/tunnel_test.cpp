@@ -243,6 +243,16 @@ TEST_F(TunnelEnds, ALostCommandThatNoOtherFollowsComesWithTimeToSpareForAStall) 
   }
 }
 
+TEST_F(TunnelEnds, CommandsThatLeaveLateDoNotUseUpTheCopiesOfOneThatIsLost) {
+  for (std::uint32_t number = 0; number < 45; ++number) tick(number, 0ms, 7ms);
+  const Duration sent = now_;
+  int tries = 0;
+  is_lost_ = [&](const End& sender) { return &sender == &node_ && ++tries <= 3; };
+  tick(45, 0ms, 14ms);
+  run_for(50ms);
+  EXPECT_THAT(client_.got.back(), testing::Pair(45, testing::Le(sent + 14ms)));
+}
+
 TEST_F(TunnelEnds, LargeAndFrequentReadingsNeedNoAcknowledgementsOfTheirOwn) {
   constexpr std::uint32_t readings = 30'000;
   constexpr Duration period = 3300us;
