@@ -193,8 +193,10 @@ Duration Courier::next_last_chance() const {
 
 Duration Courier::probe_at() const {
   if (flights_.empty()) return forever;
-  if (probes_ == 1 && was_last_chance_)
-    return std::min(probed_at_ + gauge_.answer_time() + wait_of_relaxed_ack, next_last_chance());
+  if (probes_ == 1) {
+    const Duration ack_wait = was_last_chance_ ? wait_of_relaxed_ack : Duration{};
+    return std::min(probed_at_ + gauge_.answer_time() + ack_wait, next_last_chance());
+  }
   if (probes_ > 0) return probed_at_ + gauge_.answer_time() * (1U << std::min(probes_ - 1, most_tries));
   const auto overdue_at = [this](const Flight& flight) {
     return std::max(flight.sent_at, probed_at_) + gauge_.answer_time() + ack_delay(flight.urgency);

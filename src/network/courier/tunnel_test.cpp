@@ -253,6 +253,17 @@ TEST_F(TunnelEnds, CommandsThatLeaveLateDoNotUseUpTheCopiesOfOneThatIsLost) {
   EXPECT_THAT(client_.got.back(), testing::Pair(45, testing::Le(sent + 14ms)));
 }
 
+TEST_F(TunnelEnds, TheRepairOfALaterCommandDoesNotCostAnEarlierOneItsLastChance) {
+  loss_ = 0.2;
+  for (std::uint32_t number = 0; number < 20; ++number) tick(number, 2500us, 25ms);
+  loss_ = 0;
+  for (std::uint32_t number = 20; number < 200; ++number) tick(number, 2500us, 25ms);
+  const Duration sent = now_ + 2500us;
+  is_lost_ = [&](const End& sender) { return &sender == &node_ && (now_ - sent) % 10ms == 0ms; };
+  for (std::uint32_t number = 200; number < 205; ++number) tick(number, 2500us, 25ms);
+  EXPECT_THAT(client_.got.at(200), testing::Pair(200, testing::Le(sent + 22ms)));
+}
+
 TEST_F(TunnelEnds, LargeAndFrequentReadingsNeedNoAcknowledgementsOfTheirOwn) {
   constexpr std::uint32_t readings = 30'000;
   constexpr Duration period = 3300us;
