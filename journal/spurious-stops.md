@@ -43,6 +43,27 @@ The traces also suggested four changes to the repeats. These are 200,000 ticks o
 The readings gain only from the changes together. At 1% loss they cost 1.5% more datagrams, and the close calls fell from 25 to 3.
 Five commands of 2.3 million still came over 37 ms old by their watchdogs, after one or two losses. So every last try is now a millisecond sooner. That costs another 1% of datagrams, since fewer acknowledgements can wait for a reading.
 
+## On 32 cores
+
+These are single runs of the field port on eight nodes, with logs in memory and syncs of 1 ms. bd8ffdf7 also has changes to takeovers and to the edge's threads, and the host's other tenants took more time from ccea1b71's runs. So the gain is not this work's alone.
+
+| Vehicles | Length, s | ccea1b71: stops | Informed | bd8ffdf7: stops | Informed |
+|---|---|---|---|---|---|
+| 750 | 6 | 136 | 99.995% | 0 | 99.998% |
+| 750 | 20 | 2,504 | 77.7% | 1 | 99.993% |
+| 1,050 | 20 | 820 | 85.9% | 4 | 99.995% |
+| 1,050 | 20 | 314 | 99.799% | 1 | 99.970% |
+
+The later build missed no decision, but **it still made stops**. Five more were traced on a busy host, and the changes above had a part in four of them.
+
+| Stops | Cause | Now |
+|---|---|---|
+| 3 | A large zone's commands leave at about 13 ms. Their earlier last try then came before any acknowledgement could, so nearly all took it. That used up the ten triple sends of a second, and a command that was really lost got one copy. | The room for a stall never brings the last try before the answer is due. A try whose answer is overdue has an allowance of its own. The same run then had 3.5% fewer datagrams to the vehicles. |
+| 1 | A command that rode with a repeat was repaired at once, and the wait after that repair passed over an earlier command's last try. | The first repair no longer does. |
+| 1 | One loss, and an edge thread's turn of 3.3 ms as the last try was due. | Not mended. |
+
+In a run with 22 cuts of a radio for 300 ms, among 180 vehicles, only the 22 stopped.
+
 ## After an outage
 
 With all eight nodes killed for 6 s, the last of 600 vehicles had fresh commands 2.7 s after the restart. Each had been asking every copy and spare of its two shards, so the one handshake that it needed waited among up to eight. A handshake takes over a millisecond at each end, and a node makes them on one thread.
@@ -54,3 +75,7 @@ With all eight nodes killed for 6 s, the last of 600 vehicles had fresh commands
 | Dial the nodes that have refused in turn, the likeliest leader first, and only while a call still wants them | Built. The same run took 1.7 s (one run each, on a busy host). |
 
 A spool also asked for the whole bank of its port, only to learn the type. So 3,000 vehicles were told of nine million ports. It now asks for the first, which was not measured alone.
+
+That is not enough for a large fleet. On 32 cores, the longest gap of 1,050 vehicles fell only from 14.8 to 13.2 s for an outage of 6 s, with a surge 4 s after the restart. Of 3,000 that connected at once, 1,076 had a seat after 3.8 s, and 2,997 after 11.6 s. Neither run was traced.
+The suspects are the one thread of normal priority that makes a node's handshakes, and the timeouts of seats that are still away: with 600 vehicles there were 790,000.
+After an outage of ten minutes, 60 vehicles were served 0.5 s after the restart, and every run's ledger was exact.
