@@ -62,7 +62,7 @@ The later build missed no decision, but **it still made stops**. Five more were 
 | 1 | A command that rode with a repeat was repaired at once, and the wait after that repair passed over an earlier command's last try. | The first repair no longer does. |
 | 1 | One loss, and an edge thread's turn of 3.3 ms as the last try was due. | Not mended. |
 
-In a run with 22 cuts of a radio for 300 ms, among 180 vehicles, only the 22 stopped.
+After that, 750 vehicles made no stop in one run of 30 s on a busy host, and were 99.94% informed. In a run with 22 cuts of a radio for 300 ms, among 180 vehicles, only the 22 stopped.
 
 ## After an outage
 
