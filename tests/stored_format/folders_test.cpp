@@ -26,7 +26,7 @@ class StoppedFolders : public Unpacked, public testing::WithParamInterface<std::
   StoppedFolders() { unpack(GetParam(), "stopped"); }
 };
 
-const auto released = testing::Values(1U, 2U, 3U);
+const auto released = testing::Values(1U, 2U, 3U, 4U);
 
 const auto name_of_format_and_end = [](const auto& test) {
   return fmt::format("{}_{}", std::get<0>(test.param), std::get<1>(test.param));
@@ -192,14 +192,19 @@ TEST_F(BusyFolders, ThatWereKilledUnderALeaseGoOnWithEveryTick) {
   expect_every_tick(killed);
 }
 
-TEST_F(BusyFolders, ThatWereKilledWithTheDisksBehindGoOnWithEveryTick) {
-  unpack(3, "busy");
+const auto since_format_3 = testing::Values(3U, 4U);
+
+class LaggingFolders : public BusyFolders, public testing::WithParamInterface<std::uint32_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Released, LaggingFolders, since_format_3, testing::PrintToStringParamName());
+
+TEST_P(LaggingFolders, ThatWereKilledWithTheDisksBehindGoOnWithEveryTick) {
+  unpack(GetParam(), "busy");
   const std::vector<json> steps = json_lines(require(start({"history", "data", "--kind=step"})));
   expect_every_tick(Duration{steps.at(steps.size() - 1).at("clock_ns").get<std::int64_t>()});
 }
 
 const auto ends = testing::Values("stopped", "killed");
-const auto name_of_end = [](const testing::TestParamInfo<std::string>& test) { return test.param; };
 
 #ifdef WITH_PYTHON
 
@@ -262,7 +267,7 @@ TEST_P(PythonFolders, KeepTheFeesOfTheOldTariffUnderANewOne) {
   const std::string new_tariff =
       fmt::format("def fee(number):\n    return number if number > {} else 0\n", stored::billed);
   write("tariff.py", new_tariff);
-  if (end_ == "killed") {
+  if (end_ == "killed" && format_ < 4) {
     // Its last steps have no states in the log, so they need their own files once.
     const Arguments stand_in = std::exchange(always_, {});
     launch_nodes({});
@@ -286,18 +291,22 @@ TEST_P(PythonFolders, KeepTheFeesOfTheOldTariffUnderANewOne) {
 #endif
 
 /// With the broker's own file, which holds the bridge's session.
-class BridgedFolders : public Unpacked, public testing::WithParamInterface<std::string> {
+class BridgedFolders : public Unpacked,
+                       public testing::WithParamInterface<std::tuple<std::uint32_t, std::string>> {
  protected:
-  BridgedFolders() { unpack(3, "bridge-" + GetParam()); }
+  BridgedFolders() { unpack(std::get<0>(GetParam()), "bridge-" + end_); }
+
+  const std::string end_ = std::get<1>(GetParam());
 };
 
-INSTANTIATE_TEST_SUITE_P(Released, BridgedFolders, ends, name_of_end);
+INSTANTIATE_TEST_SUITE_P(Released, BridgedFolders, testing::Combine(since_format_3, ends),
+                         name_of_format_and_end);
 
 TEST_P(BridgedFolders, HoldTheRecordsThatTheirWriterSaw) {
   EXPECT_THAT(kinds_as_written(), IsSupersetOf({"step", "message"}));
   expect_sound({"data"});
   EXPECT_THAT(json_lines(require(start({"history", "data", "--kind=step", "--federate=counter"}))),
-              testing::SizeIs(GetParam() == "killed" ? stored::saved_at_kill : stored::bridged));
+              testing::SizeIs(end_ == "killed" ? stored::saved_at_kill : stored::bridged));
 }
 
 TEST_P(BridgedFolders, GetEachMessageThatTheBrokerHeldOnce) {
