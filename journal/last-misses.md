@@ -57,7 +57,7 @@ With three nodes lost 27 s apart, every shard had three copies again within 26 s
 
 ## What is left
 
-- **A fault still costs vehicles on a radio a few decisions:** 23 and 29 in two runs with five faults each. The heir waits 13 ms, the clients take 6 to 17, and a zone's oldest tick may have waited 14 ms for a repeat before that.
+- **A fault still costs vehicles on a radio a few decisions:** 23 and 29 in two runs with five faults each. Eight pauses 330 ms apart, in a surge, cost 1.0 and 1.7% of a run's decisions. The heir waits 13 ms, the clients take 6 to 17, and a zone's oldest tick may have waited 14 ms for a repeat before that.
 - **A node that leads two shards.** Each new leader needs the other's first results. Three losses missed 736 of 16.2 million before the shorter grace, and the one run after it was on an overloaded host, and missed 19,052.
 - A new leader works on all its overdue ticks together, though only the oldest is in danger. Its links still wait for its first commit.
 - A client may lack a tunnel to an heir that restarted under 4 s ago.

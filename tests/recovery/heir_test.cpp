@@ -74,7 +74,13 @@ TEST_F(HotHeir, OfANodesSecondShardIsNotOnTheThreadThatWouldGetItsFirst) {
   relay.isolate(home);
   relay.run_for(1s);
   relay.heal();
-  relay.run_for(3s);
+  relay.run_for(2s);
+  // Meanwhile both of its shards have the same heir.
+  const NodeId third = 3 - home - burdened;
+  relay.kill(third);
+  relay.run_for(1s);
+  relay.start(third);
+  relay.run_for(4s);
   std::vector<NodeId> heirs;
   for (const char* federate : {"counter", "adder", "recorder"}) {
     const protocol::ShardStatus status = relay.status_of(federate);
