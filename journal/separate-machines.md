@@ -154,3 +154,20 @@ On these hosts the port can be healthy only if no machine is over about half bus
 ## A thousand machines
 
 The hosts are the limit on 100, so 1,000 will not be healthy either. The question is whether anything else grows: whether they start, keep their promises under faults and loss, and stop, with under 300 sockets each. Only mocks have tried the relays and the stop at that size.
+
+**A thousand could not be had, so the largest run was 500**, at scale 5 with 6446e383. That is 100,000 federates and 10.2 million messages a second. These are single calm runs of 20 s.
+
+| | On time | Informed | Takeovers | A node's cores, sockets and packets a second: median | The most |
+|---|---|---|---|---|---|
+| Default | 73.8% | 53.5% | 3,251 | 0.44, 92, 3,400 | 0.63, 447, 5,700 |
+| No real-time priority | 81.2% | 80.0% | 2,555 | 0.36, 90, 2,900 | 0.42, 377, 5,000 |
+
+All 500 started within 0.4 s each and gave a summary, and `verify` found no violation in 235 million messages, twice. `status` took 3 to 5 s before the load began, and up to about 8 s after it.
+The hosts were slower than the hundred: the same work took a third more of a core, and even an idle shard's commits took up to 50 ms. The largest zones fell over 10 s behind. In the first run six nodes passed 300 sockets, and five of those were among the relays.
+
+**Neither run's stop completed**, so links were not compared end to end. Every shard stood at the tag, but the [coordinators](hubs.md) ran on the fullest hosts and gave their calls up for silent. The mocks had been slow to answer, but their caller had never been short of processor time.
+Faults and loss were not tried at this size, since calm was so far from healthy.
+
+## The field port, again
+
+Vehicles and the edge have become cheaper since, and the largest zone is known to need more than four cores. The question is how many vehicles are now on time when they and the nodes have machines of their own.
