@@ -67,3 +67,8 @@ The first version took 0.33 cores at a fifth of the port, which would be 1.6 for
 A replay from entry 1 starts every chosen federate from its initial state. With `--vehicle`, the leader's log also offered sensors that the black box had never kept, and they "replayed differently" when they turned up 28 s in. They now wait for their first snapshot.
 
 When another program filled its disk, the black box deleted its own past to go on, and `status` said "healthy". That is now a trouble. It was tried on a small file system; the tests use a folder that cannot be written.
+
+## The last entries before a change
+
+The outside check found one tardy message that no box had, and `history` named no lack. It was logged 1 ms before the nodes stopped for a change. A recorder writes only what a round of snapshots shows to be committed, and leaves the rest to its next start, but after a change nobody read that log again.
+Writing the whole log at a stop would be wrong, since its last entries may yet be replaced. So every change now leaves the end that it went by in the old generation's folder, and the next start records up to there.

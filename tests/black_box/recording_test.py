@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import subprocess
 import unittest
 from datetime import datetime
@@ -65,6 +66,13 @@ class RecordingTest(Rig):
 
     def run_on(self, ticks):
         self.ask("tail", "other[0].count", f"--count={ticks}", PATIENTLY)
+
+    def run_again(self):
+        for node in self.nodes:
+            self.run_node(node)
+        self.await_health()
+        self.run_on(150)
+        self.stop()
 
     def await_trim(self, entry):
         eventually("a trim", lambda: any(step["entry"] > entry for step in self.steps(self.data)[:1]))
@@ -214,6 +222,21 @@ class RecordingTest(Rig):
         seen = [line["saw"] for line in self.history(self.boxes, "--vehicle=AGV-1") if line.get("saw")]
         self.assertEqual(seen, [{"gap": 1000}, {"gap": 4000}])
         self.assertIn("no record of", self.ask("history", self.boxes, "--federate=added", "--to=now").stderr)
+
+    def test_what_it_lacked_at_a_change_is_recorded_afterwards(self):
+        self.begin(window="1h")
+        self.run_on(20)
+        self.stop()
+        behind = shutil.copytree(self.boxes, self.folder / "behind")
+        self.run_again()
+        last = self.steps(self.data)[-1]
+        shutil.rmtree(self.boxes)
+        behind.rename(self.boxes)
+        self.assertNotIn(last, self.steps(self.boxes))
+        self.federation += 'federate.added = { type = "Counter" }\n'
+        self.ask("change", self.write_federation(), "--data", self.data)
+        self.run_again()
+        self.assertIn(last["tag"], [step.get("tag") for step in self.steps(self.boxes)])
 
     def test_another_node_makes_up_for_damage_and_what_none_has_is_named(self):
         self.begin()

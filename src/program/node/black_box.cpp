@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 
 #include "black_box/recorder.hpp"
+#include "folder/files.hpp"
 #include "node/logging.hpp"
 #include "os/priority.hpp"
 #include "os/system_clock.hpp"
@@ -26,6 +27,29 @@ std::optional<storage::Position> commit_as_leader(const protocol::NodeStatus& no
       return storage::Position{status->term, status->committed};
   }
   return std::nullopt;
+}
+
+/// Only the change could tell which of the last entries counted.
+void finish_last_generation(const folder::FolderView& folder, const BlackBoxSpec& spec, Duration now) try {
+  if (folder.identity().generation == 0) return;
+  const std::filesystem::path path =
+      folder::earlier_generation(folder.path(), folder.identity().generation - 1);
+  if (!std::filesystem::exists(path / folder::end_file)) return;
+  std::vector<storage::Position> ends;
+  for (const auto end = folder::load<protocol::GenerationEnd>(path / folder::end_file, 0);
+       const auto& log : end.logs)
+    ends.push_back({log.term, log.last});
+  const folder::FolderView ended{path};
+  black_box::FreshEntries none_fresh;
+  black_box::Recorder recorder{ended, [&](ShardId /*shard*/) -> auto& {return none_fresh;
+}
+};  // namespace
+recorder.set(spec, true);
+recorder.finish_generation(ends, now);
+if (const std::string failure = recorder.failure(now); !failure.empty()) throw Error("it {}", failure);
+}  // namespace tw::node
+catch (const std::exception& error) {
+  spdlog::warn("the black box may lack the last steps before the change: {}", error.what());
 }
 
 }  // namespace
@@ -76,9 +100,12 @@ void BlackBox::record() {
   become_background("black-box");
   black_box::Recorder recorder{folder_, std::bind_front(&BlackBox::fresh_entries, this)};
   const std::stop_token leaving = leaving_.get_token();
+  bool has_looked_back = false;
   while (true) {
     const Settings wanted = settings();
     const Duration now = os::read_clock(CLOCK_MONOTONIC);
+    if (wanted.version && !std::exchange(has_looked_back, true) && !wanted.spec.federates.empty())
+      finish_last_generation(folder_, wanted.spec, now);
     recorder.set(wanted.spec, wanted.version.has_value());
     if (leaving.stop_requested()) return recorder.finish(holdings_.held(), now);
     const bool more = recorder.poll(holdings_.held(), now);

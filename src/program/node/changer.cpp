@@ -62,26 +62,6 @@ class FileServer {
   std::jthread thread_;
 };
 
-/// By the copy of each shard that ends last, which is the one that the change goes by.
-protocol::GenerationEnd end_of(const std::vector<change::Export>& exports) {
-  std::map<ShardId, const change::SavedShard*> furthest;
-  for (const change::Export& each : exports) {
-    for (const change::SavedShard& copy : each.shards) {
-      const change::SavedShard*& kept = furthest[copy.id];
-      if (kept == nullptr || std::pair{kept->term, kept->last} < std::pair{copy.term, copy.last})
-        kept = &copy;
-    }
-  }
-  protocol::GenerationEnd end;
-  for (const auto& [shard, copy] : furthest) {
-    end.logs.push_back({copy->term, copy->last});
-    for (const history::Session& session : copy->tables.sessions)
-      end.sessions.push_back({session.name, shard, session.saved});
-  }
-  std::ranges::sort(end.sessions, {}, &protocol::GenerationEnd::Session::name);
-  return end;
-}
-
 class Changer {
  public:
   Changer(const Options& options, PendingChange pending) : options_(options), pending_(std::move(pending)) {
@@ -203,7 +183,7 @@ class Changer {
       exports.push_back(
           folder::unpack<change::Export>(file, change::export_seed, "the export of " + node.name));
     }
-    protocol::GenerationEnd end = end_of(exports);
+    protocol::GenerationEnd end = change::end_of(exports);
     std::filesystem::remove_all(pack_);
     const auto [review, identity, starts] =
         change::combine(std::move(exports), after, pack_, {.drops = order_.drops});

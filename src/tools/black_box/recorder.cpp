@@ -11,13 +11,12 @@ constexpr std::size_t bytes_a_poll = std::size_t{256} << 10U;
 constexpr Duration between_tries = std::chrono::seconds{1};
 constexpr Duration loss_shown_for = std::chrono::minutes{1};
 
-/// Zero if it has none.
-Index last_recorded(const fs::path& shard, std::uint64_t seed) {
+std::optional<Label> last_recorded(const fs::path& shard, std::uint64_t seed) {
   for (std::vector<StepsFile> files = steps_in(shard); !files.empty(); files.pop_back()) {
     const std::vector<StoredBlock> blocks = read_labels(files.back().path, seed);
-    if (!blocks.empty()) return blocks.back().label.last;
+    if (!blocks.empty()) return blocks.back().label;
   }
-  return 0;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -45,7 +44,7 @@ const Members& Recorder::chosen_in(ShardId shard) {
 Recorder::Follower& Recorder::follower_of(ShardId shard) {
   if (const auto known = followers_.find(shard); known != followers_.end()) return known->second;
   const fs::path directory = shard_path(generation_path(box_of(node_, spec_), node_.identity()), shard);
-  const Index recorded = last_recorded(directory, block_seed(node_.identity(), shard));
+  const Index recorded = last_recorded(directory, block_seed(node_.identity(), shard)).value_or(Label{}).last;
   return followers_[shard] = {.read = recorded};
 }
 
@@ -79,6 +78,27 @@ void Recorder::finish(const std::vector<const ShardSpec*>& held, Duration now) {
     if (!is_certain_) return;
     while (poll(held, now)) continue;
     for (auto& [shard, follower] : followers_) write_committed(shard, follower, true);
+  });
+  followers_.clear();
+}
+
+void Recorder::finish_generation(const std::vector<storage::Position>& ends, Duration now) {
+  attempt(now, [&] {
+    const fs::path generation = generation_path(box_of(node_, spec_), node_.identity());
+    for (const folder::NodePlan plan = node_.load_node_plan(); const ShardSpec& shard : plan.shards) {
+      const std::optional<Label> last =
+          last_recorded(shard_path(generation, shard.id), block_seed(node_.identity(), shard.id));
+      const storage::Position end = ends.at(shard.id);
+      // A log that ends in another term may have entries that never counted.
+      if (!last || last->last >= end.index || node_.read_log(shard.id).last_term() != end.term) continue;
+      // The change may have chosen other federates.
+      chosen_.resize(ends.size());
+      chosen_[shard.id] = last->federates;
+      Follower& follower = follower_of(shard.id);
+      follower.committed = end.index;
+      while (follow(shard, follower, now)) write_committed(shard.id, follower, false);
+      write_committed(shard.id, follower, true);
+    }
   });
   followers_.clear();
 }

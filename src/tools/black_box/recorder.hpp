@@ -20,6 +20,8 @@ class Recorder {
   bool poll(const std::vector<const ShardSpec*>& held, Duration now);
   /// Records all that is known to be committed, for a node that is leaving.
   void finish(const std::vector<const ShardSpec*>& held, Duration now);
+  /// For a generation that is over: records the rest of each shard that it has begun on. `ends` is by shard.
+  void finish_generation(const std::vector<storage::Position>& ends, Duration now);
   /// Goes on from "the black box". Empty if all is well.
   [[nodiscard]] std::string failure(Duration now) const { return now < failure_shown_until_ ? failure_ : ""; }
 

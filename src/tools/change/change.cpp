@@ -139,7 +139,7 @@ Carried carry_exports(const Plan& before, std::vector<Export>& exports, const co
 
 Manifest write_pack(const fs::path& pack, const folder::Identity& before, const std::vector<Export>& exports,
                     const Plan& plan, const std::vector<Seed>& seeds,
-                    const std::vector<WrappedPieces>& records) {
+                    const std::vector<WrappedPieces>& records, const protocol::GenerationEnd& end = {}) {
   Manifest manifest{before, before};
   manifest.after.plan_fingerprint = folder::fingerprint(plan);
   ++manifest.after.generation;
@@ -151,6 +151,7 @@ Manifest write_pack(const fs::path& pack, const folder::Identity& before, const 
     folder::store(pack / seed_file(shard), seeds[shard], folder::seed_of(manifest.after, shard));
     folder::store(pack / pieces_file(shard), records[shard], folder::seed_of(manifest.after, shard));
   }
+  folder::store(pack / folder::end_file, end, 0);
   folder::store(pack / manifest_file, manifest, manifest_seed);
   return manifest;
 }
@@ -162,8 +163,8 @@ void require_room_for_pack(const fs::path& pack) {
     throw Error("{} holds a change already, which some nodes may have installed", pack.string());
   for (const fs::path name : storage::contents_of(pack)) {
     const std::string ending = name.extension();
-    if (name != folder::plan_file && ending != ".part" && ending != ".seed" && ending != ".bequest" &&
-        ending != storage::draft_suffix)
+    if (name != folder::plan_file && name != folder::end_file && ending != ".part" && ending != ".seed" &&
+        ending != ".bequest" && ending != storage::draft_suffix)
       throw Error("the change needs a folder of its own, and {} holds {}", pack.string(), name.string());
   }
 }
@@ -233,17 +234,37 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
   for (std::size_t node = 0; node < folders.size() && !options.dry_run; ++node)
     add_records(exports[node], folders[node], options.progress);
   const std::vector<WrappedPieces> records = take_records(exports, before, std::move(plan_file), after.plan);
+  const protocol::GenerationEnd end{.logs = end_of(exports).logs};
   Carried carried = carry_exports(before, exports, after, records, options);
   review = std::move(carried.review);
   if (options.dry_run || carried.seeds.empty()) return false;
 
   for (std::size_t node = 0; node < folders.size(); ++node) exports[node].folder = freeze(held[node]);
   discard(data / local_pack);
-  write_pack(data / local_pack, exports.front().identity, exports, after.plan, carried.seeds, records);
+  write_pack(data / local_pack, exports.front().identity, exports, after.plan, carried.seeds, records, end);
   return true;
 }
 
 }  // namespace
+
+protocol::GenerationEnd end_of(const std::vector<Export>& exports) {
+  std::map<ShardId, const SavedShard*> furthest;
+  for (const Export& each : exports) {
+    for (const SavedShard& copy : each.shards) {
+      const SavedShard*& kept = furthest[copy.id];
+      if (kept == nullptr || std::pair{kept->term, kept->last} < std::pair{copy.term, copy.last})
+        kept = &copy;
+    }
+  }
+  protocol::GenerationEnd end;
+  for (const auto& [shard, copy] : furthest) {
+    end.logs.push_back({copy->term, copy->last});
+    for (const history::Session& session : copy->tables.sessions)
+      end.sessions.push_back({session.name, shard, session.saved});
+  }
+  std::ranges::sort(end.sessions, {}, &protocol::GenerationEnd::Session::name);
+  return end;
+}
 
 Plan with_nodes_in_force(Plan plan, const NodeList& list) {
   // Those that took the planner's number of threads go on doing so.
@@ -333,11 +354,12 @@ Combined combine(std::vector<Export> exports, const config::Prepared& after, con
   auto [before, plan_file] = ending_plan(exports);
   require_every_node(before.cluster, exports, options);
   const std::vector<WrappedPieces> records = take_records(exports, before, std::move(plan_file), after.plan);
+  const protocol::GenerationEnd end{.logs = end_of(exports).logs};
   Carried carried = carry_exports(before, exports, after, records, options);
   Combined combined{std::move(carried.review)};
   if (options.dry_run || carried.seeds.empty()) return combined;
   combined.identity =
-      write_pack(pack, exports.front().identity, exports, after.plan, carried.seeds, records).after;
+      write_pack(pack, exports.front().identity, exports, after.plan, carried.seeds, records, end).after;
   combined.review.made = true;
   std::ranges::transform(carried.seeds, std::back_inserter(combined.starts), index_after);
   return combined;

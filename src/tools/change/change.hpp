@@ -7,6 +7,7 @@
 #include "change/carry.hpp"
 #include "change/node_folder.hpp"
 #include "config/load.hpp"
+#include "protocol/directory.hpp"
 
 namespace tw::change {
 
@@ -57,5 +58,8 @@ Combined restore(Backup backup, const std::filesystem::path& data, const std::fi
 
 /// Its cluster gains the added nodes, and marks the retired ones.
 Plan with_nodes_in_force(Plan plan, const NodeList& list);
+
+/// By the copy of each shard that ends last, which is the one that the change goes by.
+protocol::GenerationEnd end_of(const std::vector<Export>& exports);
 
 }  // namespace tw::change

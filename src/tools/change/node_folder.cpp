@@ -200,6 +200,7 @@ Installed install(const fs::path& pack, const fs::path& folder, const std::strin
     stage(pack, manifest, node, staging);
   }
   if (labelled && !folder::is_data_folder(earlier)) archive(folder, earlier);
+  if (labelled && fs::exists(pack / folder::end_file)) copy_file(pack, earlier, folder::end_file);
   if (!stays) {
     remove_durably(folder / folder::label_file);
     return finish(Installed::retired);
