@@ -171,3 +171,15 @@ Faults and loss were not tried at this size, since calm was so far from healthy.
 ## The field port, again
 
 Vehicles and the edge have become cheaper since, and the largest zone is known to need more than four cores. The question is how many vehicles are now on time when they and the nodes have machines of their own.
+
+There were 24 nodes of eight cores, and 40 hosts of three for the vehicles. The kernel delayed and dropped their packets as before. These are single runs of 14 s, with fe6341f3.
+
+| | On time at the vehicle | Commands informed | Fail-safe stops | Takeovers | The busiest node: cores, packets a second |
+|---|---|---|---|---|---|
+| 750 vehicles | 93.0% | 69% | 9,205 | 41 | 1.2, 34,000 |
+| 1,500 | 89.6% | 47% | 43,593 | 66 | 1.6, 51,000 |
+| 3,000, no surge | 80.0% | 16% | 352,251 | 100 | 1.9, 96,000 |
+| 3,000 | 76.4% | 11% | 301,234 | 113 | 1.8, 116,000 |
+
+Each ledger was exact, with no violation. The report's informed share of decisions is a lower bound that takes one off for each uninformed command, and it was 0 in all four.
+The full fleet went from 41% to 76%, on other machines. No node used a quarter of its cores, and even 750 vehicles, which one box carries, missed. In each run some host withheld 45 to 58% of a machine's time, and every packet passes through a tunnel in user space. So we suspect those, but ran no bare probe at these packet rates.
