@@ -236,7 +236,7 @@ class RecordingTest(Rig):
         self.federation += 'federate.added = { type = "Counter" }\n'
         self.ask("change", self.write_federation(), "--data", self.data)
         self.run_again()
-        self.assertIn(last["tag"], [step.get("tag") for step in self.steps(self.boxes)])
+        self.assertIn(last["tag"], (step.get("tag") for step in self.steps(self.boxes)))
 
     def test_another_node_makes_up_for_damage_and_what_none_has_is_named(self):
         self.begin()

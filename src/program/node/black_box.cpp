@@ -30,15 +30,17 @@ std::optional<storage::Position> commit_as_leader(const protocol::NodeStatus& no
 }
 
 /// Only the change could tell which of the last entries counted.
-void finish_last_generation(const folder::FolderView& folder, const BlackBoxSpec& spec, Duration now) try {
+void finish_last_generation(const folder::FolderView& folder, BlackBoxSpec spec, Duration now) try {
   if (folder.identity().generation == 0) return;
   const std::filesystem::path path =
       folder::earlier_generation(folder.path(), folder.identity().generation - 1);
   if (!std::filesystem::exists(path / folder::end_file)) return;
+  const auto end = folder::load<protocol::GenerationEnd>(path / folder::end_file, 0);
   std::vector<storage::Position> ends;
-  for (const auto end = folder::load<protocol::GenerationEnd>(path / folder::end_file, 0);
-       const auto& log : end.logs)
-    ends.push_back({log.term, log.last});
+  ends.reserve(end.logs.size());
+  for (const protocol::GenerationEnd::Log& log : end.logs) ends.push_back({log.term, log.last});
+  // A relative path would count from the old folder.
+  spec.folder = std::filesystem::absolute(black_box::box_of(folder, spec)).parent_path();
   const folder::FolderView ended{path};
   black_box::FreshEntries none_fresh;
   black_box::Recorder recorder{ended, [&](ShardId /*shard*/) -> auto& {return none_fresh;
