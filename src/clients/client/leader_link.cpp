@@ -17,6 +17,9 @@ constexpr Duration stuck_leader = 10s;
 constexpr Duration long_search = 1s;
 constexpr Duration slow_retry = 100ms;
 constexpr Duration retry_in_outage = 300ms;
+/// Without a permit to search, a copy may be silent for this long before another is called.
+constexpr Duration slow_answer = 3s;
+constexpr Duration slowest_call = 8s;
 /// A busy link needs no ping but for the clock.
 constexpr Duration between_clock_samples = 250ms;
 constexpr Duration first_review = 10ms;
@@ -156,6 +159,7 @@ void LeaderLink::tick() {
     end_idleness();
   }
   if (!searching()) {
+    search_permit_ = call_permit_ = nullptr;
     const Instant now = steady_now();
     // A busy leader falls silent again and again, and a handshake each time would make the nodes busier.
     if (now - searched_at_ > long_search) hang_up_on_others();
@@ -166,6 +170,11 @@ void LeaderLink::tick() {
   searched_at_ = steady_now();
   const bool outage = steady_now() - content_at_ > long_search;
   const bool guesses = steady_now() - std::max(answered_at_, content_at_) > long_search;
+  if (options_.limits != nullptr && !search_permit_) {
+    if (steady_now() >= options_.limits->slow_until) search_permit_ = options_.limits->full_searches.take();
+    if (!search_permit_) return search_sparingly(guesses);
+    call_permit_.reset();
+  }
   for (std::size_t copy = 0; copy < copies_.size(); ++copy) {
     if (copies_[copy].is_guess && !guesses) continue;
     keep_spare(copy);
@@ -185,7 +194,38 @@ void LeaderLink::tick() {
   if (outage && handlers_.troubled) handlers_.troubled(trouble());
 }
 
+// Shards that are down may keep all the permits to search, so this too must find a leader in the end.
+void LeaderLink::search_sparingly(bool guesses) {
+  alarm_.set(slow_retry);
+  const auto is_unanswered = [this](std::size_t copy) {
+    return copy != leader_ && copies_[copy].connection && copies_[copy].asked;
+  };
+  const auto is_in_vain = [&](std::size_t copy) {
+    return is_unanswered(copy) && copies_[copy].connection->silence() > slowest_call;
+  };
+  for (std::size_t copy = 0; copy < copies_.size(); ++copy) {
+    const Call* const probe = copies_[copy].connection.get();
+    if (copy != leader_ && probe != nullptr && probe->silence() > retry_in_outage) ask(copy);
+  }
+  if (call_permit_) {
+    if (is_in_vain(last_dialled_)) drop(last_dialled_, "");
+    if (!is_unanswered(last_dialled_)) call_permit_.reset();
+    return;  // So that another link has the next turn.
+  }
+  if (leader_ && leader_silence() < slow_answer) return;
+  if (is_unanswered(last_dialled_) && copies_[last_dialled_].connection->silence() < slow_answer) return;
+  Permits::Permit permit = options_.limits->single_calls.take();
+  for (std::size_t step = 1; permit && step <= copies_.size(); ++step) {
+    const std::size_t copy = (last_dialled_ + step) % copies_.size();
+    if (is_in_vain(copy)) drop(copy, "");
+    if (copies_[copy].connection || (copies_[copy].is_guess && !guesses)) continue;
+    call_permit_ = std::move(permit);
+    return ask(copy);
+  }
+}
+
 void LeaderLink::dial(std::size_t copy, bool as_spare) {
+  last_dialled_ = copy;
   // With no more than this in them, the handlers need no memory of their own.
   const std::pair<std::uint32_t, std::uint32_t> which{copy, ++dialled_};
   const auto on_frame = [this, at = which.first, number = which.second](ByteView frame) {
@@ -240,7 +280,14 @@ void LeaderLink::ask(std::size_t copy) {
   target.connection->send(protocol::Request{protocol::GetStatus{.brief = options_.pings}});
 }
 
+bool LeaderLink::is_late(std::size_t copy) const {
+  if (copy == leader_) return searching();
+  return copies_[copy].asked && boot_time() - copies_[copy].asked_at > options_.patience;
+}
+
 void LeaderLink::on_frame(std::size_t copy, ByteView frame) {
+  if (options_.limits != nullptr && !search_permit_ && is_late(copy))
+    options_.limits->slow_until = instant_in(slow_answer);
   if (copy == leader_) await_silence(steady_now(), {});
   if (handlers_.messages && copy == leader_ && !frame.empty() && frame.front() == protocol::messages_kind)
     return handlers_.messages(frame);
@@ -283,6 +330,7 @@ void LeaderLink::on_status(std::size_t copy, const protocol::ShardStatus& status
 void LeaderLink::turn_to(std::size_t copy, const protocol::ShardStatus& status) {
   if (leader_) drop(*leader_, "");
   leader_ = copy;
+  search_permit_ = call_permit_ = nullptr;
   silent_since_ = Instant::max();
   copies_[copy].state.clear();
   content_at_ = steady_now();

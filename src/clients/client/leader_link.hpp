@@ -26,6 +26,29 @@ namespace tw::client {
 class TakeoverWatch;
 class Tunnels;
 
+/// Only so many can be held at once.
+class Permits {
+ public:
+  using Permit = std::shared_ptr<const void>;
+
+  explicit Permits(int most) : most_(most) {}
+  /// Null if all are held.
+  Permit take() { return shared_.use_count() <= most_ ? shared_ : nullptr; }
+
+ private:
+  int most_;
+  Permit shared_ = std::make_shared<char>();
+};
+
+/// For an owner of many links. If many of them hear nothing, the likely cause is that the owner is slow, and
+/// each further call would make it slower.
+struct SearchLimits {
+  Permits full_searches{16};
+  Permits single_calls{32};  // The other links take turns at these.
+  /// A link that could not search was answered after all, so no further search begins until then.
+  Instant slow_until;
+};
+
 /// Stays connected to whichever copy leads a shard. Use it on its io_context's thread.
 class LeaderLink {
  public:
@@ -39,6 +62,8 @@ class LeaderLink {
     /// How long a call may go unanswered before another copy is called too. An owner of many links makes
     /// their answers late, and more calls would make them later.
     Duration between_calls{};
+    /// If given, they cover every call but the first.
+    SearchLimits* limits = nullptr;
   };
 
   /// A handler may call the link, but not destroy it. Only the first two must be given.
@@ -101,6 +126,7 @@ class LeaderLink {
 
   [[nodiscard]] bool has_young_call() const;
   [[nodiscard]] Duration leader_silence() const;
+  [[nodiscard]] bool is_late(std::size_t copy) const;
   void note_silence();
   void end_idleness();
   /// Asking it would take a handshake, while a first call or another handshake is under way.
@@ -109,6 +135,7 @@ class LeaderLink {
   /// Sets the alarm for when the leader will have been silent too long, so it never rings under traffic.
   void await_silence(Instant now, Duration silence);
   void tick();
+  void search_sparingly(bool guesses);
   void follow_nodes();
   void learn_of(NodeId holder);
   void ask(std::size_t copy);
@@ -136,6 +163,9 @@ class LeaderLink {
   std::optional<std::size_t> leader_;
   Term term_ = 0;
   std::uint32_t dialled_ = 0;
+  std::size_t last_dialled_ = 0;
+  Permits::Permit search_permit_;
+  Permits::Permit call_permit_;
   bool told_outdated_ = false;
   Instant content_at_ = steady_now();  // When the link last had a leader that was not silent.
   Instant searched_at_{};

@@ -66,6 +66,7 @@ class Coordinator {
  private:
   struct Shard {
     std::unique_ptr<LeaderLink> link;  // Once it has been called.
+    bool has_greeted = false;
     bool queued = false;
     bool asked = false;
     std::string refusal;
@@ -85,8 +86,10 @@ class Coordinator {
     ++called_;
     shards_[shard].link = std::make_unique<LeaderLink>(
         hub_.io(), hub_.topology(), shard,
-        LeaderLink::Options{
-            .patience = patience_, .pings = false, .between_calls = between_calls_per_shard * shards_.size()},
+        LeaderLink::Options{.patience = patience_,
+                            .pings = false,
+                            .between_calls = between_calls_per_shard * shards_.size(),
+                            .limits = &limits_},
         LeaderLink::Handlers{.connected = [this, shard](const auto& status) { on_connected(shard, status); },
                              .reply = [this, shard](const auto& reply) { on_reply(shard, reply); }});
   }
@@ -117,6 +120,7 @@ class Coordinator {
 
   void on_connected(ShardId shard, const protocol::ShardStatus& status) {
     calls_.finish(shard);
+    if (!std::exchange(shards_[shard].has_greeted, true)) moved_at_ = std::max(moved_at_, steady_now());
     if (!tally_) {
       shards_[shard].greeting = status;
       shards_[shard].greeted_at = greeted_at_ = steady_now();
@@ -261,6 +265,7 @@ class Coordinator {
   Hub& hub_;
   const StopOptions& options_;
   std::promise<std::optional<StopResult>>& result_;  // None if the stop was over already.
+  SearchLimits limits_;
   std::vector<Shard> shards_;
   ShardId decider_ = decider_among(hub_.topology().shards);
   Duration interval_;

@@ -25,6 +25,15 @@ TEST(Stop, DoesNotCallEveryCopyOfAThousandShardsBecauseItsCallsAreSlow) {
   EXPECT_LT(crowd.calls_to_shards(), 2000U);
 }
 
+TEST(Stop, CompletesThoughItsCallsAreAnsweredMoreSlowlyThanItsPatienceRunsOut) {
+  constexpr std::uint32_t shards = 200;
+  Crowd crowd{shards, 1'000'000};
+  crowd.slow_down_calls(40ms);
+  EXPECT_TRUE(stop_federation({crowd.address()}, {.timeout = 60s}).complete());
+  crowd.halt();
+  EXPECT_LT(crowd.calls_to_shards(), 3 * shards);
+}
+
 TEST(Operator, CallsAShardAgainOnlyAfterItsLeaderHasChanged) {
   Crowd crowd{1, 10};
   std::size_t changes = 0;

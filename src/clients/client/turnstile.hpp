@@ -13,8 +13,8 @@ namespace tw::client {
 /// Starts numbered calls in order, with only so many under way. Use it on its io_context's thread.
 class Turnstile {
  public:
-  /// A call that has taken `patience` goes on, but gives its place to the next. `start` never runs inside a
-  /// call to this.
+  /// A call that has taken `patience` goes on, but gives its place to the next. While others keep finishing
+  /// it may only be queued behind them, and gets longer. `start` never runs inside a call to this.
   Turnstile(boost::asio::io_context& io, std::size_t places, Duration patience,
             std::function<void(std::size_t)> start)
       : places_(places), patience_(patience), start_(std::move(start)), alarm_(io, [this] { admit(); }) {}
@@ -25,6 +25,7 @@ class Turnstile {
   }
 
   void finish(std::size_t call) {
+    finished_at_ = steady_now();
     const bool was_full = started_.size() == places_;
     // Only once, since setting the alarm again would put it off.
     if (started_.erase(call) > 0 && was_full) alarm_.set({});
@@ -34,9 +35,12 @@ class Turnstile {
   [[nodiscard]] bool idle() const { return waiting_.empty() && started_.empty(); }
 
  private:
+  static constexpr int most_patiences = 8;
+
   void admit() {
     const Instant now = steady_now();
-    std::erase_if(started_, [&](const auto& call) { return now - call.second >= patience_; });
+    const Duration limit = now - finished_at_ < patience_ ? most_patiences * patience_ : patience_;
+    std::erase_if(started_, [&](const auto& call) { return now - call.second >= limit; });
     while (!waiting_.empty() && started_.size() < places_) {
       const std::size_t call = waiting_.front();
       waiting_.pop_front();
@@ -51,6 +55,7 @@ class Turnstile {
   std::function<void(std::size_t)> start_;
   std::deque<std::size_t> waiting_;
   std::map<std::size_t, Instant> started_;
+  Instant finished_at_;
   Alarm alarm_;
 };
 

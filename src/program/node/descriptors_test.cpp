@@ -46,8 +46,7 @@ TEST(Descriptors, AStopOfAThousandNodesStaysWithinThoseKeptForIt) {
   EXPECT_LE(crowd.most_calls(), descriptors_for_own_calls(cluster_with(1000), false));
 }
 
-// It fails: see tests/known_issues/operations/silent-shards-use-up-files.
-TEST(Descriptors, DISABLED_AStopOfAThousandSilentShardsStaysWithinThoseKeptForIt) {
+TEST(Descriptors, AStopOfAThousandSilentShardsStaysWithinThoseKeptForIt) {
   client::Crowd crowd{1000, 50};
   crowd.slow_down_calls(1us);
   crowd.freeze_shards([] {});

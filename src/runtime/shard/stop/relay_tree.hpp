@@ -32,6 +32,8 @@ class RelayTree {
 
   RelayTree(WorkerAddress self, Network& network);
 
+  [[nodiscard]] NodeId node() const { return self_.node; }
+
   /// Sends the frame to each of those workers, which may hold the decider.
   void ask(std::span<const WorkerAddress> holders, ByteView frame, Duration now);
   /// Sends the frame back along the way that the worker's last question came.

@@ -15,6 +15,10 @@ constexpr int patience = 12;               // Three seconds: enough for a coordi
 constexpr int patience_before_asking = 5;  // A coordinator of 5,000 shards comes by once a second.
 constexpr int time_to_exit = 6;            // A coordinator repeats itself twice a second.
 
+/// At a planned stop all shards are unattended at once, and their questions could keep the decider's node
+/// from coordinating. So each further group of this many rests for one more review after an answer.
+constexpr ShardId shards_per_rest = 16;
+
 /// So many shards see a planned stop through whatever the decider does, since its node may be cut off from
 /// some.
 constexpr ShardId standing_coordinators = 4;
@@ -146,6 +150,7 @@ void StopKeeper::on_answer(const StopAnswer& answer) {
   if (decides() || answer.serial < least_serial_) return;
   least_serial_ = answer.serial + 1;
   unanswered_ = 0;
+  resting_ = is_planned() ? static_cast<int>(parts_.spec.id / shards_per_rest) : 0;
   decider_lacks_stop_ = !answer.stop;
   const order::State& state = parts_.state;
   const history::Stops& decided = answer.stops;
@@ -215,13 +220,15 @@ bool StopKeeper::is_to_coordinate() const {
   return decides() || self < standing_coordinators || (decider_lacks_stop_ && !waits_for_decider());
 }
 
+bool StopKeeper::is_to_ask() const { return unattended_ > patience_before_asking && resting_ == 0; }
+
 bool StopKeeper::waits_for_decider() const {
   return unanswered_ > patience_before_asking && parts_.state.stop;
 }
 
 bool StopKeeper::review() {
   exiting_ = std::max(exiting_ - 1, 0);
-  unanswered_ = may_be_over_ || (unattended_ > patience_before_asking && !decides()) ? unanswered_ + 1 : 0;
+  unanswered_ = may_be_over_ || (is_to_ask() && !decides()) ? unanswered_ + 1 : 0;
   if (unanswered_ == patience && waits_for_decider()) {
     parts_.observer.warn(
         parts_.spec,
@@ -229,7 +236,8 @@ bool StopKeeper::review() {
   }
 
   unattended_ = parts_.state.stop ? unattended_ + 1 : 0;
-  if (unattended_ > patience_before_asking) ask();
+  if (is_to_ask()) ask();
+  resting_ = std::max(resting_ - 1, 0);
   if (must_be_seen_through()) {
     if (is_to_coordinate()) hand_to_node();
   } else if (decides() && unattended_ > patience) {

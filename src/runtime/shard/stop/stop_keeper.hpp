@@ -60,6 +60,7 @@ class StopKeeper {
 
   // The others'.
   void ask();
+  [[nodiscard]] bool is_to_ask() const;
   [[nodiscard]] bool waits_for_decider() const;
   void copy_gaps(const StopAnswer& answer);
 
@@ -79,6 +80,7 @@ class StopKeeper {
   // Reviews are counted and not time, so a host that was frozen blames nobody.
   int unattended_ = 0;
   int unanswered_ = 0;
+  int resting_ = 0;  // For so many more, an unattended stop is no reason to ask the decider again.
   int exiting_ = 0;  // For so many more, a coordinator is taken to be having the nodes exit.
 };
 

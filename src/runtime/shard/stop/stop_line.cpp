@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration shortest_retry = 20ms;
 constexpr Duration longest_retry = 250ms;
+/// Nodes with high numbers wait longer. An answer takes a commit, and hundreds may be waiting for the same.
+constexpr Duration retry_per_node = 1ms;
 /// Before it asks the spares too, which would otherwise be called by every worker at each start.
 constexpr Duration short_wait = 5s;
 constexpr Duration long_wait = 30s;
@@ -53,7 +55,8 @@ Duration StopLine::poll(Duration now) {
   is_searching_ = asking_since_ && now - *asking_since_ > (in_reach_.empty() ? short_wait : long_wait);
   relays_.ask(asking_since_ ? holders() : std::span<const WorkerAddress>{&likeliest_, 1}, frame, now);
   asking_since_ = asking_since_.value_or(now);
-  ask_at_ = now + std::clamp((now - *asking_since_) / 16, shortest_retry, longest_retry);
+  const Duration wait = std::max((now - *asking_since_) / 16, retry_per_node * relays_.node());
+  ask_at_ = now + std::clamp(wait, shortest_retry, longest_retry);
   return ask_at_ - now;
 }
 
