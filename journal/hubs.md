@@ -1,6 +1,6 @@
 # What grew with the cluster
 
-[A hundred machines](separate-machines.md) showed four things that would not do on a thousand, where a node should hold at most 300 sockets. All figures here are counts from the simulator or from single runs on one busy box. None of this has run on separate machines.
+[A hundred machines](separate-machines.md) showed four things that would not do on a thousand, where a node should hold at most 300 sockets. All figures here are counts from the simulator or from single runs on one busy box. Only the failed stop on 500 was seen on separate machines.
 
 ## Everybody called the decider
 
@@ -105,8 +105,28 @@ On 1,000 nodes with one thread each, a node keeps 2,256 files for its own calls.
 | Answer, and change leaders at one request in 50 | 1,062 |
 | Take calls, and answer no request | 5,816 and 5,761 |
 
-The second is a known issue. A search has up to two calls to each copy, and with five spares for a shard that would be 16. A cap over all shards would let the silent ones starve the search for the others, unless they took turns, and that was not built.
+A search has up to two calls to each copy. Since [searches are limited](#a-stop-on-500-slow-machines), the second case stays within the 2,256. Copies that answer without leading still keep a connection each.
 A node's part of the plan does not give the number of shards, so it reckons one for each worker. Slow, pinned or Python federates on every node would make more, which was not measured.
+
+## A stop on 500 slow machines
+
+On 500 machines of one core, a planned stop of 557 shards did not complete in 85 s, twice, though `status` took 3 to 7 s. In one run the coordinator lost nearly every shard. In the other, three coordinators got no answer from their own nodes. The changes below were tried only on one box.
+
+**Late answers led to more calls.** The 1 ms for each shard had only moved the point of collapse. These are single runs against 200 mock shards that take 40 ms for each call, one call after another. Each row adds to the last, and no step was measured alone.
+
+| Change | The stop |
+|---|---|
+| None | Failed after 64 s and 1,431 calls |
+| Only 16 links search in full, and the others try one copy at a time. A call keeps its place longer while others finish | Not done in 45 s |
+| The others share 32 calls, and give each 8 s. A shard's first greeting counts as headway | Not done in 35 s |
+| A late answer to a link that could not search holds off new searches for 3 s | Complete in 18 s, with under 600 calls |
+
+We guessed that a bound would do. But 16 searches seem to be enough to keep every answer late, so there was always another to begin. Silence alone cannot tell a slow caller from a dead shard, and a late answer can.
+
+**Unattended shards crowded the decider.** This is from reading the code, and was not measured. Each asked four times a second, and repeated the question to all three copies every 20 ms until the answer's commit ended. That is 2,200 to 28,000 questions a second, served at real-time priority on the nodes that must load the whole plan to answer their coordinator.
+Now a node waits 1 ms for each unit of its number before it repeats a question, within 20 to 250 ms. At a planned stop, shard n also rests for n/64 s after an answer, so 557 shards begin about 270 questions a second.
+
+Two options were left out. Attending shards before all have been called would keep other coordinators away, but the tally allows one request at a time and would have to adopt those under way. And a coordinator could ask other nodes for the directory, but without certificates one of them might belong to another federation.
 
 ## Summaries
 
