@@ -260,7 +260,8 @@ Duration Inbound::poll(Index committed, bool stopping, Duration now) {
   if (now >= due()) {
     ack.closed_before = closed_before();
     ack.sender = sender_epoch_;
-    ack.tick_lateness = engine_.now() - std::min(engine_.next_event(), engine_.now());
+    if (const Time next = engine_.next_event(); next < engine_.now())
+      ack.tick_lateness = engine_.now() - next;
     wire_.send(*sender_, spec_.from, ack);
     if (repayment_ != Repayment::accepted) repayment_ = Repayment::none;
     acknowledged_ = ack;

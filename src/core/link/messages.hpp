@@ -59,7 +59,7 @@ struct Ack {
   Time closed_before = Time::min();
   Epoch sender = 0;  // Whose entries the receipt counts. A later leader may have answered the same Subscribe.
   std::optional<Full> full;
-  Duration tick_lateness{};  // How long its next tick has been due.
+  std::optional<Duration> tick_lateness;  // How long its next tick has been due, if it is.
 };
 
 /// The sender knows that the receiver once had more than it now claims.

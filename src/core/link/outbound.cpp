@@ -96,8 +96,8 @@ void Outbound::receive(const Ack& ack, Duration now) {
   arrears_.close_before(ack.closed_before);
   receiver_full_ = ack.full;
   // One pause does not prolong another, so a surge goes on however late its receiver stays.
-  if (now >= surge_paused_until_)
-    surge_paused_until_ = now + 2 * std::clamp(ack.tick_lateness, Duration{}, keepalive);
+  if (ack.tick_lateness && now >= surge_paused_until_)
+    surge_paused_until_ = now + 2 * std::clamp(*ack.tick_lateness, Duration{}, keepalive);
   if (is_held()) live_ = false;
   held_at_message_ &= is_held();
   heard_at_ = now;
