@@ -62,3 +62,14 @@ Here the five largest zones of 300 vehicles send 25 times their readings for 3 s
 So such a surge passes at once, since clients join their frames and drop stale readings. The edge took 1.4 cores for it, against 0.9 in calm. But **zones that share a thread with it are late for as long as it lasts**.
 That their frames wait behind the others' was a wrong guess, or too small a part. The shard's ticks all keep to its slowest work.
 The second trial frees them, but the busy zone then times out readings that had come on time, and their backlog outlasts the surge. Both were taken back. A waiting frame no longer copies its client's permit, or is encoded again to learn its size. That was not measured alone.
+
+## On 32 cores
+
+**3,000 vehicles still do not fit, nor did 1,500.** These runs of 9 s on eight nodes had only the longer turns (from 68 clients on), the shared turns and the followers' threads. The passes are in order. The host withheld 56, 14 and 2 s in the earlier build's, and 50, 4 and 2 s in the later one's.
+
+| Vehicles | On time before, % | After |
+|---|---|---|
+| 1,050, first and last pass | 76.7, 100 | 64.6, 99.9989 |
+| 1,500 | 20.8, 44.0, 50.4 | 44.5, 64.0, 78.0 |
+
+In the last pass, 1,050 vehicles and their nodes took 18.2 cores in place of 20.2. But **99.42% of decisions were informed against 99.992%, with 142 fail-safe stops against 22**. That was not traced, and the longer turns may be why.
