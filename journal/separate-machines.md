@@ -183,3 +183,20 @@ There were 24 nodes of eight cores, and 40 hosts of three for the vehicles. The 
 
 Each ledger was exact, with no violation. The report's informed share of decisions is a lower bound that takes one off for each uninformed command, and it was 0 in all four.
 The full fleet went from 41% to 76%, on other machines. No node used a quarter of its cores, and even 750 vehicles, which one box carries, missed. In each run some host withheld 45 to 58% of a machine's time, and every packet passes through a tunnel in user space. So we suspect those, but ran no bare probe at these packet rates.
+
+## A hundred slower machines, in three weathers
+
+The question was how the finished runtime bears faults and loss at the full port's size. This cluster had the older processors of the five hundred. These are single runs of 14 to 36 s, in this order.
+
+| Machines | Commit | | On time | Informed | Takeovers | The stop completed within about 40 s |
+|---|---|---|---|---|---|---|
+| 100 | 84ad4c2f | Calm | 67.2% | 41.6% | 631 | No |
+| 16 | | Calm, scale 0.16 | 96.4% | 82.9% | 86 | Yes |
+| 16 | | The same, free-running | 55.1% | 17.1% | 102 | Yes |
+| 100 | | Ten kills, pauses and partitions | 66.7% | 39.2% | 622 | Yes |
+| 100 | | 1 ms of delay, 1% loss, 5 ms of skew | 53.5% | 25.9% | 593 | No |
+| 100 | 06eb26cb | Calm | 72.9% | 52.8% | 562 | No |
+| 100 | 764908c5 | Calm | 69.1% | 45.5% | 494 | Yes, in 9 s |
+
+No run had a violation. The first figure looked like a regression, so the commit with the rules that had given 98.4% ran here too. It gave 72.9%, and its median node took 0.43 cores in place of 0.33. So most of the fall is the hosts', or the other seed's. Single runs cannot say whether the last four points are ours.
+Only the last run has the [paced stop](hubs.md).
