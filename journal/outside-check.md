@@ -405,7 +405,29 @@ Apart from these runs, power was cut straight after `backup`, `restore` and `cha
 | A ledger of 26 accounts on 26 nodes, with no timer, so that nothing is sent in a calm. Calms of 33 s came before edits and stops, with relays or the ledger's node dead or frozen. | Billing was exact, and within 1.5 s of each step. But with frozen nodes `apply` waited its whole timeout at each stage, and the first run was given up there after 150 s. |
 | Every operator's job, with a name, a folder and a key for each node, in C++ and Python | Passed, once that look-up was fixed. |
 | A spool that works two shifts before tag 0 | Billing saw its moves as 1, 4, 2, 5, since it had two seats at once. [That is fixed](seats.md). |
-| The quay with a black box | In one run of two, the box lacked a tardy record from the last entry before a change, and did not say so. |
+| The quay with a black box | In one run of two, the box lacked a tardy record from the last entry before a change, and did not say so. It now records those entries after the change. No script hit that moment again, so the outside check has not shown the fix to work. |
+
+## After the last fixes
+
+The whole check was repeated at 764908c5, once for each kind of run. **No promise was broken.**
+
+The five hosts went by name, and had the faults of the first run above and four more cuts. That made 13 power losses of all five, 2 of two and 5 of one in 350 s. Again all 51 disks that were compared had lost writes.
+Cuts came in the middle of 6 edits of settings, 2 of code, 2 with a stop, 7 additions or retirements and 19 backups, of which one gave up. No new node needed `init --replace`. The control was not repeated.
+
+| Where | Run | Record |
+|---|---|---|
+| Five hosts | The witness | 97,920 saved messages, 1,361,302 deliveries to federates (168,378 tardy) and 674,426 to sinks |
+| | The fleet | 15,941 moves in 326 tenures |
+| | The quay | 298,270 poses, 25,865 jobs and two exact restores |
+| One machine | `--long-faults` on 24 nodes, seed 2301 | 32,763 saved messages |
+| | `--more-faults --more-clients`, seed 2302 | 25,644 saved messages |
+| | `--fleet`, seed 2303 | 3,658 moves |
+| | The quay with a black box | 163,460 poses, 33 takeovers and two exact restores |
+| | The 26 quiet nodes, and the named hosts in C++ and Python | Exact billing |
+
+- `apply` still waits out one whole timeout if a node froze just before it, and then succeeds.
+- The five hosts were 80 to 93% busy and had slowed syncs, so they say nothing about deadlines. Each roamer made about 1,600 fail-safe stops, against 530 to 910 in the two earlier runs, and the cause was not looked for.
+- The lookout's chain there takes longer than its maxwait even in calm. So in all three runs the wait for health passed over `uninformed`.
 
 ## Limits
 
