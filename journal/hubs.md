@@ -149,3 +149,5 @@ We guessed that the sensors' messages were the bulk, and the first step gained l
 That is not yet a few kilobytes. Of the healthy run's 200 kB, 145 are the tags of messages that leave their shard. Each has 20 bits of jitter, and the sender cannot know which were tardy at the other end.
 Dropping them exactly needs a second round between the hosts. Another 36 kB are releases, which `merge` needs one by one for `--from`, `--until` and `--fault`.
 The aligned port's summaries have 7 to 60 kB for 22 s on 16 nodes, so a thousand fit one host, and nothing more was done.
+
+Under the address sanitizer on a busy machine, the slow mocks once got 727 calls, where the test allows 600. So while any answers come late, a link now waits 8 s and not 3 before it calls another copy. Four such runs then made 352 to 354 calls. Four of the earlier code passed beside them too, so the failure was not repeated.

@@ -16,9 +16,13 @@ def cut_lists(value: Any) -> Any:
     return value
 
 
+def late_releases(machine: tuple[str, dict[str, int]]) -> int:
+    return machine[1]["late_releases"]
+
+
 def shorten(report: dict[str, Any]) -> Any:
     """Keeps the first items of each list, and the machines with the most late releases."""
-    worst = sorted(report["machines"]["each"].items(), key=lambda machine: -int(machine[1]["late_releases"]))
+    worst = sorted(report["machines"]["each"].items(), key=late_releases, reverse=True)
     return cut_lists({**report, "machines": {**report["machines"], "each": dict(worst[:KEPT])}})
 
 

@@ -212,8 +212,10 @@ void LeaderLink::search_sparingly(bool guesses) {
     if (!is_unanswered(last_dialled_)) call_permit_.reset();
     return;  // So that another link has the next turn.
   }
-  if (leader_ && leader_silence() < slow_answer) return;
-  if (is_unanswered(last_dialled_) && copies_[last_dialled_].connection->silence() < slow_answer) return;
+  // While others are answered late, so most likely will this be.
+  const Duration wait = steady_now() < options_.limits->slow_until ? slowest_call : slow_answer;
+  if (leader_ && leader_silence() < wait) return;
+  if (is_unanswered(last_dialled_) && copies_[last_dialled_].connection->silence() < wait) return;
   Permits::Permit permit = options_.limits->single_calls.take();
   for (std::size_t step = 1; permit && step <= copies_.size(); ++step) {
     const std::size_t copy = (last_dialled_ + step) % copies_.size();
