@@ -93,7 +93,7 @@ Other allocators with huge pages gained nothing. In two rounds the C library's t
 
 ## The whole port, before and after
 
-541f04e3 and 5b338eb4 ran in turn, three times each, on a contended host ([table](../docs/performance.md#the-reference-port)). Much else changed between them, so no figure belongs to one change.
+541f04e3 and 5b338eb4 ran in turn, three times each, on a contended host (`git show e1d237a1:docs/performance.md` has the table). Much else changed between them, so no figure belongs to one change.
 By the medians, the later build takes 16% fewer cores on four calm nodes, and 38% fewer with pinned sensors. These settings were worse than the earlier range, and **in them the work is not shown to pay**:
 
 | On time, % | 541f04e3 | 5b338eb4 |
