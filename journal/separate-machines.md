@@ -200,3 +200,10 @@ The question was how the finished runtime bears faults and loss at the full port
 
 No run had a violation. The first figure looked like a regression, so the commit with the rules that had given 98.4% ran here too. It gave 72.9%, and its median node took 0.43 cores in place of 0.33. So most of the fall is the hosts', or the other seed's. Single runs cannot say whether the last four points are ours.
 Only the last run has the [paced stop](hubs.md).
+
+## Five hundred again
+
+The one question is whether the paced stop completes where the old one did not.
+
+It did, about 9 s after its tag, in one calm run of 764908c5, and so the links were compared too, with no violation. But these were the quicker hosts, so the run does not show the same on the slow ones.
+It was 90.3% on time and 83.1% informed, with 1,530 takeovers. The median node took 0.36 cores, 88 sockets and 3,300 packets a second. Two nodes passed 300 sockets, with up to 348, and two passed 6,000 packets, with up to 7,000.
