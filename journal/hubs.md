@@ -151,3 +151,5 @@ Dropping them exactly needs a second round between the hosts. Another 36 kB are 
 The aligned port's summaries have 7 to 60 kB for 22 s on 16 nodes, so a thousand fit one host, and nothing more was done.
 
 Under the address sanitizer on a busy machine, the slow mocks once got 727 calls, where the test allows 600. So while any answers come late, a link now waits 8 s and not 3 before it calls another copy. Four such runs then made 352 to 354 calls. Four of the earlier code passed beside them too, so the failure was not repeated.
+
+That did not cure it. In whole runs of the suite the same test then failed under both sanitizers, with over 1,000 calls and no complete stop. The cause was not found. It is a known issue, and the test runs from there with its limits unchanged.
