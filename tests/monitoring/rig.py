@@ -111,8 +111,7 @@ class Rig(unittest.TestCase):
         self.ports = [node["web_port"] for node in nodes]
         return up
 
-    def plan_nodes(self, count):
-        """Makes the folders and keys of nodes that a test runs by itself."""
+    def write_cluster(self, count, web=True):
         ports = []
         for _ in range(2 * count):
             held = self.enterContext(socket.socket())
@@ -120,11 +119,16 @@ class Rig(unittest.TestCase):
             held.bind(("127.0.0.1", 0))
             ports.append(held.getsockname()[1])
         self.ports, self.nodes = ports[count:], {}
-        self.data.mkdir()
+        self.data.mkdir(exist_ok=True)
         self.cluster = self.data / "cluster.toml"
         self.cluster.write_text("".join(
-            f'[[node]]\nname = "node{node}"\nhost = "127.0.0.1"\nport = {ports[node]}\nweb_port = {port}\n'
+            f'[[node]]\nname = "node{node}"\nhost = "127.0.0.1"\nport = {ports[node]}\n'
+            + f"web_port = {port}\n" * web
             for node, port in enumerate(self.ports)))
+
+    def plan_nodes(self, count):
+        """Makes the folders and keys of nodes that a test runs by itself."""
+        self.write_cluster(count)
         self.tagwarden("certify", "--cluster", self.cluster)
         self.tagwarden("init", self.write_federation(), "--cluster", self.cluster, "--data", self.data,
                        "--start-in=1s")
