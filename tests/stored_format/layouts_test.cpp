@@ -21,7 +21,7 @@
 namespace tw {
 namespace {
 
-constexpr std::array<std::size_t, format_version> notes_in_format{27, 30, 33,
+constexpr std::array<std::size_t, format_version> notes_in_format{27, 30, 33, 48,
                                                                   std::variant_size_v<history::Note>};
 
 class Layouts {

@@ -30,6 +30,11 @@ concept GrownSinceFormatThree = requires {
 };
 
 template <class T>
+concept GrownSinceFormatFour = requires {
+  T::format_4_fields;
+};
+
+template <class T>
 constexpr std::size_t stored_fields(std::uint32_t format) {
   if constexpr (GrownSinceFormatOne<T>) {
     if (format == 1) return T::format_1_fields;
@@ -39,6 +44,9 @@ constexpr std::size_t stored_fields(std::uint32_t format) {
   }
   if constexpr (GrownSinceFormatThree<T>) {
     if (format <= 3) return T::format_3_fields;
+  }
+  if constexpr (GrownSinceFormatFour<T>) {
+    if (format <= 4) return T::format_4_fields;
   }
   return boost::pfr::tuple_size_v<T>;
 }
@@ -55,11 +63,14 @@ template <class T>
 constexpr std::uint32_t format_of() {
   if constexpr (detail::is_a<T, std::vector> || detail::is_a<T, std::optional> || detail::is_array<T>) {
     return format_of<typename T::value_type>();
-  } else if constexpr (GrownSinceFormatThree<T>) {
-    return 4;
+  } else if constexpr (GrownSinceFormatFour<T>) {
+    return 5;
   } else if constexpr (std::is_aggregate_v<T>) {
     return []<std::size_t... Field>(std::index_sequence<Field...>) {
-      constexpr std::uint32_t own = GrownSinceFormatTwo<T> ? 3 : GrownSinceFormatOne<T> ? 2 : 1;
+      constexpr std::uint32_t own = GrownSinceFormatThree<T> ? 4
+                                    : GrownSinceFormatTwo<T> ? 3
+                                    : GrownSinceFormatOne<T> ? 2
+                                                             : 1;
       return std::max({own, format_of<boost::pfr::tuple_element_t<Field, T>>()...});
     }
     (std::make_index_sequence<boost::pfr::tuple_size_v<T>>{});

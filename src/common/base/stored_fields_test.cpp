@@ -47,6 +47,19 @@ struct GrownTwice {
   static constexpr std::size_t format_2_fields = 2;
 };
 
+struct Seal {
+  std::uint8_t first = 1;
+  std::uint8_t second = 2;
+  static constexpr std::size_t format_4_fields = 1;
+};
+
+struct Parcel {
+  std::vector<Seal> seals;
+  std::uint8_t second = 2;
+  static constexpr std::size_t format_3_fields = 1;
+};
+
+static_assert(format_of<Parcel>() == 5 && stored_fields<Seal>(4) == 1 && stored_fields<Seal>(5) == 2);
 static_assert(format_of<Box>() == 3 && format_of<GrownTwice>() == 3);
 static_assert(format_of<WholeThen>() == 1 && format_of<Whole>() == 2);
 
