@@ -44,12 +44,21 @@ class CommandTimer {
   bool feed(Tag tag, Duration lag, Duration now) {
     // A command from the future was timed by a clock that is behind, so its age is not known.
     if (lag < -schedule_.deadline) return false;
-    if (last_ && tag <= *last_) return false;
+    if (last_ && (tag < *last_ || (tag == *last_ && !may_repeat_))) return false;
     last_ = tag;
+    may_repeat_ = false;
     if (lag > schedule_.deadline) return false;
     // A clock that is a little behind makes a command look early, which must not buy extra time.
-    due_ = next_due(now - std::max(lag, Duration{}));
+    due_before_ = std::exchange(due_, next_due(now - std::max(lag, Duration{})));
     return true;
+  }
+
+  /// The last fresh command was not obeyed, so it buys no time, and may come again. Returns whether that
+  /// leaves the device in a lapse.
+  bool take_back(Tag tag) {
+    may_repeat_ = tag == last_;
+    if (due_ != forever) due_ = due_before_;
+    return due_ == forever;
   }
 
   /// True once for each lapse. The next fresh command arms the timer again.
@@ -69,7 +78,9 @@ class CommandTimer {
 
   CommandSchedule schedule_;
   Duration due_;
+  Duration due_before_ = due_;  // The last fresh command.
   std::optional<Tag> last_;
+  bool may_repeat_ = false;
 };
 
 namespace detail {
@@ -132,10 +143,12 @@ class Vigil {
     return device.stops;
   }
 
-  void end_command(std::size_t position, std::optional<std::uint64_t> stops) {
+  /// A command that has `failed` may have started a device that was stopped.
+  void end_command(std::size_t position, std::optional<std::uint64_t> stops, std::optional<Tag> failed = {}) {
     std::unique_lock lock(mutex_);
-    const Device& device = devices_[position];
-    const bool undone = stops && *stops != device.stops;
+    Device& device = devices_[position];
+    const bool undone = (failed && device.timer.take_back(*failed)) || (stops && *stops != device.stops);
+    if (device.timer.due() < wakes_at_) wake_at(device.timer.due());
     if (undone) owe(position);
     --unsettled_;
     if (undone) await_stop(lock, device, [&] { return device.stopping.load(); });
@@ -335,12 +348,15 @@ class Watchdog {
 
   /// Feeds the watchdog, and calls `act` with whether the command is fresh. If the device lapses while `act`
   /// runs, the fail-safe fires once more after it has returned or thrown, so that the command cannot undo it.
+  /// A command for which `act` throws does not put the fail-safe off, and may be tried again.
   template <class Act>
   void supervise(Tag tag, Age age, Act&& act, std::size_t device = 0) {
     const std::optional<std::uint64_t> stops = vigil().begin_command(tag, age, device);
-    const auto end = [&](detail::Vigil* vigil) { vigil->end_command(device, stops); };
+    std::optional<Tag> failed = tag;
+    const auto end = [&](detail::Vigil* vigil) { vigil->end_command(device, stops, failed); };
     const std::unique_ptr<detail::Vigil, decltype(end)> guard(stops ? vigil_.get() : nullptr, end);
     act(stops.has_value());
+    failed.reset();
   }
 
   /// How a command sleeps while it waits for a fail-safe, if its thread has a lock to let go of. Call it

@@ -58,17 +58,17 @@ class Supervisor {
  private:
   static constexpr Duration patience_at_close = std::chrono::seconds{1};
 
-  /// A line that has backed up is a likely cause of the lapse, so the write waits for room. `on_lapse` does
-  /// not.
+  /// A line that has backed up or is down is a likely cause of the lapse, so the write waits for it.
+  /// `on_lapse` does not. The number of a descriptor that is closed may soon be another file's.
   void fire(std::size_t device) const {
     const auto& [period, deadline, file, bytes, has_on_lapse] = devices_[device];
     std::string_view rest = bytes;
     int error = write_some(file, rest);
     if (has_on_lapse) ++(*open_calls_)[device];
     tell(device, error);
-    while (error == EAGAIN && boot_time() < give_up_at_.load()) {
-      pollfd room{.fd = file, .events = POLLOUT, .revents = 0};
-      ::poll(&room, 1, 50);
+    while (error != 0 && error != EBADF && boot_time() < give_up_at_.load()) {
+      pollfd room{.fd = error == EAGAIN ? file : -1, .events = POLLOUT, .revents = 0};
+      ::poll(&room, 1, 5);
       error = write_some(file, rest);
     }
   }

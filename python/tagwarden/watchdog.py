@@ -181,7 +181,8 @@ class Watchdog(Scoped):
         if error == errno.EAGAIN:
             log.error("the line of device %d is full, so its fail-safe waits for room", position)
         elif error:
-            log.error("the fail-safe of device %d could not write: %s", position, os.strerror(error))
+            log.error("the fail-safe of device %d could not write%s: %s", position,
+                      "" if error == errno.EBADF else ", and tries again", os.strerror(error))
         if self._devices[position].on_lapse is not None:
             self._callers.ask(position)
 

@@ -4,6 +4,7 @@ import itertools
 import os
 import queue
 import select
+import socket
 import threading
 import time
 import unittest
@@ -92,6 +93,19 @@ class WatchdogTest(unittest.TestCase):
         with mock.patch.object(threading.Thread, "start", side_effect=RuntimeError):
             dog.close()
         self.assertTrue(lapsed.is_set())
+
+    def test_a_write_that_fails_is_tried_again(self):
+        device, wire = (self.enterContext(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(2))
+        device.bind(("127.0.0.1", 0))
+        device.connect(device.getsockname())  # So it refuses the wire's packets, and the next write fails.
+        wire.connect(device.getsockname())
+        wire.setblocking(False)
+        wire.send(b"GO")
+        select.select([wire], [], [], PATIENCE)
+        device.connect(wire.getsockname())
+        device.settimeout(PATIENCE / 2)
+        with tw.Watchdog(tw.Device(period=1, deadline=1, write=(wire.fileno(), b"STOP"))):
+            self.assertEqual(device.recv(4), b"STOP")
 
     def test_the_write_waits_for_room(self):
         device, wire = os.pipe()

@@ -51,6 +51,53 @@ TEST(Watchdog, ACommandThatThrowsCannotUndoALapse) {
   EXPECT_TRUE(comes_true([&] { return fired == 2; }));
 }
 
+/// Returns whether the command was fresh.
+bool fail_to_obey(Watchdog& watchdog, Tag tag) {
+  try {
+    watchdog.supervise(tag, 0s, [](bool fresh) {
+      if (fresh) throw std::runtime_error("the bus is down");
+    });
+    return false;
+  } catch (const std::runtime_error&) {
+    return true;
+  }
+}
+
+TEST(Watchdog, CommandsThatThrowDoNotPutOffALapse) {
+  std::atomic<int> fired = 0;
+  Watchdog watchdog({.period = 100ms, .deadline = 1h}, [&] { ++fired; });
+  ASSERT_TRUE(watchdog.feed(Tag{1s}, 1h - 1s));
+  Tag tag{2s};
+  EXPECT_TRUE(comes_true([&] {
+    fail_to_obey(watchdog, tag);
+    tag.time += 1s;
+    return fired > 0;
+  }));
+}
+
+TEST(Watchdog, ACommandThatThrewMayBeTriedAgain) {
+  std::atomic<int> fired = 0;
+  {
+    Watchdog watchdog(patient, [&] { ++fired; });
+    EXPECT_TRUE(watchdog.feed(Tag{1s}, 0s));
+    EXPECT_TRUE(fail_to_obey(watchdog, Tag{3s}));
+    EXPECT_FALSE(watchdog.feed(Tag{2s}, 0s));
+    EXPECT_TRUE(watchdog.feed(Tag{3s}, 0s));
+    EXPECT_FALSE(watchdog.feed(Tag{3s}, 0s));
+  }
+  EXPECT_EQ(fired, 0);
+}
+
+TEST(Watchdog, ACommandThatThrowsDuringALapseIsFollowedByTheFailSafe) {
+  std::atomic<int> fired = 0;
+  Watchdog watchdog({.period = 1ms, .deadline = 1h}, [&] { ++fired; });
+  ASSERT_TRUE(watchdog.feed(Tag{1s}, 1h - 1s));
+  ASSERT_TRUE(comes_true([&] { return fired == 1; }));
+  bool failed = false;
+  ASSERT_TRUE(comes_true([&] { return failed = failed || fail_to_obey(watchdog, Tag{2s}); }));
+  EXPECT_TRUE(comes_true([&] { return fired == 2; }));
+}
+
 TEST(Watchdog, APauseAfterTheAgeWasReadCounts) {
   Watchdog watchdog({.period = 1h, .deadline = 20ms}, [] {});
   const Age age{1ms, boot_time()};
