@@ -80,10 +80,10 @@ def unused_usings(paths: list[str]) -> Iterator[str]:
 
 
 def unlisted_known_issues() -> Iterator[str]:
-    page = (ROOT / "docs/known-issues.md").read_text()
+    page = (ROOT / "README.md").read_text()
     for script in ROOT.glob("tests/known_issues/*/*/repro.py"):
-        if f"(../{script.parent.relative_to(ROOT)})" not in page:
-            yield f"docs/known-issues.md lacks a line for {script.parent.name}"
+        if f"({script.parent.relative_to(ROOT)})" not in page:
+            yield f"README.md lacks a line for {script.parent.name}"
 
 
 def main() -> int:

@@ -26,7 +26,7 @@ class PackageTest(ScratchTest):
         self.check_the_dependencies()
         self.check_the_unit_and_its_user()
         manual = self.folder / "root/usr/share/doc/tagwarden/manual"
-        self.assertIn("# Known issues", (manual / "known-issues.md").read_text())
+        self.assertIn("# Known issues", (manual.parent / "README.md").read_text())
         self.assertIn("Upgrading", (manual.parent / "CHANGELOG.md").read_text())
         self.follow(manual / "tutorial.md")
         self.follow(manual / "deploy.md")
