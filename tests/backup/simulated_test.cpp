@@ -265,38 +265,93 @@ pool.tills.federates = ["amounts", "till"]
   EXPECT_EQ(sown[till.federate].state, to_bytes(Till::State{}));
 }
 
-TEST(BackupOfASession, ThatBeganAfterItsHomeWasCutKeepsItsCount) {
-  const abi::Catalog code = catalog_of<Till>();
-  sim::Cluster original{R"(
+/// The session's home and its port are in different shards.
+class BackupOfASession : public testing::Test {
+ protected:
+  BackupOfASession() {
+    original_.start_all();
+    original_.run_until(1s);
+  }
+
+  /// As a publisher does at each connection. A `birth` of 0 is what a change leaves.
+  void open(std::uint64_t epoch, std::uint64_t birth) {
+    original_.ask(home_, protocol::OpenSession{.name = "night", .holder = 1, .epoch = epoch});
+    client_ = original_.connect(port_.shard, original_.leader_of(port_.shard).value(), [](const auto&) {});
+    original_.request(client_,
+                      protocol::OpenSession{.name = "night", .holder = 1, .epoch = epoch, .birth = birth});
+    original_.run_for(20ms);
+  }
+
+  void save() {
+    original_.request(
+        client_,
+        protocol::Publish{1, 1, to_bytes(protocol::PublishItem{port_.federate, to_bytes(std::int64_t{7})})});
+    original_.run_for(20ms);
+  }
+
+  enum class When : std::uint8_t { before_any_cut, after_the_homes_cut };
+
+  std::size_t sessions_kept(When when, const std::function<void()>& act) {
+    Dice dice{1};
+    SlowOperator keeper{original_, dice};
+    keeper.before_asking = [&, is_first = true](const protocol::Request& next) mutable {
+      const auto* asked = std::get_if<protocol::CutShard>(&next);
+      if (asked == nullptr || asked->stage != protocol::CutShard::Stage::cut ||
+          !std::exchange(is_first, false))
+        return;
+      if (when == When::after_the_homes_cut) original_.ask(home_, next);
+      act();
+    };
+    EXPECT_EQ(keeper.back_up(500'000), std::nullopt);
+    return keeper.restore(original_.plan(), code_).review.kept.sessions;
+  }
+
+  const abi::Catalog code_ = catalog_of<Till>();
+  sim::Cluster original_{R"(
 ingress.amounts.count = 2
 federate.till = { type = "Till", count = 2 }
 connect = [{ from = "amounts", to = "till" }]
 apart = [{ federates = "amounts" }]
 )",
-                        code, 2, 1};
-  original.start_all();
-  original.run_until(1s);
-  const ShardId home = home_of_session("night", session_homes(original.plan())).value();
-  const Placement port =
-      original.find(original.find("amounts[0]").shard == home ? "amounts[1]" : "amounts[0]");
-  Dice dice{1};
-  SlowOperator keeper{original, dice};
-  keeper.before_asking = [&, is_first = true](const protocol::Request& next) mutable {
-    const auto* asked = std::get_if<protocol::CutShard>(&next);
-    if (asked == nullptr || asked->stage != protocol::CutShard::Stage::cut || !std::exchange(is_first, false))
-      return;
-    original.ask(home, next);
-    original.ask(home, protocol::OpenSession{.name = "night", .holder = 1, .epoch = 5});
-    const shard::ClientId client =
-        original.connect(port.shard, original.leader_of(port.shard).value(), [](const auto&) {});
-    original.request(client, protocol::OpenSession{.name = "night", .holder = 1, .epoch = 5, .birth = 5});
-    original.request(
-        client,
-        protocol::Publish{1, 1, to_bytes(protocol::PublishItem{port.federate, to_bytes(std::int64_t{7})})});
-    original.run_for(20ms);
+                         code_, 2, 1};
+  const ShardId home_ = home_of_session("night", session_homes(original_.plan())).value();
+  const Placement port_ =
+      original_.find(original_.find("amounts[0]").shard == home_ ? "amounts[1]" : "amounts[0]");
+  shard::ClientId client_ = 0;
+};
+
+TEST_F(BackupOfASession, ThatBeganAfterItsHomeWasCutKeepsItsCount) {
+  const auto begin = [&] {
+    open(5, 5);
+    save();
   };
-  ASSERT_EQ(keeper.back_up(500'000), std::nullopt);
-  EXPECT_EQ(keeper.restore(original.plan(), code).review.kept.sessions, 1);
+  EXPECT_EQ(sessions_kept(When::after_the_homes_cut, begin), 1);
+}
+
+TEST_F(BackupOfASession, ThatReconnectedJustBeforeTheCutKeepsItsCount) {
+  open(5, 5);
+  save();
+  EXPECT_EQ(sessions_kept(When::before_any_cut, [&] { open(6, 5); }), 1);
+}
+
+TEST_F(BackupOfASession, ThatGotItsBirthAfterItsHomeWasCutKeepsItsCount) {
+  open(0, 0);
+  save();
+  EXPECT_EQ(sessions_kept(When::after_the_homes_cut, [&] { open(6, 6); }), 1);
+}
+
+TEST_F(BackupOfASession, WhoseClosingBrokeOffGivesTheNextOfItsNameNoCount) {
+  open(5, 5);
+  save();
+  const shard::ClientId closer =
+      original_.connect(home_, original_.leader_of(home_).value(), [](const auto&) {});
+  original_.request(closer, protocol::OpenSession{.name = "night", .holder = 1, .epoch = 5});
+  original_.request(closer, protocol::CloseSession{});
+  original_.run_for(20ms);
+  const auto begin_again = [&] {
+    original_.ask(home_, protocol::OpenSession{.name = "night", .holder = 2, .epoch = 6});
+  };
+  EXPECT_EQ(sessions_kept(When::before_any_cut, begin_again), 0);
 }
 
 class BackupOfAChain : public testing::Test {

@@ -5,6 +5,7 @@
 #include "base/scratch_directory.hpp"
 #include "change/named_code.hpp"
 #include "history/batch.hpp"
+#include "model/session_homes.hpp"
 #include "storage/file_shelf.hpp"
 #include "storage/waiter.hpp"
 
@@ -22,10 +23,11 @@ change::Progress now_and_then(const change::Progress& progress) {
   };
 }
 
-/// Makes a log of the shard's entries. Returns the sessions that began there while the shards were being cut.
+/// Makes a log of the shard's entries. Returns the sessions that were in use there while the shards were
+/// being cut.
 std::set<std::string> unpack_log(Reader& file, ShardId shard, const fs::path& directory) {
   const protocol::ShardCut& cut = file.head().cuts.at(shard);
-  std::set<std::string> newborn;
+  std::set<std::string> in_use;
   storage::Waiter waiter;
   const auto log = storage::open_log(directory, {.wake = waiter.wake()});
   if (cut.first > 1) log->restart_after(cut.first - 1, 1);
@@ -37,15 +39,13 @@ std::set<std::string> unpack_log(Reader& file, ShardId shard, const fs::path& di
       append(entry, part.bytes);
       if (part.left > 0) continue;
       if (log->last() >= cut.prepared_after) {
-        history::scan_batch(entry, [&](const history::Session& session) {
-          if (session.saved == 0) newborn.insert(session.name);
-        });
+        history::scan_batch(entry, [&](const history::Session& session) { in_use.insert(session.name); });
       }
       log->append({log->last() + 1, part.term, cut.first, part.thin,
                    std::make_shared<const Bytes>(std::exchange(entry, {}))});
     }
   }
-  return newborn;
+  return in_use;
 }
 
 }  // namespace
@@ -55,20 +55,21 @@ std::vector<change::SavedShard> read_shards(Reader& file, const Plan& plan, cons
   const change::Progress tell = now_and_then(progress);
   const Tag tag = file.head().tag();
   const std::unique_ptr<Shelf> shelf = storage::open_shelf(fs::temp_directory_path());
+  const std::vector<ShardId> homes = session_homes(plan);
   std::vector<change::SavedShard> shards;
   for (const ShardSpec& spec : plan.shards) {
     tell(fmt::format("replaying shard {} of {}", spec.id + 1, plan.shards.size()));
     const ScratchDirectory scratch;
-    const std::set<std::string> newborn = unpack_log(file, spec.id, scratch.path());
+    const std::set<std::string> in_use = unpack_log(file, spec.id, scratch.path());
     change::SavedShard& saved =
         shards.emplace_back(change::read_cut(spec, storage::LogReader{scratch.path()}, tag,
                                              file.head().cuts[spec.id].receipts, code, *shelf, kept));
     if (!saved.trouble.empty())
       throw Error("shard {} of the backup cannot be read: {}", spec.id, saved.trouble);
-    // A client is no part of the cut, so the home may lack such a one. It must not pass for one that was
-    // closed.
+    // A client is no part of the cut, so the home may lack the birth of such a one. It must not pass for one
+    // that was closed.
     for (history::Session& session : saved.tables.sessions) {
-      if (newborn.contains(session.name)) session.birth = 0;
+      if (in_use.contains(session.name) && home_of_session(session.name, homes) != spec.id) session.birth = 0;
     }
   }
   return shards;
