@@ -1,10 +1,13 @@
 """Has an import run a file as it was at the node's start, since new code comes before the restart."""
 
+import contextlib
 import functools
 import importlib.util
+import itertools
 import os
 import sys
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from contextvars import ContextVar
 from importlib.machinery import ExtensionFileLoader, ModuleSpec, PathFinder, SourceFileLoader
@@ -14,6 +17,7 @@ from types import CodeType, ModuleType
 from .errors import DeclarationError, ReactionError
 
 OUTSIDE = "^"  # Among kept files, it holds folders of those from outside the module's folder.
+MOST_READ_AHEAD = 5000
 STARTED = time.time_ns()
 GIVEN_PATH = list(sys.path)
 """From before any module ran."""
@@ -28,7 +32,8 @@ paths: dict[Path, list[str]] = {}
 """For each module's file, what `sys.path` would be if no other module had been loaded."""
 found: dict[str, Path] = {}
 """The file that an import of each name last led to."""
-is_stopping_device = ContextVar("is_stopping_device", default=False)
+IS_FAIL_SAFE_PROCESS = Path("/proc/self/cmdline").read_bytes().startswith(b"tw-fail-safe\0")
+is_stopping_device = ContextVar("is_stopping_device", default=IS_FAIL_SAFE_PROCESS)
 
 
 def call_fail_safe(fail_safe: Callable[[], object]) -> object:
@@ -78,6 +83,20 @@ def is_own(name: str, file: Path) -> bool:
     return ((is_own_entry(entry) or any(entry == module.parent for module in paths))
             and name.partition(".")[0] not in {"tagwarden", *installed_in(entry)}
             and (file in contents or file in copies or file.is_file()))
+
+
+def read_ahead(path: Sequence[str]) -> None:
+    """Reads the own files that a computed name could lead to, nearest first: a folder may be vast."""
+    folders = deque(filter(is_own_entry, map(normal, path)))
+    files_left = MOST_READ_AHEAD
+    while folders and files_left > 0:
+        for file in itertools.islice(folders.popleft().glob("*"), files_left):
+            files_left -= 1
+            with contextlib.suppress(OSError):
+                if file.suffix == ".py" and file.is_file():
+                    read(file)
+                elif file.name.isidentifier() and file.is_dir():
+                    folders.append(file)
 
 
 def search(name: str, folders: Sequence[str]) -> ModuleSpec | None:

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "node/device_table.hpp"
 
 namespace tw::node {
@@ -8,8 +10,27 @@ namespace tw::node {
 inline constexpr Duration first_opening_turn = std::chrono::milliseconds{250};
 inline constexpr Duration later_opening_turn = std::chrono::milliseconds{10};
 
-/// For the fail-safe process, once its node has ended: opens a fresh sink for each device that is running,
-/// and calls its `fail_safe`. That is done in children, so one that crashes or hangs costs no other its call.
-void make_last_calls(const DeviceTable& table);
+/// For the fail-safe process. The users' code runs only in its children, so a sink that crashes or hangs
+/// costs no other its call.
+class LastCalls {
+ public:
+  /// For each module with devices, it starts a child that loads it now and then stands by. By the node's end
+  /// the module's files may have changed, and there is no time for slow imports.
+  explicit LastCalls(const DeviceTable& table);
+  ~LastCalls();
+  LastCalls(const LastCalls&) = delete;
+  LastCalls& operator=(const LastCalls&) = delete;
+
+  /// Replaces any of them that has been killed.
+  void stand_by();
+  /// Once the node has ended: opens a fresh sink for each device that is running, and calls its `fail_safe`.
+  void make();
+
+ private:
+  class Caller;
+
+  const DeviceTable& table_;
+  std::list<Caller> callers_;
+};
 
 }  // namespace tw::node
