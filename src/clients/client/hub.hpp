@@ -161,6 +161,7 @@ class FollowedHub {
   explicit FollowedHub(std::shared_ptr<Hub> first) : first_(std::move(first)) {}
   Hub* operator->() const { return current_; }
   Hub& operator*() const { return *current_; }
+  [[nodiscard]] std::shared_ptr<Hub> shared() const { return {first_, current_.load()}; }
   void move_to(Hub& successor) { current_ = &successor; }
 
  private:

@@ -9,25 +9,24 @@ std::vector<FoundPort> find_in_directory(const std::shared_ptr<Hub>& hub,
                                          const protocol::Question& question) {
   protocol::Ports answer = hub->find_ports(question, nullptr, {});
   std::vector<std::shared_ptr<Enumerators>> enumerators(answer.schemas.size());
-  const auto schemas = std::make_shared<const std::vector<Schema>>(std::move(answer.schemas));
+  std::vector<std::shared_ptr<PortType>> types(answer.schemas.size());
+  const auto found = std::make_shared<const PortType::Found>(answer, Facts{});
   std::vector<FoundPort> ports;
   ports.reserve(answer.ports.size());
   for (protocol::PortEntry& entry : answer.ports) {
-    if (!enumerators[entry.schema]) {
-      enumerators[entry.schema] =
-          std::make_shared<Enumerators>(answer.facts[entry.schema], [hub, name = entry.name] {
-            protocol::Ports latest = hub->with_current(
-                [&](Hub& current) { return current.find_ports(protocol::FindPorts{{name}}, nullptr, {}); });
-            return std::move(latest.facts[latest.ports.at(0).schema]);
-          });
+    std::shared_ptr<PortType>& type = types[entry.schema];
+    if (!type) {
+      type = std::make_shared<PortType>(found, entry.schema);
+      enumerators[entry.schema] = make_enumerators(hub, entry.name, type);
     }
     ports.push_back({.port = {.name = std::move(entry.name),
                               .client_tags = entry.ingress == protocol::Ingress::client_tags,
-                              .schema = {schemas, &(*schemas)[entry.schema]}},
+                              .schema = type->schema()},
                      .shard = entry.shard,
                      .federate = entry.federate,
                      .is_ingress = entry.ingress != protocol::Ingress::no,
                      .complete_reader = std::move(entry.complete_reader),
+                     .type = type,
                      .enumerators = enumerators[entry.schema]});
   }
   return ports;

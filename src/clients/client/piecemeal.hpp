@@ -11,6 +11,8 @@ class PiecemealSubscription : public Subscription {
  public:
   /// Whether it has begun on every shard. Throws ClientError if one has refused to begin.
   [[nodiscard]] virtual bool has_begun() const = 0;
+  /// It rises once the subscription has found that a change leaves its types as they were.
+  [[nodiscard]] virtual std::uint32_t generation() const = 0;
 };
 
 /// An output or an ingress port, as the directory knows it. It has no handle.
@@ -20,6 +22,7 @@ struct FoundPort {
   std::uint32_t federate = 0;
   bool is_ingress = false;
   std::string complete_reader;  // As in protocol::PortEntry.
+  std::shared_ptr<PortType> type;
   std::shared_ptr<Enumerators> enumerators;
 };
 

@@ -78,11 +78,11 @@ std::vector<RawPort> SessionPublisher::raw_ports(const std::string& pattern, con
   return open_ports(pattern, &expected, facts);
 }
 
-std::vector<RawPort> SessionPublisher::take_on(protocol::Ports found) {
+std::vector<RawPort> SessionPublisher::take_on(protocol::Ports found, const Facts& declared) {
   for (const protocol::PortEntry& entry : found.ports) {
     if (entry.ingress == protocol::Ingress::no) throw ClientError(entry.name + " is not an ingress port");
   }
-  const auto schemas = std::make_shared<const std::vector<Schema>>(std::move(found.schemas));
+  const auto types = std::make_shared<const PortType::Found>(found, declared);
   return hub_->run([&] {
     const std::scoped_lock lock(mutex_);
     if (found.generation != hub_->topology().generation) throw Unavailable("the federation has just changed");
@@ -94,17 +94,16 @@ std::vector<RawPort> SessionPublisher::take_on(protocol::Ports found) {
       const auto [known, added] = handles_.try_emplace({entry.name, tenure}, routes_.size());
       // A later publisher would count on the place of each message.
       const Duration stale_after = replays_ || protocol::is_of_spool(session_) ? forever : entry.stale_after;
-      if (added)
-        routes_.push_back({&lane_of(entry.shard),
-                           entry.federate,
-                           entry.name,
-                           tenure,
-                           {schemas, &(*schemas)[entry.schema]},
-                           stale_after});
+      if (added) {
+        routes_.push_back({&lane_of(entry.shard), entry.federate, entry.name, tenure,
+                           std::make_shared<PortType>(types, entry.schema), stale_after});
+      } else {
+        routes_[known->second].type->learn(types, entry.schema);
+      }
       ports.push_back({.handle = known->second,
                        .name = std::move(entry.name),
                        .client_tags = entry.ingress == protocol::Ingress::client_tags,
-                       .schema = {schemas, &(*schemas)[entry.schema]}});
+                       .schema = {types, &types->schemas[entry.schema]}});
     }
     list_lanes();
     return ports;
@@ -129,13 +128,21 @@ std::uint64_t SessionPublisher::send_sign_at_once(const RawPort& port, Sign sign
   return add(port, {}, std::nullopt, sign);
 }
 
-void SessionPublisher::add_port(const RawPort& port, std::uint32_t federate) {
+void SessionPublisher::add_port(const RawPort& port, std::uint32_t federate, std::shared_ptr<PortType> type) {
   hub_->run([&] {
     const std::scoped_lock lock(mutex_);
     if (!only_shard_) throw ClientError(outdated_client);
     go_home();
-    routes_.push_back({&lane_of(*only_shard_), federate, port.name, std::nullopt, port.schema});
+    routes_.push_back({&lane_of(*only_shard_), federate, port.name, std::nullopt, std::move(type)});
   });
+}
+
+std::shared_ptr<Enumerators> SessionPublisher::enumerators_of(const RawPort& port) {
+  const std::unique_lock lock = enter();
+  const Route& route = route_of(port);
+  if (!route.enumerators)
+    routes_[port.handle].enumerators = make_enumerators(hub_.shared(), route.name, route.type);
+  return route.enumerators;
 }
 
 std::uint64_t SessionPublisher::relay(const RawPort& port, const Outgoing& message,

@@ -14,7 +14,7 @@ std::vector<RawPort> SessionPublisher::open_ports(const std::string& pattern, co
   while (true) {
     Hub& hub = *hub_;
     try {
-      return take_on(hub.find_ports(protocol::FindPorts{{pattern}}, expected, facts));
+      return take_on(hub.find_ports(protocol::FindPorts{{pattern}}, expected, facts), facts);
     } catch (const ClientError&) {
       if (!hub.is_outdated()) throw;
       std::unique_lock lock = enter();
@@ -79,10 +79,11 @@ void SessionPublisher::move_lanes(Hub& successor, const protocol::Ports& found) 
   const std::scoped_lock lock(mutex_);
   for (std::size_t handle = 0; handle < routes_.size(); ++handle) {
     const protocol::PortEntry& port = found.ports[handle];
-    if (port.name != routes_[handle].name || port.ingress == protocol::Ingress::no ||
-        found.schemas[port.schema].nodes != routes_[handle].schema->nodes)
+    if (port.name != routes_[handle].name || port.ingress == protocol::Ingress::no)
       throw ClientError(routes_[handle].name + " has changed since this client connected");
+    routes_[handle].type->require_alike(found, port);
   }
+  const auto types = std::make_shared<const PortType::Found>(found, Facts{});
   hub_.move_to(successor);
   auto& former = former_lanes_.emplace_back(std::exchange(lanes_, {}));
   if (std::exchange(only_shard_, std::nullopt)) {
@@ -101,6 +102,8 @@ void SessionPublisher::move_lanes(Hub& successor, const protocol::Ports& found) 
     moved[{route.lane, route.federate}] = &route;
     SessionLane& lane = lane_of(found.ports[handle].shard);
     lane.outbox.take_over_port(found.ports[handle].federate, route.lane->outbox, route.federate);
+    route.type->learn(types, found.ports[handle].schema);
+    route.enumerators.reset();
     route.lane = &lane;
     route.federate = found.ports[handle].federate;
   }

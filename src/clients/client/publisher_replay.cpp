@@ -33,11 +33,11 @@ std::uint64_t SessionPublisher::saved_earlier(const RawPort& port) {
   return count.items - count.declarations;
 }
 
-std::uint64_t SessionPublisher::all_saved_earlier() {
+history::PortCount SessionPublisher::all_saved_earlier() {
   hear_all_lanes();
   std::unique_lock lock = enter();
   wait(lock, [&] { return home_->outbox.ever_opened() ? nullptr : home_; });
-  return home_->outbox.all_saved_earlier().messages;
+  return home_->outbox.all_saved_earlier();
 }
 
 bool SessionPublisher::used_earlier(const RawPort& port) { return count_earlier(port).items > 0; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/port_type.hpp"
 #include "protocol/client_messages.hpp"
 #include "tagwarden/client_publisher.hpp"
 
@@ -23,7 +24,9 @@ class Relay : public Publisher {
   };
 
   /// Handles count from 0, in the order of these calls.
-  virtual void add_port(const RawPort& port, std::uint32_t federate) = 0;
+  virtual void add_port(const RawPort& port, std::uint32_t federate, std::shared_ptr<PortType> type) = 0;
+  /// A change that gives any of those names another number fails the publisher.
+  virtual std::shared_ptr<Enumerators> enumerators_of(const RawPort& port) = 0;
   /// Lets it finish its work after a change, with no session, on whichever shards then have its ports. It
   /// counts as made at the boot time `since`, so that its successor evicts no later relay.
   virtual void outlast_changes(Duration since) = 0;
@@ -35,8 +38,8 @@ class Relay : public Publisher {
   /// Since the last call. It misses those whose answer was lost with a connection.
   virtual LeftOut take_left_out() = 0;
 
-  /// How many messages earlier relays of the session saved here, on whichever ports.
-  virtual std::uint64_t all_saved_earlier() = 0;
+  /// What earlier relays of the session saved here, on whichever ports.
+  virtual history::PortCount all_saved_earlier() = 0;
   /// What an earlier relay of the session gave to `save_queues`.
   virtual std::vector<history::BrokerQueue> earlier_queues() = 0;
   virtual void save_queues(std::vector<history::BrokerQueue> queues) = 0;

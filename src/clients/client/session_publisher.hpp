@@ -86,13 +86,14 @@ class SessionPublisher final : public Relay {
   /// Ends those promises, and returns the first tag that they have left.
   Tag end_silence();
   void keep_to(ShardId shard) { only_shard_ = shard; }
-  void add_port(const RawPort& port, std::uint32_t federate) override;
+  void add_port(const RawPort& port, std::uint32_t federate, std::shared_ptr<PortType> type) override;
+  std::shared_ptr<Enumerators> enumerators_of(const RawPort& port) override;
   void outlast_changes(Duration since) override;
   std::vector<PortRange> ranges_of(std::span<const RawPort> ports) override;
   std::uint64_t relay(const RawPort& port, const Outgoing& message, const protocol::Relayed& terms) override;
   LeftOut take_left_out() override;
   std::vector<history::BrokerQueue> earlier_queues() override;
-  std::uint64_t all_saved_earlier() override;
+  history::PortCount all_saved_earlier() override;
   std::optional<history::Bookmark> bookmark_on(const RawPort& port) override;
   void save_queues(std::vector<history::BrokerQueue> queues) override;
   std::uint64_t send_all(const RawPort& port, std::span<const Outgoing> messages) override;
@@ -115,8 +116,9 @@ class SessionPublisher final : public Relay {
     std::uint32_t federate = 0;
     std::string name;
     std::optional<Time> tenure;
-    std::shared_ptr<const Schema> schema;
+    std::shared_ptr<PortType> type;
     Duration stale_after = forever;
+    std::shared_ptr<Enumerators> enumerators{};  // Of this generation, once they are asked for.
   };
 
   /// What the hub's thread promises for a new seat.
@@ -129,7 +131,7 @@ class SessionPublisher final : public Relay {
 
   // Ports, sending, and waiting for receipts (publisher.cpp).
   [[nodiscard]] std::unique_lock<std::mutex> enter() const;
-  std::vector<RawPort> take_on(protocol::Ports found);
+  std::vector<RawPort> take_on(protocol::Ports found, const Facts& declared);
   [[nodiscard]] const Route& route_of(const RawPort& port) const;
   [[nodiscard]] std::uint64_t first_unsaved() const;
   [[nodiscard]] bool full(const SessionLane& lane) const;

@@ -1,17 +1,32 @@
 #include "client/source_list.hpp"
 
-#include "client/address.hpp"
-#include "tagwarden/client_error.hpp"
-
 namespace tw::client {
 
-void SourceList::add(const protocol::Ports& found) {
-  const auto schemas = std::make_shared<const std::vector<Schema>>(found.schemas);
+SourceList::SourceList(const protocol::Ports& found, Facts declared) : declared_(std::move(declared)) {
+  learn(found, true);
+}
+
+void SourceList::follow(const protocol::Ports& later, bool grows) {
+  for (const protocol::PortEntry& port : later.ports) {
+    if (const auto known = indexes_.find(port.name); known != indexes_.end()) {
+      types_[known->second].require_alike(later, port);
+    } else if (grows) {
+      types_.front().require_alike(later, port);
+    }
+  }
+  learn(later, grows);
+}
+
+void SourceList::learn(const protocol::Ports& ports, bool grows) {
+  const auto found = std::make_shared<const PortType::Found>(ports, declared_);
   std::vector<Source> sources = all();
-  for (const protocol::PortEntry& port : found.ports) {
-    const auto index = static_cast<std::uint32_t>(sources.size());
-    if (indexes_.try_emplace(port.name, index).second)
-      sources.push_back({port.name, index, {schemas, &(*schemas)[port.schema]}});
+  for (const protocol::PortEntry& port : ports.ports) {
+    if (const auto known = indexes_.find(port.name); known != indexes_.end()) {
+      types_[known->second].learn(found, port.schema);
+    } else if (grows) {
+      const std::uint32_t index = indexes_[port.name] = sources.size();
+      sources.push_back({port.name, index, types_.emplace_back(found, port.schema).schema()});
+    }
   }
   if (sources.size() > all().size()) versions_.push_back(std::move(sources));
 }
@@ -21,8 +36,6 @@ SourceList::Places SourceList::places_of(const protocol::Ports& found) const {
   for (const protocol::PortEntry& port : found.ports) {
     const auto known = indexes_.find(port.name);
     if (known == indexes_.end()) continue;
-    if (found.schemas.at(port.schema).nodes != all()[known->second].schema->nodes)
-      throw ClientError(port.name + " has another type: " + outdated_client);
     places[port.shard][port.channel] = known->second;
   }
   return places;

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <deque>
 #include <list>
 #include <map>
 
-#include "protocol/directory.hpp"
+#include "client/port_type.hpp"
 #include "tagwarden/client_subscription.hpp"
 
 namespace tw::client {
@@ -14,15 +15,23 @@ class SourceList {
   /// Their indexes, by shard and channel.
   using Places = std::map<ShardId, std::map<std::uint32_t, std::uint32_t>>;
 
-  /// Adds those that are new.
-  void add(const protocol::Ports& found);
-  /// Leaves out any that it does not have. Throws ClientError if one has another type than it had.
+  /// `declared` are the facts of the program's own type.
+  SourceList(const protocol::Ports& found, Facts declared);
+
+  /// Takes the ports of a later generation, and those that are new too if it `grows`. Throws ClientError if
+  /// one has another type.
+  void follow(const protocol::Ports& later, bool grows);
+  /// Leaves out any that it does not have.
   [[nodiscard]] Places places_of(const protocol::Ports& found) const;
 
   [[nodiscard]] const std::vector<Source>& all() const { return versions_.back(); }
 
  private:
+  void learn(const protocol::Ports& ports, bool grows);
+
+  const Facts declared_;
   std::list<std::vector<Source>> versions_{1};
+  std::deque<PortType> types_;  // By index.
   std::map<std::string, std::uint32_t> indexes_;
 };
 

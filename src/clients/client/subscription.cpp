@@ -7,6 +7,7 @@
 #include <list>
 #include <mutex>
 #include <new>
+#include <set>
 
 #include "base/overloaded.hpp"
 #include "client/cursor_text.hpp"
@@ -39,8 +40,9 @@ std::vector<std::string> patterns_of(const SubscriptionOptions& options) {
 
 class ShardSubscription final : public PiecemealSubscription {
  public:
-  ShardSubscription(std::shared_ptr<Hub> hub, SubscriptionOptions options, const protocol::Ports& ports)
-      : hub_(std::move(hub)), options_(std::move(options)) {
+  ShardSubscription(std::shared_ptr<Hub> hub, SubscriptionOptions options, const protocol::Ports& ports,
+                    const Facts& declared)
+      : hub_(std::move(hub)), options_(std::move(options)), sources_(ports, declared) {
     lay_out(ports);
     if (!options_.timed_for.empty()) releases_ = SharedReleases::of(*hub_, options_.timed_for);
     if (!options_.cursor.empty()) {
@@ -89,6 +91,11 @@ class ShardSubscription final : public PiecemealSubscription {
     const std::unique_lock lock = enter();
     if (refused_to_begin_) throw ClientError(*failure_);
     return std::ranges::all_of(lanes_, &ShardFeed::begun);
+  }
+
+  [[nodiscard]] std::uint32_t generation() const override {
+    const std::unique_lock lock = enter();
+    return generation_;
   }
 
   [[nodiscard]] const std::vector<Source>& sources() const override {
@@ -154,20 +161,21 @@ class ShardSubscription final : public PiecemealSubscription {
 
  private:
   void lay_out(const protocol::Ports& ports) {
-    sources_.add(ports);
-    SourceList::Places places = sources_.places_of(ports);
+    const SourceList::Places places = sources_.places_of(ports);
     writers_.resize(sources_.all().size());
-    for (const protocol::PortEntry& port : ports.ports)
-      writers_[places[port.shard][port.channel]] = {port.shard, port.federate};
-    make_lanes(places);
-  }
-
-  void make_lanes(const SourceList::Places& positions) {
+    std::set<ShardId> with_ingress;
+    for (const protocol::PortEntry& port : ports.ports) {
+      if (!places.contains(port.shard) || !places.at(port.shard).contains(port.channel)) continue;
+      writers_[places.at(port.shard).at(port.channel)] = {port.shard, port.federate};
+      if (port.ingress != protocol::Ingress::no || port.name.ends_with(".presence"))
+        with_ingress.insert(port.shard);
+    }
     unread_from_.resize(sources_.all().size());
     Bytes identity = to_bytes(std::array{hub_->topology().federation, hub_->topology().plan});
-    for (const auto& [shard, channels] : positions) {
+    for (const auto& [shard, channels] : places) {
       ShardFeed& lane = lanes_.emplace_back();
       lane.shard = shard;
+      lane.reads_ingress = with_ingress.contains(shard);
       for (const auto& [channel, position] : channels) {
         lane.channels.push_back(channel);
         lane.sources[channel] = &sources_.all()[position];
@@ -217,18 +225,12 @@ class ShardSubscription final : public PiecemealSubscription {
     });
     const protocol::GenerationEnd end = latest.end_of(generation_, {});
     if (!options_.durable.empty()) {
-      const protocol::Ports found = latest.find_ports(protocol::FindSubscriber{options_.durable},
-                                                      sources_.all().front().schema.get(), {});
+      const protocol::Ports found =
+          latest.find_ports(protocol::FindSubscriber{options_.durable}, nullptr, {});
       return !has_unread() && hub_->run([&] { return move_lanes(latest, found, nullptr); });
     }
     for (ShardFeed& lane : lanes_) {
-      while (lane.received && lane.received != protocol::earliest_cursor && lane.at_stop < end.stop) {
-        if (options_.seat) throw ClientError(outdated_client);
-        if (has_unread() || thread_gives_up.stop_requested()) return false;
-        const Bytes frame = to_bytes(
-            protocol::Reply{latest.read_missed({generation_, lane.shard, lane.channels, *lane.received})});
-        hub_->run([&] { on_messages(lane, frame); });
-      }
+      if (!read_to_the_end(latest, lane, end)) return false;
     }
     if (has_unread()) return false;
     const protocol::FindPorts wanted{patterns_of(options_)};
@@ -238,12 +240,28 @@ class ShardSubscription final : public PiecemealSubscription {
     return hub_->run([&] { return move_lanes(latest, found, &end.next_starts); });
   }
 
+  /// Returns false if the user must read first.
+  bool read_to_the_end(Hub& latest, ShardFeed& lane, const protocol::GenerationEnd& end) {
+    if (!lane.received || lane.received == protocol::earliest_cursor) return true;
+    if (options_.seat && lane.at_stop < end.stop) throw ClientError(outdated_client);
+    while (lane.at_stop < end.stop ||
+           (lane.reads_ingress && lane.received->index <= end.logs.at(lane.shard).last)) {
+      if (has_unread() || thread_gives_up.stop_requested()) return false;
+      protocol::Messages missed =
+          latest.read_missed({generation_, lane.shard, lane.channels, *lane.received});
+      // They may be of another holder's tenure.
+      if (options_.seat && !missed.messages.empty()) throw ClientError(outdated_client);
+      const Bytes frame = to_bytes(protocol::Reply{std::move(missed)});
+      hub_->run([&] { on_messages(lane, frame); });
+    }
+    return true;
+  }
+
   /// With `starts`, it goes on there in the next generation. Returns whether it is now in the latest.
   bool move_lanes(Hub& latest, const protocol::Ports& found, const std::vector<Index>* starts) {
     const std::scoped_lock lock(mutex_);
-    if (starts == nullptr) sources_.add(found);
-    const SourceList::Places places = sources_.places_of(found);
-    if (places.empty()) throw ClientError(outdated_client);
+    sources_.follow(found, starts == nullptr);
+    if (sources_.places_of(found).empty()) throw ClientError(outdated_client);
     generation_ = starts == nullptr ? latest.topology().generation : generation_ + 1;
     const bool has_crossed = generation_ == latest.topology().generation;
     if (has_crossed) hub_.move_to(latest);
@@ -251,7 +269,7 @@ class ShardSubscription final : public PiecemealSubscription {
       lane.is_former = true;
       lost_acknowledgement_ |= std::exchange(lane.to_acknowledge, {}) > lane.acknowledged;
     }
-    make_lanes(places);
+    lay_out(found);
     for (ShardFeed& lane : lanes_) {
       if (starts != nullptr) lane.received = Cursor{starts->at(lane.shard)};
       taken_[index_of(lane)] = lane.received.value_or(protocol::earliest_cursor);
@@ -557,7 +575,7 @@ std::unique_ptr<ShardSubscription> start(const std::shared_ptr<Hub>& hub, const 
             ? current.find_ports(protocol::FindPorts{patterns_of(options)}, expected, facts)
             : current.find_ports(protocol::FindSubscriber{options.durable}, expected, facts);
     if (ports.ports.empty()) throw ClientError("the subscription names no port");
-    return std::make_unique<ShardSubscription>(std::shared_ptr<Hub>{hub, &current}, options, ports);
+    return std::make_unique<ShardSubscription>(std::shared_ptr<Hub>{hub, &current}, options, ports, facts);
   });
 }
 

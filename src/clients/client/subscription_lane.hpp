@@ -19,6 +19,7 @@ struct ShardFeed {
   std::optional<Instant> lost_at = steady_now();
   Instant given_up_at{};
   std::optional<Tag> at_stop;  // The leader's last word was that it has sent everything up to this stop.
+  bool reads_ingress = false;  // Such a port saves messages after the stop too, until its node exits.
   bool begun = false;
   bool ended = false;
   bool is_former = false;  // A change has replaced it.

@@ -31,7 +31,7 @@ class Outbound final : public Leg {
         fence_(fence),
         shared_(shared) {
     subscribe();
-    add_targets();
+    renew_targets();
   }
 
   ~Outbound() override {
@@ -67,14 +67,19 @@ class Outbound final : public Leg {
     std::optional<int> number;  // On the link.
   };
 
-  /// A durable subscriber may gain sources by a change.
-  void add_targets() {
+  /// A change may give a durable subscriber more sources, and its enums other names. Routes of commands are
+  /// laid out again instead.
+  void renew_targets() {
+    const std::uint32_t generation = commands() ? 0 : piecemeal().generation();
+    if (targets_generation_ == generation) return;
     for (client::FoundPort& found : sources_of(client_, route_))
-      enumerators_.try_emplace(found.port.name, std::move(found.enumerators));
-    for (const Source& source : std::span{subscription_->sources()}.subspan(targets_.size())) {
+      enumerators_[found.port.name] = std::move(found.enumerators);
+    targets_generation_ = generation;
+    targets_.clear();
+    for (const Source& source : subscription_->sources()) {
       std::vector<Target>& targets = targets_.emplace_back();
       for (const OutRoute& route : routes_) {
-        Enumerators* names = route.names_enums ? enumerators_.at(source.name).get() : nullptr;
+        Enumerators* names = route.names_enums ? enumerators_[source.name].get() : nullptr;
         targets.push_back({topic_for(route.topic, source.name), route.format, {names, route.has_nulls}});
       }
     }
@@ -199,7 +204,7 @@ class Outbound final : public Leg {
 
   /// Commands start with the next one, so there is no place from which they could be read again.
   void subscribe() {
-    targets_.clear();
+    targets_generation_.reset();
     if (commands()) {
       subscription_ = client::Piecemeal::subscribe(client_, route_.port);
       not_before_ = client_.now();
@@ -209,8 +214,12 @@ class Outbound final : public Leg {
     }
   }
 
+  client::PiecemealSubscription& piecemeal() {
+    return dynamic_cast<client::PiecemealSubscription&>(*subscription_);
+  }
+
   /// Throws a shard's refusal.
-  bool has_begun() { return dynamic_cast<client::PiecemealSubscription&>(*subscription_).has_begun(); }
+  bool has_begun() { return piecemeal().has_begun(); }
 
   std::optional<Received> next(Duration wait) {
     try {
@@ -245,7 +254,7 @@ class Outbound final : public Leg {
         ++shared_.counts.stale;
         continue;
       }
-      if (message->source->index >= targets_.size()) add_targets();
+      renew_targets();
       for (const Target& target : targets_[message->source->index]) {
         burst_.push_back({*message, publication_of(*message, target)});
         bytes += burst_.back().publication.payload.size();
@@ -286,6 +295,7 @@ class Outbound final : public Leg {
   bool just_refused_ = false;
   std::map<std::string, std::shared_ptr<Enumerators>> enumerators_;  // By source.
   std::vector<std::vector<Target>> targets_;                         // By source.
+  std::optional<std::uint32_t> targets_generation_;
   std::vector<Event> burst_;  // Read, and not yet known to be at the broker.
 };
 

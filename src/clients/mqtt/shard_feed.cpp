@@ -28,7 +28,7 @@ std::unique_ptr<client::Relay> ShardFeed::make_relay(std::string session) const 
       client_, found_.front().shard,
       {.session = std::move(session), .window_bytes = std::numeric_limits<std::size_t>::max()});
   relay->outlast_changes(shared_.began_at);
-  for (const client::FoundPort& each : found_) relay->add_port(each.port, each.federate);
+  for (const client::FoundPort& each : found_) relay->add_port(each.port, each.federate, each.type);
   return relay;
 }
 

@@ -7,7 +7,7 @@
 #include "cli/output.hpp"
 #include "cli/publish_input.hpp"
 #include "cli/publish_spooled.hpp"
-#include "client/piecemeal.hpp"
+#include "client/relay.hpp"
 #include "module/json.hpp"
 #include "tagwarden/client.hpp"
 
@@ -143,7 +143,8 @@ class Publication {
     Outgoing message{.tag = envelope.tag, .progress = envelope.progress};
     Bytes payload;
     if (envelope.value) {
-      payload = module::from_json(*port.schema, *envelope.value, enumerators_of(port));
+      const auto names = dynamic_cast<client::Relay&>(*publisher_).enumerators_of(port);
+      payload = module::from_json(*port.schema, *envelope.value, names.get());
       message.payload = payload;
     }
     receipts_.expect(line);
@@ -170,12 +171,6 @@ class Publication {
     }
   }
 
-  Enumerators* enumerators_of(const RawPort& port) {
-    std::shared_ptr<Enumerators>& known = enumerators_[port.handle];
-    if (!known) known = client::Piecemeal::find_ports(client_, port.name).at(0).enumerators;
-    return known.get();
-  }
-
   const RawPort& port_named(const std::string& name) {
     if (const auto known = ports_.find(name); known != ports_.end()) return known->second;
     std::vector<RawPort> found = publisher_->raw_ports(seat_ ? seat_->name_of(name) : name);
@@ -189,7 +184,6 @@ class Publication {
   Client client_;
   std::unique_ptr<Publisher> publisher_;
   std::unordered_map<std::string, RawPort> ports_;
-  std::unordered_map<std::uint32_t, std::shared_ptr<Enumerators>> enumerators_;  // By handle.
   std::optional<Seat> seat_;
   std::uint64_t sent_ = 0;
   std::future<void> flushed_;

@@ -29,7 +29,8 @@ class PortOfSpool final : public SpoolDestination {
 
   std::int64_t final_count(const SpoolFile::Session& session) override {
     for (const ShardId shard : shards_of(session)) {
-      if (const std::uint64_t count = make_relay(hub_, shard, {.session = session.name})->all_saved_earlier())
+      if (const std::uint64_t count =
+              make_relay(hub_, shard, {.session = session.name})->all_saved_earlier().messages)
         return static_cast<std::int64_t>(count);
     }
     return 0;

@@ -1,0 +1,145 @@
+"""A client that runs through `apply --stop` gets each message once and as it was meant, or fails."""
+
+import enum
+import json
+import subprocess
+import threading
+import unittest
+
+import tagwarden as tw
+from local_cluster import BUILD, PATIENCE, cluster_of, first, tagwarden, wait_for
+
+MODULE = """
+import enum, typing
+import tagwarden as tw
+
+Order = {}
+
+class Idle(tw.Federate):
+    pass
+
+class Echo(tw.Federate):
+    heard = tw.Input(Order)
+    said = tw.Output(Order)
+
+    @tw.on(heard, writes=[said])
+    def repeat(self, order):
+        self.said.set(order)
+"""
+FILE = """
+module = "echo.py"
+ingress.gate = {}
+federate.echo.type = "Echo"
+connect = [{ from = "gate", to = "echo" }]
+"""
+Order = enum.IntEnum("Order", "STOP GO", start=0)
+
+
+def orders(names):
+    return f"enum.IntEnum('Order', '{names}', start=0)"
+
+
+class Crossing(unittest.TestCase):
+    def start(self, order, file=FILE, nodes=1):
+        self.file, self.order = file, order
+        self.cluster = self.enterContext(cluster_of(file))
+        (self.cluster.folder / "echo.py").write_text(MODULE.format(order))
+        self.client = self.enterContext(self.cluster.start(f"--nodes={nodes}"))
+        self.at = "--cluster", self.cluster.data / "cluster.toml"
+
+    def change(self, order=None):
+        """It adds a federate, so it takes a stop."""
+        wait_for("health", lambda: tagwarden("status", *self.at).returncode == 0)
+        self.file += f'federate.added{len(self.file)}.type = "Idle"\n'
+        self.order = order or self.order
+        (desk := self.cluster.folder / "desk").mkdir(exist_ok=True)
+        (desk / "next.toml").write_text(self.file)
+        (desk / "echo.py").write_text(MODULE.format(self.order))
+        done = tagwarden("apply", desk / "next.toml", "--stop", "--timeout=60s", *self.at)
+        self.assertEqual(done.returncode, 0, done.stdout)
+
+    def send(self, *values, port="gate"):
+        with self.cluster.connect() as client, client.publisher() as publisher:
+            publisher.port(port).publish_many(list(values))
+
+    def start_publish(self):
+        process = self.enterContext(subprocess.Popen(
+            [BUILD / "bin/tagwarden", "publish", "--timeout=90s", *self.at], text=True, bufsize=1,
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE))
+        self.addCleanup(process.kill)
+        return process
+
+
+def line(**fields):
+    return json.dumps({"port": "gate", **fields}) + "\n"
+
+
+class TypesTest(Crossing):
+    def test_an_enum_that_is_renumbered_fails_each_client(self):
+        self.start(orders("STOP GO"), FILE + 'subscriber.books.from = "echo"\n')
+        readers = [self.enterContext(self.client.subscribe("echo", of=Order)),
+                   self.enterContext(self.client.subscribe("echo")),
+                   self.enterContext(self.client.subscribe(durable="books", of=Order))]
+        publisher = self.client.publisher()
+        gate = publisher.port("gate", of=Order)
+        by_name = self.start_publish()
+        by_name.stdin.write(line(value="GO"))
+        for reader in readers:
+            self.assertEqual(first(reader, 1)[0].value, Order.GO)
+        readers[-1].acknowledge()
+        readers[-1].flush()
+        self.change(orders("CREEP STOP GO"))
+        self.send(1)
+        for reader in readers:
+            with self.subTest(), self.assertRaisesRegex(tw.ClientError, "echo.said has another type.*CREEP"):
+                first(reader, 1)
+        with self.subTest(), self.assertRaisesRegex(tw.ClientError, "gate has another type"), publisher:
+            gate.publish(Order.GO)
+        self.assertIn("gate has another type", by_name.communicate(line(value="GO"), PATIENCE)[1])
+
+    def test_an_enum_may_gain_names(self):
+        self.start(orders("STOP GO"))
+        reader = self.enterContext(self.client.subscribe("echo", of=Order))
+        self.change(orders("STOP GO CREEP"))
+        self.send(1)
+        self.assertIs(first(reader, 1)[0].value, Order.GO)
+
+    def test_publish_sends_its_first_value_afterwards(self):
+        self.start(orders("STOP GO"))
+        publish = self.start_publish()
+        publish.stdin.write(line(progress="0s"))
+        self.assertTrue(json.loads(publish.stdout.readline())["saved"])
+        reader = self.enterContext(self.client.subscribe("echo"))
+        self.change(orders("STOP GO CREEP"))
+        complaints = publish.communicate(line(value="CREEP") + line(value="GO"), PATIENCE)[1]
+        self.assertEqual(publish.returncode, 0, complaints)
+        self.assertEqual([each.value for each in first(reader, 2)], [2, 1])
+
+
+class PlacesTest(Crossing):
+    def test_a_subscriber_of_a_port_gets_what_was_saved_after_the_stop(self):
+        self.start("int", FILE + 'retention.replay_window = "0s"\n', nodes=3)
+        reader = self.enterContext(self.client.subscribe("gate"))
+        done, sent = threading.Event(), []
+
+        def publish():
+            with self.client.publisher() as publisher:
+                gate = publisher.port("gate")
+                while not done.wait(0.0005):
+                    gate.publish(len(sent))
+                    sent.append(len(sent))
+                gate.publish(-1)
+
+        thread = threading.Thread(target=publish)
+        self.addCleanup(done.set)
+        thread.start()
+        self.change()
+        self.change()
+        done.set()
+        thread.join()
+        for value in *sent, -1:
+            self.assertEqual(first(reader, 1)[0].value, value)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,85 @@
+#include "client/port_type.hpp"
+
+#include "base/ends.hpp"
+#include "base/facts.hpp"
+#include "client/hub.hpp"
+
+namespace tw::client {
+namespace {
+
+void put_last(std::vector<std::shared_ptr<const Facts>>& all, std::shared_ptr<const Facts> facts) {
+  std::erase_if(all, [&](const auto& known) { return *known == *facts; });
+  all.push_back(std::move(facts));
+}
+
+std::optional<std::string> find_other_meaning(const Facts& before, const Facts& after) {
+  const std::vector<std::span<const Fact>> old_ends = by_port(before);
+  for (const std::span<const Fact> end : by_port(after)) {
+    // Readers that an earlier release wired may have disagreed all along.
+    if (std::ranges::any_of(old_ends, [&](auto old_end) { return std::ranges::equal(old_end, end); }))
+      continue;
+    for (const std::span<const Fact> old_end : old_ends) {
+      const std::vector<Disagreement> all = disagreements(old_end, end);
+      if (!all.empty())
+        return fmt::format("{} was {}, and is now {}", all[0].subject, all[0].one, all[0].other);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+PortType::Found::Found(const protocol::Ports& ports, const Facts& of_program)
+    : schemas(ports.schemas), facts(ports.facts), declared(with_short_names(of_program)) {}
+
+PortType::PortType(const std::shared_ptr<const Found>& found, std::uint32_t schema)
+    : schema_(found, &found->schemas.at(schema)) {
+  learn(found, schema);
+}
+
+Facts PortType::latest_facts() const {
+  const std::scoped_lock lock(mutex_);
+  return *told_.back();
+}
+
+void PortType::learn(const std::shared_ptr<const Found>& found, std::uint32_t schema) {
+  const std::scoped_lock lock(mutex_);
+  put_last(told_, {found, &found->facts.at(schema)});
+  if (!found->declared.empty()) put_last(declared_, {found, &found->declared});
+}
+
+void PortType::require_alike(const protocol::Ports& later, const protocol::PortEntry& port) const {
+  if (port.schema >= std::min(later.schemas.size(), later.facts.size()))
+    throw ClientError("a node gave a malformed list of ports");
+  const auto refusal = [&](const std::string& difference) {
+    return ClientError(
+        fmt::format("{0} has another type ({0}{1}): {2}", port.name, difference, outdated_client));
+  };
+  if (later.schemas[port.schema].nodes != schema_->nodes) throw refusal(" has other fields");
+  const Facts& facts = later.facts[port.schema];
+  const std::scoped_lock lock(mutex_);
+  for (const auto* known : {&declared_, &told_}) {
+    for (const SharedFacts& before : *known) {
+      if (const auto difference = find_other_meaning(*before, facts)) throw refusal(*difference);
+    }
+  }
+  // The number could later go to another name, with no stop.
+  for (const SharedFacts& own : declared_) {
+    if (const auto name = find_unknown_name(*own, by_port(facts)))
+      throw refusal(fmt::format("{} was {}, and now has no name", name->subject, name->one));
+  }
+}
+
+std::shared_ptr<Enumerators> make_enumerators(std::shared_ptr<Hub> hub, std::string port,
+                                              const std::shared_ptr<PortType>& type) {
+  return std::make_shared<Enumerators>(
+      type->latest_facts(), [hub = std::move(hub), port = std::move(port), type] {
+        protocol::Ports latest = hub->with_current(
+            [&](Hub& current) { return current.find_ports(protocol::FindPorts{{port}}, nullptr, {}); });
+        const std::uint32_t schema = latest.ports.at(0).schema;
+        type->learn(std::make_shared<const PortType::Found>(latest, Facts{}), schema);
+        return std::move(latest.facts[schema]);
+      });
+}
+
+}  // namespace tw::client

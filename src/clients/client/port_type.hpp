@@ -1,0 +1,47 @@
+#pragma once
+
+#include <mutex>
+
+#include "base/enumerators.hpp"
+#include "protocol/directory.hpp"
+
+namespace tw::client {
+
+class Hub;
+
+/// All that a client may take the bytes of a port's messages to mean. Any thread may use it.
+class PortType {
+ public:
+  /// An answer of the directory, and the facts of the program's own type, if it gave one.
+  struct Found {
+    Found(const protocol::Ports& ports, const Facts& of_program);
+
+    std::vector<Schema> schemas;
+    std::vector<Facts> facts;
+    Facts declared;
+  };
+
+  PortType(const std::shared_ptr<const Found>& found, std::uint32_t schema);
+
+  [[nodiscard]] const std::shared_ptr<const Schema>& schema() const { return schema_; }
+  [[nodiscard]] Facts latest_facts() const;
+
+  /// Adds to what it knows.
+  void learn(const std::shared_ptr<const Found>& found, std::uint32_t schema);
+  /// Throws ClientError unless `port`, which is among those of a later generation, means the same.
+  void require_alike(const protocol::Ports& later, const protocol::PortEntry& port) const;
+
+ private:
+  using SharedFacts = std::shared_ptr<const Facts>;
+
+  const std::shared_ptr<const Schema> schema_;
+  mutable std::mutex mutex_;
+  std::vector<SharedFacts> told_;  // The latest is last.
+  std::vector<SharedFacts> declared_;
+};
+
+/// The latest names of the `port`. Its `type` learns of each that they ask for later.
+std::shared_ptr<Enumerators> make_enumerators(std::shared_ptr<Hub> hub, std::string port,
+                                              const std::shared_ptr<PortType>& type);
+
+}  // namespace tw::client
