@@ -148,7 +148,7 @@ bool Engine::begin_sweep(Time heard) {
   surges_.note_lateness(now() - horizon_);
   wakes_.ring_until(horizon_, [&](std::uint32_t federate) { agenda_[federate] = true; });
   ports_.renew();
-  seating_.expire_silent_seats();
+  expiry_.poll(now());
   dispatch_.begin_sweep();
   if (dispatch_.can_serve_line() && dispatch_.serve_line()) ++activity_;
   frontiers_.solve_loops();

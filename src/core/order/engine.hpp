@@ -13,8 +13,8 @@
 #include "order/backlog_front.hpp"
 #include "order/dispatch.hpp"
 #include "order/distinct_times.hpp"
+#include "order/expiry.hpp"
 #include "order/scout.hpp"
-#include "order/seating.hpp"
 #include "order/spinners.hpp"
 #include "order/state_log.hpp"
 #include "order/surges.hpp"
@@ -98,6 +98,7 @@ class Engine {
   /// Signs the port on or off, or its seat off. `signer` is its client, or the operator who forces it.
   void sign(std::uint32_t federate, Sign sign, const std::string& signer);
   Seating& seating() { return seating_; }
+  Expiry& expiry() { return expiry_; }
 
   /// Runs no further than `tag`. Returns false if a federate has passed it.
   bool stop_at(Tag tag);
@@ -206,6 +207,7 @@ class Engine {
   Stepper stepper_;
   StateLog states_{state_, recorder_, dispatch_};
   Seating seating_{state_, recorder_, agenda_, frontiers_.vacancies(), dispatch_, ports_, states_};
+  Expiry expiry_{state_, seating_, recorder_.now()};
   Spinners spinners_;
   Scout scout_;
   BacklogFront backlog_front_;

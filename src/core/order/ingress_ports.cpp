@@ -13,6 +13,9 @@ using namespace std::chrono_literals;
 /// How far ahead the ceiling is logged: fewer commits when idle, against a later first stamp after a
 /// failover, and a later sign-on.
 constexpr Duration ceiling_lead = 50ms;
+/// A floor that is further ahead comes from a record of its own. The ceiling binds every port and seat of the
+/// shard, so it must not follow that.
+constexpr Duration most_ceiling_lead = 250ms;
 /// While the clock is behind a port's floor, its messages must not use up their readers' microsteps.
 constexpr std::uint32_t most_stamps_at_one_time = 100;
 
@@ -70,7 +73,7 @@ void IngressPorts::visit(std::uint32_t port) {
   const Time now = recorder_.now();
   if (!ingress.client_tags && !member.ended && !member.vacant) {
     member.floor = std::max(member.floor, Tag{now + 1ns});
-    if (member.floor > Tag{state_.ceiling}) {
+    if (member.floor > Tag{state_.ceiling} && member.floor.time <= now + most_ceiling_lead) {
       // A sign-on or a takeover puts the floor at the ceiling, and must not add a lead each time.
       state_.ceiling = std::max(now + 1ns + ceiling_lead, member.floor.time + 1us);
       recorder_.timed().note(history::Ceiling{state_.ceiling});

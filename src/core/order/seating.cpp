@@ -6,7 +6,8 @@
 namespace tw::order {
 namespace {
 
-constexpr Duration between_looks_for_silence = std::chrono::milliseconds{250};
+/// A seat that has promised silence for longer than this is of no use to a holder yet.
+constexpr Duration longest_wait_for_seat = std::chrono::seconds{1};
 
 /// Past the holder's earlier tenures, whose last messages may have been tagged ahead of the clock.
 Tag first_tag_for(const State& state, std::span<const SeatMembers> pool, std::string_view holder) {
@@ -47,13 +48,7 @@ Seating::Seating(State& state, Recorder& recorder, Agenda& agenda, Vacancies& va
       vacancies_(vacancies),
       dispatch_(dispatch),
       ports_(ports),
-      states_(states),
-      listening_since_(recorder.now()) {
-  const auto expires = [](const FederateSpec& member) {
-    return member.seat && member.seat->expire_after != forever;
-  };
-  if (std::ranges::any_of(state.spec.federates, expires)) expire_at_ = recorder.now();
-}
+      states_(states) {}
 
 Tag Seating::first_free_tag(const SeatMembers& seat) const {
   Tag tag;
@@ -84,7 +79,8 @@ const SeatMembers* Seating::take(std::span<const SeatMembers> pool, const std::s
   for (const SeatMembers& seat : pool) {
     if (is_free(state_, seat) && (best == nullptr || rank(seat) < rank(*best))) best = &seat;
   }
-  if (best == nullptr) return nullptr;
+  const Time latest = std::max(recorder_.now(), Time{}) + longest_wait_for_seat;
+  if (best == nullptr || first_free_tag(*best).time > latest) return nullptr;
   const Tag first = std::max(first_free_tag(*best), first_tag_for(state_, pool, holder));
   sign_on(*best, {.first = first, .holder = holder, .session = session}, replay_window);
   return best;
@@ -163,24 +159,6 @@ void Seating::sign_off(const SeatMembers& seat, Sign why, const std::string& for
     if (why == Sign::forced && is_awaited && without_microstep(unheard) < last)
       ports_.tell(port, unheard, {Sign::unheard, tenure.holder});
     ports_.announce(tenure);
-  }
-}
-
-void Seating::look_for_silent_seats() {
-  const Time now = recorder_.now();
-  // A holder is not to blame for a time in which this shard was paused or stopped.
-  if (now > expire_at_ + between_looks_for_silence || state_.stop) listening_since_ = now;
-  expire_at_ = now + between_looks_for_silence;
-  for (const auto& [name, pool] : state_.pools.by_name()) {
-    for (const SeatMembers& seat : pool) {
-      Time heard = listening_since_;
-      for (const std::uint32_t port : seat.ports) {
-        if (state_.spec.federates[port].ingress.client_tags)
-          heard = std::max(heard, state_.members[port].floor.time);
-      }
-      if (later_by(heard, state_.spec.federates[seat.ports.front()].seat.value().expire_after) < now)
-        sign_off(seat, Sign::expired);
-    }
   }
 }
 

@@ -19,25 +19,19 @@ class Seating {
           IngressPorts& ports, StateLog& states);
 
   /// The holder's seat, which it is given if it has none. From now on only that session may publish to it.
-  /// Null if the pool is full. The seat remembers who has held it within `replay_window`.
+  /// Null if no seat can begin soon. The seat remembers who has held it within `replay_window`.
   const SeatMembers* take(std::span<const SeatMembers> pool, const std::string& holder,
                           const std::string& session, Duration replay_window);
   /// Starts those spares at one tag, but for any that have begun.
   void put_in_use(std::vector<std::uint32_t> spares);
   /// Does nothing to a seat that is signed off.
   void sign_off(const SeatMembers& seat, Sign why, const std::string& forced_by = {});
-  /// Call it at least as often as the ceiling is raised.
-  void expire_silent_seats() {
-    if (recorder_.now() >= expire_at_) [[unlikely]]
-      look_for_silent_seats();
-  }
 
  private:
   /// The first tag that no member has started, closed or promised away.
   [[nodiscard]] Tag first_free_tag(const SeatMembers& seat) const;
   void sign_on(const SeatMembers& seat, history::Tenure tenure, Duration replay_window);
   void start(const history::Tenure& tenure);
-  void look_for_silent_seats();
 
   State& state_;
   Recorder& recorder_;
@@ -46,8 +40,6 @@ class Seating {
   Dispatch& dispatch_;
   IngressPorts& ports_;
   StateLog& states_;
-  Time listening_since_;  // Without a break.
-  Time expire_at_ = forever;
 };
 
 }  // namespace tw::order

@@ -40,10 +40,9 @@ bool ClockCheck::passes() {
 }
 
 void ClockCheck::keep_up_with(const order::State& state) {
-  // Format 1 may have sealed entries at a time before their tags. A ceiling is only a little ahead of its
-  // clock.
+  // Format 1 may have sealed entries at a time before their tags. Only steps show that a time was reached:
+  // a ceiling or a port's floor is a promise.
   Time logged = last_sealed().value_or(Time::min());
-  if (state.ceiling > Time{}) logged = std::max(logged, state.ceiling - std::chrono::seconds{1});
   for (const order::Member& member : state.members) {
     if (member.type->kind != abi::Kind::ingress && member.floor.microstep > 0)
       logged = std::max(logged, member.floor.time);

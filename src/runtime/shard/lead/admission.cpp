@@ -23,6 +23,21 @@ Time first_tag_in(ByteView parcel) {
 
 }  // namespace
 
+Admission::Admission(const LeaderParts& parts, order::Engine& engine, Tables& tables, Links& links,
+                     const Fence& fence, NoRoom no_room)
+    : parts_(parts),
+      engine_(engine),
+      links_(links),
+      fence_(fence),
+      clock_(parts.copy.clock.source()),
+      no_room_(std::move(no_room)),
+      ingress_(parts, engine, tables) {
+  engine.expiry().set_intake([this](std::uint32_t port) -> std::optional<Time> {
+    if (fence_.limits_ingress() && !fence_.admits(port)) return std::nullopt;
+    return limit_for_clients();
+  });
+}
+
 bool Admission::feeds_backlog(ShardId sender) const {
   const auto link = std::ranges::find(parts_.spec.inbound, sender, &InboundLinkSpec::from);
   if (link == parts_.spec.inbound.end()) return false;

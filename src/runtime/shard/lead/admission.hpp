@@ -27,14 +27,9 @@ class Admission {
   using NoRoom = std::function<std::optional<std::string>()>;
 
   Admission(const LeaderParts& parts, order::Engine& engine, Tables& tables, Links& links, const Fence& fence,
-            NoRoom no_room)
-      : parts_(parts),
-        engine_(engine),
-        links_(links),
-        fence_(fence),
-        clock_(parts.copy.clock.source()),
-        no_room_(std::move(no_room)),
-        ingress_(parts, engine, tables) {}
+            NoRoom no_room);
+  Admission(const Admission&) = delete;
+  Admission& operator=(const Admission&) = delete;
 
   /// Throws DecodeError.
   void on_link_frame(WorkerAddress from, const Envelope& envelope, ByteView message);

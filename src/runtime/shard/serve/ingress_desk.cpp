@@ -239,7 +239,12 @@ const protocol::Permit& IngressDesk::permit_on(std::uint32_t federate, const std
                                                const protocol::Permit& own) const {
   const bool holds =
       parts_.state.pools.seat_of(federate) != nullptr && parts_.state.tenures.at(federate).session == session;
-  return holds ? protocol::Permit::unlimited() : own;
+  return holds && !objection_to_holder(federate, own) ? protocol::Permit::unlimited() : own;
+}
+
+std::optional<std::string> IngressDesk::objection_to_holder(std::uint32_t port,
+                                                            const protocol::Permit& permit) const {
+  return permit.objection_to_seat(parts_.spec.federates[port].seat.value().pool, ports_[port].tenure->holder);
 }
 
 std::optional<std::string> IngressDesk::fault_in_port(std::uint32_t federate,
@@ -251,24 +256,27 @@ std::optional<std::string> IngressDesk::fault_in_port(std::uint32_t federate,
   return std::nullopt;
 }
 
-std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item, const std::string& session,
+std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item, ClientId client,
+                                                 const std::string& session,
                                                  const protocol::Permit& permit) const {
   // It keeps the place of a refused item, which may have been refused for the permit.
   if (!item.payload && !item.progress && !item.sign) return std::nullopt;
-  // The permit was judged when the session took the seat.
   const bool seated = item.federate < ports_.size() && ports_[item.federate].tenure != nullptr;
   if (auto fault = fault_in_port(item.federate, seated ? protocol::Permit::unlimited() : permit))
     return fault;
   if (auto fault =
           seated ? fault_in_holder(parts_.state, *ports_[item.federate].tenure, item, session) : std::nullopt)
     return fault;
+  if (seated && !was_last_heard(item.federate, client)) [[unlikely]] {
+    if (auto objection = objection_to_holder(item.federate, permit)) return objection;
+  }
   if (item.sign == tw::Sign::on) [[unlikely]] {
     if (auto bar = why_barred(parts_.spec.federates[item.federate].name)) return bar;
   }
   if (item.sign || parts_.state.members[item.federate].vacant) [[unlikely]]
     return fault_in_signing(parts_.state, item);
   const FederateSpec& port = parts_.spec.federates[item.federate];
-  const auto& [schema, plain_size, client_tags, max_ahead, heard_at, client, dicts, tenure, route] =
+  const auto& [schema, plain_size, client_tags, max_ahead, heard_at, heard_from, dicts, tenure, route] =
       ports_[item.federate];
   const bool promises = item.progress && *item.progress != Tag::never() && *item.progress != Tag{};
   if (!client_tags && (item.tag || promises)) {
@@ -382,7 +390,7 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
     if (number != saved.through + 1) {
       refusal = {number, false,
                  fmt::format("the session's next message is number {}, not {}", saved.through + 1, number)};
-    } else if (auto fault = fault_in(item, connection->session, permit)) {
+    } else if (auto fault = fault_in(item, client, connection->session, permit)) {
       refusal = {number, false, std::move(*fault)};
     } else if (overflows(item.federate)) {
       refusal = out_of_room(before.owner);
@@ -405,6 +413,7 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
   if (saved.through != before.saved) record_saved(before, saved.through, std::move(ports), std::move(ids));
   if (!refusal || saved.through >= request.first_number) confirm_after_commit(client, saved);
   if (!refusal) return;
+  if (refusal->temporary) engine_.expiry().excuse(connection->session);
   connection->refused = true;
   parts_.reply_after_commit(client, std::move(*refusal));
 }
@@ -456,6 +465,7 @@ void IngressDesk::turn_away(ClientId client, std::string reason) {
   std::uint64_t next = 0;
   if (const auto found = connections_.find(client); found != connections_.end()) {
     if (std::exchange(found->second.refused, true)) return;
+    engine_.expiry().excuse(found->second.session);
     const auto session = tables_.sessions.find(found->second.session);
     if (session != tables_.sessions.end()) next = session->second.saved + 1;
   }

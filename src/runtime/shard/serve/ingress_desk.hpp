@@ -85,6 +85,9 @@ class IngressDesk {
     ports_[port].heard_at = engine_.now();
     ports_[port].client = client;
   }
+  [[nodiscard]] bool was_last_heard(std::uint32_t port, ClientId client) const {
+    return ports_[port].client == client && ports_[port].heard_at != Time::min();
+  }
   void sign(std::uint32_t port, tw::Sign sign, const protocol::Permit& permit);
   void force_off(std::uint32_t port, bool bars, const protocol::Permit& permit);
   void note_absence(history::Absence absence);
@@ -94,12 +97,15 @@ class IngressDesk {
   /// Null, with a refusal sent, if the client holds no session.
   Connection* connection_of(ClientId client);
 
-  /// A session that has taken a seat needs no other right to its ports.
+  /// A session that has taken a seat, and may still hold it, needs no other right to its ports.
   [[nodiscard]] const protocol::Permit& permit_on(std::uint32_t federate, const std::string& session,
                                                   const protocol::Permit& own) const;
+  /// A session outlives its certificate, so each of its connections must have the right to that port's seat.
+  [[nodiscard]] std::optional<std::string> objection_to_holder(std::uint32_t port,
+                                                               const protocol::Permit& permit) const;
   [[nodiscard]] std::optional<std::string> fault_in_port(std::uint32_t federate,
                                                          const protocol::Permit& permit) const;
-  [[nodiscard]] std::optional<std::string> fault_in(const protocol::ItemView& item,
+  [[nodiscard]] std::optional<std::string> fault_in(const protocol::ItemView& item, ClientId client,
                                                     const std::string& session,
                                                     const protocol::Permit& permit) const;
   /// Publishes a sound message, unless its terms leave it out. `ids` gets its own, if it has one.

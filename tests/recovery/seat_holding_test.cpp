@@ -1,0 +1,96 @@
+// Who keeps a seat, and who loses it.
+
+#include "recovery/zone.hpp"
+
+namespace tw::recovery::zone {
+namespace {
+
+TEST(SeatHolding, ASessionThatResumesWithoutItsRightIsRefused) {
+  const auto refusal_with = [](const std::string& pool, const std::string& holders) {
+    Zone zone;
+    Zone::Caller& gateway = zone.caller();
+    const Seat seat = gateway.take_seat("AGV-1");
+    gateway.permit = {.holder = "the gateway", .sessions = {"caller*", holders}, .pools = {pool}};
+    gateway.call();
+    gateway.move(seat, seat.first_tag.time);
+    gateway.send();
+    EXPECT_EQ(gateway.saved, gateway.refusal.empty() ? 1U : 0U);
+    return gateway.refusal;
+  };
+  EXPECT_EQ(refusal_with("near", "AGV-*"), "");
+  EXPECT_THAT(refusal_with("workshop", "AGV-*"), testing::HasSubstr("may not hold a seat of that pool"));
+  EXPECT_THAT(refusal_with("near", "AGV-2*"), testing::HasSubstr("not under that name"));
+}
+
+TEST(SeatHolding, AShardAtItsQuotaExpiresNobodyWhomItRefuses) {
+  Zone zone{{.pool = R"(expire_after = "1s"
+[federate.counter]
+type = "Counter"
+count = 2
+timers.tick.period = "1ms"
+[subscriber.books]
+from = "counter.chatter")",
+             .head = R"(retention = { replay_window = "200ms", quota = "1MiB" })",
+             .banks = R"("counter")"}};
+  Zone::Caller& vehicle = zone.caller();
+  const Seat seat = vehicle.take_seat("AGV-1");
+  for (; zone.now() < 10s; zone.run_for(90ms)) {
+    vehicle.move(seat, zone.now() + 100ms);
+    vehicle.send();
+  }
+  EXPECT_LT(vehicle.saved + 30, vehicle.items.size());
+  EXPECT_EQ(vehicle.refusal, "");
+  EXPECT_TRUE(zone.expiries().empty());
+}
+
+TEST(SeatHolding, APauseOfTheShardExcusesOnlyItsOwnLength) {
+  Zone zone{{.pool = R"(expire_after = "4s")", .copies = 1}};
+  const Seat seat = zone.caller().take_seat("AGV-1");
+  sim::Host& host = zone.host(zone.leader_of(zone.shard()).value());
+  for (int round = 0; round < 4; ++round) {
+    zone.run_for(1500ms);
+    host.pause();
+    zone.run_for(1s);
+    host.resume();
+  }
+  ASSERT_FALSE(zone.expiries().empty());
+  EXPECT_GE(zone.expiries().front().last.time, seat.since.time + 5s);
+}
+
+TEST(SeatHolding, AHolderThatPromisedFarAheadMovesNoClockAndHoldsUpNobodyElse) {
+  Zone zone{{.seats = 3}};
+  Zone::Caller& gateway = zone.caller();
+  const Seat seat = gateway.take_seat("AGV-1");
+  gateway.advance(seat, 5min);
+  gateway.sign_off(seat);
+  gateway.send();
+  EXPECT_GE(gateway.take_seat("AGV-1").since.time, 5min);
+  EXPECT_LT(gateway.take_seat("AGV-2").since.time, 2s);
+  zone.fail_over();
+  const auto status = std::get<protocol::ShardStatus>(zone.ask(zone.shard(), protocol::GetStatus{}).value());
+  EXPECT_LE(status.now, zone.now());
+}
+
+// Format 4 could log one.
+TEST(SeatHolding, ACeilingThatIsFarAheadMovesNoClock) {
+  Zone zone{{.copies = 1}};
+  const NodeId node = zone.leader_of(zone.shard()).value();
+  zone.kill(node);
+  storage::SimRunner runner;
+  auto log = storage::open_log(zone.host(node).volumes().at(zone.shard()).disk, runner, {});
+  history::Writer batch;
+  batch.clock(1s);
+  batch.note(history::Ceiling{5min});
+  log->append({log->last() + 1, log->term_at(log->last()), 1, false,
+               std::make_shared<const Bytes>(batch.seal({1s}))});
+  for (; log->synced() < log->last(); log->poll()) runner.run_all();
+  log.reset();
+  zone.start(node);
+  zone.run_for(3s);
+  const auto status = std::get<protocol::ShardStatus>(zone.ask(zone.shard(), protocol::GetStatus{}).value());
+  EXPECT_LE(status.now, zone.now());
+  EXPECT_TRUE(zone.caller().ask_for_seat("AGV-1").is_full);
+}
+
+}  // namespace
+}  // namespace tw::recovery::zone
