@@ -148,6 +148,7 @@ void check_histories(World& world, const std::vector<History>& histories, bool s
     check_notes(world, shard, histories[shard.id]);
     if (!world.scenario.fleet) continue;
     check_fresh_starts(world, shard, histories[shard.id]);
+    check_last_steps(world, shard, histories[shard.id]);
     check_late_for_past_holders(world, shard, histories[shard.id], stopped);
   }
 }

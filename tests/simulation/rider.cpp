@@ -4,6 +4,7 @@
 
 #include "base/overloaded.hpp"
 #include "history/batch.hpp"
+#include "model/pools.hpp"
 #include "order/user_code.hpp"
 #include "protocol/client_frames.hpp"
 
@@ -206,6 +207,45 @@ void check_fresh_starts(World& world, const ShardSpec& shard, const History& his
           world.outcome.fail("seats", "{} is not fresh at its sign-on at {}", federate.name,
                              to_text(found->second));
         world.count("fleet: fresh starts checked");
+      }};
+  for (const Written& written : history.entries) history::scan_batch(*written.entry.payload, visit);
+}
+
+void check_last_steps(World& world, const ShardSpec& shard, const History& history) {
+  const Pools pools{shard};
+  std::vector<history::Tenure> tenures(shard.federates.size());
+  std::vector<std::set<Tag>> last_steps(shard.federates.size());
+  std::set<std::pair<std::uint32_t, Tag>> timed_out;  // Last tags, by federate.
+  bool was_from_own_seat = false;                     // The last tardy message.
+  const auto fail = [&](std::uint32_t federate, Tag tag) {
+    world.outcome.fail("seats", "{} left its holder's work at {} undone", shard.federates[federate].name,
+                       to_text(tag));
+  };
+  const Overloaded visit{
+      [&](const history::Tenure& tenure) { tenures[tenure.federate] = tenure; },
+      [&](const history::Step& step) {
+        if (step.tag == tenures[step.federate].last) last_steps[step.federate].insert(step.tag);
+      },
+      [&](const history::Timeout& timeout) {
+        const Tag last = tenures[timeout.federate].last;
+        if (timeout.until >= last) timed_out.emplace(timeout.federate, last);
+      },
+      [&](const history::Tardy& tardy) {
+        const FederateSpec& reader = shard.federates[tardy.federate];
+        const InputSpec& input = reader.inputs[tardy.input];
+        was_from_own_seat = reader.seat && input.channel < shard.own_channels() &&
+                            pools.seat_of(shard.writer_of(input.channel)) == pools.seat_of(tardy.federate) &&
+                            !shard.types[reader.type].inputs[input.port].reply;
+        const auto last = last_steps[tardy.federate].lower_bound(tardy.intended);
+        if (was_from_own_seat && last != last_steps[tardy.federate].end() &&
+            !timed_out.contains({tardy.federate, *last}))
+          fail(tardy.federate, tardy.intended);
+      },
+      [&](const history::Stamp& stamp) {
+        const Tag last = tenures[stamp.federate].last;
+        if (!was_from_own_seat || last == Tag::never() || timed_out.contains({stamp.federate, last})) return;
+        if (stamp.tag >= last) fail(stamp.federate, stamp.tag);
+        world.count("fleet: corrections after a sign-off");
       }};
   for (const Written& written : history.entries) history::scan_batch(*written.entry.payload, visit);
 }

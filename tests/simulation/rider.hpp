@@ -56,6 +56,9 @@ class Rider final : public Client {
 
 /// No holder finds anything of the one before it in a seat's federates.
 void check_fresh_starts(World& world, const ShardSpec& shard, const History& history);
+/// What a seat's members send each other, replies aside, takes effect before its reader's last step, unless
+/// that is made by a timeout.
+void check_last_steps(World& world, const ShardSpec& shard, const History& history);
 /// A message that comes after its holder's last step is recorded as tardy, and reaches no handler.
 void check_late_for_past_holders(World& world, const ShardSpec& shard, const History& history, bool stopped);
 

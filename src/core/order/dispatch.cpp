@@ -1,5 +1,6 @@
 #include "order/dispatch.hpp"
 
+#include "order/leaving.hpp"
 #include "order/settings.hpp"
 
 namespace tw::order {
@@ -85,7 +86,7 @@ void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
 
 void Dispatch::route_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload) {
   Member& member = state_.members[federate];
-  if (member.latecomers.empty() && has_room(member) && may_deliver() &&
+  if (member.latecomers.empty() && state_.pace.has_room(member) && may_deliver() &&
       deliver_tardy(federate, input, tag, payload))
     return;
   member.latecomers.add(member.position_of(input), {tag, recorder_.passage(), payload}, state_.shelf);
@@ -124,7 +125,8 @@ void Dispatch::stamp_actions(std::uint32_t federate) {
   Member& member = state_.members[federate];
   // Nor does another federate of the shard get the same tag, since one may pass its message on to the other.
   free_stamp_ = std::max(free_stamp_, Tag{recorder_.now()});
-  const Tag stamp = past_actions(member, std::max(free_stamp_, member.first_stamp()));
+  const Tag stamp =
+      before_last_step(state_, federate, past_actions(member, std::max(free_stamp_, member.first_stamp())));
   if (!handlers_.effects().writes.empty()) free_stamp_ = uncrowded(free_stamp_.next());
   for (const abi::Effects::Write& write : handlers_.effects().writes) {
     Bytes value = copy_of(handlers_.effects().payload(write));

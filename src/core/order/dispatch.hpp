@@ -28,7 +28,7 @@ class Dispatch {
   /// Tardy messages wait for it, and it has room for their actions.
   [[nodiscard]] bool may_take_tardy(std::uint32_t federate) const {
     const Member& member = state_.members[federate];
-    return !member.latecomers.empty() && has_room(member);
+    return !member.latecomers.empty() && state_.pace.has_room(member);
   }
   /// The federate has no step to make, so it gets in line for a portion if it may take one.
   void offer_tardy(std::uint32_t federate);
@@ -56,9 +56,6 @@ class Dispatch {
   bool run_handler(std::uint32_t federate, const abi::TardyEvent& event);
   void stamp_actions(std::uint32_t federate);
   void cover_last_stamp(const Member& member);
-  [[nodiscard]] bool has_room(const Member& member) const {
-    return !member.quarantined && member.stamped_actions.is_under(state_.pace.most_stamped);
-  }
   [[nodiscard]] bool may_deliver() const { return log_has_room() && has_time(); }
   [[nodiscard]] bool log_has_room() const { return claimed_bytes_ + unclaimed_bytes_ < most_uncommitted; }
 

@@ -87,6 +87,9 @@ inline Tag uncrowded(Tag stamp) {
   return stamp.microstep <= most_at_one_time ? stamp : Tag{stamp.time + Duration{1}};
 }
 
+/// The time before a tenure's last tag that is kept for them. It holds a million.
+inline constexpr Duration room_for_last_stamps = std::chrono::microseconds{1};
+
 struct Output {
   Tag frontier;  // The earliest tag at which it might still emit.
   Channel first_channel = 0;
@@ -163,6 +166,11 @@ struct alignas(cache_line_bytes) Member {
   Tag last_tag = Tag::never();  // From its sign-off until it has made a step there.
   Time signed_off_at{};
 
+  /// See leaving.hpp.
+  [[nodiscard]] bool is_leaving() const { return seated && last_tag != Tag::never(); }
+  [[nodiscard]] bool ends_at(Tag tag) const { return is_leaving() && tag == last_tag; }
+  [[nodiscard]] Tag last_stamps_from() const { return Tag{last_tag.time - room_for_last_stamps}; }
+
   /// A message for that tag came too late for a past holder. It is tardy, but no handler may see it.
   [[nodiscard]] bool is_past_holders(Tag due) const { return due <= vacated_at; }
 
@@ -234,7 +242,10 @@ struct alignas(cache_line_bytes) Member {
   /// No tardy handler's action gets an earlier tag than this from now on. An output that it can trigger has
   /// promised no more than the tag after what was closed.
   [[nodiscard]] Tag first_stamp() const {
-    return uncrowded(std::max(std::max(floor, timed_out_until).next(), last_stamp));
+    const Tag past_closed = std::max(floor, timed_out_until).next();
+    // After a takeover, `last_stamp` is only a bound.
+    if (is_leaving()) return std::max(past_closed, std::min(last_stamp, last_stamps_from()));
+    return uncrowded(std::max(past_closed, last_stamp));
   }
 
   /// Visits in source order at least the inputs that have a message at `tag`, or have timed out.

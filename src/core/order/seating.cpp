@@ -1,6 +1,7 @@
 #include "order/seating.hpp"
 
 #include "order/code.hpp"
+#include "order/leaving.hpp"
 #include "order/tenure.hpp"
 
 namespace tw::order {
@@ -56,7 +57,7 @@ Tag Seating::first_free_tag(const SeatMembers& seat) const {
   for (const std::uint32_t federate : seat.federates) {
     const Member& member = state_.members[federate];
     tag = std::max({tag, member.floor, member.timed_out_until});
-    if (!member.vacant) tag = std::max(tag, member.last_stamp.next());
+    if (!member.vacant) tag = std::max({tag, member.last_stamp.next(), earliest_last_tag(member)});
   }
   return without_microstep(tag);
 }

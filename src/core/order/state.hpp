@@ -69,6 +69,10 @@ struct TardyPace {
   ActionLoad most_stamped = history::most_actions;
   /// Of those that have waited, in one sweep.
   ActionLoad portion{256, std::size_t{1} << 20U};
+
+  [[nodiscard]] bool has_room(const Member& member) const {
+    return !member.quarantined && member.stamped_actions.is_under(most_stamped);
+  }
 };
 
 /// Whether the two agree in all on which the plan and the stored messages depend.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "order/leaving.hpp"
+
 namespace tw::order {
 namespace {
 
@@ -42,19 +44,29 @@ Time Waits::deadline(std::uint32_t federate, const Input& input, Tag event) {
   return grace_.deadline(input, event.time, wait, recorder_.now(), member.latest_start);
 }
 
+bool Waits::is_settled(std::uint32_t federate, const Input& input, Tag event) const {
+  const Member& member = state_.members[federate];
+  const Tag needed = member.needed(input, event);
+  if (input.known >= needed) return true;
+  // A sender with no tick here may still have tardy messages of the holder's.
+  return input.settled_before(needed) &&
+         !(member.ends_at(event) &&
+           state_.pools.seat_of(state_.channels[input.channel].writer) == state_.pools.seat_of(federate));
+}
+
 bool Waits::satisfied(std::uint32_t federate, Tag event) {
   const Member& member = state_.members[federate];
   bool known = true;
   Time earliest = forever;
   member.each_input_open_at(event, [&](const Input& input) {
-    if (input.settled_before(member.needed(input, event))) return;
+    if (is_settled(federate, input, event)) return;
     known = false;
     if (old_lease_) [[unlikely]]
       old_lease_->note_wait(federate, input, event);
     earliest = std::min(earliest, deadline(federate, input, event));
   });
   deadlines_.set(federate, earliest);
-  return known;
+  return known && !(member.ends_at(event) && owes_corrections(state_, member));
 }
 
 void Waits::expire(Time heard) {
@@ -122,7 +134,7 @@ bool Waits::awaits_runnable_sender(std::uint32_t federate, Tag event, Time heard
       return is_runnable(port.federate, event, heard);
     });
   };
-  bool found = false;
+  bool found = state_.members[federate].ends_at(event) && has_busy_seat(federate, event, heard);
   while (!found && !unexplored_.empty()) {
     const Member& member = state_.members[unexplored_.back()];
     unexplored_.pop_back();
@@ -130,6 +142,13 @@ bool Waits::awaits_runnable_sender(std::uint32_t federate, Tag event, Time heard
                               [&](const Input& input) { found = found || has_runnable_sender(input); });
   }
   return found;
+}
+
+bool Waits::has_busy_seat(std::uint32_t federate, Tag event, Time heard) {
+  return std::ranges::any_of(state_.pools.seat_of(federate)->all(), [&](std::uint32_t each) {
+    return owes_corrections(state_, state_.members[each]) ||
+           (each != federate && is_runnable(each, event, heard));
+  });
 }
 
 bool Waits::is_runnable(std::uint32_t sender, Tag event, Time heard) {
@@ -164,7 +183,7 @@ void Waits::time_out(std::uint32_t federate, Tag event, Time heard) {
   member.each_input_open_at(event, [&](Input& input) {
     const std::uint32_t position = member.position_of(input);
     Tag needed = member.needed(input, event);
-    if (input.settled_before(needed) || deadline(federate, input, event) > heard) return;
+    if (is_settled(federate, input, event) || deadline(federate, input, event) > heard) return;
     // One timeout then does for many steps.
     if (last > event && input.is_silent_since_timeout() && input.rhythm->period == Duration{} &&
         deadline(federate, input, last) <= heard)

@@ -67,6 +67,10 @@ class Waits {
   [[nodiscard]] const Calendar& deadlines() const { return deadlines_; }
 
  private:
+  /// The federate need not wait for that input to make the next phase of `event`.
+  [[nodiscard]] bool is_settled(std::uint32_t federate, const Input& input, Tag event) const;
+  /// Some federate of its seat has work that waits only for the thread.
+  bool has_busy_seat(std::uint32_t federate, Tag event, Time heard);
   /// Since the tag should have started.
   [[nodiscard]] Duration held_for(const Member& member, Tag tag) const;
   history::OverrunCause cause_of(std::uint32_t federate, Tag tag, Duration held);

@@ -396,8 +396,6 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
       refusal = out_of_room(before.owner);
     } else if (no_room && item.payload) {
       refusal = {number, true, *no_room};
-    } else if (item.sign && must_put_off_sign_off(parts_.state, item.federate)) {
-      refusal = {number, true, "the seat's federates have yet to handle its tardy messages"};
     } else {
       if (item.payload) take_in(item, saved, ids);
       if (item.progress) engine_.promise(item.federate, *item.progress);

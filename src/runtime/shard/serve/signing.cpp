@@ -53,15 +53,6 @@ std::optional<std::string> fault_in_holder(const order::State& state, const hist
   return std::nullopt;
 }
 
-bool must_put_off_sign_off(const order::State& state, std::uint32_t port) {
-  const SeatMembers* seat = state.pools.seat_of(port);
-  const auto has_latecomers = [&](std::uint32_t federate) {
-    return !state.members[federate].latecomers.empty();
-  };
-  return seat != nullptr && !state.members[port].vacant &&
-         std::ranges::any_of(seat->federates, has_latecomers);
-}
-
 std::optional<Tag> next_tenure(const order::State& state, const SeatMembers& seat,
                                const protocol::Ticket& ticket) {
   const history::Tenure& tenure = state.tenures.at(seat.ports.front());

@@ -13,8 +13,6 @@ std::optional<std::string> fault_in_signing(const order::State& state, const pro
 /// For any item to a seat's port: why it is not the holder's, if it is not.
 std::optional<std::string> fault_in_holder(const order::State& state, const history::Tenure& tenure,
                                            const protocol::ItemView& item, const std::string& session);
-/// The port's seat has tardy messages that wait for their handlers, which would not run after a sign-off.
-bool must_put_off_sign_off(const order::State& state, std::uint32_t port);
 
 /// The first tag of the tenure after that one, or Tag::never() if it is the latest. Nothing if the seat knows
 /// no such tenure.

@@ -1,0 +1,30 @@
+#include "order/leaving.hpp"
+
+namespace tw::order {
+
+Tag earliest_last_tag(const Member& member) {
+  if (member.timed_out_until <= member.first_tag) return member.floor;
+  return Tag{member.first_stamp().time + Duration{1} + room_for_last_stamps};
+}
+
+bool owes_corrections(const State& state, const Member& member) {
+  return member.is_leaving() && !member.latecomers.empty() && state.pace.has_room(member) &&
+         member.first_stamp() < member.last_tag;
+}
+
+Tag before_last_step(const State& state, std::uint32_t federate, Tag stamp) {
+  const Member& member = state.members[federate];
+  const Tag last = member.last_tag;
+  if (!member.is_leaving() || stamp < member.last_stamps_from() || member.first_stamp() >= last) return stamp;
+  // No other federate of the seat has had that tag, since one may pass its message on to the other.
+  stamp = std::max(member.first_stamp(), member.last_stamps_from());
+  for (const std::uint32_t each : state.pools.seat_of(federate)->federates) {
+    const Member& other = state.members[each];
+    if (other.floor < last) stamp = std::max(stamp, other.floor);
+    if (const auto later = other.actions.lower_bound(last); later != other.actions.begin())
+      stamp = std::max(stamp, std::prev(later)->first.next());
+  }
+  return uncrowded(stamp) < last ? uncrowded(stamp) : stamp;
+}
+
+}  // namespace tw::order

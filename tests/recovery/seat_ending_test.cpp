@@ -1,0 +1,75 @@
+// A sign-off is never refused, and the last step follows all that the holder had saved.
+
+#include "recovery/zone.hpp"
+
+namespace tw::recovery::zone {
+namespace {
+
+/// The tally has timed the holder out by the time that it has so many moves to send.
+Seat fall_behind(Zone& zone, Zone::Caller& caller, int moves) {
+  Seat seat = caller.take_seat("AGV-1");
+  zone.run_for(2s);
+  for (int move = 0; move < moves; ++move) caller.move(seat, seat.first_tag.time + move * 1us);
+  return seat;
+}
+
+void release(Zone& zone, const std::string& federate) {
+  Filter::throws = Tally::throws = false;
+  ASSERT_TRUE(zone.ask(zone.shard(), protocol::Release{zone.find(federate).federate}));
+  zone.run_for(2s);
+}
+
+TEST(SeatEnding, MovesThatAreTardyOnlyAfterTheSignOffAreBookedBeforeTheLastStep) {
+  for (const bool is_forced : {false, true}) {
+    Zone zone;
+    Zone::Caller& vehicle = zone.caller();
+    const Seat seat = fall_behind(zone, vehicle, 1500);
+    zone.set_lag(seat.name_of("filter"), 2100ms);
+    if (!is_forced) vehicle.sign_off(seat);
+    vehicle.send();
+    ASSERT_EQ(vehicle.saved, vehicle.items.size());
+    if (is_forced) zone.ask(zone.shard(), protocol::ForceOff{.holder = "AGV-1"});
+    zone.run_for(4s);
+    EXPECT_EQ(Tally::bills.at("AGV-1").moves, 1500);
+    EXPECT_TRUE(zone.records<history::Dropped>(zone.shard()).empty());
+    zone.expect_sound();
+  }
+}
+
+TEST(SeatEnding, AQuarantinedSeatHoldsUpNoOtherOfItsGatewayAndLosesNothing) {
+  Zone zone;
+  Tally::throws = true;
+  Zone::Caller& gateway = zone.caller();
+  const Seat other = gateway.take_seat("AGV-2");
+  const Seat seat = fall_behind(zone, gateway, 20);
+  gateway.send();
+  ASSERT_EQ(zone.records<history::Quarantine>(zone.shard()).size(), 1U);
+  gateway.sign_off(seat);
+  gateway.advance(other, zone.now());
+  gateway.send();
+  EXPECT_EQ(gateway.saved, gateway.items.size());
+
+  zone.fail_over();
+  EXPECT_TRUE(zone.caller().ask_for_seat("AGV-3").is_full);
+  release(zone, seat.name_of("tally"));
+  EXPECT_EQ(Tally::bills["AGV-1"].moves, 20);
+  EXPECT_TRUE(zone.caller().ask_for_seat("AGV-3").seat);
+  zone.expect_sound();
+}
+
+TEST(SeatEnding, TheLastStepKeepsItsMaxwaitThoughItsSenderIsInQuarantine) {
+  Zone zone;
+  Filter::throws = true;
+  Zone::Caller& vehicle = zone.caller();
+  const Seat seat = fall_behind(zone, vehicle, 20);
+  vehicle.sign_off(seat);
+  vehicle.send();
+  zone.run_for(300ms);
+  EXPECT_TRUE(Tally::bills.contains("AGV-1"));
+  release(zone, seat.name_of("filter"));
+  EXPECT_EQ(zone.records<history::Tardy>(zone.shard()).size(), 20U);
+  zone.expect_sound();
+}
+
+}  // namespace
+}  // namespace tw::recovery::zone
