@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "client/fork_guard.hpp"
+#include "client/handshake_pace.hpp"
 #include "framing/dial.hpp"
 #include "framing/inlet.hpp"
 #include "trust/local_user.hpp"
@@ -27,6 +28,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   Socket(boost::asio::io_context& io, std::shared_ptr<trust::Credentials> credentials,
          const Topology* expected, Handlers handlers)
       : socket_(io),
+        pace_(HandshakePace::of(io)),
         credentials_(std::move(credentials)),
         expected_(expected),
         handlers_(std::move(handlers)) {}
@@ -143,6 +145,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
   void receive(std::size_t bytes) {
     has_spoken = true;
+    if (!welcome) pace_.note_step(steady_now() - heard_at);
     heard_at = steady_now();
     if (session_) {
       decrypt(bytes);
@@ -204,6 +207,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
   std::optional<framing::Dial> dial_;
   tcp::socket socket_;
+  HandshakePace& pace_;
   std::shared_ptr<trust::Credentials> credentials_;
   std::optional<trust::Session> session_;
   framing::Inlet inlet_;

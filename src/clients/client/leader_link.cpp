@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/working_set.hpp"
+#include "client/handshake_pace.hpp"
 #include "client/tunnels.hpp"
 #include "protocol/client_frames.hpp"
 
@@ -170,8 +171,12 @@ void LeaderLink::tick() {
   searched_at_ = steady_now();
   const bool outage = steady_now() - content_at_ > long_search;
   const bool guesses = steady_now() - std::max(answered_at_, content_at_) > long_search;
-  if (options_.limits != nullptr && !search_permit_) {
-    if (steady_now() >= options_.limits->slow_until) search_permit_ = options_.limits->full_searches.take();
+  if (options_.limits != nullptr) {
+    if (HandshakePace::of(io_).recent_wait() > options_.patience) {
+      search_permit_.reset();  // A search keeps two calls to each copy in the queue, and renews them.
+    } else if (!search_permit_ && steady_now() >= options_.limits->slow_until) {
+      search_permit_ = options_.limits->full_searches.take();
+    }
     if (!search_permit_) return search_sparingly(guesses);
     call_permit_.reset();
   }
@@ -200,8 +205,9 @@ void LeaderLink::search_sparingly(bool guesses) {
   const auto is_unanswered = [this](std::size_t copy) {
     return copy != leader_ && copies_[copy].connection && copies_[copy].asked;
   };
+  const Duration queued = 2 * HandshakePace::of(io_).recent_wait();
   const auto is_in_vain = [&](std::size_t copy) {
-    return is_unanswered(copy) && copies_[copy].connection->silence() > slowest_call;
+    return is_unanswered(copy) && copies_[copy].connection->silence() > slowest_call + queued;
   };
   for (std::size_t copy = 0; copy < copies_.size(); ++copy) {
     const Call* const probe = copies_[copy].connection.get();
@@ -213,7 +219,7 @@ void LeaderLink::search_sparingly(bool guesses) {
     return;  // So that another link has the next turn.
   }
   // While others are answered late, so most likely will this be.
-  const Duration wait = steady_now() < options_.limits->slow_until ? slowest_call : slow_answer;
+  const Duration wait = (steady_now() < options_.limits->slow_until ? slowest_call : slow_answer) + queued;
   if (leader_ && leader_silence() < wait) return;
   if (is_unanswered(last_dialled_) && copies_[last_dialled_].connection->silence() < wait) return;
   Permits::Permit permit = options_.limits->single_calls.take();

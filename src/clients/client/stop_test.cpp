@@ -25,14 +25,20 @@ TEST(Stop, DoesNotCallEveryCopyOfAThousandShardsBecauseItsCallsAreSlow) {
   EXPECT_LT(crowd.calls_to_shards(), 2000U);
 }
 
-TEST(Stop, DISABLED_CompletesThoughItsCallsAreAnsweredMoreSlowlyThanItsPatienceRunsOut) {
+void expect_a_stop_with_few_calls(Duration each_call) {
   constexpr std::uint32_t shards = 200;
   Crowd crowd{shards, 1'000'000};
-  crowd.slow_down_calls(40ms);
+  crowd.slow_down_calls(each_call);
   EXPECT_TRUE(stop_federation({crowd.address()}, {.timeout = 60s}).complete());
   crowd.halt();
   EXPECT_LT(crowd.calls_to_shards(), 3 * shards);
 }
+
+TEST(Stop, CompletesThoughItsCallsAreAnsweredMoreSlowlyThanItsPatienceRunsOut) {
+  expect_a_stop_with_few_calls(40ms);
+}
+
+TEST(Stop, GivesUpNoCallThatIsOnlyQueuedBehindItsOthers) { expect_a_stop_with_few_calls(120ms); }
 
 TEST(Operator, CallsAShardAgainOnlyAfterItsLeaderHasChanged) {
   Crowd crowd{1, 10};

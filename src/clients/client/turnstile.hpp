@@ -7,17 +7,22 @@
 #include <map>
 
 #include "client/alarm.hpp"
+#include "client/handshake_pace.hpp"
 
 namespace tw::client {
 
 /// Starts numbered calls in order, with only so many under way. Use it on its io_context's thread.
 class Turnstile {
  public:
-  /// A call that has taken `patience` goes on, but gives its place to the next. While others keep finishing
+  /// A call that has taken `patience` goes on, but gives its place to the next. While others get on
   /// it may only be queued behind them, and gets longer. `start` never runs inside a call to this.
   Turnstile(boost::asio::io_context& io, std::size_t places, Duration patience,
             std::function<void(std::size_t)> start)
-      : places_(places), patience_(patience), start_(std::move(start)), alarm_(io, [this] { admit(); }) {}
+      : pace_(HandshakePace::of(io)),
+        places_(places),
+        patience_(patience),
+        start_(std::move(start)),
+        alarm_(io, [this] { admit(); }) {}
 
   void enqueue(std::size_t call) {
     if (waiting_.empty()) alarm_.set({});
@@ -36,10 +41,12 @@ class Turnstile {
 
  private:
   static constexpr int most_patiences = 8;
+  static constexpr int most_steps = 4;  // Of a call, up to its first answer.
 
   void admit() {
     const Instant now = steady_now();
-    const Duration limit = now - finished_at_ < patience_ ? most_patiences * patience_ : patience_;
+    const Duration limit = std::max(now - finished_at_ < patience_ ? most_patiences * patience_ : patience_,
+                                    most_steps * pace_.recent_wait());
     std::erase_if(started_, [&](const auto& call) { return now - call.second >= limit; });
     while (!waiting_.empty() && started_.size() < places_) {
       const std::size_t call = waiting_.front();
@@ -50,6 +57,7 @@ class Turnstile {
     if (!idle()) alarm_.set(patience_ / 4);
   }
 
+  const HandshakePace& pace_;
   std::size_t places_;
   Duration patience_;
   std::function<void(std::size_t)> start_;
