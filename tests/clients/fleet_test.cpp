@@ -109,6 +109,19 @@ TEST_F(Fleet, AForceOffThatSucceedsBarsAHolderWhoIsBetweenSeats) {
   expect_bar();
 }
 
+TEST_F(Fleet, ListsAHolderWhoIsBarredAfterItHasSignedOff) {
+  launch(3, zones_apart);
+  Client client = connect();
+  for (const auto& [pool, holder, why] :
+       {std::tuple{"near[0]", "AGV-1", Sign::parked}, {"near[1]", "AGV-2", Sign::left}}) {
+    const auto publisher = client.publisher();
+    publisher->sign_off(publisher->port<Charge>(publisher->take_seat(pool, holder).name_of("moves")), why);
+    publisher->flush();
+    ASSERT_EQ(command({"force-off", "--holder", holder}).exit_code(), 0);
+    EXPECT_EQ(vehicle(holder).at("state"), "forced_off");
+  }
+}
+
 TEST_F(Fleet, OneCommandCertifiesAListAndNeverBringsBackAWithdrawnOne) {
   write_cluster(1);
   const auto certify = [&](std::string_view list) -> Program& {

@@ -35,6 +35,10 @@ FleetReport report_on(client::Operator::Posts posts) {
     if (report.vehicles.empty() || report.vehicles.back().name != post.vehicle)
       report.vehicles.push_back({post.vehicle, post.state, post.away_for, post.forced_by});
     Vehicle& vehicle = report.vehicles.back();
+    // The shard where it parked does not hear that it has since worked in another.
+    if (vehicle.state == Attendance::parked && post.state == Attendance::expired &&
+        post.away_for < vehicle.away_for)
+      vehicle.state = post.state;
     if (post.state == vehicle.state) vehicle.away_for = std::min(vehicle.away_for, post.away_for);
     if (post.clock_ahead && abs(*post.clock_ahead) >= abs(vehicle.clock_ahead.value_or(Duration{})))
       vehicle.clock_ahead = post.clock_ahead;

@@ -70,12 +70,15 @@ void IngressDesk::force_off(ClientId client, const protocol::ForceOff& request,
       return parts_.reply_after_commit(client, protocol::Refused{.reason = std::move(*fault)});
   }
   std::set ports(request.federates.begin(), request.federates.end());
-  bool knows_holder = tables_.absences.by_name().contains(request.holder);
+  const auto absent = tables_.absences.by_name().find(request.holder);
+  bool knows_holder = absent != tables_.absences.by_name().end();
+  std::string last_pool = knows_holder ? absent->second.pool : "";  // The roll call lists it there.
   for (const auto& [name, pool] : parts_.state.pools.by_name()) {
     for (const SeatMembers& seat : pool) {
       const history::Tenure& tenure = parts_.state.tenures.at(seat.ports.front());
       if (request.holder.empty() || tenure.holder != request.holder) continue;
       knows_holder = true;
+      if (last_pool.empty()) last_pool = name;
       // One that it has been forced off already is listed again, for an operator whose answer was lost.
       if (tenure.is_on() || tenure.sign == tw::Sign::forced)
         ports.insert(seat.ports.begin(), seat.ports.end());
@@ -88,8 +91,11 @@ void IngressDesk::force_off(ClientId client, const protocol::ForceOff& request,
   // It may have parked, or be between two seats.
   if (request.bars && knows_holder) answer.barred_holders.push_back(request.holder);
   for (const std::string& holder : answer.barred_holders) {
-    if (tables_.absences.bar_on(holder) == nullptr)
-      note_absence({.name = holder, .sign = tw::Sign::forced, .by = permit.holder});
+    if (tables_.absences.bar_on(holder) != nullptr) continue;
+    note_absence({.name = holder,
+                  .sign = tw::Sign::forced,
+                  .by = permit.holder,
+                  .pool = request.forced_elsewhere.empty() ? last_pool : ""});
   }
   for (const std::uint32_t port : ports) {
     history::Tenure told = parts_.state.tenures.at(port);

@@ -1,0 +1,22 @@
+#include "health/fleet.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tw::health {
+namespace {
+
+TEST(FleetReport, OfAParkingAndAnExpiryTheLaterCounts) {
+  using namespace std::chrono_literals;
+  using enum protocol::Attendance;
+  for (const auto& [earlier, later] : {std::pair{parked, expired}, {expired, parked}}) {
+    const FleetReport report =
+        report_on({{{.vehicle = "AGV-1", .pool = "near[1]", .state = earlier, .away_for = 1h},
+                    {.vehicle = "AGV-1", .pool = "near[0]", .state = later, .away_for = 1min}}});
+    ASSERT_EQ(report.vehicles.size(), 1);
+    EXPECT_EQ(report.vehicles[0].state, later);
+    EXPECT_EQ(report.vehicles[0].away_for, 1min);
+  }
+}
+
+}  // namespace
+}  // namespace tw::health
