@@ -1,5 +1,7 @@
 # The spool
 
+[The spool's record only grows](spool-ranges.md) has since replaced the file and the way that sessions are settled.
+
 ## The problem
 
 A publisher's unsaved messages lived in memory. A carrier that moved a box during a radio outage and then rebooted was never billed for it. A named session did not help with seats: after a force-off the carrier gets another seat, so a replay compares with nothing.

@@ -36,15 +36,15 @@ class RawSpool {
     Facts facts;
   };
 
-  /// Throws ClientError if the file is in use, damaged, or for another port. Without a type, it takes the
-  /// port's.
+  /// Throws ClientError if the file is in use, beyond repair, or for another port. Without a type, it takes
+  /// the port's.
   RawSpool(SpoolOptions options, Connect connect, std::optional<Type> type = std::nullopt);
 
   /// Once this returns, the messages are synced to the file and the spool is to be signed on. If it throws,
   /// none was taken. Returns the last one's number.
   std::uint64_t send(std::span<const Bytes> payloads);
 
-  /// These are synced too. A sign-off takes its turn behind the messages. A new spool starts as signed on.
+  /// These are synced too. Each takes its turn among the messages. A new spool starts as signed on.
   void sign_on();
   void sign_off(Sign why = Sign::parked);
 
@@ -60,6 +60,8 @@ class RawSpool {
   [[nodiscard]] std::uint64_t unsaved() const;
   /// A spool that has no type and has never connected waits for that, or throws Unavailable.
   [[nodiscard]] Schema schema(Duration timeout = std::chrono::seconds{30}) const;
+  /// The port's units and enumerators, as of the last connection.
+  [[nodiscard]] Facts facts() const;
 
  private:
   class Running;

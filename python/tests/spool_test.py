@@ -1,8 +1,9 @@
+import enum
 import unittest
 from dataclasses import dataclass
 
 import tagwarden as tw
-from local_cluster import cluster_of, first, wait_for
+from local_cluster import cluster_of, first, tagwarden, wait_for
 
 FEDERATION = """
 module = "office.py"
@@ -36,6 +37,15 @@ class Move:
     first_tag: tw.Duration | None = None
 
 
+KIND = """
+import enum
+
+class Kind(enum.Enum):
+    lift = 0
+    drop = 1
+"""
+
+
 class SpoolTest(unittest.TestCase):
     def test_moves_outlast_their_spool_and_one_from_before_a_sign_on_is_a_correction(self):
         cluster = self.enterContext(cluster_of(FEDERATION))
@@ -59,6 +69,36 @@ class SpoolTest(unittest.TestCase):
             spool.flush()
             self.assertEqual(spool.unsaved, 0)
         self.assertEqual([got.value for got in first(lines, 3)], ["a", "b", "c, corrected"])
+
+    def test_the_file_keeps_the_names_of_an_enum_for_the_command_and_refuses_others(self):
+        cluster = self.enterContext(cluster_of(FEDERATION))
+        office = OFFICE.replace("box: str", "box: Kind").replace("move.box", "move.box.name")
+        (cluster.folder / "office.py").write_text(KIND + office)
+        lines = self.enterContext(cluster.start()).subscribe("office")
+        file, nodes = cluster.folder / "spool", cluster.data / "cluster.toml"
+
+        def publish(name, timeout):
+            (cluster.folder / "line").write_text(f'{{"box": "{name}"}}')
+            return tagwarden("publish", "moves", "--spool", file, "--input", cluster.folder / "line",
+                             "--cluster", nodes, "--timeout", timeout).returncode
+
+        self.assertEqual(publish("drop", "90s"), 0)
+        self.assertRegex(first(lines, 1)[0].value, "^drop")
+        self.assertEqual(publish("toss", "90s"), 1)
+        cluster.crash()
+        self.assertEqual(publish("lift", "100ms"), 2)
+
+        class Swapped(enum.Enum):
+            drop = 0
+            lift = 1
+
+        @dataclass
+        class Other:
+            box: Swapped
+            first_tag: tw.Duration | None = None
+
+        with self.assertRaisesRegex(tw.ClientError, "is lift, but now it is drop"):
+            tw.Spool(file, "moves", Other, cluster=nodes)
 
 
 if __name__ == "__main__":

@@ -99,6 +99,20 @@ TEST_F(Backups, SpoolsSendWhatItLacksAndBillingWaitsForThem) {
   stop_and_verify();
 }
 
+TEST_F(Backups, ASpoolDoesNotWaitOutItsTimeoutForTheOriginal) {
+  launch(1, billed_seats);
+  Spool<Move> spool{{.file = folder_ / "spool", .port = "moves", .pool = "tally", .holder = "AGV-1"},
+                    [this] { return connect(24h); }};
+  spool.flush(long_enough);
+  back_up();
+  lose_every_node();
+  spool.publish({1});
+  restore();
+  run_all();
+  spool.flush(long_enough);
+  EXPECT_EQ(spool.unsaved(), 0);
+}
+
 TEST_F(Backups, ARestoredFederationIsAnotherOneAndTellsASessionWhatItHas) {
   launch(1, billed_seats);
   Client early = connect(1s);

@@ -158,6 +158,38 @@ TEST_F(Spools, AChangeDoesNotHideWhatFoldersThatWerePutBackLack) {
   EXPECT_EQ(billed(), 111);
 }
 
+TEST_F(Spools, EachShiftIsToldOnceWhicheverFoldersArePutBack) {
+  const auto copy_folders = [&](const char* from, const char* to) {
+    stop_all();
+    std::filesystem::remove_all(folder_ / to);
+    std::filesystem::copy(folder_ / from, folder_ / to, std::filesystem::copy_options::recursive);
+  };
+  launch(1, metered_seats);
+  ASSERT_EQ(publish_spooled("{\"amount\": 1}\n").exit_code(), 0);
+  copy_folders("tagwarden-data", "monday");
+  for (const char* line : {"{\"amount\": 10}\n", "{\"amount\": 100}\n"})
+    ASSERT_EQ(publish_spooled(line, "100ms").exit_code(), 2);
+  run_all();
+  ASSERT_EQ(publish_spooled("").exit_code(), 0);
+  copy_folders("tagwarden-data", "tuesday");
+  run_all();
+  for (const char* day : {"monday", "tuesday"}) {
+    copy_folders(day, "tagwarden-data");
+    vouch_for(0);
+    ASSERT_EQ(publish_spooled("").exit_code(), 0);
+    EXPECT_EQ(billed(), 111);
+  }
+  Spool<Move> spool = open_spool();
+  spool.publish({1'000});
+  spool.sign_off(Sign::left);
+  spool.flush(long_enough);
+  Client client = connect();
+  const auto presence = client.subscribe<Presence>({.ports = {"moves.presence"}, .from_start = true});
+  std::map<Sign, int> signs;
+  while (!signs.contains(Sign::left)) ++signs[presence->next(long_enough).value().as<Presence>().sign];
+  EXPECT_EQ(signs, (std::map<Sign, int>{{Sign::on, 4}, {Sign::parked, 3}, {Sign::left, 1}}));
+}
+
 TEST_F(Spools, ASeatsCountOutlastsTheSeat) {
   launch(1, metered_seats);
   {

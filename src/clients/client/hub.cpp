@@ -166,7 +166,8 @@ bool Hub::within_timeout(const std::function<bool(Instant)>& came_by) {
     const Instant end = instant_in(options_.timeout / parts);
     do {
       if (came_by(thread_gives_up.stop_possible() ? std::min(end, next_look(began, 50ms)) : end)) return true;
-      if (thread_gives_up.stop_requested()) return false;
+      if (thread_gives_up.stop_requested() || (thread_gives_up_if_turned_away && is_turned_away()))
+        return false;
     } while (steady_now() < end);
     run([] {});
   }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "tagwarden/bytes.hpp"
+#include "tagwarden/client_error.hpp"
 
 struct sqlite3;
 struct sqlite3_stmt;
@@ -20,6 +21,17 @@ class Database {
  public:
   using Value = std::variant<std::int64_t, std::string_view, ByteView>;
   using Values = std::initializer_list<Value>;
+
+  /// SQLite cannot make sense of the file.
+  struct Malformed : ClientError {
+    using ClientError::ClientError;
+  };
+  /// The disk failed during a commit, which may have been made all the same.
+  struct InDoubt : ClientError {
+    using ClientError::ClientError;
+  };
+
+  static constexpr std::size_t page_bytes = 4096;
 
   class Row {
    public:
@@ -34,19 +46,30 @@ class Database {
 
   explicit Database(std::filesystem::path file);
 
-  /// `sql` is a literal. `read` gets each row until it returns false.
+  /// Comes first. The file stays locked until it is closed.
+  void lock();
+
+  /// `read` gets each row until it returns false.
   void run(std::string_view sql, Values values = {}, const std::function<bool(Row)>& read = {});
   /// The first column of the first row, or zero.
   std::int64_t number(std::string_view sql, Values values = {});
   /// All that `changes` does is kept, or none of it.
   void atomically(const std::function<void()>& changes);
+  /// For the end of a transaction that has written. It takes room on the disk, so that later ones can add
+  /// that many bytes, a few pages at a time, when the disk is full.
+  void reserve(std::size_t bytes);
+
+  /// Whether its pages fit together. That says nothing of what the rows hold.
+  bool is_sound();
+  /// As they are on the disk, however malformed.
+  void read_pages(const std::function<void(ByteView)>& read);
 
  private:
   void check(int result) const;
 
   std::filesystem::path file_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;
-  std::map<std::string_view, std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>> statements_;
+  std::map<std::string, std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>, std::less<>> statements_;
 };
 
 }  // namespace tw::client

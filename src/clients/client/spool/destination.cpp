@@ -16,9 +16,12 @@ class PortOfSpool final : public SpoolDestination {
         options_(options),
         shard_(options.pool.empty() ? found.ports.at(0).shard
                                     : shard_of_pool(hub_->topology().shards, options.pool)),
-        identity_{hub_->topology().federation, hub_->topology().origin,
+        identity_{hub_->topology().federation,
+                  hub_->topology().origin,
                   found.schemas.at(found.ports.at(0).schema),
-                  found.ports.at(0).ingress == protocol::Ingress::client_tags, hub_->topology().generation} {}
+                  found.ports.at(0).ingress == protocol::Ingress::client_tags,
+                  hub_->topology().generation,
+                  found.facts.at(found.ports.at(0).schema)} {}
 
   [[nodiscard]] const Identity& identity() const override { return identity_; }
   [[nodiscard]] Time now() const override { return hub_->clock().now(); }
@@ -27,16 +30,17 @@ class PortOfSpool final : public SpoolDestination {
     if (hub_->is_turned_away()) throw Unavailable(hub_->run([&] { return hub_->directory().trouble(); }));
   }
 
-  std::int64_t final_count(const SpoolFile::Session& session) override {
+  spooled::Count final_count(const spooled::Session& session) override {
+    spooled::Count count;
     for (const ShardId shard : shards_of(session)) {
-      if (const std::uint64_t count =
-              make_relay(hub_, shard, {.session = session.name})->all_saved_earlier().messages)
-        return static_cast<std::int64_t>(count);
+      const history::PortCount here = make_relay(hub_, shard, {.session = session.name})->all_saved_earlier();
+      count.messages += static_cast<std::int64_t>(here.messages);
+      count.items += static_cast<std::int64_t>(here.items);
     }
-    return 0;
+    return count;
   }
 
-  void forget(const SpoolFile::Session& session) override {
+  void forget(const spooled::Session& session) override {
     for (const ShardId shard : shards_of(session))
       make_relay(hub_, shard, {.session = session.name})->close_session();
   }
@@ -50,11 +54,15 @@ class PortOfSpool final : public SpoolDestination {
     const RawPort& port = open_port();
     if (options_.pool.empty()) relay_->sign_on({&port, 1});
     PortRange range = relay_->ranges_of({&port, 1}).at(0);
-    return {port.name, range.first, std::move(range.dicts)};
+    return {range.first, std::move(range.dicts)};
   }
 
   void send(std::span<const Outgoing> items) override {
     relay_->wait_saved(relay_->send_all(open_port(), items));
+  }
+
+  [[nodiscard]] std::int64_t items_saved() const override {
+    return static_cast<std::int64_t>(relay_->saved());
   }
 
   void sign_off(Sign why) override {
@@ -62,9 +70,16 @@ class PortOfSpool final : public SpoolDestination {
     relay_.reset();
   }
 
+  void stay_off(const std::string& session, Sign why) override {
+    // A port that a change adds starts signed on, but a seat starts vacant.
+    if (!options_.pool.empty()) return;
+    begin(session);
+    sign_off(why);
+  }
+
  private:
-  /// Its count is on one of these.
-  [[nodiscard]] std::vector<ShardId> shards_of(const SpoolFile::Session& session) const {
+  /// Its count is on these.
+  [[nodiscard]] std::vector<ShardId> shards_of(const spooled::Session& session) const {
     const ShardId keeper = keeper_of_spool_count(session.name, hub_->topology().session_homes);
     if (identity_.generation <= session.generation || keeper == shard_) return {shard_};
     return {shard_, keeper};

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "client/spool/file.hpp"
+#include "client/spool/stored.hpp"
+#include "tagwarden/client_spool.hpp"
 
 namespace tw::client {
 
@@ -13,10 +14,10 @@ class SpoolDestination {
     Schema schema;
     bool client_tags = false;
     std::uint32_t generation = 0;
+    Facts facts;  // Of each of the port's readers.
   };
 
   struct Tenure {
-    std::string port;
     Tag first;                         // That the port takes.
     std::vector<std::uint32_t> dicts;  // As in PortRange.
   };
@@ -29,16 +30,21 @@ class SpoolDestination {
 
   /// Throws if the nodes no longer take this client, as after a restore. It asks them nothing.
   virtual void require_welcome() const {}
-  /// Shuts out the session's publisher, and then tells how many messages it saved. No change drops a count.
-  virtual std::int64_t final_count(const SpoolFile::Session& session) = 0;
-  virtual void forget(const SpoolFile::Session& session) = 0;
+  /// Shuts out the session's publisher, and then tells what it saved. No change drops a count.
+  virtual spooled::Count final_count(const spooled::Session& session) = 0;
+  virtual void forget(const spooled::Session& session) = 0;
 
-  /// The calls below go to this new session.
+  /// The calls below go to this session.
   virtual void begin(const std::string& session) = 0;
   virtual Tenure sign_on() = 0;
   /// Waits until they are saved.
   virtual void send(std::span<const Outgoing> items) = 0;
+  /// Since `begin`, and of any kind.
+  [[nodiscard]] virtual std::int64_t items_saved() const = 0;
   virtual void sign_off(Sign why) = 0;
+
+  /// Repeats a sign-off that is saved, if the port can have signed on by itself.
+  virtual void stay_off(const std::string& session, Sign why) = 0;
 };
 
 std::unique_ptr<SpoolDestination> find_destination(const std::shared_ptr<Hub>& hub,

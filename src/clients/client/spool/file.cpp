@@ -1,16 +1,22 @@
 #include "client/spool/file.hpp"
 
 #include <fmt/core.h>
-#include <xxhash.h>
 
 #include <algorithm>
+
+#include "base/ends.hpp"
+#include "base/facts.hpp"
+#include "client/spool/format_1.hpp"
 
 namespace tw::client {
 namespace {
 
-constexpr std::int64_t spool_application_id = 0x74777370;  // "twsp"
-constexpr std::int64_t spool_format = 1;
+using spooled::Shelf;
+
+constexpr std::size_t spool_batch_messages = 1'000;
 constexpr std::size_t spool_batch_bytes = std::size_t{1} << 20U;
+/// Both copies, in pages that may be half empty.
+constexpr std::size_t spool_session_bytes = 600;
 
 std::string destination_of(const SpoolOptions& options) {
   if (options.file.empty() || options.port.empty()) throw ClientError("a spool needs a file and a port");
@@ -20,240 +26,338 @@ std::string destination_of(const SpoolOptions& options) {
   return fmt::format("{} of {}'s seat in {}", options.port, options.holder, options.pool);
 }
 
-void create_tables(Database& database) {
-  database.run("PRAGMA application_id = 0x74777370");
-  database.run("PRAGMA user_version = 1");
-  database.run("CREATE TABLE head (one INTEGER PRIMARY KEY, encoded BLOB)");
-  database.run(
-      "CREATE TABLE sessions (name TEXT PRIMARY KEY, generation INTEGER, port TEXT, bound INTEGER DEFAULT 0, "
-      "saved INTEGER DEFAULT 0, settled INTEGER DEFAULT 0)");
-  database.run(
-      "CREATE TABLE messages (number INTEGER PRIMARY KEY AUTOINCREMENT, made INTEGER, payload BLOB, "
-      "checksum INTEGER, session TEXT, place INTEGER, saved_at INTEGER, set_aside TEXT)");
-  database.run("CREATE INDEX by_place ON messages (session, place)");
-  database.run("CREATE INDEX by_saving ON messages (saved_at)");
-}
-
-/// SQLite does not check its pages.
-std::int64_t checksum_of(Duration made, ByteView payload) {
-  return static_cast<std::int64_t>(XXH3_64bits_withSeed(payload.data(), payload.size(), made.count()));
+void require_same_meaning(const std::string& file, const Facts& before, const Facts& now) {
+  for (const std::span<const Fact> old : by_port(before)) {
+    for (const std::span<const Fact> end : by_port(now)) {
+      if (std::ranges::equal(end, about(before, end.front().port))) continue;
+      const std::vector<Disagreement> all = disagreements(old, end);
+      if (all.empty()) continue;
+      throw ClientError(
+          fmt::format("in {}, message{} is {}, but now it is {}. Flush it with the units and enumerators "
+                      "that it has, and "
+                      "use another file for the new ones",
+                      file, all[0].subject, all[0].one, all[0].other));
+    }
+  }
 }
 
 }  // namespace
 
-SpoolFile::SpoolFile(const SpoolOptions& options, const std::optional<Schema>& schema)
-    : head_{.destination = destination_of(options)}, name_(options.file.string()), database_(options.file) {
-  const bool is_new = database_.number("SELECT count(*) FROM sqlite_schema") == 0;
-  if (!is_new && database_.number("PRAGMA application_id") != spool_application_id)
-    throw ClientError(name_ + " is not a spool");
-  if (!is_new && database_.number("PRAGMA user_version") != spool_format)
-    throw ClientError(name_ + " was written by a later version");
-  if (is_new) {
-    database_.atomically([&] {
-      create_tables(database_);
-      database_.run("INSERT INTO head VALUES (1, ?)", {to_bytes(head_)});
-    });
-  }
-  const std::string destination = head_.destination;
-  database_.run("SELECT encoded FROM head", {}, [&](Database::Row row) {
-    head_ = from_bytes<Head>(row.bytes(0));
-    return false;
-  });
-  if (head_.destination != destination)
+SpoolFile::SpoolFile(const SpoolOptions& options, const std::optional<RawSpool::Type>& type)
+    : notes_{.destination = destination_of(options)},
+      name_(options.file.string()),
+      saving_span_(std::max<Duration>(options.keep / 32, std::chrono::seconds{5})),
+      records_(options.file, spooled::migrate_format_1) {
+  const std::string destination = notes_.destination;
+  if (!records_.is_new()) load();
+  if (notes_.destination != destination)
     throw ClientError(
-        fmt::format("{} is the spool for {}, not for {}", name_, head_.destination, destination));
-  // This also takes the file's lock.
-  change([&](Head& head) {
-    if (schema) take_type(head, *schema);
-  });
+        fmt::format("{} is the spool for {}, not for {}", name_, notes_.destination, destination));
+  spooled::Notes notes = notes_;
+  if (type) take_type(notes, type->schema, &spooled::Notes::of_program, with_short_names(type->facts));
+  if (records_.is_new() || to_bytes(notes) != to_bytes(notes_))
+    save({.head = head_, .notes = notes, .keeps_reserve = records_.is_new()});
 }
 
-void SpoolFile::change(const std::function<void(Head&)>& edit) {
-  Head next = head_;
-  database_.atomically([&] {
-    edit(next);
-    database_.run("UPDATE head SET encoded = ?1 WHERE encoded != ?1", {to_bytes(next)});
-  });
-  head_ = std::move(next);
+void SpoolFile::load() {
+  const auto require = [&]<class Record>(Record& record, Shelf shelf, std::int64_t number) {
+    std::optional<Record> found = records_.get<Record>(shelf, number);
+    if (!found) throw ClientError(name_ + " is damaged beyond repair");
+    record = *std::move(found);
+  };
+  require(head_, Shelf::head, 0);
+  require(notes_, Shelf::notes, 0);
+  for (std::int64_t number = head_.pruned.sign_offs; number < head_.taken.sign_offs; ++number)
+    require(sign_offs_.emplace_back(), Shelf::sign_offs, number);
+  for (std::int64_t number = head_.sessions_forgotten; number < head_.sessions_begun; ++number)
+    require(sessions_.emplace_back(), Shelf::sessions, number);
 }
 
-void SpoolFile::take_type(Head& head, const Schema& schema) const {
-  if (head.schema && head.schema->nodes == schema.nodes) return;
-  if (head.schema) {
+void SpoolFile::save(Change change) {
+  const std::size_t tenures = change.head.taken.sign_offs - change.head.saved.sign_offs;
+  const auto puts = [&] {
+    if (is_in_doubt_) put_back();
+    if (change.puts) change.puts();
+    if (change.notes) records_.put(Shelf::notes, 0, *change.notes);
+    records_.put(Shelf::head, 0, change.head);
+  };
+  try {
+    records_.commit(
+        puts, change.keeps_reserve ? spooled::Records::least_reserve + tenures * spool_session_bytes : 0);
+  } catch (const Database::InDoubt& error) {
+    is_in_doubt_ = true;
+    if (end_doubt()) throw;
+    throw ClientError(fmt::format(
+        "{}. The call has no effect unless the spool ends before the disk works again. Then it is in doubt, "
+        "and the next run's count of messages taken tells",
+        error.what()));
+  }
+  is_in_doubt_ = false;
+  head_ = std::move(change.head);
+  if (change.notes) notes_ = *std::move(change.notes);
+}
+
+void SpoolFile::put_back() {
+  records_.put(Shelf::head, 0, head_);
+  records_.put(Shelf::notes, 0, notes_);
+  if (!sessions_.empty()) records_.put(Shelf::sessions, head_.sessions_begun - 1, sessions_.back());
+}
+
+bool SpoolFile::end_doubt() noexcept {
+  if (!is_in_doubt_) return true;
+  try {
+    records_.commit([&] { put_back(); });
+  } catch (const std::exception&) {
+    return false;
+  }
+  is_in_doubt_ = false;
+  return true;
+}
+
+void SpoolFile::take_type(spooled::Notes& notes, const Schema& schema, Facts spooled::Notes::*end,
+                          const Facts& facts) const {
+  if (!notes.schema) notes.schema = schema;
+  if (notes.schema->nodes != schema.nodes) {
     throw ClientError(
         fmt::format("{} is a spool of {}, which does not have the shape of {}. Another type "
                     "needs another file",
-                    name_, head.schema->name, schema.name));
+                    name_, notes.schema->name, schema.name));
   }
-  head.schema = schema;
+  // Even those that are saved may have to be sent again.
+  if (head_.taken.messages > head_.pruned.messages) {
+    require_same_meaning(name_, notes.of_program, facts);
+    require_same_meaning(name_, notes.of_port, facts);
+  } else if (end == &spooled::Notes::of_program && notes.of_program != facts) {
+    notes.of_port.clear();
+  }
+  notes.*end = facts;
 }
 
-std::int64_t SpoolFile::taken() { return database_.number("SELECT seq FROM sqlite_sequence"); }
+std::int64_t SpoolFile::unsaved() const {
+  const auto is_ahead = [&](const spooled::SetAside& each) { return each.number > head_.saved.messages; };
+  return taken() - head_.saved.messages - std::ranges::count_if(notes_.set_aside, is_ahead);
+}
 
-std::int64_t SpoolFile::unsaved() {
-  return database_.number("SELECT count(*) FROM messages WHERE saved_at IS NULL AND set_aside IS NULL");
+const spooled::Session* SpoolFile::last_to_save() const {
+  return last_to_save_ ? &sessions_[*last_to_save_] : nullptr;
 }
 
 void SpoolFile::add(std::span<const Bytes> payloads, Duration made) {
-  change([&](Head& head) {
-    for (const Bytes& payload : payloads) {
-      head.wanted = Sign::on;
-      database_.run("INSERT INTO messages (made, payload, checksum) VALUES (?, ?, ?)",
-                    {made.count(), payload, checksum_of(made, payload)});
-      ++made;
-    }
-  });
+  if (payloads.empty()) return;
+  Change change{.head = head_, .keeps_reserve = true};
+  change.head.wanted = Sign::on;
+  change.head.lacks_sign_off = false;
+  change.head.taken.messages += std::ssize(payloads);
+  change.puts = [&] {
+    for (std::int64_t each = 0; each < std::ssize(payloads); ++each)
+      records_.put(Shelf::messages, taken() + 1 + each,
+                   spooled::Message{made + Duration{each}, payloads[each]});
+  };
+  save(std::move(change));
 }
 
 void SpoolFile::want(Sign sign) {
-  change([&](Head& head) { head.wanted = sign; });
+  if (sign == head_.wanted && !head_.lacks_sign_off) {
+    if (is_in_doubt_) save({head_});
+  } else if (sign == Sign::on) {
+    spooled::Head head = head_;
+    head.wanted = sign;
+    head.lacks_sign_off = false;
+    save({head});
+  } else {
+    // The reserve has room for one after the last message, so that a vehicle with a full disk can park.
+    add_sign_off(
+        sign, head_.saved < head_.taken && !sign_offs_.empty() && sign_offs_.back().after_message == taken());
+  }
 }
 
-void SpoolFile::note_signed_off() {
-  change([](Head& head) { head.may_be_signed_on = false; });
+void SpoolFile::add_sign_off(Sign why, bool keeps_reserve) {
+  const spooled::SignOff sign_off{taken(), why};
+  Change change{.head = head_, .keeps_reserve = keeps_reserve};
+  change.head.wanted = why;
+  change.head.lacks_sign_off = false;
+  ++change.head.taken.sign_offs;
+  change.puts = [&] { records_.put(Shelf::sign_offs, head_.taken.sign_offs, sign_off); };
+  save(std::move(change));
+  sign_offs_.push_back(sign_off);
 }
 
-void SpoolFile::meet(std::uint64_t federation, Duration origin, const Schema& schema) {
-  change([&](Head& head) {
-    if (!head.federations.empty() && origin != head.origin)
-      throw ClientError(name_ + " is the spool for another federation");
-    take_type(head, schema);
-    if (!head.federations.empty() && federation == head.federations.back()) return;
-    // What it sent again to the restored one would come here a second time.
-    if (std::ranges::count(head.federations, federation) > 0)
+void SpoolFile::record_lacking_sign_off() {
+  if (head_.lacks_sign_off) add_sign_off(head_.wanted, false);
+}
+
+void SpoolFile::meet(std::uint64_t federation, Duration origin, const Schema& schema, const Facts& facts) {
+  spooled::Notes notes = notes_;
+  if (!notes.federations.empty() && origin != notes.origin)
+    throw ClientError(name_ + " is the spool for another federation");
+  take_type(notes, schema, &spooled::Notes::of_port, facts);
+  if (notes.federations.empty() || federation != notes.federations.back()) {
+    // Both would go on, and bill the same messages.
+    if (std::ranges::count(notes.federations, federation) > 0)
       throw ClientError(name_ + " has since been sent to a federation that was restored from this one");
-    head.origin = origin;
-    head.federations.push_back(federation);
-    unsettle_all(head);
+    notes.origin = origin;
+    notes.federations.push_back(federation);
+    record_lacking_sign_off();
+  }
+  if (to_bytes(notes) != to_bytes(notes_)) save({head_, notes});
+}
+
+std::int64_t SpoolFile::settle(const std::optional<Answer>& answer, Duration now) {
+  // Without an answer, all before the sessions that are left may be there or not.
+  spooled::Place reach = head_.pruned;
+  for (const spooled::Session& session : sessions_) reach = std::min(reach, session.from);
+  if (answer) reach = answer->reach;
+  if (reach < head_.saved) record_lacking_sign_off();
+  move_saved(std::max(reach, head_.pruned), now);
+  last_to_save_ = answer ? std::optional{answer->session} : std::nullopt;
+  return head_.saved.messages - reach.messages;
+}
+
+bool SpoolFile::is_set_aside(std::int64_t number) const {
+  return std::ranges::binary_search(notes_.set_aside, number, {}, &spooled::SetAside::number);
+}
+
+std::optional<Sign> SpoolFile::sign_off_at(spooled::Place place) const {
+  if (place.sign_offs == head_.taken.sign_offs) return std::nullopt;
+  const spooled::SignOff& next = sign_offs_.at(place.sign_offs - head_.pruned.sign_offs);
+  return next.after_message == place.messages ? std::optional{next.why} : std::nullopt;
+}
+
+SpoolFile::Due SpoolFile::due() {
+  end_doubt();
+  spooled::Place to = head_.saved;
+  const auto is_at_message = [&] { return to.messages < taken() && !sign_off_at(to); };
+  while (is_at_message() && is_set_aside(to.messages + 1)) ++to.messages;
+  Due due{.from = to, .sign_off = sign_off_at(to)};
+  for (std::size_t bytes = 0; is_at_message() && !is_set_aside(to.messages + 1) &&
+                              bytes < spool_batch_bytes && due.messages.size() < spool_batch_messages;) {
+    std::optional<spooled::Message> found = records_.get<spooled::Message>(Shelf::messages, ++to.messages);
+    due.messages.push_back(found ? Message{to.messages, found->made, std::move(found->payload)}
+                                 : Message{.number = to.messages, .is_damaged = true});
+    bytes += due.messages.back().payload.size();
+  }
+  if (due.sign_off) ++to.sign_offs;
+  due.is_all = to == head_.taken && !(due.sign_off && head_.wanted == Sign::on);
+  return due;
+}
+
+void SpoolFile::begin(const spooled::Session& session) {
+  Change change{.head = head_, .puts = [&] { records_.put(Shelf::sessions, head_.sessions_begun, session); }};
+  ++change.head.sessions_begun;
+  save(std::move(change));
+  sessions_.push_back(session);
+}
+
+void SpoolFile::save_latest(const spooled::Session& session) {
+  save({.head = head_, .puts = [&] { records_.put(Shelf::sessions, head_.sessions_begun - 1, session); }});
+  sessions_.back() = session;
+}
+
+void SpoolFile::bind_through(std::int64_t message) {
+  spooled::Session session = sessions_.back();
+  session.bound = std::max(session.bound, message - session.from.messages);
+  save_latest(session);
+}
+
+void SpoolFile::bind_sign_off(std::int64_t item) {
+  spooled::Session session = sessions_.back();
+  session.sign_off_item = item;
+  save_latest(session);
+}
+
+void SpoolFile::note_saved(spooled::Place through, Duration now) {
+  move_saved(through, now);
+  last_to_save_ = sessions_.size() - 1;
+}
+
+void SpoolFile::move_saved(spooled::Place through, Duration now) {
+  if (through == head_.saved) return;
+  spooled::Head head = head_;
+  head.saved = through;
+  std::erase_if(head.savings, [&](const spooled::Saving& saving) {
+    return saving.through >= through || saving.by / saving_span_ >= now / saving_span_;
   });
+  head.savings.push_back({through, now});
+  save({head});
 }
 
-void SpoolFile::unsettle_all(Head& head) {
-  head.may_be_signed_on = true;
-  database_.run("UPDATE sessions SET settled = 0");
+void SpoolFile::set_aside(std::span<const spooled::SetAside> faulty) {
+  spooled::Notes notes = notes_;
+  notes.set_aside.insert(notes.set_aside.end(), faulty.begin(), faulty.end());
+  std::ranges::sort(notes.set_aside, {}, &spooled::SetAside::number);
+  save({head_, notes});
 }
 
-void SpoolFile::note_rollback() {
-  change([&](Head& head) { unsettle_all(head); });
+std::string SpoolFile::describe(const spooled::SetAside& message) const {
+  std::string why = "the disk has damaged it";
+  if (message.fault == spooled::Fault::other_type)
+    why = "it is not a " + notes_.schema.value_or(Schema{}).name;
+  if (message.fault == spooled::Fault::key_twice) why = "it has one key twice";
+  return fmt::format("message {} of {} is set aside: {}", message.number, name_, why);
 }
 
-std::vector<SpoolFile::Session> SpoolFile::latest_saved() {
-  return sessions(
-      "SELECT name, port, bound, saved, generation FROM sessions WHERE EXISTS "
-      "(SELECT 1 FROM messages WHERE session = name AND place <= saved) ORDER BY rowid DESC LIMIT 1");
-}
-
-void SpoolFile::begin(const Session& session) {
-  change([&](Head& head) {
-    head.may_be_signed_on = true;
-    database_.run("INSERT INTO sessions (name, generation) VALUES (?, ?)",
-                  {session.name, session.generation});
-  });
-}
-
-std::vector<SpoolFile::Message> SpoolFile::unbound() {
-  std::vector<Message> found;
-  std::size_t bytes = 0;
-  database_.run(
-      "SELECT number, made, payload, checksum FROM messages WHERE session IS NULL AND place IS NULL AND "
-      "set_aside IS NULL ORDER BY number LIMIT 1000",
-      {}, [&](Database::Row row) {
-        Message& message = found.emplace_back(Message{row.number(0), Duration{row.number(1)}, row.bytes(2)});
-        message.is_damaged = row.number(3) != checksum_of(message.made, message.payload);
-        bytes += message.payload.size();
-        return bytes < spool_batch_bytes;
-      });
-  return found;
-}
-
-void SpoolFile::bind(Session& session, std::span<const Message> messages) {
-  std::int64_t place = session.bound;
-  database_.atomically([&] {
-    for (const Message& message : messages) {
-      database_.run("UPDATE messages SET session = ?, place = ? WHERE number = ?",
-                    {session.name, ++place, message.number});
-    }
-    database_.run("UPDATE sessions SET port = ?, bound = ? WHERE name = ?",
-                  {session.port, place, session.name});
-  });
-  session.bound = place;
-}
-
-void SpoolFile::mark_saved(const Session& session, std::int64_t count, Duration now) {
-  database_.run("UPDATE messages SET saved_at = ? WHERE session = ? AND place > ? AND place <= ?",
-                {now.count(), session.name, session.saved, count});
-  database_.run("UPDATE sessions SET saved = ? WHERE name = ?", {count, session.name});
-}
-
-void SpoolFile::note_saved(Session& session, Duration now) {
-  database_.atomically([&] { mark_saved(session, session.bound, now); });
-  session.saved = session.bound;
-}
-
-std::vector<SpoolFile::Session> SpoolFile::sessions(std::string_view sql) {
-  std::vector<Session> found;
-  database_.run(sql, {}, [&](Database::Row row) {
-    found.push_back({row.text(0), row.text(1), row.number(2), row.number(3), row.number(4)});
-    return true;
-  });
-  return found;
-}
-
-std::vector<SpoolFile::Session> SpoolFile::unsettled() {
-  return sessions(
-      "SELECT name, port, bound, saved, generation FROM sessions WHERE NOT settled ORDER BY rowid");
-}
-
-std::int64_t SpoolFile::settle(const Session& session, std::int64_t count, Duration now) {
-  const std::int64_t kept = database_.number("SELECT count(*) FROM messages WHERE session = ? AND place > ?",
-                                             {session.name, count});
-  database_.atomically([&] {
-    mark_saved(session, count, now);
-    database_.run(
-        "UPDATE messages SET session = NULL, place = NULL, saved_at = NULL WHERE session = ? AND place > ?",
-        {session.name, count});
-    database_.run("UPDATE sessions SET bound = saved, settled = 1 WHERE name = ?", {session.name});
-  });
-  return session.bound - count - kept;
-}
-
-void SpoolFile::set_aside(std::int64_t number, const std::string& reason) {
-  database_.run("UPDATE messages SET set_aside = ? WHERE number = ?", {reason, number});
-}
-
-std::optional<MessageRefused> SpoolFile::first_set_aside() {
-  std::optional<MessageRefused> first;
-  database_.run(
-      "SELECT number, set_aside FROM messages WHERE saved_at IS NULL AND set_aside IS NOT NULL ORDER BY "
-      "number",
-      {}, [&](Database::Row row) {
-        first.emplace(row.number(0),
-                      fmt::format("message {} of {} is set aside: {}", row.number(0), name_, row.text(1)));
-        return false;
-      });
-  return first;
+std::optional<MessageRefused> SpoolFile::first_set_aside() const {
+  for (const spooled::SetAside& each : notes_.set_aside) {
+    if (each.fault != spooled::Fault::discarded) return MessageRefused(each.number, describe(each));
+  }
+  return std::nullopt;
 }
 
 Bytes SpoolFile::discard(std::int64_t number) {
-  std::optional<Bytes> payload;
-  database_.run("DELETE FROM messages WHERE number = ? AND set_aside IS NOT NULL RETURNING payload", {number},
-                [&](Database::Row row) {
-                  payload = row.bytes(0);
-                  return true;
-                });
-  if (!payload) throw ClientError(fmt::format("{} has not set a message {} aside", name_, number));
-  return *std::move(payload);
+  spooled::Notes notes = notes_;
+  const auto found = std::ranges::find(notes.set_aside, number, &spooled::SetAside::number);
+  if (found == notes.set_aside.end() || found->fault == spooled::Fault::discarded)
+    throw ClientError(fmt::format("{} has not set a message {} aside", name_, number));
+  found->fault = spooled::Fault::discarded;
+  Bytes payload = records_.remains_of_message(number);
+  const auto before_payload = std::ssize(to_bytes(spooled::Message{}));
+  payload.erase(payload.begin(), payload.begin() + std::min(before_payload, std::ssize(payload)));
+  save({head_, notes});
+  return payload;
 }
 
-std::vector<SpoolFile::Session> SpoolFile::prune(Duration saved_before) {
-  database_.run("DELETE FROM messages WHERE saved_at < ?", {saved_before.count()});
-  return sessions(
-      "SELECT name, port, bound, saved, generation FROM sessions WHERE settled AND NOT EXISTS "
-      "(SELECT 1 FROM messages WHERE session = name)");
+std::vector<spooled::Session> SpoolFile::prune(Duration saved_before) {
+  spooled::Head head = head_;
+  for (; !head.savings.empty() && head.savings.front().by < saved_before;
+       head.savings.erase(head.savings.begin())) {
+    // A sign-off stays until more is pruned, since a federation that lacked it would wait for ever.
+    const spooled::Place through = head.savings.front().through;
+    const spooled::Place before{through.messages, through.sign_offs - 1};
+    head.pruned = through.sign_offs > head.pruned.sign_offs && sign_off_at(before) ? before : through;
+  }
+  if (head.savings.size() != head_.savings.size()) {
+    const std::int64_t sign_offs = head.pruned.sign_offs - head_.pruned.sign_offs;
+    spooled::Notes notes = notes_;
+    std::erase_if(notes.set_aside, [&](const spooled::SetAside& each) {
+      return each.fault == spooled::Fault::discarded && each.number <= head.pruned.messages;
+    });
+    save({head, notes});
+    sign_offs_.erase(sign_offs_.begin(), sign_offs_.begin() + sign_offs);
+  }
+
+  std::int64_t first = 1;
+  for (const spooled::SetAside& kept : notes_.set_aside) {
+    if (kept.number > head_.pruned.messages) break;
+    records_.erase(Shelf::messages, std::exchange(first, kept.number + 1), kept.number - 1);
+  }
+  records_.erase(Shelf::messages, first, head_.pruned.messages);
+  records_.erase(Shelf::sign_offs, 0, head_.pruned.sign_offs - 1);
+  records_.erase(Shelf::sessions, 0, head_.sessions_forgotten - 1);
+
+  // The last to save stays, since only its count can show that the federation has gone back.
+  const spooled::Place expired = head_.savings.empty() ? head_.saved : head_.pruned;
+  std::vector<spooled::Session> needless;
+  while (needless.size() < last_to_save_.value_or(0) && sessions_[needless.size()].end() <= expired)
+    needless.push_back(sessions_[needless.size()]);
+  return needless;
 }
 
-void SpoolFile::forget(const Session& session) {
-  database_.run("DELETE FROM sessions WHERE name = ?", {session.name});
+void SpoolFile::forget_oldest_session() {
+  spooled::Head head = head_;
+  ++head.sessions_forgotten;
+  save({head});
+  sessions_.pop_front();
+  if (last_to_save_) --*last_to_save_;
 }
 
 }  // namespace tw::client

@@ -1,25 +1,17 @@
 #pragma once
 
-#include <optional>
+#include <deque>
 
-#include "client/spool/database.hpp"
+#include "client/spool/records.hpp"
+#include "client/spool/stored.hpp"
 #include "tagwarden/client_spool.hpp"
 
 namespace tw::client {
 
-/// All that a spool knows. Each change is atomic, and is synced before its call returns. It is for one thread
-/// at a time. Times count from the Unix epoch.
+/// All that a spool knows. Each change is synced before its call returns, and one that throws is not made. It
+/// is for one thread at a time. Times count from the Unix epoch.
 class SpoolFile {
  public:
-  struct Head {
-    std::string destination;
-    std::optional<Schema> schema;
-    Sign wanted = Sign::on;
-    bool may_be_signed_on = true;
-    Duration origin{};
-    std::vector<std::uint64_t> federations;  // That it has sent to. Each later one is a restored one.
-  };
-
   struct Message {
     std::int64_t number = 0;
     Duration made{};
@@ -27,66 +19,93 @@ class SpoolFile {
     bool is_damaged = false;
   };
 
-  /// A session is written by one publisher, within one tenure. The messages that are bound to it have the
-  /// places 1 to `bound`, and its shard counts how many it has saved.
-  struct Session {
-    std::string name;
-    std::string port;  // Empty until a message is bound.
-    std::int64_t bound = 0;
-    std::int64_t saved = 0;
-    std::int64_t generation = 0;
+  /// What is to be sent next: some consecutive messages, or a sign-off, or nothing.
+  struct Due {
+    spooled::Place from;
+    std::vector<Message> messages;
+    std::optional<Sign> sign_off;
+    bool is_all = false;
+  };
+
+  /// How far a federation has got, and in which of `sessions`.
+  struct Answer {
+    std::size_t session = 0;
+    spooled::Place reach;
   };
 
   /// Throws ClientError if the file is for another destination, or another type.
-  SpoolFile(const SpoolOptions& options, const std::optional<Schema>& schema);
+  SpoolFile(const SpoolOptions& options, const std::optional<RawSpool::Type>& type);
+  SpoolFile(const SpoolFile&) = delete;
+  SpoolFile& operator=(const SpoolFile&) = delete;
+  ~SpoolFile() { end_doubt(); }
 
-  [[nodiscard]] const Head& head() const { return head_; }
-  std::int64_t taken();
-  std::int64_t unsaved();
+  [[nodiscard]] const spooled::Notes& notes() const { return notes_; }
+  [[nodiscard]] Sign wanted() const { return head_.wanted; }
+  [[nodiscard]] std::int64_t taken() const { return head_.taken.messages; }
+  [[nodiscard]] std::int64_t unsaved() const;
+  /// Oldest first.
+  [[nodiscard]] const std::deque<spooled::Session>& sessions() const { return sessions_; }
+  /// The latest that has saved anything in this federation, if any has.
+  [[nodiscard]] const spooled::Session* last_to_save() const;
 
   void add(std::span<const Bytes> payloads, Duration made);
   void want(Sign sign);
-  void note_signed_off();
-  /// Throws ClientError for a federation or a type that the messages are not for. With a restored federation,
-  /// every session is unsettled again.
-  void meet(std::uint64_t federation, Duration origin, const Schema& schema);
 
-  /// The federation has lost messages that it had saved, so every session is unsettled again.
-  void note_rollback();
-  /// The latest that still has a saved message here, if any has.
-  std::vector<Session> latest_saved();
+  /// Throws ClientError for a federation or a type that the messages are not for.
+  void meet(std::uint64_t federation, Duration origin, const Schema& schema, const Facts& facts);
+  /// All beyond the answer is due. Returns how many messages the federation lacks that are no longer here.
+  std::int64_t settle(const std::optional<Answer>& answer, Duration now);
+  Due due();
 
-  void begin(const Session& session);
-  /// The first few that no session has.
-  std::vector<Message> unbound();
-  void bind(Session& session, std::span<const Message> messages);
-  void note_saved(Session& session, Duration now);
+  void begin(const spooled::Session& session);
+  // These are for the latest session.
+  void bind_through(std::int64_t message);
+  void bind_sign_off(std::int64_t item);
+  void note_saved(spooled::Place through, Duration now);
 
-  /// Those whose final count is not known, oldest first.
-  std::vector<Session> unsettled();
-  /// The session has saved just that many, for good. Its other messages are unbound. Returns how many more it
-  /// lacks that are no longer here.
-  std::int64_t settle(const Session& session, std::int64_t count, Duration now);
-
-  void set_aside(std::int64_t number, const std::string& reason);
-  std::optional<MessageRefused> first_set_aside();
+  void set_aside(std::span<const spooled::SetAside> faulty);
+  [[nodiscard]] std::string describe(const spooled::SetAside& message) const;
+  [[nodiscard]] std::optional<MessageRefused> first_set_aside() const;
   Bytes discard(std::int64_t number);
 
-  /// Drops the messages that were saved before then. Returns the settled sessions that have none left.
-  std::vector<Session> prune(Duration saved_before);
-  void forget(const Session& session);
+  /// Drops what was saved before then. Returns the oldest sessions, as far as they are no longer needed.
+  std::vector<spooled::Session> prune(Duration saved_before);
+  void forget_oldest_session();
 
  private:
-  /// Saves the head that `edit` leaves, in one commit with whatever else it does.
-  void change(const std::function<void(Head&)>& edit);
-  void take_type(Head& head, const Schema& schema) const;
-  void unsettle_all(Head& head);
-  void mark_saved(const Session& session, std::int64_t count, Duration now);
-  std::vector<Session> sessions(std::string_view sql);
+  struct Change {
+    spooled::Head head;
+    std::optional<spooled::Notes> notes;
+    std::function<void()> puts;
+    bool keeps_reserve = false;  // It fails rather than take the room that sending needs.
+  };
 
-  Head head_;
+  void load();
+  void save(Change change);
+  /// Writes again each record that a change can overwrite.
+  void put_back();
+  /// Undoes a commit that failed, and may be on the disk. Returns whether none is left in doubt.
+  bool end_doubt() noexcept;
+  void save_latest(const spooled::Session& session);
+  void add_sign_off(Sign why, bool keeps_reserve);
+  /// For a federation that may have gone back to before that sign-off.
+  void record_lacking_sign_off();
+  void move_saved(spooled::Place through, Duration now);
+  void take_type(spooled::Notes& notes, const Schema& schema, Facts spooled::Notes::*end,
+                 const Facts& facts) const;
+  [[nodiscard]] bool is_set_aside(std::int64_t number) const;
+  /// The one that comes right after the place, if one does.
+  [[nodiscard]] std::optional<Sign> sign_off_at(spooled::Place place) const;
+
+  spooled::Notes notes_;
   std::string name_;
-  Database database_;
+  Duration saving_span_;  // What is saved within it is pruned together.
+  spooled::Records records_;
+  spooled::Head head_;
+  std::deque<spooled::SignOff> sign_offs_;  // Those that are not pruned.
+  std::deque<spooled::Session> sessions_;
+  std::optional<std::size_t> last_to_save_;
+  bool is_in_doubt_ = false;
 };
 
 }  // namespace tw::client

@@ -28,8 +28,8 @@ SpoolOptions checked(SpoolOptions options) {
 
 }  // namespace
 
-SpoolSender::SpoolSender(SpoolOptions options, const std::optional<Schema>& schema)
-    : options_(checked(std::move(options))), file_(options_, schema) {}
+SpoolSender::SpoolSender(SpoolOptions options, const std::optional<RawSpool::Type>& type)
+    : options_(checked(std::move(options))), file_(options_, type) {}
 
 Duration SpoolSender::wall_time() const {
   return destination_ ? destination_->identity().origin + destination_->now() : os::wall_time();
@@ -37,7 +37,7 @@ Duration SpoolSender::wall_time() const {
 
 std::uint64_t SpoolSender::add(std::span<const Bytes> payloads) {
   const std::scoped_lock lock(mutex_);
-  const std::optional<Schema>& type = file_.head().schema;
+  const std::optional<Schema>& type = file_.notes().schema;
   for (const Bytes& payload : payloads) {
     if (payload.size() > longest_spooled) {
       throw ClientError(fmt::format("a payload of {} bytes is over a spool's limit of {}", payload.size(),
@@ -80,9 +80,11 @@ void SpoolSender::flush(Duration timeout) {
 
 Schema SpoolSender::schema(Duration timeout) {
   std::unique_lock lock(mutex_);
-  wait_until(lock, timeout, [&] { return file_.head().schema.has_value(); });
-  return file_.head().schema.value();
+  wait_until(lock, timeout, [&] { return file_.notes().schema.has_value(); });
+  return file_.notes().schema.value();
 }
+
+Facts SpoolSender::facts() { return locked(&SpoolFile::notes).of_port; }
 
 Bytes SpoolSender::discard(std::uint64_t number) {
   return locked(&SpoolFile::discard, static_cast<std::int64_t>(number));
@@ -101,32 +103,37 @@ void SpoolSender::attach(std::shared_ptr<SpoolDestination> destination) {
     const std::scoped_lock lock(mutex_);
     const SpoolDestination::Identity& identity = destination->identity();
     done_ = 0;
-    file_.meet(identity.federation, identity.origin, identity.schema);
+    file_.meet(identity.federation, identity.origin, identity.schema, identity.facts);
     destination_.swap(destination);
     changed_.notify_all();
   }
-  settle_all();
+  destination.reset();  // Its publisher must not open a session again.
+  settle();
   prune();
+  has_just_settled_ = true;
 }
 
-void SpoolSender::settle_all() {
-  // Nodes whose folders were all put back from copies are still the same federation.
-  for (const SpoolFile::Session& session : locked(&SpoolFile::latest_saved)) {
-    if (destination_->final_count(session) < session.saved) locked(&SpoolFile::note_rollback);
+void SpoolSender::settle() {
+  // Each session went on from where the earlier ones had reached, so the latest that saved anything decides.
+  // Only this thread changes the sessions.
+  const std::deque<spooled::Session>& sessions = file_.sessions();
+  std::optional<SpoolFile::Answer> latest;
+  for (std::size_t index = sessions.size(); index-- > 0 && !latest;) {
+    const spooled::Session& session = sessions[index];
+    const spooled::Count count = destination_->final_count(session);
+    if (count.messages > session.bound) {
+      throw ClientError(
+          fmt::format("the federation has more of its messages than {} has sent, so that is an old copy of a "
+                      "spool. Sending from it could repeat them",
+                      options_.file.string()));
+    }
+    if (session.reach(count) != session.from) latest = {index, session.reach(count)};
   }
-  for (const SpoolFile::Session& session : locked(&SpoolFile::unsettled)) settle(session);
-  has_parked_ = false;
-}
-
-void SpoolSender::settle(const SpoolFile::Session& session) {
-  const std::int64_t count = session.bound == 0 ? 0 : destination_->final_count(session);
-  if (count > session.bound) {
-    throw ClientError(
-        fmt::format("the federation has more of its messages than {} has sent, so that is an old copy of a "
-                    "spool. Sending from it could repeat them",
-                    options_.file.string()));
-  }
-  if (const std::int64_t lost = locked(&SpoolFile::settle, session, count, wall_time()); lost > 0) {
+  std::unique_lock lock(mutex_);
+  done_ = 0;
+  const std::int64_t lost = file_.settle(latest, wall_time());
+  lock.unlock();
+  if (std::exchange(lost_, lost) != lost && lost > 0) {
     report(fmt::format("the restored federation lacks {} messages that {} no longer keeps", lost,
                        options_.file.string()));
   }
@@ -134,79 +141,94 @@ void SpoolSender::settle(const SpoolFile::Session& session) {
 
 void SpoolSender::prune() {
   const Duration now = wall_time();
-  for (const SpoolFile::Session& session : locked(&SpoolFile::prune, now - options_.keep)) {
+  for (const spooled::Session& session : locked(&SpoolFile::prune, now - options_.keep)) {
     destination_->forget(session);
-    locked(&SpoolFile::forget, session);
+    locked(&SpoolFile::forget_oldest_session);
   }
   prune_at_ = now + between_prunings;
 }
 
-SpoolFile::Session SpoolSender::begin_session() {
-  SpoolFile::Session session{
-      fmt::format("{}{:016x}{:016x}", protocol::spool_prefix, random_number(), random_number())};
-  session.generation = destination_->identity().generation;
-  locked(&SpoolFile::begin, session);
-  destination_->begin(session.name);
-  return session;
+void SpoolSender::begin_shift(const SpoolFile::Due& due) {
+  const spooled::Session fresh{
+      .name = fmt::format("{}{:016x}{:016x}", protocol::spool_prefix, random_number(), random_number()),
+      .generation = destination_->identity().generation,
+      .from = due.from};
+  // Tries that come to nothing share a session, or they would use up the room on the disk and in the shard.
+  const std::deque<spooled::Session>& sessions = file_.sessions();
+  const bool is_new = due.sign_off || sessions.empty() || !sessions.back().can_stand_for(fresh);
+  if (is_new) locked(&SpoolFile::begin, fresh);
+  destination_->begin(sessions.back().name);
+  shift_ = {destination_->sign_on(), due.from, is_new};
 }
 
 bool SpoolSender::work() {
   // A restored federation may be waiting for a spool that has parked since its backup.
   destination_->require_welcome();
   std::unique_lock lock(mutex_);
-  std::vector<SpoolFile::Message> messages = file_.unbound();
-  const bool is_all = messages.empty() || messages.back().number == file_.taken();
-  const Time now = destination_->now();
-  const Sign wanted = file_.head().wanted;
-  const bool may_be_signed_on = file_.head().may_be_signed_on;
   const std::uint64_t asked = asked_;
+  // Folders that are put back from copies keep the federation's id. That breaks a session, but a spool that
+  // has none open must ask.
+  const bool must_ask = !shift_ && (done_ != asked || wall_time() >= prune_at_);
+  lock.unlock();
+  if (!std::exchange(has_just_settled_, false) && must_ask) settle();
+
+  lock.lock();
+  SpoolFile::Due due = file_.due();
+  const Time now = destination_->now();
+  const Sign wanted = file_.wanted();
   lock.unlock();
 
-  if (!shift_ && (wanted == Sign::on || !messages.empty())) {
-    if (has_parked_) settle_all();
-    SpoolFile::Session session = begin_session();
-    SpoolDestination::Tenure tenure = destination_->sign_on();
-    session.port = tenure.port;
-    shift_ = {std::move(session), std::move(tenure)};
+  if (!shift_ && (wanted == Sign::on || due.sign_off || !due.messages.empty())) {
+    if (must_ask) begin_shift(due);  // Otherwise the work has only just come, and it asks first.
     return true;
   }
-  if (shift_ && !messages.empty()) {
-    send(*shift_, std::move(messages), now);
-  } else if (shift_ && wanted == Sign::on && destination_->identity().client_tags &&
-             Tag{now} > shift_->tenure.first) {
-    const Outgoing silence{.progress = shift_->tenure.first = Tag{now}};
-    destination_->send({&silence, 1});
+  if (!shift_) {
+    const spooled::Session* const last = file_.last_to_save();
+    if (must_ask && last != nullptr) destination_->stay_off(last->name, wanted);
+  } else if (shift_->reached != due.from || (due.sign_off && !shift_->is_new_session)) {
+    // Its session could not count what comes next. Another takes over the tenure.
+    shift_.reset();
+    return true;
+  } else if (set_aside_faulty(*shift_, due.messages)) {
+    return true;
+  } else if (due.sign_off) {
+    sign_off(*due.sign_off);
+  } else if (due.messages.empty()) {
+    send_silence(*shift_, now);
+  } else {
+    send(*shift_, std::move(due.messages), now);
   }
-  if (is_all && wanted != Sign::on && may_be_signed_on) sign_off(wanted);
   if (wall_time() >= prune_at_) prune();
 
   pause_ = {};
   lock.lock();
-  if (is_all) done_ = asked;
+  if (due.is_all) done_ = asked;
   ++progress_;
   trouble_.clear();
   changed_.notify_all();
-  return !is_all;
+  return !due.is_all;
 }
 
-std::optional<std::string> SpoolSender::fault_in(const SpoolFile::Message& message,
-                                                 const Shift& shift) const {
+// The shard would refuse such a one in every session, and all after it with it.
+bool SpoolSender::set_aside_faulty(const Shift& shift, std::span<const SpoolFile::Message> messages) {
   const Schema& type = destination_->identity().schema;
-  if (message.is_damaged) return "the disk has damaged it";
-  if (!module::conforms(type, message.payload)) return "it is not a " + type.name;
-  if (module::repeats_a_key(type, shift.tenure.dicts, message.payload)) return "it has one key twice";
-  return std::nullopt;
+  std::vector<spooled::SetAside> faulty;
+  for (const SpoolFile::Message& message : messages) {
+    if (message.is_damaged) {
+      faulty.push_back({message.number, spooled::Fault::damaged});
+    } else if (!module::conforms(type, message.payload)) {
+      faulty.push_back({message.number, spooled::Fault::other_type});
+    } else if (module::repeats_a_key(type, shift.tenure.dicts, message.payload)) {
+      faulty.push_back({message.number, spooled::Fault::key_twice});
+    }
+  }
+  if (faulty.empty()) return false;
+  locked(&SpoolFile::set_aside, faulty);
+  for (const spooled::SetAside& each : faulty) report(locked(&SpoolFile::describe, each));
+  return true;
 }
 
 void SpoolSender::send(Shift& shift, std::vector<SpoolFile::Message> messages, Time now) {
-  // The shard would refuse such a one in every session, and all after it with it.
-  std::erase_if(messages, [&](const SpoolFile::Message& message) {
-    const std::optional<std::string> fault = fault_in(message, shift);
-    if (!fault) return false;
-    locked(&SpoolFile::set_aside, message.number, *fault);
-    report(fmt::format("message {} of {} is set aside: {}", message.number, options_.file.string(), *fault));
-    return true;
-  });
   const SpoolDestination::Identity& port = destination_->identity();
   const bool can_correct = has_first_tag(port.schema);
   std::vector<Outgoing> items;
@@ -221,23 +243,31 @@ void SpoolSender::send(Shift& shift, std::vector<SpoolFile::Message> messages, T
     if (can_correct && (!tag || tag->time != made)) set_first_tag(port.schema, message.payload, made);
     items.push_back({.payload = message.payload, .tag = tag});
   }
-  locked(&SpoolFile::bind, shift.session, messages);
+  shift.reached.messages = messages.back().number;
+  locked(&SpoolFile::bind_through, shift.reached.messages);
   destination_->send(items);
-  locked(&SpoolFile::note_saved, shift.session, wall_time());
+  locked(&SpoolFile::note_saved, shift.reached, wall_time());
+}
+
+// Even one that promises nothing is refused once the tenure is over, and shows a new leader who is there.
+void SpoolSender::send_silence(Shift& shift, Time now) {
+  Outgoing silence{.progress = Tag{}};
+  if (destination_->identity().client_tags && Tag{now} > shift.tenure.first)
+    silence.progress = shift.tenure.first = Tag{now};
+  destination_->send({&silence, 1});
 }
 
 void SpoolSender::sign_off(Sign why) {
-  const SpoolFile::Session session = shift_ ? shift_->session : begin_session();
   shift_.reset();
+  locked(&SpoolFile::bind_sign_off, destination_->items_saved() + 1);
   destination_->sign_off(why);
-  has_parked_ = true;
-  locked(&SpoolFile::note_signed_off);
-  locked(&SpoolFile::settle, session, session.saved, wall_time());
+  locked(&SpoolFile::note_saved, file_.sessions().back().end(), wall_time());
 }
 
 void SpoolSender::rest(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, stop, shift_ ? options_.progress_every : longest_pause_of_spool,
+  const bool is_awaited = shift_ && destination_->identity().client_tags;
+  changed_.wait_for(lock, stop, is_awaited ? options_.progress_every : longest_pause_of_spool,
                     [&] { return done_ != asked_; });
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
-// A message that was sent may be saved or not, and only its shard knows. So the spool binds each message to
-// one session, on its disk, before it sends it. After any failure it shuts that session out and reads its
-// final count. Only the messages above that count are sent again, in a new session and perhaps at another
-// seat. The shard keeps the count until the spool no longer has any of the session's messages.
+// What was sent may be saved or not, and only its shard knows. So the spool binds each message and sign-off
+// to a session, on its disk, before it sends it. After any failure it shuts its sessions out and reads their
+// final counts, and goes on from where those reach, perhaps at another seat. The answer is never taken for
+// more than the present state of one federation, since any backup may be restored next.
 
 #include <condition_variable>
 #include <mutex>
@@ -17,7 +17,7 @@ namespace tw::client {
 /// A spool without its thread. One thread calls `attach`, `work`, `rest` and `fail`, and any the others.
 class SpoolSender {
  public:
-  SpoolSender(SpoolOptions options, const std::optional<Schema>& schema);
+  SpoolSender(SpoolOptions options, const std::optional<RawSpool::Type>& type);
 
   std::uint64_t add(std::span<const Bytes> payloads);
   void want(Sign sign);
@@ -26,6 +26,7 @@ class SpoolSender {
   std::uint64_t taken();
   std::uint64_t unsaved();
   Schema schema(Duration timeout);
+  Facts facts();
 
   /// Begins anew, as it must at first and once either of these has thrown.
   void attach(std::shared_ptr<SpoolDestination> destination);
@@ -38,8 +39,9 @@ class SpoolSender {
 
  private:
   struct Shift {
-    SpoolFile::Session session;
     SpoolDestination::Tenure tenure;
+    spooled::Place reached;
+    bool is_new_session = false;  // So it is known how many items that has.
   };
 
   template <class Call, class... Arguments>
@@ -51,19 +53,21 @@ class SpoolSender {
   /// Since the Unix epoch, and by the federation's clock once there has been a connection.
   [[nodiscard]] Duration wall_time() const;
   void report(const std::string& trouble) const;
-  void settle_all();
-  void settle(const SpoolFile::Session& session);
-  SpoolFile::Session begin_session();
-  void sign_off(Sign why);
+  /// Asks the federation how far it has got.
+  void settle();
+  void begin_shift(const SpoolFile::Due& due);
+  /// Returns whether there were any.
+  bool set_aside_faulty(const Shift& shift, std::span<const SpoolFile::Message> messages);
   void send(Shift& shift, std::vector<SpoolFile::Message> messages, Time now);
-  [[nodiscard]] std::optional<std::string> fault_in(const SpoolFile::Message& message,
-                                                    const Shift& shift) const;
+  void send_silence(Shift& shift, Time now);
+  void sign_off(Sign why);
   void prune();
   void wait_until(std::unique_lock<std::mutex>& lock, Duration timeout, const std::function<bool()>& done);
 
   const SpoolOptions options_;
   std::optional<Shift> shift_;  // While it is signed on.
-  bool has_parked_ = false;     // So it has had no session that a rollback would have broken.
+  bool has_just_settled_ = false;
+  std::int64_t lost_ = 0;  // As it was last reported.
   Duration pause_{};
   Duration prune_at_{};
 

@@ -2,257 +2,16 @@
 
 #include "client/spool/sender.hpp"
 
-#include <gmock/gmock.h>
-#include <sqlite3.h>
+#include <random>
 
-#include <fstream>
-#include <set>
-
-#include "base/scratch_directory.hpp"
+#include "client/spool/vehicle_fixture.hpp"
 
 namespace tw::client::spool_test {
 namespace {
 
-using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
-
-struct Move {
-  std::int64_t number = 0;
-  std::optional<Time> first_tag;
-};
-
-/// Watches SQLite's syncs, so that it can undo all that was written after them.
-class Power {
- public:
-  Power() {
-    own = this;
-    watching_ = *real_;
-    watching_.zName = "power";
-    watching_.xOpen = open;
-    sqlite3_vfs_register(&watching_, 1);
-  }
-  Power(const Power&) = delete;
-  Power& operator=(const Power&) = delete;
-  ~Power() {
-    sqlite3_vfs_unregister(&watching_);
-    sqlite3_vfs_register(real_, 1);
-  }
-
-  /// Passes a point at which the power may fail.
-  bool is_on() { return !(is_cut = is_cut || cuts.contains(++points)); }
-
-  void restore(const std::filesystem::path& folder) {
-    std::filesystem::remove_all(folder);
-    std::filesystem::create_directory(folder);
-    for (const auto& [name, content] : synced) std::ofstream{name} << content;
-    is_cut = false;
-  }
-
-  std::set<int> cuts;
-  int points = 0;
-  bool is_cut = false;
-  std::map<std::string, std::string> synced;
-
- private:
-  static int open(sqlite3_vfs* /*unused*/, const char* name, sqlite3_file* file, int flags, int* given) {
-    const int result = own->real_->xOpen(own->real_, name, file, flags, given);
-    if (result != SQLITE_OK || name == nullptr) return result;
-    auto& [path, methods] = own->files_[file] = {name, *file->pMethods};
-    methods.xSync = sync;
-    file->pMethods = &methods;
-    return result;
-  }
-
-  static int sync(sqlite3_file* file, int /*flags*/) {
-    if (!own->is_on()) return SQLITE_IOERR_FSYNC;
-    const std::string& path = own->files_.at(file).first;
-    sqlite3_int64 size = 0;
-    file->pMethods->xFileSize(file, &size);
-    std::string content(size, '\0');
-    file->pMethods->xRead(file, content.data(), static_cast<int>(size), 0);
-    own->synced[path] = std::move(content);
-    return own->is_on() ? SQLITE_OK : SQLITE_IOERR_FSYNC;
-  }
-
-  static inline Power* own = nullptr;
-  sqlite3_vfs* real_ = sqlite3_vfs_find(nullptr);
-  sqlite3_vfs watching_{};
-  std::map<sqlite3_file*, std::pair<std::string, sqlite3_io_methods>> files_;
-};
-
-/// What a backup holds.
-struct Ledger {
-  std::map<std::string, std::map<std::string, std::int64_t>> counts;  // By session and port.
-  std::vector<std::pair<Tag, Move>> billed;
-  int tenure = 0;
-  Sign sign = Sign::left;
-  Tag progress;
-
-  [[nodiscard]] std::vector<std::int64_t> numbers() const {
-    std::vector<std::int64_t> all;
-    all.reserve(billed.size());
-    for (const auto& [tag, move] : billed) all.push_back(move.number);
-    return all;
-  }
-};
-
-/// Each tenure is at another seat.
-struct Terminal final : SpoolDestination {
-  explicit Terminal(Power& supply) : power(supply) {}
-
-  [[nodiscard]] const Identity& identity() const override { return known_as; }
-  [[nodiscard]] Time now() const override { return clock += 1ms; }
-
-  std::int64_t final_count(const SpoolFile::Session& asked) override {
-    pass();
-    if (asked.name == session) under_way.clear();
-    return ledger.counts[asked.name][asked.port];
-  }
-
-  void forget(const SpoolFile::Session& closed) override {
-    pass();
-    if (closed.name == session) under_way.clear();
-    ledger.counts.erase(closed.name);
-    pass();
-  }
-
-  void begin(const std::string& name) override {
-    take_in();
-    session = name;
-  }
-
-  Tenure sign_on() override {
-    pass();
-    if (std::exchange(ledger.sign, Sign::on) != Sign::on) {
-      ++ledger.tenure;
-      ledger.progress = Tag{now()};
-    }
-    pass();
-    return {seat(), ledger.progress};
-  }
-
-  void send(std::span<const Outgoing> items) override {
-    for (const Outgoing& item : items) {
-      if (item.payload) under_way.emplace_back(item.tag.value(), from_bytes<Move>(*item.payload));
-      pass();
-      if (ledger.sign != Sign::on) throw MessageRefused(0, "forced off");
-      take_in();
-      ledger.progress = std::max(ledger.progress, item.progress.value_or(Tag{}));
-    }
-    pass();
-  }
-
-  void sign_off(Sign why) override {
-    pass();
-    ledger.sign = why;
-    pass();
-  }
-
-  /// A message that is under way arrives late, unless its session has been shut out.
-  void take_in() {
-    for (const auto& [tag, move] : std::exchange(under_way, {})) {
-      if (ledger.sign != Sign::on) return;
-      EXPECT_GE(tag, ledger.progress);
-      EXPECT_LE(tag.time, clock + 1ms);
-      ledger.progress = tag.next();
-      ledger.billed.emplace_back(tag, move);
-      ++ledger.counts[session][seat()];
-    }
-  }
-
-  void restore(const Ledger& backup) {
-    ledger = backup;
-    under_way.clear();
-    known_as.federation += keeps_id_when_restored ? 0 : 1;
-  }
-
-  void pass() const {
-    if (!power.is_on()) throw Unavailable("the power is off");
-  }
-
-  [[nodiscard]] std::string seat() const { return "moves[" + std::to_string(ledger.tenure) + "]"; }
-
-  Power& power;
-  Identity known_as{.federation = 1, .schema = schema_of<Move>(), .client_tags = true};
-  bool keeps_id_when_restored = false;
-  mutable Time clock{};
-  Ledger ledger;
-  std::string session;
-  std::vector<std::pair<Tag, Move>> under_way;
-};
-
-struct Vehicle {
-  Vehicle() { power.restore(folder); }
-
-  void boot() {
-    spool.reset();
-    power.restore(folder);
-    spool = std::make_unique<SpoolSender>(
-        SpoolOptions{.file = folder / "spool",
-                     .port = "moves",
-                     .keep = 1h,
-                     .on_trouble = [this](const std::string& text) { troubles.push_back(text); }},
-        schema_of<Move>());
-  }
-
-  void reboot() {
-    boot();
-    spool->attach(terminal);
-  }
-
-  /// As a program does that knows its moves by their numbers.
-  void move_through(std::int64_t last) {
-    while (std::cmp_less(spool->taken(), last)) {
-      const Bytes payload = to_bytes(Move{static_cast<std::int64_t>(spool->taken()) + 1});
-      confirmed = spool->add({&payload, 1});
-    }
-  }
-
-  void drain() {
-    while (spool->work()) {
-    }
-  }
-
-  /// Does it again after each power cut.
-  void persist(bool reboots, const std::function<void()>& job) {
-    for (;; reboots = true) {
-      try {
-        if (reboots) reboot();
-        ASSERT_GE(spool->taken(), confirmed);
-        job();
-        if (!power.is_cut) return;
-      } catch (const ClientError& error) {
-        ASSERT_TRUE(power.is_cut) << error.what();
-      }
-      if (forced_off_when_dark) terminal->ledger.sign = Sign::forced;
-    }
-  }
-
-  void live() {
-    persist(true, [&] { move_through(3), drain(); });
-    backup = terminal->ledger;
-    persist(false, [&] { move_through(5), spool->want(Sign::parked), drain(); });
-    persist(false, [&] { move_through(6), drain(); });
-    terminal->restore(backup);
-    persist(true, [&] { move_through(7), drain(); });
-    terminal->clock += 2h;
-    persist(false, [&] { move_through(8), spool->want(Sign::left), drain(); });
-    terminal->clock += 2h;
-    persist(false, [&] { drain(); });
-  }
-
-  ScratchDirectory scratch{"/dev/shm"};
-  std::filesystem::path folder = scratch.path() / "disk";
-  Power power;
-  std::shared_ptr<Terminal> terminal = std::make_shared<Terminal>(power);
-  std::vector<std::string> troubles;
-  std::unique_ptr<SpoolSender> spool;
-  Ledger backup;
-  std::uint64_t confirmed = 0;
-  bool forced_off_when_dark = false;
-};
 
 TEST(Spool, EachMoveIsBilledOnceAndInOrderWhereverThePowerFails) {
   const auto points_in_life = [](std::set<int> cuts, bool forced_off, bool keeps_id = false) {
@@ -264,10 +23,12 @@ TEST(Spool, EachMoveIsBilledOnceAndInOrderWhereverThePowerFails) {
     vehicle.live();
     EXPECT_THAT(vehicle.terminal->ledger.numbers(), ElementsAre(1, 2, 3, 4, 5, 6, 7, 8));
     EXPECT_NE(vehicle.terminal->ledger.sign, Sign::on);
-    // A restore brings back any unused session that was closed after the backup.
-    for (const auto& [session, counts] : vehicle.terminal->ledger.counts) {
+    // Only the session of the last sign-off stays open. A restore brings back any unused one that was closed
+    // after the backup.
+    EXPECT_EQ(vehicle.terminal->ledger.counts.erase(vehicle.terminal->session), 1);
+    for (const auto& [session, count] : vehicle.terminal->ledger.counts) {
       EXPECT_TRUE(vehicle.backup.counts.contains(session));
-      EXPECT_THAT(counts, testing::Each(testing::Pair(testing::_, 0)));
+      EXPECT_EQ(count.messages, 0);
     }
     EXPECT_THAT(vehicle.troubles, testing::IsEmpty());
     return vehicle.power.points;
@@ -282,6 +43,150 @@ TEST(Spool, EachMoveIsBilledOnceAndInOrderWhereverThePowerFails) {
     for (int later = 1 + cut % 20; later <= 40; later += 20)
       points_in_life({cut, cut + later}, later % 3 == 0);
   }
+}
+
+/// Moves and signs, amid failures of the disk and the radio, restarts, and restores of any earlier state.
+class RandomLife {
+ public:
+  explicit RandomLife(unsigned seed) : random_(seed) {
+    terminal_.known_as.client_tags = pick(2) == 0;
+    terminal_.has_own_port = pick(2) == 0;
+    vehicle_.boot();
+  }
+
+  void step() {
+    try {
+      switch (pick(12)) {
+        case 0:
+        case 1:
+        case 2:
+          return publish();
+        case 3:
+        case 4:
+          return sign(static_cast<Sign>(pick(3)));
+        case 5:
+          return restore();
+        case 6:
+          return restart();
+        case 7:
+          return check();
+        case 8:
+          vehicle_.power.failures = {vehicle_.power.points + 1 + static_cast<int>(pick(30))};
+          return;
+        default:
+          work();
+      }
+    } catch (const ClientError&) {
+      ASSERT_FALSE(vehicle_.power.failures.empty());
+    }
+    backups_.push_back(terminal_.ledger);
+  }
+
+  void check() {
+    vehicle_.power.failures.clear();
+    while (work()) backups_.push_back(terminal_.ledger);
+    vehicle_.spool->flush(0s);
+    ASSERT_EQ(terminal_.ledger.told, asked_);
+    ASSERT_EQ(vehicle_.spool->unsaved(), 0);
+    ASSERT_THAT(vehicle_.troubles, testing::IsEmpty());
+  }
+
+ private:
+  std::size_t pick(std::size_t choices) { return random_() % choices; }
+
+  void note(Sign sign) {
+    if (sign == sign_) return;
+    if (std::exchange(sign_, sign) != Sign::on) asked_.push_back(word_for(Sign::on));
+    if (sign != Sign::on) asked_.push_back(word_for(sign));
+  }
+
+  void publish() {
+    const Bytes payload = to_bytes(Move{++moves_});
+    vehicle_.spool->add({&payload, 1});
+    note(Sign::on);
+    asked_.push_back(std::to_string(moves_));
+  }
+
+  void sign(Sign sign) {
+    vehicle_.spool->want(sign);
+    note(sign);
+  }
+
+  bool work() {
+    if (!std::exchange(is_attached_, false)) vehicle_.spool->attach(vehicle_.terminal);
+    const bool has_more = vehicle_.spool->work();
+    is_attached_ = true;
+    return has_more;
+  }
+
+  void restore() {
+    const bool is_idle = sign_ != Sign::on && terminal_.ledger.told == asked_;
+    terminal_.keeps_id_when_restored = pick(2) == 0;
+    terminal_.restore(backups_[pick(backups_.size())]);
+    // With no session open, it does not notice until it is next called.
+    is_attached_ = is_attached_ && is_idle && terminal_.keeps_id_when_restored;
+    if (is_attached_) sign(sign_);
+  }
+
+  void restart() {
+    vehicle_.power.failures.clear();
+    is_attached_ = false;
+    pick(2) == 0 ? vehicle_.boot() : vehicle_.start();
+  }
+
+  std::mt19937 random_;
+  Vehicle vehicle_;
+  Terminal& terminal_ = *vehicle_.terminal;
+  std::vector<Ledger> backups_{Ledger{}};
+  std::vector<std::string> asked_{word_for(Sign::on)};
+  Sign sign_ = Sign::on;
+  std::int64_t moves_ = 0;
+  bool is_attached_ = false;
+};
+
+TEST(Spool, AfterEachFlushTheFederationHasJustWhatWasAsked) {
+  for (unsigned seed = 0; seed < 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomLife life{seed};
+    for (int step = 0; step < 100 && !HasFailure(); ++step) life.step();
+    life.check();
+  }
+}
+
+TEST(Spool, ParksAgainAndSaysWhatIsLackingThoughAllIsPruned) {
+  Vehicle vehicle;
+  Terminal& terminal = *vehicle.terminal;
+  vehicle.persist(true, [&] { vehicle.move_through(1), vehicle.drain(); });
+  const Ledger backup = terminal.ledger;
+  vehicle.persist(false,
+                  [&] { vehicle.move_through(3), vehicle.spool->want(Sign::parked), vehicle.drain(); });
+  terminal.clock += 2h;
+  vehicle.drain();
+  terminal.keeps_id_when_restored = true;
+  terminal.restore(backup);
+  terminal.clock += 2min;
+  vehicle.drain();
+  EXPECT_THAT(terminal.ledger.told, ElementsAre("on", "1", "parked"));
+  EXPECT_THAT(vehicle.troubles, ElementsAre(HasSubstr("lacks 2 messages")));
+}
+
+TEST(Spool, ParksAPortThatAChangeHasAddedAnew) {
+  Vehicle vehicle;
+  vehicle.terminal->has_own_port = true;
+  vehicle.persist(true, [&] { vehicle.spool->want(Sign::parked), vehicle.drain(); });
+  vehicle.terminal->ledger.sign = Sign::on;
+  vehicle.persist(true, [&] { vehicle.drain(); });
+  EXPECT_EQ(vehicle.terminal->ledger.sign, Sign::parked);
+}
+
+TEST(Spool, ConfirmsNoSignOnToAStampedPortThatItHasBeenForcedOff) {
+  Vehicle vehicle;
+  vehicle.terminal->known_as.client_tags = false;
+  vehicle.persist(true, [&] { vehicle.move_through(1), vehicle.drain(); });
+  vehicle.terminal->ledger.sign = Sign::forced;
+  vehicle.spool->want(Sign::on);
+  EXPECT_THROW(vehicle.drain(), MessageRefused);
+  EXPECT_THROW(vehicle.spool->flush(0s), Unavailable);
 }
 
 TEST(Spool, AMoveFromBeforeAForceOffComesAsACorrectionWithItsFirstTag) {

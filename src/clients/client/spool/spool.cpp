@@ -10,10 +10,11 @@ namespace tw {
 class RawSpool::Running {
  public:
   Running(SpoolOptions options, Connect connect, std::optional<Type> type)
-      : sender(options, type ? std::optional{type->schema} : std::nullopt),
+      : sender(options, type),
         thread_([this, options = std::move(options), connect = std::move(connect),
                  type = std::move(type)](const std::stop_token& stop) {
           client::thread_gives_up = stop;
+          client::thread_gives_up_if_turned_away = true;
           while (!stop.stop_requested()) {
             try {
               sender.attach(client::find_destination(current_hub(connect().hub_), options, type));
@@ -63,5 +64,6 @@ Bytes RawSpool::discard(std::uint64_t number) { return running().sender.discard(
 std::uint64_t RawSpool::taken() const { return running().sender.taken(); }
 std::uint64_t RawSpool::unsaved() const { return running().sender.unsaved(); }
 Schema RawSpool::schema(Duration timeout) const { return running().sender.schema(timeout); }
+Facts RawSpool::facts() const { return running().sender.facts(); }
 
 }  // namespace tw

@@ -1,0 +1,11 @@
+# A flipped bit in a spool lost or repeated moves
+
+**Found by** a model testing the spool from outside (`spool-flipped-bit-loses-moves`). One bit in an index made `flush` succeed with eight moves unsent, or with one sent twice. Most other damage ended the spool as malformed.
+
+**Cause.** Only a message's content had a checksum. Its number, its session, the index and the head had none.
+
+**Fix.** [The new file](spool-ranges.md) has no index. Each row has a checksum over its own number, all but messages is kept twice, and a malformed file is rebuilt. That entry has the costs.
+
+**Tests.** `DamagedSpool.*` and `SpoolOfFormat1.NeedsNoneOfItsIndexes`.
+
+**Elsewhere.** A zeroed page costs only the moves in it, which are set aside. Damage that raises the format's number, or takes both copies of a record, has the file refused.

@@ -1,0 +1,147 @@
+#include "client/spool/format_1.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "client/spool/stored.hpp"
+
+namespace tw::client::spooled {
+namespace {
+
+struct HeadOfFormat1 {
+  std::string destination;
+  std::optional<Schema> schema;
+  Sign wanted = Sign::on;
+  bool may_be_signed_on = true;
+  Duration origin{};
+  std::vector<std::uint64_t> federations;
+};
+
+class Migration {
+ public:
+  Migration(Database& old, Records& fresh) : old_(old), fresh_(fresh) {}
+
+  void run() {
+    HeadOfFormat1 was;
+    old_.run("SELECT encoded FROM head", {}, [&](Database::Row row) {
+      was = from_bytes<HeadOfFormat1>(row.bytes(0));
+      return false;
+    });
+    if (was.destination.empty()) throw ClientError("its head is damaged");
+    notes_ = {.destination = was.destination,
+              .schema = was.schema,
+              .origin = was.origin,
+              .federations = was.federations};
+    head_.taken.messages = old_.number("SELECT seq FROM sqlite_sequence");
+    head_.wanted = was.wanted;
+    carry_messages();
+    carry_sessions();
+    if (was.wanted != Sign::on && (was.may_be_signed_on || has_unsaved_)) {
+      fresh_.put(Shelf::sign_offs, head_.taken.sign_offs++, SignOff{head_.taken.messages, was.wanted});
+    } else {
+      head_.lacks_sign_off = was.wanted != Sign::on;
+    }
+    fresh_.put(Shelf::notes, 0, notes_);
+    fresh_.put(Shelf::head, 0, head_);
+  }
+
+ private:
+  /// As far as damage allows.
+  void read(std::string_view sql, Database::Values values, const std::function<void(Database::Row)>& take) {
+    try {
+      old_.run(sql, values, [&](Database::Row row) {
+        take(row);
+        return true;
+      });
+    } catch (const Database::Malformed&) {
+      if (is_sound_) throw;
+    }
+  }
+
+  void carry_messages() {
+    std::int64_t first = head_.taken.messages + 1;
+    const auto note = [&](Database::Row row) { first = std::clamp<std::int64_t>(row.number(0), 1, first); };
+    read("SELECT number FROM messages NOT INDEXED LIMIT 1", {}, note);
+    if (!is_sound_) read("SELECT number FROM messages INDEXED BY by_saving ORDER BY saved_at", {}, note);
+    head_.pruned.messages = first - 1;
+    for (std::int64_t number = first; number <= head_.taken.messages; ++number) {
+      std::optional<Fault> fault = is_sound_ ? Fault::discarded : Fault::damaged;
+      read(
+          "SELECT made, payload, checksum, session, place, saved_at, set_aside FROM messages WHERE number = "
+          "?",
+          {number}, [&](Database::Row row) { fault = carry_message(number, row); });
+      // One that is set aside outlasts those around it.
+      const bool is_pruned = fault && number == head_.pruned.messages + 1 && is_sound_;
+      if (is_pruned) ++head_.pruned.messages;
+      if (fault && !(is_pruned && fault == Fault::discarded)) notes_.set_aside.push_back({number, *fault});
+    }
+    head_.saved = std::max(head_.saved, head_.pruned);
+    if (head_.saved > head_.pruned) head_.savings.push_back({head_.saved, last_saved_at_});
+  }
+
+  std::optional<Fault> carry_message(std::int64_t number, Database::Row row) {
+    const Message message{Duration{row.number(0)}, row.bytes(1)};
+    const bool is_intact =
+        static_cast<std::uint64_t>(row.number(2)) ==
+        XXH3_64bits_withSeed(message.payload.data(), message.payload.size(), message.made.count());
+    const std::string why = row.text(6);
+    // One without a record is set aside if it has to be sent.
+    if (is_intact || !why.empty()) fresh_.put(Shelf::messages, number, message);
+    if (row.number(4) > 0) numbers_[row.text(3)][row.number(4)] = number;
+    if (!why.empty()) {
+      if (why.starts_with("it is not")) return Fault::other_type;
+      return why.ends_with("twice") ? Fault::key_twice : Fault::damaged;
+    }
+    const bool is_saved = row.number(5) != 0;
+    if (is_saved) head_.saved.messages = number;
+    has_unsaved_ = has_unsaved_ || !is_saved;
+    last_saved_at_ = std::max(last_saved_at_, Duration{row.number(5)});
+    return std::nullopt;
+  }
+
+  void carry_sessions() {
+    std::optional<Place> end;
+    old_.run("SELECT name, generation, bound, settled FROM sessions NOT INDEXED ORDER BY rowid", {},
+             [&](Database::Row row) {
+               Session session{.name = row.text(0), .generation = row.number(1), .bound = row.number(2)};
+               if (const auto numbers = numbers_.extract(session.name)) {
+                 const auto& [first_place, first_number] = *numbers.mapped().begin();
+                 session.from.messages = first_number - first_place;
+                 for (const auto& [place, number] : numbers.mapped()) {
+                   for (std::int64_t skipped = session.reach({place}).messages; skipped < number; ++skipped)
+                     session.skipped.push_back(skipped);
+                   if (session.reach({place}).messages != number)
+                     throw ClientError("its sessions are damaged");
+                 }
+                 end = session.end();
+               } else if (end) {
+                 session.from = *end;
+                 end = session.end();
+               } else {
+                 // Its messages are pruned, and then the shard may have forgotten it already.
+                 if (row.number(3) != 0 && is_sound_) return true;
+                 session.from.messages = std::max<std::int64_t>(head_.pruned.messages - session.bound, 0);
+                 if (session.end() > head_.pruned) end = session.end();
+               }
+               fresh_.put(Shelf::sessions, head_.sessions_begun++, session);
+               return true;
+             });
+    if (!numbers_.empty()) throw ClientError("its sessions are damaged");
+  }
+
+  Database& old_;
+  Records& fresh_;
+  const bool is_sound_ = old_.is_sound();
+  Head head_;
+  Notes notes_;
+  std::map<std::string, std::map<std::int64_t, std::int64_t>> numbers_;  // By session and place.
+  Duration last_saved_at_{};
+  bool has_unsaved_ = false;
+};
+
+}  // namespace
+
+void migrate_format_1(Database& old, Records& fresh) { Migration{old, fresh}.run(); }
+
+}  // namespace tw::client::spooled
