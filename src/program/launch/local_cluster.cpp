@@ -8,6 +8,7 @@
 
 #include "base/text.hpp"
 #include "change/compare.hpp"
+#include "change/cut_restore.hpp"
 #include "change/live_settings.hpp"
 #include "config/limits.hpp"
 #include "config/load.hpp"
@@ -90,6 +91,7 @@ LocalCluster::LocalCluster(const Options& options) : options_(options) {
   const Duration began = os::wall_time();
   if (!fs::exists(options.federation)) throw Error("there is no file {}", options.federation.string());
   lock();
+  change::refuse_cut_restore(options.data);
   is_new_ = !holds_folders(options.data);
   if (is_new_) {
     spare_others_files();

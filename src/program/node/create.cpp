@@ -3,6 +3,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <set>
 
+#include "change/cut_restore.hpp"
 #include "config/load.hpp"
 #include "node/fit.hpp"
 #include "node/join.hpp"
@@ -103,6 +104,7 @@ std::string describe_missing_folder(const std::filesystem::path& path) {
 }
 
 folder::Identity init(const InitOptions& options) {
+  change::refuse_cut_restore(options.data);
   const Cluster cluster = config::read_cluster(options.cluster);
   std::set<NodeId> nodes;
   for (const std::string& name : options.names) nodes.insert(find_node(cluster, name));
