@@ -12,36 +12,40 @@ from crossing_test import FILE, Crossing, orders
 from local_cluster import BUILD, PATIENCE, wait_for
 from scripted_broker import CONNECT, PING, packet
 
-PUBLISH = 3
+PUBLISH, MAXIMUM_QOS = 3, 0x24
 
 
 class EventRoutesTest(Crossing):
     def setUp(self):
         self.start(orders("STOP GO"), FILE + 'subscriber.books.from = "echo"\n')
         self.listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
-        self.payloads = queue.Queue()
+        self.payloads, self.greetings = queue.Queue(), queue.Queue()
+        self.terms = b""
         threading.Thread(target=self.listen, daemon=True).start()
 
     def listen(self):
         with suppress(OSError):
             while link := self.listener.accept()[0]:
+                self.link = link
                 with suppress(OSError), link, link.makefile("rb") as stream:
                     while head := stream.read(2):
                         link.sendall(self.answer(head[0] >> 4, stream.read(head[1])))
 
     def answer(self, kind, body):
         if kind == CONNECT:
-            return packet(0x20, bytes(3))
+            self.greetings.put(body)
+            return packet(0x20, bytes([0, 0, len(self.terms)]) + self.terms)
         if kind == PUBLISH:
             rest = body[2 + body[1]:]
             self.payloads.put(json.loads(rest[3 + rest[2]:]))
             return packet(0x40, rest[:2])
         return packet(0xD0, b"") if kind == PING else b""
 
-    def start_bridge(self):
+    def start_bridge(self, login=""):
         file, self.log = self.cluster.folder / "bridge.toml", self.cluster.folder / "bridge.log"
         file.write_text(f'[broker]\nhost = "127.0.0.1"\nport = {self.listener.getsockname()[1]}\n'
-                        'client_id = "quay"\n[[out]]\ndurable = "books"\ntopic = "t"\nenum_names = true\n')
+                        f'client_id = "quay"\n{login}\n'
+                        '[[out]]\ndurable = "books"\ntopic = "t"\nenum_names = true\n')
         self.bridge = self.enterContext(subprocess.Popen(
             [BUILD / "bin/tagwarden", "mqtt", file, *self.at],
             stdout=subprocess.DEVNULL, stderr=self.enterContext(self.log.open("w"))))
@@ -57,6 +61,21 @@ class EventRoutesTest(Crossing):
         self.await_acknowledgement()
         self.change(orders("CREEP STOP GO"))
         self.assertEqual(self.name_sent_for(1), "STOP")
+
+    def test_it_takes_up_a_rotated_password(self):
+        (secret := self.cluster.folder / "secret").write_text("monday")
+        self.start_bridge('username = "quay"\npassword_file = "secret"')
+        self.assertIn(b"monday", self.greetings.get(timeout=PATIENCE))
+        secret.write_text("tuesday")
+        self.link.shutdown(socket.SHUT_RDWR)
+        self.assertIn(b"tuesday", self.greetings.get(timeout=PATIENCE))
+
+    def test_it_is_not_ready_with_a_broker_that_confirms_nothing(self):
+        self.terms = bytes([MAXIMUM_QOS, 0])
+        self.start_bridge()
+        wait_for("its verdict", lambda: self.bridge.poll() is not None or "is ready" in self.log.read_text())
+        self.assertNotIn("is ready", self.log.read_text())
+        self.assertIn("only at QoS 0", self.log.read_text())
 
     def await_acknowledgement(self):
         def has_none_left():

@@ -8,6 +8,7 @@ import subprocess
 import time
 import unittest
 from contextlib import suppress
+from pathlib import Path
 
 from local_cluster import cluster_of, first, wait_for
 from scripted_broker import ScriptedBrokerTest, message, tagged
@@ -76,6 +77,24 @@ class OddBrokersTest(ScriptedBrokerTest):
         self.hold(self.start("node"), *(message(value, value) for value in range(1, 301)))
         self.accept(marked=False).send(message(1, 301))
         self.expect(list(range(1, 302)))
+
+    def test_a_message_that_may_be_in_its_last_second_is_left_to_the_broker_if_it_must_wait(self):
+        """Mosquitto sends such a one with no expiry. Here 2 is one, and 3 never expires."""
+        old = self.start("node")
+        old.send(message(1, 1, expires=3600))
+        self.expect([1])
+        wait_for("its acknowledgement", lambda: old.acknowledged)
+        node = self.cluster.nodes()["node0"]
+        os.kill(node, signal.SIGSTOP)
+        wait_for("the pause", lambda: all("(stopped)" in each.read_text()
+                                          for each in Path(f"/proc/{node}/task").glob("*/status")))
+        old.link.sendall(message(2, 2) + message(3, 3))
+        time.sleep(3)
+        os.kill(node, signal.SIGCONT)
+        wait_for("its next move", lambda: 2 in old.acknowledged or self.callers.qsize())
+        self.assertEqual(old.acknowledged, [1])
+        self.accept(message(3, 3, resent=True))
+        self.expect([3])
 
     def test_one_key_twice_in_an_inner_dict_is_rejected_and_the_bridge_goes_on(self):
         connection = self.start("node", MODULE.replace("(int)", "(list[dict[int, int]])"))

@@ -85,7 +85,7 @@ TEST_F(Vda5050, OrdersAndStatesPassUnchangedAndOnceThroughARestart) {
     EXPECT_EQ(by_topic(vehicles.listen(serials_.size() * round)), orders);
     EXPECT_EQ(by_topic(yard.listen(serials_.size())), states);
     const json counts = counts_at_exit(bridge);
-    EXPECT_EQ(counts["saved"], round == 1 ? 9 : 3);
+    EXPECT_EQ(counts["saved"], round == 1 ? 9 : 6);  // Each start takes the retained connections.
     EXPECT_EQ(counts["sent"], round == 1 ? 6 : 3);
   }
 }
@@ -98,6 +98,25 @@ TEST_F(Vda5050, OnlyARouteThatAsksTakesWhatIsRetained) {
   vehicles.publish("uagv/v2/harrowgate/AGV-101/state", state_of("AGV-101").dump());
   vehicles.publish("yard/AGV-101/order", order_for("AGV-101", 2).dump(), true);
   EXPECT_EQ(json::parse(vehicles.listen(1).front().payload), order_for("AGV-101", 2));
+}
+
+TEST_F(Vda5050, AVehiclesLastWillCountsEachTime) {
+  Client client = connect();
+  const auto saved = client.subscribe_raw({.ports = {"connection[AGV-101]"}});
+  Program& bridge = start_bridge(routes_);
+  Device vehicle(port_, "none");
+  for (const auto& [number, state] :
+       {std::pair{1, "CONNECTIONBROKEN"}, {2, "ONLINE"}, {1, "CONNECTIONBROKEN"}, {3, "ONLINE"}}) {
+    vehicle.publish(
+        "uagv/v2/harrowgate/AGV-101/connection",
+        with_header(number, number == 3 ? "last" : "AGV-101", json{{"connectionState", state}}.dump())
+            .dump());
+  }
+  await("the last of them", [&] {
+    const std::optional<Received> message = saved->next(10ms);
+    return message && !std::ranges::search(message->payload, std::string_view{"last"}).empty();
+  });
+  EXPECT_EQ(counts_at_exit(bridge)["saved"], 4);
 }
 
 TEST_F(Vda5050, AnUnknownNameIsRejectedWithThoseThatAreKnown) {

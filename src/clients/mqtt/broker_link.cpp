@@ -59,8 +59,8 @@ BrokerLink::BrokerLink(const BrokerSettings& broker, const std::string& client_i
       heard_at_(boot_time()),
       pinged_at_(heard_at_),
       awake_at_(heard_at_) {
-  socket_.send(connect_packet(
-      {client_id, broker.username, broker.password, static_cast<std::uint16_t>(keepalive_ / 1s), session}));
+  socket_.send(connect_packet({client_id, broker.username, current_password(broker),
+                               static_cast<std::uint16_t>(keepalive_ / 1s), session}));
   await("the connection", [&] { return welcomed_; });
 }
 
@@ -127,9 +127,12 @@ void BrokerLink::acknowledge(std::uint16_t packet, std::size_t held) {
   if (packet != 0) socket_.send(acknowledge_packet(packet));
 }
 
+void BrokerLink::require_confirmations() const {
+  if (!terms_.confirms) throw BrokerRefusal("it takes messages only at QoS 0, which may lose events");
+}
+
 std::optional<int> BrokerLink::publish(const Publication& publication) {
-  if (publication.confirmed && !terms_.confirms)
-    throw BrokerRefusal("it takes messages only at QoS 0, which may lose events");
+  if (publication.confirmed) require_confirmations();
   const std::uint16_t number = next_packet();
   std::optional<Bytes> packet = publish_packet(publication, number);
   // The broker hangs up on a packet that is even one byte over its limit.
@@ -204,7 +207,8 @@ void BrokerLink::take(Message message) {
     return;
   }
   held_ += held_by(message);
-  if (message.expiry) *message.expiry += socket_.last_empty();
+  message.came_at = socket_.last_empty();
+  if (message.expiry) *message.expiry += message.came_at;
   message.waited_unread = socket_.last_empty() < pause_ended_;
   has_had_resend_ = has_had_resend_ || message.resent;
   messages_.push_back(std::move(message));

@@ -26,6 +26,8 @@ class BrokerLink {
   [[nodiscard]] bool resumed_session() const { return terms_.resumed; }
   /// How long the broker keeps the session without a connection, if it will not do so for good.
   [[nodiscard]] std::optional<std::chrono::seconds> session_limit() const;
+  /// Throws BrokerRefusal unless the broker takes messages at QoS 1.
+  void require_confirmations() const;
 
   [[nodiscard]] bool has_had_resend() const { return has_had_resend_; }
 

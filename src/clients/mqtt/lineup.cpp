@@ -25,6 +25,7 @@ history::MessageId id_of(const Message& message) {
 void Lineup::add(std::deque<Message> messages, std::size_t stored) {
   for (std::size_t each = 0; each < messages.size(); ++each) {
     const Routing::Target* target = routing_.target_of(messages[each].topic);
+    if (messages[each].expiry && target != nullptr && !target->port.client_tags) with_expiry_.insert(target);
     // What is resent has outlived a connection. Or each try that broke at once would add a copy of it.
     const bool is_stored = each < stored || messages[each].resent;
     Entry entry{std::move(messages[each]), target, is_stored};
@@ -84,6 +85,18 @@ std::vector<Message> Lineup::take_round() {
   return round;
 }
 
+bool Lineup::may_expire(const Entry& entry) const {
+  return !entry.message.expiry && entry.message.packet != 0 && with_expiry_.contains(entry.target);
+}
+
+const Message* Lineup::first_that_may_expire() const {
+  for (std::size_t count = 0; const Entry& entry : entries_) {
+    if (count++ == round_size) break;
+    if (may_expire(entry) && entry.is_stored) return &entry.message;
+  }
+  return nullptr;
+}
+
 void Lineup::end_connection() {
   for (Entry& entry : entries_) entry.message.is_stray = true;
   index();
@@ -102,8 +115,14 @@ std::vector<Message> Lineup::leave_to_broker() {
     return is_resent_and_stamped(entry) && entry.target != nullptr && entry.target->has_identity();
   };
   const bool ids_fit = std::ranges::count_if(entries_, has_id) <= history::KnownIds::most_kept / 2;
+  // Only the broker knows if they have expired. The rest of their ports' go too, which keeps the order.
+  std::set<const Routing::Target*> in_doubt;
+  for (const Entry& entry : entries_) {
+    if (may_expire(entry)) in_doubt.insert(entry.target);
+  }
   std::vector<Message> at_risk;
   std::erase_if(entries_, [&](const Entry& entry) {
+    if (in_doubt.contains(entry.target) && is_resent_and_stamped(entry) && entry.is_stored) return true;
     if (!has_id(entry)) return is_resent_and_stamped(entry) && entry.is_stored;
     if (!ids_fit && !entry.is_stored) at_risk.push_back(entry.message);
     return !ids_fit;

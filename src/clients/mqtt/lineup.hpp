@@ -8,6 +8,7 @@
 
 #include <deque>
 #include <list>
+#include <set>
 
 #include "mqtt/packets.hpp"
 #include "mqtt/routing.hpp"
@@ -32,6 +33,9 @@ class Lineup {
   /// A stray comes with no packet, since it is owed no acknowledgement.
   std::vector<Message> take_round();
 
+  /// The first of the next round that may be in its last second. Mosquitto sends no expiry with such a one.
+  [[nodiscard]] const Message* first_that_may_expire() const;
+
   void end_connection();
   /// The broker has lost the session, so it resends none of the strays.
   void give_up_on_broker();
@@ -51,11 +55,13 @@ class Lineup {
   using Place = std::list<Entry>::iterator;
 
   void index();
+  [[nodiscard]] bool may_expire(const Entry& entry) const;
 
   const Routing& routing_;
   std::list<Entry> entries_;
-  std::map<history::MessageId, Place> strays_;  // Those with an identity.
-  std::deque<Place> behind_strays_;             // Owed an acknowledgement before any later resend is.
+  std::set<const Routing::Target*> with_expiry_;  // The stamped ports for which any message has had one.
+  std::map<history::MessageId, Place> strays_;    // Those with an identity.
+  std::deque<Place> behind_strays_;               // Owed an acknowledgement before any later resend is.
 };
 
 }  // namespace tw::mqtt

@@ -88,6 +88,7 @@ class Outbound final : public Leg {
   void run_once(const std::stop_token& stop, const std::function<void()>& ready) {
     const std::shared_ptr<BridgeFence::Hold> hold = fence_ != nullptr ? fence_->take(stop) : nullptr;
     BrokerLink link(shared_.broker, client_id_);
+    if (!commands()) link.require_confirmations();
     shared_.has_served = true;
     if (commands()) skip_earlier_commands(stop);
     bool is_ready = false;

@@ -48,6 +48,7 @@ struct Message {
   bool is_stray = false;           // An earlier connection brought it.
   bool went_ahead = false;         // It has been dealt with before its round.
   bool is_retained = false;        // It comes because of a subscription, and not as news.
+  Duration came_at{};              // A boot time, at the earliest.
 };
 
 /// To a publication, a subscription or the end of one. For several filters it has the worst reason.

@@ -137,6 +137,17 @@ bool QueueReader::line_up(Inbox& inbox, Duration wait) {
   return ends_in_resend;
 }
 
+void QueueReader::require_known_ages() {
+  // A long backlog may always take over a second to come, so one round goes between any two tries.
+  if (std::exchange(has_asked_again_, false)) return;
+  const Message* const doubtful = lineup_.first_that_may_expire();
+  if (doubtful == nullptr) return;
+  feed_of(inbound_.routing.target_of(doubtful->topic)->shard).await_leader();
+  if (boot_time() - doubtful->came_at < 1s) return;
+  has_asked_again_ = true;
+  throw Redial("messages that may have expired have had to wait, so the bridge must ask for them again");
+}
+
 std::vector<Message> QueueReader::take_round() {
   if (std::exchange(has_new_resends_, false)) pass_over_bookmarked(lineup_, inbound_);
   return lineup_.take_round();
@@ -154,6 +165,7 @@ void QueueReader::carry(Inbox& inbox, const std::stop_token& stop) {
     }
     if (std::exchange(is_first, false)) lineup_.sort_by_tag();
     flush(&inbox);  // The last connection may have ended during a save.
+    require_known_ages();
     const std::vector<Message> round = take_round();
     if (round.empty() && inbox.is_spent())
       throw Redial("the broker sent more than the bridge holds at once, so it must ask again for the rest");

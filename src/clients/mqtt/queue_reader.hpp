@@ -51,6 +51,8 @@ class QueueReader : public Leg {
   void carry(Inbox& inbox, const std::stop_token& stop);
   /// Returns whether the last that it took is a resend.
   bool line_up(Inbox& inbox, Duration wait);
+  /// Throws Redial if the next round may have expired by the time that its shard can stamp it.
+  void require_known_ages();
   std::vector<Message> take_round();
   [[nodiscard]] bool is_unwanted(const Message& message, const Routing::Target& target) const;
   ShardFeed& feed_of(ShardId shard);
@@ -66,6 +68,7 @@ class QueueReader : public Leg {
   bool is_same_session_ = false;
   Lineup lineup_;
   bool has_new_resends_ = false;  // In the lineup.
+  bool has_asked_again_ = false;  // Since the last round.
   std::set<ShardFeed*> unflushed_;
   std::future<void> flushed_;  // It may outlast a connection.
 };

@@ -64,6 +64,12 @@ bool is_loopback(const std::string& host) {
   return host == "localhost" || boost::asio::ip::make_address(host, not_an_address).is_loopback();
 }
 
+std::string read_password(const std::filesystem::path& file) {
+  std::string text = config::read_file(file, max_string_bytes);
+  if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);
+  return boost::trim_right_copy_if(text, boost::is_any_of("\r\n"));
+}
+
 void read_tls(const Section& section, const fs::path& folder, BrokerSettings& broker) {
   const auto as_file = [&](const Value& name) {
     const fs::path path = folder / as_text(name);
@@ -100,9 +106,8 @@ BrokerSettings read_broker(const Section& section, const fs::path& folder) {
   broker.username = section.get("username", as_string);
   broker.password = section.get("password_file", [&](const Value& name) {
     if (!section.has("username")) throw Error("a password needs a username");
-    std::string text = config::read_file(folder / as_text(name), max_string_bytes);
-    if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);
-    return boost::trim_right_copy_if(text, boost::is_any_of("\r\n"));
+    broker.password_file = folder / as_text(name);
+    return read_password(broker.password_file);
   });
   section.read("keepalive", broker.keepalive, [](const Value& value) {
     const Duration keepalive = config::as_duration(value);
@@ -174,6 +179,14 @@ std::string topic_for(std::string topic, const std::string& port) {
   if (open == std::string::npos) throw Error("the topic {} has a {{}}, but {} is in no bank", topic, port);
   boost::replace_all(topic, index_mark, port.substr(open + 1, port.find(']') - open - 1));
   return topic;
+}
+
+std::optional<std::string> current_password(const BrokerSettings& broker) {
+  try {
+    return broker.password_file.empty() ? broker.password : read_password(broker.password_file);
+  } catch (const Error&) {
+    return broker.password;
+  }
 }
 
 }  // namespace tw::mqtt

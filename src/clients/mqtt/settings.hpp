@@ -29,7 +29,8 @@ struct BrokerSettings {
   std::string certificate_file;
   std::string key_file;
   std::optional<std::string> username;
-  std::optional<std::string> password;
+  std::optional<std::string> password;  // As it was at the start.
+  std::filesystem::path password_file;
   Duration keepalive = std::chrono::seconds{60};
   std::filesystem::path oversized_folder;
 };
@@ -67,5 +68,8 @@ Settings read_settings(const std::filesystem::path& file);
 /// `topic`, with the key or index of a port such as "meter[7]" in place of the mark. Throws Error if it has
 /// none.
 std::string topic_for(std::string topic, const std::string& port);
+
+/// It may have been rotated. If its file can no longer be read, this is the first one.
+std::optional<std::string> current_password(const BrokerSettings& broker);
 
 }  // namespace tw::mqtt

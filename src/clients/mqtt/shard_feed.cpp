@@ -51,6 +51,11 @@ bool ShardFeed::was_used_earlier() const {
 
 void ShardFeed::check_in() { relay_->advance(found_.front().port, Tag{}); }
 
+void ShardFeed::await_leader() {
+  const std::scoped_lock lock(mutex_);
+  asker().progress({&found_.front().port, 1});
+}
+
 /// A shard hears no question that stands behind a message which it refuses.
 Publisher& ShardFeed::asker() {
   if (is_saved()) return *relay_;

@@ -27,6 +27,7 @@ class ShardFeed {
   void save_queues(std::vector<history::BrokerQueue> queues) { relay_->save_queues(std::move(queues)); }
   /// Waits for nothing. Throws if an earlier call has shown that a later bridge has the session.
   void check_in();
+  void await_leader();
 
   /// Those that do not fit their ports are counted and logged.
   void send(std::span<const Delivery> deliveries);

@@ -1,0 +1,12 @@
+# The bridge was ready too soon, and kept its first password
+
+**Found by** a model that tried other MQTT clients' reported faults: `field-bridge-ready-without-broker` and `field-rotated-password-locks-bridge-out`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| It said that it was ready, with a broker that takes only QoS 0, and sent no event. | It looked at the broker's terms only at its first event. | A route of events looks as it connects. |
+| After a rotation it tried the old password for ever. | It read the file once. | It reads the file for each connection, and uses the first password if it cannot. |
+
+**Tests.** Two cases of `tests/mqtt/event_routes_test.py`, which failed before.
+
+**Cost.** None.
