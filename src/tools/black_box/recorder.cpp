@@ -136,8 +136,9 @@ bool Recorder::open_log(const ShardSpec& shard, Follower& follower) {
 bool Recorder::read_some(ShardId shard, Follower& follower, Duration now) {
   storage::LogReader& log = *follower.log;
   if (follower.read >= log.last()) log.refresh();
+  // The log can no longer tell whether those were taken back.
+  if (follower.read < log.first()) drop_uncommitted(follower);
   if (follower.read + 1 < log.first()) {
-    drop_uncommitted(follower);
     // A copy that has been away skips entries too, and the others have recorded those.
     if (follower.caught_up_at && now - *follower.caught_up_at > between_tries) {
       fail(fmt::format("lacks entries {} to {} of shard {}, which had left the log before it read them",
@@ -152,6 +153,8 @@ bool Recorder::read_some(ShardId shard, Follower& follower, Duration now) {
     // A log that ends in some term has every earlier entry of that term's leader.
     const std::optional<storage::Entry> at_hand = fresh.take({log.last_term(), follower.read + 1});
     const storage::Entry entry = at_hand ? *at_hand : entry_at(log, follower.read + 1);
+    // The reader tells of a cut only if it stands past it.
+    log.seek(entry.index + 1);
     follower.maker->add(entry, follower.unwritten);
     follower.read = entry.index;
     follower.committed = std::max(follower.committed, header_of(*entry.payload).round);
