@@ -32,9 +32,9 @@ Two rules are there only to end deadlocks that the random test found. A disk tha
 
 ## The price
 
-- **A copy that was only paused or cut off needs both others to come back.** If one of them dies first, it waits for `--vouch`, where it used to stand in. No rule avoids that: the dead one may return, and find the other restored from a backup that has the vacancy.
+- **A copy that was only paused or cut off needs both others to come back.** If one of them dies first, it waits for that one or its replacement, where it used to stand in. No rule avoids that: the dead one may return, and find the other restored from a backup that has the vacancy.
   That is why the wait is 3 s, longer than the faults that usually pass.
-- **Such a vouch makes the absent disk an old one**, for the same reason. The model fails if another disk is lost before that one has heard of it.
+- **A vouch does not end that wait**, for the same reason. At first it did, and [one lost disk then lost saved messages](bug-vouch-leaves-stale-vacancy.md).
 - **While a place is vacant, a start has one witness**, as in any shard of two copies.
 - Two failures within 3 s still wait for an operator. So does a power cut after which one machine stays dead.
 

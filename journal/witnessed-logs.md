@@ -53,7 +53,7 @@ We guessed that with three copies and no vouch, a backup that never ran is never
 
 ## Cost
 
-A start saves its ballot once more. Kills, power cuts and wipes alone never leave a log unwitnessed. A sound disk now waits for a vouch, if it restarts, in three cases that look exactly like a trial:
+A start saves its ballot once more. Kills, power cuts and wipes alone never left a log unwitnessed, until a start in a [vacancy](vacancy.md) came to have one witness. A sound disk now waits for a vouch, if it restarts, in three cases that look exactly like a trial:
 
 - The shard has two copies, and the other is restored from before this one's last start.
 - It was vouched for while the third copy was away, and the second disk is lost or restored before the third has heard of that.
@@ -63,6 +63,6 @@ Three backups that were taken node by node used to need a vouch, and now go on.
 
 ## What lies beyond it
 
-- **Two disks from one bench** witness each other. They look exactly like two real disks beside a tried one, so the real third is refused if it is ahead, and is otherwise set aside. The signs halted there. Its log stays in the folder.
+- **Two disks from one bench** witness each other. They look exactly like two real disks beside a tried one, so the real third was set aside unless it was ahead. The signs halted there, and [so does the rule now](bug-twin-backups-erase-sound-log.md).
 - **A trial under an earlier release, if the real disks have saved nothing since the backup.** It holds their last entries, as a new leader's log does. Nothing saved is lost, but what the trial added is kept.
 - **A snapshot of a running machine's memory** goes on as the same process, with no start to tell it by.

@@ -27,7 +27,7 @@ endforeach()
 
 add_test(NAME spin.vacancy_holds COMMAND ${check} vacancy holds)
 foreach(weakening ONE_FENCE NO_CATCH_UP NO_FENCE OWN_WORD TRUST_TRIED DEAF_TO_DOUBTED ONE_CLAIM FORMER_HOLDER EARLY_NAMING
-                  ONE_NAMING FINAL_NAMING UNTESTED_DISK LOSS_AFTER_VOUCH)
+                  ONE_NAMING FINAL_NAMING UNTESTED_DISK VOUCH_IN_VACANCY VOUCH_IN_CLAIM)
   string(TOLOWER ${weakening} name)
   add_test(NAME spin.vacancy_fails_with_${name} COMMAND ${check} vacancy fails -D${weakening})
 endforeach()

@@ -10,6 +10,9 @@
  * the last vacancy, naming or claim that any disk has had. A tried one has a vacancy or a holder from a bench. One
  * that has only heard of a start there still counts.
  *
+ * A vouched process goes on as the last one that finished its claim, or else starts like any other. So a vouch adds
+ * no step here.
+ *
  * It asserts that every pair that could commit has the earlier commit.
  *
  * Each of these weakens the rule, and must lead to a violation:
@@ -25,7 +28,8 @@
  *   ONE_NAMING         claim a place before both other disks name this holder
  *   FINAL_NAMING       let a naming outrank a later claim of the former holder
  *   UNTESTED_DISK      let a claim end a vacancy on a disk that may be old
- *   LOSS_AFTER_VOUCH   lose a disk while another holds a vacancy that a vouch has ended
+ *   VOUCH_IN_VACANCY   let a vouch end a vacancy, with no claim
+ *   VOUCH_IN_CLAIM     let a vouch finish a claim that only one other disk has
  */
 
 #ifndef FAULTS
@@ -81,7 +85,6 @@ typedef Machine {
 Machine machine[4];
 byte faults, closings, namings;
 byte forgetful = NOBODY;
-bool vouched;
 byte past[3];  /* For backups. */
 bool committed;
 
@@ -138,13 +141,8 @@ hidden byte own, said, next;
 #endif
 #define has_heard_all (self < PLANNED -> me.answered[other] && (has_heard_third || is_excused) : has_heard_stayers)
 
-#ifdef LOSS_AFTER_VOUCH
-#define misses_vouch(m) false
-#else
-#define misses_vouch(m) (vouched && stage_of(M(m).place) != OPEN)
-#endif
 #define may_fail (faults < FAULTS && me.step != absent)
-#define may_lose (may_fail && (forgetful == NOBODY || forgetful == self) && !misses_vouch(0) && !misses_vouch(1))
+#define may_lose (may_fail && (forgetful == NOBODY || forgetful == self))
 
 /* What a disk says of the third place. A later start in its roster has ended any closure. */
 #define said_by(m) \
@@ -328,10 +326,18 @@ end:
     }
 
   :: d_step { may_fail -> faults++; restart() }
-  :: d_step {  /* Be vouched for, and overrule a vacancy. */
+#ifdef VOUCH_IN_VACANCY
+  :: d_step {
       may_fail && self == PLANNED && me.step == joined && closings > 0 && names(self, self) ->
-      faults++; vouched = true; me.start = claim_above(me.start); set_place(self, place_of(me.start, OPEN, self))
+      faults++; me.start = claim_above(me.start); set_place(self, place_of(me.start, OPEN, self))
     }
+#endif
+#ifdef VOUCH_IN_CLAIM
+  :: d_step {
+      may_fail && self == PLANNED && me.step == claiming && forgetful != self ->
+      faults++; set_place(self, place_of(me.start, OPEN, self)); me.step = joined
+    }
+#endif
   :: d_step { may_lose -> wipe() }
   :: d_step { may_lose && self != SPARE -> restore(FIRST) }
   :: d_step { may_lose && self < PLANNED && past[0] != 0 -> restore(past[0]) }

@@ -16,6 +16,9 @@ namespace tw::replication {
 using CopyId = std::uint32_t;
 inline constexpr std::uint32_t max_copies = std::tuple_size_v<storage::Roster>;
 
+/// Of three copies.
+inline CopyId third_beside(CopyId one, CopyId other) { return max_copies - one - other; }
+
 /// How this copy's log came to be, as far as the node can tell.
 enum class Origin : std::uint8_t {
   created,    // The explicit first start of a new federation.
@@ -87,6 +90,7 @@ struct Status {
   bool wants_refill = false;  // The owner is to set the log aside, and start the copy again on an empty one.
   std::optional<Vacancy> vacancy{};  // As a leader sees it, once both other disks have it.
   std::optional<CopyId> heir{};      // As a leader sees it, if that one is warm.
+  bool needs_all_copies = false;     // It is recovering, and a vouch would not spare it any.
 };
 
 /// Agrees on one shard's log among its copies. It does no I/O and reads no clock; `now` is monotonic.

@@ -275,9 +275,19 @@ TEST_F(TriedBackups, AnUpgradeKeepsALogThatIsBehindAndOneWithATail) {
   EXPECT_TRUE(becomes_healthy());
 }
 
-TEST_F(TriedBackups, OneThatIsBehindIsRefilledOnceTheOthersHaveJoined) {
+TEST_F(TriedBackups, OneThatIsBehindIsRefusedSinceItLooksLikeASoundDiskBesideTwoThatWereTried) {
   const MemoryLog::Image tried = try_out(backups, plainly);
   while (end_of(log(1)).term <= tried.ballot.term) restart_all(1);
+  expect_a_halt(tried);
+}
+
+TEST_F(TriedBackups, OneWithNoEntryOfItsOwnIsRefilledOnceTheOthersHaveJoined) {
+  group.proposals_per_step = 0;
+  group.run(20ms);
+  MemoryLog::Image tried = log(0).disk();
+  ++tried.ballot.wrote_as;
+  group.proposals_per_step = 1;
+  restart_all(1);
   std::vector<CopyId> refilled;
   group.on_refill = [&](CopyId copy) { refilled.push_back(copy); };
   group.restart(0, Origin::restarted, tried);
@@ -313,13 +323,15 @@ TEST_F(TriedBackups, ASoundDiskIsNotTakenForOneWhenItsPartnerInAVouchComesBackOl
   EXPECT_TRUE(becomes_healthy());
 }
 
-TEST_F(TriedBackups, AreRefilledOnceTheOthersCannotRemember) {
+TEST_F(TriedBackups, AreRefilledByTwoThatRunThoughThoseCannotRemember) {
   restart_all(storage::starts_kept + 1);
   std::vector<CopyId> refilled;
   group.on_refill = [&](CopyId copy) { refilled.push_back(copy); };
-  for (const CopyId copy : {1, 2}) group.restart(copy);
-  expect_it_to_catch_up(try_out(backups, plainly));
+  const MemoryLog::Image tried = try_out(backups, plainly);
+  group.restart(0, Origin::restarted, tried);
+  EXPECT_TRUE(becomes_healthy());
   EXPECT_THAT(refilled, testing::ElementsAre(0));
+  expect_a_halt(tried);
 }
 
 TEST_F(TriedBackups, MisleadNoCopyThatHasClaimedItsStart) {
@@ -362,6 +374,57 @@ TEST_F(TriedBackups, ThoseTakenNodeByNodeGoOn) {
   }
   for (CopyId copy = 0; copy < 3; ++copy) group.restart(copy, Origin::restarted, backups.at(copy));
   group.proposals_per_step = 1;
+  EXPECT_TRUE(becomes_healthy());
+}
+
+/// Two disks from one bench witness each other, and have the higher term.
+struct TwinBackups : TriedBackups {
+  void put_them_back() {
+    restart_all(1);
+    group.proposals_per_step = 0;
+    group.run(20ms);
+    sim::Group bench{{.seed = 2, .is_bench = true}};
+    for (CopyId copy = 0; copy < 3; ++copy) bench.member(copy).log = MemoryLog{backups.at(copy)};
+    for (int run = 0; run < 8; ++run) {
+      for (CopyId copy = 0; copy < 3; ++copy) bench.restart(copy);
+      bench.run(300ms);
+    }
+    group.on_refill = [](CopyId copy) { ADD_FAILURE() << "copy " << copy << " is set aside"; };
+    for (const CopyId copy : {1, 2}) {
+      group.member(copy).is_from_bench = true;
+      group.restart(copy, Origin::restarted, bench.member(copy).log.disk());
+    }
+  }
+  void expect_a_wait() {
+    EXPECT_FALSE(group.run_until([&] { return role(1) == Role::follower || role(2) == Role::follower; }, 1s));
+  }
+  void replace_them() {
+    EXPECT_THAT(detail(1), refuses(1));
+    EXPECT_EQ(role(2), Role::halted);
+    for (const CopyId copy : {1, 2}) group.restart(copy, Origin::empty, {});
+  }
+};
+
+TEST_F(TwinBackups, DoNotMakeTheSoundDiskGiveUpItsLog) {
+  put_them_back();
+  group.restart(0);
+  expect_a_wait();
+  EXPECT_THAT(detail(0), refuses(0));
+}
+
+TEST_F(TwinBackups, AreRefusedOnceItIsVouchedFor) {
+  put_them_back();
+  group.restart(0, Origin::vouched);
+  expect_a_wait();
+  replace_them();
+  EXPECT_TRUE(becomes_healthy());
+}
+
+TEST_F(TwinBackups, AreRefusedWhileItRuns) {
+  put_them_back();
+  expect_a_wait();
+  replace_them();
+  group.restart(0, Origin::vouched);
   EXPECT_TRUE(becomes_healthy());
 }
 

@@ -179,14 +179,14 @@ void Local::save_with_starts(storage::Ballot ballot) {
   save(ballot);
 }
 
-StartNumber Local::new_start(std::uint64_t count) {
-  return (count << 32U) | least_claim | (new_nonce() >> 32U);
+void Local::choose_own_start(std::uint64_t count) {
+  own_start_ = (count << 32U) | least_claim | (new_nonce() >> 32U);
 }
 
-void Local::choose_own_start(std::uint64_t count) { own_start_ = new_start(count); }
-
-void Local::save_number_above(StartNumber vacated) {
-  save_in_roster(settings_.self, new_start(count_of(vacated) + 1));
+// Format 3 had no places, and listed each claim among the starts.
+bool Local::has_unfinished_claim() const {
+  const CopyId self = settings_.self;
+  return roster()[self] > places()[self].start && std::ranges::count(starts()[self], roster()[self]) == 0;
 }
 
 void Local::write_on() {

@@ -20,9 +20,6 @@ inline StartNumber naming_above(StartNumber start, Term term) {
   return ((count_of(start) + 1) << 32U) | std::min(term, least_claim - 1);
 }
 
-/// Of three copies.
-inline CopyId third_beside(CopyId one, CopyId other) { return max_copies - one - other; }
-
 /// Whether that copy's place is closing or vacant, and no later process has claimed it.
 inline bool is_closed(const Places& places, const Roster& roster, CopyId copy) {
   return places[copy].stage != Place::Stage::open && places[copy].start >= roster[copy];
@@ -119,6 +116,8 @@ class Local {
   [[nodiscard]] StartNumber own_start() const { return own_start_; }
   /// It is unlike any other that counts as many starts as `count`.
   void choose_own_start(std::uint64_t count);
+  /// Its last claim may have reached one peer and not the other, in this process or an earlier one.
+  [[nodiscard]] bool has_unfinished_claim() const;
   /// Call once `own_start` is on other disks, and before the log is written.
   void save_as_writer(const Places& news);
   /// The process before this one in the same node was the writer.
@@ -128,8 +127,6 @@ class Local {
   void leave();
   /// From now on it goes by its own number in the roster.
   void join() { start_ = std::max<StartNumber>(roster()[settings_.self], 1); }
-  /// Saves a number of its own that will end that vacancy, with no claim, once it joins under it.
-  void save_number_above(StartNumber vacated);
   /// Zero until it has joined.
   [[nodiscard]] StartNumber start() const { return start_; }
 
@@ -146,7 +143,6 @@ class Local {
   void save(const storage::Ballot& ballot);
   void note_cut(Index kept);
   void save_with_starts(storage::Ballot ballot);
-  StartNumber new_start(std::uint64_t count);
 
   Settings settings_;
   storage::Log& log_;

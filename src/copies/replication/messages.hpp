@@ -126,7 +126,9 @@ struct Report {
   StartNumber start = 0;
 
   /// Whether the sender knows that its log counts.
-  [[nodiscard]] bool is_accepted() const { return own_start != 0 || start != 0; }
+  [[nodiscard]] bool is_accepted() const {
+    return own_start != 0 || start != 0 || disk == DiskState::vouched;
+  }
 };
 
 /// Asks a copy that does not lead to stream its log.
@@ -140,7 +142,7 @@ struct Superseded {
   StartNumber by = 0;
   std::optional<Time> started;  // When that process did.
   bool is_vacated = false;      // No process has the place, so the receiver may claim it again.
-  bool has_no_log = false;  // Nor has the third copy. So a receiver that is vouched for may take the place.
+  bool has_no_log = false;  // Nor has the third copy. So a receiver that is vouched for may claim the place.
 };
 
 /// Between a leader and its follower, when all else waits behind a large entry or long work. It only puts off

@@ -19,7 +19,7 @@ PeerCopy::PeerCopy(const Settings& settings, storage::Log& log, Send send, Durat
     : local_(settings, log, std::move(send), now),
       disk_(disk_state_at_start(settings.origin, log)),
       lookout_(local_, now) {
-  if (disk_ == DiskState::vouched) {
+  if (disk_ == DiskState::vouched && !local_.has_unfinished_claim()) {
     begin_on_vouch();
   } else if (disk_ == DiskState::used && settings.origin == Origin::kept) {
     resume();
@@ -36,7 +36,7 @@ void PeerCopy::begin_recovery() {
 void PeerCopy::finish_recovery() {
   invariant(is<Recovery>() && as<Recovery>().is_done(), "a copy votes only once it has recovered");
   role_.emplace<Voter>();
-  disk_ = DiskState::used;
+  if (disk_ != DiskState::vouched) disk_ = DiskState::used;  // Two empty disks may still need the vouch.
   local_.join();
   election_.join();
 }
@@ -68,7 +68,7 @@ void PeerCopy::resume() {
 }
 
 void PeerCopy::rejoin() {
-  invariant(is<Voter>() || leading(), "only a copy that had joined loses its place");
+  invariant(local_.start() != 0, "only a copy that had joined loses its place");
   intake_.reset();
   election_.reset();
   pulls_.ask(false);
@@ -76,7 +76,6 @@ void PeerCopy::rejoin() {
   marks_.withdraw();
   local_.leave();
   successor_ = false;
-  disk_ = DiskState::used;
   role_.emplace<Recovery>(local_, disk_);
 }
 
@@ -198,11 +197,8 @@ void PeerCopy::void_word_of(CopyId copy) {
 }
 
 void PeerCopy::on(CopyId /*from*/, const Superseded& superseded) {
-  const StartNumber chosen = std::max(local_.start(), local_.roster()[local_.settings().self]);
-  if (is<Recovery>() || superseded.by < chosen) return;
-  if (is<AwaitingWitness>() && (superseded.is_vacated || superseded.has_no_log))
-    return local_.save_number_above(superseded.by);
-  if (superseded.is_vacated) return rejoin();
+  if (is<Recovery>() || superseded.by < local_.start()) return;
+  if (superseded.is_vacated || (is<AwaitingWitness>() && superseded.has_no_log)) return rejoin();
   if (superseded.by == local_.start()) return;
   halt({.reason = "another process has taken this copy's place",
         .superseded = true,
@@ -374,8 +370,10 @@ Duration PeerCopy::poll(Duration now) {
   begin_step(now);
   if (is<Halted>()) return forever;
   answer_once_saved();
+  // A vouched log that named a start known to two disks from one bench would pass for part of their history.
+  if (trusts_rosters()) marks_.answer();
   marks_.poll();
-  if (is<AwaitingWitness>()) poll_on_vouch();
+  if (is<AwaitingWitness>() && marks_.is_witnessed()) finish_vouch();
   if (is<Recovery>()) {
     as<Recovery>().poll();
     if (as<Recovery>().is_done()) finish_recovery();
@@ -386,15 +384,6 @@ Duration PeerCopy::poll(Duration now) {
   const Duration wake = local_.end_poll();
   lookout_.end_poll(wake);
   return wake;
-}
-
-void PeerCopy::poll_on_vouch() {
-  // A number that the peers have learned, and that a power loss takes from this disk, would shut the copy
-  // out.
-  const CopyId self = local_.settings().self;
-  if (local_.on_disk().roster[self] != local_.roster()[self]) return;
-  local_.join();
-  if (marks_.is_witnessed()) finish_vouch();
 }
 
 void PeerCopy::poll_as_leader() {

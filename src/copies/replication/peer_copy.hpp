@@ -116,7 +116,6 @@ class PeerCopy final : public Consensus {
   void join_as_before();
   void begin_step(Duration now);
   void adopt(Term term, CopyId vote = none);
-  void poll_on_vouch();
   void poll_as_follower();
   void poll_as_leader();
   [[nodiscard]] bool takes_entries() const;

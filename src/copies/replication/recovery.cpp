@@ -152,7 +152,11 @@ StampPlaces Recovery::stamps_wanted() const {
     ends[peer] = report->end.index;
     any_unnamed |= !report->is_accepted() && report->wrote_as == 0 && report->end.index > 0;
   }
-  return any_unnamed ? ends : StampPlaces{};
+  if (any_unnamed) return ends;
+  for (CopyId copy = 0; copy < max_copies; ++copy) {
+    if (!was_refused_[copy]) ends[copy] = 0;
+  }
+  return ends;
 }
 
 void Recovery::judge() {
@@ -161,9 +165,12 @@ void Recovery::judge() {
   std::optional<std::vector<EntryStamp>> stamps = local_.read_stamps(stamps_wanted());
   if (!stamps) return;
   Disks disks;
-  disks[local_.settings().self] = {end_of(local_.log()), local_.log().ballot().wrote_as,
-                                   local_.starts(),      std::move(*stamps),
-                                   has_claimed(),        local_.places()};
+  disks[local_.settings().self] = {end_of(local_.log()),
+                                   local_.log().ballot().wrote_as,
+                                   local_.starts(),
+                                   std::move(*stamps),
+                                   has_claimed() || disk_ == DiskState::vouched,
+                                   local_.places()};
   for (const CopyId peer : local_.peers()) {
     const std::optional<Report>& report = peers_[peer].latest;
     if (report)
@@ -193,8 +200,10 @@ void Recovery::judge() {
 
 void Recovery::give_verdicts(const Disks& disks) {
   verdicts_.emplace();
-  for (CopyId copy = 0; copy < local_.settings().copies; ++copy)
+  for (CopyId copy = 0; copy < local_.settings().copies; ++copy) {
     (*verdicts_)[copy] = disks[copy] ? judge_log(disks, copy) : LogVerdict::set_aside;
+    if ((*verdicts_)[copy] != LogVerdict::set_aside) was_refused_[copy] = !counts(copy);
+  }
   refusal_ = find_refusal(disks, [&](CopyId copy) { return local_.name_of(copy); });
 }
 
@@ -353,6 +362,7 @@ bool Recovery::empty(DiskState disk) const {
 }
 
 bool Recovery::too_many_empty() const {
+  if (disk_ == DiskState::vouched) return false;
   int count = empty(disk_) && !is_newcomer_ && !finds_its_place_vacant() ? 1 : 0;
   for (const CopyId peer : needed_) {
     const std::optional<Report>& report = peers_[peer].latest;
@@ -370,6 +380,15 @@ bool Recovery::can_be_spared() const {
     return peers_[peer].latest->start != 0 ||
            ((*verdicts_)[peer] == LogVerdict::set_aside && peer > local_.settings().self);
   });
+}
+
+bool Recovery::must_claim() const {
+  const auto has_closed_it = [&](const Peer& peer) {
+    return peer.latest && is_closed(peer.latest->places, peer.latest->roster, local_.settings().self);
+  };
+  return local_.settings().copies == max_copies &&
+         (disk_ == DiskState::vouched || local_.has_unfinished_claim() ||
+          std::ranges::any_of(peers_, has_closed_it));
 }
 
 Status Recovery::status() const {
@@ -402,10 +421,13 @@ Status Recovery::status() const {
   if (const std::optional<CopyId> vacant = seemingly_vacant(); vacant && silent.size() > 1)
     std::erase(silent, local_.name_of(*vacant));
   if (hello_.claim != local_.own_start()) return waiting("waiting for its disk to sync");
-  return waiting(fmt::format("waiting to hear from {}{}", fmt::join(silent, " and "),
-                             disk_ == DiskState::used || (disk_ == DiskState::unused && !has_history())
-                                 ? ", or for an operator to vouch for this disk"
-                                 : ""));
+  Status status = waiting(fmt::format("waiting to hear from {}", fmt::join(silent, " and ")));
+  status.needs_all_copies = empty(disk_) || must_claim();
+  if (!empty(disk_)) {
+    status.detail += must_claim() ? ", since it needs both other copies to take its place"
+                                  : ", or for an operator to vouch for this disk";
+  }
+  return status;
 }
 
 }  // namespace tw::replication

@@ -118,6 +118,8 @@ class Recovery {
   [[nodiscard]] bool has_stored_claim(CopyId peer) const;
   [[nodiscard]] bool can_be_spared() const;
   [[nodiscard]] bool caught_up() const;
+  /// Whether it would have to even if it were vouched for.
+  [[nodiscard]] bool must_claim() const;
 
   Local& local_;
   DiskState disk_;
@@ -137,6 +139,7 @@ class Recovery {
   std::optional<std::array<LogVerdict, max_copies>> verdicts_;  // Once all have been heard.
   std::optional<std::string> refusal_;
   std::uint32_t rounds_with_a_refusal_ = 0;
+  std::array<bool, max_copies> was_refused_{};  // Stamps may yet show that such a log adds nothing.
 };
 
 }  // namespace tw::replication

@@ -5,7 +5,7 @@
 //   Starting --begin_recovery--> Recovery --------finish_recovery--> Voter --take_lead--> Leadership
 //   Starting --begin_on_vouch--> AwaitingWitness --finish_vouch----> Voter <--step_down-- Leadership
 //   Starting --resume----------------------------------------------> Voter
-//   Voter or Leadership --rejoin--> Recovery
+//   AwaitingWitness, Voter or Leadership --rejoin--> Recovery
 //   any role --halt--> Halted
 //
 //                   Writes its log                Votes, and counts   Has a start number

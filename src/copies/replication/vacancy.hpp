@@ -5,13 +5,13 @@
 //
 // 1. It closes the place, and so does its follower. Neither hears that process again.
 // 2. Once both have stored that in the leader's term, and hold its log, the place is vacant. The shard is
-// then
-//    one of two copies, each of which need hear only from the other.
+//    then one of two copies, each of which need hear only from the other.
 //
 // Any start that is claimed for the place ends the vacancy, and no process counts before both disks have its
 // claim. Only one of them can be old, so the other tells a copy that restarts whether the vacancy stands.
 // An empty disk can tell nothing, so beside one the other copy must have joined. If it has, its word is
-// enough: a claim that reached only one disk has never counted.
+// enough: a claim that reached only one disk has never counted. A vouch is no exception, since it speaks only
+// for its own disk: one that had missed the end of the vacancy would go on beside an empty one.
 //
 // While it does, the leader may name another holder, which starts like a replaced disk. A backup may hold a
 // naming that never reached the other disk, so the former holder's next claim outranks a naming, and only a

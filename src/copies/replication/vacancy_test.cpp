@@ -26,8 +26,7 @@ struct Vacancies : sim::Scenario {
     group.member(2).holder = spare;
     group.start(2, Origin::empty);
   }
-  /// No other disk has that claim, and it outranks the naming of another holder.
-  void put_back_a_claim_of_the_former_holder() {
+  void claim_the_vacant_place_at_copy_1_alone() {
     lose_copy_2();
     group.filter = [](CopyId from, CopyId to, const Message& message) {
       const auto* hello = std::get_if<Hello>(&message);
@@ -35,6 +34,23 @@ struct Vacancies : sim::Scenario {
     };
     group.start(2, Origin::restarted);
     ASSERT_TRUE(group.run_until([&] { return log(1).disk().ballot.places[2].stage == Place::Stage::open; }));
+  }
+  /// Copy 0 has the vacancy, and is cut off. To it and an empty disk, nothing has happened since.
+  void vouch_for_copy_2_and_lose_the_disk_of_copy_1() {
+    group.isolate(0);
+    group.filter = {};
+    group.restart(2, Origin::vouched);
+    group.run(1s);
+    group.restart(1, Origin::empty, {});
+    kill(2);
+    group.heal();
+    EXPECT_TRUE(commits());
+    group.restart(2);
+    EXPECT_TRUE(becomes_healthy());
+  }
+  /// No other disk has that claim, and it outranks the naming of another holder.
+  void put_back_a_claim_of_the_former_holder() {
+    claim_the_vacant_place_at_copy_1_alone();
     const MemoryLog::Image backup = log(1).disk();
     kill(2);
     group.filter = {};
@@ -102,14 +118,40 @@ TEST_F(Vacancies, AProcessThatWasOnlyPausedJoinsAgain) {
   EXPECT_TRUE(commits());
 }
 
-TEST_F(Vacancies, ItCountsOnlyOnceBothHaveItsClaimOrAnOperatorVouches) {
+TEST_F(Vacancies, ItCountsOnlyOnceBothHaveItsClaimThoughAnOperatorVouches) {
   found();
   pause(2, 4s);
   kill(0);
-  EXPECT_FALSE(commits());
-  EXPECT_EQ(detail(2), "waiting to hear from copy 0, or for an operator to vouch for this disk");
+  for (int time = 0; time < 2; ++time) {
+    EXPECT_FALSE(commits());
+    EXPECT_EQ(detail(2), "waiting to hear from copy 0, since it needs both other copies to take its place");
+    group.restart(2, Origin::vouched);
+  }
+  group.restart(0, Origin::empty, {});
+  EXPECT_TRUE(becomes_healthy());
+}
+
+// The group's checker fails these two if anything committed is lost.
+TEST_F(Vacancies, AVouchLeavesNoDiskWithAVacancyThatHasEnded) {
+  lose_copy_2();
+  vouch_for_copy_2_and_lose_the_disk_of_copy_1();
+}
+
+TEST_F(Vacancies, NorDoesOneInTheMiddleOfAClaim) {
+  claim_the_vacant_place_at_copy_1_alone();
+  vouch_for_copy_2_and_lose_the_disk_of_copy_1();
+}
+
+TEST_F(Vacancies, ACopyThatIsVouchedForInTheMiddleOfAClaimRefillsTwoEmptyDisks) {
+  found();
+  group.proposals_per_step = 0;
+  group.run(20ms);
+  const StartNumber before = log(2).ballot().roster[2];
+  group.restart(2);
+  ASSERT_TRUE(group.run_until([&] { return log(2).disk().ballot.roster[2] != before; }));
+  for (const CopyId copy : {0, 1}) group.restart(copy, Origin::empty, {});
   group.restart(2, Origin::vouched);
-  EXPECT_TRUE(commits());
+  EXPECT_TRUE(becomes_healthy());
 }
 
 TEST_F(Vacancies, AVouchedCopyIsNotShutOutByANumberThatItLostWithThePower) {

@@ -19,11 +19,14 @@ void VouchMarks::on_message(CopyId from, const Vouched& vouched) {
   }
 }
 
-void VouchMarks::poll() {
+void VouchMarks::answer() {
   for (const CopyId peer : local_.peers()) {
     if (unanswered_[peer] != 0 && !local_.is_saving_starts())
       local_.send(peer, Vouched{.mark = std::exchange(unanswered_[peer], 0), .is_answer = true});
   }
+}
+
+void VouchMarks::poll() {
   if (std::ranges::count(is_untold_, true) == 0) return;
   const Duration tell_at = told_at_ + local_.settings().heartbeat;
   if (!local_.has_come(tell_at)) return local_.wake_at(tell_at);

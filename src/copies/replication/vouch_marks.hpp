@@ -16,6 +16,8 @@ class VouchMarks {
   /// It is to claim a start after all.
   void withdraw() { is_untold_ = {}; }
   void on_message(CopyId from, const Vouched& vouched);
+  /// Tells the peers whose marks have been stored.
+  void answer();
   void poll();
   [[nodiscard]] bool is_witnessed() const { return is_witnessed_; }
 

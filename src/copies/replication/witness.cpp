@@ -22,6 +22,30 @@ Position last_shared(const Evidence& one, const Evidence& other) {
   return last;
 }
 
+bool witnesses(const Disks& disks, CopyId witness, CopyId copy) {
+  return witness != copy && disks[witness] &&
+         std::ranges::count(disks[witness]->starts[copy], disks[copy]->wrote_as) > 0;
+}
+
+/// Whether the third log is known to count, though it and these two know nothing of each other's last runs.
+bool are_of_another_history(const Disks& disks, CopyId one, CopyId other) {
+  const CopyId third = third_beside(one, other);
+  const auto is_stranger = [&](CopyId copy) {
+    return !disks[copy]->is_accepted && disks[copy]->wrote_as != 0 && !witnesses(disks, copy, third) &&
+           !witnesses(disks, third, copy);
+  };
+  return disks[third] && disks[third]->is_accepted && disks[third]->wrote_as != 0 && is_stranger(one) &&
+         is_stranger(other);
+}
+
+// A higher term may come from two disks of one bench. They are accepted only if they gave this place up
+// there.
+bool covers(const Evidence& other, const Evidence& disk, CopyId copy) {
+  const bool rank_decides =
+      disk.wrote_as == 0 || (other.is_accepted && other.places[copy].stage != Place::Stage::vacant);
+  return (rank_decides ? other.end : last_shared(disk, other)) >= disk.end;
+}
+
 bool log_counts(const Disks& disks, CopyId copy) {
   const Evidence& disk = *disks[copy];
   if (disk.is_accepted) return true;
@@ -33,11 +57,11 @@ bool log_counts(const Disks& disks, CopyId copy) {
     const auto has_more = [&](const Evidence& other) { return last_shared(disk, other) < other.end; };
     return any_other(disks, copy, shares_its_term) || !any_other(disks, copy, has_more);
   }
-  const auto is_witness = [&](const Evidence& other) {
-    return std::ranges::count(other.starts[copy], disk.wrote_as) > 0;
-  };
+  for (CopyId other = 0; other < max_copies; ++other) {
+    if (witnesses(disks, other, copy) && !are_of_another_history(disks, copy, other)) return true;
+  }
   const auto is_written = [](const Evidence& other) { return other.wrote_as != 0 || other.end.index > 0; };
-  return any_other(disks, copy, is_witness) || !any_other(disks, copy, is_written);
+  return !any_other(disks, copy, is_written);
 }
 
 }  // namespace
@@ -54,7 +78,7 @@ LogVerdict judge_log(const Disks& disks, CopyId copy) {
   for (CopyId other = 0; other < max_copies; ++other) {
     if (!disks[other] || !log_counts(disks, other)) continue;
     places = later_of(places, disks[other]->places);
-    is_covered |= disks[other]->end >= disks[copy]->end;
+    is_covered |= covers(*disks[other], *disks[copy], copy);
   }
   // A move that no other disk knows of puts it ahead too.
   return is_covered && have_same_holders(later_of(places, disks[copy]->places), places)
@@ -71,8 +95,9 @@ std::optional<std::string> find_refusal(const Disks& disks,
   if (names.empty()) return std::nullopt;
   return fmt::format(
       "no other disk knows the run that wrote the log of {}. If a disk has run elsewhere, as a backup that "
-      "was tried out, replace it. If none has, another is old or lost: start the node whose disk is current "
-      "with --vouch",
+      "was tried out, replace it, and if two have, replace both at once. If none has, another is old or "
+      "lost: "
+      "start the node whose disk is current with --vouch",
       fmt::join(names, ", nor that of "));
 }
 

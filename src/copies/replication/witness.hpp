@@ -28,8 +28,8 @@ struct Evidence {
   Position end;
   storage::StartNumber wrote_as = 0;
   storage::Starts starts{};
-  /// Of some entries, where the logs end. They stand in for `wrote_as` where that is zero: in a log that an
-  /// earlier release wrote, or that a change made.
+  /// Of some entries, where the logs end. They show whether another log has all of this one, and stand in for
+  /// `wrote_as` where that is zero: in a log that an earlier release wrote, or that a change made.
   std::vector<EntryStamp> stamps{};
   bool is_accepted = false;  // Its process has found that it counts, or an operator has vouched for it.
   Places places{};
@@ -41,7 +41,7 @@ using Disks = std::array<std::optional<Evidence>, max_copies>;
 enum class LogVerdict : std::uint8_t {
   counts,
   set_aside,  // It is unwitnessed, but a log that counts has all that it could add.
-  refused,    // It is unwitnessed and ahead. Either it has run elsewhere, or its witnesses have lost entries.
+  refused,    // It is unwitnessed, and may have entries of its own. Either it or its witnesses are unsound.
 };
 
 /// For a copy whose disk is at hand.

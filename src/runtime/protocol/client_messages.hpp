@@ -414,6 +414,7 @@ struct ShardStatus {
   NodeId filling = none;           // As a leader sees it: the node that is being filled, to take a copy over.
   NodeId heir = none;              // As a leader sees it, if that copy is warm.
   bool lacks_spare = false;        // That copy is due to move, and no node has offered to take it.
+  bool needs_all_copies = false;   // It is recovering, and a vouch would not spare it any.
   std::string damage;              // What is wrong with its log, until that is repaired.
   bool borrows_incidents = false;  // It lacks timeout or tardy records that other copies may have.
   std::string incident_failure;    // Why it keeps no more of those, until a restart.

@@ -183,6 +183,14 @@ TEST_F(VerdictTest, WhatShardsHaveInCommonIsSaidOnce) {
               ElementsAre(testing::FieldsAre(0, "avoid", 40ms, 10, 5, 0, "", testing::IsEmpty())));
 }
 
+TEST_F(VerdictTest, NoVouchIsAdvisedForACopyThatNeedsBothOthers) {
+  client::take_answers(survey_, {{2, "Connection refused"}});
+  status(0, 0) = {.role = "candidate"};
+  status(0, 1) = {.role = "recovering", .needs_all_copies = true};
+  EXPECT_THAT(verdict().troubles.at(1).advice,
+              testing::AllOf(HasSubstr("--name n2 --replace"), testing::Not(HasSubstr("--vouch"))));
+}
+
 TEST_F(VerdictTest, AShardUnderTheRestartRuleNamesWhatEndsItsWaitAndOwesItsWorkOnce) {
   client::take_answers(survey_, {{2, "Connection refused"}});
   for (const NodeId node : {0, 1})

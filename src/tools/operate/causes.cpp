@@ -121,7 +121,9 @@ Cause why_leaderless(const client::Survey& survey, ShardId id) {
           node);
     }
     // With any other shard, no word of an operator's would let the rest go on.
-    const bool can_spare_it = shard.copies.size() > 2 && (!shard.pinned || shard.copies[0].status);
+    const bool can_spare_it =
+        shard.copies.size() > 2 && (!shard.pinned || shard.copies[0].status) &&
+        first([](const auto& copy) { return copy.status && copy.status->needs_all_copies; }).empty();
     std::vector<std::string> waiting;
     for (const client::CopyState& copy : shard.copies) {
       if (copy.status && copy.status->role == "recovering")

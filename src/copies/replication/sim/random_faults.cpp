@@ -26,11 +26,7 @@ class RandomFaults {
                 .heir_wait = heirs == Heirs::on ? pick({8ms, 16ms}) : 0ms}) {
     if (!one_in(3)) group_.needed_entries = pick<Index>({0, 5, 40, 300});
     group_.trims = !one_in(4);
-    group_.filter = [this](CopyId, CopyId to, const Message& message) {
-      if (const auto* superseded = std::get_if<Superseded>(&message);
-          superseded != nullptr && superseded->is_vacated && group_.member(to).consensus &&
-          group_[to].status().vouched)
-        overruled_.emplace(to, superseded->by);
+    group_.filter = [this](CopyId, CopyId, const Message& message) {
       if (const auto* census = std::get_if<Census>(&message))
         any_closure_ |= std::ranges::count(census->places, Place::Stage::closing, &Place::stage) > 0;
       if (const auto* vouched = std::get_if<Vouched>(&message)) marks_.insert(vouched->mark);
@@ -117,7 +113,7 @@ class RandomFaults {
     const Place place = group_[*leader].places()[vacancy->copy];
     vacated_.insert(place.start);
     for (const CopyId stayer : {*leader, third_beside(*leader, vacancy->copy)}) {
-      if (!group_.covers(group_.member(stayer).log.disk()) && losses_.empty() && overruled_.empty())
+      if (!group_.covers(group_.member(stayer).log.disk()) && losses_.empty())
         throw Error("a place is vacant, though copy {} lacks entry {}", stayer, group_.committed());
     }
     if (group_.member(*leader).paused || vacancy->silence < 20ms || !one_in(60)) return;
@@ -190,15 +186,6 @@ class RandomFaults {
     group_.run(pick({5ms, 80ms}));
     group_.on_refill = on_refill;
     group_.swap_process(copy, away_[copy]);
-  }
-
-  /// Whether another disk has yet to hear that a vouch may have ended a vacancy, and so is an old one.
-  bool is_vouch_unknown_beside(CopyId copy) {
-    return std::ranges::any_of(overruled_, [&](const auto& vacancy) {
-      const auto [slot, start] = vacancy;
-      return slot != copy &&
-             group_.member(third_beside(slot, copy)).log.disk().ballot.places[slot].start <= start;
-    });
   }
 
   int safe_disks() {
@@ -305,7 +292,6 @@ class RandomFaults {
   /// that may yet be set aside. That of a place's new holder is not among them.
   bool begin_loss(CopyId copy) {
     note_recovery();
-    if (is_vouch_unknown_beside(copy)) return false;
     for (CopyId other = 0; other < group_.shape().copies; ++other) {
       if (newcomers_.contains(other) && !forgetful_.contains(other)) continue;
       if (group_.member(other).log.disk().ballot.incarnation <= unused_incarnation) return false;
@@ -509,8 +495,7 @@ class RandomFaults {
   std::array<Group::Process, 3> away_;
   std::set<CopyId> newcomers_;  // They have yet to join on the machine that was named for them.
   std::set<StartNumber> vacated_;
-  std::set<std::pair<CopyId, StartNumber>> overruled_;  // Vacancies that a vouched process was told of.
-  std::set<StartNumber> marks_;                         // Of vouched starts.
+  std::set<StartNumber> marks_;  // Of vouched starts.
   std::multiset<CopyId> losses_;
   bool any_restore_ = false;
   bool any_closure_ = false;

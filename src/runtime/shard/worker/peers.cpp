@@ -115,6 +115,7 @@ void Peers::describe(protocol::ShardStatus& status) const {
   const std::optional<replication::CopyId> leader = consensus_->leader();
   status.role = roles.at(static_cast<std::size_t>(own.role));
   status.detail = own.detail;
+  status.needs_all_copies = own.needs_all_copies;
   status.leader = leader ? address_of(*leader).node : none;
   status.term = consensus_->term();
   status.committed = consensus_->committed();
