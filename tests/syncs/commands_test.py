@@ -5,8 +5,10 @@ import json
 import os
 import re
 import signal
+import socket
 import subprocess
 import tempfile
+import time
 import unittest
 from pathlib import Path
 
@@ -142,6 +144,34 @@ class Syncs(unittest.TestCase):
         self.assertIn("cannot sync the output", complaint)
         self.assertEqual(json.loads(self.run_command(*tail)[0])["value"], 5)
         self.stop(cluster)
+
+    def test_a_copy_that_could_not_sync_is_forgotten_once_it_has_moved(self):
+        with (self.folder / "sums.toml").open("a") as file:
+            file.write('federate.pinned = { type = "Counter", pin = 1 }\n')
+        with (self.folder / "cluster.toml").open("w") as file:
+            for node in range(4):
+                reserved = self.enterContext(socket.socket())
+                reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                reserved.bind(("127.0.0.1", 0))
+                port = reserved.getsockname()[1]
+                file.write(f'[[node]]\nname = "n{node}"\nhost = "127.0.0.1"\nport = {port}\n')
+        cluster = "--cluster=cluster.toml"
+        self.run_command("init", "sums.toml", cluster, "--data=data", "--start-in=0s")
+        nodes = [self.start("node", "sums.toml", cluster, "--data=data", f"--name=n{node}", "--no-realtime",
+                            stderr=subprocess.PIPE if node == 1 else subprocess.DEVNULL) for node in range(4)]
+        (self.folder / "input").write_text("5\n")
+        while self.start("status", "--copies", cluster, stdout=subprocess.DEVNULL).wait() != 0:
+            time.sleep(0.2)
+        shards = json.loads(self.start("status", "--json", cluster).communicate()[0])["shards"]
+        shard = next(each["id"] for each in shards if not each["pinned"])
+        (self.folder / f"data/n1/shard-{shard}/fails-syncs").touch()
+        self.run_command("publish", "door", "--input=input", cluster, "--timeout=90s")
+        for news in (f"shard {shard} has halted", f"shard {shard}: its copy has moved to another node"):
+            self.assertTrue(any(news in line for line in nodes[1].stderr), news)
+        while (self.folder / f"data/n1/shard-{shard}/fails-syncs").exists():
+            time.sleep(0.05)
+        nodes[1].terminate()
+        self.finish(nodes[1])
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 // Preloaded into the program. It appends each sync, and each change of a name, to the file $SPY_NOTES as a
-// line with tabs: the thread, what it did, and the paths. With $SPY_FAILS_SYNCS, no sync succeeds.
+// line with tabs: the thread, what it did, and the paths. With $SPY_FAILS_SYNCS, no sync succeeds. Nor does
+// that of a file whose folder has one named `fails-syncs`.
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -32,7 +33,9 @@ int noted(long result, const std::string& deed) {
 
 int sync_by(long call, int descriptor) {
   const std::string deed = "sync\t" + path_of(descriptor).string();
-  if (std::getenv("SPY_FAILS_SYNCS") == nullptr) return noted(::syscall(call, descriptor), deed);
+  if (std::getenv("SPY_FAILS_SYNCS") == nullptr &&
+      !fs::exists(path_of(descriptor).replace_filename("fails-syncs")))
+    return noted(::syscall(call, descriptor), deed);
   errno = EIO;
   return -1;
 }

@@ -42,6 +42,16 @@ std::map<ShardId, std::uint32_t> Holdings::all() const {
   return copies_;
 }
 
+void Holdings::note_halt(ShardId shard) {
+  const std::lock_guard lock{mutex_};
+  if (copies_.contains(shard)) halted_.insert(shard);
+}
+
+std::set<ShardId> Holdings::halted() const {
+  const std::lock_guard lock{mutex_};
+  return halted_;
+}
+
 void Holdings::take(const ShardSpec& planned, std::uint32_t copy) {
   const std::lock_guard disk_lock{disk_mutex_};
   folder_.take_copy(planned, copy);
@@ -54,6 +64,7 @@ void Holdings::give_up(ShardId shard) {
   {
     const std::lock_guard lock{mutex_};
     copies_.erase(shard);
+    halted_.erase(shard);
   }
   folder_.give_up_copy(shard);
 }

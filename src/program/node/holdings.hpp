@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "folder/data_folder.hpp"
 
@@ -20,6 +21,9 @@ class Holdings {
 
   /// By shard: which of its copies this is.
   [[nodiscard]] std::map<ShardId, std::uint32_t> all() const;
+  /// That copy takes no further part, for as long as it is here.
+  void note_halt(ShardId shard);
+  [[nodiscard]] std::set<ShardId> halted() const;
   /// These two wait for the disk, and throw Error. The shard's logs are not open.
   void take(const ShardSpec& planned, std::uint32_t copy);
   void give_up(ShardId shard);
@@ -29,6 +33,7 @@ class Holdings {
   std::mutex disk_mutex_;
   mutable std::mutex mutex_;
   std::map<ShardId, std::uint32_t> copies_;
+  std::set<ShardId> halted_;
   std::map<ShardId, const ShardSpec*> specs_;
   std::map<ShardId, std::uint32_t> workers_;
 };

@@ -58,6 +58,7 @@ class Node final : Overseer {
   Node& operator=(const Node&) = delete;
   /// Returns the exit code, or nothing if the process is to start again.
   std::optional<int> run();
+  [[nodiscard]] bool has_failed() const { return failed_ || !holdings_.halted().empty(); }
   [[nodiscard]] int failure_code() const { return stopped_ ? failed_after_stop : 1; }
 
  private:
@@ -123,7 +124,6 @@ class Node final : Overseer {
 
   std::size_t ready_workers_ = 0;
   std::size_t running_workers_ = 0;
-  std::set<ShardId> halted_;
   std::uint64_t nodes_version_ = 0;  // That it has told of.
   bool leads_first_shard_ = false;
   bool corrected_ = false;
@@ -207,17 +207,17 @@ std::optional<int> Node::run() {
   if (const std::optional<std::string> port = drivers_->stuck_after(time_to_retire)) {
     // It may only be waiting for a quiet device, and after a stop nothing is lost by that.
     exit_without(fmt::format("the driver of {}, which is stuck", *port),
-                 stopped_ && !failed_ ? 0 : failure_code());
+                 stopped_ && !has_failed() ? 0 : failure_code());
   }
   // Our own coordinator may still be telling the other nodes to exit.
   if (coordinator_.valid() && coordinator_.wait_for(1s) == std::future_status::timeout)
     give_up_stop_.request_stop();
   if (!fail_safes_.stop_opening(time_to_retire / 2))
-    exit_without("a sink that is stuck in its open", finish_printing() && !failed_ ? 0 : failure_code());
+    exit_without("a sink that is stuck in its open", finish_printing() && !has_failed() ? 0 : failure_code());
   if (!black_box_.finish(time_to_quit / 2))
-    exit_without("the black box, which is stuck", failed_ ? failure_code() : 0);
+    exit_without("the black box, which is stuck", has_failed() ? failure_code() : 0);
   if (restarting_) return std::nullopt;
-  return failed_ ? failure_code() : 0;
+  return has_failed() ? failure_code() : 0;
 }
 
 void Node::open_shards() {
@@ -374,9 +374,9 @@ void Node::tick() {
   const bool recovered =
       std::ranges::all_of(workers_, [](auto& worker) { return worker.second.recovered(); });
   // Any other failure ends the process. A halted copy does not, and a boot must not wait for it for ever.
-  const bool serves = recovered && (!failed_ || !halted_.empty());
+  const bool serves = recovered && !failed_;
   service_.reach(serves ? ServiceManager::Stage::ready : ServiceManager::Stage::recovering);
-  service_.name_halted(halted_);
+  service_.name_halted(holdings_.halted());
   tell_counters();
   tell_of_correction();
   try {
@@ -453,9 +453,8 @@ void Node::coordinate_stop(Tag at, std::uint64_t number) {
 
 void Node::on_halted(ShardId shard, const std::string& reason) {
   spdlog::error("shard {} has halted on this node: {}", shard, reason);
-  failed_ = true;
-  halted_.insert(shard);
-  if (halted_.size() >= holdings_.all().size()) quit();
+  holdings_.note_halt(shard);
+  if (holdings_.halted().size() >= holdings_.all().size()) quit();
 }
 
 void Node::quit() {
@@ -483,7 +482,8 @@ void Node::worker_ready() {
   loop_.post([this] {
     if (++ready_workers_ <= workers_.size() || leaving_) return;
     spdlog::info("ready on {}:{} with copies of {} shards; the federation's ticket is {}", setup_.listen_host,
-                 self_.port, holdings_.all().size() - halted_.size(), to_ticket(setup_.folder.identity()));
+                 self_.port, holdings_.all().size() - holdings_.halted().size(),
+                 to_ticket(setup_.folder.identity()));
     tell(Ready{});
     if (meter_) meter_->ready();
   });

@@ -27,13 +27,15 @@ class ServiceManager {
   }
 
   void name_halted(const std::set<ShardId>& shards) {
-    if (stage_ != Stage::ready || std::exchange(named_, shards.size()) == shards.size()) return;
-    ::sd_notify(0, fmt::format("STATUS=Running, but halted in shard {}", fmt::join(shards, ", ")).c_str());
+    if (stage_ != Stage::ready || std::exchange(named_, shards) == shards) return;
+    ::sd_notify(0, fmt::format("STATUS=Running{}{}", shards.empty() ? "" : ", but halted in shard ",
+                               fmt::join(shards, ", "))
+                       .c_str());
   }
 
  private:
   Stage stage_ = Stage::opening;
-  std::size_t named_ = 0;
+  std::set<ShardId> named_;
 };
 
 }  // namespace tw::node
