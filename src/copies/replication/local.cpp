@@ -10,6 +10,8 @@ namespace tw::replication {
 namespace {
 
 constexpr std::size_t max_unsynced_bytes = 16 * mebibyte;
+/// Each copy asks for the ends of all logs, and a running one's moves on.
+constexpr std::size_t stamps_remembered = 32;
 
 void add_starts(std::vector<StartNumber>& to, std::span<const StartNumber> starts) {
   for (const StartNumber start : starts) {
@@ -79,11 +81,21 @@ std::optional<std::vector<EntryStamp>> Local::read_stamps(const StampPlaces& pla
   std::vector<EntryStamp> stamps;
   for (const Index index : places) {
     if (index < log_.first() || index > log_.last()) continue;
-    const std::optional<storage::Entry> entry = log_.read(index);
-    if (!entry) return std::nullopt;
-    stamps.push_back(stamp_of(*entry));
+    const std::optional<EntryStamp> stamp = read_stamp(index);
+    if (!stamp) return std::nullopt;
+    stamps.push_back(*stamp);
   }
   return stamps;
+}
+
+std::optional<EntryStamp> Local::read_stamp(Index index) {
+  for (const EntryStamp& stamp : stamps_read_) {
+    if (stamp.position.index == index) return stamp;
+  }
+  const std::optional<storage::Entry> entry = log_.read(index);
+  if (!entry) return std::nullopt;
+  if (stamps_read_.size() == stamps_remembered) stamps_read_.erase(stamps_read_.begin());
+  return stamps_read_.emplace_back(stamp_of(*entry));
 }
 
 void Local::append(storage::Entry entry) {
@@ -112,6 +124,7 @@ void Local::save(const storage::Ballot& ballot) {
 void Local::note_cut(Index kept) {
   awaits_only_places_ = false;
   unsynced_.drop_after(kept);
+  stamps_read_.clear();
   ++cuts_;
 }
 

@@ -141,6 +141,7 @@ class Local {
   };
 
   void save(const storage::Ballot& ballot);
+  std::optional<EntryStamp> read_stamp(Index index);
   void note_cut(Index kept);
   void save_with_starts(storage::Ballot ballot);
 
@@ -165,6 +166,7 @@ class Local {
   Patience patience_{settings_.election_timeout};
 
   CatchUpAllowance allowance_;
+  std::vector<EntryStamp> stamps_read_;  // Two large entries may never be in memory at once.
   Backlog unsynced_;
   std::uint64_t appended_bytes_ = 0;
   std::uint64_t cuts_ = 0;

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "replication/consensus.hpp"
+#include "replication/local.hpp"
 #include "storage/sim/sim_disk.hpp"
 #include "storage/sim/sim_runner.hpp"
 #include "tagwarden/codec.hpp"
@@ -91,6 +91,24 @@ TEST_F(RealLogs, EachDiskInTurnIsReplacedAndThenAllLosePower) {
     EXPECT_EQ(entry.term, term);
     EXPECT_EQ(from_bytes<Index>(*entry.payload), committed);
   }
+}
+
+TEST(Stamps, AreReadThoughTheirEntriesAreNeverInMemoryTogether) {
+  const storage::LogOptions options = storage::small_log_options();
+  storage::SimDisk disk;
+  storage::SimRunner runner;
+  storage::create_log(disk, 1);
+  const auto log = storage::open_log(disk, runner, options);
+  const auto large = std::make_shared<const Bytes>(options.read_ahead_bytes * options.read_ahead_windows, 0);
+  for (Index index = 1; index <= 20; ++index) log->append({.index = index, .term = 1, .payload = large});
+  Local local{{}, *log, {}, {}};
+  std::optional<std::vector<EntryStamp>> stamps;
+  for (int tries = 0; tries < 20 && !stamps; ++tries) {
+    runner.run_all();
+    log->poll();
+    stamps = local.read_stamps({15, 5, 10});
+  }
+  EXPECT_EQ(stamps, (std::vector<EntryStamp>{{{1, 15}}, {{1, 5}}, {{1, 10}}}));
 }
 
 }  // namespace
