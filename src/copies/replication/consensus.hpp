@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -91,6 +92,11 @@ struct Status {
   std::optional<Vacancy> vacancy{};  // As a leader sees it, once both other disks have it.
   std::optional<CopyId> heir{};      // As a leader sees it, if that one is warm.
   bool needs_all_copies = false;     // It is recovering, and a vouch would not spare it any.
+
+  /// As a leader sees it: two other copies are current.
+  [[nodiscard]] bool can_spare(CopyId copy) const {
+    return current_copies + std::ranges::count(behind, copy) == max_copies;
+  }
 };
 
 /// Agrees on one shard's log among its copies. It does no I/O and reads no clock; `now` is monotonic.
@@ -127,7 +133,7 @@ class Consensus {
   virtual void hear_of(const Places& /*places*/) {}
   /// Gives away the place of `Status::vacancy`. The owner of that holder is to start it on an empty log.
   virtual void name_holder(Holder /*holder*/) {}
-  /// For a leader whose followers are both current: vacates that one's place, and keeps it so for a moment.
+  /// For a leader that can spare that follower: vacates its place, and keeps it so for a moment.
   virtual void evict(CopyId /*copy*/) {}
 
   /// False unless leading, during a handover, and while too much waits for this copy's own disk.

@@ -35,6 +35,7 @@ void PeerCopy::begin_recovery() {
 
 void PeerCopy::finish_recovery() {
   invariant(is<Recovery>() && as<Recovery>().is_done(), "a copy votes only once it has recovered");
+  for (const CopyId peer : local_.peers()) missed_claim_[peer] = as<Recovery>().leaves_out(peer);
   role_.emplace<Voter>();
   if (disk_ != DiskState::vouched) disk_ = DiskState::used;  // Two empty disks may still need the vouch.
   local_.join();
@@ -144,6 +145,7 @@ void PeerCopy::receive(CopyId from, ByteView message, Duration now) {
     if (!std::holds_alternative<Report>(head)) return;
   } else if (start != nullptr && trusts_rosters() && is_named(from)) {
     learn_of_start(from, *start, std::nullopt);
+    if (*start != 0) missed_claim_[from] = false;
   }
   local_.heard(from, head);
   std::visit(Overloaded{[&](const Append& append) { on(from, append, message); },
@@ -165,8 +167,7 @@ void PeerCopy::hear_of(const Places& places) {
 }
 
 void PeerCopy::evict(CopyId copy) {
-  invariant(is_peer(copy) && status().current_copies == max_copies,
-            "only a leader that can spare a copy evicts it");
+  invariant(is_peer(copy) && status().can_spare(copy), "only a leader that can spare a copy evicts it");
   as<Leadership>().vacating().evict(copy);
   void_word_of(copy);
 }
@@ -196,10 +197,15 @@ void PeerCopy::void_word_of(CopyId copy) {
   if (leading()) as<Leadership>().on_restarted(copy);
 }
 
-void PeerCopy::on(CopyId /*from*/, const Superseded& superseded) {
+void PeerCopy::on(CopyId from, const Superseded& superseded) {
   if (is<Recovery>() || superseded.by < local_.start()) return;
   if (superseded.is_vacated || (is<AwaitingWitness>() && superseded.has_no_log)) return rejoin();
   if (superseded.by == local_.start()) return;
+  if (missed_claim_[from]) {
+    // That claim may have reached no other disk. If a rival made it, the third copy has it too, and says so.
+    rejoin();
+    return local_.save_in_roster(local_.settings().self, superseded.by);
+  }
   halt({.reason = "another process has taken this copy's place",
         .superseded = true,
         .by_earlier = superseded.started && *superseded.started < local_.settings().started});

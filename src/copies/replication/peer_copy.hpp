@@ -135,6 +135,7 @@ class PeerCopy final : public Consensus {
   Position intake_goal_;  // It outlasts the intake, since an election brings the log no further.
   std::array<Acquaintance, max_copies> acquaintances_;
   StartTimes started_;
+  std::array<bool, max_copies> missed_claim_{};  // That peer's place was vacant, and it has not joined since.
   bool ready_ = false;
   bool cold_ = false;
   bool successor_ = false;

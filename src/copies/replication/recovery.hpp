@@ -49,6 +49,8 @@ class Recovery {
 
   /// The copy may now vote and count toward commits.
   [[nodiscard]] bool is_done() const { return stage_ == Stage::joining && local_.log().settled(); }
+  /// Whether that peer is not asked to store the claim, since its place is vacant.
+  [[nodiscard]] bool leaves_out(CopyId peer) const { return std::ranges::count(needed_, peer) == 0; }
   /// Until it has, its own disk may be of another history.
   [[nodiscard]] bool has_claimed() const { return stage_ >= Stage::claiming; }
   [[nodiscard]] bool counts(CopyId copy) const {

@@ -228,6 +228,17 @@ TEST_F(Vacancies, UnlessTheOtherCopyRestartsTooForEitherDiskMayThenBeTheOldOne) 
   EXPECT_TRUE(commits());
 }
 
+TEST_F(Vacancies, AClaimThatOnlyTheDiskOfTheVacantPlaceHasHaltsNoCopy) {
+  lose_copy_2();
+  group.restart(1);
+  ASSERT_TRUE(commits());
+  // As if an earlier process of copy 1 had told only this disk of a claim, and lost it to a backup.
+  MemoryLog::Image disk = log(2).disk();
+  disk.ballot.roster[1] = log(1).ballot().roster[1] + 1;
+  group.restart(2, Origin::restarted, disk);
+  EXPECT_TRUE(becomes_healthy()) << detail(1);
+}
+
 TEST_F(Vacancies, NoPlaceIsVacantUntilTheFollowerHasClosedIt) {
   found();
   group.filter = [](CopyId, CopyId, const Message& message) {

@@ -15,6 +15,11 @@ std::vector<Move> moves_of(const client::Survey& survey, ShardId id) {
     if (std::ranges::count(shard.planned, shard.copies[copy].node) > 0) continue;
     const NodeId home = empty_homes.at(moves.size());
     std::string state = "and is to move to " + name_of(home);
+    for (const NodeId behind : leader != nullptr ? leader->status->behind : std::vector<NodeId>{}) {
+      if (behind != shard.copies[copy].node && behind < survey.nodes.size())
+        state = fmt::format("and is to move to {} once the copy on {} is current", name_of(home),
+                            name_of(behind));
+    }
     if (survey.nodes[home].failure) state = fmt::format("since {} is silent", name_of(home));
     if (leader != nullptr && leader->status->filling == home)
       state = fmt::format("until {} has been filled", name_of(home));

@@ -122,10 +122,9 @@ class RandomFaults {
   }
 
   void evict_at_times(std::optional<CopyId> leader) {
-    if (!leader || group_.member(*leader).paused || !one_in(400) ||
-        group_[*leader].status().current_copies < max_copies)
-      return;
-    if (const CopyId copy = any_copy(); copy != *leader && group_.member(copy).holder)
+    if (!leader || group_.member(*leader).paused || !one_in(400)) return;
+    if (const CopyId copy = any_copy();
+        copy != *leader && group_.member(copy).holder && group_[*leader].status().can_spare(copy))
       group_[*leader].evict(copy);
   }
 

@@ -12,7 +12,13 @@ constexpr std::uint64_t fill_portion_bytes = 256 << 10U;
 constexpr Duration between_fill_portions = 4ms;
 constexpr std::uint64_t most_growth_in_a_portion = 4 * fill_portion_bytes;
 constexpr Duration between_portions_once_level = 10ms;
+constexpr Duration longest_round_trip = 500ms;
 constexpr Duration fill_retry = 200ms;
+
+/// After that long a portion counts as lost. It allows for a line of 2 Mbit/s.
+Duration time_to_cross(std::uint64_t bytes) {
+  return std::chrono::seconds{std::min<std::uint64_t>(1 + bytes / fill_portion_bytes, 60)};
+}
 
 }  // namespace
 
@@ -21,8 +27,12 @@ void Filling::on_invitation(WorkerAddress from, const Invitation& invitation) {
   if (std::exchange(leader_, from) != from) ask_at_ = {};
 }
 
+void Filling::on_notice(const FillNotice& notice) { allowance_ = time_to_cross(notice.bytes); }
+
 void Filling::on_portion(FillPortion portion) {
   storage::Log& log = copy_.log;
+  invited_at_ = copy_.monotonic();
+  allowance_ = {};
   if (portion.asked_after != log.last()) return;
   const bool skips = portion.previous.index > log.last();
   if ((!skips && portion.previous != replication::end_of(log)) ||
@@ -48,7 +58,7 @@ Duration Filling::poll(Duration now) {
 }
 
 bool Filling::is_abandoned() const {
-  return copy_.monotonic() - invited_at_ > 2 * copy_.options.vacate_after;
+  return copy_.monotonic() - invited_at_ > 2 * copy_.options.vacate_after + allowance_;
 }
 
 // As at any start, a copy takes no part in the terms that its log already has.
@@ -60,14 +70,23 @@ void Filling::finish() {
 }
 
 void Filler::on_request(Index after, Index committed) {
-  wanted_after_ = after;
   asked_at_ = copy_.monotonic();
+  if (sent_ && after != sent_->after) {
+    round_trip_ = std::min(round_trip_.value_or(forever), asked_at_ - sent_->at);
+    sent_.reset();
+  }
+  // A request is repeated while its answer is on the way, to show that the new holder is alive.
+  if (!sent_ || asked_at_ - sent_->at >= sent_->patience) wanted_after_ = after;
   if (after < goal_) return;
   has_all_of_ = std::exchange(goal_set_at_, asked_at_);
   goal_ = committed;
 }
 
-bool Filler::is_level() const { return has_all_of_ && copy_.monotonic() - *has_all_of_ < fill_retry; }
+// What is known here of a busy log is between one and two round trips old.
+bool Filler::is_level() const {
+  const Duration round_trip = std::min(round_trip_.value_or(Duration{}), longest_round_trip);
+  return has_all_of_ && copy_.monotonic() - *has_all_of_ < fill_retry + 2 * round_trip;
+}
 
 bool Filler::is_heard() const { return copy_.monotonic() - asked_at_ < 3 * fill_retry; }
 
@@ -87,6 +106,11 @@ bool Filler::feed(Index committed) {
   portion.is_all = last == committed;
   if (portion.entries.empty() && !portion.is_all) return false;  // They are on their way from the disk.
   portion.first_kept = log.first();
+  if (bytes >= fill_portion_bytes) send_move(copy_.network, home_, copy_.spec.id, FillNotice{bytes});
+  if (last > *wanted_after_) {
+    sent_ = {*wanted_after_, copy_.monotonic(),
+             std::max(time_to_cross(bytes), sent_ ? 2 * sent_->patience : Duration{})};
+  }
   wanted_after_.reset();
   logged_bytes_ = copy_.counters.logged_bytes;
   copy_.counters.copy_bytes += bytes;

@@ -16,6 +16,7 @@ class Filling {
 
   /// That worker leads. One that has just taken over learns from the answer that the filling has begun.
   void on_invitation(WorkerAddress from, const Invitation& invitation);
+  void on_notice(const FillNotice& notice);
   /// Throws DecodeError.
   void on_portion(FillPortion portion);
   /// Returns when to call it again.
@@ -28,6 +29,7 @@ class Filling {
   const CopyContext& copy_;
   std::optional<WorkerAddress> leader_;
   Duration invited_at_ = copy_.monotonic();
+  Duration allowance_{};  // For the large portion that is on its way.
   Duration ask_at_{};
   Index before_last_portion_ = 0;
 };
@@ -49,11 +51,20 @@ class Filler {
   [[nodiscard]] bool is_level() const;
 
  private:
+  /// The last portion that had entries, until the new holder asks for others.
+  struct Sent {
+    Index after = 0;
+    Duration at{};
+    Duration patience{};
+  };
+
   const CopyContext& copy_;
   replication::CopyId filled_;
   WorkerAddress home_;
   std::optional<Index> wanted_after_;
-  Index goal_ = 0;  // What was committed at `goal_set_at_`.
+  std::optional<Sent> sent_;
+  std::optional<Duration> round_trip_;  // The least that a portion has taken.
+  Index goal_ = 0;                      // What was committed at `goal_set_at_`.
   std::optional<Duration> goal_set_at_;
   std::optional<Duration> has_all_of_;  // It has all that was committed then.
   Duration asked_at_{};

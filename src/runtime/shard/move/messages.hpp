@@ -52,7 +52,12 @@ struct FillPortion {
   Index first_kept = 0;  // In the leader's log.
 };
 
-using MoveMessage = std::variant<Whereabouts, Invitation, Offer, FillRequest, FillPortion>;
+/// Goes ahead of a large portion, behind which the invitations will wait.
+struct FillNotice {
+  std::uint64_t bytes = 0;
+};
+
+using MoveMessage = std::variant<Whereabouts, Invitation, Offer, FillRequest, FillPortion, FillNotice>;
 
 inline void send_move(Network& network, WorkerAddress to, ShardId shard, const MoveMessage& message) {
   network.send(to, to_other_copy(Envelope::Kind::move, shard, message), nullptr);

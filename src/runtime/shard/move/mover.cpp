@@ -49,7 +49,7 @@ std::optional<history::Move> Mover::inspect(Duration now, const replication::Sta
   }
   if (is_urgent(now)) return std::nullopt;
   if (status.vacancy) return fill(*status.vacancy, now);
-  if (status.current_copies == copy_.spec.copies.size()) send_home(now);
+  send_home(status, now);
   return std::nullopt;
 }
 
@@ -113,15 +113,15 @@ bool Mover::is_home_ready(CopyId copy, Duration now) const {
   return offer != offers_.end() && now - offer->second.since >= trial;
 }
 
-void Mover::send_home(Duration now) {
+void Mover::send_home(const replication::Status& status, Duration now) {
   if (std::ranges::is_permutation(copy_.spec.copies, copy_.sites.homes)) return;
   CopyId next = filler_ ? filler_->copy() : none;
   for (CopyId copy = 0; copy < copy_.spec.copies.size(); ++copy) {
-    if (!may_hold(copy, home_of(copy))) continue;
+    if (!status.can_spare(copy) || !may_hold(copy, home_of(copy))) continue;
     if (next == none && is_home_ready(copy, now)) next = copy;
     invite(home_of(copy), copy == next ? copy : none);
   }
-  if (!filler_ || !filler_->is_level()) return;
+  if (!filler_ || !filler_->is_level() || !status.can_spare(next)) return;
   steps_aside_ = next == copy_.options.copy;
   if (steps_aside_) return;
   consensus_.evict(next);

@@ -43,7 +43,7 @@ class Mover {
   [[nodiscard]] bool has_new_home(replication::CopyId copy) const;
   [[nodiscard]] bool is_home_ready(replication::CopyId copy, Duration now) const;
   std::optional<history::Move> fill(replication::Vacancy vacancy, Duration now);
-  void send_home(Duration now);
+  void send_home(const replication::Status& status, Duration now);
   void invite(WorkerAddress worker, replication::CopyId to_fill = none);
   history::Move move(replication::CopyId copy, WorkerAddress to, history::Move::Cause cause);
 

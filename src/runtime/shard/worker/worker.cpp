@@ -76,6 +76,9 @@ void Worker::on_move_frame(WorkerAddress from, ShardId shard, MoveMessage messag
                         [&](const FillRequest& request) {
                           if (own != nullptr) own->on_request(from, request);
                         },
+                        [&](const FillNotice& notice) {
+                          if (filling != nullptr) filling->on_notice(notice);
+                        },
                         [&](FillPortion& portion) {
                           if (filling != nullptr) filling->on_portion(std::move(portion));
                         }},

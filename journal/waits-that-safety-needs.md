@@ -1,0 +1,22 @@
+# Three waits that remain
+
+Each was found as a stall with nothing lost. In each, the disks that are up look exactly as they would in a history in which going on loses saved messages. What changed is that `status` advises only what works, and that the manual names them.
+
+## One crash as a copy changes hands
+
+A model testing the copies from outside killed a third node just as a copy moved: `copies5-one-crash-in-a-move-stops-shard`. From the closing of the place until both others have the new holder's claim, about 150 ms, the shard has two copies. It waits until the dead node is started or replaced. `status` advised a vouch too, which did nothing.
+
+| Option | Why not |
+|---|---|
+| Honour a vouch for the filled log | The dead node's disk has the vacancy. That is [the loss](bug-vouch-leaves-stale-vacancy.md) that a vouch used to cause. |
+| Keep the old holder's log until the new one has joined | It is shut out on both disks, and needs both to return, just as the new holder does. |
+| Hand the place over with no vacancy: the old holder stops, and gives its ballot and the end of its log to the new one | This could close the window, and was not built. It is a second way into a place, in which safety rests on the old holder's disk remembering that it has left. It needs a model of its own first. |
+
+## A start in a vacancy, and then a lost disk
+
+In `copies5-sound-log-refused-after-vacancy`, n0 restarted while n2's place was vacant, so only n1 knew that start. Then both lost power, and n1's disk was replaced. The log of n0 is refused until it is vouched for, as `status` says.
+A folder of n0 that was tried without n2 looks the same, and n2's log would then be the one with the saved messages. The manual had left this case out.
+
+## A backup with a claim that no other disk has
+
+In the known issue `backup-put-back-in-a-move`, one disk says that the dead node's place is vacant, the other that it was claimed, and both copies have restarted. Either may be the backup. A vouch for the sound one ends the wait, as `Vacancies.UnlessTheOtherCopyRestartsTooForEitherDiskMayThenBeTheOldOne` shows.
