@@ -4,7 +4,7 @@
 
 **Cause.** A copy left a live node only if all three were current, and lost its place only if it was silent. One whose disk is full is neither.
 
-**Fix.** A copy may leave once the two that stay are current. That is all that a vacancy has ever required. The random test now evicts copies that are behind, too.
+**Fix.** A copy may leave once the two that stay are current. That is all that a vacancy has ever required. The random test now evicts copies that are behind, too. It showed at once that such a copy's place may be closed already, which broke an invariant in our first version.
 
 **Test.** `RetiredNode.ItsDiskMayBeFull` failed before the fix.
 

@@ -19,7 +19,7 @@ That alone would have left two more ways to the same loss, and both now have a t
 We first tried the strict rule everywhere. With backups that never ran, the replacements by hand in 1,000 seeds rose from 7 to 30, an old host that took turns with its replacement was never refilled, and a vouch no longer ended the wait in a shard of two copies. The exception for a copy that runs mends the last two.
 We also tried to have a copy ignore marks until its log counts. A late mark is sometimes a sound log's only witness, so it is stored and only the answer waits.
 
-**Tests.** The three of `TwinBackups` failed before the fix. Two tests of `TriedBackups` expected a tried folder that is behind to be refilled while the other two restart. That is the very history of this bug seen from the other side, so they now expect a refusal that a replacement ends. Refilling is still tested, for a folder with no entry of its own and beside two copies that run.
+**Tests.** The three of `TwinBackups` failed before the fix. Two tests of `TriedBackups` and one on real nodes expected a tried folder that is behind to be refilled while the other two restart. That is the very history of this bug seen from the other side, so they now expect a refusal that a replacement ends. Refilling is still tested, for a folder with no entry of its own and beside two copies that run.
 
 **Elsewhere.** `change` calls the same `judge_log`, so it now names such a log as an obstacle. A log that is set aside holds nothing of its own, or has lost to copies that run, so a later refill may replace it.
 

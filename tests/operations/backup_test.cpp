@@ -67,12 +67,12 @@ subscriber.books.from = "ledger.balance"
     for (NodeId node = 0; node < copies_; ++node) run_node(node);
   }
 
-  void expect_a_refusal_that_a_refill_ends() {
+  void expect_a_refusal_that_a_refill_ends(std::int64_t last = 6) {
     nodes_[0]->await_text("no other disk knows the run that wrote the log of node");
     kill_node(0);
     fs::remove_all(folder_ / data / "node0/shard-0");
     run_node(0);
-    expect_the_real_charges(6);
+    expect_the_real_charges(last);
   }
 
   void expect_the_real_charges(std::int64_t last) {
@@ -103,7 +103,8 @@ TEST_F(TriedBackup, ThatRanWithADeadNodesIsRefused) {
   expect_a_refusal_that_a_refill_ends();
 }
 
-TEST_F(TriedBackup, ThatIsBehindIsSetAsideAndRefilled) {
+// It looks like the one sound folder beside two that were tried.
+TEST_F(TriedBackup, ThatIsBehindIsRefusedToo) {
   launch_one_shard(3);
   kill_nodes({0, 1, 2});
   back_up({});
@@ -111,9 +112,8 @@ TEST_F(TriedBackup, ThatIsBehindIsSetAsideAndRefilled) {
   std::int64_t last = 3;
   for (; last_term(data, 1) <= last_term("bench", 0); ++last) run_often({0, 1, 2}, last + 1, last + 1);
   restore_node_0();
-  nodes_[0]->await_text("no other disk knows the run that wrote its log. The log is set aside");
+  expect_a_refusal_that_a_refill_ends(last);
   await("every copy", [&] { return command({"status", "--copies"}).exit_code() == 0; });
-  expect_the_real_charges(last);
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ void Vacating::close(CopyId copy) {
 }
 
 void Vacating::evict(CopyId copy) {
-  close(copy);
+  if (!local_.is_closed(copy)) close(copy);
   kept_out_until_[copy] = local_.now() + local_.settings().vacate_after;
 }
 
