@@ -52,6 +52,26 @@ TEST_F(Seats, AHolderGetsItsLastMessageHoweverSoonTheNextComes) {
   }
 }
 
+TEST_F(Seats, ASubscriptionBeginsWhereItsSeatWasTakenThoughANodeIsLostMeanwhile) {
+  launch(3, terminal());
+  Client client = connect();
+  Rider rider{client, "near[1]", "AGV-1"};
+  rider.move(5);
+  const auto first_tag = [&](bool from_start) {
+    const auto sums = client.subscribe<Statement>(
+        {.ports = {"shift.so_far"}, .from_start = from_start, .seat = rider.seat});
+    rider.move(0);
+    return sums->next(long_enough).value().tag;
+  };
+  const Tag first = first_tag(true);
+  for (NodeId node = 0; node < 3; ++node) {
+    kill_node(node);
+    EXPECT_EQ(first_tag(false), first);
+    run_node(node);
+    await_health();
+  }
+}
+
 TEST_F(Seats, AHoldersTenuresFollowEachOtherThoughItsSeatsDiffer) {
   launch(1, terminal());
   Client client = connect();

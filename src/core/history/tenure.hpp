@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/ids.hpp"
 #include "tagwarden/presence.hpp"
 #include "tagwarden/time.hpp"
 
@@ -29,6 +30,9 @@ struct Tenure {
   std::string session;                   // Of a seat's port: the only one that may publish.
   Tag last_before{Time{-1}};             // Of a seat's federate: the last tag of the tenure before this one.
   std::vector<PastHolder> past_holders;  // Of a seat's first port: those of the replay window.
+  Index taken_from = 0;                  // Of a seat's port: where its holder's subscriptions begin.
+
+  static constexpr std::size_t format_4_fields = 9;
 
   /// A seat starts so.
   static Tenure never_held(std::uint32_t federate) {

@@ -63,11 +63,12 @@ Tag Seating::first_free_tag(const SeatMembers& seat) const {
 }
 
 const SeatMembers* Seating::take(std::span<const SeatMembers> pool, const std::string& holder,
-                                 const std::string& session, Duration replay_window) {
+                                 const std::string& session, Index from, Duration replay_window) {
   if (const SeatMembers* held = seat_held_by(state_, pool, holder)) {
     for (const std::uint32_t port : held->ports) {
       history::Tenure& tenure = state_.tenures.at(port);
-      tenure.session = session;
+      // The same session asks again if the answer was lost.
+      if (std::exchange(tenure.session, session) != session) tenure.taken_from = from;
       recorder_.note(tenure);
     }
     return held;
@@ -83,7 +84,7 @@ const SeatMembers* Seating::take(std::span<const SeatMembers> pool, const std::s
   const Time latest = std::max(recorder_.now(), Time{}) + longest_wait_for_seat;
   if (best == nullptr || first_free_tag(*best).time > latest) return nullptr;
   const Tag first = std::max(first_free_tag(*best), first_tag_for(state_, pool, holder));
-  sign_on(*best, {.first = first, .holder = holder, .session = session}, replay_window);
+  sign_on(*best, {.first = first, .holder = holder, .session = session, .taken_from = from}, replay_window);
   return best;
 }
 

@@ -20,8 +20,9 @@ class Seating {
 
   /// The holder's seat, which it is given if it has none. From now on only that session may publish to it.
   /// Null if no seat can begin soon. The seat remembers who has held it within `replay_window`.
+  /// The holder's subscriptions begin at the entry `from`.
   const SeatMembers* take(std::span<const SeatMembers> pool, const std::string& holder,
-                          const std::string& session, Duration replay_window);
+                          const std::string& session, Index from, Duration replay_window);
   /// Starts those spares at one tag, but for any that have begun.
   void put_in_use(std::vector<std::uint32_t> spares);
   /// Does nothing to a seat that is signed off.

@@ -91,7 +91,10 @@ class Survivor {
     heir_.floor = std::max(heir_.floor, saved_.floor);
     if (old_spec_.seat.has_value() == spec_.seat.has_value() && (spec_.seat || old_type_.kind == type_.kind))
       heir_.tenure = saved_.tenure;
-    if (heir_.tenure) heir_.tenure->federate = heir_.federate;
+    if (heir_.tenure) {
+      heir_.tenure->federate = heir_.federate;
+      heir_.tenure->taken_from = std::min<Index>(heir_.tenure->taken_from, 1);
+    }
     // Its last holder's state is of no more use.
     if ((spec_.seat || old_spec_.seat) && saved_.is_vacant() && type_.kind != abi::Kind::ingress) return;
     if (old_type_.kind == abi::Kind::ingress && type_.kind == abi::Kind::ingress) return carry_port();

@@ -62,6 +62,7 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
   const auto seat_of = [&](Channel channel) { return state_.pools.seat_of(state_.channels[channel].writer); };
   const SeatMembers* seat = request.ticket && !channels.empty() ? seat_of(channels.front()) : nullptr;
   Tag until = Tag::never();
+  Index taken_from = 0;  // Nobody can subscribe to a seat before it has taken it.
   if (request.ticket) {
     if (seat == nullptr || seat->ports.empty() ||
         std::ranges::count(channels, seat, seat_of) != std::ssize(channels))
@@ -71,10 +72,13 @@ void Subscriptions::subscribe(ClientId client, const protocol::Subscribe& reques
       return refuse_holder(client,
                            "that seat has had another holder, and no such tenure within the replay window");
     until = *next;
+    if (!request.cursor && request.start == protocol::Start::now)
+      taken_from = until == Tag::never() ? state_.tenures.at(seat->ports.front()).taken_from : 1;
   }
   place.cursor = request.cursor.value_or(place.cursor);
   place.seeking = durable == none && place.cursor == protocol::earliest_cursor;
   if (place.seeking) place.cursor = {trimmer_.holds_whole_window() ? parts_.log.first() : 1};
+  if (taken_from != 0) place = {.cursor = {std::max(taken_from, parts_.log.first())}, .seeking = true};
   Feed feed{.client = client,
             .reading = {std::move(channels), parts_.spec},
             .place = place,
