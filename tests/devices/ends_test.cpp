@@ -318,6 +318,12 @@ class Container : public Valves {
     run({"unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc"});
     return child_of(node().pid());
   }
+
+  static pid_t node_started_by(pid_t shell) {
+    const pid_t started = child_of(shell);
+    const pid_t child = child_of(started);
+    return read_text(fmt::format("/proc/{}/comm", child)) == "tagwarden\n" ? child : started;
+  }
 };
 
 TEST_F(Container, OutlastsItsNodeUntilTheDevicesAreStopped) {
@@ -329,10 +335,16 @@ TEST_F(Container, OutlastsItsNodeUntilTheDevicesAreStopped) {
 TEST_F(Container, WhoseFirstProcessIsAShellOutlastsItsNodeToo) {
   run({"unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c",
        "\"$@\"; exit $?", "sh"});
-  pid_t process = child_of(child_of(node().pid()));
-  if (const pid_t child = child_of(process); read_text(fmt::format("/proc/{}/comm", child)) == "tagwarden\n")
-    process = child;
-  ::kill(process, SIGABRT);
+  ::kill(node_started_by(child_of(node().pid())), SIGABRT);
+  EXPECT_EQ(left_running(), "");
+}
+
+TEST_F(Container, WithAnInitAboveAScriptOutlastsItsNodeToo) {
+  const std::string script = "\"$@\"; exit $?";
+  run({"unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c", script,
+       "init", "sh", "-c", script, "entrypoint"});
+  ::kill(node_started_by(child_of(child_of(node().pid()))), SIGKILL);
+  EXPECT_EQ(node().exit_code(), 128 + SIGKILL);
   EXPECT_EQ(left_running(), "");
 }
 

@@ -5,8 +5,11 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <cstring>
+#include <fstream>
 #include <thread>
 
 #include "base/error.hpp"
@@ -35,11 +38,42 @@ constexpr const char* started_variable = "TAGWARDEN_NODE_PROCESS";
 
 void mark_started() { ::setenv(started_variable, std::to_string(::getpid()).c_str(), 1); }
 
+bool has_own_process_ids() {
+  constexpr std::string_view of_the_host = "pid:[4026531836]";  // The kernel's PROC_PID_INIT_INO.
+  std::error_code unknown;
+  return std::filesystem::read_symlink("/proc/self/ns/pid", unknown) != of_the_host && !unknown;
+}
+
+/// Whether that process runs a script or a command, and can be expected to end soon after it.
+bool is_wrapper(pid_t process) {
+  static constexpr std::array wrappers{"sh",      "ash",  "dash",    "bash", "ksh",   "zsh",  "su",
+                                       "runuser", "sudo", "timeout", "time", "flock", "tini", "dumb-init"};
+  std::ifstream arguments{fmt::format("/proc/{}/cmdline", process)};
+  std::string program;
+  std::getline(arguments, program, '\0');
+  return std::ranges::count(wrappers, std::filesystem::path{program}.filename().string()) > 0;
+}
+
+pid_t parent_of(pid_t process) {
+  std::ifstream status{fmt::format("/proc/{}/status", process)};
+  for (std::string word; status >> word && word != "PPid:";) continue;
+  pid_t parent = 0;
+  status >> parent;
+  return parent;
+}
+
+/// The parent, or in a container the nearest ancestor that is no mere wrapper.
+pid_t starter() {
+  pid_t process = ::getppid();
+  while (process > 1 && has_own_process_ids() && is_wrapper(process)) process = parent_of(process);
+  return process;
+}
+
 /// A shell or an init ends with its child, and a supervisor does not.
 bool container_ends_with_it(bool supervised) {
   const char* started = std::getenv(started_variable);
   if (started != nullptr && started == std::to_string(::getpid())) return false;
-  return ::getpid() == 1 || (::getppid() == 1 && !supervised);
+  return ::getpid() == 1 || (!supervised && starter() == 1);
 }
 
 }  // namespace
