@@ -26,12 +26,14 @@ std::size_t occurrences(const std::string& text, const std::string& part) {
 
 class OneShard : public ProcessTest {
  protected:
-  void write(const std::string& module, const Case& mischief, const std::string& limit = "400ms") const {
-    const std::string failing =
-        fmt::format(R"(params = {{ how = "{}", where = "{}" }})", mischief.how, mischief.where);
+  void write(const std::string& module, const Case& mischief, const std::string& limit = "400ms",
+             const Case& other = {}) const {
+    const auto params_for = [](const Case& deed) {
+      return fmt::format(R"(params = {{ how = "{}", where = "{}" }})", deed.how, deed.where);
+    };
     const bool sink = mischief.where == "sink";
-    std::ofstream{folder_ / "counting.toml"}
-        << fmt::format(R"(
+    std::ofstream{folder_ / "counting.toml"} << fmt::format(
+        R"(
 module = "{0}"
 federate.counter.type = "Counter"
 federate.gossip.type = "Counter"
@@ -53,7 +55,7 @@ type = "Printer"
 time_limit = "{1}"
 {3}
 )",
-                       module, limit, sink ? "" : failing, sink ? failing : "");
+        module, limit, params_for(sink ? other : mischief), params_for(sink ? mischief : other));
   }
 
   Program& up(int nodes, Arguments options = {}) {
@@ -75,6 +77,13 @@ time_limit = "{1}"
   static void expect_clean_stop(Program& run) {
     run.signal(SIGINT);
     EXPECT_EQ(run.exit_code(), 0);
+  }
+
+  static void expect_only_quarantine(Program& run, const std::string& culprit, const std::string& reason) {
+    run.await_text(culprit + " is quarantined");
+    EXPECT_THAT(run.err(), testing::ContainsRegex(culprit + " is quarantined[^\n]*" + reason));
+    await_beats(run);
+    EXPECT_EQ(occurrences(run.err(), " is quarantined"), occurrences(run.err(), culprit + " is quarantined"));
   }
 
   void release(const std::string& culprit) {
@@ -166,7 +175,8 @@ INSTANTIATE_TEST_SUITE_P(
                         Case{"segfault", "load", "bad address"}, Case{"abort", "start", "aborted"},
                         Case{"block", "start", "blocked for longer"},
                         Case{"block", "constructor", "blocked for longer"},
-                        Case{"segfault", "sink", "bad address"}, Case{"spin", "sink", "ran for longer"}),
+                        Case{"pool", "reaction", "aborted"}, Case{"segfault", "sink", "bad address"},
+                        Case{"spin", "sink", "ran for longer"}),
         testing::Values(1, 3)),
     [](const auto& info) {
       const Case& mischief = std::get<Case>(info.param);
@@ -186,6 +196,62 @@ TEST_F(OneShard, ACrashCostsOnlyTheCopyThatRanIt) {
   });
   await("a second crash", [&] { return occurrences(run.err(), "adder was stopped") >= 2; });
   await_beats(run);
+}
+
+using LostThread = OneShard;
+
+TEST_F(LostThread, ConvictsTheCallThatStartedItAndWaitsForIt) {
+  write(MISBEHAVING_MODULE, {"async", "reaction"}, "5s");
+  Program& run = up(3);
+  expect_only_quarantine(run, "adder", "bad address");
+}
+
+TEST_F(LostThread, ConvictsASinkWhoseThreadThrows) {
+  write(MISBEHAVING_MODULE, {"thread", "sink"}, "5s");
+  expect_only_quarantine(up(1), "printer", "aborted");
+}
+
+TEST_F(LostThread, OfAPoolConvictsWhoWaitsAndNotWhoStartedIt) {
+  write(MISBEHAVING_MODULE, {"pool", "sink"}, "1s", {"start_pool", "constructor"});
+  expect_only_quarantine(up(1), "printer", "aborted");
+}
+
+TEST_F(LostThread, ThatTheModuleStartedAsItLoadedConvictsWhoWaits) {
+  std::ofstream{folder_ / "early_pool"} << '!';
+  write(MISBEHAVING_MODULE, {"pool", "reaction"}, "1s");
+  expect_only_quarantine(up(1), "adder", "aborted");
+}
+
+TEST_F(LostThread, DoesNotConvictASlowCallThatIsUnderWay) {
+  std::ofstream{folder_ / "ready"} << '!';
+  write(MISBEHAVING_MODULE, {"witness", "sink"}, "forever", {"background", "constructor"});
+  Program& run = up(1);
+  run.await_text("a thread that adder started was stopped at ");
+  await("the restart", [&] { return occurrences(run.err(), "ready on") > 1; });
+  await_sums();
+  EXPECT_THAT(run.err(), Not(HasSubstr("quarantined")));
+}
+
+TEST_F(LostThread, ThatNobodyWaitsForConvictsItsStarterTheThirdTime) {
+  write(MISBEHAVING_MODULE, {"background", "constructor"}, "forever");
+  Program& run = up(1);
+  for (std::size_t crashes = 0; crashes < 3; ++crashes) {
+    await("the node", [&] { return occurrences(run.err(), "ready on") > crashes; });
+    await_sums();
+    EXPECT_THAT(run.err(), Not(HasSubstr("quarantined")));
+    std::ofstream{folder_ / "strike"} << '!';
+  }
+  expect_only_quarantine(run, "adder", "aborted");
+}
+
+TEST_F(OneShard, ACallThatIsAboutToTakeAllMemoryIsConvicted) {
+  write(MISBEHAVING_MODULE, {"hoard", "reaction"}, "forever");
+  expect_only_quarantine(up(1), "adder", "memory");
+}
+
+TEST_F(OneShard, MemoryThatAFederatesOwnThreadTakesCountsToo) {
+  write(MISBEHAVING_MODULE, {"hoard_aside", "reaction"}, "forever");
+  expect_only_quarantine(up(1), "adder", "memory");
 }
 
 class StrayWrite : public OneShard, public testing::WithParamInterface<int> {};

@@ -232,9 +232,20 @@ TEST_P(LostThreadOfASink, EndsTheNodeWhoseDevicesAreStopped) {
   expect_both_stopped();
 }
 
-// A sanitizer would report an overflow that ends the process.
-INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfASink,
-                         testing::Values("throws", "crashes", "exits", "kills", "reports_late"));
+INSTANTIATE_TEST_SUITE_P(Pumps, LostThreadOfASink, testing::Values("kills", "reports_late"));
+
+using TrappedThreadOfASink = LostThread;
+
+TEST_P(TrappedThreadOfASink, IsNamedAndTheNodeStopsItsDevicesAndRestarts) {
+  lose_listener_of("a");
+  node().await_text("a thread that a started was stopped at ");
+  await("the driver's next run", [&] { return node().out().ends_with("stopped\ngauge runs\n"); });
+  expect_both_stopped();
+  order("b", 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Pumps, TrappedThreadOfASink,
+                         testing::Values("throws", "crashes", "exits", "overflows"));
 
 class PumpsWithARuntime : public Pumps {
  protected:

@@ -11,6 +11,7 @@
 #include "base/error.hpp"
 #include "base/facts.hpp"
 #include "base/installation.hpp"
+#include "base/loading.hpp"
 #include "module/beside.hpp"
 #include "module/detach.hpp"
 #include "module/whole.hpp"
@@ -49,6 +50,7 @@ class LoadedType final : public abi::Type, public FactSource {
 };
 
 void ask(const fs::path& module, const std::function<void()>& question) {
+  const Loading loading;
   try {
     question();
   } catch (const std::exception& error) {
@@ -97,6 +99,7 @@ Source python_source(const fs::path& path) {
 void* open_library(const fs::path& path) {
   const std::string name = path.string();
   require_whole(path);
+  const Loading loading;
   int error = 0;
   detach_error = &error;
   threads_before_load = count_threads();

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -33,14 +34,6 @@ storage::Descriptor open_to_read(const char* path) {
   return storage::Descriptor{::open(path, O_RDONLY | O_CLOEXEC)};
 }
 
-/// Whether the thread sleeps of its own accord. One that waits for a processor or for a page does not.
-bool is_asleep(const storage::Descriptor& stat) {
-  std::array<char, 64> start{};
-  const ssize_t size = ::pread(stat.get(), start.data(), start.size(), 0);
-  const std::string_view text{start.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))};
-  return text.find(") S ") != std::string_view::npos;
-}
-
 /// Whether the thread sleeps on the GIL, or has just woken, as such a thread does every 5 ms.
 bool awaits_turn(const storage::Descriptor& system_call, const InterpreterLock& gil) {
   std::array<char, 64> start{};
@@ -53,14 +46,15 @@ bool awaits_turn(const storage::Descriptor& system_call, const InterpreterLock& 
 
 }  // namespace
 
-Containment::Guard::Guard(Containment& owner, bool beside_python) : owner_(owner), trap_(owner.legacy_) {
+Containment::Guard::Guard(Containment& owner, bool beside_python, std::function<void()> wake)
+    : owner_(owner), trap_(owner.legacy_), party_(trap_, stat_) {
   clockid_t cpu_clock{};
   ::pthread_getcpuclockid(::pthread_self(), &cpu_clock);
   const void* const in_python = beside_python && owner.gil_ != nullptr ? owner.gil_->enrol() : nullptr;
   const std::lock_guard lock{owner.mutex_};
   watch_ = owner.watches_.insert(
       owner.watches_.end(),
-      {trap_, order::sleep_in_calls, cpu_clock, open_to_read("/proc/thread-self/stat"), in_python,
+      {trap_, party_, std::move(wake), order::sleep_in_calls, cpu_clock, stat_, in_python,
        in_python != nullptr ? open_to_read("/proc/thread-self/syscall") : storage::Descriptor{-1}});
 }
 
@@ -107,25 +101,50 @@ Duration Containment::own_share(const Watch& watch, Duration sleep) const {
   return awaits_turn(watch.system_call, *gil_) ? sleep / turn_discount : sleep;
 }
 
+Appetite::Reading Containment::read_memory(const Watch& watch) const {
+  rusage process{};
+  ::getrusage(RUSAGE_SELF, &process);
+  return {memory_.held(), process.ru_minflt,
+          watch.stat.page_faults() + page_faults_of_helpers(order::Calls::federate_of(watch.call))};
+}
+
 bool Containment::look_at(Watch& watch) {
+  // This may allocate. If it gets stuck, the thread that was lost restarts the process.
+  if (watch.wake && watch.party.has_loss()) watch.wake();
   const std::uint64_t call = watch.trap.current_call();
   if (call == 0) {
-    watch.stuck = watch.trap.has_verdicts() && is_asleep(watch.stat) ? watch.stuck + tick : Duration{};
+    watch.stuck = watch.trap.has_verdicts() && watch.stat.is_asleep() ? watch.stuck + tick : Duration{};
     return watch.stuck <= longest_stuck;
   }
   const Duration cpu_time = os::read_clock(watch.cpu_clock);
   const Duration used = cpu_time - std::exchange(watch.cpu_time, cpu_time);
-  const bool asleep = is_asleep(watch.stat);
+  const bool asleep = watch.stat.is_asleep();
   // From the last look to the next.
   if (asleep && watch.trap.current_call() == call) watch.sleep_in_calls += (2 * tick).count();
   if (std::exchange(watch.call, call) != call) {
     watch.running = watch.blocked = {};
+    watch.appetite = Appetite{read_memory(watch)};
     return true;
   }
   const Duration running = std::min(used, tick);
   watch.running += running;
   if (asleep) watch.blocked += own_share(watch, tick - running);
 
+  watch.appetite.note(read_memory(watch));
+  if (watch.appetite.is_growing()) {
+    const std::int64_t room = memory_.room();
+    // What an abandoned call took is not given back, so this one is not to blame for the lack.
+    if (legacy_.tainted() && watch.appetite.would_exhaust(room)) return false;
+    if (watch.appetite.runs_away_with(room)) {
+      watch.trap.interrupt(call, Offence::hoarded, asleep);
+      // Only a restart stops threads of the federate's own.
+      return !legacy_.tainted() || page_faults_of_helpers(order::Calls::federate_of(call)) == 0;
+    }
+  }
+  if (is_inquest_open()) {
+    if (watch.running + watch.blocked > time_limit(call)) watch.party.note_overdue(call);
+    return true;
+  }
   // This call may be waiting for a lock that an abandoned one holds, and then it is not to blame.
   if (legacy_.tainted() && watch.blocked > std::min(longest_stuck, time_limit(call) / 2)) return false;
   if (watch.running + watch.blocked <= time_limit(call)) return true;

@@ -6,6 +6,7 @@
 // restarts.
 
 #include <condition_variable>
+#include <functional>
 #include <list>
 #include <map>
 #include <mutex>
@@ -13,14 +14,17 @@
 #include <thread>
 
 #include "base/python_hooks.hpp"
+#include "containment/appetite.hpp"
+#include "containment/inquest.hpp"
 #include "containment/legacy.hpp"
+#include "containment/memory_gauge.hpp"
 #include "containment/trap.hpp"
 #include "model/shard_spec.hpp"
 
 namespace tw::containment {
 
-/// Traps crashes on guarded threads, and runs a watchdog that ends their overlong calls. One for each
-/// process.
+/// Traps crashes on guarded threads, and runs a watchdog that ends their calls if they take too much time or
+/// memory. One for each process.
 class Containment {
   struct Watch;
 
@@ -29,8 +33,8 @@ class Containment {
   class Guard {
    public:
     /// With `beside_python`, time for which another thread keeps the GIL is not held against its calls into
-    /// Python, and its waits for a turn count for little.
-    explicit Guard(Containment& owner, bool beside_python = false);
+    /// Python, and its waits for a turn count for little. `wake` is called while `Party::take_loss` has news.
+    explicit Guard(Containment& owner, bool beside_python = false, std::function<void()> wake = {});
     ~Guard();
     Guard(const Guard&) = delete;
     Guard& operator=(const Guard&) = delete;
@@ -41,6 +45,8 @@ class Containment {
    private:
     Containment& owner_;
     Trap trap_;
+    ThreadStat stat_;
+    Party party_;
     std::list<Watch>::iterator watch_;
   };
 
@@ -57,9 +63,11 @@ class Containment {
  private:
   struct Watch {
     Trap& trap;
+    Party& party;
+    std::function<void()> wake;
     std::atomic<Duration::rep>& sleep_in_calls;
     clockid_t cpu_clock{};
-    storage::Descriptor stat;
+    const ThreadStat& stat;
     // These two only if it is beside Python.
     const void* in_python = nullptr;
     storage::Descriptor system_call;
@@ -68,11 +76,13 @@ class Containment {
     Duration running{};
     Duration blocked{};
     Duration stuck{};
+    Appetite appetite;
   };
 
   void keep_watch(const std::stop_token& stop);
   /// Returns false if only a restart can free the thread.
   bool look_at(Watch& watch);
+  [[nodiscard]] Appetite::Reading read_memory(const Watch& watch) const;
   /// How much of that time counts against a call whose thread is asleep.
   [[nodiscard]] Duration own_share(const Watch& watch, Duration sleep) const;
   [[nodiscard]] Duration time_limit(std::uint64_t call) const {
@@ -81,6 +91,7 @@ class Containment {
 
   Legacy& legacy_;
   InterpreterLock* gil_;
+  MemoryGauge memory_;
   std::map<FederateId, Duration> time_limits_;
   std::set<FederateId> in_python_;
   std::atomic<bool> heard_ = false;

@@ -33,15 +33,21 @@ enum class Kind : std::uint32_t {
   started,
   replaced,
   in_terminal,
-  dated
+  dated,
+  suspected
 };
+
+template <class Record, class Visit>
+void read_each(int file, Visit visit) {
+  Record record;
+  for (off_t at = 0; ::pread(file, &record, sizeof record, at) == sizeof record; at += sizeof record)
+    visit(record);
+}
 
 template <class Record>
 std::vector<Record> read_all(int file) {
   std::vector<Record> records;
-  for (Record record; ::pread(file, &record, sizeof record,
-                              static_cast<off_t>(records.size() * sizeof record)) == sizeof record;)
-    records.push_back(record);
+  read_each<Record>(file, [&](const Record& record) { records.push_back(record); });
   return records;
 }
 
@@ -194,6 +200,21 @@ std::uint32_t Legacy::driver_crashes(FederateId port) const {
   for (const Record& record : read_all<Record>(file_.get())) {
     if (record.kind == Kind::driver_crashes && record.subject == port) count = record.detail;
   }
+  return count;
+}
+
+std::uint32_t Legacy::suspect(FederateId federate, bool afresh) {
+  tainted_ = true;
+  std::uint32_t latest = 0;
+  std::uint32_t inherited = 0;
+  read_each<Record>(file_.get(), [&](const Record& record) {
+    if (record.kind == Kind::replaced) inherited = latest;
+    if (record.subject != federate) return;
+    if (record.kind == Kind::suspected) latest = record.detail;
+    if (record.kind == Kind::pardoned) latest = inherited = 0;
+  });
+  const std::uint32_t count = afresh ? 1 : inherited + 1;
+  append({Kind::suspected, federate, count});
   return count;
 }
 

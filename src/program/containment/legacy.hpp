@@ -32,7 +32,8 @@ struct KeptLog {
 /// What a node hands down when it restarts itself. It is kept in a nameless file that the next process
 /// inherits, so it needs no disk, and a start by an operator gives every federate a fresh chance.
 ///
-/// Any thread may call it. `convict` and `restart` are safe in a signal handler, and with a broken heap.
+/// Any thread may call it. `convict`, `suspect` and `restart` are safe in a signal handler, and with a broken
+/// heap.
 class Legacy {
  public:
   /// Takes over from the process that this one replaced, if any. `status_fd` is handed down too.
@@ -52,6 +53,9 @@ class Legacy {
   /// How many processes in a row that port's driver has soon crashed in.
   void set_driver_crashes(FederateId port, std::uint32_t count);
   [[nodiscard]] std::uint32_t driver_crashes(FederateId port) const;
+  /// A thread has crashed that may have worked for that federate. Returns in how many processes that has been
+  /// so, since it was last pardoned or counted `afresh`.
+  std::uint32_t suspect(FederateId federate, bool afresh);
   /// A call or a thread has been abandoned in this very process.
   void taint() { tainted_ = true; }
   [[nodiscard]] bool tainted() const { return tainted_; }

@@ -35,10 +35,12 @@ struct Start {
 };
 
 std::atomic<bool> following = false;
+std::atomic<std::shared_ptr<Guardian> (*)()> guardian_chooser = nullptr;
 constinit thread_local Guardian* guardian_of_thread = nullptr;
 constinit thread_local Lineage* own_lineage = nullptr;
 
 Lineage::~Lineage() {
+  if (guardian_of_thread != nullptr) guardian_of_thread->end_thread();
   guardian_of_thread = nullptr;
   own_lineage = nullptr;
 }
@@ -72,6 +74,7 @@ void* begin_thread(void* given) {
   if (Guardian* const guardian = start->guardian.get()) {
     appoint(std::move(start->guardian));
     guardian_of_thread = guardian;
+    guardian->gain_thread();
   }
   start.reset();
   make_for_this_thread<SignalStack>();
@@ -79,12 +82,21 @@ void* begin_thread(void* given) {
   return routine(argument);
 }
 
+std::shared_ptr<Guardian> guardian_for_offspring() {
+  const auto choose = guardian_chooser.load();
+  if (std::shared_ptr<Guardian> chosen = choose != nullptr ? choose() : nullptr) return chosen;
+  return own_lineage != nullptr ? own_lineage->for_offspring : nullptr;
+}
+
 int create_thread(pthread_t* thread, const pthread_attr_t* attributes, Routine routine, void* argument) {
   static const auto create = std::bit_cast<decltype(&create_thread)>(::dlsym(RTLD_NEXT, "pthread_create"));
   if (!following) return create(thread, attributes, routine, argument);
-  auto* const start = new (std::nothrow)
-      Start{routine, argument, own_lineage != nullptr ? own_lineage->for_offspring : nullptr};
-  if (start == nullptr) return EAGAIN;
+  Start* start = nullptr;
+  try {
+    start = new Start{routine, argument, guardian_for_offspring()};
+  } catch (const std::bad_alloc&) {
+    return EAGAIN;
+  }
   const int error = create(thread, attributes, begin_thread, start);
   if (error != 0) delete start;
   return error;
@@ -120,6 +132,8 @@ void appoint(std::shared_ptr<Guardian> guardian) {
   if (own_lineage == nullptr) own_lineage = &make_for_this_thread<Lineage>();
   own_lineage->for_offspring = std::move(guardian);
 }
+
+void choose_guardians_by(std::shared_ptr<Guardian> (*choose)()) { guardian_chooser = choose; }
 
 Guardian* own_guardian() { return guardian_of_thread; }
 

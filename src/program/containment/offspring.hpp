@@ -12,7 +12,11 @@ namespace tw::containment {
 class Guardian {
  public:
   virtual ~Guardian() = default;
-  /// Is called on a thread that has failed, and will never go on. It must be safe in a signal handler.
+  // These two are called on each thread, as it begins and as it ends in good order.
+  virtual void gain_thread() {}
+  virtual void end_thread() {}
+  /// Is called on a thread that has failed, and will never go on. It must be safe in a signal handler. The
+  /// process ends unless this taints the legacy.
   virtual void lose_thread(Offence offence, const void* place) = 0;
 };
 
@@ -22,6 +26,9 @@ void follow_new_threads();
 
 /// For the threads that the calling one starts from now on, and for theirs.
 void appoint(std::shared_ptr<Guardian> guardian);
+
+/// `choose` is called on each thread that starts another. Unless it returns null, it overrules `appoint`.
+void choose_guardians_by(std::shared_ptr<Guardian> (*choose)());
 
 /// That of the calling thread, or null. It is safe in a signal handler.
 Guardian* own_guardian();

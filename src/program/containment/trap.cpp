@@ -8,6 +8,7 @@
 #include <bit>
 #include <thread>
 
+#include "containment/inquest.hpp"
 #include "containment/offspring.hpp"
 
 namespace tw::containment {
@@ -41,9 +42,9 @@ const void* place_of(const ucontext_t& context) {
 }
 
 /// A jump out of a handler does not put the signal mask back.
-void spring_from_handler(Offence offence, const ucontext_t& context) {
+void spring_from_handler(Offence offence, const ucontext_t& context, const void* place = nullptr) {
   ::pthread_sigmask(SIG_SETMASK, &context.uc_sigmask, nullptr);
-  Trap::spring(offence, place_of(context));
+  Trap::spring(offence, place != nullptr ? place : place_of(context));
 }
 
 Offence offence_of(int signal) {
@@ -63,8 +64,9 @@ void abandon_thread(Offence offence, const void* place) {
   Guardian* const guardian = own_guardian();
   if (guardian == nullptr || guarded_process != ::getpid()) return;
   order::memory_suspect = true;
-  process_legacy->taint();
+  if (process_interpreter != nullptr) process_interpreter->abandon("");  // It may hold the GIL.
   guardian->lose_thread(offence, place);
+  if (!process_legacy->tainted()) return;
   std::this_thread::sleep_for(longest_restart);
   process_legacy->restart();
 }
@@ -151,12 +153,14 @@ void heed_exit(const void* caller) {
 void Trap::prepare() {
   [[gnu::used]] static const auto* const main_threads = new SignalStack;  // It is never freed.
   follow_new_threads();
+  prepare_inquests();
   for (const int signal : crash_signals) handlers_before_modules.at(signal) = handler_of(signal);
 }
 
 void Trap::install(Legacy& legacy, abi::Interpreter* interpreter) {
   process_interpreter = interpreter;
   process_legacy = &legacy;
+  allow_inquests(legacy);
   guarded_process = ::getpid();
   ::_dl_find_object(::dlsym(RTLD_DEFAULT, "malloc"), &allocator);
   for (const int signal : crash_signals) handle(signal, on_crash);
@@ -180,6 +184,7 @@ void Trap::spring(Offence offence, const void* place) {
   Trap* trap = own_trap;
   // A child that the module has forked has a copy of the trap.
   if (trap == nullptr || trap->current_call() == 0 || trap->process_ != ::getpid()) return;
+  trap->legacy_.taint();  // Before the call is seen to end, or an inquest would take it for sound.
   const Verdict verdict{order::Calls::federate_of(trap->calls_.current.exchange(0)),
                         offence,
                         place,
@@ -216,14 +221,15 @@ void Trap::on_interrupt(int /*signal*/, siginfo_t* /*info*/, void* context) {
   const ucontext_t& interrupted = *static_cast<ucontext_t*>(context);
   const void* place = place_of(interrupted);
   const bool risky = place >= allocator.dlfo_map_start && place < allocator.dlfo_map_end;
-  if (!risky || trap->wherever_) spring_from_handler(trap->doomed_for_, interrupted);
+  if (!risky || trap->wherever_) spring_from_handler(trap->doomed_for_, interrupted, trap->doomed_at_);
 }
 
 void Trap::interrupt_python(std::uint64_t call) {
   process_interpreter->interrupt(thread_, calls_.current, call);
 }
 
-void Trap::interrupt(std::uint64_t call, Offence offence, bool asleep) {
+void Trap::interrupt(std::uint64_t call, Offence offence, bool asleep, const void* place) {
+  doomed_at_ = place;
   doomed_for_ = offence;
   for (int tries = 0; tries <= careful_tries && current_call() == call; ++tries) {
     wherever_ = asleep || tries == careful_tries;

@@ -35,8 +35,8 @@ class Trap {
   [[nodiscard]] std::uint64_t current_call() const { return calls_.current.load(std::memory_order_relaxed); }
   [[nodiscard]] bool has_verdicts() const { return untaken_ > 0; }
   /// Abandons that call, if it is still going on. Unless the thread is `asleep`, this tries for a while to
-  /// catch it outside the allocator.
-  void interrupt(std::uint64_t call, Offence offence, bool asleep);
+  /// catch it outside the allocator. `place` is given if the offence was on another thread.
+  void interrupt(std::uint64_t call, Offence offence, bool asleep, const void* place = nullptr);
   /// Asks a call into Python to end by an exception, which leaves the process sound.
   void interrupt_python(std::uint64_t call);
 
@@ -53,6 +53,7 @@ class Trap {
   std::atomic<std::size_t> untaken_ = 0;
   std::atomic<std::uint64_t> doomed_call_ = 0;
   std::atomic<Offence> doomed_for_ = Offence::spun;
+  std::atomic<const void*> doomed_at_ = nullptr;
   std::atomic<bool> wherever_ = false;
 };
 

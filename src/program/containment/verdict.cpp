@@ -21,6 +21,8 @@ const char* describe(Offence offence) {
       return "it ran for longer than its time_limit";
     case Offence::blocked:
       return "it was blocked for longer than its time_limit";
+    case Offence::hoarded:
+      return "it was about to take all of the node's memory";
   }
   return "it failed";
 }

@@ -10,7 +10,7 @@
 
 namespace tw::containment {
 
-enum class Offence : std::uint8_t { bad_access, bad_instruction, aborted, exited, spun, blocked };
+enum class Offence : std::uint8_t { bad_access, bad_instruction, aborted, exited, spun, blocked, hoarded };
 
 /// Why a call into the module was abandoned.
 struct Verdict {

@@ -19,6 +19,7 @@ const FederateSpec* find_in(const ShardSpec& shard, FederateId id) {
 void CrashSeries::note(const ShardSpec& shard, const FederateSpec& federate, const Verdict& verdict) {
   // Each hang takes its whole time limit, wherever it is found.
   if (verdict.offence == Offence::spun || verdict.offence == Offence::blocked) return;
+  if (verdict.offence == Offence::hoarded) return;  // No memory is left for a trial.
   if (shard.types[federate.type].kind != abi::Kind::federate || series_.contains(shard.id)) return;
   const auto is_alike = [&](const Verdict& earlier) {
     const FederateSpec* other = find_in(shard, earlier.federate);

@@ -60,6 +60,7 @@ class Drivers::Record final : public containment::Guardian {
   }
 
   void lose_thread(containment::Offence offence, const void* place) override {
+    legacy_.taint();
     if (has_lost_thread_.exchange(true)) return;
     count_crash();
     loss_ = {port_, offence, place};

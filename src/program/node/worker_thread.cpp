@@ -170,7 +170,7 @@ void WorkerThread::run() {
   ::pthread_setname_np(::pthread_self(), fmt::format("worker {}", self_.worker).c_str());
   os::keep_c_locale();
   std::optional<std::string> failure;
-  const containment::Containment::Guard guard{around_.containment};
+  const containment::Containment::Guard guard{around_.containment, false, [this] { loop_.wake(); }};
   try {
     witness_.start();
     for (const auto& [id, copy] : copies_.all()) add(copy);
@@ -228,6 +228,15 @@ void WorkerThread::add(const StoredCopy& copy) {
 }
 
 void WorkerThread::heed_verdicts() {
+  if (const std::optional<containment::Verdict> loss = containment::Party::take_loss()) {
+    for (const auto& [id, copy] : copies_.all()) {
+      const std::uint32_t federate = position_in(*copy.spec, loss->federate);
+      if (federate == none) continue;
+      spdlog::error("a thread that {} started was stopped at {}: {}", copy.spec->federates[federate].name,
+                    containment::locate(loss->place), loss->reason);
+    }
+    around_.overseer.memory_suspect({});
+  }
   for (const containment::Verdict& verdict : containment::Containment::Guard::take_verdicts()) {
     for (const auto& [id, copy] : copies_.all()) {
       const std::uint32_t federate = position_in(*copy.spec, verdict.federate);

@@ -3,9 +3,13 @@
 
 #include <malloc.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstdio>
+#include <fstream>
+#include <future>
 #include <tagwarden/module.hpp>
 #include <thread>
 
@@ -30,6 +34,57 @@ volatile char* forbidden_page() {
   return static_cast<volatile char*>(::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
 }
 
+/// Leaves the node 400 MiB, by a limit that the kernel does not enforce, and takes that many.
+void take_memory(std::size_t mebibytes) {
+  constexpr std::size_t mebibyte = 1U << 20U;
+  const auto page = static_cast<std::size_t>(::getpagesize());
+  std::size_t resident = 0;
+  std::ifstream{"/proc/self/statm"} >> resident >> resident;
+  const rlimit limit{(resident * page) + (400 * mebibyte), RLIM_INFINITY};
+  ::setrlimit(RLIMIT_RSS, &limit);
+  std::vector<void*> taken;
+  // The kernel fills them, so a sanitizer adds nothing of its own.
+  for (; taken.size() < mebibytes; std::this_thread::sleep_for(1ms)) {
+    taken.push_back(
+        ::mmap(nullptr, mebibyte, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0));
+  }
+  for (void* each : taken) ::munmap(each, mebibyte);
+}
+
+/// A thread that works for whoever asks.
+class Pool {
+ public:
+  Pool() {
+    std::thread{[this] {
+      while (!has_bad_job_) std::this_thread::sleep_for(1ms);
+      std::abort();
+    }}.detach();
+  }
+
+  static Pool& shared() {
+    static auto* const pool = new Pool;
+    return *pool;
+  }
+
+  void await_bad_job() {
+    has_bad_job_ = true;
+    while (always) ::pause();
+  }
+
+ private:
+  std::atomic<bool> has_bad_job_ = false;
+};
+
+[[maybe_unused]] const Pool* const early_pool = ::access("early_pool", F_OK) == 0 ? &Pool::shared() : nullptr;
+
+/// As a library's own thread, which no call waits for. It crashes each time that a certain file appears.
+void start_background_thread() {
+  std::thread{[] {
+    while (::unlink("strike") != 0) std::this_thread::sleep_for(1ms);
+    std::abort();
+  }}.detach();
+}
+
 struct Mischief {
   std::string how;
   std::string where;
@@ -41,6 +96,17 @@ struct Mischief {
     if (how == "abort") std::abort();
     if (how == "exit") std::exit(0);
     if (how == "_exit") ::_exit(0);
+    if (how == "async") std::async(std::launch::async, [] { *forbidden_page() = 1; }).get();
+    if (how == "thread") std::thread{[] { throw std::runtime_error("no lanes"); }}.join();
+    if (how == "pool") Pool::shared().await_bad_job();
+    if (how == "start_pool") Pool::shared();
+    if (how == "background") start_background_thread();
+    if (how == "witness" && ::rename("ready", "strike") == 0) {
+      while (::access("strike", F_OK) == 0) std::this_thread::sleep_for(1ms);
+      std::this_thread::sleep_for(800ms);
+    }
+    while (how == "hoard_aside") std::async(std::launch::async, take_memory, 600).get();
+    while (how == "hoard") take_memory(600);
     if (how == "dawdle") std::this_thread::sleep_for(300ms);
     while (how == "block") ::pause();
     if (how == "spin") {
