@@ -44,4 +44,4 @@ Migration needs room for a copy. It cannot raise a bound that format 1 had lower
 
 ## Not done
 
-A change that renames the port leaves the file's unsent moves waiting for the old name, and nothing is lost. The counts survive the change, so the file could go on under the new name. But the nodes do not tell a client of former names, and a file that took any name could bill a mistyped port. Flush first, or rename the port back.
+A change that renames the port leaves the file's unsent moves waiting for the old name, and nothing is lost. The counts survive the change, so the file could go on under the new name. But the nodes do not tell a client of former names, and a file that took any name could bill a mistyped port. Flush first, or rename the port back, as `Spools.MovesForARenamedPortWaitUntilItHasItsNameBack` does.

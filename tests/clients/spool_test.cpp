@@ -190,6 +190,31 @@ TEST_F(Spools, EachShiftIsToldOnceWhicheverFoldersArePutBack) {
   EXPECT_EQ(signs, (std::map<Sign, int>{{Sign::on, 4}, {Sign::parked, 3}, {Sign::left, 1}}));
 }
 
+TEST_F(Spools, OneThatIsParkedThroughAChangeDoesNotTakeItForARollback) {
+  launch(1, metered_seats);
+  Spool<Move> spool = open_spool();
+  const auto work = [&](std::int64_t amount) {
+    spool.publish({amount});
+    spool.sign_off();
+    spool.flush(long_enough);
+  };
+  work(1);
+  change_to(fmt::format("{}{}", gate_and_ledger, metered_seats));
+  work(10);
+  EXPECT_EQ(billed(), 11);
+}
+
+TEST_F(Spools, MovesForARenamedPortWaitUntilItHasItsNameBack) {
+  launch(1, metered_seats);
+  work_a_shift(1);
+  change_to(std::regex_replace(std::string{metered_seats}, std::regex{"moves"}, "lifts"),
+            {"--shift-slots=office"});
+  EXPECT_EQ(publish_spooled("{\"amount\": 10}\n", "100ms").exit_code(), 2);
+  change_to(std::string{metered_seats}, {"--shift-slots=office"});
+  work_a_shift(100);
+  EXPECT_EQ(billed(), 111);
+}
+
 TEST_F(Spools, ASeatsCountOutlastsTheSeat) {
   launch(1, metered_seats);
   {
