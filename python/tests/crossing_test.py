@@ -2,8 +2,11 @@
 
 import enum
 import json
+import os
+import signal
 import subprocess
 import threading
+import time
 import unittest
 
 import tagwarden as tw
@@ -62,9 +65,9 @@ class Crossing(unittest.TestCase):
         with self.cluster.connect() as client, client.publisher() as publisher:
             publisher.port(port).publish_many(list(values))
 
-    def start_publish(self):
+    def start_publish(self, *options):
         process = self.enterContext(subprocess.Popen(
-            [BUILD / "bin/tagwarden", "publish", "--timeout=90s", *self.at], text=True, bufsize=1,
+            [BUILD / "bin/tagwarden", "publish", "--timeout=90s", *options, *self.at], text=True, bufsize=1,
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE))
         self.addCleanup(process.kill)
         return process
@@ -139,6 +142,73 @@ class PlacesTest(Crossing):
         thread.join()
         for value in *sent, -1:
             self.assertEqual(first(reader, 1)[0].value, value)
+
+
+class PublishersTest(Crossing):
+    def lose_touch(self):
+        """Returns a publisher that has saved 1 in its session, and is paused."""
+        self.start("int", FILE + 'subscriber.books.from = "echo"\n')
+        gateway = self.start_publish("--session=gate")
+        gateway.stdin.write(line(value=1))
+        self.assertTrue(json.loads(gateway.stdout.readline())["saved"])
+        gateway.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, gateway.pid, os.WSTOPPED)
+        return gateway
+
+    def stand_in(self, closes=False):
+        with self.cluster.connect() as client, client.publisher("gate", replays=False) as publisher:
+            publisher.port("gate").saved_earlier()
+            if closes:
+                publisher.close_session()
+
+    def expect_refusal(self, gateway, cause="another client has opened session"):
+        gateway.send_signal(signal.SIGCONT)
+        receipts, complaints = gateway.communicate(line(value=2), PATIENCE)
+        self.assertEqual(receipts, "")
+        self.assertIn(cause, complaints)
+
+    def test_a_session_that_was_taken_over_stays_so(self):
+        gateway = self.lose_touch()
+        self.stand_in()
+        self.change()
+        self.expect_refusal(gateway)
+
+    def test_so_does_one_that_was_taken_over_between_two_changes(self):
+        gateway = self.lose_touch()
+        self.change()
+        self.stand_in()
+        self.change()
+        self.expect_refusal(gateway)
+
+    def test_one_that_was_closed_after_the_change_stays_closed(self):
+        gateway = self.lose_touch()
+        self.change()
+        self.stand_in(closes=True)
+        self.expect_refusal(gateway, "it was closed")
+
+    def test_one_that_nobody_took_outlasts_two_changes(self):
+        gateway = self.lose_touch()
+        self.change()
+        self.change()
+        gateway.send_signal(signal.SIGCONT)
+        self.assertTrue(json.loads(gateway.communicate(line(value=2), PATIENCE)[0])["saved"])
+
+    def test_nothing_is_dropped_once_the_port_has_lost_its_stale_after(self):
+        self.start("int", FILE.replace("{}", '{ stale_after = "1ms" }'))
+        publisher = self.enterContext(self.client.publisher())
+        gate = publisher.port("gate")
+        self.file = FILE
+        self.change()
+        reader = self.enterContext(self.client.subscribe("echo"))
+        publisher.port("gate")  # It waits until the publisher has crossed.
+        os.kill(node := self.cluster.nodes()["node0"], signal.SIGSTOP)
+        for value in range(100):
+            gate.publish(value)
+            time.sleep(0.005)
+        os.kill(node, signal.SIGCONT)
+        publisher.flush()
+        self.assertEqual(publisher.dropped, 0)
+        self.assertEqual([each.value for each in first(reader, 100)], list(range(100)))
 
 
 if __name__ == "__main__":

@@ -229,6 +229,7 @@ void Outbox::settle(std::vector<Receipt>& receipts) {
     entries_.pop_front();
     if (!entry.skipped && !entry.dropped) receipts.push_back({entry.number});
     head_ += entry.size;
+    has_saved_its_own_ = true;
     if (sent_entries_ > 0) {
       --sent_entries_;
       sent_bytes_ -= entry.size;
@@ -306,13 +307,14 @@ void Outbox::take_over_port(std::uint32_t federate, const Outbox& former, std::u
   earlier_[federate] = std::move(earlier);
 }
 
-void Outbox::hand_over(const std::function<Outbox&(protocol::ItemView&)>& reroute) {
+void Outbox::hand_over(const std::function<Outbox&(protocol::ItemView&, Duration& stale_at)>& reroute) {
   ByteView items = ByteView{bytes_}.subspan(head_);
   for (const Entry& entry : entries_) {
     protocol::ItemView item = protocol::take_item(items);
     if (entry.skipped) continue;
-    Outbox& next = reroute(item);
-    next.push(entry.number, item, entry.stale_at);
+    Duration stale_at = entry.stale_at;
+    Outbox& next = reroute(item, stale_at);
+    next.push(entry.number, item, stale_at);
     next.entries_.back().dropped = entry.dropped;
   }
   truncate(first_);

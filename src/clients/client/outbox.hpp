@@ -63,7 +63,8 @@ class Outbox {
   /// Call it before the first opening.
   void take_over_port(std::uint32_t federate, const Outbox& former, std::uint32_t its_federate);
   /// Moves each item to the outbox that `reroute` gives, once that has changed its port. Settle first.
-  void hand_over(const std::function<Outbox&(protocol::ItemView&)>& reroute);
+  void hand_over(const std::function<Outbox&(protocol::ItemView&, Duration& stale_at)>& reroute);
+  [[nodiscard]] bool has_saved_its_own() const { return has_saved_its_own_; }
 
   /// By place. Empty until the first opening has told what the places are.
   [[nodiscard]] std::vector<protocol::Unsaved> unsaved() const;
@@ -143,6 +144,7 @@ class Outbox {
   std::size_t head_ = 0;
   std::uint64_t first_ = 1;  // The place of the first entry.
   std::uint64_t saved_ = 0;
+  bool has_saved_its_own_ = false;
   bool ever_opened_ = false;
   std::uint64_t ever_sent_ = 0;  // The highest place, on any connection.
   std::size_t sent_entries_ = 0;

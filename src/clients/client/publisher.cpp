@@ -78,6 +78,11 @@ std::vector<RawPort> SessionPublisher::raw_ports(const std::string& pattern, con
   return open_ports(pattern, &expected, facts);
 }
 
+Duration SessionPublisher::stale_after_of(const protocol::PortEntry& port) const {
+  // A later publisher would count on the place of each message.
+  return replays_ || protocol::is_of_spool(session_) ? forever : port.stale_after;
+}
+
 std::vector<RawPort> SessionPublisher::take_on(protocol::Ports found, const Facts& declared) {
   for (const protocol::PortEntry& entry : found.ports) {
     if (entry.ingress == protocol::Ingress::no) throw ClientError(entry.name + " is not an ingress port");
@@ -92,11 +97,10 @@ std::vector<RawPort> SessionPublisher::take_on(protocol::Ports found, const Fact
       const auto seated = tenures_.find(entry.name);
       const auto tenure = seated == tenures_.end() ? std::nullopt : std::optional{seated->second};
       const auto [known, added] = handles_.try_emplace({entry.name, tenure}, routes_.size());
-      // A later publisher would count on the place of each message.
-      const Duration stale_after = replays_ || protocol::is_of_spool(session_) ? forever : entry.stale_after;
       if (added) {
         routes_.push_back({&lane_of(entry.shard), entry.federate, entry.name, tenure,
-                           std::make_shared<PortType>(types, entry.schema), stale_after});
+                           std::make_shared<PortType>(types, entry.schema),
+                           entry.ingress == protocol::Ingress::client_tags, stale_after_of(entry)});
       } else {
         routes_[known->second].type->learn(types, entry.schema);
       }
@@ -133,7 +137,8 @@ void SessionPublisher::add_port(const RawPort& port, std::uint32_t federate, std
     const std::scoped_lock lock(mutex_);
     if (!only_shard_) throw ClientError(outdated_client);
     go_home();
-    routes_.push_back({&lane_of(*only_shard_), federate, port.name, std::nullopt, std::move(type)});
+    routes_.push_back(
+        {&lane_of(*only_shard_), federate, port.name, std::nullopt, std::move(type), port.client_tags});
   });
 }
 

@@ -63,6 +63,9 @@ void SessionPublisher::settle_by(const protocol::GenerationEnd& change) {
   for (auto& [shard, lane] : lanes_) {
     std::unique_lock lock(mutex_);
     const auto told = std::ranges::find(change.sessions, shard, &protocol::GenerationEnd::Session::shard);
+    // Its successor's count would pass for its own.
+    if (lane.outbox.ever_opened() && told != change.sessions.end() && told->holder != holder_)
+      throw ClientError(fmt::format("another client has opened session \"{}\"", session_));
     // A shard forgets a nameless session that is idle.
     if (lane.outbox.ever_opened() && (home_shard_ || lane.outbox.oldest()))
       lane.outbox.opened(told == change.sessions.end() ? 0 : told->saved);
@@ -72,6 +75,7 @@ void SessionPublisher::settle_by(const protocol::GenerationEnd& change) {
       pump(lane);
       lock.lock();
     } while (lane.outbox.owes_receipts());
+    was_carried_ = was_carried_ || lane.outbox.has_saved_its_own();
   }
 }
 
@@ -79,7 +83,9 @@ void SessionPublisher::move_lanes(Hub& successor, const protocol::Ports& found) 
   const std::scoped_lock lock(mutex_);
   for (std::size_t handle = 0; handle < routes_.size(); ++handle) {
     const protocol::PortEntry& port = found.ports[handle];
-    if (port.name != routes_[handle].name || port.ingress == protocol::Ingress::no)
+    if (port.name != routes_[handle].name ||
+        port.ingress !=
+            (routes_[handle].client_tags ? protocol::Ingress::client_tags : protocol::Ingress::stamped))
       throw ClientError(routes_[handle].name + " has changed since this client connected");
     routes_[handle].type->require_alike(found, port);
   }
@@ -104,14 +110,16 @@ void SessionPublisher::move_lanes(Hub& successor, const protocol::Ports& found) 
     lane.outbox.take_over_port(found.ports[handle].federate, route.lane->outbox, route.federate);
     route.type->learn(types, found.ports[handle].schema);
     route.enumerators.reset();
+    route.stale_after = stale_after_of(found.ports[handle]);
     route.lane = &lane;
     route.federate = found.ports[handle].federate;
   }
   for (auto& each : former) {
     SessionLane& lane = each.second;
-    lane.outbox.hand_over([&](protocol::ItemView& item) -> Outbox& {
+    lane.outbox.hand_over([&](protocol::ItemView& item, Duration& stale_at) -> Outbox& {
       const Route& route = *moved.at({&lane, item.federate});
       item.federate = route.federate;
+      if (route.stale_after == forever) stale_at = forever;
       return route.lane->outbox;
     });
     lane.link.reset();

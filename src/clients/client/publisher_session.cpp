@@ -84,7 +84,8 @@ void SessionPublisher::greet(SessionLane& lane) {
     epoch_.asked(boot_time());
     return lane.link->send(protocol::GetEpoch{session_});
   }
-  lane.link->send(protocol::OpenSession{session_, holder_, lane.outbox.ever_opened(), epoch_.value(),
+  const bool resumes = lane.outbox.ever_opened() || (&lane == home_ && was_carried_);
+  lane.link->send(protocol::OpenSession{session_, holder_, resumes, epoch_.value(),
                                         &lane == home_ ? 0 : birth_, lane.outbox.unsaved()});
 }
 

@@ -117,6 +117,7 @@ class SessionPublisher final : public Relay {
     std::string name;
     std::optional<Time> tenure;
     std::shared_ptr<PortType> type;
+    bool client_tags = false;
     Duration stale_after = forever;
     std::shared_ptr<Enumerators> enumerators{};  // Of this generation, once they are asked for.
   };
@@ -132,6 +133,7 @@ class SessionPublisher final : public Relay {
   // Ports, sending, and waiting for receipts (publisher.cpp).
   [[nodiscard]] std::unique_lock<std::mutex> enter() const;
   std::vector<RawPort> take_on(protocol::Ports found, const Facts& declared);
+  [[nodiscard]] Duration stale_after_of(const protocol::PortEntry& port) const;
   [[nodiscard]] const Route& route_of(const RawPort& port) const;
   [[nodiscard]] std::uint64_t first_unsaved() const;
   [[nodiscard]] bool full(const SessionLane& lane) const;
@@ -301,6 +303,7 @@ class SessionPublisher final : public Relay {
   bool replaying_ = false;                                  // `holds_news` may be true.
   std::list<std::map<ShardId, SessionLane>> former_lanes_;  // A caller may still be waiting for one.
   bool outlasts_changes_ = false;
+  bool was_carried_ = false;  // A change has brought its session to its home, with it as the holder.
   bool is_crossing_ = false;
   std::jthread crossing_;
 };

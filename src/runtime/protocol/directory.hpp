@@ -295,6 +295,9 @@ struct GenerationEnd {
     std::string name;
     ShardId shard = 0;
     std::uint64_t saved = 0;
+    std::uint64_t holder = 0;  // The publisher that opened it last.
+
+    static constexpr std::size_t format_4_fields = 3;
   };
 
   struct Log {

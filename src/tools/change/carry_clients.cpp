@@ -10,16 +10,16 @@ namespace {
 
 using SessionsByShard = std::vector<std::map<std::string, history::Session>>;
 
-/// Of the sessions that stand, as their homes tell. One with another birth is left over from a closing.
-std::map<std::string_view, std::uint64_t> births_of(const Crossing& crossing) {
+/// The sessions that stand, as their homes have them. One with another birth is left over from a closing.
+std::map<std::string_view, history::Session> sessions_at_home(const Crossing& crossing) {
   const std::vector<ShardId> homes = session_homes(crossing.before.plan());
-  std::map<std::string_view, std::uint64_t> births;
+  std::map<std::string_view, history::Session> standing;
   for (const SavedShard& shard : crossing.still.shards) {
     for (const history::Session& session : shard.tables.sessions) {
-      if (home_of_session(session.name, homes) == shard.id) births[session.name] = session.birth;
+      if (home_of_session(session.name, homes) == shard.id) standing[session.name] = session;
     }
   }
-  return births;
+  return standing;
 }
 
 void list_at_homes(SessionsByShard& by_shard, const Plan& plan) {
@@ -103,10 +103,15 @@ bool keeps_its_spools(const Crossing& crossing, ShardId shard, std::uint32_t por
   return pool_of(old) == pool_of(crossing.after.federate(is));
 }
 
+/// The session of a bridge or a spool is at home on each of its shards.
+bool has_home(const history::Session& session) {
+  return session.queues.empty() && !protocol::is_of_spool(session.name);
+}
+
 /// A session's count follows its ports. A nameless one has none, and ends here with its publisher.
 void carry_sessions(const Crossing& crossing) {
   SessionsByShard by_shard(crossing.heirs.size());
-  std::map<std::string_view, std::uint64_t> births = births_of(crossing);
+  std::map<std::string_view, history::Session> at_home = sessions_at_home(crossing);
   std::set<std::string_view> kept;
   const std::vector<ShardId> homes = session_homes(crossing.after.plan());
   const auto count_at = [&](Placement place, const std::string& name, const history::Session& session,
@@ -122,9 +127,7 @@ void carry_sessions(const Crossing& crossing) {
   carry_queues(crossing, by_shard);
   for (const SavedShard& shard : crossing.still.shards) {
     for (const history::Session& session : shard.tables.sessions) {
-      // The session of a bridge or a spool is at home on each of its shards.
-      const bool has_home = session.queues.empty() && !protocol::is_of_spool(session.name);
-      if (has_home && session.birth != 0 && session.birth != births[session.name]) continue;
+      if (has_home(session) && session.birth != 0 && session.birth != at_home[session.name].birth) continue;
       for (const history::PortCount& port : session.ports) {
         if (protocol::is_of_spool(session.name) && !keeps_its_spools(crossing, shard.id, port.federate)) {
           count_at({.shard = keeper_of_spool_count(session.name, homes), .federate = none}, session.name,
@@ -145,6 +148,11 @@ void carry_sessions(const Crossing& crossing) {
   for (std::size_t shard = 0; shard < by_shard.size(); ++shard) {
     crossing.heirs[shard].tables.sessions_listed = true;
     for (auto& [name, session] : by_shard[shard]) {
+      if (home_of_session(name, homes) == shard && has_home(session) && at_home.contains(name)) {
+        // Or a publisher that has lost the session would get it back.
+        session.holder = at_home.at(name).holder;
+        session.epoch = at_home.at(name).epoch;
+      }
       std::ranges::sort(session.ports, {}, &history::PortCount::federate);
       crossing.heirs[shard].tables.sessions.push_back(std::move(session));
     }
