@@ -3,6 +3,7 @@
 import enum
 import json
 import os
+import select
 import signal
 import subprocess
 import threading
@@ -201,14 +202,51 @@ class PublishersTest(Crossing):
         self.change()
         reader = self.enterContext(self.client.subscribe("echo"))
         publisher.port("gate")  # It waits until the publisher has crossed.
-        os.kill(node := self.cluster.nodes()["node0"], signal.SIGSTOP)
-        for value in range(100):
-            gate.publish(value)
-            time.sleep(0.005)
-        os.kill(node, signal.SIGCONT)
+        self.with_the_node_paused(gate.publish)
         publisher.flush()
         self.assertEqual(publisher.dropped, 0)
         self.assertEqual([each.value for each in first(reader, 100)], list(range(100)))
+
+    def test_a_bar_follows_a_port_that_gets_its_key(self):
+        rows = 'rows = [{ number = "1" }, { number = "2" }]'
+        self.start("int", FILE.replace("{}", "{ %s }" % rows) + f"federate.echo.{rows}\n")
+        wait_for("the force-off", lambda: tagwarden("force-off", "gate[1]", *self.at).returncode == 0)
+        self.file = self.file.replace("{ rows", '{ key = "number", rows') + 'federate.echo.key = "number"\n'
+        self.change()
+        with self.client.publisher() as publisher:
+            (sound := publisher.port("gate[1]")).sign_off(tw.Sign.PARKED)
+            publisher.sign_on([sound])
+        with self.assertRaisesRegex(tw.ClientError, "readmit"), self.client.publisher() as publisher:
+            publisher.sign_on([publisher.port("gate[2]")])
+
+    def with_the_node_paused(self, send):
+        """A publisher can send 16 frames to it, and what it has besides goes stale."""
+        os.kill(node := self.cluster.nodes()["node0"], signal.SIGSTOP)
+        for value in range(100):
+            send(value)
+            time.sleep(0.02)
+        os.kill(node, signal.SIGCONT)
+
+    def test_a_dropped_message_keeps_its_place_in_a_session(self):
+        self.start("int", FILE.replace("{}", '{ stale_after = "1ms" }'))
+        with self.client.publisher("gate", replays=False) as publisher:
+            self.with_the_node_paused(publisher.port("gate").publish)
+            publisher.flush()
+            self.assertGreater(publisher.dropped, 0)
+        with self.client.publisher("gate", replays=False) as publisher:
+            self.assertEqual(publisher.port("gate").saved_earlier(), 100)
+
+    def test_publish_tells_of_each_line_that_it_drops(self):
+        self.start("int", FILE.replace("{}", '{ stale_after = "1ms" }'))
+        publish = self.start_publish()
+        while not select.select([publish.stdout], [], [], 0.1)[0]:
+            publish.stdin.write(line(value=0))
+        self.with_the_node_paused(lambda value: publish.stdin.write(line(value=value)))
+        receipts = [json.loads(each) for each in publish.communicate("", PATIENCE)[0].splitlines()]
+        self.assertEqual(publish.returncode, 2)
+        self.assertGreater(len(receipts), 100)
+        self.assertEqual(sorted(each["line"] for each in receipts), list(range(1, len(receipts) + 1)))
+        self.assertFalse(all(each["saved"] for each in receipts))
 
 
 if __name__ == "__main__":

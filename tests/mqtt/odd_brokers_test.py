@@ -10,6 +10,7 @@ import unittest
 from contextlib import suppress
 from pathlib import Path
 
+import tagwarden as tw
 from local_cluster import cluster_of, first, wait_for
 from scripted_broker import ScriptedBrokerTest, message, tagged
 
@@ -95,6 +96,19 @@ class OddBrokersTest(ScriptedBrokerTest):
         self.assertEqual(old.acknowledged, [1])
         self.accept(message(3, 3, resent=True))
         self.expect([3])
+
+    def test_a_message_for_a_port_that_is_signed_off_is_kept_and_the_bridge_goes_on(self):
+        connection = self.start("node")
+        with self.client.publisher() as publisher:
+            (gate := publisher.port("gate")).sign_off(tw.Sign.PARKED)
+            publisher.flush()
+            connection.link.sendall(message(1, 1))
+            wait_for("its verdict", lambda: connection.acknowledged or self.bridge.poll() is not None)
+            self.assertIsNone(self.bridge.poll())
+            publisher.sign_on([gate])
+        connection.send(message(2, 2))
+        self.expect([2])
+        self.assertIn("must sign on", next(self.cluster.folder.rglob("dropped.jsonl")).read_text())
 
     def test_one_key_twice_in_an_inner_dict_is_rejected_and_the_bridge_goes_on(self):
         connection = self.start("node", MODULE.replace("(int)", "(list[dict[int, int]])"))

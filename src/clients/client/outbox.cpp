@@ -50,7 +50,7 @@ void Outbox::push(std::uint64_t number, const protocol::ItemView& item, Duration
 
 // Later items move up into their places. That is safe even if an earlier connection carried them, since the
 // shard takes nothing from one once the session has been opened again.
-std::uint64_t Outbox::drop_stale(Duration now, bool is_connected) {
+std::uint64_t Outbox::drop_stale(Duration now, bool is_connected, bool keeps_places) {
   const bool could_send = is_connected && frame_ends_.size() < max_frames_under_way;
   if (now < first_stale_at_ || (!could_send && now < looked_for_stale_at_ + between_looks_for_stale))
     return 0;
@@ -64,19 +64,27 @@ std::uint64_t Outbox::drop_stale(Duration now, bool is_connected) {
     auto& [entry, item] =
         unsent.emplace_back(entries_[sent_entries_ + unsent.size()], protocol::take_item(rest));
     if (entry.skipped || now < entry.stale_at) continue;
+    // The mark of a place is a tag, which a stamped port refuses beside the end of its stream.
+    if (keeps_places && item.payload && !item.tag && item.progress) {
+      entry.stale_at = forever;
+      continue;
+    }
     if (item.payload) ++messages;
+    const auto place = keeps_places && (item.payload || item.tag) ? std::optional{Tag{}} : std::nullopt;
     entry.dropped = true;
     std::optional<Tag> progress =
-        std::max(item.progress, item.tag ? std::optional{item.tag->next()} : std::nullopt);
-    const auto [last, is_first] = last_dropped.try_emplace({item.federate, item.tenure});
-    if (!is_first) progress = std::max(progress, std::exchange(unsent[last->second].second.progress, {}));
-    last->second = unsent.size() - 1;
-    item = {.federate = item.federate, .progress = progress, .tenure = item.tenure};
+        std::max(item.progress, item.payload && item.tag ? std::optional{item.tag->next()} : std::nullopt);
+    if (progress || !place) {
+      const auto [last, is_first] = last_dropped.try_emplace({item.federate, item.tenure});
+      if (!is_first) progress = std::max(progress, std::exchange(unsent[last->second].second.progress, {}));
+      last->second = unsent.size() - 1;
+    }
+    item = {.federate = item.federate, .tag = place, .progress = progress, .tenure = item.tenure};
   }
   entries_.resize(sent_entries_);
   bytes_.resize(head_ + sent_bytes_);
   for (auto& [entry, item] : unsent) {
-    if (entry.dropped && !item.progress) continue;
+    if (entry.dropped && !item.progress && !item.tag) continue;
     const std::size_t before = bytes_.size();
     protocol::put_item(bytes_, item);
     entry.size = static_cast<std::uint32_t>(bytes_.size() - before);
@@ -153,7 +161,12 @@ void Outbox::learn_earlier(const std::vector<history::PortCount>& ports) {
   ByteView items = waiting;
   for (const Entry& entry : std::exchange(entries_, {})) {
     const protocol::ItemView item = protocol::take_item(items);
-    earlier_[item.federate].is_taken_over ? push(entry.number, item, forever) : add(entry.number, item);
+    if (earlier_[item.federate].is_taken_over) {
+      push(entry.number, item, forever);
+      entries_.back().skipped = entry.skipped;
+    } else {
+      add(entry.number, item);
+    }
   }
 }
 
@@ -311,11 +324,11 @@ void Outbox::hand_over(const std::function<Outbox&(protocol::ItemView&, Duration
   ByteView items = ByteView{bytes_}.subspan(head_);
   for (const Entry& entry : entries_) {
     protocol::ItemView item = protocol::take_item(items);
-    if (entry.skipped) continue;
     Duration stale_at = entry.stale_at;
     Outbox& next = reroute(item, stale_at);
     next.push(entry.number, item, stale_at);
     next.entries_.back().dropped = entry.dropped;
+    next.entries_.back().skipped = entry.skipped;
   }
   truncate(first_);
 }

@@ -31,7 +31,8 @@ class Outbox {
   void add(std::uint64_t number, protocol::ItemView item, Duration stale_at = forever);
   /// Drops the unsent items that are stale, keeps each port's progress, and returns how many were messages.
   /// Unless a frame could leave, it looks only once a second. Settle first.
-  std::uint64_t drop_stale(Duration now, bool is_connected);
+  /// If it `keeps_places`, the shard still counts them, since a later publisher goes on from that count.
+  std::uint64_t drop_stale(Duration now, bool is_connected, bool keeps_places = false);
 
   /// The session was opened, perhaps again, so all that is not saved will be sent. Throws ClientError if the
   /// shard's count cannot be squared with this publisher's.

@@ -313,7 +313,7 @@ void SessionPublisher::pump(SessionLane& lane) {
   const std::optional<std::uint64_t> oldest = lane.outbox.oldest();
   lane.outbox.settle(receipts_);
   Call* const connection = lane.open && !closing_ && !lane.broken ? lane.link->leader() : nullptr;
-  dropped_ += lane.outbox.drop_stale(boot_time(), connection != nullptr);
+  dropped_ += lane.outbox.drop_stale(boot_time(), connection != nullptr, !options_.session.empty());
   const bool moved = !receipts_.empty() || oldest != lane.outbox.oldest();
   if (connection != nullptr) connection->relax(is_relaxed());
   const bool held = !lane.vouched || (replaying_ && holds_news());

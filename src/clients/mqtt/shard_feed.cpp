@@ -16,17 +16,28 @@ bool is_perishable(const Delivery& delivery) {
   return delivery.message->expiry && !delivery.target->port.client_tags;
 }
 
+/// Others can sign a port off or end it at any time. Any other refusal shows a wrong set-up.
+bool is_for_ports_standing(std::string_view refusal) {
+  return std::ranges::any_of(
+      std::array{"must sign on first", "was forced off", "has ended"},
+      [&](const char* words) { return refusal.find(words) != std::string_view::npos; });
+}
+
 }  // namespace
 
 ShardFeed::ShardFeed(Client& client, const std::vector<client::FoundPort>& ports, const Shared& shared,
                      Complaints& complaints)
     : client_(client), found_(ports), shared_(shared), complaints_(complaints) {}
 
-std::unique_ptr<client::Relay> ShardFeed::make_relay(std::string session) const {
+std::unique_ptr<client::Relay> ShardFeed::make_relay(std::string session) {
   // Its callers limit what is under way. To wait for room would keep out what a full shard waits for.
-  auto relay = client::Piecemeal::relay(
-      client_, found_.front().shard,
-      {.session = std::move(session), .window_bytes = std::numeric_limits<std::size_t>::max()});
+  auto relay = client::Piecemeal::relay(client_, found_.front().shard,
+                                        {.session = std::move(session),
+                                         .window_bytes = std::numeric_limits<std::size_t>::max(),
+                                         .on_refused = [this](const MessageRefused& refusal) {
+                                           const std::scoped_lock lock(under_way_mutex_);
+                                           refusals_.push_back(refusal);
+                                         }});
   relay->outlast_changes(shared_.began_at);
   for (const client::FoundPort& each : found_) relay->add_port(each.port, each.federate, each.type);
   return relay;
@@ -63,8 +74,7 @@ Publisher& ShardFeed::asker() {
   return *second_relay_;
 }
 
-/// Anything that the node would refuse is thrown here. So a refusal means that the bridge is set up wrongly,
-/// and it ends with the message unacknowledged.
+/// Anything that the node would refuse for its content is thrown here.
 Reading ShardFeed::read(const Delivery& delivery) {
   const Message& message = *delivery.message;
   const RawPort& port = delivery.target->port;
@@ -179,19 +189,44 @@ void ShardFeed::send(std::span<const Delivery> deliveries) {
     if (!item.target->route->id.empty()) add_id(item, terms);
     const RawPort& port = item.target->port;
     const auto& [value, tag, progress] = item.reading;
-    last_sent_ = ports_[port.handle].last_sent = relay_->relay(port, {value, tag, progress}, terms);
-    ++uncounted_;
+    const std::uint64_t number = relay_->relay(port, {value, tag, progress}, terms);
+    const std::scoped_lock held(under_way_mutex_);
+    under_way_.emplace(number, *item.message);
+    last_sent_ = ports_[port.handle].last_sent = number;
   }
 }
 
+std::size_t ShardFeed::set_refused_aside(const std::map<std::uint64_t, Message>& settled,
+                                         std::uint64_t through) {
+  std::vector<Dropped> dropped;
+  std::unique_lock lock(under_way_mutex_);
+  for (const MessageRefused& refusal : refusals_) {
+    // The bridge ends, with the message unacknowledged.
+    if (!is_for_ports_standing(refusal.what())) throw MessageRefused{refusal};
+    if (const auto message = settled.find(refusal.number); message != settled.end())
+      dropped.push_back({&message->second, refusal.what()});
+  }
+  std::erase_if(refusals_, [&](const MessageRefused& refusal) { return refusal.number <= through; });
+  lock.unlock();
+  shared_.counts.rejected += dropped.size();
+  complaints_.drop(dropped);
+  return dropped.size();
+}
+
 void ShardFeed::flush() {
-  const std::uint64_t sent = uncounted_.exchange(0);
-  relay_->wait_saved(last_sent_);
+  const std::uint64_t through = last_sent_;
+  relay_->wait_saved(through);
+  const std::scoped_lock one_at_a_time(settling_);
+  std::map<std::uint64_t, Message> settled;
+  for (const std::scoped_lock lock(under_way_mutex_);
+       !under_way_.empty() && under_way_.begin()->first <= through;)
+    settled.insert(under_way_.extract(under_way_.begin()));
+  const std::size_t refused = set_refused_aside(settled, through);
   const auto [expired, repeated] = relay_->take_left_out();
-  if (may_be_news_.exchange(0) > expired + repeated) has_had_news_ = true;
+  if (may_be_news_.exchange(0) > expired + repeated + refused) has_had_news_ = true;
   shared_.counts.stale += expired;
   shared_.counts.repeated += repeated;
-  shared_.counts.saved += sent - expired - repeated;
+  shared_.counts.saved += settled.size() - expired - repeated - refused;
   if (repeated > 0)
     complaints_.complain(fmt::format("passed over {} messages whose ids were saved already", repeated));
 }

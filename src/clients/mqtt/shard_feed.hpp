@@ -59,7 +59,9 @@ class ShardFeed {
     Reading reading;
   };
 
-  [[nodiscard]] std::unique_ptr<client::Relay> make_relay(std::string session) const;
+  [[nodiscard]] std::unique_ptr<client::Relay> make_relay(std::string session);
+  /// Keeps the messages that the node has refused, and returns how many they are.
+  std::size_t set_refused_aside(const std::map<std::uint64_t, Message>& settled, std::uint64_t through);
   Publisher& asker();
   Reading read(const Delivery& delivery);
   bool is_too_far_ahead(const RawPort& port, Tag tag);
@@ -71,12 +73,15 @@ class ShardFeed {
   const Shared& shared_;
   Complaints& complaints_;
   std::mutex mutex_;
-  std::unique_ptr<client::Relay> relay_;
-  std::unique_ptr<client::Relay> second_relay_;
   std::vector<Port> ports_;  // By handle.
   RecentTags recent_tags_;
+  std::mutex settling_;
+  std::mutex under_way_mutex_;  // For these two. The client's thread takes it, so it is never held for long.
+  std::map<std::uint64_t, Message> under_way_;
+  std::vector<MessageRefused> refusals_;
+  std::unique_ptr<client::Relay> relay_;
+  std::unique_ptr<client::Relay> second_relay_;
   std::atomic<std::uint64_t> last_sent_ = 0;
-  std::atomic<std::uint64_t> uncounted_ = 0;
   std::atomic<std::uint64_t> may_be_news_ = 0;  // Among those.
   std::atomic<bool> has_had_news_ = false;
   std::atomic<bool> expects_copies_ = true;

@@ -1,4 +1,5 @@
 #include <future>
+#include <map>
 #include <mutex>
 #include <unordered_map>
 
@@ -29,13 +30,17 @@ class Receipts {
 
   void print(Receipt receipt) {
     const std::scoped_lock lock(mutex_);
-    const std::string text = fmt::format("{{\"line\":{},\"saved\":true,\"earlier\":{}}}\n",
-                                         lines_.extract(receipt.number).mapped(), receipt.earlier);
-    std::fputs(text.c_str(), stdout);
-    std::fflush(stdout);
+    print_line(lines_.extract(receipt.number).mapped(), true, receipt.earlier);
     // A program that waits for each receipt before it writes the next line would otherwise hang in silence.
     if (receipt.earlier && passed_over_++ == 0)
       remark("this session has saved lines before. Their receipts wait until all of them have come again");
+  }
+
+  /// Each number through that one has had its receipt, if it was saved.
+  void print_dropped(std::uint64_t through) {
+    const std::scoped_lock lock(mutex_);
+    while (!lines_.empty() && lines_.begin()->first <= through)
+      print_line(lines_.extract(lines_.begin()).mapped(), false, false);
   }
 
   void print_first_tag(std::uint64_t line, Tag first) {
@@ -50,8 +55,14 @@ class Receipts {
   }
 
  private:
+  static void print_line(std::uint64_t line, bool saved, bool earlier) {
+    std::fputs(fmt::format("{{\"line\":{},\"saved\":{},\"earlier\":{}}}\n", line, saved, earlier).c_str(),
+               stdout);
+    std::fflush(stdout);
+  }
+
   std::mutex mutex_;
-  std::unordered_map<std::uint64_t, std::uint64_t> lines_;
+  std::map<std::uint64_t, std::uint64_t> lines_;
   std::uint64_t numbered_ = 0;
   std::uint64_t passed_over_ = 0;
 };
@@ -86,6 +97,7 @@ class Publication {
       if (bad_line && *bad_line != error.what()) remark(fmt::format("line {}: {}", lines.line(), *bad_line));
       throw;
     }
+    tell_of_drops();
     if (!bad_line && !publisher_->replay_confirmed()) {
       throw Error(
           "session \"{}\" has saved more lines than this input has. New input needs a session of another "
@@ -97,12 +109,20 @@ class Publication {
                          options_.session, receipts_.passed_over()));
     }
     if (bad_line) throw Error("line {}: {}", lines.line(), *bad_line);
+    if (const std::uint64_t dropped = publisher_->dropped())
+      throw Unavailable(fmt::format(
+          "{} lines were dropped, since they could not be sent within their port's stale_after", dropped));
     if (std::ferror(stdout) != 0) throw Error("every line is saved, but the receipts could not be written");
   }
 
  private:
+  void tell_of_drops() {
+    if (publisher_->dropped() > 0) receipts_.print_dropped(publisher_->saved());
+  }
+
   /// The writer may be waiting for a receipt, so a refusal or an outage cannot wait for its next line.
   void check_on_what_is_sent() {
+    tell_of_drops();
     if (flushed_.valid() && flushed_.wait_for(Duration{}) != std::future_status::ready) return;
     if (flushed_.valid()) flushed_.get();
     if (sent_ == 0) return;
@@ -248,7 +268,8 @@ Example: echo '{"truck": 7}' | tagwarden publish gate --cluster cluster.toml
 
 Exit codes: 0 every line is saved; 1 a line is wrong or refused, and those before it are saved;
 2 the federation is unavailable, and lines without a receipt may or may not be saved. A spool keeps
-those that it has taken, and sends them when it is next run.)");
+those that it has taken, and sends them when it is next run. Lines that are dropped for their
+port's stale_after give 2 as well, and their receipts say "saved":false.)");
   set_client_callback(command, [options] { publish(*options); });
 }
 

@@ -81,7 +81,14 @@ void carry_absences(const Crossing& crossing) {
     for (const SavedShard& shard : crossing.still.shards) {
       const std::vector<FederateSpec>& members = crossing.before.plan().shards[shard.id].federates;
       for (history::Absence absence : shard.tables.absences) {
-        const bool of_port = std::ranges::count(members, absence.name, &FederateSpec::name) > 0;
+        const auto port = std::ranges::find(members, absence.name, &FederateSpec::name);
+        const bool of_port = port != members.end() && absence.pool.empty() &&
+                             crossing.before.type(port->id).kind == abi::Kind::ingress;
+        if (of_port) {
+          const FederateId is = crossing.successor(port->id);
+          if (is == none) continue;
+          absence.name = crossing.after.federate(is).name;
+        }
         if (!pools.contains(absence.pool)) absence.pool.clear();
         const bool bars_here =
             absence.sign == Sign::forced && (of_port ? names.contains(absence.name) : !pools.empty());
