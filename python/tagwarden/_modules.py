@@ -71,8 +71,6 @@ class Module:
             # Even if it has failed, since a namesake may be why.
             for module in *loaded.values(), self:
                 module.check_names()
-        if _sources.IS_FAIL_SAFE_PROCESS:  # It opens its sinks long after the node did.
-            _sources.read_ahead(_sources.paths[self.file])
 
     def read_own_files(self, sought: Iterable[str]) -> None:
         """Also those that only a handler imports, so that it gets them as they are now."""

@@ -1,26 +1,25 @@
 """Has an import run a file as it was at the node's start, since new code comes before the restart."""
 
-import contextlib
 import functools
 import importlib.util
-import itertools
 import os
 import sys
 import time
-from collections import deque
 from collections.abc import Callable, Sequence
 from contextvars import ContextVar
 from importlib.machinery import ExtensionFileLoader, ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
 from types import CodeType, ModuleType
 
+from . import _files_at_start
 from .errors import DeclarationError, ReactionError
 
 OUTSIDE = "^"  # Among kept files, it holds folders of those from outside the module's folder.
-MOST_READ_AHEAD = 5000
 STARTED = time.time_ns()
 GIVEN_PATH = list(sys.path)
 """From before any module ran."""
+
+AT_START = _files_at_start.install()
 
 contents: dict[Path, bytes] = {}
 """Of the modules' own files, each as it was first read."""
@@ -32,8 +31,7 @@ paths: dict[Path, list[str]] = {}
 """For each module's file, what `sys.path` would be if no other module had been loaded."""
 found: dict[str, Path] = {}
 """The file that an import of each name last led to."""
-IS_FAIL_SAFE_PROCESS = Path("/proc/self/cmdline").read_bytes().startswith(b"tw-fail-safe\0")
-is_stopping_device = ContextVar("is_stopping_device", default=IS_FAIL_SAFE_PROCESS)
+is_stopping_device = ContextVar("is_stopping_device", default=False)
 
 
 def call_fail_safe(fail_safe: Callable[[], object]) -> object:
@@ -47,7 +45,8 @@ def call_fail_safe(fail_safe: Callable[[], object]) -> object:
 
 def read(file: Path) -> bytes:
     if file not in contents:
-        contents[file] = copies.get(file, file).read_bytes()
+        is_saved = file in AT_START and file not in copies
+        contents[file] = AT_START[file] if is_saved else copies.get(file, file).read_bytes()
     return contents[file]
 
 
@@ -82,21 +81,7 @@ def is_own(name: str, file: Path) -> bool:
     entry = entry_of(name, file)
     return ((is_own_entry(entry) or any(entry == module.parent for module in paths))
             and name.partition(".")[0] not in {"tagwarden", *installed_in(entry)}
-            and (file in contents or file in copies or file.is_file()))
-
-
-def read_ahead(path: Sequence[str]) -> None:
-    """Reads the own files that a computed name could lead to, nearest first: a folder may be vast."""
-    folders = deque(filter(is_own_entry, map(normal, path)))
-    files_left = MOST_READ_AHEAD
-    while folders and files_left > 0:
-        for file in itertools.islice(folders.popleft().glob("*"), files_left):
-            files_left -= 1
-            with contextlib.suppress(OSError):
-                if file.suffix == ".py" and file.is_file():
-                    read(file)
-                elif file.name.isidentifier() and file.is_dir():
-                    folders.append(file)
+            and (file in contents or file in copies or file in AT_START or file.is_file()))
 
 
 def search(name: str, folders: Sequence[str]) -> ModuleSpec | None:
@@ -105,7 +90,7 @@ def search(name: str, folders: Sequence[str]) -> ModuleSpec | None:
     stem = name.rpartition(".")[2]
     for folder in () if file_of(spec) else folders:
         for file in normal(f"{folder}/{stem}/__init__.py"), normal(f"{folder}/{stem}.py"):
-            if file in contents or file in copies:
+            if file in contents or file in copies or file in AT_START:
                 return importlib.util.spec_from_file_location(name, file)
     return spec
 
@@ -163,7 +148,7 @@ class Finder:
         elif file in copies and file.read_bytes() != read(file):
             spec.origin = str(copies[file])
             spec.loader = ExtensionFileLoader(name, spec.origin)
-        if self.is_loading or is_stopping_device.get():
+        if self.is_loading or is_stopping_device.get() or AT_START:
             return spec
         refuse_namesakes(name, file)
         is_settled = (isinstance(spec.loader, Loader) and file in contents

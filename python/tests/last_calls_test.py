@@ -4,12 +4,13 @@ import os
 import shutil
 import signal
 import unittest
+from contextlib import suppress
 from pathlib import Path
 
 from local_cluster import cluster_of, wait_for
 
 DRIVE = """
-import fcntl, importlib, json, os, pathlib, sys, time
+import importlib, json, os, pathlib, sys, time
 import tagwarden as tw
 
 HERE = pathlib.Path("FOLDER")
@@ -41,14 +42,13 @@ class Drive(tw.Sink):
         tell("device", "stopped")
 
 {top}
-if PROGRAM[0] == "tw-fail-safe":
-    tell("loaded", os.getpid())
 """
 OTHER = """
 import os
 import tagwarden as tw
 
 assert not os.path.exists("FOLDER/broken")
+os.environ["BUS"] = "can0"
 
 class Other(tw.Federate):
     pass
@@ -80,11 +80,16 @@ class LastCallsTest(unittest.TestCase):
         self.cluster.start("--nodes=1").close()
         wait_for("a command", lambda: "running" in self.words("device"))
 
-    def await_standby(self, number=0):
-        """Returns its id once it has loaded the module."""
-        process = int(wait_for("a standby", lambda: self.words("loaded")[number:])[0])
-        wait_for("it to pause", lambda: "(stopped)" in Path(f"/proc/{process}/status").read_text())
-        return process
+    def await_copies(self):
+        node = self.cluster.nodes()["node0"]
+        process = Path(f"/proc/{node}/task/{node}/children").read_text().split()[0]
+
+        def has_them():
+            with suppress(FileNotFoundError):
+                return any("files-at-start" in os.readlink(each)
+                           for each in Path(f"/proc/{process}/fd").iterdir())
+
+        wait_for("the fail-safe process to read the files", has_them)
 
     def expect_stop(self):
         self.cluster.crash()
@@ -103,14 +108,14 @@ class LastCallsTest(unittest.TestCase):
     def test_a_new_release_with_other_data_and_another_plugin(self):
         self.write("release/vendor.py", "def connect(): pass")
         self.start(READS_LIMITS, "importlib.import_module('ven' + 'dor').connect()")
-        self.await_standby()
+        self.await_copies()
         self.write("release/limits.json", '{"top_speed": 3}')
         self.write("release/vendor.py", "def dial(): pass")
         self.expect_stop()
 
     def test_the_release_and_the_nodes_folder_are_gone(self):
         self.start()
-        self.await_standby()
+        self.await_copies()
         os.kill(self.cluster.nodes()["node0"], signal.SIGSTOP)
         for folder in self.cluster.folder / "release", self.cluster.data / "node0":
             shutil.rmtree(folder, ignore_errors=True)
@@ -119,35 +124,25 @@ class LastCallsTest(unittest.TestCase):
     def test_open_imports_a_package_that_has_been_upgraded(self):
         self.write("site-packages/bus.py", "")
         self.start("sys.path.append('FOLDER/site-packages')", "import bus")
-        self.await_standby()
+        self.await_copies()
         self.write("site-packages/bus.py", "VERSION = 2")
         self.expect_stop()
 
-    def test_a_standby_that_is_killed_is_replaced(self):
-        self.start(READS_LIMITS)
-        os.kill(self.await_standby(), signal.SIGKILL)
-        self.await_standby(1)
-        self.write("release/limits.json", "{}")
+    def test_open_reads_a_file_that_the_new_release_lacks(self):
+        self.start(open=READS_LIMITS)
+        self.await_copies()
+        (self.cluster.folder / "release/limits.json").unlink()
         self.expect_stop()
 
-    def test_a_module_that_connects_as_it_loads_gets_a_fresh_connection(self):
-        self.start("import socket; LINK = socket.socket()")
-        wait_for("the advice", lambda: "opens a socket or a device" in self.cluster.log.read_text())
-        self.expect_stop()
-        self.assertEqual(len(self.words("loaded")), 2)
-
-    def start_with_a_lock(self, if_taken):
-        self.start("BUS = os.open(HERE / 'bus', os.O_CREAT) if PROGRAM[1] != 'up' else None\n"
-                   "try: BUS and fcntl.flock(BUS, fcntl.LOCK_EX | fcntl.LOCK_NB)\n"
-                   f"except OSError: tell('taken', 1); {if_taken}", "assert BUS")
-        wait_for("the standby's try", lambda: self.words("taken"))
-
-    def test_a_module_that_cannot_be_loaded_beside_its_node(self):
-        self.start_with_a_lock("raise")
+    def test_a_module_is_loaded_again_only_once_its_node_has_ended(self):
+        self.start("if PROGRAM[0] == 'tw-fail-safe': tell('loads', 1)")
+        self.await_copies()
+        wait_for("more commands", lambda: len(self.words("device")) > 20)
+        self.assertEqual(self.words("loads"), [])
         self.expect_stop()
 
-    def test_a_module_that_is_useless_if_loaded_beside_its_node(self):
-        self.start_with_a_lock("BUS = None")
+    def test_a_sink_needs_what_another_module_sets_up(self):
+        self.start(open="os.environ['BUS']")
         self.expect_stop()
 
 

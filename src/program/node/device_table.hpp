@@ -61,7 +61,6 @@ struct DeviceList {
   struct Device {
     FederateSpec spec;
     std::string type;
-    CodeId module = unknown_code;
   };
 
   std::int32_t node_process = 0;

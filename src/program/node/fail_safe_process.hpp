@@ -1,7 +1,7 @@
 #pragma once
 
-// No code in a process can see every end of that process coming. So a node with devices has a child that
-// outlives it, and stops each device that it left running.
+// No code in a process can see every end of that process coming. So a node with devices has a child that runs
+// none of the users' code while the node lives, and afterwards stops each device that it left running.
 
 #include "containment/legacy.hpp"
 #include "node/device_table.hpp"

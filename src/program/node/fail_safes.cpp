@@ -3,7 +3,6 @@
 #include <boost/asio/post.hpp>
 #include <future>
 
-#include "module/load.hpp"
 #include "node/last_calls.hpp"
 #include "node/logging.hpp"
 #include "node/side_trap.hpp"
@@ -166,8 +165,7 @@ FailSafes::~FailSafes() {
 
 void FailSafes::start_process() {
   DeviceList list{::getpid(), setup_.folder.node_name(), modules_of(setup_.catalog)};
-  for (const Watched& device : watched_)
-    list.devices.push_back({device.spec(), device.type.info().name, module::source_of(device.type)->id});
+  for (const Watched& device : watched_) list.devices.push_back({device.spec(), device.type.info().name});
   process_.emplace(std::move(list), setup_.folder.path(), containment_.legacy());
   for (std::size_t position = 0; position < watched_.size(); ++position)
     watched_[position].state = &process_->states()[position];

@@ -1,17 +1,16 @@
 #include "node/last_calls.hpp"
 
-#include <sys/mman.h>
 #include <sys/prctl.h>
-#include <sys/stat.h>
-#include <sys/sysmacros.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <deque>
 #include <future>
-#include <map>
+#include <list>
 #include <thread>
 
+#include "base/scratch_directory.hpp"
+#include "folder/files.hpp"
 #include "node/fail_safe_process.hpp"
 #include "node/logging.hpp"
 #include "order/user_code.hpp"
@@ -76,162 +75,127 @@ void set_signals_for_sinks() {
   ::pthread_sigmask(SIG_SETMASK, &empty, nullptr);
 }
 
-/// What a caller shares with its parent.
-struct Cue {
-  static std::shared_ptr<Cue> make() {
-    void* memory = ::mmap(nullptr, sizeof(Cue), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-    if (memory == MAP_FAILED) throw std::bad_alloc();
-    return {new (memory) Cue, [](Cue* used) { ::munmap(used, sizeof(Cue)); }};
-  }
-
-  std::atomic<bool> node_has_ended = false;
-  std::atomic<bool> has_loaded = false;
-};
-
-Positions running_among(const DeviceTable& table, Positions devices) {
-  std::erase_if(devices, [&](std::size_t position) { return !table.states()[position].is_running(); });
-  return devices;
-}
-
-bool has_socket_or_device_open() {
-  constexpr unsigned of_null_and_random = 1;
-  return std::ranges::any_of(std::filesystem::directory_iterator{"/proc/self/fd"}, [](const auto& entry) {
-    const int number = std::stoi(entry.path().filename());
-    struct stat file {};
-    return number > STDERR_FILENO && ::fstat(number, &file) == 0 &&
-           (S_ISSOCK(file.st_mode) || (S_ISCHR(file.st_mode) && major(file.st_rdev) != of_null_and_random));
+/// A module that cannot be loaded even so costs only its own devices their calls.
+void stop_as_at_start(const DeviceTable& table, Positions devices, const FilesAtStart& at_start,
+                      const std::filesystem::path& folder) {
+  at_start.show_to_python();
+  std::optional<ScratchDirectory> stand_in;
+  if (!std::filesystem::exists(folder / folder::code_directory))
+    at_start.copy_code_to(stand_in.emplace().path());
+  const abi::Catalog catalog =
+      load_again(table.list().modules, stand_in ? stand_in->path() : folder, [](const std::exception& error) {
+        spdlog::error("its fail-safe process goes on without a module: {}", error.what());
+      });
+  std::erase_if(devices, [&](std::size_t position) {
+    return catalog.find(table.list().devices[position].type) == nullptr;
   });
+  stop_in_turn(table, devices, catalog);
 }
 
-[[noreturn]] void run_caller(const DeviceTable& table, const Positions& devices, Cue& cue,
-                             pid_t parent) noexcept {
+[[noreturn]] void run_caller(const DeviceTable& table, const Positions& devices,
+                             const FilesAtStart* at_start) noexcept {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (::getppid() != parent) std::_Exit(0);
-  std::error_code gone;
-  const auto folder = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", node_folder_fd), gone);
+  const std::filesystem::path folder = node_folder();
   ::closefrom(STDERR_FILENO + 1);
   set_signals_for_sinks();
-  const DeviceList& list = table.list();
-  const DeviceList::Device& first = list.devices[devices.front()];
-  Logging logging{list.node_name, false};
+  Logging logging{table.list().node_name, false};
   try {
-    const abi::Catalog catalog =
-        load_again({std::ranges::find(list.modules, first.module, &LastStart::Module::id), 1}, folder);
-    // A connection may be dead by the node's end, and a write to it would not say so.
-    if (!cue.node_has_ended && has_socket_or_device_open())
-      throw Error("it opens a socket or a device as it loads. Do that in the sink's `open`");
-    cue.has_loaded = true;
-    // Threads that the module has started must not work beside the node's.
-    while (!cue.node_has_ended) ::raise(SIGSTOP);
-    stop_in_turn(table, running_among(table, devices), catalog);
+    if (at_start != nullptr) {
+      stop_as_at_start(table, devices, *at_start, folder);
+    } else {
+      stop_in_turn(table, devices, load_again(table.list().modules, folder));
+    }
   } catch (const std::exception& error) {
-    spdlog::error("its fail-safe process cannot load the module of {}{}: {}", first.spec.name,
-                  cue.node_has_ended ? "" : " ahead of time, and will try when the node ends", error.what());
+    spdlog::error("its fail-safe process cannot open the devices: {}", error.what());
   }
   logging.finish();
   std::_Exit(0);
 }
 
-}  // namespace
-
-/// A child that stops some devices of one module.
-class LastCalls::Caller {
+/// A child that stops some devices.
+class Caller {
  public:
-  Caller(const DeviceTable& table, Positions devices) : table_(table), devices_(std::move(devices)) {
+  Caller(const DeviceTable& table, Positions devices, const FilesAtStart* at_start)
+      : table_(table), devices_(std::move(devices)), at_start_(at_start) {
     for (const std::size_t position : devices_)
       patience_ = std::clamp(table.list().devices[position].spec.time_limit, patience_, longest_patience);
   }
 
-  /// One that could not load the module is not replaced.
-  void stand_by() {
-    has_stood_by_ = true;
-    if (!runs() && cue_->has_loaded.exchange(false)) process_ = unstarted;
-  }
-
-  /// Has it make its calls. Returns false once it has ended, or has been killed for making no progress.
+  /// Starts it or looks at it. Returns false once it has ended, or has been killed for making no progress.
   bool tend() {
-    cue_->node_has_ended = true;
-    if (!runs()) return false;
-    if (process_ > 0) ::kill(process_, SIGCONT);
-    const bool has_loaded = cue_->has_loaded;
-    std::uint64_t steps = has_loaded ? 1 : 0;
-    for (const std::size_t position : devices_) steps += table_.states()[position].last_calls;
-    idle_ = std::exchange(steps_, steps) == steps ? idle_ + between_looks_at_callers : Duration{};
-    if (has_loaded ? idle_ <= patience_
-                   : idle_ <= longest_patience && !running_among(table_, devices_).empty())
-      return true;
+    if (process_ < 0) process_ = ::fork();
+    if (process_ == 0) run_caller(table_, devices_, at_start_);
+    if (process_ > 0 && ::waitpid(process_, nullptr, WNOHANG) != 0) return false;
+    const std::uint64_t calls = count_calls();
+    idle_ = std::exchange(calls_, calls) == calls ? idle_ + between_looks_at_callers : Duration{};
+    if (idle_ <= (calls == calls_before_ ? longest_patience : patience_)) return true;
     if (process_ > 0) ::kill(process_, SIGKILL);
     return false;
   }
 
   /// Any of the calls that were under way may have ruined the others, so each gets a process of its own.
-  /// What a module got as it loaded beside the node may be of no use, so a standby has no last word.
   void pass_on_the_rest(std::deque<Positions>& waiting) const {
-    if (devices_.size() == 1 && !has_stood_by_) return;
+    if (devices_.size() == 1) return;
     Positions untried;
-    for (const std::size_t position : running_among(table_, devices_)) {
-      DeviceState& state = table_.states()[position];
-      if (has_stood_by_ && state.given_up.exchange(false)) state.last_calls = 0;
+    for (const std::size_t position : devices_) {
+      const DeviceState& state = table_.states()[position];
       if (state.last_calls == 0) {
         untried.push_back(position);
-      } else if (!state.given_up) {
+      } else if (state.is_running() && !state.given_up) {
         waiting.push_back({position});
       }
     }
-    if (!untried.empty() && (has_stood_by_ || untried != devices_)) waiting.push_front(std::move(untried));
+    if (!untried.empty() && untried != devices_) waiting.push_front(std::move(untried));
   }
 
  private:
-  static constexpr pid_t unstarted = -1;  // As after a `fork` that failed.
-  static constexpr pid_t ended = -2;
-
-  /// Starts it, or looks at it.
-  bool runs() {
-    if (process_ == unstarted) {
-      const pid_t parent = ::getpid();
-      process_ = ::fork();
-      if (process_ == 0) run_caller(table_, devices_, *cue_, parent);
-    }
-    if (process_ > 0 && ::waitpid(process_, nullptr, WNOHANG) != 0) process_ = ended;
-    return process_ != ended;
+  [[nodiscard]] std::uint64_t count_calls() const {
+    std::uint64_t calls = 0;
+    for (const std::size_t position : devices_) calls += table_.states()[position].last_calls;
+    return calls;
   }
 
   const DeviceTable& table_;
   Positions devices_;
-  std::shared_ptr<Cue> cue_ = Cue::make();
+  const FilesAtStart* at_start_;
   Duration patience_ = shortest_patience;
-  pid_t process_ = unstarted;
-  bool has_stood_by_ = false;
-  std::uint64_t steps_ = 0;
+  pid_t process_ = -1;
+  const std::uint64_t calls_before_ = count_calls();
+  std::uint64_t calls_ = calls_before_;
   Duration idle_{};
 };
 
-LastCalls::LastCalls(const DeviceTable& table) : table_(table) {
-  std::map<CodeId, Positions> by_module;
-  for (std::size_t position = 0; const DeviceList::Device& device : table.list().devices)
-    by_module[device.module].push_back(position++);
-  for (auto& [module, devices] : by_module) callers_.emplace_back(table, std::move(devices));
-  stand_by();
-}
-
-LastCalls::~LastCalls() = default;
-
-void LastCalls::stand_by() {
-  for (Caller& caller : callers_) caller.stand_by();
-}
-
-void LastCalls::make() {
-  std::deque<Positions> waiting;
-  while (!waiting.empty() || !callers_.empty()) {
-    for (; !waiting.empty() && callers_.size() < most_callers; waiting.pop_front())
-      callers_.emplace_back(table_, std::move(waiting.front()));
-    callers_.remove_if([&](Caller& caller) {
+void call_all(const DeviceTable& table, const FilesAtStart* at_start) {
+  std::deque<Positions> waiting{table.running()};
+  std::list<Caller> callers;
+  while (!waiting.empty() || !callers.empty()) {
+    for (; !waiting.empty() && callers.size() < most_callers; waiting.pop_front())
+      callers.emplace_back(table, std::move(waiting.front()), at_start);
+    callers.remove_if([&](Caller& caller) {
       if (caller.tend()) return false;
       caller.pass_on_the_rest(waiting);
       return true;
     });
     std::this_thread::sleep_for(between_looks_at_callers);
   }
+}
+
+}  // namespace
+
+std::filesystem::path node_folder() {
+  std::error_code gone;
+  return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", node_folder_fd), gone);
+}
+
+void make_last_calls(const DeviceTable& table, const FilesAtStart& at_start) {
+  call_all(table, nullptr);  // Today's files come first, since a password among them may have been rotated.
+  bool may_do_better = false;
+  for (const std::size_t position : table.running()) {
+    DeviceState& state = table.states()[position];
+    may_do_better |= state.last_calls.exchange(0) == 0 || at_start.has_files_for_python();
+    state.given_up = false;
+  }
+  if (may_do_better) call_all(table, &at_start);
 }
 
 }  // namespace tw::node

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <list>
-
 #include "node/device_table.hpp"
+#include "node/files_at_start.hpp"
 
 namespace tw::node {
 
@@ -10,27 +9,12 @@ namespace tw::node {
 inline constexpr Duration first_opening_turn = std::chrono::milliseconds{250};
 inline constexpr Duration later_opening_turn = std::chrono::milliseconds{10};
 
-/// For the fail-safe process. The users' code runs only in its children, so a sink that crashes or hangs
-/// costs no other its call.
-class LastCalls {
- public:
-  /// For each module with devices, it starts a child that loads it now and then stands by. By the node's end
-  /// the module's files may have changed, and there is no time for slow imports.
-  explicit LastCalls(const DeviceTable& table);
-  ~LastCalls();
-  LastCalls(const LastCalls&) = delete;
-  LastCalls& operator=(const LastCalls&) = delete;
+/// For the fail-safe process, once its node has ended: opens a fresh sink for each device that is running,
+/// and calls its `fail_safe`. That is done in children, so one that crashes or hangs costs no other its call.
+/// Any that is left then gets one more try, with the modules' files as they were at the start.
+void make_last_calls(const DeviceTable& table, const FilesAtStart& at_start);
 
-  /// Replaces any of them that has been killed.
-  void stand_by();
-  /// Once the node has ended: opens a fresh sink for each device that is running, and calls its `fail_safe`.
-  void make();
-
- private:
-  class Caller;
-
-  const DeviceTable& table_;
-  std::list<Caller> callers_;
-};
+/// In the fail-safe process: where the node's folder is now.
+std::filesystem::path node_folder();
 
 }  // namespace tw::node

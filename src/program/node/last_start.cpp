@@ -39,7 +39,8 @@ std::vector<LastStart::Module> modules_of(const abi::Catalog& catalog) {
   return modules;
 }
 
-abi::Catalog load_again(std::span<const LastStart::Module> modules, const std::filesystem::path& folder) {
+abi::Catalog load_again(std::span<const LastStart::Module> modules, const std::filesystem::path& folder,
+                        const std::function<void(const std::exception&)>& leave_out) {
   const auto is_python = [](const LastStart::Module& each) {
     return each.files.at(0).name == module::python_name;
   };
@@ -49,7 +50,13 @@ abi::Catalog load_again(std::span<const LastStart::Module> modules, const std::f
     module::Files files;
     for (const LastStart::File& file : each.files) files[file.name] = file.path;
     std::optional<abi::Catalog> catalog = load_if_unchanged(files, each.id);
-    if (!catalog) catalog = load_copy(std::move(files), each.id, folder);
+    try {
+      if (!catalog) catalog = load_copy(std::move(files), each.id, folder);
+    } catch (const std::exception& error) {
+      if (!leave_out) throw;
+      leave_out(error);
+      continue;
+    }
     std::ranges::copy(catalog->types, std::back_inserter(all.types));
     if (catalog->interpreter != nullptr) all.interpreter = catalog->interpreter;
   }

@@ -25,7 +25,9 @@ struct LastStart {
 
 std::vector<LastStart::Module> modules_of(const abi::Catalog& catalog);
 
-/// Each comes from its own files if those are unchanged, or else from the folder's copy. Throws Error.
-abi::Catalog load_again(std::span<const LastStart::Module> modules, const std::filesystem::path& folder);
+/// Each comes from its own files if those are unchanged, or else from the folder's copy. Throws Error, unless
+/// there is a `leave_out` to hear of one that fails.
+abi::Catalog load_again(std::span<const LastStart::Module> modules, const std::filesystem::path& folder,
+                        const std::function<void(const std::exception&)>& leave_out = nullptr);
 
 }  // namespace tw::node

@@ -1,0 +1,105 @@
+#include "node/files_at_start.hpp"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <deque>
+#include <fstream>
+#include <set>
+#include <sstream>
+
+#include "folder/files.hpp"
+#include "module/source.hpp"
+
+namespace tw::node {
+namespace {
+
+// A module may lie in a vast folder.
+constexpr std::size_t most_entries_seen = 5000;
+constexpr std::size_t most_bytes_of_one_file = std::size_t{4} << 20U;
+constexpr std::size_t most_bytes_of_all_files = std::size_t{32} << 20U;
+constexpr std::size_t most_files_held_open = 500;
+
+std::vector<std::filesystem::directory_entry> first_entries_of(const std::filesystem::path& folder,
+                                                               std::size_t most) {
+  std::vector<std::filesystem::directory_entry> entries;
+  std::error_code error;
+  for (std::filesystem::directory_iterator next{folder, error};
+       !error && next != end(next) && entries.size() < most; next.increment(error))
+    entries.push_back(*next);
+  return entries;
+}
+
+/// Nearest first. It leaves out hidden folders and those of nodes.
+std::vector<std::filesystem::path> files_below(std::set<std::filesystem::path> known) {
+  std::vector<std::filesystem::path> files;
+  std::size_t seen = 0;
+  for (std::deque folders(known.begin(), known.end()); !folders.empty(); folders.pop_front()) {
+    for (const auto& entry : first_entries_of(folders.front(), most_entries_seen - seen)) {
+      ++seen;
+      std::error_code error;
+      if (entry.is_regular_file(error)) files.push_back(entry);
+      if (entry.is_directory(error) && !entry.path().filename().string().starts_with('.') &&
+          !std::filesystem::exists(entry.path() / folder::label_file, error) && known.insert(entry).second)
+        folders.push_back(entry);
+    }
+  }
+  return files;
+}
+
+/// As `_files_at_start.py` reads it.
+Bytes paths_and_contents(const std::vector<std::filesystem::path>& files) {
+  Bytes all;
+  for (const std::filesystem::path& path : files) {
+    std::error_code error;
+    const std::uintmax_t size = std::filesystem::file_size(path, error);
+    if (error || size > most_bytes_of_one_file || all.size() + size > most_bytes_of_all_files) continue;
+    const std::ifstream file{path, std::ios::binary};
+    if (!file) continue;
+    std::ostringstream content;
+    content << file.rdbuf();
+    encode(all, path.string());
+    encode(all, content.str());
+  }
+  return all;
+}
+
+}  // namespace
+
+FilesAtStart::FilesAtStart(std::span<const LastStart::Module> modules, const std::filesystem::path& folder) {
+  std::set<std::filesystem::path> copies;
+  std::set<std::filesystem::path> python_folders;
+  for (const LastStart::Module& each : modules) {
+    copies.insert(folder / folder::code_directory / code_name(each.id));
+    if (each.files.at(0).name != module::python_name) continue;
+    for (const LastStart::File& file : each.files)
+      python_folders.insert(std::filesystem::path{file.path}.parent_path());
+  }
+  for (const std::filesystem::path& path : files_below(copies)) {
+    storage::Descriptor file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+    if (file && code_.size() < most_files_held_open)
+      code_.emplace(path.lexically_relative(folder), std::move(file));
+  }
+  const Bytes contents = paths_and_contents(files_below(python_folders));
+  if (contents.empty()) return;
+  storage::Descriptor memory{::memfd_create("files-at-start", MFD_CLOEXEC)};
+  if (::write(memory.get(), contents.data(), contents.size()) == std::ssize(contents))
+    for_python_ = std::move(memory);
+}
+
+std::string FilesAtStart::path_of(const storage::Descriptor& file) const {
+  return fmt::format("/proc/{}/fd/{}", keeper_, file.get());
+}
+
+void FilesAtStart::show_to_python() const {
+  if (for_python_) ::setenv("TAGWARDEN_FILES_AT_START", path_of(for_python_).c_str(), 1);
+}
+
+void FilesAtStart::copy_code_to(const std::filesystem::path& folder) const {
+  for (const auto& [path, file] : code_) {
+    std::filesystem::create_directories((folder / path).parent_path());
+    std::filesystem::copy_file(path_of(file), folder / path);
+  }
+}
+
+}  // namespace tw::node

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "node/last_start.hpp"
+#include "storage/descriptor.hpp"
+
+namespace tw::node {
+
+/// What the modules' files were as their node started. By its end a new release may have replaced them.
+class FilesAtStart {
+ public:
+  /// Takes what it can read, and runs none of it. `folder` is the node's.
+  FilesAtStart(std::span<const LastStart::Module> modules, const std::filesystem::path& folder);
+
+  [[nodiscard]] bool has_files_for_python() const { return static_cast<bool>(for_python_); }
+
+  // These two are for a child of the process that made it.
+
+  /// Python will read the files in its modules' folders as they were.
+  void show_to_python() const;
+  /// Puts the node's copies of the modules in another folder.
+  void copy_code_to(const std::filesystem::path& folder) const;
+
+ private:
+  [[nodiscard]] std::string path_of(const storage::Descriptor& file) const;
+
+  pid_t keeper_ = ::getpid();
+  std::map<std::filesystem::path, storage::Descriptor> code_;  // By path from the node's folder.
+  storage::Descriptor for_python_{-1};
+};
+
+}  // namespace tw::node
