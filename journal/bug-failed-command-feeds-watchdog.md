@@ -14,6 +14,11 @@ Sinks in both languages, the Python watchdog and the roamer all go through that 
 | Fire the fail-safe at every throw | One passing error would be an emergency stop, though the next command is in time. |
 | Feed the timer only after the action | A slow but sound command would lapse while it is being obeyed. |
 
+**The first fix stopped sound neighbours**, as a model testing it showed with `fix6-throwing-device-stops-its-neighbours`. Each throw owed a fail-safe of 120 ms, and the commanding thread waited for it, so another device on that thread stopped 80 times in 10 s.
+Commands now wait 5 ms at most for a device whose last command failed. `TheFailSafeOfADeviceWhoseCommandsThrow...` fails without that.
+
 **Cost.** While commands throw during a lapse, the fail-safe is called once for each try: 59 times in 8 s in the find.
 
-**Tests.** `Watchdog.CommandsThatThrowDoNotPutOffALapse`, `ACommandThatThrewMayBeTriedAgain` and `ACommandThatThrowsDuringALapseIsFollowedByTheFailSafe`. All three fail without the fix. In the find, the device now stops and `status` exits with 2.
+**Tests.** `Watchdog.CommandsThatThrowDoNotPutOffALapse`, `ACommandThatThrewMayBeTriedAgain` and `ACommandThatThrowsDuringALapseIsFollowedByTheFailSafe`. All three fail without the fix. In the find, the device now stops.
+
+**Left.** `status` shows the failing sink only now and then, since a try that has become stale returns normally.

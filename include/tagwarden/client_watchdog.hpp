@@ -128,7 +128,7 @@ class Vigil {
     const auto is_stopping = [&] { return device.stopping || (lingers && lingers(position)); };
     // What lingers may be a slow alarm, and the caller may have other devices to command.
     const auto is_worth_a_wait = [&, turn_ends = device.stopping_since + longest_turn] {
-      return device.stopping || (boot_time() < turn_ends && is_stopping());
+      return is_stopping_soundly(position) || (boot_time() < turn_ends && is_stopping());
     };
     if (is_stopping()) {
       await_stop(lock, device, is_worth_a_wait);
@@ -147,11 +147,12 @@ class Vigil {
   void end_command(std::size_t position, std::optional<std::uint64_t> stops, std::optional<Tag> failed = {}) {
     std::unique_lock lock(mutex_);
     Device& device = devices_[position];
+    device.has_failed = failed.has_value();
     const bool undone = (failed && device.timer.take_back(*failed)) || (stops && *stops != device.stops);
     if (device.timer.due() < wakes_at_) wake_at(device.timer.due());
     if (undone) owe(position);
     --unsettled_;
-    if (undone) await_stop(lock, device, [&] { return device.stopping.load(); });
+    if (undone) await_stop(lock, device, [&] { return is_stopping_soundly(position); });
   }
 
   void fire(std::size_t position) {
@@ -176,6 +177,7 @@ class Vigil {
 
   std::function<void(Duration)> nap = [](Duration time) { std::this_thread::sleep_for(time); };
   std::function<bool(std::size_t)> lingers;
+  std::function<bool(std::size_t)> fails;
 
  private:
   /// A call that has waited this long for its turn gets more threads.
@@ -189,11 +191,18 @@ class Vigil {
     explicit Device(CommandTimer its) : timer(its) {}
 
     CommandTimer timer;
-    std::uint64_t stops = 0;             // How often its fail-safe has been asked for.
-    bool owed = false;                   // A call has yet to begin.
-    std::atomic<bool> stopping = false;  // A call is owed or under way.
+    std::uint64_t stops = 0;               // How often its fail-safe has been asked for.
+    bool owed = false;                     // A call has yet to begin.
+    std::atomic<bool> stopping = false;    // A call is owed or under way.
+    std::atomic<bool> has_failed = false;  // Its last fresh command has.
     Duration stopping_since{};
   };
+
+  /// Commands do not wait for a faulty device, since their thread may have sound ones too.
+  [[nodiscard]] bool is_stopping_soundly(std::size_t position) const {
+    const Device& device = devices_[position];
+    return device.stopping && !device.has_failed && !(fails && fails(position));
+  }
 
   void set_alarm(Duration time) const {
     const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
@@ -366,6 +375,10 @@ class Watchdog {
   /// For a fail-safe that leaves work to another thread: commands are stale for as long as `lingers` says,
   /// and wait for that for 5 ms at most. It must not block. Call it first.
   void linger_while(std::function<bool(std::size_t)> lingers) { vigil().lingers = std::move(lingers); }
+
+  /// For a fail-safe that tries again after an error: while `fails` says so, commands wait for it for 5 ms at
+  /// most. It must not block. Call it first.
+  void fail_while(std::function<bool(std::size_t)> fails) { vigil().fails = std::move(fails); }
 
   /// Has that device's fail-safe called soon, lapse or not.
   void fire(std::size_t device = 0) { vigil().fire(device); }

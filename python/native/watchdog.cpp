@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include "native/client.hpp"
 #include "tagwarden/client_watchdog.hpp"
 
@@ -20,6 +22,7 @@ class Supervisor {
   Supervisor(std::vector<Device> devices, std::shared_ptr<Mailbox<Lapses>> lapses,
              std::shared_ptr<OpenCalls> open_calls, int wake)
       : devices_(std::move(devices)),
+        fails_(devices_.size()),
         lapses_(std::move(lapses)),
         open_calls_(std::move(open_calls)),
         wake_(wake) {
@@ -31,6 +34,7 @@ class Supervisor {
     watchdog_->nap_with([](Duration time) { unlocked([&] { std::this_thread::sleep_for(time); }); });
     // If `fire` waited for `on_lapse`, later writes would wait for the GIL.
     watchdog_->linger_while([this](std::size_t device) { return (*open_calls_)[device] > 0; });
+    watchdog_->fail_while([this](std::size_t device) { return fails_[device].load(); });
   }
 
   Supervisor(const Supervisor&) = delete;
@@ -59,18 +63,28 @@ class Supervisor {
   static constexpr Duration patience_at_close = std::chrono::seconds{1};
 
   /// A line that has backed up or is down is a likely cause of the lapse, so the write waits for it.
-  /// `on_lapse` does not. The number of a descriptor that is closed may soon be another file's.
-  void fire(std::size_t device) const {
+  /// `on_lapse` does not. The program may close it meanwhile, and give its number to another file.
+  void fire(std::size_t device) {
     const auto& [period, deadline, file, bytes, has_on_lapse] = devices_[device];
     std::string_view rest = bytes;
     int error = write_some(file, rest);
+    const auto line = error == 0 ? std::nullopt : identity_of(file);
     if (has_on_lapse) ++(*open_calls_)[device];
     tell(device, error);
-    while (error != 0 && error != EBADF && boot_time() < give_up_at_.load()) {
+    while (line && error != 0 && error != EPIPE && boot_time() < give_up_at_.load()) {
+      fails_[device] = error != EAGAIN;
       pollfd room{.fd = error == EAGAIN ? file : -1, .events = POLLOUT, .revents = 0};
       ::poll(&room, 1, 5);
+      if (identity_of(file) != line) break;
       error = write_some(file, rest);
     }
+    fails_[device] = false;
+  }
+
+  static std::optional<std::pair<dev_t, ino_t>> identity_of(int file) {
+    struct stat status {};
+    if (::fstat(file, &status) != 0) return std::nullopt;
+    return std::pair{status.st_dev, status.st_ino};
   }
 
   /// Returns an errno, which is EAGAIN if some is left.
@@ -90,6 +104,7 @@ class Supervisor {
   }
 
   std::vector<Device> devices_;
+  std::vector<std::atomic<bool>> fails_;  // Its write does.
   std::shared_ptr<Mailbox<Lapses>> lapses_;
   std::shared_ptr<OpenCalls> open_calls_;
   int wake_;

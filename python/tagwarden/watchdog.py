@@ -182,7 +182,7 @@ class Watchdog(Scoped):
             log.error("the line of device %d is full, so its fail-safe waits for room", position)
         elif error:
             log.error("the fail-safe of device %d could not write%s: %s", position,
-                      "" if error == errno.EBADF else ", and tries again", os.strerror(error))
+                      "" if error in (errno.EBADF, errno.EPIPE) else ", and tries again", os.strerror(error))
         if self._devices[position].on_lapse is not None:
             self._callers.ask(position)
 

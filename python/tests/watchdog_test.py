@@ -107,6 +107,16 @@ class WatchdogTest(unittest.TestCase):
         with tw.Watchdog(tw.Device(period=1, deadline=1, write=(wire.fileno(), b"STOP"))):
             self.assertEqual(device.recv(4), b"STOP")
 
+    def test_a_write_that_keeps_failing_does_not_go_to_the_next_file_with_its_number(self):
+        wire = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))  # It has no peer.
+        wire.setblocking(False)
+        read, journal = os.pipe()
+        lapsed = threading.Event()
+        with tw.Watchdog(tw.Device(period=1, deadline=1, write=(wire.fileno(), b"S"), on_lapse=lapsed.set)):
+            self.assertTrue(lapsed.wait(PATIENCE))
+            os.dup2(journal, wire.fileno())
+            self.assertFalse(select.select([read], [], [], 0.3)[0])
+
     def test_the_write_waits_for_room(self):
         device, wire = os.pipe()
         os.set_blocking(wire, False)

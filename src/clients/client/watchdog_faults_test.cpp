@@ -98,6 +98,24 @@ TEST(Watchdog, ACommandThatThrowsDuringALapseIsFollowedByTheFailSafe) {
   EXPECT_TRUE(comes_true([&] { return fired == 2; }));
 }
 
+TEST(Watchdog, TheFailSafeOfADeviceWhoseCommandsThrowHoldsUpTheirThreadForOneTurnAtMost) {
+  int naps = 0;  // Each takes 100 us, or more.
+  std::atomic<int> fired = 0;
+  std::latch unblock{1};
+  Watchdog watchdog({.period = 1ms, .deadline = 1h}, [&] {
+    if (++fired > 1) unblock.wait();
+  });
+  watchdog.nap_with([&](Duration time) {
+    naps += fired > 1 ? 1 : 0;
+    std::this_thread::sleep_for(time);
+  });
+  EXPECT_TRUE(watchdog.feed(Tag{1s}, 1h - 1s));
+  EXPECT_TRUE(comes_true([&] { return fired == 1; }));
+  EXPECT_TRUE(comes_true([&] { return !fail_to_obey(watchdog, Tag{2s}) && fired == 2; }));
+  EXPECT_LE(naps, 51);
+  unblock.count_down();
+}
+
 TEST(Watchdog, APauseAfterTheAgeWasReadCounts) {
   Watchdog watchdog({.period = 1h, .deadline = 20ms}, [] {});
   const Age age{1ms, boot_time()};
