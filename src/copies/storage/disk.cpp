@@ -83,7 +83,7 @@ class HostFile final : public File {
     while (done < into.size()) {
       const ssize_t count =
           ::pread(descriptor_.get(), &into[done], into.size() - done, static_cast<off_t>(offset + done));
-      if (count < 0 && errno == EINTR) continue;
+      if (count < 0 && (errno == EINTR || falls_back_to_cache())) continue;
       // This is how drives, and file systems with checksums, report decay.
       if (count < 0 && (errno == EIO || errno == EBADMSG || errno == EUCLEAN))
         throw Damaged("cannot read {}: {}", path_.string(), reason(errno));
@@ -98,7 +98,7 @@ class HostFile final : public File {
     for (std::size_t done = 0; done < bytes.size();) {
       const ssize_t count =
           ::pwrite(descriptor_.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done));
-      if (count < 0 && errno == EINTR) continue;
+      if (count < 0 && (errno == EINTR || falls_back_to_cache())) continue;
       if (count < 0) fail("write", path_);
       done += static_cast<std::size_t>(count);
     }
@@ -114,6 +114,12 @@ class HostFile final : public File {
   void sync() override { sync_with(::fdatasync, descriptor_, path_); }
 
  private:
+  /// A disk whose sectors are larger than our blocks grants direct access, and then refuses the calls.
+  bool falls_back_to_cache() {
+    return errno == EINVAL && (::fcntl(descriptor_.get(), F_GETFL) & O_DIRECT) != 0 &&
+           ::fcntl(descriptor_.get(), F_SETFL, 0) == 0;
+  }
+
   Descriptor descriptor_;
   fs::path path_;
 };

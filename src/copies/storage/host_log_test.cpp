@@ -38,6 +38,16 @@ class HostLog : public testing::Test {
   std::unique_ptr<Log> log;
 };
 
+// To a disk with sectors of over 4 KiB, whole blocks are as unaligned as these bytes are to any.
+TEST_F(HostLog, AFileGoesThroughThePageCacheIfDirectAccessIsRefused) {
+  const std::unique_ptr<Disk> disk = open_disk(scratch.path());
+  const Bytes written(100, 7);
+  disk->open("file", Access::create, Caching::direct)->write(1, written);
+  Bytes read(written.size(), 0);
+  EXPECT_EQ(disk->open("file", Access::read, Caching::direct)->read(1, read), written.size());
+  EXPECT_EQ(read, written);
+}
+
 TEST_F(HostLog, KeepsEntriesAndBallotAcrossReopening) {
   open();
   log->save_ballot({3, 1, 9});
