@@ -57,7 +57,8 @@ class RawRoamer {
   void stay_in(std::span<const std::string> pools, Sign why = Sign::left);
   /// The pool commands the vehicle, which may therefore enter its zone.
   [[nodiscard]] bool counts(std::string_view pool) const;
-  /// It has no seat, and its last sign-off is saved.
+  /// After `stay_in` with no pool: it has no seat, even from before a restart, and its last sign-off is
+  /// saved.
   [[nodiscard]] bool is_signed_off() const;
 
   /// Also promises that the port has nothing more before `next`.

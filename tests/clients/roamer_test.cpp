@@ -9,17 +9,24 @@ using PoolNames = std::vector<std::string>;
 
 /// Its commands are the sums of what each seat was sent, and the larger is the stricter.
 struct Wanderer {
-  explicit Wanderer(const Client& its)
+  explicit Wanderer(const Client& its, Duration deadline = 1s)
       : client(its),
         roamer(
             client,
             {.holder = "AGV-1",
              .commands = "shift.so_far",
-             .schedule = {10ms, 1s},
-             .fail_safe = [this] { obeyed = stopped; },
+             .schedule = {10ms, deadline},
+             .fail_safe =
+                 [this] {
+                   ++stops;
+                   obeyed = stopped;
+                 },
              .on_trouble = [this](const std::string& told) { trouble = told; },
-             .on_command = [this](const std::string& pool, const Received&,
-                                  bool is_fresh) { fresh[pool] += is_fresh ? 1 : 0; }},
+             .on_command =
+                 [this](const std::string& pool, const Received& command, bool is_fresh) {
+                   oldest = std::max(oldest, client.now() - command.tag.time);
+                   fresh[pool] += is_fresh ? 1 : 0;
+                 }},
             [](const Statement& one, const Statement& other) {
               return one.total < other.total ? other : one;
             },
@@ -54,6 +61,8 @@ struct Wanderer {
 
   Client client;
   std::atomic<std::int64_t> obeyed = 0;
+  std::atomic<int> stops = 0;
+  Duration oldest{};  // Of the commands, as they came.
   std::string trouble;
   std::map<std::string, int> fresh;
   Tag next;
@@ -126,6 +135,57 @@ TEST_F(Roaming, AVehicleStandsWhileOneSeatThatCountsIsLostAndStaysOutOfAFullZone
   int polls = 0;
   ASSERT_TRUE(vehicle.drive_until([&] { return ++polls == 20; }));
   EXPECT_EQ(vehicle.obeyed, Wanderer::stopped);
+}
+
+TEST_F(Roaming, ItIsSignedOffOnlyOnceItsSeatIsGoneThoughItsLastReadingIsRefused) {
+  launch(1, terminal());
+  Wanderer vehicle{connect()};
+  vehicle.roamer.stay_in(PoolNames{"near[1]"});
+  ASSERT_TRUE(vehicle.enter("near[1]"));
+  const Tag too_far{vehicle.client.now() + 1h};
+  vehicle.roamer.publish(vehicle.moves, {1}, too_far, too_far.next());
+  vehicle.roamer.stay_in({}, Sign::parked);
+  vehicle.roamer.poll();
+  ASSERT_TRUE(vehicle.drive_until([&] { return vehicle.roamer.is_signed_off(); }));
+  EXPECT_THAT(output_of({"fleet", "--json"}).at(0).dump(), HasSubstr(R"("state":"parked")"));
+}
+
+TEST_F(Roaming, AfterARestartItGivesUpTheSeatsThatItNoLongerNames) {
+  launch(1, terminal());
+  {
+    Wanderer vehicle{connect()};
+    vehicle.roamer.stay_in(PoolNames{"near[0]", "near[1]"});
+    ASSERT_TRUE(vehicle.enter("near[0]") && vehicle.enter("near[1]") && vehicle.hears_more_from("near[0]"));
+  }
+  {
+    Wanderer vehicle{connect()};
+    vehicle.roamer.stay_in(PoolNames{"near[0]"});
+    EXPECT_TRUE(vehicle.drive_until([&] { return pool_status("near[1]").at("free") == 1; }));
+  }
+  Wanderer vehicle{connect()};
+  vehicle.roamer.stay_in({}, Sign::parked);
+  ASSERT_TRUE(vehicle.drive_until([&] { return vehicle.roamer.is_signed_off(); }));
+  EXPECT_THAT(output_of({"fleet", "--json"}).at(0).dump(), HasSubstr(R"("state":"parked")"));
+}
+
+TEST_F(Roaming, TheFirstCommandIsNoLongerOwedOnceASeatCounts) {
+  launch(1, terminal());
+  constexpr Duration deadline = 3s;
+  const Client client = connect();
+  const Duration start = boot_time();
+  Wanderer vehicle{client, deadline};
+  vehicle.roamer.stay_in(PoolNames{"near[1]"});
+  // A host that is held up for long has a good reason to stop.
+  Duration heard = start;
+  Duration longest_gap{};
+  int stops = 0;
+  while (boot_time() < start + deadline + 500ms) {
+    ASSERT_TRUE(vehicle.hears_more_from("near[1]"));
+    stops = vehicle.stops;
+    const Duration now = boot_time();
+    longest_gap = std::max(longest_gap, now - std::exchange(heard, now));
+  }
+  EXPECT_TRUE(stops == 0 || longest_gap + vehicle.oldest > deadline / 2);
 }
 
 TEST_F(Roaming, ANewSeatHoldsNobodyUpWhileItIsSetUpNorUntilItsFirstReading) {

@@ -9,6 +9,7 @@ HeldSeat::HeldSeat(const std::shared_ptr<Hub>& hub, const RoamerOptions& options
   auto publisher = std::make_unique<SessionPublisher>(
       hub, PublisherOptions{.window_bytes = options.window_bytes}, std::nullopt);
   const Seat seat = publisher->take_silent_seat(pool, options.holder);
+  since_ = seat.since.time;
   commands_ = make_subscription(hub,
                                 {.ports = {commands.name},
                                  .timed_for = options.timed_for,

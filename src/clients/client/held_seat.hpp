@@ -19,6 +19,7 @@ class HeldSeat {
   HeldSeat(const std::shared_ptr<Hub>& hub, const RoamerOptions& options, const std::string& pool,
            std::span<const TypedBank> ports, const TypedBank& commands);
 
+  [[nodiscard]] Time since() const { return since_; }
   /// Until this call the seat promises silence by itself. By port, the program has `promised` that much.
   void begin(std::span<const Tag> promised);
   void advance(std::size_t port, Tag next);
@@ -37,6 +38,7 @@ class HeldSeat {
   std::unique_ptr<SessionPublisher> publisher_;
   std::optional<std::uint64_t> sign_off_;  // Its number, once it is sent.
   std::vector<RawPort> ports_;
+  Time since_{};
   Tag first_tag_;
   std::unique_ptr<Subscription> commands_;
 };

@@ -4,6 +4,7 @@
 
 #include "client/give_up.hpp"
 #include "client/held_seat.hpp"
+#include "client/seat_search.hpp"
 
 namespace tw {
 
@@ -37,6 +38,8 @@ class RawRoamer::Journey {
       throw ClientError("a client signs off as parked, or as having left");
     if (pools.size() > most_pools || ports_.empty())
       throw ClientError(fmt::format("a roamer needs a port, and stays in {} pools at most", most_pools));
+    why_ = why;
+    if (pools.empty()) search_.ask_once();
     const bool was_commanded = std::ranges::any_of(watches_, &Watch::is_counting);
     for (Stay& stay : stays_) {
       if (stay.watch == nullptr || std::ranges::count(pools, stay.pool) > 0) continue;
@@ -46,11 +49,10 @@ class RawRoamer::Journey {
     }
     if (was_commanded && std::ranges::none_of(watches_, &Watch::is_counting)) watchdog_.fire(whole_vehicle);
     for (const std::string& pool : pools) {
-      auto stay = std::ranges::find(stays_, pool, &Stay::pool);
-      if (stay == stays_.end()) stay = stays_.insert(stay, {.pool = pool});
-      if (stay->watch != nullptr) continue;
-      stay->watch = std::ranges::find(watches_, false, &Watch::is_taken);
-      stay->watch->is_taken = true;
+      Stay& stay = stay_at(pool);
+      if (stay.watch != nullptr) continue;
+      stay.watch = std::ranges::find(watches_, false, &Watch::is_taken);
+      stay.watch->is_taken = true;
     }
   }
 
@@ -58,7 +60,7 @@ class RawRoamer::Journey {
     const auto stay = std::ranges::find(stays_, pool, &Stay::pool);
     return stay != stays_.end() && stay->counts();
   }
-  [[nodiscard]] bool is_signed_off() const { return stays_.empty(); }
+  [[nodiscard]] bool is_signed_off() const { return stays_.empty() && !search_.is_pending(); }
   [[nodiscard]] std::uint64_t dropped() const {
     std::uint64_t all = dropped_;
     for (const Stay& stay : stays_) all += stay.dropped();
@@ -92,6 +94,8 @@ class RawRoamer::Journey {
         attempt(stay, [&] { end_errand(stay); });
       if (!stay.errand.valid()) stay.seat&& stay.watch != nullptr ? read_commands(stay) : begin_errand(stay);
     }
+    if (search_.is_pending()) [[unlikely]]
+      give_up_forgotten_seats();
     stays_.remove_if([](const Stay& stay) { return stay.watch == nullptr && !stay.may_hold; });
   }
 
@@ -101,6 +105,8 @@ class RawRoamer::Journey {
 
  private:
   static constexpr std::size_t whole_vehicle = most_pools;  // The watchdog's device after the watches.
+  static constexpr std::size_t first_command =
+      most_pools + 1;  // And the one that lapses once, after the start.
   static constexpr Duration between_tries = std::chrono::milliseconds{100};
 
   /// One of the watchdog's devices.
@@ -136,13 +142,37 @@ class RawRoamer::Journey {
     return options;
   }
 
+  static std::vector<CommandSchedule> schedules_for(CommandSchedule schedule) {
+    std::vector all(first_command + 1, schedule);
+    all[whole_vehicle] = {forever, forever};
+    return all;
+  }
+
+  Stay& stay_at(const std::string& pool) {
+    const auto stay = std::ranges::find(stays_, pool, &Stay::pool);
+    return stay != stays_.end() ? *stay : stays_.emplace_back(Stay{.pool = pool, .why = why_});
+  }
+
+  void give_up_forgotten_seats() {
+    try {
+      for (const std::string& pool : search_.poll()) stay_at(pool).may_hold = true;
+    } catch (const ClientError& error) {
+      if (options_.on_trouble) options_.on_trouble(error.what());
+    }
+    for (const Stay& stay : stays_) {
+      if (stay.may_hold) search_.pass_over(stay.pool);
+    }
+  }
+
   void attempt(Stay& stay, const auto& call) {
     try {
       call();
     } catch (const ClientError& error) {
-      stay.may_hold =
-          dynamic_cast<const PoolFull*>(&error) == nullptr &&
-          (stay.seat || stay.watch != nullptr || dynamic_cast<const Unavailable*>(&error) != nullptr);
+      const bool is_full = dynamic_cast<const PoolFull*>(&error) != nullptr;
+      stay.may_hold = !is_full && (stay.seat || stay.watch != nullptr ||
+                                   dynamic_cast<const Unavailable*>(&error) != nullptr);
+      // A sign-off may fail because the tenure is over, or because a reading before it was refused.
+      if (!is_full && !stay.may_hold) search_.ask();
       stay.failed = std::move(stay.seat);
       stay.try_at = boot_time() + between_tries;
       if (options_.on_trouble) options_.on_trouble(fmt::format("{}: {}", stay.pool, error.what()));
@@ -174,7 +204,10 @@ class RawRoamer::Journey {
   void end_errand(Stay& stay) {
     stay.seat = stay.errand.get();
     stay.may_hold = stay.seat != nullptr;
-    if (stay.seat) stay.seat->begin(promised_);
+    if (!stay.seat) return;
+    // An earlier program left this seat behind, and so may have left others.
+    if (stay.seat->since() < started_) search_.ask_once();
+    stay.seat->begin(promised_);
   }
 
   void read_commands(Stay& stay) {
@@ -226,7 +259,8 @@ class RawRoamer::Journey {
 
   /// It runs on the watchdog's threads.
   void lapse(std::size_t device) {
-    if (device != whole_vehicle) {
+    if (device == first_command && std::ranges::any_of(watches_, &Watch::is_counting)) return;
+    if (device < most_pools) {
       watches_.at(device).has_lapsed = true;
       if (!watches_.at(device).counts) return;
     }
@@ -250,9 +284,12 @@ class RawRoamer::Journey {
   std::stop_source closing_;
   std::array<Watch, most_pools> watches_;
   std::atomic<std::uint64_t> stops_ = 0;
-  Watchdog watchdog_{std::vector(most_pools + 1, options_.schedule),
-                     [this](std::size_t device) { lapse(device); }, priority_for_watchdog()};
+  Watchdog watchdog_{schedules_for(options_.schedule), [this](std::size_t device) { lapse(device); },
+                     priority_for_watchdog()};
   std::list<Stay> stays_;
+  Sign why_ = Sign::left;  // As of the last `stay_in`.
+  const Time started_ = client_.now();
+  client::SeatSearch search_{client_.hub_, options_.holder, closing_.get_token()};
   std::uint64_t dropped_ = 0;
 };
 

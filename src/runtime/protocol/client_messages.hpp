@@ -222,7 +222,7 @@ using Request = std::variant<OpenSession, Publish, CloseSession, Subscribe, Ackn
                              Release, GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards,
                              ForceOff, GetSettings, ProposeSettings, HoldForSettings, DecideSettings,
                              TakeSeat, AwaitServing, GetFleet, TellClock, Readmit, EditNodes, PassOn,
-                             CutShard, KeepLog, ReadLog, Resend, AwaitTakeover>;
+                             CutShard, KeepLog, ReadLog, Resend, AwaitTakeover, FindSeats>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {
@@ -484,6 +484,6 @@ struct PortProgress {
 using Reply =
     std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages, Acknowledged,
                  ShardStatus, PortProgress, Explanation, Epoch, ShardsListed, Tenures, SettingsInForce,
-                 Proposed, Decided, SeatTaken, Fleet, Readmitted, NodeList, ShardCut, LogPiece>;
+                 Proposed, Decided, SeatTaken, Fleet, Readmitted, NodeList, ShardCut, LogPiece, SeatsFound>;
 
 }  // namespace tw::protocol

@@ -45,6 +45,15 @@ struct Fleet {
   std::vector<Post> posts;
 };
 
+/// Asks in which of the shard's pools that holder has a seat. The answer waits for a commit.
+struct FindSeats {
+  std::string holder;
+};
+
+struct SeatsFound {
+  std::vector<std::string> pools;
+};
+
 /// How far the client's host is ahead of the federation's time. There is no answer.
 struct TellClock {
   Duration ahead{};

@@ -70,6 +70,7 @@ Objection Permit::objection_to(const Request& request, const ShardSpec& shard) c
     return fmt::format("{} may not subscribe to any output of shard {}", holder, shard.id);
   };
   const auto take = [&](const TakeSeat& wanted) { return objection_to_seat(wanted.pool, wanted.holder); };
+  const auto find = [&](const FindSeats& asked) { return objection_to_holder(asked.holder); };
   // A new kind of request is for operators until it is listed here.
   const auto other = [&]<class Kind>(const Kind&) -> Objection {
     using ForAnyone = boost::mp11::mp_list<Publish, GetProgress, ListShards, CloseSession, Acknowledge,
@@ -77,7 +78,7 @@ Objection Permit::objection_to(const Request& request, const ShardSpec& shard) c
     if (operates || boost::mp11::mp_contains<ForAnyone, Kind>::value) return std::nullopt;
     return fmt::format("{} is not an operator", holder);
   };
-  return std::visit(Overloaded{open, ask, subscribe, take, other}, request);
+  return std::visit(Overloaded{open, ask, subscribe, take, find, other}, request);
 }
 
 Objection Permit::objection_to_seat(const std::string& pool, const std::string& as) const {
@@ -86,6 +87,10 @@ Objection Permit::objection_to_seat(const std::string& pool, const std::string& 
   };
   if (!ports.all && std::ranges::none_of(pools, names_it))
     return fmt::format("{} may not hold a seat of that pool", holder);
+  return objection_to_holder(as);
+}
+
+Objection Permit::objection_to_holder(const std::string& as) const {
   if (as == name || matches(sessions, as)) return std::nullopt;
   return fmt::format("{} may hold a seat as \"{}\", but not under that name", holder, name);
 }

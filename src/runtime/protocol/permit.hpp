@@ -39,6 +39,7 @@ struct Permit {
   /// Why the request is refused, if it is. The items of a Publish are judged one by one, by `ports`.
   [[nodiscard]] std::optional<std::string> objection_to(const Request& request, const ShardSpec& shard) const;
   /// It holds seats under its own name, or one that it may give a session.
+  [[nodiscard]] std::optional<std::string> objection_to_holder(const std::string& as) const;
   [[nodiscard]] std::optional<std::string> objection_to_seat(const std::string& pool,
                                                              const std::string& as) const;
   /// Leaves what any client needs to find the leader, unless this is an operator's.

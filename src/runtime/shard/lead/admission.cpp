@@ -177,6 +177,7 @@ void Admission::serve(ClientId client, const protocol::Request& request, const p
                  [&](const protocol::ListShards& wanted) { ingress_.list_shards(client, wanted); },
                  [&](const protocol::ForceOff& order) { ingress_.force_off(client, order, permit); },
                  [&](const protocol::TakeSeat& wanted) { ingress_.take_seat(client, wanted); },
+                 [&](const protocol::FindSeats& asked) { ingress_.find_seats(client, asked); },
                  [&](const protocol::Readmit& order) { ingress_.readmit(client, order, permit); },
                  [&](const protocol::TellClock& told) { ingress_.take_clock(client, told); },
                  [&](const protocol::CloseSession&) { ingress_.close(client); }, [](const auto&) {}},

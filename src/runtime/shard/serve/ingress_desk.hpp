@@ -40,6 +40,7 @@ class IngressDesk {
                const std::optional<std::string>& no_room);
   void tell_progress(ClientId client, const protocol::GetProgress& request, const protocol::Permit& permit);
   void take_seat(ClientId client, const protocol::TakeSeat& request);
+  void find_seats(ClientId client, const protocol::FindSeats& request) const;
   void force_off(ClientId client, const protocol::ForceOff& request, const protocol::Permit& permit);
   void readmit(ClientId client, const protocol::Readmit& request, const protocol::Permit& permit);
   void take_clock(ClientId client, const protocol::TellClock& told);

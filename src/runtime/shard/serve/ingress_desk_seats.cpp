@@ -46,6 +46,14 @@ void IngressDesk::take_seat(ClientId client, const protocol::TakeSeat& request) 
   reply_if_leading(client, std::move(answer));
 }
 
+void IngressDesk::find_seats(ClientId client, const protocol::FindSeats& request) const {
+  protocol::SeatsFound answer;
+  for (const auto& [name, pool] : parts_.state.pools.by_name()) {
+    if (order::seat_held_by(parts_.state, pool, request.holder) != nullptr) answer.pools.push_back(name);
+  }
+  reply_if_leading(client, std::move(answer));
+}
+
 void IngressDesk::force_off(std::uint32_t port, bool bars, const protocol::Permit& permit) {
   const FederateSpec& spec = parts_.spec.federates[port];
   const bool is_on = !parts_.state.members[port].vacant;
