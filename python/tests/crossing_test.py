@@ -48,7 +48,7 @@ class Crossing(unittest.TestCase):
         self.file, self.order = file, order
         self.cluster = self.enterContext(cluster_of(file))
         (self.cluster.folder / "echo.py").write_text(MODULE.format(order))
-        self.client = self.enterContext(self.cluster.start(f"--nodes={nodes}"))
+        self.client = self.enterContext(self.cluster.start(f"--nodes={nodes}", "--threads=1"))
         self.at = "--cluster", self.cluster.data / "cluster.toml"
 
     def change(self, order=None):
@@ -143,6 +143,39 @@ class PlacesTest(Crossing):
         thread.join()
         for value in *sent, -1:
             self.assertEqual(first(reader, 1)[0].value, value)
+
+    def test_a_durable_subscriber_saves_just_what_it_had_read_before_the_change(self):
+        self.start("int", FILE + 'subscriber.books.from = "echo"\nsubscriber.audit.from = "echo"\n')
+        counts = {"books": 1, "audit": 3}
+        readers = {name: self.enterContext(self.client.subscribe(durable=name)) for name in counts}
+        self.send(0, 1, 2)
+        for name, count in counts.items():
+            first(readers[name], count)
+        self.change()
+        self.send(3)
+        for name, count in counts.items():
+            readers[name].acknowledge()
+            readers[name].flush()
+            for reader in readers[name], self.enterContext(self.client.subscribe(durable=name)):
+                self.assertEqual([each.value for each in first(reader, 4 - count)], list(range(count, 4)))
+
+    def test_one_of_a_bank_is_told_if_it_must_read_on_first(self):
+        bank = FILE.replace("{}", "{ count = 2 }") + "federate.echo.count = 2\n"
+        self.start("int", bank + 'federate.echo.pin = 0\nsubscriber.books.from = "echo"\n')
+        books = self.enterContext(self.client.subscribe(durable="books"))
+        self.send(0, port="gate[1]")
+        first(books, 1)
+        self.send(1, port="gate[0]")
+        self.change()
+        books.acknowledge()
+        with self.assertRaisesRegex(tw.Unavailable, "Read on"):
+            books.flush()
+        self.assertEqual(first(books, 1)[0].value, 1)
+        books.acknowledge()
+        books.flush()
+        self.send(2, port="gate[0]")
+        with self.client.subscribe(durable="books") as again:
+            self.assertEqual(first(again, 1)[0].value, 2)
 
 
 class PublishersTest(Crossing):

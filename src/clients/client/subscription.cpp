@@ -137,9 +137,16 @@ class ShardSubscription final : public PiecemealSubscription {
   void acknowledge() override {
     if (options_.durable.empty()) throw ClientError("only a durable subscriber can acknowledge");
     const std::unique_lock lock = enter();
-    lost_acknowledgement_ = !former_lanes_.empty() && !std::ranges::all_of(lanes_, &ShardFeed::begun);
-    if (lost_acknowledgement_) return;
-    for (std::size_t each = 0; each < lanes_.size(); ++each) lanes_[each].to_acknowledge = taken_[each];
+    for (const std::uint32_t source : unacknowledged_sources_) {
+      SourceMarks& marks = marks_[source];
+      if (std::exchange(marks.acknowledged_before, unread_from_[source]) < marks.repeats_before)
+        marks.lane->acknowledges_repeats = true;
+    }
+    unacknowledged_sources_.clear();
+    for (ShardFeed& lane : lanes_) {
+      lane.to_acknowledge = std::max(lane.to_acknowledge, std::optional{taken_[index_of(lane)]});
+      acknowledge_repeats(lane);
+    }
     boost::asio::post(hub_->io(), [this] {
       const std::scoped_lock held(mutex_);
       for (ShardFeed& lane : lanes_) send_acknowledgement(lane);
@@ -148,15 +155,18 @@ class ShardSubscription final : public PiecemealSubscription {
 
   void flush() override {
     std::unique_lock lock = enter();
-    for (ShardFeed& lane : lanes_) {
-      if (lane.to_acknowledge <= lane.acknowledged) continue;
+    while (true) {
+      const auto lane = std::ranges::find_if(lanes_, &ShardFeed::owes_acknowledgement);
+      if (lane == lanes_.end()) break;
       // The answer is behind whatever the node has already sent, so that must be let in.
       flushing_ = true;
-      resume(lane);
-      wait(lock, lane, [&] { return lane.to_acknowledge <= lane.acknowledged; });
+      resume(*lane);
+      wait(lock, *lane, [&] { return !lane->owes_acknowledgement(); });
     }
-    if (lost_acknowledgement_)
-      throw Unavailable("the federation changed before it had saved the acknowledgement, so make it again");
+    if (has_read_beyond_cursors())
+      throw Unavailable(
+          "a change has put unread messages before some that were acknowledged. Read on, and acknowledge "
+          "again");
   }
 
  private:
@@ -171,7 +181,9 @@ class ShardSubscription final : public PiecemealSubscription {
         with_ingress.insert(port.shard);
     }
     unread_from_.resize(sources_.all().size());
+    marks_.resize(sources_.all().size());
     Bytes identity = to_bytes(std::array{hub_->topology().federation, hub_->topology().plan});
+    lanes_.reserve(places.size());
     for (const auto& [shard, channels] : places) {
       ShardFeed& lane = lanes_.emplace_back();
       lane.shard = shard;
@@ -179,6 +191,7 @@ class ShardSubscription final : public PiecemealSubscription {
       for (const auto& [channel, position] : channels) {
         lane.channels.push_back(channel);
         lane.sources[channel] = &sources_.all()[position];
+        marks_[position].lane = &lane;
       }
       encode(identity, shard);
       encode(identity, lane.channels);
@@ -198,7 +211,10 @@ class ShardSubscription final : public PiecemealSubscription {
     const std::scoped_lock lock(mutex_);
     if (failure_ || std::exchange(is_crossing_, true)) return;
     crossing_ = keep_trying(
-        [this] { return !has_unread() && hub_->with_current([this](Hub& hub) { return cross(hub); }); },
+        [this] {
+          return (!options_.durable.empty() || !has_unread()) &&
+                 hub_->with_current([this](Hub& hub) { return cross(hub); });
+        },
         [this](const std::string& cause) {
           const std::scoped_lock held(mutex_);
           failure_ = cause;
@@ -212,7 +228,8 @@ class ShardSubscription final : public PiecemealSubscription {
                                [](const Arrival& each) { return each.read < each.messages.size(); });
   }
 
-  /// Returns false until the user has read all that came before the latest generation.
+  /// Returns false until the user has read all that came before the latest generation. A durable subscriber
+  /// does not wait for that, since its user may be waiting in `flush`.
   bool cross(Hub& latest) {
     hub_->run([&] {
       const std::scoped_lock lock(mutex_);
@@ -227,7 +244,8 @@ class ShardSubscription final : public PiecemealSubscription {
     if (!options_.durable.empty()) {
       const protocol::Ports found =
           latest.find_ports(protocol::FindSubscriber{options_.durable}, nullptr, {});
-      return !has_unread() && hub_->run([&] { return move_lanes(latest, found, nullptr); });
+      const std::vector<Index> starts = latest.end_of(latest.topology().generation - 1, {}).next_starts;
+      return hub_->run([&] { return move_lanes(latest, found, starts); });
     }
     for (ShardFeed& lane : lanes_) {
       if (!read_to_the_end(latest, lane, end)) return false;
@@ -237,7 +255,7 @@ class ShardSubscription final : public PiecemealSubscription {
     const protocol::Ports found = generation_ + 1 == latest.topology().generation
                                       ? latest.find_ports(wanted, nullptr, {})
                                       : latest.find_ended_ports({generation_ + 1, wanted});
-    return hub_->run([&] { return move_lanes(latest, found, &end.next_starts); });
+    return hub_->run([&] { return move_lanes(latest, found, end.next_starts); });
   }
 
   /// Returns false if the user must read first.
@@ -257,24 +275,27 @@ class ShardSubscription final : public PiecemealSubscription {
     return true;
   }
 
-  /// With `starts`, it goes on there in the next generation. Returns whether it is now in the latest.
-  bool move_lanes(Hub& latest, const protocol::Ports& found, const std::vector<Index>* starts) {
+  /// A durable subscriber goes to the latest generation, and any other to the next. That has nothing new
+  /// before `starts`. Returns whether it is now in the latest.
+  bool move_lanes(Hub& latest, const protocol::Ports& found, const std::vector<Index>& starts) {
+    const bool is_durable = !options_.durable.empty();
     const std::scoped_lock lock(mutex_);
-    sources_.follow(found, starts == nullptr);
+    sources_.follow(found, is_durable);
     if (sources_.places_of(found).empty()) throw ClientError(outdated_client);
-    generation_ = starts == nullptr ? latest.topology().generation : generation_ + 1;
+    generation_ = is_durable ? latest.topology().generation : generation_ + 1;
     const bool has_crossed = generation_ == latest.topology().generation;
     if (has_crossed) hub_.move_to(latest);
-    for (ShardFeed& lane : former_lanes_.emplace_back(std::exchange(lanes_, {}))) {
-      lane.is_former = true;
-      lost_acknowledgement_ |= std::exchange(lane.to_acknowledge, {}) > lane.acknowledged;
-    }
+    const bool has_lost_acknowledgement =
+        std::ranges::any_of(lanes_, &ShardFeed::owes_acknowledgement) || has_read_beyond_cursors();
+    note_repeats();
+    for (ShardFeed& lane : former_lanes_.emplace_back(std::exchange(lanes_, {}))) lane.is_former = true;
     lay_out(found);
     for (ShardFeed& lane : lanes_) {
-      if (starts != nullptr) lane.received = Cursor{starts->at(lane.shard)};
+      lane.carried_until = Cursor{starts.at(lane.shard)};
+      lane.acknowledges_repeats = has_lost_acknowledgement;
+      if (!is_durable) lane.received = lane.carried_until;
       taken_[index_of(lane)] = lane.received.value_or(protocol::earliest_cursor);
     }
-    arrivals_.clear();
     releases_.reset();
     is_crossing_ = !has_crossed;
     if (has_crossed) connect();
@@ -283,15 +304,52 @@ class ShardSubscription final : public PiecemealSubscription {
   }
 
   /// A change sends again what a durable subscriber had not acknowledged.
-  [[nodiscard]] Bytes unread_of(const ShardFeed& lane, ByteView messages) const {
-    Bytes unread;
+  void note_repeats() {
+    const auto note = [this](std::size_t source, Tag before) {
+      marks_[source].repeats_before = std::max(marks_[source].repeats_before, before);
+    };
+    for (std::size_t source = 0; source < marks_.size(); ++source) note(source, unread_from_[source]);
+    for (const Arrival& arrival : arrivals_) {
+      for (ByteView rest = ByteView{arrival.messages}.subspan(arrival.read); !rest.empty();) {
+        const protocol::MessageView message = protocol::take_message(rest);
+        note(arrival.lane->sources.at(message.channel)->index, message.tag.next());
+      }
+    }
+  }
+
+  [[nodiscard]] Bytes without_repeats(ShardFeed& lane, ByteView messages) const {
+    Bytes news;
     while (!messages.empty()) {
       const ByteView from = messages;
       const protocol::MessageView message = protocol::take_message(messages);
-      if (message.tag >= unread_from_[lane.sources.at(message.channel)->index])
-        append(unread, from.first(from.size() - messages.size()));
+      const std::uint32_t source = lane.sources.at(message.channel)->index;
+      if (message.tag < marks_[source].repeats_before) {
+        lane.repeats.push_back({source, message.tag, lane.last_news, message.after});
+      } else {
+        append(news, from.first(from.size() - messages.size()));
+        lane.last_news = message.after;
+      }
     }
-    return unread;
+    return news;
+  }
+
+  void acknowledge_repeats(ShardFeed& lane) const {
+    for (; !lane.repeats.empty(); lane.repeats.pop_front()) {
+      const Repeat& first = lane.repeats.front();
+      if (!is_acknowledged(first) || first.behind > lane.to_acknowledge) return;
+      lane.to_acknowledge = std::max(lane.to_acknowledge, std::optional{first.after});
+    }
+  }
+
+  [[nodiscard]] bool is_acknowledged(const Repeat& repeat) const {
+    return repeat.tag < marks_[repeat.source].acknowledged_before;
+  }
+
+  /// A change lays messages out output by output, so no cursor may stand for what has been read.
+  [[nodiscard]] bool has_read_beyond_cursors() const {
+    return std::ranges::any_of(lanes_, [this](const ShardFeed& lane) {
+      return std::ranges::any_of(lane.repeats, [this](const Repeat& each) { return is_acknowledged(each); });
+    });
   }
 
   // These run on the user's thread, with the lock held.
@@ -315,7 +373,7 @@ class ShardSubscription final : public PiecemealSubscription {
   }
 
   [[nodiscard]] Received received(const Arrival& arrival, const protocol::MessageView& view) const {
-    return {lanes_[arrival.lane].sources.at(view.channel), view.tag, copy_of(view.payload)};
+    return {arrival.lane->sources.at(view.channel), view.tag, copy_of(view.payload)};
   }
 
   Received take_message(Arrival& arrival) {
@@ -323,17 +381,20 @@ class ShardSubscription final : public PiecemealSubscription {
     const protocol::MessageView view = protocol::take_message(rest);
     Received message = received(arrival, view);
     arrival.read = arrival.messages.size() - rest.size();
-    taken_[arrival.lane] = view.after;
+    if (!arrival.lane->is_former) taken_[index_of(*arrival.lane)] = view.after;
     note_use(message.source);
-    unread_from_[message.source->index] = view.tag.next();
+    const std::uint32_t source = message.source->index;
+    if (!options_.durable.empty() && unread_from_[source] == marks_[source].acknowledged_before)
+      unacknowledged_sources_.push_back(source);
+    unread_from_[source] = view.tag.next();
     if (releases_) record_release(message);
     return message;
   }
 
   void drop_arrival() {
     const Arrival& arrival = arrivals_.front();
-    taken_[arrival.lane] = arrival.after;
-    ShardFeed& lane = lanes_[arrival.lane];
+    ShardFeed& lane = *arrival.lane;
+    if (!lane.is_former) taken_[index_of(lane)] = arrival.after;
     lane.queued_bytes -= arrival.bytes();
     arrivals_.pop_front();
     if (lane.queued_bytes <= options_.window_bytes / 2) resume(lane);
@@ -460,14 +521,18 @@ class ShardSubscription final : public PiecemealSubscription {
     Bytes messages = copy_of(batch.messages);
     std::unique_lock lock(mutex_);
     if (lane.ended) return;
-    if (!former_lanes_.empty() && !options_.durable.empty()) messages = unread_of(lane, messages);
+    if (!former_lanes_.empty() && !options_.durable.empty()) {
+      messages = without_repeats(lane, messages);
+      acknowledge_repeats(lane);
+      send_acknowledgement(lane);
+    }
     lane.at_stop = batch.at_stop;
     if (!last && batch.after <= lane.received) return;
     if (lane.received == protocol::earliest_cursor)
       taken_[index_of(lane)] = before_first.value_or(batch.after);
     lane.received = std::max(batch.after, last.value_or(batch.after));
     quiet_until_ = Instant{};
-    arrivals_.push_back({index_of(lane), std::move(messages), *lane.received});
+    arrivals_.push_back({&lane, std::move(messages), *lane.received});
     note_items(arrivals_);
     lane.queued_bytes += arrivals_.back().bytes();
     if (lane.queued_bytes > options_.window_bytes && !flushing_ && !exit_alarm_ && lane.link) {
@@ -556,7 +621,8 @@ class ShardSubscription final : public PiecemealSubscription {
   bool refused_to_begin_ = false;
   std::vector<Tag> unread_from_;                    // By source.
   std::list<std::vector<ShardFeed>> former_lanes_;  // A caller may still be waiting for one.
-  bool lost_acknowledgement_ = false;
+  std::vector<SourceMarks> marks_;                  // By source.
+  std::vector<std::uint32_t> unacknowledged_sources_;
   bool is_crossing_ = false;
   std::jthread crossing_;
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 
 #include "client/leader_link.hpp"
 #include "tagwarden/client_subscription.hpp"
@@ -8,6 +9,14 @@
 namespace tw::client {
 
 using history::Cursor;
+
+/// A message that an earlier generation has brought too.
+struct Repeat {
+  std::uint32_t source = 0;
+  Tag tag;
+  std::optional<Cursor> behind;  // The last message before it that is no repeat.
+  Cursor after;
+};
 
 /// The subscription on one shard.
 struct ShardFeed {
@@ -27,12 +36,29 @@ struct ShardFeed {
   std::size_t queued_bytes = 0;
   std::optional<Cursor> to_acknowledge;
   std::optional<Cursor> acknowledged;
+  // A change sends again what a durable subscriber had not acknowledged, before this cursor.
+  Cursor carried_until;
+  std::deque<Repeat> repeats;  // Beyond `to_acknowledge`.
+  std::optional<Cursor> last_news;
+  bool acknowledges_repeats = false;
   bool acknowledging = false;
+
+  [[nodiscard]] bool owes_acknowledgement() const {
+    return !is_former &&
+           (to_acknowledge > acknowledged || (acknowledges_repeats && received < carried_until));
+  }
+};
+
+/// What a durable subscriber has had of one output. Unlike a cursor, a tag means the same after a change.
+struct SourceMarks {
+  Tag acknowledged_before;
+  Tag repeats_before;  // Earlier generations have brought those.
+  ShardFeed* lane = nullptr;
 };
 
 /// The messages of one frame, which are decoded as they are read. With none, it is just a later cursor.
 struct Arrival {
-  std::size_t lane = 0;
+  ShardFeed* lane = nullptr;  // It may be a former one.
   Bytes messages;
   Cursor after;
   std::size_t read = 0;  // Of `messages`.
