@@ -34,7 +34,10 @@ class RecordingTest(Rig):
         return file
 
     def begin(self, box=BOX, nodes=3, window="4s", noise=0):
-        self.federation = FEDERATION.format(window=window, noise=noise) + box
+        self.begin_with(FEDERATION.format(window=window, noise=noise) + box, nodes)
+
+    def begin_with(self, federation, nodes):
+        self.federation = federation
         self.plan_nodes(nodes)
         self.boxes = self.data / "black-box"
         for node in range(nodes):
@@ -131,7 +134,12 @@ class RecordingTest(Rig):
         self.begin()
         self.await_trim(200)
         done = self.ask("history", "--federate=counter", "--federate=other[0]", "--kind=decision")
-        self.assertRegex(done.stderr, r"^tagwarden: there is no record of other\[0\] from \S+ to \S+\n$")
+        # The log may be trimmed while it is read, which makes a further lack.
+        self.assertRegex(done.stderr, r"^(tagwarden: there is no record of other\[0\] from \S+ to \S+\n)+$")
+        lines = list(map(json.loads, done.stdout.splitlines()))
+        ticks = [line["wrote"]["count"] for line in lines if line.get("federate") == "other[0]"]
+        jumps = sum(tick != last + 1 for last, tick in zip([0, *ticks], ticks))
+        self.assertLessEqual(jumps, done.stderr.count("\n"))
         self.ask("replay", "--federate=counter", "--federate=other[0]")
 
     def test_without_a_black_box_it_reads_the_logs_and_says_what_they_lack(self):
@@ -157,6 +165,40 @@ class RecordingTest(Rig):
         self.assertRegex(self.ask(*new_code, "--vehicle=AGV-2", code=1).stdout,
                          r"^guard\[0\] at \S+ brake.engage was false, would be true; brake.reason was "
                          r'"clear", would be "too_close" \(AGV-2, \S+\)\n1 decisions would change')
+
+    def test_replay_judges_and_counts_only_the_steps_that_were_asked_for(self):
+        self.begin(nodes=1, window="1h")
+        for holder, gap in ("AGV-1", 2500), ("AGV-2", 5000), ("AGV-3", 2600):
+            self.drive(holder, 0, gap)
+        self.stop()
+        for where in self.data, self.boxes:
+            steps = self.history(where, "--vehicle=AGV-2", "--federate=guard", "--kind=step")
+            span = ["--from", steps[0]["time"], "--to", steps[-1]["time"][:-1] + "999Z"]
+            new_code = ["replay", where, "--federate=guard", "--module", BUILD / "lib" / "wary_lookout.so"]
+            for choice in span, ["--vehicle=AGV-2"]:
+                counts = json.loads(self.ask(*new_code, *choice, "--json").stdout)
+                listed = self.history(where, *choice, "--federate=guard", "--kind=step")
+                self.assertEqual([counts["steps"], counts["messages"]], [len(listed), 1])
+            self.assertIn("no step", self.ask(*new_code, "--at=2199-01-01T00:00Z", code=1).stderr)
+
+    def test_replay_says_how_many_steps_come_before_the_first_snapshot(self):
+        self.begin(box="", nodes=1)
+        self.await_trim(200)
+        self.stop()
+        steps = self.history(self.data, "--federate=counter", "--federate=other", "--kind=decision")
+        done = self.ask("replay", self.data, "--federate=counter", "--federate=other", "--json")
+        self.assertEqual(json.loads(done.stdout)["not_compared"], sum(step["saw"] is None for step in steps))
+
+    def test_an_export_keeps_messages_that_are_empty(self):
+        self.begin(BOX + 'federate.alarm.type = "Alarm"', nodes=1)
+        self.run_on(10)
+        self.stop()
+        reader = ["node", ROOT / "build" / "mcap_reader" / "read.mjs", self.folder / "out.mcap"]
+        self.ask("history", self.data, "--federate=alarm", "--kind=decision", "--mcap", reader[-1])
+        read = json.loads(subprocess.run(reader, check=True, stdout=subprocess.PIPE).stdout)
+        self.assertEqual(read["messages"][-1]["value"]["wrote"], {"ring": {}, "obstacles": []})
+        wrote = read["schemas"]["/alarm/decision"]["properties"]["wrote"]["properties"]
+        self.assertIn("type", wrote["obstacles"]["items"])
 
     def test_the_makers_of_mcap_read_its_export(self):
         self.begin(noise=300)

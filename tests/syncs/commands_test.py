@@ -134,6 +134,15 @@ class Syncs(unittest.TestCase):
         pack = self.folder / "data/change.pack"
         self.assertEqual(deeds[deeds.index(["remove", f"{pack}/change"]) + 1], ["sync", str(pack)])
 
+    def test_an_export(self):
+        self.stop(self.up())
+        self.notes.unlink()
+        self.run_command("history", "data", "--mcap=out.mcap")
+        deeds = [line.split("\t")[1:] for line in self.notes.read_text().splitlines()]
+        at, = (place for place, deed in enumerate(deeds) if deed[0] == "rename")
+        self.assertIn(["sync", deeds[at][1]], deeds[:at])
+        self.assertIn(["sync", str(self.folder)], deeds[at:])
+
     def test_a_durable_tail_acknowledges_only_what_is_synced_to_its_file(self):
         cluster = self.up()
         (self.folder / "input").write_text("5\n7\n")

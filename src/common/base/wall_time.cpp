@@ -3,12 +3,25 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
+#include <array>
 #include <ctime>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
 
 namespace tw {
+namespace {
+
+/// Whether that local time exists both in summer time and outside it.
+bool comes_twice(const std::tm& local) {
+  return std::ranges::all_of(std::array{0, 1}, [&](int is_summer) {
+    std::tm tried = local;
+    tried.tm_isdst = is_summer;
+    return std::mktime(&tried) != -1 && tried.tm_isdst == is_summer;
+  });
+}
+
+}  // namespace
 
 std::string wall_text(WallTime time) {
   const auto whole = std::chrono::floor<std::chrono::seconds>(time);
@@ -52,7 +65,12 @@ WallTime parse_wall_time(const std::string& text, WallTime now) {
     copy.tm_isdst = -1;
     return (has_zone ? seconds{::timegm(&copy)} - ahead : seconds{std::mktime(&copy)}) + fraction;
   };
-  if (has_date) return instant(fields);
+  const auto only_instant = [&] {
+    if (!has_zone && comes_twice(fields))
+      throw Error(R"(the clocks show "{}" twice as they go back, so add its zone, such as +01:00)", text);
+    return instant(fields);
+  };
+  if (has_date) return only_instant();
   const std::time_t there = std::chrono::floor<seconds>(now + ahead).count();
   const std::tm today = has_zone ? fmt::gmtime(there) : fmt::localtime(there);
   fields.tm_year = today.tm_year;
@@ -60,7 +78,7 @@ WallTime parse_wall_time(const std::string& text, WallTime now) {
   fields.tm_mday = today.tm_mday;
   // The end of a range may be a little ahead.
   if (instant(fields) > now + std::chrono::hours{1}) --fields.tm_mday;
-  return instant(fields);
+  return only_instant();
 }
 
 }  // namespace tw

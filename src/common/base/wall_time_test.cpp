@@ -25,6 +25,9 @@ TEST(WallTime, WithoutAZoneItIsLocal) {
   ::tzset();
   EXPECT_EQ(read_at_noon("2026-07-01 14:03"), "2026-07-01T12:03:00.000000Z");
   EXPECT_EQ(read_at_noon("09:00:30"), "2027-01-08T08:00:30.000000Z");
+  EXPECT_THROW(read_at_noon("2026-10-25 02:30"), Error) << "the clocks showed that twice";
+  EXPECT_EQ(read_at_noon("2026-10-25 02:30+01:00"), "2026-10-25T01:30:00.000000Z");
+  EXPECT_EQ(read_at_noon("2026-10-25 03:00"), "2026-10-25T02:00:00.000000Z");
   ::unsetenv("TZ");
 }
 

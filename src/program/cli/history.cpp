@@ -24,14 +24,40 @@ std::string topic_of(const audit::Listing::Json& line) {
                         : fmt::format("/{}/{}/{}", holder, bank_of(federate), kind);
 }
 
+audit::Listing::Json without_null_fields(const audit::Listing::Json& value) {
+  if (!value.is_structured()) return value;
+  audit::Listing::Json kept(value.type());
+  for (const auto& each : value.items()) {
+    if (value.is_array()) {
+      kept.push_back(without_null_fields(each.value()));
+    } else if (!each.value().is_null()) {
+      kept[each.key()] = without_null_fields(each.value());
+    }
+  }
+  return kept;
+}
+
+/// Viewers want one type for each field, and a null has none. But that there was a message is on record,
+/// however empty it is.
+audit::Listing::Json for_viewers(const audit::Listing::Json& line) {
+  audit::Listing::Json kept;
+  for (const auto& [name, field] : line.items()) {
+    if (name == "saw" || name == "wrote") {
+      for (const auto& [port, message] : field.items()) kept[name][port] = without_null_fields(message);
+    } else if (!field.empty() || (name == "value" && !field.is_null())) {
+      kept[name] = without_null_fields(field);
+    }
+  }
+  return kept;
+}
+
 void list_history(const HistoryCommandOptions& options) {
   const PastOptions& past = options.past;
-  const bool is_narrow = !past.vehicle.empty() || past.span != WallSpan{};
   Look look{.kinds = {options.kinds.begin(), options.kinds.end()}};
   if (look.kinds.empty()) {
     look.kinds.insert(audit::record_kinds().begin(), audit::record_kinds().end());
     for (const char* routine : {"step", "message", "effect", "code"}) look.kinds.erase(routine);
-    if (!is_narrow) look.kinds.erase("decision");
+    if (!past.is_narrow()) look.kinds.erase("decision");
   }
   if (look.kinds.contains("decision")) compute_as_in(past.folders);
 
@@ -42,7 +68,7 @@ void list_history(const HistoryCommandOptions& options) {
   look.list = [&](ShardId, WallTime time, const audit::Listing::Json& line) {
     ++records;
     has_federates = has_federates || line.contains("federate");
-    file ? file->add(topic_of(line), time, line) : fmt::print("{}\n", json_line(line));
+    file ? file->add(topic_of(line), time, for_viewers(line)) : fmt::print("{}\n", json_line(line));
   };
   const replay::Outcome outcome = look_back(past, look);
   if (const std::size_t count = outcome.count(replay::Rerun::without_code); count > 0)
@@ -56,7 +82,7 @@ void list_history(const HistoryCommandOptions& options) {
                        past.modules.empty() ? "not all shown" : "not those that they had", first.name,
                        to_text(first.tag), first.how));
   }
-  if (!has_federates && is_narrow)
+  if (!has_federates && past.is_narrow())
     remark("there are no such records" + (past.vehicle.empty() ? "" : " of " + past.vehicle));
   if (!file) return;
   file->finish();

@@ -62,16 +62,16 @@ class Viewer {
     std::vector<bool> rerun(graph_.size());
     for (const std::uint32_t federate : federates)
       rerun[spec.federates[federate].id] = look_.compares || lists_decisions;
-    Shard& shard =
-        *shards_.emplace_back(new Shard{{spec, catalog_, rerun, kept_ ? &*kept_ : nullptr, look_.python}});
+    const replay::Scope scope{options_.span.from - *filter_.origin, options_.span.to - *filter_.origin,
+                              options_.vehicle};
+    Shard& shard = *shards_.emplace_back(
+        new Shard{{spec, catalog_, rerun, scope, kept_ ? &*kept_ : nullptr, look_.python}});
     if (look_.kinds.empty()) return shard;
     shard.listing.emplace(graph_, spec, filter_, [this, id = spec.id](const audit::Listing::Json& line) {
       look_.list(id, *filter_.origin + Time{line.at("clock_ns").get<Time::rep>()}, line);
     });
     if (!lists_decisions) return shard;
-    replay::Decisions& decisions = shard.decisions.emplace(
-        spec,
-        replay::Decisions::Wanted{options_.span.from - *filter_.origin, options_.vehicle, look_.compares});
+    replay::Decisions& decisions = shard.decisions.emplace(spec, scope, look_.compares);
     shard.replay.show_to(decisions);
     shard.listing->take_decisions_from(std::bind_front(&replay::Decisions::take, &decisions));
     return shard;

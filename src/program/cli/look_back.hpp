@@ -18,6 +18,7 @@ struct PastOptions {
   std::vector<std::filesystem::path> modules;
 
   void add_to(CLI::App& command);
+  [[nodiscard]] bool is_narrow() const { return !vehicle.empty() || span != WallSpan{}; }
 };
 
 struct Look {

@@ -102,6 +102,8 @@ void print(const replay::Outcome& outcome, Changes& changes) {
   if (outcome.count(Rerun::not_at_all) > 0)
     fmt::print("{} federates were not rerun: these folders hold no snapshot of them\n",
                outcome.count(Rerun::not_at_all));
+  if (outcome.not_compared > 0)
+    fmt::print("{} steps were not compared: the record has no snapshot before them\n", outcome.not_compared);
   fmt::print(
       "{} of {} federates differ ({} rerun from the start, {} from a snapshot); {} steps, {} messages "
       "compared\n",
@@ -126,6 +128,7 @@ void print_json(const replay::Outcome& outcome, Changes& changes) {
                                           {"from_snapshot", outcome.count(Rerun::from_snapshot)},
                                           {"not_rerun", outcome.count(Rerun::not_at_all)},
                                           {"without_code", outcome.count(Rerun::without_code)},
+                                          {"not_compared", outcome.not_compared},
                                           {"steps", outcome.steps},
                                           {"messages", outcome.messages}});
   fmt::print("],{}\n", rest.substr(1));
@@ -152,6 +155,8 @@ void replay_history(const ReplayCommandOptions& options) {
         "{} federates could not be rerun: these folders lack code that they ran. Give it with --module",
         outcome.count(Rerun::without_code));
   }
+  if (outcome.steps == 0 && outcome.differences.empty() && (past.is_narrow() || outcome.not_compared > 0))
+    throw Error("no step of those federates could be rerun in that time");
   if (!outcome.differences.empty() ||
       outcome.count(Rerun::from_start) + outcome.count(Rerun::from_snapshot) == 0)
     throw CLI::RuntimeError(1);
@@ -167,7 +172,7 @@ void add_replay(CLI::App& app) {
   command.add_flag("--json", options->json, "Print the differences and the counts as JSON");
   command.footer(R"(Example: tagwarden replay tagwarden-data --module build/port.so --federate ledger
 
-Exit codes: 0 every byte is the same; 1 a federate differs, none could be rerun, or an error; 2 the
+Exit codes: 0 every byte is the same; 1 a federate differs, no step could be rerun, or an error; 2 the
 federation is out of reach.)");
   set_client_callback(command, [options] { replay_history(*options); });
 }

@@ -7,6 +7,7 @@
 #include <boost/crc.hpp>
 
 #include "base/json.hpp"
+#include "storage/disk.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::mcap {
@@ -67,18 +68,14 @@ void widen(Json& schema, const Json& value) {
   }
 }
 
-/// Viewers want one type for each field, and an empty list or a null has none.
-Json without_empty_fields(const Json& value) {
-  if (!value.is_structured()) return value;
-  Json kept(value.type());
-  for (const auto& each : value.items()) {
-    if (value.is_array()) {
-      kept.push_back(without_empty_fields(each.value()));
-    } else if (!each.value().empty()) {
-      kept[each.key()] = without_empty_fields(each.value());
-    }
+/// Viewers want a type for a list's items, even if it was always empty.
+void type_empty_lists(Json& schema) {
+  const Json& type = schema.at("type");
+  if (std::ranges::count(type, Json("array")) > 0)
+    type_empty_lists(*schema.emplace("items", Json{{"type", "number"}}).first);
+  if (schema.contains("properties")) {
+    for (Json& field : schema["properties"]) type_empty_lists(field);
   }
-  return kept;
 }
 
 }  // namespace
@@ -97,11 +94,10 @@ void Writer::add(const std::string& topic, WallTime time, const Json& message) {
   if (topics_.size() > most_topics)
     throw Error("an MCAP file has {} topics at most, so choose fewer federates", most_topics);
   if (known.id == 0) known.id = static_cast<std::uint16_t>(topics_.size());
-  const Json kept = without_empty_fields(message);
-  widen(known.schema, kept);
+  widen(known.schema, message);
   encode(known.index, time);
   encode(known.index, std::uint64_t{messages_.size()});
-  const std::string text = json_line(kept);
+  const std::string text = json_line(message);
   put_record(messages_, Op::message, known.id, static_cast<std::uint32_t>(++known.messages), time, time,
              ByteView{reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
   open_.span = {std::min(open_.span.from, time), std::max(open_.span.to, time)};
@@ -174,7 +170,8 @@ Bytes Writer::statistics() const {
 void Writer::finish() {
   close_chunk();
   std::map<Op, Bytes> summary{{Op::statistics, statistics()}};
-  for (const auto& [name, topic] : topics_) {
+  for (auto& [name, topic] : topics_) {
+    type_empty_lists(topic.schema);
     put_record(summary[Op::schema], Op::schema, topic.id, name, "jsonschema"s, json_line(topic.schema));
     put_record(summary[Op::channel], Op::channel, topic.id, topic.id, name, "json"s, Bytes{});
   }
@@ -206,7 +203,11 @@ void Writer::finish() {
   write(file, tail);
   if (!file.flush() || std::filesystem::file_size(draft) != position())
     throw Error("cannot write {}: {}", path_.string(), std::strerror(errno));
+  storage::open_disk(scratch_.path())
+      ->open(draft.filename(), storage::Access::write, storage::Caching::cached)
+      ->sync();
   std::filesystem::rename(draft, path_);
+  storage::open_disk(path_.parent_path())->sync_names();
 }
 
 }  // namespace tw::mcap

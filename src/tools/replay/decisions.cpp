@@ -19,8 +19,7 @@ void Decisions::begin_batch(const storage::Entry& entry, const std::vector<bool>
   writes_.clear();
   replayed_ = taken_ = 0;
   ByteView batch = *entry.payload;
-  has_begun_ = history::take_header(batch).sealed >= wanted_.from;
-  if (!has_begun_ || entry.thin) return;
+  if (history::take_header(batch).sealed < scope_.from || entry.thin) return;
   Channel first = 0;  // The last step's channels.
   Channel end = 0;
   history::scan_records(batch, Overloaded{[&](const history::Step& step) {
@@ -56,23 +55,18 @@ std::span<const Decisions::Write> Decisions::writes_of(const Logged& logged) con
   return std::span{writes_}.subspan(logged.first_write, logged.writes);
 }
 
-bool Decisions::is_wanted(const order::State& state, std::uint32_t federate) const {
-  return has_begun_ && (wanted_.holder.empty() || !state.members[federate].seated ||
-                        state.tenures.at(federate).holder == wanted_.holder);
-}
-
 void Decisions::stepped(order::State& state, const history::Step& step, const order::Stepper& stepper) {
   const std::uint32_t federate = step.federate;
   const order::Member& member = state.members[federate];
   Logged* logged = find(step, replayed_);
-  if (logged == nullptr || !is_wanted(state, federate)) return;
+  if (logged == nullptr || !scope_.has_federate(state, federate)) return;
   const bool ran = member.health == order::Health::sound && member.instance;
   made_.clear();
   for (const abi::Effects::Write& write : stepper.effects().writes) {
     if (!write.action) made_.push_back({stepper.channel_of(write), stepper.effects().payload(write)});
   }
   const bool is_changed = ran && !std::ranges::equal(made_, writes_of(*logged));
-  if (wanted_.only_changed && !is_changed) return;
+  if (only_changed_ && !is_changed) return;
 
   const Facts& facts = ran ? facts_of(order::running_type(state, federate))
                            : spec_.planned_facts(spec_.federates[federate].type);
@@ -86,7 +80,7 @@ void Decisions::stepped(order::State& state, const history::Step& step, const or
 Decisions::Json Decisions::take(const history::Step& step) {
   const Logged* logged = find(step, taken_);
   if (logged != nullptr && logged->shown) return std::move(*logged->shown);
-  if (logged == nullptr || wanted_.only_changed) return {};
+  if (logged == nullptr || only_changed_) return {};
   // No snapshot has told yet what the federate had queued.
   const Facts& facts = spec_.planned_facts(spec_.federates[step.federate].type);
   return {{"saw", nullptr},

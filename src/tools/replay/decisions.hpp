@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "module/state_json.hpp"
-#include "order/replay.hpp"
+#include "replay/scope.hpp"
 #include "storage/log.hpp"
 
 namespace tw::replay {
@@ -15,18 +15,11 @@ class Decisions {
  public:
   using Json = nlohmann::ordered_json;
 
-  struct Wanted {
-    Time from = Time::min();  // Earlier entries are passed over,
-    std::string holder;       // and so are seats that others hold.
-    bool only_changed = false;
-  };
-
-  Decisions(const ShardSpec& spec, Wanted wanted) : spec_(spec), wanted_(std::move(wanted)) {}
+  Decisions(const ShardSpec& spec, Scope scope, bool only_changed)
+      : spec_(spec), scope_(std::move(scope)), only_changed_(only_changed) {}
 
   /// `entry` lasts until the next.
   void begin_batch(const storage::Entry& entry, const std::vector<bool>& chosen);
-  /// At this place in the batch.
-  [[nodiscard]] bool is_wanted(const order::State& state, std::uint32_t federate) const;
   void stepped(order::State& state, const history::Step& step, const order::Stepper& stepper);
   /// For steps of that batch, in order, once it has been replayed. Null for one that is not wanted.
   Json take(const history::Step& step);
@@ -55,8 +48,8 @@ class Decisions {
   Json written(std::span<const Write> writes, std::uint32_t federate, const Facts& facts);
 
   const ShardSpec& spec_;
-  Wanted wanted_;
-  bool has_begun_ = false;
+  Scope scope_;
+  bool only_changed_;
   std::vector<Logged> steps_;
   std::vector<Write> writes_;
   std::vector<Write> made_;

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "base/overloaded.hpp"
+
 namespace tw::replay {
 
 void Outcome::add(const Outcome& more) {
   steps += more.steps;
   messages += more.messages;
+  not_compared += more.not_compared;
   federates.resize(std::max(federates.size(), more.federates.size()));
   for (FederateId id = 0; id < more.federates.size(); ++id)
     federates[id] = std::max(federates[id], more.federates[id]);
@@ -21,30 +24,42 @@ void Outcome::add(const Outcome& more) {
 }
 
 ShardReplay::ShardReplay(const ShardSpec& spec, const abi::Catalog& catalog, const std::vector<bool>& chosen,
-                         CodeStore* codes, std::optional<CodeId> python)
-    : spec_(spec), catalog_(catalog), codes_(codes), python_(python) {
+                         Scope scope, CodeStore* codes, std::optional<CodeId> python)
+    : spec_(spec), catalog_(catalog), scope_(std::move(scope)), codes_(codes), python_(python) {
   for (const FederateSpec& federate : spec.federates) {
     const abi::TypeInfo& type = spec.types[federate.type];
     chosen_.push_back(chosen[federate.id] && type.kind == abi::Kind::federate && (type.python || !python));
   }
+  was_in_scope_.assign(chosen_.size(), scope_.holder.empty());
   wanted_ = std::ranges::count(chosen_, true) > 0;
 }
 
 void ShardReplay::feed(const storage::Entry& entry) {
   if (decisions_ != nullptr) decisions_->begin_batch(entry, chosen_);
   if (entry.thin || !wanted()) return;
+  // An entry is sealed after its steps, so the first that is too late may still have some in time.
+  ByteView records = *entry.payload;
+  const bool is_late = history::take_header(records).sealed > scope_.to;
+  if (std::exchange(has_passed_scope_, is_late) && is_late) return;
   if (!replayer_ || entry.index != replayer_->next()) {
     retire_replayer();
-    first_ = entry.index;
-    replayer_.emplace(spec_, catalog_, *shelf_, chosen_, first_, codes_);
-    if (decisions_ != nullptr) replayer_->show_to(*this);
-    for (const std::uint32_t federate : left_out_)
+    replayer_.emplace(spec_, catalog_, *shelf_, chosen_, entry.index, codes_);
+    replayer_->show_to(*this);
+    from_start_.assign(chosen_.size(), entry.index == 1);
+    for (const std::uint32_t federate : left_out_) {
       replayer_->state().members[federate].health = order::Health::dormant;
+      from_start_[federate] = false;
+    }
   }
+  list_steps(*entry.payload);
   replayer_->feed(entry);
+  count_messages();
   // A Release later in the log clears a federate's mark, so note it now.
   const order::State& state = replayer_->state();
   for (const auto& [federate, mark] : state.broken) {
+    if (const auto late = first_after_scope_.find(federate);
+        late != first_after_scope_.end() && mark.tag >= late->second)
+      continue;
     const auto lacking = state.lacking.find(federate);
     if (lacking != state.lacking.end() && state.members[federate].type->logs_state &&
         lacking->second != python_)
@@ -63,13 +78,46 @@ void ShardReplay::leave_out(const std::vector<std::uint32_t>& federates) {
   left_out_ = federates;
 }
 
+void ShardReplay::list_steps(ByteView batch) {
+  steps_ahead_.clear();
+  Time clock = history::take_header(batch).sealed;
+  const auto list = [&](const history::Step& step) {
+    if (!chosen_.at(step.federate)) return;
+    const bool is_in_time = scope_.from <= clock && clock <= scope_.to;
+    steps_ahead_.push_back({step, is_in_time});
+    if (clock > scope_.to) first_after_scope_.try_emplace(step.federate, step.tag);
+    if (!is_in_time) return;
+    first_after_scope_.erase(step.federate);  // A new leader's clock may be behind.
+    ++outcome_.not_compared;                  // Until the replay makes it.
+  };
+  history::scan_records(batch,
+                        Overloaded{[&](const history::ClockReading& reading) { clock = reading.now; }, list});
+}
+
+void ShardReplay::count_messages() {
+  const std::uint64_t before = std::exchange(messages_seen_, replayer_->replay().messages_compared());
+  if (is_step_in_scope_) outcome_.messages += messages_seen_ - before;
+}
+
 void ShardReplay::stepped(const history::Step& step, const order::Stepper& stepper) {
-  decisions_->stepped(replayer_.value().state(), step, stepper);
+  count_messages();
+  const auto listed = std::ranges::find_if(steps_ahead_, [&](const TimedStep& each) {
+    return each.step.federate == step.federate && each.step.tag == step.tag &&
+           each.step.second_phase == step.second_phase;
+  });
+  if (listed == steps_ahead_.end()) return;
+  if (listed->is_in_time) --outcome_.not_compared;
+  is_step_in_scope_ = listed->is_in_time && scope_.has_federate(replayer_->state(), step.federate);
+  was_in_scope_[step.federate] = is_step_in_scope_;
+  steps_ahead_.erase(steps_ahead_.begin(), std::next(listed));
+  const std::uint64_t before = std::exchange(steps_seen_, replayer_->replay().steps_rerun());
+  if (is_step_in_scope_) outcome_.steps += steps_seen_ - before;
+  if (decisions_ != nullptr) decisions_->stepped(replayer_->state(), step, stepper);
 }
 
 bool ShardReplay::tolerates(std::uint32_t federate, Tag tag, const std::string& difference) {
-  if (codes_ != nullptr) return false;
-  if (decisions_->is_wanted(replayer_.value().state(), federate))
+  if (codes_ != nullptr || decisions_ == nullptr) return false;
+  if (was_in_scope_[federate])
     tolerated_.try_emplace(federate, history::Quarantine{federate, tag, difference});
   return true;
 }
@@ -79,14 +127,14 @@ void ShardReplay::retire_replayer() {
   for (std::uint32_t federate = 0; federate < chosen_.size(); ++federate) {
     if (replayer_->state().members[federate].health != order::Health::dormant) rerun_.insert(federate);
   }
-  outcome_.steps += replayer_->replay().steps_rerun();
-  outcome_.messages += replayer_->replay().messages_compared();
+  steps_seen_ = messages_seen_ = 0;
   std::ranges::copy(replayer_->replay().python_codes(), std::back_inserter(outcome_.python_codes));
   replayer_.reset();
 }
 
 Outcome ShardReplay::finish() {
   retire_replayer();
+  if (python_) outcome_.not_compared = 0;  // The first pass has counted them.
   for (std::uint32_t federate = 0; federate < chosen_.size(); ++federate) {
     if (!chosen_[federate]) continue;
     const FederateSpec& spec = spec_.federates[federate];
@@ -96,9 +144,9 @@ Outcome ShardReplay::finish() {
       continue;
     }
     const bool ran = rerun_.contains(federate);
-    outcome_.federates[spec.id] = !ran          ? Rerun::not_at_all
-                                  : first_ == 1 ? Rerun::from_start
-                                                : Rerun::from_snapshot;
+    outcome_.federates[spec.id] = !ran                    ? Rerun::not_at_all
+                                  : from_start_[federate] ? Rerun::from_start
+                                                          : Rerun::from_snapshot;
     const auto note = [&](const auto& marks, std::vector<Difference>& list) {
       if (const auto mark = marks.find(federate); mark != marks.end())
         list.push_back({spec.id, spec.name, mark->second.tag, mark->second.reason});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -32,6 +33,7 @@ enum class Rerun : std::uint8_t {
 struct Outcome {
   std::uint64_t steps = 0;
   std::uint64_t messages = 0;
+  std::uint64_t not_compared = 0;               // Steps with no snapshot of their federate before them.
   std::vector<std::optional<Rerun>> federates;  // By id. None for one that was not chosen.
   std::vector<Difference> differences;
   std::vector<Difference>
@@ -52,7 +54,7 @@ class ShardReplay final : order::Onlooker {
   /// step is rerun by the code that made it, and otherwise by the catalog's. They have only one Python
   /// code, if any, and the steps of the others are passed over.
   ShardReplay(const ShardSpec& spec, const abi::Catalog& catalog, const std::vector<bool>& chosen,
-              CodeStore* codes = nullptr, std::optional<CodeId> python = {});
+              Scope scope, CodeStore* codes = nullptr, std::optional<CodeId> python = {});
 
   /// Whether any federate that has code to rerun was chosen.
   [[nodiscard]] bool wanted() const { return wanted_; }
@@ -65,19 +67,35 @@ class ShardReplay final : order::Onlooker {
   Outcome finish();
 
  private:
+  struct TimedStep {
+    history::Step step;
+    bool is_in_time = false;
+  };
+
+  void list_steps(ByteView batch);
+  /// Those of the last step.
+  void count_messages();
   void retire_replayer();
   void stepped(const history::Step& step, const order::Stepper& stepper) override;
   bool tolerates(std::uint32_t federate, Tag tag, const std::string& difference) override;
 
   const ShardSpec& spec_;
   const abi::Catalog& catalog_;
+  Scope scope_;
   CodeStore* codes_;
   std::optional<CodeId> python_;
   std::vector<bool> chosen_;  // By position in the shard.
   bool wanted_ = false;
   std::unique_ptr<Shelf> shelf_ = storage::open_shelf(std::filesystem::temp_directory_path());
   std::optional<shard::Replayer> replayer_;
-  Index first_ = 0;
+  bool has_passed_scope_ = false;
+  std::deque<TimedStep> steps_ahead_;  // In this batch.
+  std::map<std::uint32_t, Tag> first_after_scope_;
+  std::vector<bool> was_in_scope_;  // Each federate's last step, or else its first state.
+  bool is_step_in_scope_ = false;
+  std::uint64_t steps_seen_ = 0;  // Of the replayer's counts.
+  std::uint64_t messages_seen_ = 0;
+  std::vector<bool> from_start_;
   Outcome outcome_;
   std::map<std::uint32_t, history::Quarantine> broken_;
   std::set<std::uint32_t> without_code_;

@@ -52,4 +52,26 @@ struct Counter : tw::Federate {
   }
 };
 
-TAGWARDEN_MODULE(Guard, Counter)
+struct Signal {};
+
+struct Alarm : tw::Federate {
+  struct State {
+    std::uint64_t rings = 0;
+  };
+
+  tw::Timer tick{this, "tick", {.period = 10ms}};
+  tw::Output<Signal> ring{this, "ring"};
+  tw::Output<std::vector<std::int32_t>> obstacles{this, "obstacles"};
+
+  void declare(tw::Reactions<State>& react) const {
+    react.on(tick)
+        .writes(ring, obstacles)
+        .run([](State& state, tw::Writer<Signal> signal, tw::Writer<std::vector<std::int32_t>> list) {
+          ++state.rings;
+          signal.set(Signal{});
+          list.set(std::vector<std::int32_t>{});
+        });
+  }
+};
+
+TAGWARDEN_MODULE(Guard, Counter, Alarm)
