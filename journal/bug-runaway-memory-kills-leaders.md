@@ -19,11 +19,11 @@ What is left is the least that the host, the control groups and `ulimit -d`, `-v
 
 **Tests.** `OneShard.ACallThatIsAboutToTakeAllMemoryIsConvicted` failed without the fix. It takes at most 600 MiB, under a limit that the kernel does not enforce. Another does so on a thread of the handler's. `Appetite` and `Room` test the rule and the reading of control groups, the latter on made-up files.
 
-**Elsewhere.** Sinks, Python, `load` and `migrate` are calls like any other, and were not run separately.
+**Elsewhere.** A Python sink that built a huge list was quarantined too. `load` and `migrate` are calls like any other, and were not run separately.
 
 If the federate has threads of its own, the node restarts at once, since nothing else stops those.
 
 **Cost.** Two small files of `/proc` are read every 50 ms for each thread that is found in a call.
 
-**Left.** The find's script kills a node at 600 MB, a limit that the node cannot see, and that form still fails. `ulimit -m` states such a limit.
+**Left.** The find's script kills a node at 600 MB, a limit that the node cannot see, and that form still fails. With that limit stated by `ulimit -m`, or with `ulimit -d` alone, no node died.
 Memory that is taken over many calls, by a driver or on a pool that another federate started is charged to nobody. A copy that meets `bad_alloc` in a replay still halts.

@@ -31,7 +31,7 @@ These were weighed on paper:
 **Tests.** The six `LostThread` tests of `tests/containment` failed without the fix. They cover `std::async`, an exception that leaves a sink's `std::thread`, a pool that another federate started, a pool that the module started as it loaded, a slow and sound call beside the crash, and a thread that nobody waits for.
 The find now costs no death, and its brake is silent for 0.1 s. `LostThreadOfASink` demanded the node's death for a throw, an abort and an exit. Those cases now demand the sink's name, stopped devices and a restart.
 
-**Elsewhere.** The pool tests stand for OpenMP, TBB and OpenBLAS, which were not run themselves.
+**Elsewhere.** A Python sink whose thread crashed with the GIL was quarantined too. The pool tests stand for OpenMP, TBB and OpenBLAS, which were not run themselves.
 
 **Cost.** A pool's crash takes the caller's time limit to judge, in which that node commits nothing. Other copies may take over meanwhile and meet the same, so each node can restart once.
 

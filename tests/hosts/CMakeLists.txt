@@ -12,6 +12,7 @@ target_link_options(hosts PRIVATE LINKER:--no-as-needed)
 
 tagwarden_module(unruly module/unruly.cpp)
 tagwarden_module(lamp module/lamp.cpp)
+tagwarden_module(unloadable module/unloadable.cpp)
 
 tagwarden_tests(hosts tw_launch tw_client nlohmann_json::nlohmann_json)
 target_compile_definitions(hosts_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden>"
@@ -20,6 +21,7 @@ target_compile_definitions(hosts_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden
                                               HOSTS_MODULE="$<TARGET_FILE:hosts>"
                                               UNRULY_MODULE="$<TARGET_FILE:unruly>"
                                               LAMP_MODULE="$<TARGET_FILE:lamp>"
+                                              UNLOADABLE_MODULE="$<TARGET_FILE:unloadable>"
                                               LINKED_LIBRARY="$<TARGET_FILE:tariffs>"
                                               OTHER_LIBM="$<TARGET_FILE:other_libm>")
-add_dependencies(hosts_test tagwarden counting books hosts unruly lamp other_libm)
+add_dependencies(hosts_test tagwarden counting books hosts unruly lamp unloadable other_libm)

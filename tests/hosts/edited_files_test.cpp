@@ -82,6 +82,23 @@ TEST_F(EditedFiles, ModulesThatAreGoneAreTakenFromTheFolderAgainAndAgain) {
   expect_to_outlive("second");
 }
 
+TEST_F(EditedFiles, AModuleThatCrashesAsItLoadsIsRefusedLikeAnyOther) {
+  begin();
+  fs::copy(UNLOADABLE_MODULE, folder_ / "lamp.so", fs::copy_options::overwrite_existing);
+  ASSERT_NO_FATAL_FAILURE(expect_to_outlive("first"));
+  EXPECT_THAT(nodes_[0]->err(), HasSubstr("lamp.so is refused: as it loaded, it aborted"));
+  expect_to_outlive("second");
+}
+
+TEST_F(EditedFiles, AModuleThatExitsAsItLoadsFailsARestartThatWasAskedFor) {
+  begin();
+  write("exits", "");
+  fs::copy(UNLOADABLE_MODULE, folder_ / "lamp.so", fs::copy_options::overwrite_existing);
+  command({"restart", "--allow-outage", "--trial=200ms"});
+  EXPECT_EQ(nodes_[0]->exit_code(), 1);
+  EXPECT_THAT(nodes_[0]->err(), HasSubstr("lamp.so is refused: as it loaded, it called exit"));
+}
+
 TEST_F(EditedFiles, TheNodeKeepsItsClusterAndItsAddress) {
   begin();
   const std::string port = std::to_string(ports_[0].number());

@@ -10,7 +10,6 @@
 #include <ranges>
 
 #include "base/error.hpp"
-#include "base/loading.hpp"
 #include "module/elf_image.hpp"
 
 namespace tw::module {
@@ -55,7 +54,6 @@ void* open_beside(const Source& kept, std::span<const Source* const> loaded) {
   std::vector<std::string> libraries;
   libraries.reserve(names.size());
   for (const auto& [name, new_name] : names) libraries.push_back(prepare(std::string{companions} + name));
-  const Loading loading;
   // One loads once those that it needs have.
   while (std::erase_if(libraries, open) > 0) continue;
   void* const handle = open(prepare(std::string{library_name}));

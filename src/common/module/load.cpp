@@ -50,7 +50,6 @@ class LoadedType final : public abi::Type, public FactSource {
 };
 
 void ask(const fs::path& module, const std::function<void()>& question) {
-  const Loading loading;
   try {
     question();
   } catch (const std::exception& error) {
@@ -99,7 +98,6 @@ Source python_source(const fs::path& path) {
 void* open_library(const fs::path& path) {
   const std::string name = path.string();
   require_whole(path);
-  const Loading loading;
   int error = 0;
   detach_error = &error;
   threads_before_load = count_threads();
@@ -154,6 +152,7 @@ abi::Catalog with_details(abi::Catalog catalog, void* library, const fs::path& p
 }  // namespace
 
 abi::Catalog load(const fs::path& path) {
+  const Loading loading{path};
   std::error_code missing;
   const auto written = fs::last_write_time(path, missing);
   abi::Catalog catalog;
@@ -187,6 +186,7 @@ const std::vector<std::string>* meanings_of(const abi::Type& type, const std::st
 }
 
 abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded) {
+  const Loading loading{kept.main()};
   if (!kept.is_python()) {
     void* const library = open_beside(kept, loaded);
     return with_details(library_types(library, kept.main()), library, kept.main(), nullptr);
@@ -197,6 +197,7 @@ abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded
 }
 
 abi::Catalog load_python_beside(const Source& kept, const Source& loaded) {
+  const Loading loading{kept.main()};
   const auto fill =
       python_entry<void(const char*, const char*, abi::Catalog&)>("tagwarden_python_beside", kept.main());
   abi::Catalog catalog;
@@ -205,6 +206,7 @@ abi::Catalog load_python_beside(const Source& kept, const Source& loaded) {
 }
 
 abi::Catalog load_in_place_of(Files files, const Source& kept) {
+  const Loading loading{kept.main()};
   const auto source = std::make_shared<Source>(kept);
   source->files = std::move(files);
   source->runs_from_copy = true;

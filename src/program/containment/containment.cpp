@@ -75,7 +75,7 @@ Containment::Containment(Legacy& legacy, std::span<const ShardSpec* const> shard
                          abi::Interpreter* interpreter, bool realtime)
     : legacy_(legacy), gil_(dynamic_cast<InterpreterLock*>(interpreter)) {
   for (const ShardSpec* shard : shards) watch_over(*shard);
-  Trap::install(legacy, interpreter);
+  Trap::install(interpreter);
   watchdog_ = std::jthread{[this, realtime](const std::stop_token& stop) {
     ::pthread_setname_np(::pthread_self(), "watchdog");
     if (realtime) os::set_priority(os::Priority::sync);  // Or a spinning worker could keep it from running.

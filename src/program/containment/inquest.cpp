@@ -73,7 +73,7 @@ class Inquest {
   }
 
   static std::shared_ptr<Guardian> choose_guardian() {
-    if (Loading::on_this_thread()) return std::make_shared<Brood>(nullptr, 0);
+    if (Loading::on_this_thread() != nullptr) return std::make_shared<Brood>(nullptr, 0);
     const std::uint64_t call = own_party != nullptr ? own_party->trap_.current_call() : 0;
     if (call == 0) return nullptr;
     auto brood = std::static_pointer_cast<Brood>(own_party->latest_brood_.lock());

@@ -34,7 +34,8 @@ enum class Kind : std::uint32_t {
   replaced,
   in_terminal,
   dated,
-  suspected
+  suspected,
+  unloadable
 };
 
 template <class Record, class Visit>
@@ -91,7 +92,10 @@ Legacy::Legacy(std::optional<int> status_fd)
   }
   if (const char* number = std::getenv(variable)) {
     const storage::Descriptor inherited{std::stoi(number)};
-    for (const Record& record : read_all<Record>(inherited.get())) {
+    std::vector<Record> records = read_all<Record>(inherited.get());
+    if (std::ranges::count(records, Kind::requested, &Record::kind) > 0)
+      std::erase_if(records, [](const Record& record) { return record.kind == Kind::unloadable; });
+    for (const Record& record : records) {
       if (record.kind == Kind::kept) {
         kept_[record.subject] = record.log;
       } else if (record.kind == Kind::requested) {
@@ -187,6 +191,21 @@ std::map<CodeId, Verdict> Legacy::condemned() const {
   for (const Record& record : read_all<Record>(file_.get())) {
     if (record.kind == Kind::condemned)
       all[record.code] = {record.subject, static_cast<Offence>(record.detail)};
+  }
+  return all;
+}
+
+void Legacy::note_unloadable(std::uint64_t file, Offence offence) {
+  append({.kind = Kind::unloadable, .detail = static_cast<std::uint32_t>(offence), .code = file});
+  // It has not got as far as a start of its own.
+  if (::lseek(start_file_.get(), 0, SEEK_END) == 0 && !last_start_.empty())
+    std::ignore = ::write(start_file_.get(), last_start_.data(), last_start_.size());
+}
+
+std::map<std::uint64_t, Offence> Legacy::unloadable() const {
+  std::map<std::uint64_t, Offence> all;
+  for (const Record& record : read_all<Record>(file_.get())) {
+    if (record.kind == Kind::unloadable) all[record.code] = static_cast<Offence>(record.detail);
   }
   return all;
 }

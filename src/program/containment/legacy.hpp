@@ -50,6 +50,10 @@ class Legacy {
   /// pardoned.
   void condemn(CodeId code, const Verdict& verdict);
   [[nodiscard]] std::map<CodeId, Verdict> condemned() const;
+  /// That file, as Loading knows it, crashed as it loaded. That stands until an operator asks for a restart.
+  /// Safe in a signal handler.
+  void note_unloadable(std::uint64_t file, Offence offence);
+  [[nodiscard]] std::map<std::uint64_t, Offence> unloadable() const;
   /// How many processes in a row that port's driver has soon crashed in.
   void set_driver_crashes(FederateId port, std::uint32_t count);
   [[nodiscard]] std::uint32_t driver_crashes(FederateId port) const;

@@ -8,6 +8,7 @@
 #include <bit>
 #include <thread>
 
+#include "base/loading.hpp"
 #include "containment/inquest.hpp"
 #include "containment/offspring.hpp"
 
@@ -27,9 +28,11 @@ constexpr auto longest_restart = 20s;
 
 constinit thread_local Trap* own_trap = nullptr;
 std::atomic<pid_t> guarded_process = 0;  // A child that the module has forked has a copy of all this.
+pid_t prepared_process = 0;
 Legacy* process_legacy = nullptr;
 abi::Interpreter* process_interpreter = nullptr;
 std::array<sighandler_t, NSIG> handlers_before_modules;
+std::array<struct sigaction, NSIG> first_actions;
 std::array<struct sigaction, NSIG> earlier_actions;
 dl_find_object allocator;  // The library that has malloc.
 
@@ -52,11 +55,11 @@ Offence offence_of(int signal) {
   return signal == SIGSEGV || signal == SIGBUS ? Offence::bad_access : Offence::bad_instruction;
 }
 
-void handle(int signal, void (*handler)(int, siginfo_t*, void*)) {
+void handle(int signal, void (*handler)(int, siginfo_t*, void*), struct sigaction& replaced) {
   struct sigaction action {};
   action.sa_sigaction = handler;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART;
-  ::sigaction(signal, &action, &earlier_actions.at(signal));
+  ::sigaction(signal, &action, &replaced);
 }
 
 /// Returns only if nobody answers for the calling thread.
@@ -129,7 +132,29 @@ bool offer_to_module(int signal, siginfo_t* info, void* context) {
   return left == earlier.sa_handler || left == own.sa_handler;
 }
 
+/// Returns only if this thread is loading no module. A jump would leave the loader locked, so it is the next
+/// process that refuses the module.
+void abandon_loading(Offence offence) {
+  const Loading* const loading = Loading::on_this_thread();
+  if (loading == nullptr || prepared_process != ::getpid()) return;
+  Legacy& legacy = *process_legacy;
+  order::memory_suspect = true;
+  if (!legacy.tainted()) legacy.note_unloadable(loading->file(), offence);
+  if (process_interpreter != nullptr) process_interpreter->abandon("");  // The last duty may need the GIL.
+  legacy.restart();
+}
+
+/// Is in place until the node's modules have loaded. A handler that one of them sets may pass a signal on.
+void on_early_crash(int signal, siginfo_t* info, void* context) {
+  const bool by_fault = info == nullptr || info->si_code > 0;
+  if (by_fault || info->si_pid == ::getpid()) abandon_loading(offence_of(signal));
+  if (has_handler(first_actions.at(signal))) return call(first_actions.at(signal), signal, info, context);
+  std::signal(signal, SIG_DFL);
+  if (!by_fault) std::raise(signal);
+}
+
 void heed_exit(const void* caller) {
+  abandon_loading(Offence::exited);
   Trap::spring(Offence::exited, caller);
   abandon_thread(Offence::exited, caller);
   do_last_duty();
@@ -150,21 +175,26 @@ void heed_exit(const void* caller) {
 
 }  // namespace
 
-void Trap::prepare() {
+void Trap::prepare(Legacy& legacy) {
+  process_legacy = &legacy;
   [[gnu::used]] static const auto* const main_threads = new SignalStack;  // It is never freed.
   follow_new_threads();
   prepare_inquests();
-  for (const int signal : crash_signals) handlers_before_modules.at(signal) = handler_of(signal);
+  for (const int signal : crash_signals) {
+    handle(signal, on_early_crash, first_actions.at(signal));
+    handlers_before_modules.at(signal) = handler_of(signal);
+  }
+  prepared_process = ::getpid();
+  for (const auto& [file, offence] : legacy.unloadable()) Loading::refuse(file, describe(offence));
 }
 
-void Trap::install(Legacy& legacy, abi::Interpreter* interpreter) {
+void Trap::install(abi::Interpreter* interpreter) {
   process_interpreter = interpreter;
-  process_legacy = &legacy;
-  allow_inquests(legacy);
+  allow_inquests(*process_legacy);
   guarded_process = ::getpid();
   ::_dl_find_object(::dlsym(RTLD_DEFAULT, "malloc"), &allocator);
-  for (const int signal : crash_signals) handle(signal, on_crash);
-  handle(interrupt_signal, on_interrupt);
+  for (const int signal : crash_signals) handle(signal, on_crash, earlier_actions.at(signal));
+  handle(interrupt_signal, on_interrupt, earlier_actions.at(interrupt_signal));
 }
 
 Trap::Trap(Legacy& legacy) : legacy_(legacy), verdicts_(most_verdicts) { own_trap = this; }
@@ -208,6 +238,7 @@ void Trap::on_crash(int signal, siginfo_t* info, void* context) {
   const ucontext_t& failed = *static_cast<ucontext_t*>(context);
   spring_from_handler(offence_of(signal), failed);
   if (!by_fault || !module_may_handle(signal) || !offer_to_module(signal, info, context)) {
+    abandon_loading(offence_of(signal));
     lose_thread(signal, place_of(failed));
     do_last_duty();  // No federate is to blame.
     die_of(signal, info, context);

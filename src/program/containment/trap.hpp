@@ -16,10 +16,10 @@ namespace tw::containment {
 /// abandoned.
 class Trap {
  public:
-  /// Once, before any module is loaded.
-  static void prepare();
-  /// Once, before any trap is made. `legacy` lasts as long as the process has other threads.
-  static void install(Legacy& legacy, abi::Interpreter* interpreter);
+  /// Once, before any module is loaded. `legacy` lasts as long as the process has other threads.
+  static void prepare(Legacy& legacy);
+  /// Once, before any trap is made.
+  static void install(abi::Interpreter* interpreter);
 
   explicit Trap(Legacy& legacy);
   ~Trap();

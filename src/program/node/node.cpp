@@ -540,7 +540,7 @@ int run(const Options& as_typed) {
     legacy.note_request();
     legacy.restart();
   }
-  containment::Trap::prepare();
+  containment::Trap::prepare(legacy);
   std::optional<int> code;
   int failure = 0;
   try {
