@@ -11,3 +11,8 @@ target_compile_definitions(applying_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwar
                                                  TERMINAL_MODULE="$<TARGET_FILE:terminal>"
                                                  COUNTING_MODULE="" BOOKS_MODULE="")
 add_dependencies(applying_test tagwarden terminal terminal_1 terminal_15)
+
+# Their modules are in Python, which is not built with sanitizers.
+if(NOT TAGWARDEN_SANITIZE)
+  tagwarden_rig_cases(deployments DeploymentTest)
+endif()

@@ -52,6 +52,84 @@ TEST(AppliedCode, ThatFailsLaterGoesBackWithItsSettings) {
   EXPECT_EQ(terminal.last_decision().margin, 100);
 }
 
+TEST(AppliedCode, ThatFailsInBillingTakesItsPriceBackWithIt) {
+  for (const bool python : {false, true}) {
+    Terminal terminal{1, 3, {}, python};
+    EXPECT_EQ(terminal.deploy(later_code<accounts_throw>(), {.price = 7}).kind, Kind::went_back);
+    EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1)));
+  }
+}
+
+TEST(AppliedCode, ThatFailsOnlyAfterItWasWithdrawnTakesItsPriceBackAtTheRelease) {
+  for (const bool python : {false, true}) {
+    Terminal terminal{1, 3, {}, python};
+    terminal.set_lag("meter", 10s);
+    const Time raised = terminal.apply({.price = 2}).from.value();
+    const sim::Module module{99,
+                             catalog_of<Meter, LaterAccount<accounts_throw>, Ledger, Guard, Siren, Office>()};
+    terminal.harm_in_all = "some harm";
+    EXPECT_EQ(terminal.deploy(module, {.price = 7}).kind, Kind::went_back);
+    terminal.set_lag("meter", {});
+    terminal.run_for(11s);
+    terminal.release_casualties();
+    EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1), Pair(first_tick_from(raised), 2)));
+  }
+}
+
+TEST(AppliedCode, ThatGoesBackLeavesABacklogItsTariffs) {
+  Terminal terminal;
+  terminal.set_lag("account[1]", 10s);
+  const Time raised = terminal.apply({.price = 2}).from.value();
+  terminal.harm_in_all = "some harm";
+  const apply::Outcome back = terminal.deploy(later_code<1>(), {.price = 7}, none, {"account[1]"});
+  EXPECT_EQ(back.kind, Kind::went_back);
+  terminal.set_lag("account[1]", {});
+  EXPECT_THAT(terminal.stop_and_read_prices(),
+              ElementsAre(Pair(0s, 1), Pair(first_tick_from(raised), 2), Pair(testing::_, 1'007),
+                          Pair(first_tick_from(back.from.value()), 2)));
+}
+
+TEST(AppliedCode, ComesWithItsParamsToABacklogThatIsNamedLater) {
+  Terminal terminal;
+  terminal.set_lag("meter", 10s);
+  terminal.deploy(later_code<1>(), {.price = 7});
+  EXPECT_EQ(terminal.apply(terminal.edit_for({.price = 7}, {"account"})).kind, Kind::in_force);
+  terminal.set_lag("meter", {});
+  terminal.run_for(11s);
+  EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1), Pair(testing::Lt(1s), 1'007)));
+}
+
+TEST(AppliedCode, ThatCannotTakeAFederateOverKeepsItsParamsFromTheEarlierCode) {
+  Terminal terminal;
+  terminal.harm_in_all = "some harm";
+  EXPECT_EQ(terminal.deploy(later_code<accounts_cannot_start>(), {.price = 7}).kind, Kind::went_back);
+  EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1)));
+}
+
+TEST(AppliedCode, IsTriedWithItsOwnParams) {
+  Terminal terminal;
+  ASSERT_EQ(terminal.deploy(later_code<1>(), {.margin = 5}).kind, Kind::in_force);
+  EXPECT_EQ(terminal.deploy(later_code<guards_throw>(), {.margin = 6}).kind, Kind::went_back);
+  terminal.die_before<protocol::HoldForSettings>();
+  EXPECT_THROW(terminal.deploy(later_code<2>(), {.margin = 7}), ApplyDied);
+  terminal.run_for(25s);
+  EXPECT_THAT(terminal.margins_of("guard[0]"), ElementsAre(100, 1'005, 2'007, 1'005));
+}
+
+TEST(AppliedCode, ComesWithItsParamsToEachOfManyGuards) {
+  const auto with_margin = [](int margin) {
+    return File{
+        .more = fmt::format("federate.many = {{ type = 'Guard', count = 1100, pin = 0, maxwait = '20ms', "
+                            "params.margin = {} }}",
+                            margin),
+        .more_connections = "{ from = 'lidar', to = 'many' }, "};
+  };
+  Terminal terminal{1, 1, with_margin(100)};
+  ASSERT_EQ(terminal.deploy(later_code<1>(), with_margin(5)).kind, Kind::in_force);
+  EXPECT_THAT(terminal.margins_of("many[0]"), ElementsAre(100, 1'005));
+  EXPECT_THAT(terminal.margins_of("many[1099]"), ElementsAre(100, 1'005));
+}
+
 TEST(AppliedCode, EndsItsTrialByItselfIfApplyDies) {
   Terminal terminal;
   terminal.die_before<protocol::HoldForSettings>();

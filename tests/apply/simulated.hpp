@@ -92,7 +92,8 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
   }
 
   /// Every node but `missed` is given the module first.
-  apply::Outcome deploy(const sim::Module& module, const File& file = {}, NodeId missed = none) {
+  apply::Outcome deploy(const sim::Module& module, const File& file = {}, NodeId missed = none,
+                        const std::vector<std::string>& backlog = {}) {
     const std::optional<history::Edition> in_force = edition();
     if (!in_force) throw ApplyDied{};
     for (NodeId node = 0; node < plan().cluster.nodes.size(); ++node) {
@@ -105,7 +106,8 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
       if (in_force->shared.code.types.empty()) running.wanted.emplace(type->info().name, first_code);
     }
     const apply::CodeEdit code{plan(), in_force->shared.code, running, wanted};
-    return apply::deploy({plan(), *in_force, fit(file.text()).plan, code}, coordinator_, *this, ++authors_);
+    return apply::deploy({plan(), *in_force, fit(file.text()).plan, code, backlog}, coordinator_, *this,
+                         ++authors_);
   }
 
   /// The margins that the guard has had, in turn. It must have made each decision once.
@@ -178,6 +180,7 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
   }
 
   bool overlook_quarantines = false;
+  std::optional<std::string> harm_in_all;  // What the second stage of a trial finds.
   std::function<void(const protocol::Request&)> before_asking;
   std::function<bool()> loses_reply;
 
@@ -214,8 +217,9 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
     }
     return all;
   }
-  std::optional<std::string> watch(const std::string& /*what*/) override {
+  std::optional<std::string> watch(const std::string& what, const std::function<void()>& /*renew*/) override {
     run_for(longest());
+    if (harm_in_all && what == "all") return harm_in_all;
     const auto all = quarantines();
     return all.empty() || overlook_quarantines ? std::nullopt : std::optional{all.front().second.reason};
   }

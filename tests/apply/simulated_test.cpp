@@ -284,7 +284,30 @@ TEST(Apply, IsWhereALaterChangeStartsFrom) {
   EXPECT_THAT(review_of(file).edits, IsEmpty());
   const change::Review review = review_of({.price = 2, .margin = 6});
   EXPECT_EQ(review.edits.size(), 2U);
-  EXPECT_THAT(review.obstacles, testing::Contains(HasSubstr("account[1] still has work"))) << to_text(review);
+  EXPECT_THAT(review.obstacles, IsEmpty());
+  EXPECT_THAT(review_of({.price = 3, .margin = 5}).obstacles,
+              testing::Contains(testing::AllOf(HasSubstr("account[1] still has work"), HasSubstr("2 -> 3"))));
+}
+
+TEST(Apply, ForeseesAChangeFromDisksThatWereReadAtDifferentMoments) {
+  Terminal terminal{1, 3, {}, false, 3};
+  std::vector<change::SavedShard> copies = changes::read_copies(terminal, terminal_code());
+  std::erase_if(copies, [](const change::SavedShard& copy) { return copy.node == 2; });
+  terminal.kill(2);
+  terminal.start(2);
+  terminal.run_for(3s);
+  terminal.kill(2);
+  terminal.run_for(20s);
+  terminal.start(2);
+  terminal.run_for(10s);
+  terminal.run_for(3s);
+  for (change::SavedShard& copy : changes::read_copies(terminal, terminal_code())) {
+    if (copy.node == 2) copies.push_back(std::move(copy));
+  }
+  const change::Atlas atlas{terminal.plan()};
+  EXPECT_THAT(change::settle(atlas, copies).obstacles, testing::Contains(HasSubstr("no other disk knows")));
+  for (change::SavedShard& copy : copies) copy.tables.stop = change::no_stop_yet;
+  EXPECT_THAT(change::settle(atlas, copies).obstacles, IsEmpty());
 }
 
 TEST(Apply, KeepsIncidentsLongerAlsoAfterARestartAndThenShorter) {
@@ -384,9 +407,11 @@ TEST(Apply, KeepsOnePriceAtEachTagThroughRandomCodeAndFaults) {
     Terminal terminal{seed, 3, {}, seed % 2 == 1};
     begin_faults(terminal);
     std::map<Time, std::int64_t> promised;
+    std::set<std::int64_t> of_some_file{1, 99};
     for (int turn = 0; turn < 5; ++turn) {
       const std::uint64_t choice = terminal.timeline.below(good.size() + bad.size());
       const sim::Module& module = choice < good.size() ? good.at(choice) : bad.at(choice - good.size());
+      of_some_file.insert(20 + turn + 1'000 * static_cast<std::int64_t>(module.id - first_code));
       try {
         const apply::Outcome outcome = terminal.deploy(module, {.price = 20 + turn});
         ++tally[outcome.kind == Kind::went_back ? "went back" : outcome.from ? "decided" : "not decided"];
@@ -403,12 +428,15 @@ TEST(Apply, KeepsOnePriceAtEachTagThroughRandomCodeAndFaults) {
     end_faults(terminal);
     // Accounts that `apply` has not released must get the same code as those that it has.
     const history::AppliedCode in_force = terminal.edition().value().shared.code;
+    std::vector<std::string> backlog{"account"};
     if (std::ranges::count(in_force.types, first_code + accounts_throw, &history::TypeCode::code) == 0) {
+      backlog.clear();
       terminal.release_casualties();
       terminal.run_for(1s);
     }
     terminal.overlook_quarantines = true;
-    ASSERT_EQ(terminal.deploy({first_code, terminal_code()}, {.price = 99}).kind, Kind::in_force);
+    ASSERT_EQ(terminal.deploy({first_code, terminal_code()}, {.price = 99}, none, backlog).kind,
+              Kind::in_force);
     terminal.release_casualties();
     terminal.run_for(2s);
 
@@ -416,6 +444,7 @@ TEST(Apply, KeepsOnePriceAtEachTagThroughRandomCodeAndFaults) {
     const std::map<Time, std::int64_t> prices = terminal.stop_and_read_prices();
     EXPECT_THAT(prices, testing::IsSupersetOf(promised));
     EXPECT_EQ(prices.rbegin()->second, 99);
+    for (const auto& [tag, price] : prices) EXPECT_THAT(of_some_file, testing::Contains(price));
   }
   for (const char* kind : {"decided", "went back", "died"}) EXPECT_GT(tally[kind], 0) << kind;
   RecordProperty("outcomes", testing::PrintToString(tally));

@@ -23,6 +23,8 @@ struct StopOptions {
   Duration timeout = std::chrono::seconds{10};
   /// Or when this much has passed in all. Neither counts the first calls, or the wait for the tag itself.
   Duration limit = forever;
+  /// After this long it no longer waits for silent clients or for federates in quarantine.
+  Duration limit_for_laggards = forever;
   /// Whether the nodes exit even if the stop cannot take place, instead of its being called off.
   bool as_outage = false;
   bool exit_nodes = true;

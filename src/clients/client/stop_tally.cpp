@@ -78,7 +78,8 @@ protocol::Request StopTally::ask(ShardId shard) {
   if (shard == decider_) {
     if (!decided_.tag && !at_once_ && !can_take_place()) return protocol::GetStatus{.brief = true};
     const Ending reached = ending();
-    if (decided_.has_taken_place || ((hurried_ || reached == Ending::complete) && all_have_agreed()))
+    const bool is_done = awaits_only_shards_ ? confirmed_ == shards_.size() : reached == Ending::complete;
+    if (decided_.has_taken_place || ((hurried_ || is_done) && all_have_agreed()))
       return protocol::ConcludeStop{*tag_, reached, decided_.number};
   }
   if (decided_.has_taken_place) return protocol::GetStatus{.brief = true, .stopping = true};

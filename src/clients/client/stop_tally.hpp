@@ -44,6 +44,9 @@ class StopTally {
   /// Waits no longer for the shards to drain, but only for them to agree. One that is past the tag halts
   /// there.
   void hurry();
+  /// The stop is to take place as soon as all that can run has run, whoever still waits for a client or a
+  /// release.
+  void await_only_shards() { awaits_only_shards_ = true; }
   /// The stop cannot take place until it has.
   [[nodiscard]] bool has_yet_to_agree(ShardId shard) const;
   /// The decider is in reach, and so is each shard that has yet to agree.
@@ -111,6 +114,7 @@ class StopTally {
   bool is_given_ = false;
   bool waiting_ = false;
   bool has_proposed_ = false;
+  bool awaits_only_shards_ = false;
   bool hurried_ = false;
   bool at_once_ = false;
   Duration lead_{};

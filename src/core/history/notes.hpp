@@ -362,6 +362,9 @@ struct OpenTag {
 struct CodeSpan {
   CodeId code = unknown_code;
   Time until = forever;
+  bool is_withdrawn = false;  // It ends because `apply` went back.
+
+  static constexpr std::size_t format_4_fields = 2;
 };
 
 /// One federate, whole, as it stands at this place in the log.

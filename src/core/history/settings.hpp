@@ -54,12 +54,23 @@ struct SettingsHold {
   Proposal proposal;
   Time from{};
   std::vector<std::uint32_t> federates;
+  bool withdraws = false;  // The proposal takes their last code and params back.
+
+  static constexpr std::size_t format_4_fields = 3;
 };
 
 struct TypeCode {
   std::string type;
   CodeId code = unknown_code;
   friend bool operator==(const TypeCode&, const TypeCode&) = default;
+};
+
+/// New code is tried with the params that it came with.
+struct TriedParams {
+  FederateId federate = 0;
+  Bytes params;
+  Bytes earlier;  // For when the trial is over.
+  friend bool operator==(const TriedParams&, const TriedParams&) = default;
 };
 
 /// The code that `apply` has brought. Leaders move their federates to it, each with a record of its own.
@@ -72,7 +83,15 @@ struct AppliedCode {
   std::vector<TypeCode> tried;          // In place of `types`, in the federates of `tried_on`.
   std::vector<FederateId> tried_on;     // Sorted.
   Duration trial_lasts{};               // After `from`. So a trial ends even if its `apply` has died.
+  std::vector<TriedParams> tried_params{};
   friend bool operator==(const AppliedCode&, const AppliedCode&) = default;
+
+  static constexpr std::size_t format_4_fields = 7;
+
+  void end_trial() {
+    tried_on.clear();
+    tried_params.clear();
+  }
 };
 
 /// What is the same for every shard. No replay of a step depends on it.

@@ -21,6 +21,7 @@ Applied find_applied(const State& state, const history::AppliedCode& code) {
     if (std::ranges::binary_search(code.tried_on, member.id))
       applied.tried[federate] = find(code.tried, *member.type->info);
   }
+  if (applied.tried.empty() && std::ranges::none_of(applied.types, &AppliedType::type)) applied.types.clear();
   return applied;
 }
 

@@ -1,6 +1,21 @@
 #include "order/code_spans.hpp"
 
 namespace tw::order {
+namespace {
+
+bool params_begin_at(const State& state, std::uint32_t federate, Time time) {
+  const std::unique_ptr<history::OwnSettings>& own = state.own_settings[federate];
+  return own && std::ranges::count(own->next, time, &history::NextParams::from) > 0;
+}
+
+void join_spans_with_same_params(const State& state, std::uint32_t federate,
+                                 std::vector<history::CodeSpan>& spans) {
+  std::erase_if(spans, [&](const history::CodeSpan& span) {
+    return span.until != forever && !params_begin_at(state, federate, span.until);
+  });
+}
+
+}  // namespace
 
 void set_spans(State& state, const history::CodeSpans& note) {
   state.code_spans.erase(note.federate);
@@ -25,10 +40,8 @@ std::optional<history::CodeSpans> give_tags_to(State& state, std::uint32_t feder
   const auto found = state.code_spans.find(federate);
   const bool has_spans = found != state.code_spans.end();
   history::CodeSpans note{federate};
-  // What failed must not run again.
-  const bool is_mended = member.quarantined || state.released.contains(federate);
-  if (!is_mended && from != history::at_once && latest_code(state, federate) == code) return std::nullopt;
-  if (!is_mended && state.made_by[federate] != unknown_code && member.floor.time < from) {
+  if (from != history::at_once && latest_code(state, federate) == code) return std::nullopt;
+  if (state.made_by[federate] != unknown_code && member.floor.time < from) {
     note.spans = has_spans ? found->second : std::vector<history::CodeSpan>{{state.made_by[federate]}};
     const auto last = std::ranges::lower_bound(note.spans, from, {}, &history::CodeSpan::until);
     last->until = from;
@@ -37,8 +50,39 @@ std::optional<history::CodeSpans> give_tags_to(State& state, std::uint32_t feder
     return std::nullopt;
   }
   note.spans.push_back({code});
+  // What failed must not run again.
+  if (state.released.contains(federate)) join_spans_with_same_params(state, federate, note.spans);
   set_spans(state, note);
   return note;
+}
+
+void mend_spans(State& state, std::uint32_t federate) {
+  const auto found = state.code_spans.find(federate);
+  if (found == state.code_spans.end()) return;
+  std::vector<history::CodeSpan>& spans = found->second;
+  for (Time begins = history::at_once; const history::CodeSpan& span : spans) {
+    if (span.is_withdrawn && params_begin_at(state, federate, span.until)) {
+      // If they do not begin there, it has the withdrawn params already.
+      const Time from = params_begin_at(state, federate, begins) ? begins : history::at_once;
+      std::vector<history::NextParams>& next = state.own_settings[federate]->next;
+      std::erase_if(next, [&](const auto& each) { return from <= each.from && each.from < span.until; });
+      std::ranges::find(next, span.until, &history::NextParams::from)->from = from;
+    }
+    begins = span.until;
+  }
+  std::erase_if(spans, std::mem_fn(&history::CodeSpan::is_withdrawn));
+  join_spans_with_same_params(state, federate, spans);
+  if (spans.size() == 1) state.code_spans.erase(found);
+}
+
+bool has_params_for_other_code(const State& state, std::uint32_t federate) {
+  const auto found = state.code_spans.find(federate);
+  if (found == state.code_spans.end()) return false;
+  Time begins = history::at_once;
+  return std::ranges::any_of(found->second, [&](const history::CodeSpan& span) {
+    return params_begin_at(state, federate, std::exchange(begins, span.until)) &&
+           span.code != state.made_by[federate];
+  });
 }
 
 bool drop_past_spans(State& state, std::uint32_t federate) {

@@ -2,6 +2,7 @@
 
 // New code is for the tags from a logged time on. Earlier tags belong to the earlier code however late they
 // run, so that a bill does not depend on who was silent at a deployment.
+// Code and params that begin at one tag came from one file, and neither may run without the other.
 
 #include "order/state.hpp"
 
@@ -15,6 +16,13 @@ CodeId latest_code(const State& state, std::uint32_t federate);
 
 /// Gives the federate's tags from that time on to `code`. Returns the note to log, if one is needed.
 std::optional<history::CodeSpans> give_tags_to(State& state, std::uint32_t federate, CodeId code, Time from);
+
+/// For a federate that is released: it gets the later code wherever that came without other params, and skips
+/// what was withdrawn.
+void mend_spans(State& state, std::uint32_t federate);
+
+/// Whether it has params ahead that came with other code than it has.
+bool has_params_for_other_code(const State& state, std::uint32_t federate);
 
 /// Forgets the spans that the federate is past. Returns whether it may yet need other code than it has.
 bool drop_past_spans(State& state, std::uint32_t federate);

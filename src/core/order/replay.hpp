@@ -1,6 +1,7 @@
 #pragma once
 
 #include "history/batch.hpp"
+#include "order/code_spans.hpp"
 #include "order/scout.hpp"
 #include "order/stepper.hpp"
 
@@ -70,7 +71,7 @@ class Replay {
   void operator()(const history::Release& release) {
     state_.release(release.federate);
     state_.released.insert(release.federate);
-    state_.code_spans.erase(release.federate);
+    mend_spans(state_, release.federate);
   }
 
   /// Of the last step.

@@ -55,7 +55,8 @@ struct Application {
   }
 
   [[nodiscard]] std::string_view result() const {
-    constexpr std::array kinds{"in force", "decided", "refused", "unavailable", "unknown", "went back"};
+    constexpr std::array kinds{"in force", "decided",   "refused",    "unavailable",
+                               "unknown",  "went back", "not running"};
     if (!obstacles.empty()) return "refused";
     return dry_run ? "dry run" : kinds.at(static_cast<std::size_t>(outcome.kind));
   }
@@ -110,7 +111,15 @@ std::string closing_line(const Application& application) {
                          outcome.reason);
     case Kind::went_back:
       return fmt::format(
-          "The new code did harm, so the earlier code and settings are back, as version {}: {}",
+          "The new code did harm, so the earlier code and settings are back{}, as version {}: {}",
+          outcome.behind.empty()
+              ? ""
+              : fmt::format(" in all but shard {}, which will follow", fmt::join(outcome.behind, ", ")),
+          outcome.version, outcome.reason);
+    case Kind::not_running:
+      return fmt::format(
+          "Version {} is decided, but not every federate runs its code: {}. Apply a module that can "
+          "take that federate over",
           outcome.version, outcome.reason);
     default:
       return fmt::format(
@@ -144,16 +153,15 @@ std::vector<std::string> with_way_out(std::vector<std::string> misfits) {
 }
 
 /// Only a node's own start reads these, so the nodes may have them already.
-void remark_on_time_limits(const Plan& stored, const Federation& federation) {
+std::optional<std::string> find_other_time_limit(const Plan& stored, const Federation& federation) {
   for (FederateId id = 0; id < std::min(stored.placements.size(), federation.federates.size()); ++id) {
     const FederateSpec& planned =
         stored.shards[stored.placements[id].shard].federates[stored.placements[id].federate];
     const FederateDecl& wanted = federation.federates[id];
     if (planned.name != wanted.name || planned.time_limit == wanted.time_limit_or_default()) continue;
-    return remark(fmt::format(
-        "{} has another time_limit than at first. A node reads that from its own file as it starts",
-        wanted.name));
+    return wanted.name;
   }
+  return std::nullopt;
 }
 
 void list_modules(const apply::CodeEdit& code, const abi::Catalog& catalog,
@@ -213,6 +221,40 @@ std::set<CodeId> modules_to_ship(const apply::CodeEdit& code, const client::Surv
   return modules;
 }
 
+/// Only the operator knows whether the new params are a new tariff, or are what the mended code needs.
+std::vector<std::string> find_backlogs_in_doubt(const Plan& stored, const client::Survey& survey,
+                                                const apply::Edit& edit, const apply::CodeEdit& code) {
+  std::vector<std::string> obstacles;
+  for (const auto& [shard, with_new_params] : edit.common()) {
+    const client::CopyState* leader = survey.shards[shard].leader();
+    if (leader == nullptr) continue;
+    for (const history::Quarantine& each : leader->status->quarantined) {
+      const FederateSpec& federate = stored.shards[shard].federates[each.federate];
+      if (std::ranges::count(with_new_params, each.federate) == 0 ||
+          !std::ranges::binary_search(code.changing(), federate.id))
+        continue;
+      obstacles.push_back(
+          fmt::format("{0} is in quarantine, and would get both code and params. For its backlog to keep its "
+                      "params, apply the "
+                      "code alone first. For it to get both, give --apply-to-backlog '{0}'",
+                      federate.name));
+    }
+  }
+  return obstacles;
+}
+
+/// A version that is decided is not yet code that runs.
+void check_code(client::Operator& federation, apply::Outcome& outcome) {
+  const bool went_back = outcome.kind == apply::Outcome::Kind::went_back;
+  if (outcome.kind != apply::Outcome::Kind::in_force && !went_back) return;
+  const std::optional<std::string> refusal = apply::await_code(federation);
+  if (!refusal) return;
+  outcome.kind = apply::Outcome::Kind::not_running;
+  outcome.reason = went_back ? fmt::format("the new code did harm ({}) and was withdrawn, yet {}",
+                                           outcome.reason, *refusal)
+                             : *refusal;
+}
+
 bool comes_up(const ConnectOptions& connect) {
   const auto end =
       std::chrono::steady_clock::now() + std::max<Duration>(connect.timeout(), std::chrono::minutes{1});
@@ -266,7 +308,12 @@ Application apply_file(const ApplyOptions& options) {
   config::LoadedFederation loaded = config::load_federation(options.file, stored.cluster, &stored);
   if (!loaded.federation)
     throw Error("the federation file is refused:\n{}", config::describe(loaded.problems));
-  remark_on_time_limits(stored, *loaded.federation);
+  const std::optional<std::string> limited = find_other_time_limit(stored, *loaded.federation);
+  if (limited && !options.may_stop) {
+    remark(*limited +
+           " has another time_limit than was planned. That is in force only on nodes that were started "
+           "with such a file. --stop gives it to all");
+  }
   std::optional<NodeChange> nodes;
   if (const std::string& cluster = options.connect.cluster_file(); !cluster.empty())
     nodes.emplace(federation, coordinator, stored, *loaded.federation, config::read_cluster(cluster));
@@ -287,7 +334,7 @@ Application apply_file(const ApplyOptions& options) {
   if (fit.fixed_misfits.size() > of_the_federation) {
     fit.fixed_misfits.emplace_back(
         "Such an edit of the cluster file takes `tagwarden stop` and `tagwarden change`.");
-  } else if (options.may_stop && (of_the_federation > 0 || !outdated.empty())) {
+  } else if (options.may_stop && (of_the_federation > 0 || !outdated.empty() || limited)) {
     return with_stop();
   }
 
@@ -304,6 +351,8 @@ Application apply_file(const ApplyOptions& options) {
   std::ranges::copy(spares.obstacles(), std::back_inserter(application.obstacles));
   const apply::CodeEdit code{stored, in_force->shared.code, apply::running_code(stored, survey), wanted};
   list_modules(code, loaded.catalog, application.differences);
+  std::ranges::move(find_backlogs_in_doubt(stored, survey, edit, code),
+                    std::back_inserter(application.obstacles));
   if (!outdated.empty()) {
     remark(fmt::format(
         "Drivers, and sinks with a command_period, keep their code on {}. --stop gives them the new code too",
@@ -314,8 +363,7 @@ Application apply_file(const ApplyOptions& options) {
   if (!application.obstacles.empty() || options.dry_run) return application;
   const apply::Nodes reached{survey, options.connect.identity(), options.connect.timeout()};
   application.obstacles = reached.ship(loaded.catalog, modules_to_ship(code, survey));
-  if (!application.obstacles.empty())
-    return options.may_stop ? apply_with_stop(options, stored, survey) : application;
+  if (!application.obstacles.empty()) return options.may_stop ? with_stop() : application;
   std::random_device random;
   const std::uint64_t author = std::uniform_int_distribution<std::uint64_t>{1}(random);
   application.outcome = spares.make(coordinator, author);
@@ -329,10 +377,11 @@ Application apply_file(const ApplyOptions& options) {
     application.outcome = apply::deploy({stored, spares.edition(), fit.plan, code, options.drops.backlog},
                                         coordinator, watch, author);
   }
-  // With no edit at all, it waits for the moves of the last one.
-  if (nodes && application.outcome.kind <= apply::Outcome::Kind::decided &&
-      (edits_nodes || application.differences.empty()))
-    application.take_nodes(nodes->make(options.connect.timeout()));
+  // With no edit at all, it waits for the moves of the last one. An edit of settings only tells of them.
+  const bool awaits_moves = edits_nodes || application.differences.empty();
+  if (nodes && application.outcome.kind <= apply::Outcome::Kind::decided)
+    application.take_nodes(nodes->make(awaits_moves ? options.connect.timeout() : Duration::min()));
+  check_code(federation, application.outcome);
   return application;
 }
 

@@ -55,6 +55,13 @@ void ChangeDesk::expire() {
   if (lock && std::chrono::steady_clock::now() > until_) withdraw();
 }
 
+void ChangeDesk::give_up() try {
+  const std::lock_guard lock{mutex_};
+  withdraw();
+} catch (const std::exception& error) {
+  station_.warn(fmt::format("its next start withdraws from the change: {}", error.what()));
+}
+
 bool ChangeDesk::begin() {
   const std::lock_guard lock{mutex_};
   if (!pending_) return false;

@@ -31,6 +31,8 @@ class ChangeDesk {
   void prepare(const protocol::PrepareChange& asked, ByteView signed_order);
   /// Call a few times a second.
   void expire();
+  /// The node is told to exit for good, which ends a change that is only prepared.
+  void give_up();
   /// The node is told to exit. Returns whether its next process is to make a change.
   bool begin();
   /// Whether that file is asked for only once the federation has stopped for the prepared change.

@@ -94,9 +94,10 @@ class Changer {
     }
     if (verdict.kind == change::Verdict::Kind::refused) {
       spdlog::warn("the change is refused, so the earlier plan starts again: {}", verdict.obstacles.at(0));
-    } else {
-      const std::uint32_t generation = folder::FolderView{folder_}.identity().generation;
-      store_release(folder_, {generation, order_.modules, pending_.replaced});
+    } else if (const folder::FolderView now{folder_};
+               verdict.kind == change::Verdict::Kind::code_alone || !change::release_in(now)) {
+      // The change was begun in format 4.
+      change::store_release(folder_, {now.identity().generation, order_.modules, pending_.replaced});
     }
     change::thaw(folder_);
     std::filesystem::remove(folder_ / folder::changing_file);
@@ -131,7 +132,7 @@ class Changer {
   void offer_export() const {
     const std::filesystem::path file = offered_.path_of(change::export_name(order_));
     try {
-      change::export_folder(folder_, file, {});
+      change::export_folder(folder_, file, {}, pending_.replaced);
     } catch (const std::exception& error) {
       spdlog::error("it cannot export its folder: {}", error.what());
       folder::write_file(file, {});
@@ -186,9 +187,8 @@ class Changer {
     protocol::GenerationEnd end = change::end_of(exports);
     std::filesystem::remove_all(pack_);
     const auto [review, identity, starts] =
-        change::combine(std::move(exports), after, pack_, {.drops = order_.drops});
+        change::combine(std::move(exports), after, pack_, {.drops = order_.drops, .applied = order_.modules});
     if (review.refused()) return {.obstacles = review.refusals()};
-    if (!review.made) return {change::Verdict::Kind::code_alone};
     for (std::size_t node = 0; node < order_.nodes.size(); ++node)
       folder::store(offered_.path_of(change::part_name(order_, node)), part_for(order_.nodes[node].name),
                     order_.id);
@@ -210,6 +210,7 @@ class Changer {
       add(change::seed_file(shard.id));
       add(change::pieces_file(shard.id));
     }
+    add(change::packed_code_file);
     add(change::manifest_file);
     return part;
   }

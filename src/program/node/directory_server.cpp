@@ -79,6 +79,7 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, cons
     if (peer != nullptr && !peer->operates() && !is_for_anyone(question))
       throw Error("that needs an operator's certificate");
     if (const auto* exit = std::get_if<protocol::Exit>(&question)) {
+      if (!exit->for_change) changes_.give_up();
       if (changes_.begin() || exit->for_change) {
         // To clients it is an outage, after which they carry on.
         clients_.send(client, to_bytes(protocol::Answer{protocol::Exiting{exit->outcome}}));

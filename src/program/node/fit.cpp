@@ -35,10 +35,6 @@ abi::Catalog planned_python_types(const Plan& plan) {
   return catalog;
 }
 
-void require_none(std::span<const std::string> misfits, const std::string& what) {
-  if (!misfits.empty()) throw Error("{}", describe_misfits(misfits, what));
-}
-
 }  // namespace
 
 std::string describe_misfits(std::span<const std::string> misfits, const std::string& what) {
@@ -50,13 +46,19 @@ std::string describe_misfits(std::span<const std::string> misfits, const std::st
 }
 
 void require_fit(const Cluster& cluster, const Cluster& before) {
-  require_none(change::misfits(before, cluster), "the cluster");
+  const std::vector<std::string> misfits = change::misfits(before, cluster);
+  if (!misfits.empty()) throw Error("{}", describe_misfits(misfits, "the cluster"));
+}
+
+void require_fit(const abi::Catalog& catalog, std::span<const ShardSpec> shards, const std::string& what) {
+  const std::vector<std::string> misfits = change::misfits(shards, catalog);
+  if (!misfits.empty()) throw Misfit{describe_misfits(misfits, what), catalog};
 }
 
 abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
                                  std::span<const ShardSpec> shards) {
   abi::Catalog catalog = module::load_all(files);
-  require_none(change::misfits(shards, catalog), files.size() == 1 ? files[0].string() : "the modules' code");
+  require_fit(catalog, shards, files.size() == 1 ? files[0].string() : "the modules' code");
   return catalog;
 }
 
@@ -64,12 +66,13 @@ Code load_fitting(const std::filesystem::path& file, Plan plan, bool runs_python
   const abi::Catalog planned = planned_python_types(plan);
   config::LoadedFederation loaded = config::load_federation(
       file, plan.cluster, &plan, runs_python ? nullptr : &planned, config::Purpose::start);
-  if (!loaded.federation) throw Error("{}", config::describe(loaded.problems));
+  if (!loaded.federation) throw Misfit{config::describe(loaded.problems), loaded.catalog};
   Code code{std::move(loaded.catalog)};
   for (const FederateDecl& federate : loaded.federation->federates)
     code.time_limits.push_back(federate.time_limit_or_default());
   change::Fit fit = change::fit_of(std::move(plan), std::move(*loaded.federation));
-  require_none(fit.fixed_misfits, file.string() + " or its module");
+  if (!fit.fixed_misfits.empty())
+    throw Misfit{describe_misfits(fit.fixed_misfits, file.string() + " or its module"), code.catalog};
   code.live_edits = std::move(fit.misfits);
   return code;
 }

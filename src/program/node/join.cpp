@@ -74,8 +74,7 @@ class RunningFederation {
     storage::make_directory(options_.data);
     folder::DataFolder::create_replacement(options_.data / options_.name, packer.kit_for(node, known_),
                                            identity_);
-    if (identity_.generation > 0)
-      take_over_release(options_, std::bind_front(&RunningFederation::download, this));
+    take_over_release(options_, std::bind_front(&RunningFederation::download, this));
   }
 
  private:

@@ -1,60 +1,95 @@
 #include "node/release.hpp"
 
+#include "change/misfits.hpp"
 #include "folder/kept_code.hpp"
 #include "module/source.hpp"
 #include "node/code_receiver.hpp"
 #include "node/identity.hpp"
+#include "node/logging.hpp"
 
 namespace tw::node {
 
-bool Release::replaces(const abi::Catalog& catalog) const {
-  return std::ranges::any_of(modules_of(catalog), [this](const LastStart::Module& own) {
-    return std::ranges::count(replaced, own.id) > 0 &&
-           std::ranges::count(modules, own.id, &change::Order::Module::id) == 0;
-  });
-}
-
-std::optional<Release> release_in(const folder::FolderView& folder) {
-  const std::filesystem::path file = folder.path() / folder::release_file;
-  if (!std::filesystem::exists(file)) return std::nullopt;
-  auto release = folder::load<Release>(file, 0);
-  return release.generation == folder.identity().generation ? std::optional{std::move(release)}
-                                                            : std::nullopt;
-}
-
-void store_release(const std::filesystem::path& folder, const Release& release) {
-  folder::store(OfferedFiles{folder}.path_of(folder::release_file), release, 0);
-  folder::store(folder / folder::release_file, release, 0);
+std::optional<Code> load_unless_replaced(change::Release& release, const std::filesystem::path& folder,
+                                         std::span<const ShardSpec> shards,
+                                         const std::function<Code()>& load_files) {
+  using HostFiles = change::Release::HostFiles;
+  Code code;
+  std::string refusal;
+  try {
+    code = load_files();
+  } catch (const Misfit& misfit) {
+    code.catalog = *misfit.catalog;
+    refusal = misfit.what();
+  } catch (const Error& error) {
+    refusal = error.what();
+  }
+  std::vector<CodeId> hosts;
+  for (const LastStart::Module& module : modules_of(code.catalog)) hosts.push_back(module.id);
+  const bool is_unusable = code.catalog.types.empty() && !refusal.empty();
+  if (release.host_files == HostFiles::unseen) {
+    std::ranges::copy(hosts, std::back_inserter(release.replaced));
+    release.host_files = is_unusable ? HostFiles::unusable : HostFiles::known;
+    release.replaced_time_limits = code.time_limits;
+    change::store_release(folder, release);
+  }
+  if (code.time_limits == release.replaced_time_limits) code.time_limits.clear();
+  if (is_unusable && release.host_files != HostFiles::unusable) throw Error("{}", refusal);
+  const bool has_older = std::ranges::any_of(hosts, [&](CodeId each) { return release.replaces(each); });
+  if (refusal.empty() && !has_older) return code;
+  if (!refusal.empty()) spdlog::info("{}", refusal);
+  const auto newer = std::ranges::find_if(
+      hosts, [&](CodeId each) { return !release.replaces(each) && !release.brings(each); });
+  if (newer == hosts.end()) return std::nullopt;
+  if (has_older) {
+    throw Error(
+        "the module with the code {} is new, but another is from before an `apply`. Give this host all the "
+        "present modules",
+        code_name(*newer));
+  }
+  // Only the federation file is from before.
+  require_fit(code.catalog, shards, "the new module");
+  return code;
 }
 
 void take_over_release(const Options& options,
-                       const std::function<std::optional<Bytes>(const std::string&)>& offered) try {
+                       const std::function<std::optional<Bytes>(const std::string&)>& offered) {
   const std::optional<Bytes> file = offered(folder::release_file);
   if (!file) return;
-  const auto release = folder::unpack<Release>(*file, 0, "another node's release");
+  const auto release = folder::unpack<change::Release>(*file, 0, "another node's release");
   const folder::DataFolder folder{options.data / options.name};
   if (release.generation != folder.identity().generation) return;
-  net::Station station;
-  station.credentials = load_credentials(options);
-  identify(station, folder.identity());
-  for (const change::Order::Module& module : release.modules) {
-    const std::optional<Bytes> bundle = offered(folder::bundle_name(module.id));
-    if (!bundle) throw Error("the code {} is no longer offered", code_name(module.id));
-    folder::keep_code(folder, module.id, open_bundle(station, *bundle));
-    folder::write_file(OfferedFiles{folder.path()}.path_of(folder::bundle_name(module.id)), *bundle);
+  change::store_release(folder.path(), release);
+  try {
+    net::Station station;
+    station.credentials = load_credentials(options);
+    identify(station, folder.identity());
+    for (const change::Release::Module& module : release.modules) {
+      const std::optional<Bytes> bundle = offered(folder::bundle_name(module.id));
+      if (!bundle)
+        throw Error("no node offers the code {} as an operator has signed it", code_name(module.id));
+      folder::keep_code(folder, module.id, open_bundle(station, *bundle));
+      folder::write_file(OfferedFiles{folder.path()}.path_of(folder::bundle_name(module.id)), *bundle);
+    }
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "{} needs the present modules on its host, since it could not take them over: {}\n",
+               options.name, error.what());
   }
-  store_release(folder.path(), release);
-} catch (const std::runtime_error& error) {
-  fmt::print(stderr,
-             "{} needs the files of the last `apply --stop`, whose modules it could not take over: {}\n",
-             options.name, error.what());
 }
 
-abi::Catalog load_release(std::span<const change::Order::Module> modules, const std::filesystem::path& folder,
-                          const std::filesystem::path& home, bool with_python) {
+abi::Catalog load_release(std::span<const change::Release::Module> modules,
+                          const std::filesystem::path& folder, const std::filesystem::path& home,
+                          bool with_python) {
   std::vector<LastStart::Module> all;
-  for (const change::Order::Module& each : modules) {
-    const module::Source kept = module::read_kept(folder / folder::code_directory / code_name(each.id));
+  for (const change::Release::Module& each : modules) {
+    const std::filesystem::path copy = folder / folder::code_directory / code_name(each.id);
+    if (!std::filesystem::exists(copy)) {
+      throw Error(
+          "its files are from before an `apply`, and it lacks the code that replaced them. Give this host "
+          "the "
+          "present files, or copy {} from another node",
+          copy.string());
+    }
+    const module::Source kept = module::read_kept(copy);
     if (kept.is_python() && !with_python) continue;
     const std::filesystem::path main = (home / each.path).lexically_normal();
     LastStart::Module& added = all.emplace_back(LastStart::Module{each.id});

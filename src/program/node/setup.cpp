@@ -95,16 +95,13 @@ Code load_files(const Options& options, const Setup& setup) {
   return code;
 }
 
-Code load_files_or_release(const Options& options, const Setup& setup) {
-  try {
-    Code code = load_files(options, setup);
-    if (!setup.release || !setup.release->replaces(code.catalog)) return code;
-  } catch (const Error& refusal) {
-    if (!setup.release) throw;
-    spdlog::info("{}", refusal.what());
-  }
+Code load_files_or_release(const Options& options, Setup& setup) {
+  const auto of_host = [&] { return load_files(options, setup); };
+  if (!setup.release) return of_host();
+  if (auto code = load_unless_replaced(*setup.release, setup.folder.path(), setup.shards, of_host))
+    return std::move(*code);
   spdlog::info(
-      "its files are not those of the last `apply --stop`, so it runs the modules which that brought");
+      "its files are from before an `apply`, so it runs the modules that this generation began with");
   return {
       load_release(setup.release->modules, setup.folder.path(), home_of_code(options), setup.runs_python)};
 }

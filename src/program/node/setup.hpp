@@ -51,7 +51,7 @@ struct Setup {
   Cluster filed;  // The cluster file.
   net::Station station;
   folder::DataFolder folder;
-  std::optional<Release> release = release_in(folder);
+  std::optional<change::Release> release = change::release_in(folder);
   Cluster planned;
   KnownNodes known = folder.load_nodes();  // At its start.
   std::string listen_host;

@@ -50,8 +50,8 @@ std::optional<std::string> Coordinator::hold(const Edit& edit, const protocol::P
                                              Duration patience) {
   Leaders::Requests requests;
   for (const auto& [shard, federates] : edit.common())
-    requests[shard] =
-        protocol::HoldForSettings{edit.based_on(), {proposed.proposal, proposed.from, federates}};
+    requests[shard] = protocol::HoldForSettings{
+        edit.based_on(), {proposed.proposal, proposed.from, federates, edit.withdraws()}};
   std::string refusal = "it did not answer in time";
   const Leaders::Replies held = leaders_.insist(requests, patience, [&](const protocol::Reply& reply) {
     if (const auto* refused = std::get_if<protocol::Refused>(&reply)) refusal = refused->reason;

@@ -16,10 +16,11 @@ struct Outcome {
     unavailable,  // It has not begun.
     unknown,      // The decider fell silent as it was asked to decide.
     went_back,    // New code did harm, and the earlier code and settings are in force again.
+    not_running,  // It is decided, but some federate keeps other code.
   };
 
   Kind kind = Kind::in_force;
-  std::string reason;  // For the last four.
+  std::string reason;  // For the last five.
   std::uint64_t version = 0;
   std::optional<Time> from;  // The common tag, if it has one.
   std::vector<ShardId> behind;

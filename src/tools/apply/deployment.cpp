@@ -17,24 +17,50 @@ class Steps {
       : deployment_(deployment), coordinator_(coordinator), watch_(watch), author_(author) {}
 
   Outcome run() {
-    constexpr Duration to_decide = std::chrono::seconds{20};
-    const history::AppliedCode trial = code_.trial(watch_.longest() + to_decide);
+    const history::AppliedCode trial = make_trial();
     if (!trial.tried_on.empty()) {
-      if (Outcome tried = decide(earlier_, trial, {}, {}); !is_decided(tried)) return tried;
-      if (auto harm = watch_.watch(fmt::format("{} members", trial.tried_on.size())))
+      const auto try_it = [&] { return decide(earlier_, trial); };
+      if (Outcome tried = try_it(); !is_decided(tried)) return tried;
+      if (auto harm = watch_.watch(fmt::format("{} members", trial.tried_on.size()), try_it))
         return go_back(*harm, {});
     }
-    Outcome outcome = decide(deployment_.wanted, code_.after(), code_.changing(), deployment_.backlog);
+    Outcome outcome = decide(deployment_.wanted, code_.after(), {.changing = code_.changing()});
     if (outcome.kind == Outcome::Kind::unavailable && !trial.tried_on.empty())
-      outcome.version = decide(earlier_, code_.before(), {}, {}).version;
+      outcome.version = decide(earlier_, code_.before()).version;
     if (!is_decided(outcome)) return outcome;
-    const std::optional<std::string> harm = watch_.watch("all");
-    return harm ? go_back(*harm, code_.changing()) : outcome;
+    if (const auto harm = watch_.watch("all", [] {})) return go_back(*harm, code_.changing());
+    return deployment_.backlog.empty() ? outcome : give_backlog(outcome.from);
   }
 
  private:
-  Outcome decide(const Plan& settings, history::AppliedCode code, const std::vector<FederateId>& changing,
-                 const std::vector<std::string>& backlog) {
+  struct Reach {
+    std::vector<FederateId> changing;
+    std::vector<std::string> backlog;
+    bool withdraws;
+  };
+
+  [[nodiscard]] history::AppliedCode make_trial() const {
+    constexpr Duration to_decide = std::chrono::seconds{20};
+    history::AppliedCode trial =
+        code_.trial(std::min(watch_.longest(), HarmWatch::between_renewals) + to_decide);
+    for (const FederateId id : trial.tried_on) {
+      const auto [shard, federate] = earlier_.placements[id];
+      const Bytes& earlier = earlier_.shards[shard].federates[federate].params;
+      const Bytes& params = deployment_.wanted.shards[shard].federates[federate].params;
+      if (params != earlier) trial.tried_params.push_back({id, params, earlier});
+    }
+    return trial;
+  }
+
+  Outcome give_backlog(std::optional<Time> common_tag) {
+    Outcome outcome = decide(deployment_.wanted, code_.after(), {.backlog = deployment_.backlog});
+    outcome.from = common_tag;
+    if (is_decided(outcome)) return outcome;
+    return {Outcome::Kind::unknown,
+            "the new code is in force, but giving it the backlog failed: " + outcome.reason, version_};
+  }
+
+  Outcome decide(const Plan& settings, history::AppliedCode code, const Reach& reach = {}) {
     if (edition_.version != version_) {
       std::optional<history::Edition> read = coordinator_.read_edition();
       if (!read)
@@ -44,15 +70,16 @@ class Steps {
         return {Outcome::Kind::refused, "another apply has come in between", read->version};
       edition_ = std::move(*read);
     }
-    Edit edit{deployment_.stored, edition_, settings, backlog};
-    edit.set_code(deployment_.stored, std::move(code), changing);
+    Edit edit{deployment_.stored, edition_, settings, reach.backlog};
+    edit.set_code(deployment_.stored, std::move(code), reach.changing);
+    if (reach.withdraws) edit.withdraw();
     Outcome outcome = coordinator_.apply(edit, author_);
     if (is_decided(outcome)) version_ = outcome.version;
     return outcome;
   }
 
   Outcome go_back(const std::string& harm, const std::vector<FederateId>& changing) {
-    Outcome outcome = decide(earlier_, code_.before(), changing, {});
+    Outcome outcome = decide(earlier_, code_.before(), {.changing = changing, .withdraws = true});
     if (!is_decided(outcome))
       return {Outcome::Kind::unknown,
               fmt::format("the new code did harm ({}), and going back failed: {}", harm, outcome.reason),

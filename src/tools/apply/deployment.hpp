@@ -1,7 +1,8 @@
 #pragma once
 
-// New code takes up to three versions: a trial on a few members, the code for all with the file's settings,
-// and the way back if either does harm.
+// New code takes several versions: a trial on a few members, and then the code for all with the file's
+// settings. If either does harm, the way back follows. Otherwise a last one gives it any backlog, which
+// cannot be undone.
 
 #include "apply/code_edit.hpp"
 #include "apply/coordinator.hpp"
@@ -11,9 +12,12 @@ namespace tw::apply {
 /// Looks after a running federation, on sockets or in the simulator.
 class HarmWatch {
  public:
+  static constexpr Duration between_renewals = std::chrono::seconds{10};
+
   virtual ~HarmWatch() = default;
   /// Waits until the federates have moved, and then for a trial's length. Returns the first harm at once.
-  virtual std::optional<std::string> watch(const std::string& what) = 0;
+  /// Meanwhile it calls `renew` at each `between_renewals`.
+  virtual std::optional<std::string> watch(const std::string& what, const std::function<void()>& renew) = 0;
   /// No `watch` takes longer.
   [[nodiscard]] virtual Duration longest() const = 0;
   /// Releases the federates that have been quarantined since it was made.

@@ -63,6 +63,11 @@ Edit::Edit(const Plan& stored, const history::Edition& in_force, const Plan& wan
     if (concerns_all || settings_.contains(shard.id)) shards_.push_back(shard.id);
   }
   common_ = common_params_;
+  const std::size_t on_trial = shared_.code.tried_on.size();
+  if (on_trial > 0)
+    differences_.push_back({"an earlier apply", "trial", fmt::format("in {} members", on_trial), "ended"});
+  shared_.code.end_trial();
+  if (on_trial > 0 || !backlog.empty()) set_code(stored, shared_.code, {});
   std::ignore = edition(0, forever);
 }
 
@@ -70,11 +75,11 @@ void Edit::set_code(const Plan& stored, history::AppliedCode code, const std::ve
   const std::vector<const FederateSpec*> complete_readers = find_complete_readers(stored);
   for (const FederateId id : changing) {
     const auto [shard, federate] = stored.placements[id];
-    if (takes_backlog_[id]) {
-      code.for_backlog.push_back(id);
-    } else if (complete_readers[id] != nullptr) {
-      common_[shard].push_back(federate);
-    }
+    if (!takes_backlog_[id] && complete_readers[id] != nullptr) common_[shard].push_back(federate);
+  }
+  code.for_backlog.clear();
+  for (FederateId id = 0; id < takes_backlog_.size(); ++id) {
+    if (takes_backlog_[id]) code.for_backlog.push_back(id);
   }
   shared_.code = std::move(code);
   sets_code_ = true;
@@ -102,8 +107,11 @@ void Edit::compare(const ShardSpec& shard, history::NewSettings now, const Feder
     if (is_common) common_params_[shard.id].push_back(now.federate);
     now.params = wanted.params;
     now.from = history::at_once;
-  } else if (takes_backlog && now.from != history::at_once) {
-    differences_.push_back({wanted.name, "params", "from " + to_text(now.from), "for all its work"});
+  } else if (takes_backlog && shard.types[wanted.type].kind == abi::Kind::federate) {
+    // Only its shard knows of the common tags that a change has carried over.
+    differences_.push_back({wanted.name, "params",
+                            "from " + (now.from == history::at_once ? "any common tag" : to_text(now.from)),
+                            "for all its work"});
     now.from = history::at_once;
   }
   if (to_bytes(now.maxwait) != to_bytes(wanted.maxwait)) {

@@ -23,7 +23,8 @@ struct Difference {
 class Edit {
  public:
   /// `stored` is the running plan, and `wanted` the same with the file's live settings. The federates that
-  /// `backlog` names do all the work that they have left with the file's params. Throws Error.
+  /// `backlog` names do all the work that they have left with the file's params and the code in force. It
+  /// ends any trial. Throws Error.
   Edit(const Plan& stored, const history::Edition& in_force, const Plan& wanted,
        const std::vector<std::string>& backlog = {});
 
@@ -40,6 +41,9 @@ class Edit {
   /// Has it bring that code too. Those of the `changing` federates that a `complete` one can see get it at
   /// one tag.
   void set_code(const Plan& stored, history::AppliedCode code, const std::vector<FederateId>& changing);
+  /// It is the way back from the version that it is based on.
+  void withdraw() { withdraws_ = true; }
+  [[nodiscard]] bool withdraws() const { return withdraws_; }
   [[nodiscard]] bool changes_anything() const { return !differences_.empty() || sets_code_; }
 
   /// The next version, with `from` as the common tag. Throws Error if it is too large.
@@ -60,6 +64,7 @@ class Edit {
   std::map<ShardId, std::vector<std::uint32_t>> common_params_;
   std::vector<bool> takes_backlog_;
   bool sets_code_ = false;
+  bool withdraws_ = false;
   std::vector<FederateId> renewed_;
   std::vector<Difference> differences_;
 };

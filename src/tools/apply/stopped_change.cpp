@@ -4,7 +4,6 @@
 
 #include "base/random.hpp"
 #include "change/change.hpp"
-#include "module/load.hpp"
 #include "os/rest.hpp"
 
 namespace tw::apply {
@@ -14,13 +13,10 @@ StoppedChange::StoppedChange(const client::Survey& survey, const Nodes& nodes, c
     : survey_(survey),
       nodes_(nodes),
       after_(after),
-      order_{.id = random_number(), .plan = after.plan, .drops = std::move(drops)} {
-  const std::filesystem::path home = std::filesystem::absolute(file).parent_path();
-  for (const auto& type : after.catalog.types) {
-    const module::Source& source = *module::source_of(*type);
-    if (std::ranges::count(order_.modules, source.id, &change::Order::Module::id) == 0)
-      order_.modules.push_back({source.id, source.main().lexically_relative(home)});
-  }
+      order_{.id = random_number(),
+             .plan = after.plan,
+             .modules = change::modules_in(after.catalog, file),
+             .drops = std::move(drops)} {
   for (const client::NodeState& node : survey.nodes) {
     if (!node.failure && !node.is_gone) order_.nodes.push_back(node.entry);
   }
@@ -51,7 +47,9 @@ change::Review StoppedChange::foresee() {
   if (review.refused()) return review;
   std::erase_if(exports, [](const change::Export& each) { return each.folder.node.empty(); });
   order_.before = exports.front().identity;
-  return change::combine(std::move(exports), after_, {}, {.drops = order_.drops, .dry_run = true}).review;
+  return change::combine(std::move(exports), after_, {},
+                         {.drops = order_.drops, .dry_run = true, .applied = order_.modules})
+      .review;
 }
 
 void StoppedChange::tell_all(bool withdraws) const {
@@ -63,7 +61,7 @@ void StoppedChange::tell_all(bool withdraws) const {
 
 Outcome StoppedChange::make(client::StopOptions stop) {
   std::set<CodeId> modules;
-  for (const change::Order::Module& module : order_.modules) modules.insert(module.id);
+  for (const change::Release::Module& module : order_.modules) modules.insert(module.id);
   std::vector<std::string> objections = nodes_.ship(after_.catalog, modules, true);
   if (objections.empty()) {
     const Bytes file = nodes_.signed_file(folder::pack_bytes(to_bytes(order_), change::order_seed));
@@ -82,6 +80,7 @@ Outcome StoppedChange::make(client::StopOptions stop) {
       addresses.push_back(client::Address{node.host, node.port}.text());
     stop.for_change = true;
     stop.limit = stop.timeout;  // The brakes are on meanwhile.
+    stop.limit_for_laggards = std::chrono::seconds{2};
     const client::StopResult stopped = client::stop_federation(addresses, stop);
     if (stopped.ending == protocol::Ending::called_off)
       objections = {fmt::format("the stop was called off: {}", fmt::join(stopped.obstacles, "; "))};

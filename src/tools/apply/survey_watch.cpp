@@ -28,12 +28,17 @@ SurveyWatch::SurveyWatch(client::Operator& federation, const client::Survey& bef
 
 Duration SurveyWatch::longest() const { return later_by(longest_move + health::grace, trial_); }
 
-std::optional<std::string> SurveyWatch::watch(const std::string& what) {
+std::optional<std::string> SurveyWatch::watch(const std::string& what, const std::function<void()>& renew) {
   using Clock = std::chrono::steady_clock;
   progress_(fmt::format("watching the new code in {} for {}", what, to_text(trial_)));
   const auto began = Clock::now();
+  auto renewed_at = began;
   for (auto moved_at = began;; std::this_thread::sleep_for(std::chrono::milliseconds{200})) {
     const auto now = Clock::now();
+    if (now - renewed_at >= between_renewals) {
+      renewed_at = now;
+      renew();
+    }
     const client::Survey survey = federation_.survey();
     if (std::optional<std::string> harm = judge_.harm_in(survey, Clock::now() - made_at_)) return harm;
     if (now - began < longest_move && std::ranges::any_of(survey.shards, has_federates_to_move)) {
@@ -71,12 +76,25 @@ void SurveyWatch::release_casualties() {
     try {
       for (const client::Operator::Released& each : federation_.release(casualties)) {
         if (each.again)
-          progress_(fmt::format("{} fails with the earlier code too: {}", each.name, each.again->reason));
+          progress_(fmt::format("{} is in quarantine again: {}", each.name, each.again->reason));
       }
     } catch (const Unavailable& error) {
       progress_(error.what());
       for (const protocol::FederateEntry& each : casualties) released.erase(each.name);
     }
+  }
+}
+
+std::optional<std::string> await_code(client::Operator& federation) {
+  const auto end = std::chrono::steady_clock::now() + longest_move;
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds{50})) {
+    const client::Survey survey = federation.survey();
+    for (const client::ShardState& shard : survey.shards) {
+      if (shard.leader() != nullptr && shard.leader()->has_unfit_code())
+        return shard.leader()->status->code.refusal;
+    }
+    if (std::ranges::none_of(survey.shards, has_federates_to_move) || std::chrono::steady_clock::now() >= end)
+      return std::nullopt;
   }
 }
 

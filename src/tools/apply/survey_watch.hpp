@@ -13,7 +13,7 @@ class SurveyWatch final : public HarmWatch {
   SurveyWatch(client::Operator& federation, const client::Survey& before, Duration trial,
               operate::Progress progress);
 
-  std::optional<std::string> watch(const std::string& what) override;
+  std::optional<std::string> watch(const std::string& what, const std::function<void()>& renew) override;
   [[nodiscard]] Duration longest() const override;
   void release_casualties() override;
 
@@ -26,5 +26,8 @@ class SurveyWatch final : public HarmWatch {
   Duration trial_;
   operate::Progress progress_;
 };
+
+/// Waits for the federates that are moving to other code. Returns why one keeps the code that it has, if so.
+std::optional<std::string> await_code(client::Operator& federation);
 
 }  // namespace tw::apply

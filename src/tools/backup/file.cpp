@@ -21,6 +21,12 @@ struct Length {
   std::uint64_t inverted = 0;
 };
 
+/// A Record that is a Head. A variant's alternatives cannot be read in an earlier format.
+struct FirstRecord {
+  std::uint8_t kind = 0;
+  Head head;
+};
+
 bool starts_as_backup(std::istream& file) {
   std::string start(first_line.size(), '\0');
   file.read(start.data(), std::ssize(start));
@@ -112,10 +118,10 @@ void Reader::rewind() {
   offset_ = std::min(first_line.size(), size_);
   seed_ = 0;
   file_.seekg(static_cast<std::streamoff>(offset_));
-  Record first = next();
-  auto* head = std::get_if<Head>(&first);
-  if (head == nullptr || head->cuts.empty()) throw Error("{} is damaged at its start", name_);
-  head_ = std::move(*head);
+  const std::uint64_t seed = seed_;
+  auto first = folder::unpack<FirstRecord>(next_packed(), seed, name_);
+  if (first.kind != 0 || first.head.cuts.empty()) throw Error("{} is damaged at its start", name_);
+  head_ = std::move(first.head);
 }
 
 Bytes Reader::read(std::uint64_t count) {
@@ -127,15 +133,20 @@ Bytes Reader::read(std::uint64_t count) {
   return bytes;
 }
 
-Record Reader::next() {
+Bytes Reader::next_packed() {
   const std::uint64_t start = offset_;
   const auto damaged = [&] { return Error("{} is damaged between bytes {} and {}", name_, start, offset_); };
   const auto length = from_bytes<Length>(read(length_bytes));
   if (length.plain != ~length.inverted) throw damaged();
-  const Bytes packed = read(length.plain);
+  Bytes packed = read(length.plain);
   if (!storage::unseal_body(packed, seed_, name_)) throw damaged();
-  auto record = folder::unpack<Record>(packed, seed_, name_);
   seed_ = storage::checksum(packed, seed_);
+  return packed;
+}
+
+Record Reader::next() {
+  const std::uint64_t seed = seed_;
+  auto record = folder::unpack<Record>(next_packed(), seed, name_);
   if (std::holds_alternative<End>(record) && offset_ != size_)
     throw Error("{} is damaged: {} bytes follow its end", name_, size_ - offset_);
   return record;

@@ -17,6 +17,9 @@ struct Head {
   Bytes plan;  // The plan's file.
   NodeList nodes;
   std::vector<protocol::ShardCut> cuts;  // By shard.
+  std::vector<CodeId> replaced{};        // As in a node's change::Release.
+
+  static constexpr std::size_t format_4_fields = 4;
 
   /// The backup has all that was saved before this.
   [[nodiscard]] Time whole_until() const;
@@ -30,7 +33,7 @@ struct ShardPiece {
   std::vector<protocol::EntryPart> parts;
 };
 
-/// A module that made some of the logged steps.
+/// A module that made some of the logged steps, or that a backlog belongs to.
 struct Code {
   CodeId id = unknown_code;
   std::vector<folder::CodeBundle::File> files;
@@ -79,6 +82,7 @@ class Reader {
 
  private:
   Bytes read(std::uint64_t count);
+  Bytes next_packed();
 
   std::string name_;
   std::ifstream file_;

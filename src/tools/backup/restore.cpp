@@ -75,30 +75,35 @@ std::vector<change::SavedShard> read_shards(Reader& file, const Plan& plan, cons
   return shards;
 }
 
-void unpack_code(Reader& file, const fs::path& directory, const change::Progress& progress) {
+std::vector<CodeId> unpack_code(Reader& file, const fs::path& directory, const change::Progress& progress) {
   const change::Progress tell = now_and_then(progress);
+  std::vector<CodeId> codes;
   for (Record record; !std::holds_alternative<End>(record = file.next());) {
     tell(fmt::format("checking the backup: {}%", file.percent_read()));
-    if (const auto* code = std::get_if<Code>(&record)) folder::keep_code(directory, code->id, code->files);
+    if (const auto* code = std::get_if<Code>(&record))
+      folder::keep_code(directory, codes.emplace_back(code->id), code->files);
   }
+  return codes;
 }
 
 Restored restore(const fs::path& file, const fs::path& data, const fs::path& pack,
                  const change::Options& options) {
   const ScratchDirectory modules;
   Reader reader{file};
-  unpack_code(reader, modules.path(), options.progress);
+  const std::vector<CodeId> codes = unpack_code(reader, modules.path(), options.progress);
   reader.rewind();
   const Head& head = reader.head();
   const auto replay = [&](const Plan& before, const abi::Catalog& loaded) {
     change::NamedCode named{{modules.path()}, loaded};
     return read_shards(reader, before, {}, &named, options.progress);
   };
-  return {head,
-          change::restore(
-              {{.identity = head.identity, .folder = {file.string()}, .plan = head.plan, .nodes = head.nodes},
-               replay},
-              data, pack, options)};
+  change::Export saved{.identity = head.identity,
+                       .folder = {file.string()},
+                       .plan = head.plan,
+                       .nodes = head.nodes,
+                       .replaced = head.replaced};
+  for (const CodeId code : codes) saved.code.push_back({code, folder::kept_files(modules.path(), code)});
+  return {head, change::restore({std::move(saved), replay}, data, pack, options)};
 }
 
 }  // namespace tw::backup

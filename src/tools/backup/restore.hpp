@@ -12,7 +12,8 @@ std::vector<change::SavedShard> read_shards(Reader& file, const Plan& plan, cons
                                             CodeStore* kept, const change::Progress& progress);
 
 /// Checks the whole file, and puts each of its modules in `directory`/code, in a folder with the code's name.
-void unpack_code(Reader& file, const std::filesystem::path& directory, const change::Progress& progress);
+std::vector<CodeId> unpack_code(Reader& file, const std::filesystem::path& directory,
+                                const change::Progress& progress);
 
 struct Restored {
   Head head;

@@ -56,6 +56,11 @@ class Attempt {
       if (code.files.empty()) throw Setback("no node within reach keeps the code {}", code_name(id));
       file.add(std::move(code));
     }
+    // A federate that is merely idle may name code that no node has kept.
+    for (const CodeId id : code_of_backlogs_) {
+      if (codes_.contains(id)) continue;
+      if (Code code{id, options_.fetch_code(id)}; !code.files.empty()) file.add(std::move(code));
+    }
   }
 
   /// One that this misses lets go when its lease is over.
@@ -160,9 +165,15 @@ class Attempt {
   void inspect(ByteView batch, bool thin) {
     // A later round has kept only what was still needed then.
     if (history::take_header(batch).round > cuts_[next_shard_].round && thin) throw_thinned();
-    history::scan_records(batch,
-                          Overloaded{[&](const history::Snapshot& snapshot) { codes_.insert(snapshot.code); },
-                                     [&](const history::NewCode& move) { codes_.insert(move.code); }});
+    const auto note_spans = [&](const std::vector<history::CodeSpan>& spans) {
+      for (const history::CodeSpan& span : spans) code_of_backlogs_.insert(span.code);
+    };
+    history::scan_records(batch, Overloaded{[&](const history::Snapshot& snapshot) {
+                                              codes_.insert(snapshot.code);
+                                              note_spans(snapshot.code_spans);
+                                            },
+                                            [&](const history::CodeSpans& note) { note_spans(note.spans); },
+                                            [&](const history::NewCode& move) { codes_.insert(move.code); }});
   }
 
   [[noreturn]] void throw_thinned() const {
@@ -175,6 +186,7 @@ class Attempt {
   std::uint64_t number_;
   std::vector<protocol::ShardCut> cuts_;
   std::set<CodeId> codes_;
+  std::set<CodeId> code_of_backlogs_;
   ShardId next_shard_ = 0;
   ShardId released_before_ = 0;
   std::uint64_t bytes_ = 0;

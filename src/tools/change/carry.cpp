@@ -114,7 +114,8 @@ std::optional<Edit> find_gained_value(const Lineage& lineage, const Plan& stored
 }  // namespace
 
 Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
-              const Drops& drops, Shelf& shelf, const std::vector<Index>& carried_pieces, From from) {
+              const Drops& drops, Shelf& shelf, const std::vector<Index>& carried_pieces, From from,
+              const EarlierCode& earlier) {
   const Atlas new_atlas{after};
   const Plan before =
       with_facts_of_senders(with_edition(with_all_facts(stored, copies), latest_edition(copies)), new_atlas);
@@ -134,8 +135,10 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
       folder::fingerprint_without_names(before) != folder::fingerprint_without_names(after))
     review.edits.push_back({"settings changed", "the federation", "its order or its shards"});
   if (review.edits.empty() && from == From::stop) return carried;
+  const bool is_code_alone = review.edits.empty() && from == From::apply;
+  if (is_code_alone) review.edits.push_back({"code changed", "the federation", "its modules or time limits"});
 
-  Standstill still = (from == From::stop ? settle : settle_cut)(old_atlas, std::move(copies));
+  Standstill still = (from == From::backup ? settle_cut : settle)(old_atlas, std::move(copies));
   review.stop = still.stop;
   review.unclean = std::move(still.obstacles);
   if (!review.unclean.empty()) return carried;
@@ -149,11 +152,18 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   carry_clients(crossing);
   carry_names(crossing);
   guard_complete_federates(crossing);
-  guard_backlogs(crossing, code, expand(old_atlas, drops.backlog, false));
+  const std::set<std::string> backlogs = expand(old_atlas, drops.backlog, false);
+  carry_common_tags(crossing, code, backlogs, is_code_alone ? &earlier : nullptr);
+  guard_backlogs(crossing, code, backlogs);
+  if (from != From::apply) guard_applied_code(crossing, code, earlier.replaced);
+  carry_replaced_code(crossing, code, earlier.replaced);
   for (Loss& loss : review.losses)
     loss.allowed = (loss.what == Saved::state ? states : messages).contains(loss.name);
   if (review.refused()) return carried;
   for (const ShardSpec& shard : after.shards) {
+    for (const history::Snapshot& heir : heirs[shard.id].federates) {
+      for (const history::CodeSpan& span : heir.code_spans) carried.code_of_backlogs.insert(span.code);
+    }
     carried.seeds.push_back(make_seed(shard, std::move(heirs[shard.id]), still.stop,
                                       carried_pieces.empty() ? 0 : carried_pieces[shard.id]));
   }

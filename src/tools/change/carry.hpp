@@ -2,6 +2,8 @@
 
 // Moves what a stopped federation has saved into the shards of another plan. It does no I/O of its own.
 
+#include <set>
+
 #include "change/review.hpp"
 #include "change/seed.hpp"
 #include "change/standstill.hpp"
@@ -17,18 +19,25 @@ struct Drops {
   std::vector<std::string> backlog;    // These may do work from before the stop with other params or code.
 };
 
-/// A backup has one copy of each shard, and is carried even to the same plan.
-enum class From : std::uint8_t { stop, backup };
+/// A backup has one copy of each shard. It is carried even to the same plan, and so is the stop of an
+/// `apply`.
+enum class From : std::uint8_t { stop, backup, apply };
+
+struct EarlierCode {
+  std::set<CodeId> replaced;  // By an `apply`. Hosts may still have these.
+  std::function<bool(CodeId)> is_python_that_runs_beside = [](CodeId) { return false; };
+};
 
 struct Carried {
   Review review;
   std::vector<Seed> seeds;  // By new shard. There are none if it is refused, or changes nothing.
+  std::set<CodeId> code_of_backlogs{};
 };
 
 /// `copies` are of the shards of `stored`, and `code` is the module of `after`. `carried_pieces` has a count
 /// for each of its shards, or is empty. Throws Error if a drop names nothing.
 Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
               const Drops& drops, Shelf& shelf, const std::vector<Index>& carried_pieces = {},
-              From from = From::stop);
+              From from = From::stop, const EarlierCode& earlier = {});
 
 }  // namespace tw::change

@@ -120,17 +120,48 @@ std::string carrying(const Plan& before, const Plan& after) {
                      after.shards.size());
 }
 
-Carried carry_exports(const Plan& before, std::vector<Export>& exports, const config::Prepared& after,
-                      const std::vector<WrappedPieces>& records, const Options& options) {
+/// With what its pack needs.
+struct CarriedWithCode : Carried {
+  PackedCode code;
+};
+
+/// The nodes need the modules themselves only if the hosts' files, or those alone, would not do.
+void complete(CarriedWithCode& carried, const abi::Catalog& catalog, const Options& options) {
+  PackedCode& code = carried.code;
+  std::erase_if(code.modules,
+                [&](const KeptModule& kept) { return !carried.code_of_backlogs.contains(kept.id); });
+  if (!options.applied.empty()) {
+    code.release.modules = options.applied;
+    code.release.host_files = Release::HostFiles::unseen;
+  } else if (!code.release.replaced.empty() || !carried.code_of_backlogs.empty()) {
+    code.release.modules = modules_in(catalog, options.federation);
+    add_modules(catalog, code.modules);
+  }
+}
+
+CarriedWithCode carry_exports(const Plan& before, std::vector<Export>& exports, const config::Prepared& after,
+                              const std::vector<WrappedPieces>& records, const Options& options,
+                              From from = From::stop) {
   options.progress(carrying(before, after.plan));
+  std::vector<KeptModule> modules = take_code(exports);
+  std::map<CodeId, bool> tried;
+  const EarlierCode earlier{
+      replaced_so_far(exports), [&](CodeId code) {
+        return tried.contains(code) ? tried[code] : tried[code] = runs_beside(code, modules, after.catalog);
+      }};
   std::vector<SavedShard> copies;
   for (Export& each : exports) std::ranges::move(std::exchange(each.shards, {}), std::back_inserter(copies));
   const bool running =
       std::ranges::any_of(copies, [](const SavedShard& copy) { return copy.tables.stop == no_stop_yet; });
   std::vector<Index> carried_pieces(records.size());
   std::ranges::transform(records, carried_pieces.begin(), &WrappedPieces::size);
-  Carried carried = carry(before, std::move(copies), after.plan, after.catalog, options.drops,
-                          *storage::open_shelf(fs::temp_directory_path()), carried_pieces);
+  CarriedWithCode carried{carry(before, std::move(copies), after.plan, after.catalog, options.drops,
+                                *storage::open_shelf(fs::temp_directory_path()), carried_pieces, from,
+                                earlier)};
+  carried.code = {{.generation = exports.front().identity.generation + 1,
+                   .replaced = {earlier.replaced.begin(), earlier.replaced.end()}},
+                  std::move(modules)};
+  complete(carried, after.catalog, options);
   carried.review.running = running;
   carried.review.stop = std::max(carried.review.stop, Tag{});
   carried.review.generation = exports.front().identity.generation + (carried.review.edits.empty() ? 0 : 1);
@@ -138,7 +169,7 @@ Carried carry_exports(const Plan& before, std::vector<Export>& exports, const co
 }
 
 Manifest write_pack(const fs::path& pack, const folder::Identity& before, const std::vector<Export>& exports,
-                    const Plan& plan, const std::vector<Seed>& seeds,
+                    const Plan& plan, const CarriedWithCode& carried,
                     const std::vector<WrappedPieces>& records, const protocol::GenerationEnd& end = {}) {
   Manifest manifest{before, before};
   manifest.after.plan_fingerprint = folder::fingerprint(plan);
@@ -147,11 +178,12 @@ Manifest write_pack(const fs::path& pack, const folder::Identity& before, const 
   for (const Export& each : exports) manifest.exported.push_back(each.folder);
   for (const NodeSpec& node : plan.cluster.nodes) manifest.nodes.push_back(node.name);
   folder::Packer{plan}.write(pack);
-  for (ShardId shard = 0; shard < seeds.size(); ++shard) {
-    folder::store(pack / seed_file(shard), seeds[shard], folder::seed_of(manifest.after, shard));
+  for (ShardId shard = 0; shard < carried.seeds.size(); ++shard) {
+    folder::store(pack / seed_file(shard), carried.seeds[shard], folder::seed_of(manifest.after, shard));
     folder::store(pack / pieces_file(shard), records[shard], folder::seed_of(manifest.after, shard));
   }
   folder::store(pack / folder::end_file, end, 0);
+  folder::store(pack / packed_code_file, carried.code, 0);
   folder::store(pack / manifest_file, manifest, manifest_seed);
   return manifest;
 }
@@ -163,8 +195,8 @@ void require_room_for_pack(const fs::path& pack) {
     throw Error("{} holds a change already, which some nodes may have installed", pack.string());
   for (const fs::path name : storage::contents_of(pack)) {
     const std::string ending = name.extension();
-    if (name != folder::plan_file && name != folder::end_file && ending != ".part" && ending != ".seed" &&
-        ending != ".bequest" && ending != storage::draft_suffix)
+    if (name != folder::plan_file && name != folder::end_file && name != packed_code_file &&
+        ending != ".part" && ending != ".seed" && ending != ".bequest" && ending != storage::draft_suffix)
       throw Error("the change needs a folder of its own, and {} holds {}", pack.string(), name.string());
   }
 }
@@ -235,13 +267,13 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
     add_records(exports[node], folders[node], options.progress);
   const std::vector<WrappedPieces> records = take_records(exports, before, std::move(plan_file), after.plan);
   const protocol::GenerationEnd end{.logs = end_of(exports).logs};
-  Carried carried = carry_exports(before, exports, after, records, options);
+  CarriedWithCode carried = carry_exports(before, exports, after, records, options);
   review = std::move(carried.review);
   if (options.dry_run || carried.seeds.empty()) return false;
 
   for (std::size_t node = 0; node < folders.size(); ++node) exports[node].folder = freeze(held[node]);
   discard(data / local_pack);
-  write_pack(data / local_pack, exports.front().identity, exports, after.plan, carried.seeds, records, end);
+  write_pack(data / local_pack, exports.front().identity, exports, after.plan, carried, records, end);
   return true;
 }
 
@@ -310,7 +342,8 @@ std::size_t cancel(const fs::path& path) {
   return std::ranges::count_if(folders, [](const folder::FolderView& folder) { return thaw(folder.path()); });
 }
 
-void export_folder(const fs::path& path, const fs::path& file, const Options& options) {
+void export_folder(const fs::path& path, const fs::path& file, const Options& options,
+                   const std::vector<CodeId>& started_with) {
   const storage::Descriptor lock =
       options.dry_run ? storage::Descriptor{-1} : folder::take_turn_in(path, options.progress);
   std::optional<folder::DataFolder> held;
@@ -331,6 +364,7 @@ void export_folder(const fs::path& path, const fs::path& file, const Options& op
     add_records(saved, folder, options.progress);
     saved.folder = freeze(*held);
   }
+  std::ranges::copy(started_with, std::back_inserter(saved.replaced));
   folder::store(file, saved, export_seed);
 }
 
@@ -355,11 +389,12 @@ Combined combine(std::vector<Export> exports, const config::Prepared& after, con
   require_every_node(before.cluster, exports, options);
   const std::vector<WrappedPieces> records = take_records(exports, before, std::move(plan_file), after.plan);
   const protocol::GenerationEnd end{.logs = end_of(exports).logs};
-  Carried carried = carry_exports(before, exports, after, records, options);
+  CarriedWithCode carried = carry_exports(before, exports, after, records, options,
+                                          options.applied.empty() ? From::stop : From::apply);
   Combined combined{std::move(carried.review)};
   if (options.dry_run || carried.seeds.empty()) return combined;
   combined.identity =
-      write_pack(pack, exports.front().identity, exports, after.plan, carried.seeds, records, end).after;
+      write_pack(pack, exports.front().identity, exports, after.plan, carried, records, end).after;
   combined.review.made = true;
   std::ranges::transform(carried.seeds, std::back_inserter(combined.starts), index_after);
   return combined;
@@ -378,10 +413,8 @@ Combined restore(Backup backup, const fs::path& data, const fs::path& pack, cons
   options.progress("planning " + options.federation.string());
   const config::Prepared after =
       prepare_successor(before, options.federation, new_cluster(options, before.cluster_as_given()));
-  std::vector<SavedShard> shards = backup.read_shards(before, after.catalog);
-  options.progress(carrying(before, after.plan));
-  Carried carried = carry(before, std::move(shards), after.plan, after.catalog, options.drops,
-                          *storage::open_shelf(fs::temp_directory_path()), {}, From::backup);
+  exports.front().shards = backup.read_shards(before, after.catalog);
+  CarriedWithCode carried = carry_exports(before, exports, after, {}, options, From::backup);
   // Tags keep their origin. With another id, no node, cursor or spool takes it for the original.
   const folder::Identity& original = exports.front().identity;
   folder::Identity fresh = folder::new_identity(original.plan_fingerprint, original.origin_ns);
@@ -393,8 +426,8 @@ Combined restore(Backup backup, const fs::path& data, const fs::path& pack, cons
   storage::make_directory(target);
   const storage::Descriptor lock = folder::take_turn_in(target, options.progress);
   require_vacant();
-  restored.identity = write_pack(pack.empty() ? data / local_pack : pack, fresh, {}, after.plan,
-                                 carried.seeds, std::vector<WrappedPieces>(carried.seeds.size()))
+  restored.identity = write_pack(pack.empty() ? data / local_pack : pack, fresh, {}, after.plan, carried,
+                                 std::vector<WrappedPieces>(carried.seeds.size()))
                           .after;
   if (pack.empty()) install_all(data, options.progress);
   restored.review.made = true;

@@ -54,8 +54,16 @@ void carry_anchors(const Crossing& crossing);
 void carry_clients(const Crossing& crossing);
 /// Finds new ways that could bring a `complete` federate a tag that it has passed, or half of a later one.
 void guard_complete_federates(const Crossing& crossing);
+/// The params and code that earlier tags belong to, but for the federates whose `backlogs` get the new ones.
+/// If the change brings `code_alone`, all tags up to the stop keep their code too, where that can still run.
+void carry_common_tags(const Crossing& crossing, const abi::Catalog& code,
+                       const std::set<std::string>& backlogs, const EarlierCode* code_alone);
 /// Finds federates that would do work from before the stop with other params or code. The user has `allowed`
 /// that for some, which are named as they were.
 void guard_backlogs(const Crossing& crossing, const abi::Catalog& code, const std::set<std::string>& allowed);
+/// Finds modules that would undo an `apply`.
+void guard_applied_code(const Crossing& crossing, const abi::Catalog& code, const std::set<CodeId>& replaced);
+/// Has the new logs say that `code` runs in place of those modules, whatever a node's folder knows.
+void carry_replaced_code(const Crossing& crossing, const abi::Catalog& code, std::set<CodeId> replaced);
 
 }  // namespace tw::change

@@ -4,6 +4,7 @@
 
 #include "change/carry_records.hpp"
 #include "change/seed.hpp"
+#include "folder/code_bundle.hpp"
 #include "folder/files.hpp"
 
 namespace tw::change {
@@ -12,6 +13,11 @@ namespace tw::change {
 struct Frozen {
   std::string node;
   std::uint64_t token = 0;
+};
+
+struct KeptModule {
+  CodeId id = unknown_code;
+  std::vector<folder::CodeBundle::File> files;
 };
 
 /// What one node has saved.
@@ -23,9 +29,12 @@ struct Export {
   std::vector<SavedRecords> records;
   std::vector<EarlierRecords> left_behind;
   NodeList nodes{};
+  std::vector<CodeId> replaced{};  // As in its Release.
+  std::vector<KeptModule> code{};
 
   static constexpr std::size_t format_2_fields = 4;
   static constexpr std::size_t format_3_fields = 5;
+  static constexpr std::size_t format_4_fields = 7;
 };
 
 /// Written last into a change's pack, beside the plan, its parts and the seeds.

@@ -23,7 +23,8 @@ bool holds_work_through(const history::Snapshot& snapshot, Tag stop) {
 std::vector<bool> find_backlogs(const Crossing& crossing) {
   std::vector<FederateId> holders;
   for (FederateId is = 0; is < crossing.after.size(); ++is) {
-    if (holds_work_through(crossing.heir(is), crossing.still.stop)) holders.push_back(is);
+    const FederateId was = crossing.lineage.predecessor(is);
+    if (holds_work_through(crossing.heir(is), crossing.still.left_through(was))) holders.push_back(is);
   }
   std::vector<bool> found = crossing.after.descendants(std::move(holders));
   for (const ShardSpec& shard : crossing.after.plan().shards) {
@@ -33,7 +34,8 @@ std::vector<bool> find_backlogs(const Crossing& crossing) {
 }
 
 /// One that is behind has yet to run tags that belong to the params from before an `apply`.
-bool has_other_params_left(const Crossing& crossing, FederateId was, const Bytes& params) {
+bool has_other_params_left(const Crossing& crossing, FederateId was, FederateId is) {
+  const Bytes& params = crossing.after.federate(is).params;
   const Placement place = crossing.before.plan().placements[was];
   const SavedShard& shard = crossing.still.shards[place.shard];
   const std::optional<history::OwnSettings>& own = shard.federates[place.federate].settings;
@@ -41,7 +43,7 @@ bool has_other_params_left(const Crossing& crossing, FederateId was, const Bytes
       std::ranges::count(shard.tables.settings.hold->federates, place.federate) > 0)
     return true;
   const auto is_other = [&](const history::NextParams& next) { return next.params != params; };
-  return own && !own->next.empty() &&
+  return own && !own->next.empty() && !crossing.heir(is).settings &&
          ((own->params != params && own->next.front().from != history::at_once) ||
           std::ranges::any_of(own->next, is_other));
 }
@@ -55,12 +57,13 @@ std::string alteration_of(const Crossing& crossing, const abi::Catalog& code, Fe
     const ParamDifference first = params_differences(type.params, old, params).front();
     return fmt::format("other params ({} {:.60} -> {:.60})", first.setting, first.before, first.after);
   }
-  if (has_other_params_left(crossing, was, params)) return "other params";
+  if (has_other_params_left(crossing, was, is)) return "other params";
   if (type.kind != abi::Kind::federate) return {};  // The log names no other code.
   const module::Source* source = module::source_of(*code.find(type.name));
   const history::Snapshot& saved = crossing.still.snapshot(crossing.before, was);
   const auto is_same = [&](const history::CodeSpan& span) { return span.code == source->id; };
-  if (source == nullptr || (source->id == saved.code && std::ranges::all_of(saved.code_spans, is_same)))
+  if (source == nullptr || !crossing.heir(is).code_spans.empty() ||
+      (source->id == saved.code && std::ranges::all_of(saved.code_spans, is_same)))
     return {};
   return saved.code == unknown_code ? "code that is not known to be the same"
                                     : "other code than " + code_name(saved.code);

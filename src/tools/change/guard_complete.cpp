@@ -42,7 +42,8 @@ std::vector<Standing> standings(const Crossing& crossing) {
     if (was == none || !was_guarded[was] ||
         (was_spare && crossing.still.snapshot(crossing.before, was).is_vacant())) {
       // It lacks what others sent before the stop, or may have timed them out.
-      all.push_back({false, std::max(heir.floor, crossing.still.stop.next())});
+      all.push_back(
+          {false, std::max({heir.floor, crossing.still.stop.next(), crossing.still.overdue.next()})});
     } else {
       all.push_back({is_same_type(crossing.before.type(was), crossing.after.type(is)) &&
                          heir.ended == crossing.still.snapshot(crossing.before, was).ended,
@@ -93,7 +94,8 @@ void guard_complete_federates(const Crossing& crossing) {
   list_missing_starts(crossing, guarded);
   std::vector<std::pair<Tag, FederateId>> laggards;
   for (FederateId id = 0; id < after.size(); ++id) {
-    if (const Tag cause = earliest_cause(crossing, id); guarded[id] && cause <= crossing.still.stop)
+    const Tag cause = earliest_cause(crossing, id);
+    if (guarded[id] && cause <= crossing.still.left_through(crossing.lineage.predecessor(id)))
       laggards.emplace_back(cause, id);
   }
   if (laggards.empty()) return;

@@ -3,6 +3,15 @@
 namespace tw::change {
 namespace {
 
+/// Such ports go on tagging messages until their nodes exit, and give only later tags afterwards.
+bool hears_only_tags_of_arrival(const Crossing& crossing, FederateId is) {
+  return std::ranges::count(crossing.lineage.old_inputs(is), none) == 0 &&
+         std::ranges::all_of(crossing.after.sources(is), [&](const audit::Source& source) {
+           return crossing.after.type(source.sender).kind == abi::Kind::ingress &&
+                  !crossing.after.federate(source.sender).ingress.client_tags;
+         });
+}
+
 void guard_spare(const Crossing& crossing, FederateId was, const FederateSpec& member) {
   const history::Snapshot& saved = crossing.still.snapshot(crossing.before, was);
   const bool was_idle = crossing.before.federate(was).seat && saved.is_vacant();
@@ -10,7 +19,7 @@ void guard_spare(const Crossing& crossing, FederateId was, const FederateSpec& m
     crossing.review.obstacles.push_back(member.name +
                                         " is in use, so a spare in its place needs another name");
   if (was_idle && !member.seat && crossing.still.stop != no_stop_yet &&
-      saved.floor > crossing.still.stop.next()) {
+      saved.floor > crossing.still.stop.next() && !hears_only_tags_of_arrival(crossing, member.id)) {
     crossing.review.obstacles.push_back(
         member.name +
         " has passed over messages for tags after the stop. Put it in use with `tagwarden apply`");

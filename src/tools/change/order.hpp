@@ -4,27 +4,22 @@
 // them combines those, and its verdict decides for all: no node installs or thaws before it has read that.
 
 #include "change/carry.hpp"
-#include "change/files.hpp"
+#include "change/release.hpp"
 #include "protocol/directory.hpp"
 
 namespace tw::change {
 
 struct Order {
-  struct Module {
-    CodeId id = unknown_code;
-    std::string path;  // From the federation file's folder.
-  };
-
   std::uint64_t id = 0;  // Random.
   folder::Identity before;
   Plan plan;
-  std::vector<Module> modules;
+  std::vector<Release::Module> modules;
   Drops drops;
   std::vector<protocol::NodeEntry> nodes;  // The first combines.
 };
 
 struct Verdict {
-  enum class Kind : std::uint8_t { refused, code_alone, made };
+  enum class Kind : std::uint8_t { refused, code_alone /* only from format 4 */, made };
 
   Kind kind = Kind::refused;
   std::vector<std::string> obstacles;

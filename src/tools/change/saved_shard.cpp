@@ -241,7 +241,8 @@ SavedShard foresee_shard(const ShardSpec& spec, storage::LogReader log, Shelf& s
     read_messages(spec, log, saved);
     const storage::Entry last = entry_at(log, log.last());
     ByteView batch = *last.payload;
-    drop_work_in_hand(saved, history::take_header(batch).sealed);
+    saved.tables.stop_made = history::take_header(batch).sealed;
+    drop_work_in_hand(saved, saved.tables.stop_made);
   } catch (const std::exception& error) {
     return {.id = spec.id, .trouble = error.what()};
   }

@@ -84,7 +84,7 @@ SavedShard read_cut(const ShardSpec& spec, storage::LogReader log, Tag stop,
                     const std::vector<history::Receipt>& receipts, const OldCode& code, Shelf& shelf,
                     CodeStore* kept);
 /// For a dry run while the shard is at work: its last snapshots, and the messages that a stop would probably
-/// leave. Its stop is `no_stop_yet`.
+/// leave. Its stop is `no_stop_yet`, made as its log ends.
 SavedShard foresee_shard(const ShardSpec& spec, storage::LogReader log, Shelf& shelf);
 
 /// The last in the log of the shard that decides settings. Throws Error.

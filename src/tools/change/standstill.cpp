@@ -173,19 +173,30 @@ void hand_messages_over(const Plan& plan, Standstill& still) {
 
 /// A quarantined federate cannot reach a stop, nor can those that wait for it or for a silent client. They go
 /// on waiting after the change, which may be their cure.
-void find_unfinished(const Atlas& atlas, Standstill& still) {
+std::vector<bool> find_stuck(const Atlas& atlas, Standstill& still, Tag stop) {
   std::vector<FederateId> silent;
   for (FederateId id = 0; id < atlas.size(); ++id) {
     const history::Snapshot& port = still.snapshot(atlas, id);
-    if (atlas.federate(id).ingress.client_tags && !port.ended && !port.is_signed_off() &&
-        port.floor <= still.stop)
+    if (atlas.federate(id).ingress.client_tags && !port.ended && !port.is_signed_off() && port.floor <= stop)
       silent.push_back(id);
   }
   for (const SavedShard& shard : still.shards) {
     for (const history::Quarantine& note : shard.tables.quarantined)
       silent.push_back(atlas.plan().shards[shard.id].federates[note.federate].id);
   }
-  const std::vector<bool> excused = atlas.descendants(std::move(silent));
+  return atlas.descendants(std::move(silent));
+}
+
+void foresee_unfinished(const Atlas& atlas, Standstill& still) {
+  constexpr Duration longest_hiccup = std::chrono::seconds{3};
+  Time read_at{};
+  for (const SavedShard& shard : still.shards) read_at = std::max(read_at, shard.tables.stop_made);
+  still.overdue = std::max(no_stop_yet, Tag{read_at - longest_hiccup});
+  still.is_stuck = find_stuck(atlas, still, still.overdue);
+}
+
+void find_unfinished(const Atlas& atlas, Standstill& still) {
+  const std::vector<bool> excused = find_stuck(atlas, still, still.stop);
   for (FederateId id = 0; id < atlas.size(); ++id) {
     const Tag event = next_event(still.snapshot(atlas, id));
     // Steps that were lost under a lease must be made again in the shards that know them for repeats.
@@ -220,8 +231,11 @@ Tag next_event(const history::Snapshot& snapshot) {
 Standstill settle(const Atlas& atlas, std::vector<SavedShard> copies) {
   Standstill still{no_stop_yet};
   leave_out_former_copies(atlas.plan(), copies);
-  keep_logs_that_count(atlas.plan(), copies, still);
+  // Disks that are read at different moments need not know of each other's starts.
+  if (std::ranges::none_of(copies, [](const SavedShard& copy) { return copy.tables.stop == no_stop_yet; }))
+    keep_logs_that_count(atlas.plan(), copies, still);
   choose_copies(atlas.plan(), std::move(copies), still);
+  if (still.obstacles.empty() && still.stop == no_stop_yet) foresee_unfinished(atlas, still);
   // Shards that are at work were each read at another moment, so their links cannot be compared.
   if (!still.obstacles.empty() || still.stop == no_stop_yet) return still;
   hand_messages_over(atlas.plan(), still);

@@ -10,6 +10,15 @@ struct Standstill {
   Tag stop;
   std::vector<SavedShard> shards;
   std::vector<std::string> obstacles;  // Why it did not stop cleanly. If there are any, the rest is void.
+  // Only in a forecast, while the shards are at work:
+  std::vector<bool>
+      is_stuck{};  // A silent client or a quarantine keeps that federate from the tag `overdue`.
+  Tag overdue = no_stop_yet;
+
+  /// What that federate holds up to this tag is work from before the stop. It may be `none`.
+  [[nodiscard]] Tag left_through(FederateId id) const {
+    return id < is_stuck.size() && is_stuck[id] ? overdue : stop;
+  }
 
   [[nodiscard]] history::Snapshot& snapshot(const Atlas& atlas, FederateId id) {
     const Placement place = atlas.plan().placements[id];

@@ -9,10 +9,16 @@ namespace tw::terminal {
 inline constexpr int guards_throw = 13;
 inline constexpr int accounts_throw = 14;
 inline constexpr int guards_crash = 15;
+inline constexpr int accounts_cannot_start = 16;
 
 template <int Version>
 struct LaterAccount : Account {
   static constexpr auto type_name = "Account";
+
+  static State initial(const Params& params) {
+    if (Version == accounts_cannot_start) throw std::runtime_error("a bug at the start");
+    return Account::initial(params);
+  }
 
   void declare(Reactions<State, Params>& react) const {
     react.on(use).writes(bill).run([](State& state, const Params& params, Writer<Bill> out) {

@@ -110,22 +110,32 @@ bool CodeKeeper::can_take(const history::AppliedCode& code) {
   return !awaited_for_settings_;
 }
 
-void CodeKeeper::take(const history::AppliedCode& code, const std::optional<history::SettingsHold>& hold) {
+void CodeKeeper::take(const history::AppliedCode& code, const std::optional<history::SettingsHold>& hold,
+                      const std::set<std::uint32_t>& renewed) {
   if (state_.codes == nullptr) return;
   state_.applied = order::find_applied(state_, code);
   refusal_.clear();
-  const auto give_to_applied = [&](std::uint32_t federate, Time from) {
+  // One that is in quarantine needs this at its release.
+  const auto gets_other_code = [&](std::uint32_t federate) {
     const order::AppliedType* applied = order::applied_to(state_, federate);
-    if (applied != nullptr && runs_code(state_.members[federate]))
-      give_tags_to(federate, applied->code, from);
+    return applied != nullptr && state_.members[federate].type->kind == abi::Kind::federate &&
+           order::latest_code(state_, federate) != applied->code;
   };
   // Later versions may have followed, but no other can have changed these federates.
-  if (hold) {
-    for (const std::uint32_t federate : hold->federates) give_to_applied(federate, hold->from);
+  for (const std::uint32_t federate : hold ? hold->federates : std::vector<std::uint32_t>{}) {
+    if (!gets_other_code(federate)) continue;
+    history::CodeSpans note =
+        order::give_tags_to(state_, federate, order::own_code(state_, federate), hold->from).value();
+    for (history::CodeSpan& span : note.spans)
+      span.is_withdrawn |= hold->withdraws && span.until == hold->from;
+    order::set_spans(state_, note);
+    parts_.note(note);
   }
   for (std::uint32_t federate = 0; federate < state_.members.size(); ++federate) {
-    if (std::ranges::binary_search(code.for_backlog, state_.members[federate].id))
-      give_to_applied(federate, history::at_once);
+    const order::Member& member = state_.members[federate];
+    if ((renewed.contains(federate) && gets_other_code(federate)) ||
+        (member.type->kind == abi::Kind::federate && std::ranges::binary_search(code.for_backlog, member.id)))
+      give_tags_to(federate, order::own_code(state_, federate), history::at_once);
   }
   for (const auto& [federate, its] : std::exchange(awaited_, {})) engine_.set_awaits_code(federate, false);
   find_those_behind();
@@ -166,6 +176,13 @@ void CodeKeeper::prepare(std::uint32_t federate, Tag tag) {
   state_.released.erase(federate);
   const CodeId code = order::code_at(state_, federate, tag.time);
   if (code != state_.made_by[federate]) move(federate, code);
+  if (const order::Member& member = state_.members[federate];
+      !member.quarantined && !member.awaits_code &&
+      order::code_at(state_, federate, tag.time) != state_.made_by[federate]) {
+    return parts_.quarantine(
+        federate, tag,
+        {fmt::format("its params came with the code {}, which cannot take it over", code_name(code))});
+  }
   if (state_.made_by[federate] != order::latest_code(state_, federate))
     behind_[federate] = parts_.copy.monotonic() + backlog_pause;
   else if (state_.made_by[federate] == order::own_code(state_, federate))
@@ -209,7 +226,8 @@ void CodeKeeper::move(std::uint32_t federate, CodeId code) {
     if (!handover.refusal) return log_move(handover);
     if (!is_own) return parts_.quarantine(federate, member.floor, *handover.refusal);
     behind_.erase(federate);
-    give_tags_to(federate, state_.made_by[federate], history::at_once);
+    if (!order::has_params_for_other_code(state_, federate))
+      give_tags_to(federate, state_.made_by[federate], history::at_once);
     if (!refusal_.empty()) return;
     refusal_ =
         fmt::format("{} keeps the code {}, since with the code {} {}", parts_.spec.federates[federate].name,
@@ -281,8 +299,9 @@ std::vector<CodeId> CodeKeeper::running(bool only_needed) const {
         (!codes.empty() && state.made_by[federate] == codes.back()))
       continue;
     const order::Member& member = state.members[federate];
-    if (!member.quarantined && !(only_needed && member.type->logs_state && !behind_.contains(federate)))
-      add(state.made_by[federate]);
+    const bool any_code_will_do = member.type->logs_state && !behind_.contains(federate) &&
+                                  order::applied_to(state, federate) == nullptr;
+    if (!member.quarantined && !(only_needed && any_code_will_do)) add(state.made_by[federate]);
   }
   for (const auto& [federate, code] : awaited_) {
     if (only_needed) add(code);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "order/code.hpp"
 #include "shard/lead/lease_bound.hpp"
@@ -41,8 +42,10 @@ class CodeKeeper {
 
   /// If the node lacks any of that code, it is `awaited` until the next call.
   bool can_take(const history::AppliedCode& code);
-  /// The caller logs it. The federates that hold for it get it from the common tag.
-  void take(const history::AppliedCode& code, const std::optional<history::SettingsHold>& hold);
+  /// The caller logs it. The federates that hold for it get it from the common tag. The `renewed` have got
+  /// new settings at once, and so get it at once too.
+  void take(const history::AppliedCode& code, const std::optional<history::SettingsHold>& hold,
+            const std::set<std::uint32_t>& renewed);
 
  private:
   void find_those_behind();

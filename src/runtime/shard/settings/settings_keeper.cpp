@@ -132,10 +132,37 @@ bool SettingsKeeper::has_lapsed(const history::AppliedCode& code) const {
   return !code.tried_on.empty() && engine_.now() > later_by(code.from, code.trial_lasts);
 }
 
+const history::AppliedCode& SettingsKeeper::code_in_force() const {
+  static const history::AppliedCode no_code;
+  return settings_.shared ? settings_.shared->code : no_code;
+}
+
+void SettingsKeeper::adopt_params_of_trial(const history::AppliedCode& code) {
+  std::map<std::uint32_t, Bytes> params;
+  const auto position_of = [this](const history::TriedParams& tried) {
+    const auto found = std::ranges::find(parts_.spec.federates, tried.federate, &FederateSpec::id);
+    return static_cast<std::uint32_t>(found - parts_.spec.federates.begin());
+  };
+  for (const history::TriedParams& tried : code_in_force().tried_params) {
+    if (!renewed_.contains(position_of(tried))) params[position_of(tried)] = tried.earlier;
+  }
+  for (const history::TriedParams& tried : code.tried_params) params[position_of(tried)] = tried.params;
+  params.erase(parts_.spec.federates.size());  // Those of other shards.
+  for (const auto& [federate, its] : params) {
+    const std::unique_ptr<history::OwnSettings>& own = parts_.state.own_settings[federate];
+    engine_.adopt({federate, settings_.version, parts_.state.maxwait_of(federate), its, history::at_once,
+                   own ? own->latest_start : parts_.spec.federates[federate].latest_start});
+    renewed_.insert(federate);
+  }
+}
+
 void SettingsKeeper::take(history::SharedSettings shared) {
-  if (has_lapsed(shared.code)) shared.code.tried_on.clear();
-  if (shared.code != (settings_.shared ? settings_.shared->code : history::AppliedCode{}))
-    code_.take(shared.code, settings_.hold);
+  if (has_lapsed(shared.code)) shared.code.end_trial();
+  if (shared.code != code_in_force()) {
+    adopt_params_of_trial(shared.code);
+    code_.take(shared.code, settings_.hold, renewed_);
+  }
+  for (const std::uint32_t federate : std::exchange(renewed_, {})) engine_.set_awaits_code(federate, false);
   settings_.shared = std::move(shared);
 }
 
@@ -154,6 +181,9 @@ Duration SettingsKeeper::poll(Duration now) {
         return now + 1ms;
       }
       engine_.adopt(left.back());
+      if (left.back().from != history::at_once) continue;
+      renewed_.insert(left.back().federate);
+      if (incoming_->shared.code != code_in_force()) engine_.set_awaits_code(left.back().federate, true);
     }
     settings_.version = incoming_->version;
     take(std::move(incoming_->shared));

@@ -52,6 +52,9 @@ class SettingsKeeper {
   void ask();
   [[nodiscard]] bool has_lapsed(const history::AppliedCode& code) const;
   void take(history::SharedSettings shared);
+  [[nodiscard]] const history::AppliedCode& code_in_force() const;
+  /// Gives the members of that trial their params, and those of the last one their earlier ones.
+  void adopt_params_of_trial(const history::AppliedCode& code);
   [[nodiscard]] bool needs_answer() const { return settings_.hold || settings_.version < wanted_; }
   [[nodiscard]] std::optional<std::string> objection_to(const protocol::HoldForSettings& asked) const;
   /// Refuses the request unless this shard decides.
@@ -63,6 +66,7 @@ class SettingsKeeper {
   history::ShardSettings& settings_;
   SettingsDesk desk_;
   std::function<void()> wake_;
+  std::set<std::uint32_t> renewed_;  // They have new settings, and make no step without the code of those.
   std::optional<Incoming> incoming_;
   history::Proposal ended_before_;  // As in the answers so far, whose versions are logged or incoming.
   Duration look_for_code_at_ = Duration::min();

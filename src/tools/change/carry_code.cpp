@@ -1,0 +1,112 @@
+// What `apply` has settled about params and code outlasts the generation.
+
+#include "change/crossing.hpp"
+#include "model/stop_plan.hpp"
+#include "module/load.hpp"
+#include "order/settings.hpp"
+
+namespace tw::change {
+namespace {
+
+CodeId code_of_type(const abi::Catalog& code, const abi::TypeInfo& type) {
+  const abi::Type* found = code.find(type.name);
+  const module::Source* source = found == nullptr ? nullptr : module::source_of(*found);
+  return source == nullptr ? unknown_code : source->id;
+}
+
+CodeId latest_code_of(const history::Snapshot& saved) {
+  return saved.code_spans.empty() ? saved.code : saved.code_spans.back().code;
+}
+
+bool keeps_params(const Crossing& crossing, FederateId was, FederateId is) {
+  const abi::TypeInfo& old_type = crossing.before.type(was);
+  const abi::TypeInfo& type = crossing.after.type(is);
+  return old_type.name == type.name && old_type.params.nodes == type.params.nodes &&
+         crossing.before.federate(was).params == crossing.after.federate(is).params;
+}
+
+/// Empty if any of its earlier code could not run.
+std::vector<history::CodeSpan> spans_with(CodeId next, Time from, const history::Snapshot& saved,
+                                          const std::function<bool(CodeId)>& can_run) {
+  std::vector<history::CodeSpan> spans = saved.code_spans;
+  if (spans.empty()) spans.push_back({saved.code});
+  // A common tag after the stop stands, since params may be waiting for it.
+  if (spans.size() > 1 && spans[spans.size() - 2].until >= from) {
+    spans.pop_back();
+  } else {
+    spans.back().until = from;
+  }
+  if (!std::ranges::all_of(spans, can_run, &history::CodeSpan::code)) return {};
+  spans.push_back({next});
+  return spans;
+}
+
+}  // namespace
+
+void carry_common_tags(const Crossing& crossing, const abi::Catalog& code,
+                       const std::set<std::string>& backlogs, const EarlierCode* code_alone) {
+  for (FederateId is = 0; is < crossing.after.size(); ++is) {
+    const FederateId was = crossing.lineage.predecessor(is);
+    const abi::TypeInfo& type = crossing.after.type(is);
+    if (was == none || type.kind != abi::Kind::federate || !keeps_params(crossing, was, is) ||
+        backlogs.contains(crossing.before.federate(was).name))
+      continue;
+    const history::Snapshot& saved = crossing.still.snapshot(crossing.before, was);
+    history::Snapshot& heir = crossing.heir(is);
+    const CodeId next = code_of_type(code, type);
+    if (latest_code_of(saved) == next) {
+      heir.code_spans = saved.code_spans;
+    } else if (code_alone != nullptr) {
+      heir.code_spans = spans_with(next, crossing.still.stop.time + Duration{1}, saved, [&](CodeId earlier) {
+        return earlier != unknown_code && (!type.python || code_alone->is_python_that_runs_beside(earlier));
+      });
+    }
+    if (!heir.code_spans.empty()) heir.code = next;
+    // Earlier params may belong to earlier code.
+    if (!saved.settings || saved.settings->next.empty() ||
+        (saved.code_spans.size() > 1 && heir.code_spans.empty()))
+      continue;
+    const FederateSpec& spec = crossing.after.federate(is);
+    if (saved.settings->next.back().params == spec.params &&
+        !contradiction_in_ports(crossing.before.facts(was), crossing.after.facts(is)))
+      heir.settings = {spec.maxwait, saved.settings->params, saved.settings->next, spec.latest_start};
+  }
+}
+
+void guard_applied_code(const Crossing& crossing, const abi::Catalog& code,
+                        const std::set<CodeId>& replaced) {
+  std::set<CodeId> in_force;
+  for (const SavedShard& shard : crossing.still.shards) {
+    for (const history::TypeCode& applied : shard.tables.edition.shared.code.types)
+      in_force.insert(applied.code);
+    for (const history::Snapshot& federate : shard.federates) in_force.insert(latest_code_of(federate));
+  }
+  for (FederateId was = 0; was < crossing.before.size(); ++was) {
+    const abi::TypeInfo& type = crossing.before.type(was);
+    const CodeId given = type.kind == abi::Kind::federate ? code_of_type(code, type) : unknown_code;
+    if (!replaced.contains(given) || !in_force.insert(given).second) continue;
+    crossing.review.obstacles.push_back(
+        fmt::format("the module of {} is the code {}, which an `apply` has replaced. Give the applied "
+                    "module, which {}. To go "
+                    "back, use `tagwarden apply`",
+                    type.name, code_name(given),
+                    crossing.review.restores ? "`restore --code-to` writes out"
+                                             : "the nodes keep in code/ in their folders"));
+  }
+}
+
+void carry_replaced_code(const Crossing& crossing, const abi::Catalog& code, std::set<CodeId> replaced) {
+  history::AppliedCode applied;
+  for (const auto& type : code.types) {
+    applied.types.push_back({type->info().name, code_of_type(code, type->info())});
+    replaced.erase(applied.types.back().code);
+  }
+  if (replaced.empty()) return;
+  applied.replaced = {replaced.begin(), replaced.end()};
+  history::SharedSettings shared = order::shared_settings_of(crossing.after.plan());
+  shared.code = std::move(applied);
+  for (Inheritance& heir : crossing.heirs) heir.tables.settings.shared = shared;
+  crossing.heirs[decider_among(crossing.after.plan().shards)].tables.edition.shared = shared;
+}
+
+}  // namespace tw::change

@@ -1,0 +1,400 @@
+"""Which code and params bill each move, on real nodes whose hosts keep their first files."""
+
+import json
+import re
+import shutil
+import socket
+import subprocess
+import unittest
+
+from rig import TAGWARDEN, Rig, eventually
+
+FEDERATION = """
+module = "books.py"
+ingress.gate = {{}}
+ingress.vehicle.tags = "client"
+federate.ledger = {{ type = "Ledger", complete = true, params.price = {price}{ledger} }}
+federate.guard = {{ type = "Guard", count = {guards} }}
+subscriber.bills.from = "ledger.charge"
+[[connect]]
+from = "gate.out"
+to = "ledger.moves"
+[[connect]]
+from = "vehicle.out"
+to = "ledger.moves"
+"""
+
+DEVICE = """
+[[connect]]
+from = "guard[0]"
+to = "brake"
+[federate.brake]
+type = "Brake"
+pin = "node0"
+command_period = "3s"
+deadline = "3s"
+"""
+
+SPARE = """
+[[connect]]
+from = "gate.out"
+to = "account.moves"
+[federate.account]
+type = "Ledger"
+complete = true
+rows = [{ name = "a", spare = false }, { name = "b", spare = %s }]
+key = "name"
+spare = { column = "spare" }
+"""
+
+FRAGILE = """
+import os
+
+class Guard(tw.Federate):
+    @dataclass
+    class State:
+        def __post_init__(self) -> None:
+            assert not os.path.exists("fragile")
+
+    state: State"""
+
+BOOKS = """
+import time
+from dataclasses import dataclass
+import tagwarden as tw
+import rates
+
+class Ledger(tw.Federate):
+    @dataclass(frozen=True)
+    class Params:
+        price: int = 0
+
+    params: Params
+    moves = tw.WideInput(int)
+    charge = tw.Output(int)
+
+    @tw.on(moves, writes=[charge])
+    def book(self, move: int) -> None:
+        assert move >= -{version}
+        time.sleep(max(move, 0))
+        self.charge.set(100 * {version} + self.params.price)
+
+class Guard(tw.Federate):
+    tick = tw.Timer(period=100 * tw.ms)
+    out = tw.Output(int)
+
+    @tw.on(tick, writes=[out])
+    def decide(self) -> None:
+        self.out.set({version})
+
+class Brake(tw.Sink):
+    command = tw.Input(int)
+
+    @tw.on(command)
+    def apply(self, command: tw.Delivery[int]) -> None:
+        pass
+
+    def fail_safe(self) -> None:
+        pass
+"""
+
+
+class DeploymentTest(Rig):
+    """A bill is 100 times the version of the code, and the price."""
+
+    def files(self, version=1, price=5, guards=2, device=False, alone=False, ledger="", more="", place="new"):
+        """A module that is `alone` cannot run beside another version."""
+        folder = self.folder / place
+        folder.mkdir(exist_ok=True)
+        (folder / "books.py").write_text(BOOKS.format(version=version))
+        (folder / "rates.py").write_text(f"import pickle\nVERSION = {version}\n" if alone else "")
+        text = FEDERATION.format(price=price, guards=guards, ledger=ledger)
+        (folder / "federation.toml").write_text(text + DEVICE * device + more)
+        return folder / "federation.toml"
+
+    def write_federation(self, name=None):
+        return self.folder / "federation.toml"
+
+    def begin(self, nodes=3, parked=True, **files):
+        self.files(place=".", **files)
+        self.plan_nodes(nodes)
+        self.run_nodes(range(nodes))
+        if parked:
+            self.park()
+
+    def run_nodes(self, nodes):
+        for node in nodes:
+            self.run_node(node)
+        self.await_copies()
+
+    def await_copies(self):
+        eventually("every copy", lambda: self.call("status", "--copies").returncode == 0)
+        eventually("tag 0", lambda: (self.shards()[0].get("now_ns") or 0) > 0)
+
+    def call(self, *arguments, lines=()):
+        return subprocess.run([TAGWARDEN, *arguments, "--cluster", self.cluster], cwd=self.folder, text=True,
+                              input="".join(json.dumps(line) + "\n" for line in lines), capture_output=True)
+
+    def ask(self, *arguments, code=0, lines=()):
+        done = self.call(*arguments, lines=lines)
+        self.assertEqual(done.returncode, code, done.stdout + done.stderr)
+        return done.stdout
+
+    def apply(self, *options, code=0, **files):
+        return self.ask("apply", self.files(**files), "--trial=200ms", "--timeout=1h", *options, code=code)
+
+    def shards(self):
+        return json.loads(self.call("status", "--json").stdout)["shards"]
+
+    def park(self):
+        self.ask("publish", lines=[{"port": "vehicle", "sign": "parked"}])
+
+    def move(self, value=0):
+        self.ask("publish", "gate", lines=[value])
+
+    def tail(self, count, *what):
+        """Returns the first values, and leaves the reader running."""
+        reader = self.start(TAGWARDEN, "tail", *what, "--cluster", self.cluster)
+
+        def values():
+            lines = reader.log.read_text().split("\n")[:-1]
+            return [json.loads(line)["value"] for line in lines if line.startswith("{")]
+
+        eventually(f"{count} values", lambda: len(values()) >= count)
+        return values()[:count]
+
+    def bills(self, count):
+        """Of this generation, and those that it has inherited."""
+        return self.tail(count, "ledger.charge", "--from-start")
+
+    def stop(self):
+        self.ask("stop", "--timeout=1min")
+        for node in self.nodes.values():
+            node.wait(90)
+
+    def restore(self, file):
+        """On the same hosts, from a backup that it takes now."""
+        self.ask("backup", "now.backup", "--timeout=1min")
+        for node in self.nodes:
+            self.kill(node)
+            shutil.rmtree(self.data / f"node{node}")
+        shutil.rmtree(self.folder / "pack", ignore_errors=True)
+        self.ask("restore", "now.backup", file, "--out=pack")
+        for node in self.nodes:
+            self.tagwarden("change", "install", self.folder / "pack", f"--name=node{node}", "--data", self.data)
+        self.run_nodes(self.nodes)
+
+    def replace_disk(self, node):
+        ticket = re.findall("[0-9a-f]{80}", self.nodes[node].log.read_text())[-1]
+        self.kill(node)
+        shutil.rmtree(self.data / f"node{node}")
+        self.ask("init", "--replace", ticket, f"--name=node{node}", "--data", self.data)
+
+    def send_an_early_move(self):
+        self.ask("publish", lines=[{"port": "vehicle", "value": 0, "tag": "1ms"}])
+        self.park()
+
+    def test_a_stop_plans_for_the_nodes_in_force(self):
+        self.begin(nodes=4, alone=True)
+        self.cluster.write_text("[[node]]" + self.cluster.read_text().split("[[node]]", 2)[2])
+        self.apply(alone=True)
+        self.nodes[0].wait()
+        eventually("the retirement", lambda: "node0" not in self.call("status").stdout)
+        self.ask("apply", self.files(version=2, price=6, alone=True), "--stop", "--timeout=1min")
+        self.move()
+        self.assertEqual(self.bills(1), [206])
+
+    def test_the_earlier_module_ends_a_trial_whose_apply_has_died(self):
+        self.begin()
+        trial = self.start(TAGWARDEN, "apply", self.files(version=2), "--trial=1h", "--cluster", self.cluster)
+        eventually("the trial", lambda: self.tail(1, "guard[0].out") == [2])
+        trial.kill()
+        self.assertIn("trial", self.apply())
+        self.assertEqual(self.tail(3, "guard[0].out")[-1], 1)
+
+    def test_code_and_params_for_a_quarantined_ledger_need_a_word_on_its_backlog(self):
+        self.begin()
+        self.move(-2)
+        eventually("the quarantine", lambda: any(shard.get("quarantined") for shard in self.shards()))
+        self.assertIn("--apply-to-backlog 'ledger'", self.apply(version=2, price=9, code=2))
+        self.apply("--apply-to-backlog=ledger", version=2, price=9)
+        self.ask("release", "ledger", "--timeout=1min")
+        self.assertEqual(self.bills(1), [209])
+
+    def test_a_node_that_cannot_fetch_applied_python_says_so_and_is_given_it(self):
+        self.begin()
+        self.kill(2)
+        self.apply(version=2)
+        for bundle in self.data.glob("node*/offered/code-*"):
+            bundle.unlink()
+        self.run_node(2)
+        shards = sum(bool(shard.get("code")) for shard in self.shards())
+        eventually("a lack in each shard", lambda: shards <= len(set(
+            re.findall(r"shard (\d+): it cannot lead without", self.nodes[2].log.read_text()))))
+        self.assertIn("LACKS THE CODE", self.call("status").stdout)
+        self.apply(version=2)
+        self.await_copies()
+
+    def test_a_stop_does_not_wait_out_its_timeout_for_a_silent_vehicle(self):
+        self.begin(parked=False)
+        self.move()
+        change = self.start(TAGWARDEN, "apply", self.files(guards=3), "--stop", "--timeout=1h",
+                            "--cluster", self.cluster)
+        self.assertEqual(change.wait(90), 0, change.log.read_text())
+        self.park()
+        self.assertEqual(self.bills(1), [105])
+
+    def test_a_backlog_is_foreseen(self):
+        self.begin(parked=False)
+        self.move()
+        file = self.files(price=9, guards=3)
+        eventually("a refusal", lambda: "ledger still has work" in self.call("apply", file, "--stop",
+                                                                             "--dry-run").stdout)
+        self.assertIn("is refused, and nothing was changed", self.ask("apply", file, "--stop", code=2))
+
+    def test_applied_code_outlasts_restores_and_changes(self):
+        self.begin()
+        self.apply(version=2)
+        self.restore(self.files(version=2))
+        self.restore(self.files(version=2))
+        self.move()
+        self.assertEqual(self.bills(1), [205])
+        self.stop()
+        self.assertIn("which an `apply` has replaced",
+                      self.ask("change", self.files(guards=3), "--data", self.data, code=2))
+        self.ask("change", self.files(version=2, guards=3), "--data", self.data)
+        self.files(guards=3, place=".")
+        self.run_nodes(self.nodes)
+        self.assertEqual(self.tail(1, "guard[2].out"), [2])
+
+        self.replace_disk(0)
+        self.run_node(0)
+        self.assertEqual(self.nodes[0].wait(90), 1)
+        self.assertIn("Give this host the present files", self.nodes[0].log.read_text())
+
+    def test_code_that_a_stop_brought_outlasts_every_disk(self):
+        self.begin(alone=True)
+        self.apply("--stop", version=2, alone=True)
+        for node in self.nodes:
+            self.await_copies()
+            self.replace_disk(node)
+            self.run_nodes([node])
+        self.move()
+        self.assertEqual(self.bills(1), [205])
+
+    def test_a_stop_for_code_alone_does_not_strand_a_backlog(self):
+        self.begin(parked=False, alone=True)
+        self.move()
+        self.assertIn("ledger still has work",
+                      self.ask("apply", self.files(version=2, alone=True), "--stop", "--timeout=1min", code=2))
+        self.apply("--stop", "--apply-to-backlog=ledger", version=2, alone=True)
+        self.park()
+        self.assertEqual(self.bills(1), [205])
+
+    def test_a_stop_replaces_a_module_that_no_node_has_started_with(self):
+        self.begin(alone=True)
+        self.files(version=2, alone=True, place=".")
+        self.apply("--stop", version=3, alone=True)
+        self.move()
+        self.assertEqual(self.bills(1), [305])
+
+    def test_a_restart_brings_a_new_module_beside_an_earlier_federation_file(self):
+        self.begin()
+        self.apply("--stop", guards=3)
+        self.await_copies()
+        self.files(version=2, place=".")
+        self.stop()
+        self.run_nodes(self.nodes)
+        self.move()
+        self.assertEqual(self.bills(1), [205])
+        self.kill(0)
+        (self.folder / "books.py").write_text("a syntax error")
+        self.run_node(0)
+        self.assertEqual(self.nodes[0].wait(90), 1)
+
+    def test_common_tags_outlast_a_stop_and_a_restore(self):
+        self.begin(parked=False)
+        self.apply(price=6)
+        self.move()
+        self.apply(version=2, price=7)
+        self.move()
+        self.ask("apply", self.files(version=2, price=7, guards=3), "--stop", "--timeout=1min")
+        self.restore(self.files(version=2, price=7, guards=3))
+        self.send_an_early_move()
+        self.assertEqual(self.bills(3), [105, 106, 207])
+
+    def test_a_backlog_can_be_named_after_its_common_tags_were_carried(self):
+        self.begin(parked=False)
+        self.apply(version=2, price=7)
+        self.apply("--stop", version=2, price=7, guards=3)
+        self.apply("--apply-to-backlog=ledger", version=2, price=7, guards=3)
+        self.send_an_early_move()
+        self.assertEqual(self.bills(1), [207])
+
+    def test_a_stop_for_a_device_gives_all_its_code_and_leaves_earlier_tags_theirs(self):
+        self.begin(parked=False, device=True)
+        self.apply(version=2, device=True)
+        self.apply(version=3, device=True)
+        self.move()
+        self.ask("apply", self.files(version=2, device=True), "--stop", "--timeout=1min")
+        self.move()
+        self.send_an_early_move()
+        self.assertEqual(self.bills(3), [105, 305, 205])
+
+    def test_a_plain_stop_does_not_make_an_abandoned_change(self):
+        self.begin(parked=False)
+        self.move()
+        change = self.start(TAGWARDEN, "apply", self.files(guards=3), "--stop", "--timeout=1min",
+                            "--cluster", self.cluster)
+        eventually("the order", lambda: len(list(self.data.glob("node*/changing"))) == 3)
+        change.kill()
+        self.call("stop", "--timeout=5s", "--as-outage")
+        for node in self.nodes.values():
+            node.wait(90)
+        self.assertEqual(list(self.data.glob("node*/generation-0")), [])
+
+    def test_a_stop_brings_a_time_limit(self):
+        self.begin(ledger=', time_limit = "1h"')
+        self.apply("--stop", ledger=', time_limit = "3s"')
+        self.move(3600)
+        eventually("the quarantine", lambda: "QUARANTINED" in self.call("status").stdout)
+
+    def test_an_edit_of_settings_tells_of_copies_that_have_yet_to_move(self):
+        self.begin()
+        kept, _ = self.cluster.read_text().rsplit("[[node]]", 1)
+        absent = self.enterContext(socket.socket())
+        absent.bind(("127.0.0.1", 0))
+        self.cluster.write_text(f'{kept}[[node]]\nname = "new"\nhost = "127.0.0.1"\nport = {absent.getsockname()[1]}')
+        for price in (5, 6):
+            self.assertIn("has yet to move", self.ask("apply", self.files(price=price), code=2))
+
+    def test_a_stop_puts_a_spare_in_use_under_traffic(self):
+        self.begin(more=SPARE % "true")
+        feed = self.start("bash", "-c", 'exec "$@" < <(while echo 0; do sleep 0.005; done)', "feed",
+                          TAGWARDEN, "publish", "gate", "--timeout=1min", "--cluster", self.cluster)
+        self.bills(1)
+        self.apply("--stop", more=SPARE % "false", guards=3)
+        feed.kill()
+        self.move()
+        self.assertEqual(self.tail(1, "account[b].charge", "--from-start"), [100])
+
+    def test_apply_names_a_federate_that_keeps_other_code(self):
+        def edited(old, new, **files):
+            file = self.files(**files)
+            books = file.with_name("books.py")
+            books.write_text(books.read_text().replace(old, new))
+            return file
+
+        state = FRAGILE.replace('assert not os.path.exists("fragile")', "pass")
+        edited("class Guard(tw.Federate):", FRAGILE, place=".")
+        self.plan_nodes(3)
+        self.run_nodes(range(3))
+        self.tail(1, "guard[0].out")
+        (self.folder / "fragile").touch()
+        harmful = edited("class Guard(tw.Federate):", state, version="1 // (1 - self.index)")
+        said = self.ask("apply", harmful, "--trial=1min", "--timeout=1min", code=2)
+        self.assertIn("not every federate runs its code", said)
+
+
+if __name__ == "__main__":
+    unittest.main()
