@@ -144,11 +144,12 @@ class Vigil {
   }
 
   /// A command that has `failed` may have started a device that was stopped.
-  void end_command(std::size_t position, std::optional<std::uint64_t> stops, std::optional<Tag> failed = {}) {
+  void end_command(std::size_t position, std::optional<std::uint64_t> stops, const Tag* failed = nullptr) {
     std::unique_lock lock(mutex_);
     Device& device = devices_[position];
-    device.has_failed = failed.has_value();
-    const bool undone = (failed && device.timer.take_back(*failed)) || (stops && *stops != device.stops);
+    device.has_failed = failed != nullptr;
+    const bool undone =
+        (failed != nullptr && device.timer.take_back(*failed)) || (stops && *stops != device.stops);
     if (device.timer.due() < wakes_at_) wake_at(device.timer.due());
     if (undone) owe(position);
     --unsettled_;
@@ -361,11 +362,11 @@ class Watchdog {
   template <class Act>
   void supervise(Tag tag, Age age, Act&& act, std::size_t device = 0) {
     const std::optional<std::uint64_t> stops = vigil().begin_command(tag, age, device);
-    std::optional<Tag> failed = tag;
+    const Tag* failed = &tag;
     const auto end = [&](detail::Vigil* vigil) { vigil->end_command(device, stops, failed); };
     const std::unique_ptr<detail::Vigil, decltype(end)> guard(stops ? vigil_.get() : nullptr, end);
     act(stops.has_value());
-    failed.reset();
+    failed = nullptr;
   }
 
   /// How a command sleeps while it waits for a fail-safe, if its thread has a lock to let go of. Call it
