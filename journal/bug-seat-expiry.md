@@ -14,7 +14,9 @@ A model testing the ordering from outside found both (order5-quota-expires-sound
 | Excuse only those who were just refused | It would depend on how soon clients try again. |
 | **Ask the fence about each port, and excuse those who were just refused as well** | The fence admits a port that a backlog waits for, so that one can expire. The second part covers a quota that comes and goes between looks. |
 
-**The tests.** `SeatHolding.AShardAtItsQuotaExpiresNobodyWhomItRefuses` and `APauseOfTheShardExcusesOnlyItsOwnLength` in tests/recovery.
+The first version excused every seat of a refused session, and did not count while any port of a seat was shut out. A model that tested the fix found that a vanished holder for whom the backlog waited then never expired, behind a gateway or with two ports (fix6-vanished-holder-never-expires-at-quota). Now only a seat with a refused message is excused, and one open port is enough.
+
+**The tests.** `SeatHolding.AShardAtItsQuotaExpiresNobodyWhomItRefuses`, `AVanishedHolderExpiresThoughItsBacklogFillsTheQuota` and `APauseOfTheShardExcusesOnlyItsOwnLength` in tests/recovery.
 
 | Elsewhere | Result |
 |---|---|

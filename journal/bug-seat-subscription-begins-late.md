@@ -14,8 +14,10 @@ A model that checked a record of clients' requests from outside found it (record
 | Keep the entry in the leader's memory | The longest misses came with a failover between the two calls. |
 | **Log the entry** | Chosen. A change sets it to the new log's start. |
 
-**The test.** `Seats.ASubscriptionBeginsWhereItsSeatWasTakenThoughANodeIsLostMeanwhile` in tests/clients.
+At first a retry was told from a reboot by the session's name. A model that tested the fix found that a vehicle with a named session then got its old commands again (fix6-rebooted-vehicle-gets-old-commands). The tenure now has the publisher's number too.
+
+**The tests.** `Seats.ARebootedHolderWithANamedSessionGetsNoOldMessages` and `Seats.ASubscriptionBeginsWhereItsSeatWasTakenThoughANodeIsLostMeanwhile` in tests/clients.
 
 **Elsewhere.** A roamer subscribes in the same way, and now gets those first commands too. It obeys only the fresh ones.
 
-**The cost.** `Tenure` has one more field in format 5. A subscription that is opened long after `take_seat` first gets all that it has missed.
+**The cost.** `Tenure` has two more fields in format 5. A subscription that is opened long after `take_seat` first gets all that it has missed.

@@ -72,6 +72,19 @@ TEST_F(Seats, ASubscriptionBeginsWhereItsSeatWasTakenThoughANodeIsLostMeanwhile)
   }
 }
 
+TEST_F(Seats, ARebootedHolderWithANamedSessionGetsNoOldMessages) {
+  launch(1, terminal());
+  Client client = connect();
+  for (const std::int64_t amount : {1, 2}) {
+    const auto vehicle = client.publisher({.session = "AGV-1"});
+    const Seat seat = vehicle->take_seat("near[1]", "AGV-1");
+    const auto echoes = client.subscribe<Charge>({.ports = {"moves.out"}, .seat = seat});
+    vehicle->wait_saved(
+        vehicle->publish(vehicle->port<Charge>(seat.name_of("moves")), {amount}, seat.first_tag));
+    EXPECT_EQ(echoes->next(long_enough).value().as<Charge>().amount, amount);
+  }
+}
+
 TEST_F(Seats, AHoldersTenuresFollowEachOtherThoughItsSeatsDiffer) {
   launch(1, terminal());
   Client client = connect();

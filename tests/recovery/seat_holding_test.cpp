@@ -43,6 +43,26 @@ from = "counter.chatter")",
   EXPECT_TRUE(zone.expiries().empty());
 }
 
+TEST(SeatHolding, AVanishedHolderExpiresThoughItsBacklogFillsTheQuota) {
+  Zone zone{{.pool = R"(expire_after = "5s"
+[federate.picture]
+type = "Picture"
+[[connect]]
+from = "moves"
+to = "picture.moves"
+together = true)",
+             .head = R"(retention = { replay_window = "200ms", quota = "1MiB" })"}};
+  Zone::Caller& gateway = zone.caller();
+  gateway.take_seat("vanished");
+  const Seat seat = gateway.take_seat("sound");
+  for (; gateway.saved == gateway.items.size(); gateway.send()) {
+    ASSERT_LT(zone.now(), 5s);
+    for (int move = 0; move < 1000; ++move) gateway.move(seat, zone.now() + 2s + move * 1us);
+  }
+  for (; zone.now() < 12s && gateway.saved < gateway.items.size(); zone.run_for(90ms)) gateway.send();
+  EXPECT_EQ(gateway.saved, gateway.items.size());
+}
+
 TEST(SeatHolding, APauseOfTheShardExcusesOnlyItsOwnLength) {
   Zone zone{{.pool = R"(expire_after = "4s")", .copies = 1}};
   const Seat seat = zone.caller().take_seat("AGV-1");

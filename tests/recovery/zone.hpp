@@ -64,6 +64,15 @@ struct Tally : Federate {
   }
 };
 
+struct Picture : Federate {
+  struct State {};
+  WideInput<int> moves{this, "moves"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(moves).run([](State& /*state*/) {});
+  }
+};
+
 struct Layout {
   int seats = 2;
   std::string pool;  // More keys of the pool, and then more tables.
@@ -143,7 +152,7 @@ class Zone : public sim::Cluster {
   };
 
   explicit Zone(const Layout& layout = {})
-      : sim::Cluster(file_of(layout), catalog_of<Filter, Tally, Counter>(), 3, layout.copies) {
+      : sim::Cluster(file_of(layout), catalog_of<Filter, Tally, Picture, Counter>(), 3, layout.copies) {
     Filter::throws = Tally::throws = false;
     Tally::bills.clear();
     options.snapshot_interval = 500ms;

@@ -31,6 +31,7 @@ struct Tenure {
   Tag last_before{Time{-1}};             // Of a seat's federate: the last tag of the tenure before this one.
   std::vector<PastHolder> past_holders;  // Of a seat's first port: those of the replay window.
   Index taken_from = 0;                  // Of a seat's port: where its holder's subscriptions begin.
+  std::uint64_t taken_by = 0;            // And which of the session's publishers took it then.
 
   static constexpr std::size_t format_4_fields = 9;
 

@@ -18,17 +18,17 @@ Expiry::Expiry(const State& state, Seating& seating, Time now) : state_(state), 
 }
 
 Duration Expiry::silence_of(const SeatMembers& seat, Duration before, Duration more, Time now) const {
-  const history::Tenure& tenure = state_.tenures.at(seat.ports.front());
-  if (!tenure.is_on() || excused_.contains(tenure.session)) return {};
+  if (state_.members[seat.ports.front()].vacant) return {};
+  bool listens = false;  // A backlog may wait for just one of its ports.
   Duration behind = forever;
   for (const std::uint32_t port : seat.ports) {
     if (!state_.spec.federates[port].ingress.client_tags) continue;
     const std::optional<Time> intake = intake_(port);
-    if (!intake) more = {};
+    listens |= intake.has_value();
     const Time progress = state_.members[port].floor.time;
     behind = std::min(behind, std::max(progress, std::min(now, intake.value_or(now))) - progress);
   }
-  return std::min(before + more, behind);
+  return std::min(listens ? before + more : before, behind);
 }
 
 void Expiry::look(Time now) {
@@ -44,7 +44,6 @@ void Expiry::look(Time now) {
         seating_.sign_off(seat, Sign::expired);
     }
   }
-  excused_.clear();
 }
 
 }  // namespace tw::order

@@ -17,9 +17,10 @@ class Expiry {
   Expiry(const State& state, Seating& seating, Time now);
 
   void set_intake(Intake intake) { intake_ = std::move(intake); }
-  /// The shard has refused that session for the time being, so its holders are not silent.
-  void excuse(const std::string& session) {
-    if (look_at_ != forever) excused_.insert(session);
+  /// The shard has refused that port's message for the time being, so its holder is not silent.
+  void excuse(std::uint32_t port) {
+    const SeatMembers* seat = state_.pools.seat_of(port);
+    if (seat != nullptr && look_at_ != forever) silences_[seat->ports.front()] = {};
   }
   /// Call it at least as often as the ceiling is raised.
   void poll(Time now) {
@@ -37,7 +38,6 @@ class Expiry {
   Seating& seating_;
   Intake intake_ = [](std::uint32_t /*port*/) { return forever; };
   std::vector<Duration> silences_;  // By a seat's first port, under this leader.
-  std::set<std::string> excused_;   // Since the last look.
   Time look_at_ = forever;
 };
 

@@ -63,12 +63,15 @@ Tag Seating::first_free_tag(const SeatMembers& seat) const {
 }
 
 const SeatMembers* Seating::take(std::span<const SeatMembers> pool, const std::string& holder,
-                                 const std::string& session, Index from, Duration replay_window) {
+                                 const Taker& taker, Duration replay_window) {
   if (const SeatMembers* held = seat_held_by(state_, pool, holder)) {
     for (const std::uint32_t port : held->ports) {
       history::Tenure& tenure = state_.tenures.at(port);
-      // The same session asks again if the answer was lost.
-      if (std::exchange(tenure.session, session) != session) tenure.taken_from = from;
+      // The same publisher asks again if the answer was lost.
+      if (tenure.session != taker.session || tenure.taken_by != taker.publisher)
+        tenure.taken_from = taker.from;
+      tenure.session = taker.session;
+      tenure.taken_by = taker.publisher;
       recorder_.note(tenure);
     }
     return held;
@@ -84,7 +87,13 @@ const SeatMembers* Seating::take(std::span<const SeatMembers> pool, const std::s
   const Time latest = std::max(recorder_.now(), Time{}) + longest_wait_for_seat;
   if (best == nullptr || first_free_tag(*best).time > latest) return nullptr;
   const Tag first = std::max(first_free_tag(*best), first_tag_for(state_, pool, holder));
-  sign_on(*best, {.first = first, .holder = holder, .session = session, .taken_from = from}, replay_window);
+  sign_on(*best,
+          {.first = first,
+           .holder = holder,
+           .session = taker.session,
+           .taken_from = taker.from,
+           .taken_by = taker.publisher},
+          replay_window);
   return best;
 }
 

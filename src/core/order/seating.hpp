@@ -13,6 +13,13 @@ const SeatMembers* seat_held_by(const State& state, std::span<const SeatMembers>
 /// Its last holder's work is done, and none of its federates is in quarantine.
 bool is_free(const State& state, const SeatMembers& seat);
 
+/// Who asks for a seat.
+struct Taker {
+  std::string session;
+  std::uint64_t publisher = 0;
+  Index from = 0;  // The entry at which its subscriptions begin.
+};
+
 class Seating {
  public:
   Seating(State& state, Recorder& recorder, Agenda& agenda, Vacancies& vacancies, Dispatch& dispatch,
@@ -20,9 +27,8 @@ class Seating {
 
   /// The holder's seat, which it is given if it has none. From now on only that session may publish to it.
   /// Null if no seat can begin soon. The seat remembers who has held it within `replay_window`.
-  /// The holder's subscriptions begin at the entry `from`.
-  const SeatMembers* take(std::span<const SeatMembers> pool, const std::string& holder,
-                          const std::string& session, Index from, Duration replay_window);
+  const SeatMembers* take(std::span<const SeatMembers> pool, const std::string& holder, const Taker& taker,
+                          Duration replay_window);
   /// Starts those spares at one tag, but for any that have begun.
   void put_in_use(std::vector<std::uint32_t> spares);
   /// Does nothing to a seat that is signed off.

@@ -396,6 +396,8 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
       refusal = out_of_room(before.owner);
     } else if (no_room && item.payload) {
       refusal = {number, true, *no_room};
+      engine_.expiry().excuse(item.federate);
+      excuse_unsaved(*connection, number);
     } else {
       if (item.payload) take_in(item, saved, ids);
       if (item.progress) engine_.promise(item.federate, *item.progress);
@@ -411,7 +413,6 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
   if (saved.through != before.saved) record_saved(before, saved.through, std::move(ports), std::move(ids));
   if (!refusal || saved.through >= request.first_number) confirm_after_commit(client, saved);
   if (!refusal) return;
-  if (refusal->temporary) engine_.expiry().excuse(connection->session);
   connection->refused = true;
   parts_.reply_after_commit(client, std::move(*refusal));
 }
@@ -463,9 +464,9 @@ void IngressDesk::turn_away(ClientId client, std::string reason) {
   std::uint64_t next = 0;
   if (const auto found = connections_.find(client); found != connections_.end()) {
     if (std::exchange(found->second.refused, true)) return;
-    engine_.expiry().excuse(found->second.session);
     const auto session = tables_.sessions.find(found->second.session);
     if (session != tables_.sessions.end()) next = session->second.saved + 1;
+    excuse_unsaved(found->second, next);
   }
   parts_.reply_after_commit(client, protocol::Refused{next, true, std::move(reason)});
 }

@@ -91,6 +91,8 @@ class IngressDesk {
   }
   void sign(std::uint32_t port, tw::Sign sign, const protocol::Permit& permit);
   void force_off(std::uint32_t port, bool bars, const protocol::Permit& permit);
+  /// Its items from that number on are refused for the time being, so their seats are not silent.
+  void excuse_unsaved(const Connection& connection, std::uint64_t refused);
   void note_absence(history::Absence absence);
   /// Of a holder, or a port outside any seat.
   [[nodiscard]] std::optional<std::string> why_barred(const std::string& name) const;

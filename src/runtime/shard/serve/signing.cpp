@@ -67,14 +67,13 @@ std::optional<Tag> next_tenure(const order::State& state, const SeatMembers& sea
 }
 
 protocol::SeatTaken give_seat(order::Engine& engine, const protocol::TakeSeat& request,
-                              const std::string& session, Index from, Duration replay_window) {
+                              const order::Taker& taker, Duration replay_window) {
   const order::State& state = engine.state();
   const auto pool = state.pools.by_name().find(request.pool);
   if (pool == state.pools.by_name().end()) return {.refusal = "the shard has no such pool"};
   if (request.holder.empty() || request.holder.size() > max_holder_bytes)
     return {.refusal = fmt::format("a holder's name has 1 to {} bytes", max_holder_bytes)};
-  const SeatMembers* members =
-      engine.seating().take(pool->second, request.holder, session, from, replay_window);
+  const SeatMembers* members = engine.seating().take(pool->second, request.holder, taker, replay_window);
   if (members == nullptr) {
     const auto is_held = [&](const SeatMembers& seat) { return !state.members[seat.ports.front()].vacant; };
     const auto held = std::ranges::count_if(pool->second, is_held);

@@ -19,7 +19,7 @@ std::optional<std::string> fault_in_holder(const order::State& state, const hist
 std::optional<Tag> next_tenure(const order::State& state, const SeatMembers& seat,
                                const protocol::Ticket& ticket);
 protocol::SeatTaken give_seat(order::Engine& engine, const protocol::TakeSeat& request,
-                              const std::string& session, Index from, Duration replay_window);
+                              const order::Taker& taker, Duration replay_window);
 
 void list_pools(const order::State& state, protocol::ShardStatus& status);
 void list_signed_off(const order::State& state, protocol::ShardStatus& status);
