@@ -110,5 +110,9 @@ TEST(Maxwait, TimeoutIsRememberedWhenItsTickIsDropped) {
   EXPECT_GT(explore({}, 2, storm, true, {.first = 2259, .count = 1}).timeouts, 0);
 }
 
+TEST(Maxwait, RoundsThatWaitedForAnInputAreNotTakenForSpinning) {
+  EXPECT_GT(explore({.tagged_ingress = false}, 1, {}, false, {.first = 17554, .count = 1}).turns, 0);
+}
+
 }  // namespace
 }  // namespace tw::sequential

@@ -157,6 +157,7 @@ bool Engine::begin_sweep(Time heard) {
   if (agenda_.any()) return true;
   backlog_front_.clear();
   surges_.note_rest();
+  spinners_.note_rest();
   waits_.caught_up();
   return false;
 }

@@ -15,7 +15,8 @@ constexpr int most_sweeps_aside = 16;
 
 bool Spinners::count_round(std::uint32_t federate, Time tag, Time now) {
   Streak& streak = streaks_[federate];
-  if (streak.rounds == 0 || tag - streak.last_tag >= instant) streak = {now};
+  if (streak.rounds == 0 || streak.rests_before != rests_ || tag - streak.last_tag >= instant)
+    streak = {now, rests_};
   streak.last_tag = tag;
   streak.rounds = std::min(streak.rounds + 1, few_rounds);
   return streak.rounds == few_rounds && now - streak.since >= quick_rounds;

@@ -18,15 +18,19 @@ class Spinners {
   [[nodiscard]] bool is_aside(std::uint32_t federate) const { return any_aside_ && aside_[federate]; }
   /// Call before each sweep, after its timeouts. Puts them back on the agenda if it is their turn.
   void begin_sweep(Agenda& agenda);
+  /// The shard has nothing left to run, so no rounds hold anybody up, and every streak is over.
+  void note_rest() { ++rests_; }
 
  private:
   struct Streak {
     Time since{};  // On the clock.
+    std::uint64_t rests_before = 0;
     Time last_tag{};
     std::uint32_t rounds = 0;
   };
 
   std::vector<Streak> streaks_;
+  std::uint64_t rests_ = 0;
   Agenda aside_;
   bool any_aside_ = false;
   int sweeps_aside_ = 0;
