@@ -10,4 +10,4 @@ An earlier move got the later price after an unrelated stop, and a backup with s
 
 **Cost.** Exports hold their Python modules, and backups the code of backlogs.
 
-**Left.** A change that brings a federate other params still gives them to what a client sends afterwards, whatever its tag, as the manual says.
+**Left.** A replaced disk or a new node still does not get the code that only a backlog needs. A change that brings a federate other params still gives them to what a client sends afterwards, whatever its tag, as the manual says.

@@ -181,7 +181,8 @@ class DeploymentTest(Rig):
         shutil.rmtree(self.folder / "pack", ignore_errors=True)
         self.ask("restore", "now.backup", file, "--out=pack")
         for node in self.nodes:
-            self.tagwarden("change", "install", self.folder / "pack", f"--name=node{node}", "--data", self.data)
+            self.tagwarden("change", "install", self.folder / "pack", f"--name=node{node}",
+                           "--data", self.data)
         self.run_nodes(self.nodes)
 
     def replace_disk(self, node):
@@ -286,7 +287,8 @@ class DeploymentTest(Rig):
         self.begin(parked=False, alone=True)
         self.move()
         self.assertIn("ledger still has work",
-                      self.ask("apply", self.files(version=2, alone=True), "--stop", "--timeout=1min", code=2))
+                      self.ask("apply", self.files(version=2, alone=True), "--stop", "--timeout=1min",
+                               code=2))
         self.apply("--stop", "--apply-to-backlog=ledger", version=2, alone=True)
         self.park()
         self.assertEqual(self.bills(1), [205])
@@ -364,7 +366,8 @@ class DeploymentTest(Rig):
         kept, _ = self.cluster.read_text().rsplit("[[node]]", 1)
         absent = self.enterContext(socket.socket())
         absent.bind(("127.0.0.1", 0))
-        self.cluster.write_text(f'{kept}[[node]]\nname = "new"\nhost = "127.0.0.1"\nport = {absent.getsockname()[1]}')
+        port = absent.getsockname()[1]
+        self.cluster.write_text(f'{kept}[[node]]\nname = "new"\nhost = "127.0.0.1"\nport = {port}')
         for price in (5, 6):
             self.assertIn("has yet to move", self.ask("apply", self.files(price=price), code=2))
 

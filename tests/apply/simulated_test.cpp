@@ -292,17 +292,11 @@ TEST(Apply, IsWhereALaterChangeStartsFrom) {
 TEST(Apply, ForeseesAChangeFromDisksThatWereReadAtDifferentMoments) {
   Terminal terminal{1, 3, {}, false, 3};
   std::vector<change::SavedShard> copies = changes::read_copies(terminal, terminal_code());
-  std::erase_if(copies, [](const change::SavedShard& copy) { return copy.node == 2; });
-  terminal.kill(2);
-  terminal.start(2);
-  terminal.run_for(3s);
-  terminal.kill(2);
-  terminal.run_for(20s);
-  terminal.start(2);
-  terminal.run_for(10s);
-  terminal.run_for(3s);
-  for (change::SavedShard& copy : changes::read_copies(terminal, terminal_code())) {
-    if (copy.node == 2) copies.push_back(std::move(copy));
+  for (change::SavedShard& copy : copies) {
+    if (copy.node != 2) continue;
+    // It is read last, after a pause, and has claimed a start that the others had yet to hear of.
+    copy.wrote_as = 12'345;
+    copy.last += 100;
   }
   const change::Atlas atlas{terminal.plan()};
   EXPECT_THAT(change::settle(atlas, copies).obstacles, testing::Contains(HasSubstr("no other disk knows")));
