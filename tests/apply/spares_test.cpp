@@ -1,4 +1,5 @@
 #include "apply/faults.hpp"
+#include "protocol/client_frames.hpp"
 
 namespace tw::terminal {
 namespace {
@@ -88,6 +89,45 @@ TEST(Spares, KeepTheirStatesThroughAChangeWhichMayPutMoreInUse) {
     });
   }
   EXPECT_THAT(totals, ElementsAre(before[0] + 51, before[1] + 51, 51));
+}
+
+TEST(Spares, GoOnPassingOverWhatIsFromBeforeTheyBeganAfterAChange) {
+  const auto with_truck = [](bool is_spare) {
+    return File{.more = fmt::format(R"(ingress.truck.tags = "client"
+                  federate.payer = {{ type = "Account", complete = true, count = 2, spare.cycle = [false, {}] }})",
+                                    is_spare),
+                .more_connections = R"({ from = "truck", to = "payer" },)"};
+  };
+  Terminal terminal{1, 3, with_truck(true)};
+  terminal.apply(with_truck(false));
+  terminal.stop_and_read_prices();
+  const Plan plan = sim::plan_text(with_truck(false).text(), terminal_code(), Terminal::nodes, 3);
+  const change::Carried carried = changes::carry(terminal, terminal_code(), plan, terminal_code());
+  ASSERT_FALSE(carried.review.refused()) << to_text(carried.review);
+  const auto next = changes::start_after_change(plan, terminal_code(), carried, 9s, 10s);
+  next->run_until(10s);
+
+  const Placement truck = next->find("truck");
+  const auto client = next->connect(truck.shard, next->leader_of(truck.shard).value(), [](const auto&) {});
+  next->request(client, protocol::OpenSession{"truck"});
+  next->run_for(50ms);
+  const std::vector<protocol::PublishItem> moves{
+      {truck.federate, to_bytes(std::int64_t{1}), Tag{1ms}},
+      {truck.federate, to_bytes(std::int64_t{2}), Tag{10s}, Tag{1min}}};
+  next->request(client, protocol::publish_of(1, moves));
+  changes::expect_clean_stop(*next, 11s);
+  const auto tags_of = [&](const char* name) {
+    const Placement place = next->find(name);
+    std::vector<Time> tags;
+    for (const history::Step& step : next->records<history::Step>(place.shard)) {
+      if (step.federate == place.federate) tags.push_back(step.tag.time);
+    }
+    for (const history::Tardy& tardy : next->records<history::Tardy>(place.shard))
+      EXPECT_NE(tardy.federate, place.federate);
+    return tags;
+  };
+  EXPECT_THAT(tags_of("payer[0]"), ElementsAre(1ms, 10s));
+  EXPECT_THAT(tags_of("payer[1]"), ElementsAre(10s));
 }
 
 TEST(Spares, MissNothingThroughRandomFaults) {

@@ -62,6 +62,31 @@ struct Tariff : Federate {
   }
 };
 
+struct Meter : Federate {
+  struct State {
+    std::vector<Time> fines;
+  };
+  Input<std::uint64_t> pose{this, "pose"};
+  Timer overstay{this, "overstay", {}};
+
+  void declare(Reactions<State>& react) const {
+    react.on(overstay).run([](State& state, Tag tag) { state.fines.push_back(tag.time); });
+    react.on(pose).run([](const Event<std::uint64_t>&) {});
+  }
+};
+
+struct Archive : Federate {
+  struct State {
+    std::vector<std::uint64_t> sizes;
+  };
+  WideInput<std::string> scans{this, "scans"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(scans).run(
+        [](State& state, const Event<std::string>& scan) { state.sizes.push_back(scan->size()); });
+  }
+};
+
 const std::string truck = "[ingress.truck]\ntags = 'client'\n";
 
 std::string wire(std::string_view from, std::string_view to) {
@@ -117,7 +142,21 @@ class Laggards : public testing::Test {
     }
   }
 
-  abi::Catalog code_ = catalog_of<Account, Biller<false>, Tariff>();
+  /// The next generation, which resumes at 3 s.
+  void go_on(const Plan& next, const change::Carried& carried) {
+    if (carried.seeds.empty()) throw Error("{}", to_text(carried.review));
+    cluster_ = start_after_change(next, code_, carried, 2'500ms, 3s);
+    cluster_->run_until(3s);
+  }
+
+  template <class Type>
+  typename Type::State state_of(const std::string& name) {
+    const change::Atlas atlas{cluster_->plan()};
+    return from_bytes<typename Type::State>(
+        change::settle(atlas, read_copies(*cluster_, code_)).snapshot(atlas, atlas.find(name)).state);
+  }
+
+  abi::Catalog code_ = catalog_of<Account, Biller<false>, Tariff, Meter, Archive>();
   std::unique_ptr<sim::Cluster> cluster_;
   storage::SimShelf shelf_;
 };
@@ -244,6 +283,68 @@ TEST_F(Laggards, APortsSessionsAndPromisesAreALoss) {
   EXPECT_THAT(lost, ElementsAre("named", "ahead", "ended"));
 }
 
+TEST_F(Laggards, ABacklogThatNoEntryCouldHoldIsCarriedWhole) {
+  const std::string file = truck + "[ingress.gate]\n[federate.archive]\ntype = 'Archive'\ncomplete = true\n" +
+                           wire("gate", "archive") + wire("truck", "archive");
+  cluster_ = std::make_unique<sim::Cluster>(plan(file, code_, 1), code_);
+  cluster_->start_all();
+  cluster_->run_until(500ms);
+  expect_clean_stop(*cluster_, 1s);
+  std::vector<change::SavedShard> copies = read_copies(*cluster_, code_);
+  const Placement place = cluster_->find("archive");
+  auto& queue = change::queue_of(copies.at(place.shard).federates.at(place.federate), 0);
+  std::vector<std::uint64_t> sizes(130);
+  std::iota(sizes.begin(), sizes.end(), 1U << 20U);
+  for (const std::uint64_t size : sizes) queue.push_back({Tag{Time{size}}, to_bytes(std::string(size, 'x'))});
+  const Plan next = plan(file + "[subscriber.scans]\nfrom = 'gate'\n", code_, 1);
+  go_on(next, change::carry(cluster_->plan(), std::move(copies), next, code_, {}, shelf_));
+  cluster_->run_for(1s);
+  cluster_->lose_power(0);
+  cluster_->start_all();
+  cluster_->run_for(2s);
+  promise("truck", Tag{1min});
+  expect_clean_stop(*cluster_, 8s);
+  EXPECT_EQ(state_of<Archive>("archive").sizes, sizes);
+}
+
+/// A vehicle signs on at about 2 s, and a stop follows soon.
+class Overstays : public Laggards {
+ protected:
+  static std::string zone(Duration allowed) {
+    return fmt::format(R"(ingress.pose = {{ count = 1 }}
+                          federate.meter = {{ type = "Meter", count = 1, timers.overstay.offset = "{}" }}
+                          pool.zone.federates = ["pose", "meter"]
+                          connect = [{{ from = "pose", to = "meter" }}])",
+                       to_text(allowed));
+  }
+
+  /// Each counts from the sign-on.
+  std::vector<Duration> fines(Duration allowed_before, Duration allowed) {
+    start(zone(allowed_before));
+    cluster_->run_until(2s);
+    const ShardId shard = cluster_->find("meter[0]").shard;
+    const auto client = cluster_->connect(shard, cluster_->leader_of(shard).value(), [](const auto&) {});
+    cluster_->request(client, protocol::OpenSession{"AGV-1"});
+    cluster_->run_for(50ms);
+    cluster_->request(client, protocol::TakeSeat{"zone", "AGV-1"});
+    cluster_->run_for(50ms);
+    expect_clean_stop(*cluster_, 2'400ms);
+    const Time signed_on = cluster_->records<history::Tenure>(shard).at(0).first.time;
+    const Plan next = plan(zone(allowed), code_);
+    go_on(next, carry(*cluster_, code_, next, code_));
+    expect_clean_stop(*cluster_, 6s);
+    std::vector<Duration> all = state_of<Meter>("meter[0]").fines;
+    for (Duration& fine : all) fine -= signed_on;
+    return all;
+  }
+};
+
+TEST_F(Overstays, AnEditedSingleTickStillCountsFromTheSignOn) {
+  EXPECT_THAT(fines(1'500ms, 2s), ElementsAre(2s));
+}
+
+TEST_F(Overstays, ATenureHasItsSingleTickOnlyOnce) { EXPECT_THAT(fines(100ms, 3s), ElementsAre(100ms)); }
+
 /// The truck has saved a move, for which `first` waits on a silent crane. `second` reads `first`.
 class Backlogs : public Laggards {
  protected:
@@ -265,17 +366,11 @@ class Backlogs : public Laggards {
   /// Once the crane has spoken.
   std::vector<std::uint64_t> totals_after(const std::string& file, const change::Drops& drops = {}) {
     const Plan next = plan(file, code_);
-    const change::Carried carried = carry(*cluster_, code_, next, code_, drops);
-    if (carried.seeds.empty()) throw Error("{}", to_text(carried.review));
-    cluster_ = start_after_change(next, code_, carried, 2'500ms, 3s);
-    cluster_->run_until(3s);
+    go_on(next, carry(*cluster_, code_, next, code_, drops));
     promise("crane", Tag{1min});
     expect_clean_stop(*cluster_, 3'550ms);
-    const change::Atlas atlas{next};
-    change::Standstill still = change::settle(atlas, read_copies(*cluster_, code_));
     std::vector<std::uint64_t> totals;
-    for (const char* name : {"first", "second", "prompt"})
-      totals.push_back(from_bytes<Tariff::State>(still.snapshot(atlas, atlas.find(name)).state).total);
+    for (const char* name : {"first", "second", "prompt"}) totals.push_back(state_of<Tariff>(name).total);
     return totals;
   }
 };
@@ -285,6 +380,18 @@ TEST_F(Backlogs, AreNotPricedAnewWhereTheyWaitNorFurtherDown) {
     EXPECT_THAT(review(tariffs(name)).obstacles,
                 ElementsAre(testing::StartsWith(name + " still has work from before the stop")));
   }
+}
+
+TEST_F(Backlogs, ThatASenderHasYetToPassOnAreALossIfItsConnectionGoes) {
+  const auto rewired = [](std::string_view from, std::string_view to) {
+    std::string file = tariffs("");
+    return file.replace(file.find(wire(from, to)), wire(from, to).size(),
+                        "[ingress.gate]\n" + wire("gate", to));
+  };
+  EXPECT_THAT(to_text(review(rewired("first", "second"), {.slots = {"second"}})),
+              testing::AllOf(HasSubstr("messages for second"), HasSubstr("Refused")));
+  EXPECT_FALSE(review(rewired("first", "second"), {.messages = {"second"}, .slots = {"second"}}).refused());
+  EXPECT_FALSE(review(rewired("truck", "prompt"), {.slots = {"prompt"}}).refused());
 }
 
 TEST_F(Backlogs, DoNotHoldUpNewParamsForAFederateThatHasNone) {

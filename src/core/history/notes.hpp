@@ -395,6 +395,14 @@ struct Snapshot {
   static constexpr std::size_t format_3_fields = 13;
 };
 
+/// Further messages for the first Snapshot of a generation, since no entry could hold a large backlog. They
+/// are on time, and later than those that the input has.
+struct Queued {
+  std::uint32_t federate = 0;
+  std::uint32_t input = 0;
+  std::vector<QueuedMessage> messages;
+};
+
 /// How far an outbound link's receiver has got.
 struct Receipt {
   Index position = 0;  // The last entry with messages for it that it has committed.
@@ -567,6 +575,6 @@ using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange,
                           SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage,
                           Stall, Overtaken, Lease, Holding, NewCode, Remake, Stops, FarFrontier, Lead, Saved,
                           Anchor, Claim, Tenure, NewSettings, ShardSettings, Edition, Move, Dropped,
-                          CodeSpans, Absence, Involved, Published, NodeList, Timeouts>;
+                          CodeSpans, Absence, Involved, Published, NodeList, Timeouts, Queued>;
 
 }  // namespace tw::history

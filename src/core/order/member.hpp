@@ -162,7 +162,7 @@ struct alignas(cache_line_bytes) Member {
   Tag timed_out_until;  // The furthest of its inputs.
   // These four are for a federate in a seat.
   Tag vacated_at{Time::min()};  // The last step of the latest tenure that is over.
-  Tag first_tag;                // Of its tenure.
+  Tag first_tag;                // Of its tenure. A former spare keeps it too.
   Tag last_tag = Tag::never();  // From its sign-off until it has made a step there.
   Time signed_off_at{};
 
@@ -177,7 +177,7 @@ struct alignas(cache_line_bytes) Member {
   /// Whether a message is neither this holder's nor tardy, and so has no reader here. The next sign-on then
   /// comes after it.
   bool passes_by(Tag sent, Tag due) {
-    if (!seated || is_past_holders(due)) [[likely]]
+    if ((!seated && first_tag == Tag{}) || is_past_holders(due)) [[likely]]
       return false;
     if (vacant) floor = std::max(floor, Tag{sent.time + Duration{1}});
     return vacant || sent < first_tag;

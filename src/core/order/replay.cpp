@@ -251,6 +251,11 @@ void Replay::operator()(const history::Snapshot& snapshot) {
         {snapshot.state, snapshot.state_version});
 }
 
+void Replay::operator()(const history::Queued& queued) {
+  if (awake(queued.federate) != nullptr)
+    restore_queue(state_, queued.federate, queued.input, queued.messages);
+}
+
 void Replay::operator()(const history::Saved& saved) {
   expect_no_more_emits();
   const Member* member = awake(saved.federate);

@@ -55,6 +55,7 @@ class Replay {
   void operator()(const history::Skip& skip);
   /// Wakes a dormant federate, or checks the state of one that is awake.
   void operator()(const history::Snapshot& snapshot);
+  void operator()(const history::Queued& queued);
   void operator()(const history::Saved& saved);
   void operator()(const history::NewCode& note);
   void operator()(const history::CodeSpans& note);

@@ -106,6 +106,22 @@ history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::S
   return snapshot;
 }
 
+void restore_queue(State& state, std::uint32_t federate, std::uint32_t position,
+                   const std::vector<history::QueuedMessage>& messages) {
+  Member& member = state.members.at(federate);
+  if (position >= member.inputs.size()) throw Error("a snapshot names an input that does not exist");
+  Input& input = member.inputs[position];
+  for (const history::QueuedMessage& message : messages) {
+    if (member.was_tardy(input, message.tag)) {
+      member.latecomers.add(position, {.tag = message.tag, .payload = message.payload}, state.shelf);
+    } else {
+      input.queue.push({message.tag, {}, message.payload}, state.shelf);
+    }
+    input.known = std::max(input.known, message.tag.next());
+  }
+  if (member.fan_in) member.fan_in->queued.fell(input, input.queue.next_tag());
+}
+
 void restore(State& state, const history::Snapshot& snapshot) {
   Member& member = state.members.at(snapshot.federate);
   if (snapshot.next_ticks.size() != member.timers.size())
@@ -134,18 +150,9 @@ void restore(State& state, const history::Snapshot& snapshot) {
   restore_tenure(state, snapshot);
   for (const history::InputSnapshot& saved : snapshot.inputs) {
     if (saved.input >= member.inputs.size()) throw Error("a snapshot names an input that does not exist");
-    Input& input = member.inputs[saved.input];
     if (saved.timed_out_from < saved.timed_out_until)
       member.time_out({saved.input, saved.timed_out_from, saved.timed_out_until});
-    for (const history::QueuedMessage& message : saved.queue) {
-      if (member.was_tardy(input, message.tag)) {
-        member.latecomers.add(saved.input, {.tag = message.tag, .payload = message.payload}, state.shelf);
-      } else {
-        input.queue.push({message.tag, {}, message.payload}, state.shelf);
-      }
-      input.known = std::max(input.known, message.tag.next());
-    }
-    if (member.fan_in) member.fan_in->queued.fell(input, input.queue.next_tag());
+    restore_queue(state, snapshot.federate, saved.input, saved.queue);
   }
   set_spans(state, {snapshot.federate, snapshot.code_spans});
   take_up(state, snapshot.federate, snapshot.code, SavedState{snapshot.state, snapshot.state_version});

@@ -29,6 +29,8 @@ history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::S
 
 /// Wakes a dormant federate. If its code refuses the state, it is marked broken.
 void restore(State& state, const history::Snapshot& snapshot);
+void restore_queue(State& state, std::uint32_t federate, std::uint32_t position,
+                   const std::vector<history::QueuedMessage>& messages);
 
 /// The parts of a checkpoint that belong to the ordering core.
 void save_tables(const State& state, history::Checkpoint& checkpoint);

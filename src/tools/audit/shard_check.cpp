@@ -276,6 +276,12 @@ void ShardCheck::on(const history::Snapshot& snapshot) {
   state_known_[snapshot.federate] = 1;
 }
 
+void ShardCheck::on(const history::Queued& queued) {
+  const Receiver& to = scene_.wiring.receiver(queued.federate, queued.input);
+  for (const auto& [tag, payload] : queued.messages)
+    deliver(to, {tag, fingerprint(payload), scene_.clock, queued.input}, false);
+}
+
 void ShardCheck::on(const history::Checkpoint& checkpoint) {
   if (tables_known_) return;
   if (checkpoint.inbound.size() != inbound_.size())

@@ -74,6 +74,7 @@ class ShardCheck {
   void on(const history::LinkPosition& position);
   void on(const history::Overtaken& overtaken);
   void on(const history::Snapshot& snapshot);
+  void on(const history::Queued& queued);
   void on(const history::Checkpoint& checkpoint);
 
   void settle();

@@ -30,8 +30,8 @@ class TenureCheck {
   /// Whether a message that was sent at that tag has a reader there, or is too late for a past one.
   [[nodiscard]] bool reaches(const Receiver& to, Tag sent) const {
     const Member& member = members_[to.federate];
-    return !is_seated(to.federate) || (!member.vacant && sent >= member.tenure.first) ||
-           to.delay.apply(sent) <= member.vacated_at;
+    return (!is_seated(to.federate) && member.tenure.first == Tag{}) ||
+           (!member.vacant && sent >= member.tenure.first) || to.delay.apply(sent) <= member.vacated_at;
   }
   /// One that has none must come before the next tenure.
   void pass_by(const Receiver& to, Tag sent);

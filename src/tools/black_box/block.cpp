@@ -11,7 +11,7 @@ concept AboutOneFederate =
     OneOf<Note, history::Timeout, history::Tardy, history::Stamp, history::Overrun, history::MaxwaitChange,
           history::EndOfStream, history::Skip, history::StopRequest, history::Quarantine, history::Release,
           history::Snapshot, history::NewCode, history::Saved, history::Tenure, history::NewSettings,
-          history::Dropped, history::CodeSpans>;
+          history::Dropped, history::CodeSpans, history::Queued>;
 
 template <class Note>
 concept AboutAllFederates =

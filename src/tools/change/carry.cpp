@@ -146,6 +146,7 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   std::vector<Inheritance> heirs(after.shards.size());
   const Crossing crossing{
       old_atlas, new_atlas, still, heirs, review, lineage, expand(old_atlas, drops.slots, false)};
+  list_unsent_backlogs(crossing);
   carry_federates(crossing, code, shelf);
   carry_inputs(crossing);
   carry_anchors(crossing);

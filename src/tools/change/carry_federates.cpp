@@ -10,8 +10,9 @@ namespace tw::change {
 namespace {
 
 /// A periodic timer keeps to its grid. One that ticks once, and is too late for that, does so on resuming.
-Time first_tick_after(Time stop, const TimerSpec& timer) {
-  if (timer.offset > stop) return timer.offset;
+Time first_tick_after(Time stop, const TimerSpec& timer, Time began = {}) {
+  const Time first = timer.period == Duration{} ? later_by(began, timer.offset) : timer.offset;
+  if (first > stop) return first;
   if (timer.period == Duration{}) return history::Gap{stop}.deferred();
   return later_by(stop - (stop - timer.offset) % timer.period, timer.period);
 }
@@ -89,11 +90,18 @@ class Survivor {
   /// `heir_` is as a new federate's would be, and so is `member`. Whatever happens it repeats no tag.
   void carry(order::State& state, Inheritance& shard, const Forfeits& forfeits) {
     heir_.floor = std::max(heir_.floor, saved_.floor);
-    if (old_spec_.seat.has_value() == spec_.seat.has_value() && (spec_.seat || old_type_.kind == type_.kind))
+    // A spare that has been put in use goes on passing over what was sent before it began.
+    const bool is_idle = old_spec_.seat && saved_.is_vacant();
+    if (spec_.seat ? old_spec_.seat.has_value() : !is_idle && old_type_.kind == type_.kind)
       heir_.tenure = saved_.tenure;
     if (heir_.tenure) {
       heir_.tenure->federate = heir_.federate;
       heir_.tenure->taken_from = std::min<Index>(heir_.tenure->taken_from, 1);
+    }
+    for (std::size_t timer = 0; timer < spec_.timers.size() && (heir_.tenure || is_idle); ++timer) {
+      const Time stop = crossing_.still.stop.time;
+      heir_.next_ticks[timer] =
+          first_tick_after(stop, spec_.timers[timer], is_idle ? stop : heir_.tenure->first.time);
     }
     // Its last holder's state is of no more use.
     if ((spec_.seat || old_spec_.seat) && saved_.is_vacant() && type_.kind != abi::Kind::ingress) return;
@@ -184,7 +192,7 @@ class Survivor {
       const Time tick = saved_.next_ticks[old];
       const std::uint32_t timer = position_named(type_.timers, old_type_.timers[old].name);
       if (timer != none && spec_.timers[timer].period == was.period) {
-        const bool spent = tick == forever && spec_.timers[timer].offset <= stop;
+        const bool spent = tick == forever && (heir_.tenure || spec_.timers[timer].offset <= stop);
         if (spent || spec_.timers[timer].offset == was.offset) {
           heir_.next_ticks[timer] = tick;
           continue;

@@ -44,6 +44,8 @@ void guard_seats(const Crossing& crossing);
 
 // In this order:
 
+/// Finds connections that would go before their senders have done their work from before the stop.
+void list_unsent_backlogs(const Crossing& crossing);
 /// Each federate's state, timers, actions and quarantine.
 void carry_federates(const Crossing& crossing, const abi::Catalog& code, Shelf& shelf);
 /// Queued messages, timeouts that are still ahead, and what sinks have not had.

@@ -21,7 +21,6 @@ Tag earliest_cause(const Crossing& crossing, FederateId id) {
 struct Standing {
   bool unchanged = false;  // It always waited, and still sends only where it may have before.
   Tag passed;              // It must be brought no tag before this.
-  Tag began{};  // If it was a spare. After the change it would no longer pass over what is sent earlier.
 };
 
 std::vector<Standing> standings(const Crossing& crossing) {
@@ -49,7 +48,6 @@ std::vector<Standing> standings(const Crossing& crossing) {
                          heir.ended == crossing.still.snapshot(crossing.before, was).ended,
                      heir.floor});
     }
-    if (was_spare) all.back().began = crossing.still.snapshot(crossing.before, was).tenure.value().first;
   }
   return all;
 }
@@ -122,7 +120,7 @@ void guard_complete_federates(const Crossing& crossing) {
       const auto [id, anew] = unvisited.back();
       unvisited.pop_back();
       if (!guarded[id] || std::exchange(reached[id][anew ? 1 : 0], true)) continue;
-      if (cause < (anew ? standing[id].passed : standing[id].began)) {
+      if (anew && cause < standing[id].passed) {
         crossing.review.obstacles.push_back(
             fmt::format("{} may still send at {}, and the change would bring that to {}, which is past "
                         "it and must miss nothing. "

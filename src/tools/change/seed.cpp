@@ -14,6 +14,9 @@ constexpr Index first_after(Index carried_pieces) { return carried_pieces + 2; }
 constexpr Term first_term = 1;
 constexpr std::size_t entry_bytes = std::size_t{256} << 10U;
 constexpr std::size_t largest_entry_bytes = std::size_t{128} << 20U;
+constexpr std::size_t largest_whole_backlog = std::size_t{16} << 20U;
+
+std::size_t size_of(const history::QueuedMessage& message) { return sizeof(Tag) + message.payload.size(); }
 
 class Sower {
  public:
@@ -74,6 +77,51 @@ void sow_messages(const ShardSpec& spec, Inheritance& heir, Sower& sower) {
   sower.seal();
 }
 
+/// Takes the messages that are on time out of a snapshot, in pieces of about an entry.
+std::vector<history::Queued> take_queues(history::Snapshot& snapshot) {
+  std::vector<history::Queued> pieces;
+  for (history::InputSnapshot& saved : snapshot.inputs) {
+    Tag closed_until = snapshot.floor;
+    for (const auto& range :
+         std::ranges::equal_range(snapshot.inputs, saved.input, {}, &history::InputSnapshot::input))
+      closed_until = std::max(closed_until, range.timed_out_until);
+    const auto on_time =
+        std::ranges::lower_bound(saved.queue, closed_until, std::less{}, &history::QueuedMessage::tag);
+    std::size_t bytes = entry_bytes;
+    for (history::QueuedMessage& message : std::ranges::subrange{on_time, saved.queue.end()}) {
+      if (bytes >= entry_bytes) {
+        pieces.push_back({snapshot.federate, saved.input});
+        bytes = 0;
+      }
+      bytes += size_of(message);
+      pieces.back().messages.push_back(std::move(message));
+    }
+    saved.queue.erase(on_time, saved.queue.end());
+  }
+  return pieces;
+}
+
+void sow_federate(const std::string& name, history::Snapshot& snapshot, Sower& sower) {
+  std::size_t backlog = 0;
+  for (const history::InputSnapshot& saved : snapshot.inputs) {
+    for (const history::QueuedMessage& message : saved.queue) backlog += size_of(message);
+  }
+  std::vector<history::Queued> pieces;
+  if (backlog > largest_whole_backlog) pieces = take_queues(snapshot);
+  sower.seal_if_full();
+  sower.batch.note(snapshot);
+  if (sower.batch.size() > largest_entry_bytes) {
+    throw Error(
+        "{} has over {} MiB of state and tardy messages, which is more than a change can carry. Let it work "
+        "them off first",
+        name, largest_entry_bytes >> 20U);
+  }
+  for (history::Queued& piece : pieces) {
+    sower.seal_if_full();
+    sower.batch.note(std::exchange(piece, {}));
+  }
+}
+
 }  // namespace
 
 Seed make_seed(const ShardSpec& spec, Inheritance inheritance, Tag stop, Index carried_pieces) {
@@ -95,16 +143,8 @@ Seed make_seed(const ShardSpec& spec, Inheritance inheritance, Tag stop, Index c
   // Other shards have had those messages already.
   tables.outbound.assign(spec.outbound.size(), {.clear = checkpoint - 1});
   sower.batch.note(tables);
-  for (const history::Snapshot& snapshot : inheritance.federates) {
-    sower.seal_if_full();
-    sower.batch.note(snapshot);
-    if (sower.batch.size() > largest_entry_bytes) {
-      throw Error(
-          "{} has over {} MiB of state and waiting messages, which is more than a change can carry. Let it "
-          "work them off first",
-          spec.federates[snapshot.federate].name, largest_entry_bytes >> 20U);
-    }
-  }
+  for (history::Snapshot& snapshot : inheritance.federates)
+    sow_federate(spec.federates[snapshot.federate].name, snapshot, sower);
   sower.batch.note(history::RoundDone{checkpoint});
   sower.seal(sower.open_index());
   return std::move(sower.seed);

@@ -137,7 +137,7 @@ void receive_the_rest(const Plan& plan, const ShardSpec& spec, Standstill& still
       history::Snapshot& reader = receiver.federates[federate];
       for (const history::QueuedMessage* message : lacking[inputs[input].channel]) {
         const Tag due = inputs[input].delay.apply(message->tag);
-        if (!spec.federates[federate].seat || !passes_by(reader, message->tag, due))
+        if (!reader.tenure || !passes_by(reader, message->tag, due))
           enqueue(queue_of(reader, input), due, message->payload);
       }
     }
