@@ -189,6 +189,15 @@ class RecordingTest(Rig):
         done = self.ask("replay", self.data, "--federate=counter", "--federate=other", "--json")
         self.assertEqual(json.loads(done.stdout)["not_compared"], sum(step["saw"] is None for step in steps))
 
+    def test_a_standby_does_not_fail_a_mark(self):
+        pinned = 'federate.counter = { type = "Counter", pin = "node0", copies = 1 }'
+        self.begin_with(pinned + BOX.replace('"guard", ', ""), nodes=2)
+        self.assertIn("1 of 1 nodes", self.ask("mark", "near miss").stdout)
+
+    def test_a_mark_in_the_future_is_refused(self):
+        self.begin(nodes=1)
+        self.assertIn("future", self.ask("mark", "--at=2199-01-01T00:00Z", code=1).stderr)
+
     def test_an_export_keeps_messages_that_are_empty(self):
         self.begin(BOX + 'federate.alarm.type = "Alarm"', nodes=1)
         self.run_on(10)

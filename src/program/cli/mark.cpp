@@ -13,22 +13,27 @@ struct MarkOptions {
 void mark(const MarkOptions& options) {
   constexpr std::size_t longest_note = 1000;
   if (options.note.size() > longest_note) throw Error("a note may have {} bytes", longest_note);
+  // The slack is for clocks that differ.
+  if (options.at > os::wall_time() + std::chrono::minutes{1})
+    throw Error("--at: {} is in the future. Check the date and the zone", wall_text(*options.at));
   const black_box::AddMark request{{options.at.value_or(os::wall_time()), options.note}};
   const std::vector<black_box::Source> nodes = black_boxes_of(options.connect);
   std::size_t marked = 0;
+  std::size_t recorders = nodes.size();
   WallSpan kept;
   for (const black_box::Source& node : nodes) {
     try {
-      kept = node.ask(request);
-      ++marked;
+      const std::optional<WallSpan> span = node.ask(request);
+      kept = span.value_or(kept);
+      span ? ++marked : --recorders;
     } catch (const std::runtime_error& error) {
       remark(fmt::format("{}: {}", node.name, error.what()));
     }
   }
   if (marked == 0) throw Error("no node has taken the mark");
   fmt::print("marked {} on {} of {} nodes, which keep what they have from {} to {}\n",
-             wall_text(request.mark.at), marked, nodes.size(), wall_text(kept.from), wall_text(kept.to));
-  if (marked < nodes.size()) throw CLI::RuntimeError(exit_unavailable);
+             wall_text(request.mark.at), marked, recorders, wall_text(kept.from), wall_text(kept.to));
+  if (marked < recorders) throw CLI::RuntimeError(exit_unavailable);
 }
 
 }  // namespace

@@ -63,7 +63,7 @@ BlackBox::BlackBox(const folder::FolderView& folder, const Holdings& holdings,
       desk_(black_box::Desk::Node{
           folder, [this] { return settings().spec; },
           [status = std::move(status)](ShardId shard) { return commit_as_leader(status(), shard); },
-          leaving_.get_token()}) {
+          leaving_.get_token(), [this] { return holdings_.held().empty(); }}) {
   boost::asio::post(answerer_, [] { become_background("history"); });
 }
 

@@ -31,6 +31,24 @@ storage::Entry entry_at(storage::LogReader& log, Index index) {
   return std::move(*entry);
 }
 
+Members joined(const Members& some, const Members& more) {
+  Members all;
+  std::ranges::set_union(some, more, std::back_inserter(all));
+  return all;
+}
+
+Members without(const Members& all, const Members& some) {
+  Members rest;
+  std::ranges::set_difference(all, some, std::back_inserter(rest));
+  return rest;
+}
+
+Members in_both(const Members& some, const Members& others) {
+  Members both;
+  std::ranges::set_intersection(some, others, std::back_inserter(both));
+  return both;
+}
+
 Members members_of(const ShardSpec& shard, const std::vector<bool>& is_chosen) {
   Members members;
   for (std::uint32_t federate = 0; federate < shard.federates.size(); ++federate) {
@@ -45,7 +63,15 @@ class Sieve::Pass {
 
   void operator()(const history::ClockReading& reading) { clock_ = reading.now; }
   void operator()(const history::Step& step) {
-    if (keeps(step.federate)) out().step(step.federate, step.tag, step.second_phase, step.consumed);
+    if (!keeps(step.federate)) return;
+    out().step(step.federate, step.tag, step.second_phase, step.consumed);
+    Members& stepped = block_.label.stepped;
+    const auto place = std::ranges::lower_bound(stepped, step.federate);
+    if (place == stepped.end() || *place != step.federate) stepped.insert(place, step.federate);
+  }
+  void operator()(const history::RoundDone& done) {
+    std::ranges::copy_if(done.stragglers, std::back_inserter(block_.label.stragglers),
+                         [this](const history::Straggler& each) { return keeps(each.federate); });
   }
   void operator()(const history::Emit& emit) {
     if (is_set(sieve_.keeps_channel_, emit.channel)) out().emit(emit.channel, emit.tag, emit.payload);
@@ -141,6 +167,8 @@ void BlockMaker::add(const storage::Entry& entry, std::deque<Block>& blocks) {
   block.label.last = entry.index;
   block.label.sealed = {std::min(block.label.sealed.from, sealed), std::max(block.label.sealed.to, sealed)};
   std::ranges::move(one.label.seats, std::back_inserter(block.label.seats));
+  std::ranges::move(one.label.stragglers, std::back_inserter(block.label.stragglers));
+  block.label.stepped = joined(block.label.stepped, one.label.stepped);
   block.batches.push_back(std::move(one.batches.front()));
   block.bytes += one.bytes;
   block.codes.merge(one.codes);

@@ -16,10 +16,14 @@ namespace tw::black_box {
 /// Positions in ShardSpec::federates, ascending.
 using Members = std::vector<std::uint32_t>;
 
+Members joined(const Members& some, const Members& more);
+Members without(const Members& all, const Members& some);
+Members in_both(const Members& some, const Members& others);
+
 /// `is_chosen` has a flag for each FederateId.
 Members members_of(const ShardSpec& shard, const std::vector<bool>& is_chosen);
 
-/// A replay that starts this long before a moment has every federate's snapshot by then.
+/// A replay that starts this long before a moment has the snapshots of all but stragglers by then.
 inline constexpr Duration two_rounds = std::chrono::seconds{25};
 
 inline constexpr std::size_t most_block_bytes = std::size_t{8} << 20U;
@@ -42,6 +46,11 @@ struct Label {
   bool starts_round = false;
   Members federates;
   std::vector<HeldSeat> seats;
+  Members stepped;
+  std::vector<history::Straggler> stragglers;  // Those that its round has no snapshot of.
+  std::optional<std::vector<CodeId>> codes;    // Those of the Block, once it is packed.
+
+  static constexpr std::size_t format_4_fields = 6;
 };
 
 /// A run of entries, usually from one round of snapshots to the next.

@@ -8,9 +8,12 @@
 namespace tw::black_box {
 namespace {
 
-/// Where a replay must start, to have every federate's state at that time.
-Index replay_start(storage::LogReader& log, Index last, Time time) {
-  const auto is_earlier = [&](Index index) { return header_of(*entry_at(log, index).payload).sealed < time; };
+/// Where a replay must start, to have the state of all but stragglers at that time, and the entry `needed`.
+Index replay_start(storage::LogReader& log, Index last, Time time, Index needed) {
+  const auto is_earlier = [&](Index index) {
+    const storage::Entry entry = entry_at(log, index);
+    return entry.thin || (index < needed && header_of(*entry.payload).sealed < time);
+  };
   const auto entries = std::views::iota(log.first(), last);
   const auto reached = std::ranges::partition_point(entries, is_earlier);
   const Index round = header_of(*entry_at(log, reached == entries.end() ? last : *reached).payload).round;
@@ -22,11 +25,27 @@ Index replay_start(storage::LogReader& log, Index last, Time time) {
   return start;
 }
 
+constexpr Index no_entry = std::numeric_limits<Index>::max();
+
+/// The oldest snapshot of the stragglers that have steps in the span.
+Index needed_by_stragglers(const Offers& offers, WallSpan span) {
+  Members stepped;
+  Index needed = no_entry;
+  for (const Offer& block : offers.blocks) {
+    if (block.sealed.overlaps(span)) stepped = joined(stepped, block.stepped);
+  }
+  for (const Offer& block : offers.blocks) {
+    for (const auto& [federate, snapshot] : block.stragglers) {
+      if (std::ranges::binary_search(stepped, federate)) needed = std::min(needed, snapshot);
+    }
+  }
+  return needed;
+}
+
 /// Returns false if the block has none of the wanted federates.
 bool add_offer(const FindBlocks& asked, const StoredBlock& block, std::string file, Offers& offers) {
   const Label& label = block.label;
-  Members choice;
-  std::ranges::set_intersection(label.federates, asked.federates, std::back_inserter(choice));
+  Members choice = in_both(label.federates, asked.federates);
   if (choice.empty()) return false;
   if (offers.choices.empty() || offers.choices.back() != choice) offers.choices.push_back(std::move(choice));
   Members held;
@@ -35,7 +54,8 @@ bool add_offer(const FindBlocks& asked, const StoredBlock& block, std::string fi
   }
   offers.blocks.push_back({label.first, label.last, label.sealed,
                            static_cast<std::uint32_t>(offers.choices.size() - 1), std::move(held),
-                           std::move(file), block.offset});
+                           std::move(file), block.offset, in_both(label.stepped, asked.federates),
+                           label.stragglers});
   return true;
 }
 
@@ -84,10 +104,8 @@ Contents Desk::reply(GetContents /*asked*/) const {
     if (fs::exists(generation / identity_file))
       contents.generations.push_back(folder::load<folder::Identity>(generation / identity_file, 0));
   }
-  for (const WallTime at : marks_in(box_)) {
-    const Bytes note = folder::read_file(mark_path(box_, at));
-    contents.marks.push_back({at, {note.begin(), note.end()}});
-  }
+  for (const WallTime at : marks_in(box_))
+    std::ranges::move(read_marks(box_, at), std::back_inserter(contents.marks));
   return contents;
 }
 
@@ -102,25 +120,43 @@ std::optional<Bytes> Desk::reply(const GetCode& asked) const {
 }
 
 Offers Desk::reply(const FindBlocks& asked) {
-  Offers offers;
-  offer_recorded(asked, offers);
-  if (const Node* node = running(asked.generation)) offer_logged(*node, asked, offers);
+  const auto offer_from = [&](Index needed) {
+    Offers offers;
+    offer_recorded(asked, needed, offers);
+    if (const Node* node = running(asked.generation)) offer_logged(*node, asked, needed, offers);
+    return offers;
+  };
+  Offers offers = offer_from(no_entry);
+  if (const Index needed = needed_by_stragglers(offers, asked.span); needed != no_entry)
+    offers = offer_from(needed);
+  // They would be most of the reply.
+  for (Offer& block : offers.blocks) block.stepped.clear();
   return offers;
 }
 
-void Desk::offer_recorded(const FindBlocks& asked, Offers& offers) const {
+void Desk::offer_recorded(const FindBlocks& asked, Index needed, Offers& offers) const {
   const std::vector<StepsFile> files =
       steps_in(shard_path(generation_path(box_, asked.generation), asked.shard));
   offers.has_recorded = !files.empty();
   auto file = std::ranges::find_if(
       files, [&](const StepsFile& each) { return each.from + two_rounds > asked.span.from; });
   if (file != files.begin()) --file;
+  if (needed != no_entry) {
+    // The round of that entry may begin in an earlier file.
+    const auto after = std::ranges::upper_bound(files, needed, {}, &StepsFile::first);
+    const WallTime round = after == files.begin() ? WallTime{} : std::prev(after)->from - two_rounds;
+    while (file != files.begin() && file->from > round) --file;
+  }
   std::ptrdiff_t last_round = 0;
   for (; file != files.end(); ++file) {
-    for (const StoredBlock& block : read_labels(file->path, block_seed(asked.generation, asked.shard))) {
+    const Labels labels = read_labels(file->path, block_seed(asked.generation, asked.shard));
+    if (labels.has_damage) offers.damaged.push_back(file->path);
+    for (const StoredBlock& block : labels.blocks) {
       if (!add_offer(asked, block, file->path.filename(), offers)) continue;
       if (block.label.sealed.from > asked.span.to) return;
-      if (!block.label.starts_round || block.label.sealed.from > asked.span.from) continue;
+      if (!block.label.starts_round || block.label.sealed.from > asked.span.from ||
+          block.label.first > needed)
+        continue;
       // This round's snapshots may come after the span has begun, but those of the last one do not.
       offers.blocks.erase(offers.blocks.begin(), offers.blocks.begin() + last_round);
       last_round = std::ssize(offers.blocks) - 1;
@@ -128,7 +164,7 @@ void Desk::offer_recorded(const FindBlocks& asked, Offers& offers) const {
   }
 }
 
-void Desk::offer_logged(const Node& node, const FindBlocks& asked, Offers& offers) {
+void Desk::offer_logged(const Node& node, const FindBlocks& asked, Index needed, Offers& offers) {
   const std::optional<storage::Position> committed = node.leads(asked.shard);
   if (!committed) return;
   storage::LogReader& log = log_of(node, asked.shard);
@@ -137,9 +173,10 @@ void Desk::offer_logged(const Node& node, const FindBlocks& asked, Offers& offer
   if (log.last_term() != committed->term || last < log.first()) return;
 
   const WallTime origin{asked.generation.origin_ns};
-  Index next = replay_start(log, last, asked.span.from - origin);
+  Index next = replay_start(log, last, asked.span.from - origin, needed);
   for (const Offer& recorded : offers.blocks) {
-    if (recorded.first > next || recorded.last < next) continue;
+    if (recorded.first > next || recorded.last < next || offers.choices[recorded.choice] != asked.federates)
+      continue;
     if (recorded.sealed.to > asked.span.to) return;
     next = recorded.last + 1;
   }
@@ -167,7 +204,7 @@ std::vector<Bytes> Desk::reply(const GetBlock& asked) {
     if (asked.block.first < log.first()) return {};
     for (Index index = asked.block.first; index <= asked.block.last; ++index) {
       const storage::Entry entry = entry_at(log, index);
-      if (entry.thin) throw Error("entry {} has been thinned", index);
+      if (entry.thin) return {};
       add(*entry.payload);
     }
     return batches;
@@ -179,13 +216,13 @@ std::vector<Bytes> Desk::reply(const GetBlock& asked) {
   return batches;
 }
 
-WallSpan Desk::reply(const AddMark& asked) const {
+std::optional<WallSpan> Desk::reply(const AddMark& asked) const {
   const BlackBoxSpec spec = node_ ? node_->spec() : BlackBoxSpec{};
-  if (spec.federates.empty()) throw Error("the federation has no [black_box]");
-  const auto& [at, note] = asked.mark;
-  make_box(box_);
-  folder::write_file(mark_path(box_, at), Bytes{note.begin(), note.end()});
-  return WallSpan{at, at}.widened(spec.around);
+  const bool records = !spec.federates.empty();
+  // A node learns of the settings from its copies.
+  if (!records && !(node_ && node_->is_standby())) throw Error("the federation has no [black_box]");
+  if (records || fs::exists(box_)) add_mark(box_, asked.mark);
+  return records ? std::optional{WallSpan{asked.mark.at, asked.mark.at}.widened(spec.around)} : std::nullopt;
 }
 
 }  // namespace tw::black_box

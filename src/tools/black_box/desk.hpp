@@ -16,6 +16,8 @@ class Desk {
     /// If the node leads that shard: its term, and its last committed entry.
     std::function<std::optional<storage::Position>(ShardId)> leads;
     std::stop_token leaving;
+    /// Whether it has no copy of any shard.
+    std::function<bool()> is_standby;
   };
 
   explicit Desk(fs::path box) : box_(std::move(box)) {}
@@ -30,15 +32,16 @@ class Desk {
   [[nodiscard]] std::optional<Bytes> reply(const GetCode& asked) const;
   Offers reply(const FindBlocks& asked);
   std::vector<Bytes> reply(const GetBlock& asked);
-  [[nodiscard]] WallSpan reply(const AddMark& asked) const;
+  [[nodiscard]] std::optional<WallSpan> reply(const AddMark& asked) const;
 
   /// Null unless a node runs that generation here.
   [[nodiscard]] const Node* running(const folder::Identity& generation) const;
   [[nodiscard]] fs::path home_of_plan(const folder::Identity& generation) const;
   const ShardSpec& spec_of(const folder::Identity& generation, ShardId shard);
   storage::LogReader& log_of(const Node& node, ShardId shard);
-  void offer_recorded(const FindBlocks& asked, Offers& offers) const;
-  void offer_logged(const Node& node, const FindBlocks& asked, Offers& offers);
+  /// These begin no later than the round that has the entry `needed`.
+  void offer_recorded(const FindBlocks& asked, Index needed, Offers& offers) const;
+  void offer_logged(const Node& node, const FindBlocks& asked, Index needed, Offers& offers);
 
   fs::path box_;
   std::optional<Node> node_;

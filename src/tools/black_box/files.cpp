@@ -10,6 +10,8 @@ namespace tw::black_box {
 namespace {
 
 constexpr const char* marks_directory = "marks";
+constexpr std::string_view shard_prefix = "shard-";
+constexpr std::uint8_t between_notes = 0;
 constexpr std::size_t name_digits = 20;
 
 std::optional<std::int64_t> number_in(std::string_view name) {
@@ -36,6 +38,25 @@ Bytes envelope_at(storage::File& file, std::uint64_t offset) {
   Bytes bytes(envelope_size(file, offset));
   file.read(offset, bytes);
   return bytes;
+}
+
+/// Where the first whole label in [from, end) begins.
+std::optional<std::uint64_t> find_label(storage::File& file, std::uint64_t from, std::uint64_t end,
+                                        std::uint64_t seed) {
+  Bytes rest(end - from);
+  rest.resize(file.read(from, rest));
+  for (std::size_t place = 0; place < rest.size(); ++place) {
+    const ByteView here = ByteView{rest}.subspan(place);
+    const std::optional<std::uint64_t> size = storage::sealed_size(here);
+    if (!size || *size > here.size()) continue;
+    try {
+      folder::unpack<Label>(here.first(*size), seed, "a label");
+      return from + place;
+    } catch (const std::runtime_error&) {
+      continue;  // It is damaged too, or holds batches.
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -76,7 +97,14 @@ fs::path shard_path(const fs::path& generation, ShardId shard) {
   return generation / folder::log_directory(shard);
 }
 
-std::vector<fs::path> shards_in(const fs::path& generation) { return paths_in(generation, "shard-"); }
+ShardId shard_at(const fs::path& path) {
+  const std::string number = path.filename().string().substr(shard_prefix.size());
+  ShardId shard = none;
+  std::from_chars(number.data(), number.data() + number.size(), shard);
+  return shard;
+}
+
+std::vector<fs::path> shards_in(const fs::path& generation) { return paths_in(generation, shard_prefix); }
 
 fs::path steps_path(const fs::path& shard, Index first, WallTime from) {
   return shard /
@@ -100,23 +128,31 @@ std::uint64_t block_seed(const folder::Identity& identity, ShardId shard) {
 }
 
 Bytes pack_block(const Block& block, std::uint64_t seed) {
-  Bytes packed = folder::pack_bytes(to_bytes(block.label), seed);
+  Label label = block.label;
+  label.codes.emplace(block.codes.begin(), block.codes.end());
+  Bytes packed = folder::pack_bytes(to_bytes(label), seed);
   append(packed, folder::pack_bytes(to_bytes(block.batches), seed, folder::Effort::low));
   return packed;
 }
 
-std::vector<StoredBlock> read_labels(const fs::path& file, std::uint64_t seed) {
-  std::vector<StoredBlock> blocks;
+Labels read_labels(const fs::path& file, std::uint64_t seed, std::size_t most) {
+  Labels found;
   const std::unique_ptr<storage::File> opened = open_to_read(file);
-  for (std::uint64_t offset = 0; opened;) {
+  const std::uint64_t end = opened ? opened->size() : 0;
+  for (std::uint64_t offset = 0; offset < end && found.blocks.size() < most;) {
     const Bytes label = envelope_at(*opened, offset);
-    offset += label.size();
-    const std::uint64_t size = envelope_size(*opened, offset);
-    if (size == 0 || !storage::unseal_body(label, seed, file)) break;
-    blocks.push_back({folder::unpack<Label>(label, seed, file), offset});
-    offset += size;
+    const std::uint64_t size = envelope_size(*opened, offset + label.size());
+    if (size > 0 && storage::unseal_body(label, seed, file)) {
+      found.blocks.push_back({folder::unpack<Label>(label, seed, file), offset + label.size()});
+      offset += label.size() + size;
+      continue;
+    }
+    // A block that is being written, or was at a crash, is short and the last.
+    const std::optional<std::uint64_t> next = find_label(*opened, offset + 1, end, seed);
+    found.has_damage |= next || (size > 0 && !label.empty());
+    offset = next.value_or(end);
   }
-  return blocks;
+  return found;
 }
 
 std::vector<Bytes> read_batches(const fs::path& file, std::uint64_t offset, std::uint64_t seed) {
@@ -135,6 +171,26 @@ void make_box(const fs::path& box) { storage::make_directory(box / marks_directo
 
 fs::path mark_path(const fs::path& box, WallTime at) {
   return box / marks_directory / fmt::format("{:0{}}", at.count(), name_digits);
+}
+
+void add_mark(const fs::path& box, const Mark& mark) {
+  make_box(box);
+  Bytes notes;
+  bool is_new = !mark.note.empty();
+  if (fs::exists(mark_path(box, mark.at))) {
+    notes = folder::read_file(mark_path(box, mark.at));
+    is_new = is_new && std::ranges::count(read_marks(box, mark.at), mark) == 0;
+  }
+  if (is_new && !notes.empty()) notes.push_back(between_notes);
+  if (is_new) notes.insert(notes.end(), mark.note.begin(), mark.note.end());
+  folder::write_file(mark_path(box, mark.at), notes);
+}
+
+std::vector<Mark> read_marks(const fs::path& box, WallTime at) {
+  std::vector<Mark> marks{Mark{at}};
+  for (const std::uint8_t byte : folder::read_file(mark_path(box, at)))
+    byte == between_notes ? marks.push_back({at}) : marks.back().note.push_back(static_cast<char>(byte));
+  return marks;
 }
 
 std::vector<WallTime> marks_in(const fs::path& box) {

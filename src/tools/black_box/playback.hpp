@@ -32,8 +32,7 @@ class Playback {
   };
 
   /// `sources` outlive it.
-  Playback(const std::vector<const Source*>& sources, Wanted wanted,
-           std::function<void(const std::string&)> warn);
+  Playback(std::vector<const Source*> sources, Wanted wanted, std::function<void(const std::string&)> warn);
 
   /// Those that it plays.
   [[nodiscard]] const Members& federates() const { return federates_; }
@@ -51,21 +50,31 @@ class Playback {
     const Members* federates = nullptr;
   };
 
-  void take(const Source& source, Offers offers);
+  /// Takes its offers. Returns whether they reach the present.
+  bool ask(const Source& source, const FindBlocks& blocks);
+  /// For a block that was offered, and could not be fetched.
+  void make_up_for(const Candidate& lost, bool source_answers);
+  /// It is left where a block with more federates begins.
+  [[nodiscard]] Index last_to_play(const Candidate& block) const;
   std::optional<Candidate> next_candidate();
   [[nodiscard]] bool is_needed(const Offer& offer) const;
   void begin(const Candidate& block, const Listener& listener);
   void tell_of(const Lack& lack, const Listener& listener) const;
 
+  std::vector<const Source*> sources_;
   Wanted wanted_;
   std::function<void(const std::string&)> warn_;
   Members federates_;
+  Members expected_;  // A block without one of these is a lack.
   std::set<Members> choices_;
   std::multimap<Index, Candidate> candidates_;  // By their first entries.
   std::map<WallTime, WallTime> seated_;         // When the vehicle held a seat: by each end, its start.
   bool has_recorded_ = false;
   bool reaches_present_ = false;
   Index next_ = 1;
+  Index last_ = 0;  // Of what was offered at first, so that it does not follow a log for ever.
+  Index asked_again_at_ = 0;
+  WallTime lost_until_{};
   WallTime reached_;
   std::deque<Bytes> batches_;  // From `next_` on.
   Lack unrecorded_;

@@ -13,7 +13,7 @@ constexpr Duration loss_shown_for = std::chrono::minutes{1};
 
 std::optional<Label> last_recorded(const fs::path& shard, std::uint64_t seed) {
   for (std::vector<StepsFile> files = steps_in(shard); !files.empty(); files.pop_back()) {
-    const std::vector<StoredBlock> blocks = read_labels(files.back().path, seed);
+    const std::vector<StoredBlock> blocks = read_labels(files.back().path, seed).blocks;
     if (!blocks.empty()) return blocks.back().label;
   }
   return std::nullopt;
@@ -58,7 +58,7 @@ bool Recorder::poll(const std::vector<const ShardSpec*>& held, Duration now) {
     for (const ShardSpec* shard : held) {
       if (chosen_in(shard->id).empty()) continue;
       Follower& follower = follower_of(shard->id);
-      if (is_certain_) write_committed(shard->id, follower, false);
+      if (is_certain_) write_committed(shard->id, follower, false, now);
       more |= follow(*shard, follower, now);
     }
     if (!store_ || now < expire_at_) return;
@@ -77,7 +77,7 @@ void Recorder::finish(const std::vector<const ShardSpec*>& held, Duration now) {
     is_certain_ = is_certain_ || !fs::exists(box_of(node_, spec_));
     if (!is_certain_) return;
     while (poll(held, now)) continue;
-    for (auto& [shard, follower] : followers_) write_committed(shard, follower, true);
+    for (auto& [shard, follower] : followers_) write_committed(shard, follower, true, now);
   });
   followers_.clear();
 }
@@ -96,8 +96,8 @@ void Recorder::finish_generation(const std::vector<storage::Position>& ends, Dur
       chosen_[shard.id] = last->federates;
       Follower& follower = follower_of(shard.id);
       follower.committed = end.index;
-      while (follow(shard, follower, now)) write_committed(shard.id, follower, false);
-      write_committed(shard.id, follower, true);
+      while (follow(shard, follower, now)) write_committed(shard.id, follower, false, now);
+      write_committed(shard.id, follower, true, now);
     }
   });
   followers_.clear();
@@ -175,13 +175,17 @@ void Recorder::drop_uncommitted(Follower& follower) const {
   last.label.sealed.to = WallTime{node_.identity().origin_ns} + header_of(last.batches.back()).sealed;
 }
 
-void Recorder::write_committed(ShardId shard, Follower& follower, bool ends) {
+void Recorder::write_committed(ShardId shard, Follower& follower, bool ends, Duration now) {
   if (ends) drop_uncommitted(follower);
   std::deque<Block>& blocks = follower.unwritten;
   for (; blocks.size() > (ends ? 0 : 1) && blocks.front().label.last <= follower.committed;
        blocks.pop_front()) {
     if (!store_) store_.emplace(node_, spec_);
-    store_->add(shard, blocks.front());
+    if (!store_->add(shard, blocks.front()))
+      fail(fmt::format(
+               "lacks steps of shard {}: its size is too small for the plan, the code and one round of steps",
+               shard),
+           now + loss_shown_for);
   }
 }
 

@@ -47,7 +47,7 @@ class Recorder {
   bool read_some(ShardId shard, Follower& follower, Duration now);
   void drop_uncommitted(Follower& follower) const;
   /// The last block may still grow, unless `follower` is to read no further.
-  void write_committed(ShardId shard, Follower& follower, bool ends);
+  void write_committed(ShardId shard, Follower& follower, bool ends, Duration now);
   bool attempt(Duration now, const std::function<void()>& work);
   void fail(std::string failure, Duration until);
 

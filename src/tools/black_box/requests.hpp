@@ -39,6 +39,8 @@ struct Offer {
   Members held;              // By the vehicle.
   std::string file;          // Empty: it is still in the node's log.
   std::uint64_t offset = 0;
+  Members stepped;
+  std::vector<history::Straggler> stragglers;
 };
 
 struct Offers {
@@ -47,6 +49,7 @@ struct Offers {
   std::vector<Members> choices;  // Which of the wanted federates a block has.
   bool has_recorded = false;     // Anything of this shard.
   bool reaches_present = false;
+  std::vector<std::string> damaged;  // Files.
 };
 
 struct FindBlocks {
@@ -67,9 +70,9 @@ struct GetBlock {
   Members federates;
 };
 
-/// The reply is the span that will be kept.
+/// The reply is the span that will be kept, or none from a standby that knows of no black box.
 struct AddMark {
-  using Reply = WallSpan;
+  using Reply = std::optional<WallSpan>;
   Mark mark;
 };
 
