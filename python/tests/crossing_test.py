@@ -9,6 +9,7 @@ import subprocess
 import threading
 import time
 import unittest
+from pathlib import Path
 
 import tagwarden as tw
 from local_cluster import BUILD, PATIENCE, cluster_of, first, tagwarden, wait_for
@@ -204,6 +205,22 @@ class PublishersTest(Crossing):
     def test_a_session_that_was_taken_over_stays_so(self):
         gateway = self.lose_touch()
         self.stand_in()
+        self.change()
+        self.expect_refusal(gateway)
+
+    def test_its_successors_saves_give_it_no_receipts(self):
+        gateway = self.lose_touch()
+        os.kill(node := self.cluster.nodes()["node0"], signal.SIGSTOP)
+        wait_for("the pause", lambda: all("(stopped)" in each.read_text()
+                                          for each in Path(f"/proc/{node}/task").glob("*/status")))
+        gateway.stdin.write(line(value=2))
+        gateway.send_signal(signal.SIGCONT)
+        time.sleep(0.5)
+        gateway.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, gateway.pid, os.WSTOPPED)
+        self.cluster.crash()
+        with self.cluster.start() as client, client.publisher("gate", replays=False) as publisher:
+            publisher.port("gate").publish(7)
         self.change()
         self.expect_refusal(gateway)
 

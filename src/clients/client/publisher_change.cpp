@@ -64,8 +64,7 @@ void SessionPublisher::settle_by(const protocol::GenerationEnd& change) {
     std::unique_lock lock(mutex_);
     const auto told = std::ranges::find(change.sessions, shard, &protocol::GenerationEnd::Session::shard);
     // Its successor's count would pass for its own.
-    if (lane.outbox.ever_opened() && told != change.sessions.end() && told->holder != 0 &&
-        told->holder != holder_)
+    if (lane.outbox.ever_opened() && told != change.sessions.end() && told->holder != holder_)
       throw ClientError(fmt::format("another client has opened session \"{}\"", session_));
     // A shard forgets a nameless session that is idle.
     if (lane.outbox.ever_opened() && (home_shard_ || lane.outbox.oldest()))

@@ -280,19 +280,22 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
 }  // namespace
 
 protocol::GenerationEnd end_of(const std::vector<Export>& exports) {
+  // A copy that could not be read lists no session.
+  const auto rank = [](const SavedShard& copy) {
+    return std::tuple{copy.term, copy.last, copy.trouble.empty()};
+  };
   std::map<ShardId, const SavedShard*> furthest;
   for (const Export& each : exports) {
     for (const SavedShard& copy : each.shards) {
       const SavedShard*& kept = furthest[copy.id];
-      if (kept == nullptr || std::pair{kept->term, kept->last} < std::pair{copy.term, copy.last})
-        kept = &copy;
+      if (kept == nullptr || rank(*kept) < rank(copy)) kept = &copy;
     }
   }
   protocol::GenerationEnd end;
   for (const auto& [shard, copy] : furthest) {
     end.logs.push_back({copy->term, copy->last});
     for (const history::Session& session : copy->tables.sessions)
-      end.sessions.push_back({session.name, shard, session.saved});
+      end.sessions.push_back({session.name, shard, session.saved, session.holder});
   }
   std::ranges::sort(end.sessions, {}, &protocol::GenerationEnd::Session::name);
   return end;
