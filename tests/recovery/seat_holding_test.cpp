@@ -109,7 +109,7 @@ TEST(SeatHolding, ACeilingThatIsFarAheadMovesNoClock) {
   zone.run_for(3s);
   const auto status = std::get<protocol::ShardStatus>(zone.ask(zone.shard(), protocol::GetStatus{}).value());
   EXPECT_LE(status.now, zone.now());
-  EXPECT_TRUE(zone.caller().ask_for_seat("AGV-1").is_full);
+  EXPECT_GE(zone.caller().take_seat("AGV-1").since.time, 5min);
 }
 
 }  // namespace

@@ -7,9 +7,6 @@
 namespace tw::order {
 namespace {
 
-/// A seat that has promised silence for longer than this is of no use to a holder yet.
-constexpr Duration longest_wait_for_seat = std::chrono::seconds{1};
-
 /// Past the holder's earlier tenures, whose last messages may have been tagged ahead of the clock.
 Tag first_tag_for(const State& state, std::span<const SeatMembers> pool, std::string_view holder) {
   Tag first;
@@ -84,8 +81,7 @@ const SeatMembers* Seating::take(std::span<const SeatMembers> pool, const std::s
   for (const SeatMembers& seat : pool) {
     if (is_free(state_, seat) && (best == nullptr || rank(seat) < rank(*best))) best = &seat;
   }
-  const Time latest = std::max(recorder_.now(), Time{}) + longest_wait_for_seat;
-  if (best == nullptr || first_free_tag(*best).time > latest) return nullptr;
+  if (best == nullptr) return nullptr;
   const Tag first = std::max(first_free_tag(*best), first_tag_for(state_, pool, holder));
   sign_on(*best,
           {.first = first,

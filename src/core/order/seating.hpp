@@ -26,7 +26,7 @@ class Seating {
           IngressPorts& ports, StateLog& states);
 
   /// The holder's seat, which it is given if it has none. From now on only that session may publish to it.
-  /// Null if no seat can begin soon. The seat remembers who has held it within `replay_window`.
+  /// Null if the pool is full. The seat remembers who has held it within `replay_window`.
   const SeatMembers* take(std::span<const SeatMembers> pool, const std::string& holder, const Taker& taker,
                           Duration replay_window);
   /// Starts those spares at one tag, but for any that have begun.
