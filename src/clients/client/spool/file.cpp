@@ -31,7 +31,9 @@ void require_same_meaning(const std::string& file, const Facts& before, const Fa
     for (const std::span<const Fact> end : by_port(now)) {
       if (std::ranges::equal(end, about(before, end.front().port))) continue;
       const std::vector<Disagreement> all = disagreements(old, end);
-      if (all.empty()) continue;
+      // A number may get another name. A vehicle takes moves before it can hear of that.
+      const auto is_rename = [](const Disagreement& each) { return Subject{each.subject}.topic == "value"; };
+      if (std::ranges::all_of(all, is_rename)) continue;
       throw ClientError(
           fmt::format("in {}, message{} is {}, but now it is {}. Flush it with the units and enumerators "
                       "that it has, and "

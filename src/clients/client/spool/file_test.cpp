@@ -149,8 +149,8 @@ TEST(SpoolFile, RefusesOtherUnitsOrEnumeratorsForTheMovesThatItHas) {
   const Facts seconds{{"message", ".number unit", "1/1 s"}};
   const Facts milliseconds{{"message", ".number unit", "1/1000 s"}};
   const Facts lift{{"message", ".number value 1", "lift"}};
-  const Facts drop{{"message", ".number value 1", "drop"}};
-  for (const auto& [before, after] : {std::pair{seconds, milliseconds}, {lift, drop}}) {
+  const Facts renumbered{{"message", ".number value 1", "drop"}, {"message", ".number value 3", "lift"}};
+  for (const auto& [before, after] : {std::pair{seconds, milliseconds}, {lift, renumbered}}) {
     for (const bool is_of_port : {false, true}) {
       Vehicle vehicle;
       Facts& facts = is_of_port ? vehicle.terminal->known_as.facts : vehicle.facts;
@@ -161,6 +161,21 @@ TEST(SpoolFile, RefusesOtherUnitsOrEnumeratorsForTheMovesThatItHas) {
       facts = after;
       EXPECT_THAT([&] { vehicle.reboot(); }, ThrowsMessage<ClientError>(HasSubstr(before[0].sense)));
     }
+  }
+}
+
+TEST(SpoolFile, SendsItsMovesThoughAnEnumeratorIsRenamed) {
+  for (const bool is_typed : {false, true}) {
+    Vehicle vehicle;
+    const auto name_it = [&](const std::string& name) {
+      vehicle.terminal->known_as.facts = {{"message", ".number value 2", name}};
+      if (is_typed) vehicle.facts = vehicle.terminal->known_as.facts;
+    };
+    name_it("drop");
+    vehicle.persist(true, [&] { vehicle.move_through(1), vehicle.drain(), vehicle.move_through(3); });
+    name_it("set_down");
+    vehicle.reboot();
+    EXPECT_EQ(account_for_all(vehicle, 3), 0);
   }
 }
 
@@ -219,6 +234,27 @@ TEST(SpoolOfFormat1, IsLeftAsItWasIfItCannotBeWrittenAnew) {
   vehicle.power.free_bytes = 20'000;
   EXPECT_THAT([&] { vehicle.start(); }, ThrowsMessage<ClientError>(HasSubstr("room for a copy")));
   EXPECT_EQ(content_of(vehicle.folder / "spool"), before);
+}
+
+TEST(SpoolOfFormat1, LosesNoMoveToADamagedCounter) {
+  Vehicle vehicle;
+  take_over(vehicle, "at-work.spool", {4, 2});
+  const Ledger ledger = vehicle.terminal->ledger;
+  const std::string sound = content_of(vehicle.folder / "spool");
+  const std::int64_t end = 4096 * Database{vehicle.folder / "spool"}.number(
+                                      "SELECT rootpage FROM sqlite_schema WHERE name = 'sqlite_sequence'");
+  // The page's kind, its count of rows, and the counter.
+  for (const std::int64_t at : {end - 4096, end - 4092, end - 1}) {
+    for (unsigned bit = 0; bit < 8; ++bit) {
+      SCOPED_TRACE(testing::Message() << "byte " << at << ", bit " << bit);
+      std::string damaged = sound;
+      damaged[at] = static_cast<char>(damaged[at] ^ (1U << bit));
+      put_aboard(vehicle, damaged);
+      vehicle.terminal->ledger = ledger;
+      vehicle.persist(true, [&] { vehicle.drain(); });
+      EXPECT_THAT(vehicle.terminal->ledger.told, ElementsAre("on", "8", "9", "parked"));
+    }
+  }
 }
 
 TEST(SpoolOfFormat1, NeedsNoneOfItsIndexes) {

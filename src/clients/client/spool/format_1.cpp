@@ -33,7 +33,7 @@ class Migration {
               .schema = was.schema,
               .origin = was.origin,
               .federations = was.federations};
-    head_.taken.messages = old_.number("SELECT seq FROM sqlite_sequence");
+    head_.taken.messages = count_taken();
     head_.wanted = was.wanted;
     carry_messages();
     carry_sessions();
@@ -57,6 +57,22 @@ class Migration {
     } catch (const Database::Malformed&) {
       if (is_sound_) throw;
     }
+  }
+
+  std::int64_t highest(std::string_view sql) {
+    std::int64_t found = 0;
+    read(sql, {}, [&](Database::Row row) { found = std::max(found, row.number(0)); });
+    return found;
+  }
+
+  /// Nothing checks the counter, so it is raised to what the rest of the file shows.
+  std::int64_t count_taken() {
+    std::array lasts{highest("SELECT number FROM messages NOT INDEXED"),
+                     highest("SELECT number FROM messages INDEXED BY by_saving ORDER BY saved_at"),
+                     highest("SELECT number FROM messages INDEXED BY by_place ORDER BY session, place")};
+    std::ranges::sort(lasts);  // Any one of them may be damaged.
+    const std::int64_t shown = lasts[1] > 0 ? lasts[1] : highest("SELECT sum(bound) FROM sessions");
+    return std::max(shown, highest("SELECT seq FROM sqlite_sequence"));
   }
 
   void carry_messages() {
