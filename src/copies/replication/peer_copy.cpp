@@ -36,6 +36,7 @@ void PeerCopy::begin_recovery() {
 void PeerCopy::finish_recovery() {
   invariant(is<Recovery>() && as<Recovery>().is_done(), "a copy votes only once it has recovered");
   for (const CopyId peer : local_.peers()) missed_claim_[peer] = as<Recovery>().leaves_out(peer);
+  doubt_.reset();
   role_.emplace<Voter>();
   if (disk_ != DiskState::vouched) disk_ = DiskState::used;  // Two empty disks may still need the vouch.
   local_.join();
@@ -201,14 +202,26 @@ void PeerCopy::on(CopyId from, const Superseded& superseded) {
   if (is<Recovery>() || superseded.by < local_.start()) return;
   if (superseded.is_vacated || (is<AwaitingWitness>() && superseded.has_no_log)) return rejoin();
   if (superseded.by == local_.start()) return;
-  if (missed_claim_[from]) {
-    // That claim may have reached no other disk. If a rival made it, the third copy has it too, and says so.
-    rejoin();
-    return local_.save_in_roster(local_.settings().self, superseded.by);
-  }
+  if (!missed_claim_[from] || superseded.started > local_.settings().started)
+    return give_way(superseded.started);
+  // That claim may be a dead process's, which reached no other disk. The reports will tell.
+  doubt_ = {local_.start(), third_beside(local_.settings().self, from)};
+  rejoin();
+  local_.save_in_roster(local_.settings().self, superseded.by);
+}
+
+// A rival that joined has told the third copy of its claim, though it may have given that one up since.
+bool PeerCopy::shows_a_rival(CopyId from, const Report& report) const {
+  if (!doubt_ || as<Recovery>().has_claimed() || !report.is_accepted()) return false;
+  if (from == doubt_->third) return report.roster[local_.settings().self] > doubt_->own_start;
+  const Place& third = report.places[doubt_->third];
+  return third.stage != Place::Stage::open && third > local_.places()[doubt_->third];
+}
+
+void PeerCopy::give_way(std::optional<Time> rival_started) {
   halt({.reason = "another process has taken this copy's place",
         .superseded = true,
-        .by_earlier = superseded.started && *superseded.started < local_.settings().started});
+        .by_earlier = rival_started && *rival_started < local_.settings().started});
 }
 
 void PeerCopy::on(CopyId from, const Append& append, ByteView body) {
@@ -336,6 +349,7 @@ void PeerCopy::on(CopyId from, const Report& report) {
   adopt(report.term);
   hear_of(report.places);
   if (!as<Recovery>().accepts(from, report)) return;
+  if (shows_a_rival(from, report)) return give_way(report.started[local_.settings().self]);
   if (report.is_accepted()) pulls_.saw(from, report.end);
   as<Recovery>().on_report(from, report);
   if (!trusts_rosters() || !as<Recovery>().counts(from)) return;

@@ -116,6 +116,8 @@ class PeerCopy final : public Consensus {
   void join_as_before();
   void begin_step(Duration now);
   void adopt(Term term, CopyId vote = none);
+  [[nodiscard]] bool shows_a_rival(CopyId from, const Report& report) const;
+  void give_way(std::optional<Time> rival_started);
   void poll_as_follower();
   void poll_as_leader();
   [[nodiscard]] bool takes_entries() const;
@@ -136,6 +138,12 @@ class PeerCopy final : public Consensus {
   std::array<Acquaintance, max_copies> acquaintances_;
   StartTimes started_;
   std::array<bool, max_copies> missed_claim_{};  // That peer's place was vacant, and it has not joined since.
+  /// Such a peer has a claim above this process's own, and the third copy is to say whether a rival made it.
+  struct Doubt {
+    StartNumber own_start;
+    CopyId third;
+  };
+  std::optional<Doubt> doubt_;
   bool ready_ = false;
   bool cold_ = false;
   bool successor_ = false;

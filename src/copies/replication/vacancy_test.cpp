@@ -239,6 +239,54 @@ TEST_F(Vacancies, AClaimThatOnlyTheDiskOfTheVacantPlaceHasHaltsNoCopy) {
   EXPECT_TRUE(becomes_healthy()) << detail(1);
 }
 
+struct ReplacedInAVacancy : Vacancies {
+  void SetUp() override {
+    lose_copy_2();
+    group.restart(1);
+    ASSERT_TRUE(commits());
+    group.swap_process(1, frozen);
+    group.start(2, Origin::restarted);
+    group.member(1).holder = frozen.member.holder;
+    group.start(1, Origin::empty);
+    ASSERT_TRUE(becomes_healthy());
+  }
+  void restart_copy_2() {
+    group.restart(2);
+    ASSERT_TRUE(group.run_until([&] { return role(2) == Role::follower; }));
+  }
+  void expect_the_old_host_to_end_without_a_claim() {
+    const StartNumber replacement = log(2).ballot().roster[1];
+    group.isolate(1);
+    group.run(2ms);  // What is under way is for the replacement.
+    group.heal();
+    group.cut(0, 1);
+    group.swap_process(1, frozen);
+    group.run(1s);
+    group.heal();
+    EXPECT_TRUE(group.run_until([&] { return group[1].status().superseded; }));
+    EXPECT_FALSE(group[1].status().by_earlier);
+    EXPECT_EQ(log(2).ballot().roster[1], replacement);
+  }
+};
+
+TEST_F(ReplacedInAVacancy, TheOldHostEnds) { expect_the_old_host_to_end_without_a_claim(); }
+
+TEST_F(ReplacedInAVacancy, EvenIfThePeerHasForgottenWhichStartedLast) {
+  restart_copy_2();
+  expect_the_old_host_to_end_without_a_claim();
+}
+
+TEST_F(ReplacedInAVacancy, AndTheThirdCopyIsGone) {
+  restart_copy_2();
+  // As a leader or candidate, copy 2 would show the old host that it has joined.
+  group.filter = [](CopyId from, CopyId, const Message& message) {
+    return from != 2 || !std::holds_alternative<VoteRequest>(message);
+  };
+  kill(0);
+  ASSERT_TRUE(is_vacated());
+  expect_the_old_host_to_end_without_a_claim();
+}
+
 TEST_F(Vacancies, NoPlaceIsVacantUntilTheFollowerHasClosedIt) {
   found();
   group.filter = [](CopyId, CopyId, const Message& message) {
