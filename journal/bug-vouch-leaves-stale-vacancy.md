@@ -24,3 +24,5 @@ Without its exemption, the random test's usual 3,300 seeds did not find the loss
 **Elsewhere.** A paused n0, or one that crashed and was vouched for, holds a vacancy that is now true. The other limits of the random test (`begin_loss`) and of the models allow one old or empty disk at a time, which is the promise. They count a sound log that is about to be set aside as that one disk.
 
 **Cost.** Nothing that was automatic is lost, and no format changes. A copy that returns to a vacant place after another node has died now waits until that node is started or replaced with `init --replace`, which takes longer than a vouch. So does a copy whose peer died in the few syncs that a claim takes. The status of a shard has one more field.
+
+**The way out was shut for a node that was being retired.** A model that tested this fix from outside lost such a node beside a vacancy (`fix6-retiring-node-cannot-be-replaced`). Only a replacement now ends that wait, and `init --replace` refused every retired name. It now takes one, also if the cluster file no longer has it. That is harmless, since a retired node ends once it has no copies. Only a node that would join as a new one is still refused. `EditedNodes.ARetiredNodeCanBeReplacedSinceAShardMayStillWaitForIt` shows it.

@@ -234,6 +234,22 @@ TEST_F(EditedNodes, AnAddedNodeThatHasLostItsDiskIsReplacedOnlyOnRequest) {
   EXPECT_EQ(copies_on(3), copies);
 }
 
+TEST_F(EditedNodes, ARetiredNodeCanBeReplacedSinceAShardMayStillWaitForIt) {
+  begin(4);
+  edit({}, {1});
+  apply();
+  ASSERT_EQ(nodes_[1]->exit_code(), 0);
+  const std::string said = nodes_[1]->err();
+  fs::remove_all(folder_ / "tagwarden-data/node1");
+  Program& init =
+      command({"init", "--name=node1", "--replace", said.substr(said.find("ticket is ") + 10, 80)});
+  ASSERT_EQ(init.exit_code(), 0) << init.err();
+  start_host(1);
+  EXPECT_EQ(nodes_[1]->exit_code(), 0);
+  EXPECT_THAT(nodes_[1]->err(), HasSubstr("is retired"));
+  await_health();
+}
+
 TEST_F(EditedNodes, AnApplyWithAStopPlansForTheNodesInForce) {
   begin(3);
   edit({3}, {0});

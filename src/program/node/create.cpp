@@ -106,22 +106,24 @@ std::string describe_missing_folder(const std::filesystem::path& path) {
 folder::Identity init(const InitOptions& options) {
   change::refuse_cut_restore(options.data);
   const Cluster cluster = config::read_cluster(options.cluster);
-  std::set<NodeId> nodes;
-  for (const std::string& name : options.names) nodes.insert(find_node(cluster, name));
-  for (NodeId node = 0; options.names.empty() && node < cluster.nodes.size(); ++node) nodes.insert(node);
-  for (const NodeId node : nodes) {
-    const std::filesystem::path path = options.data / cluster.nodes[node].name;
+  std::vector<std::string> names = options.names;
+  if (names.empty()) std::ranges::transform(cluster.nodes, std::back_inserter(names), &NodeSpec::name);
+  for (const std::string& name : names) {
+    const std::filesystem::path path = options.data / name;
     if (!storage::is_vacant(path)) {
       throw Error("{} is not empty, and init overwrites nothing", path.string());
     }
   }
 
+  // The running nodes also know one that is being retired, which the cluster file no longer has.
   if (options.federation.empty() && options.pack.empty()) {
     const folder::Identity identity = parse_ticket(options.replace);
     for (const std::string& name : options.names)
       replace_from_running_nodes({.cluster = options.cluster, .data = options.data, .name = name}, identity);
     return identity;
   }
+  std::set<NodeId> nodes;
+  for (const std::string& name : names) nodes.insert(find_node(cluster, name));
   const std::vector<folder::Kit> kits = gather_kits(options, cluster, nodes);
   const folder::Identity identity =
       choose_identity(options, kits.front().part.plan_fingerprint, nodes.size() == cluster.nodes.size());

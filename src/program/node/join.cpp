@@ -40,11 +40,11 @@ class RunningFederation {
   /// `none` if it has no node of that name yet.
   NodeId look_up() {
     known_ = operator_.fetch_nodes();
-    const Cluster all = with_nodes(plan_.cluster, known_.list);
-    const NodeId node = all.find(options_.name);
-    if (node != none && all.nodes[node].retired)
-      throw Error("{} is retired for good. A new node needs a new name", options_.name);
-    return node;
+    return with_nodes(plan_.cluster, known_.list).find(options_.name);
+  }
+
+  [[nodiscard]] bool is_retired(NodeId node) const {
+    return with_nodes(plan_.cluster, known_.list).nodes[node].retired;
   }
 
   /// A folder may be missing because its disk is not mounted, so none that may have a copy is replaced
@@ -127,6 +127,12 @@ class Newcomer {
     if (node_ == none) {
       say("waits to be added by `tagwarden apply`, with a cluster file that has it");
       return std::nullopt;
+    }
+    if (federation_->is_retired(node_)) {
+      throw Error(
+          "{} is retired for good. A new node needs a new name. If a shard still waits for this one, use "
+          "`tagwarden init --replace`",
+          options_.name);
     }
     const std::optional<bool> is_new = federation_->is_new(node_);
     if (!is_new.has_value())
