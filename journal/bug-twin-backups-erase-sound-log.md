@@ -30,3 +30,5 @@ We also tried to have a copy ignore marks until its log counts. A late mark is s
 - A log that names no writer is still ranked by position. A log that is filled for a move is such a one, and the others may have trimmed its last entry.
 
 **Cost.** A folder that was tried, or is so old that its writer is forgotten, now has to be replaced by hand if its place is vacant or both others restart. It used to be refilled if it was behind. A vouched copy says `recovering` until a peer has claimed its start. No format changes.
+
+**One replaced disk was enough to forget a writer.** A model that tested this fix from outside put back a folder from before its node's disk was replaced (`fix6-old-folder-is-refused`). Its last entry had been trimmed, so it was refused, and the advised vouch did not help. A copy that restarts keeps only those starts of a peer that the peer lists itself, and a replacement listed none of the disk before it. Now a copy that joins takes over the starts of its place that both peers know, so such a folder counts and catches up. `TriedBackups.AndThoughItsOwnDiskWasReplacedAndItsLastEntryIsTrimmed` shows it. A folder is still forgotten after 128 starts, if its disk was replaced under an earlier release, or if the replacement had only one peer to ask. The refusal now says to replace such a folder.

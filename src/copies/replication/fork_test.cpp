@@ -354,6 +354,18 @@ TEST_F(TriedBackups, OneThatWasNotTriedCatchesUpThoughBothOthersWereReplaced) {
   expect_it_to_catch_up(backups[0]);
 }
 
+TEST_F(TriedBackups, AndThoughItsOwnDiskWasReplacedAndItsLastEntryIsTrimmed) {
+  group.restart(2, Origin::empty, {});
+  group.run(100ms);
+  restart_all(1);
+  group.needed_entries = 10;
+  kill(2);
+  ASSERT_TRUE(group.run_until([&] { return group[0].status().vacancy.has_value(); }));
+  ASSERT_GT(std::min(log(0).first(), log(1).first()), backups[2].last());
+  group.restart(2, Origin::restarted, backups[2]);
+  EXPECT_TRUE(becomes_healthy()) << detail(2);
+}
+
 TEST_F(TriedBackups, AndWhileEitherOtherRemembers) {
   for (std::size_t time = 0; time <= storage::starts_kept; ++time) {
     group.restart(1);

@@ -172,6 +172,15 @@ void Local::inherit_starts(const Starts& starts) {
   save_with_starts(ballot);
 }
 
+void Local::inherit_own_starts(std::vector<StartNumber> earlier) {
+  storage::Ballot ballot = log_.ballot();
+  std::vector<StartNumber>& own = ballot.starts[settings_.self];
+  std::erase_if(earlier, [&](StartNumber start) { return std::ranges::count(own, start) > 0; });
+  add_starts(earlier, own);
+  own = std::move(earlier);
+  save_with_starts(ballot);
+}
+
 void Local::keep_only_starts(Starts starts) {
   storage::Ballot ballot = log_.ballot();
   for (const CopyId peer : peers_) {

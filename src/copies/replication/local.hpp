@@ -104,6 +104,8 @@ class Local {
   void witness(CopyId peer, StartNumber start);
   /// Saves them beside those that are known.
   void inherit_starts(const Starts& starts);
+  /// Those of the disks that this one replaces, which its peers would otherwise forget as they restart.
+  void inherit_own_starts(std::vector<StartNumber> earlier);
   /// Of the peers' starts, keeps only these and the ones that this process has witnessed.
   void keep_only_starts(Starts starts);
   [[nodiscard]] bool is_saving_starts() const { return before_save_.has_value(); }

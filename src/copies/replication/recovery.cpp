@@ -247,6 +247,16 @@ Starts Recovery::writers_that_count(std::size_t most) const {
   return writers;
 }
 
+std::vector<StartNumber> Recovery::earlier_writers() const {
+  if (std::ranges::count_if(needed_, [&](CopyId peer) { return counts(peer); }) < 2) return {};
+  const CopyId self = local_.settings().self;
+  std::vector<StartNumber> writers = held_[needed_.front()].starts[self];
+  std::erase_if(writers, [&](StartNumber start) {
+    return std::ranges::count(held_[needed_.back()].starts[self], start) == 0;
+  });
+  return writers;
+}
+
 bool Recovery::has_stored_claim(CopyId peer) const {
   const CopyId self = local_.settings().self;
   return peers_[peer].latest && peers_[peer].latest->roster[self] == local_.own_start() &&
@@ -295,6 +305,7 @@ void Recovery::begin_joining() {
   stage_ = Stage::joining;
   // A disk that counts may still have heard of starts elsewhere, and must not be their witness here.
   local_.keep_only_starts(writers_that_count(storage::starts_kept));
+  local_.inherit_own_starts(earlier_writers());
   // It may have voted in the term that it has adopted, so that vote is spent.
   local_.save_incarnation(next_incarnation(local_.log().ballot()), local_.settings().self);
 }

@@ -117,6 +117,8 @@ class Recovery {
   [[nodiscard]] StampPlaces stamps_wanted() const;
   /// For each peer whose log counts: up to `most` of its last writers, and the start that will be the next.
   [[nodiscard]] Starts writers_that_count(std::size_t most) const;
+  /// The starts of this copy that both peers know. One peer alone may have heard of some elsewhere.
+  [[nodiscard]] std::vector<StartNumber> earlier_writers() const;
   [[nodiscard]] bool has_stored_claim(CopyId peer) const;
   [[nodiscard]] bool can_be_spared() const;
   [[nodiscard]] bool caught_up() const;

@@ -95,9 +95,9 @@ std::optional<std::string> find_refusal(const Disks& disks,
   if (names.empty()) return std::nullopt;
   return fmt::format(
       "no other disk knows the run that wrote the log of {}. If a disk has run elsewhere, as a backup that "
-      "was tried out, replace it, and if two have, replace both at once. If none has, another is old or "
-      "lost: "
-      "start the node whose disk is current with --vouch",
+      "was tried out, replace it, and if two have, replace both at once. Also replace a disk named here that "
+      "was put back from an old copy. Otherwise another is old or lost: start the node whose disk is current "
+      "with --vouch",
       fmt::join(names, ", nor that of "));
 }
 
