@@ -40,7 +40,7 @@ The random test compares all messages and signs after each flush, amid failed sy
 A spool takes about 160 KB when it is empty. A message has 33 more bytes of header, and no session's name or index entries. Opening reads the whole file once, and a repair holds it in memory.
 A spool on a stamped port sends an item every 2 s. One that is signed off asks once a minute.
 
-Migration needs room for a copy. It cannot raise a bound that format 1 had lowered. Format 1 kept no record of a sign-off that was sent, so the first repeat of it, or a restore, makes one empty shift.
+Migration needs [some room](bug-spool-full-disk.md). It cannot raise a bound that format 1 had lowered. Format 1 kept no record of a sign-off that was sent, so the first repeat of it, or a restore, makes one empty shift.
 
 ## Not done
 

@@ -6,7 +6,6 @@
 
 #include "base/ends.hpp"
 #include "base/facts.hpp"
-#include "client/spool/format_1.hpp"
 
 namespace tw::client {
 namespace {
@@ -49,7 +48,7 @@ SpoolFile::SpoolFile(const SpoolOptions& options, const std::optional<RawSpool::
     : notes_{.destination = destination_of(options)},
       name_(options.file.string()),
       saving_span_(std::max<Duration>(options.keep / 32, std::chrono::seconds{5})),
-      records_(options.file, spooled::migrate_format_1) {
+      records_(options.file) {
   const std::string destination = notes_.destination;
   if (!records_.is_new()) load();
   if (notes_.destination != destination)

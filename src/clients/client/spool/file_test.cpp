@@ -1,5 +1,7 @@
 // A spool's file on a disk that fails, fills or damages it, and the files of earlier releases.
 
+#include <xxhash.h>
+
 #include <numeric>
 
 #include "client/spool/vehicle_fixture.hpp"
@@ -234,6 +236,55 @@ TEST(SpoolOfFormat1, IsLeftAsItWasIfItCannotBeWrittenAnew) {
   vehicle.power.free_bytes = 20'000;
   EXPECT_THAT([&] { vehicle.start(); }, ThrowsMessage<ClientError>(HasSubstr("room for a copy")));
   EXPECT_EQ(content_of(vehicle.folder / "spool"), before);
+}
+
+/// As format 1 would have taken them, after move 9.
+void take_over_with_moves_through(Vehicle& vehicle, std::int64_t last) {
+  take_over(vehicle, "at-work.spool", {4, 2});
+  Database old{vehicle.folder / "spool"};
+  old.lock();
+  old.atomically([&] {
+    for (std::int64_t number = 10; number <= last; ++number) {
+      const Bytes payload = to_bytes(Move{number});
+      old.run("INSERT INTO messages (made, payload, checksum) VALUES (0, ?, ?)",
+              {payload, static_cast<std::int64_t>(XXH3_64bits_withSeed(payload.data(), payload.size(), 0))});
+    }
+  });
+}
+
+void expect_moves_8_through(Vehicle& vehicle, std::int64_t last) {
+  vehicle.spool->attach(vehicle.terminal);
+  vehicle.drain();
+  const std::vector<std::int64_t> all = one_to(last);
+  EXPECT_EQ(vehicle.terminal->ledger.numbers(), std::vector(all.begin() + 7, all.end()));
+  EXPECT_EQ(vehicle.terminal->ledger.sign, Sign::parked);
+}
+
+TEST(SpoolOfFormat1, NeedsNoRoomForACopy) {
+  Vehicle vehicle;
+  take_over_with_moves_through(vehicle, 30'000);
+  vehicle.power.free_bytes = std::filesystem::file_size(vehicle.folder / "spool") * 2 / 3;
+  vehicle.start();
+  expect_moves_8_through(vehicle, 30'000);
+}
+
+TEST(SpoolOfFormat1, ItsMigrationGoesOnAfterAPowerCut) {
+  bool was_cut = true;
+  for (int point = 1; was_cut; ++point) {
+    SCOPED_TRACE(point);
+    Vehicle vehicle;
+    take_over_with_moves_through(vehicle, 1'500);
+    vehicle.power.cuts = {vehicle.power.points + point};
+    try {
+      vehicle.start();
+    } catch (const ClientError& error) {
+      ASSERT_TRUE(vehicle.power.is_cut) << error.what();
+    }
+    was_cut = vehicle.power.is_cut;
+    vehicle.power.cuts.clear();
+    vehicle.boot();
+    expect_moves_8_through(vehicle, 1'500);
+  }
 }
 
 TEST(SpoolOfFormat1, LosesNoMoveToADamagedCounter) {

@@ -18,9 +18,21 @@ struct HeadOfFormat1 {
   std::vector<std::uint64_t> federations;
 };
 
+/// The row has `made`, `payload`, `checksum` and `set_aside`. A message that is left without a record is set
+/// aside if it has to be sent. Returns the size of its payload.
+std::size_t carry_content(std::int64_t number, Database::Row row, Records& fresh) {
+  const Message message{Duration{row.number(0)}, row.bytes(1)};
+  const bool is_intact =
+      static_cast<std::uint64_t>(row.number(2)) ==
+      XXH3_64bits_withSeed(message.payload.data(), message.payload.size(), message.made.count());
+  if (is_intact || !row.text(3).empty()) fresh.put(Shelf::messages, number, message);
+  return message.payload.size();
+}
+
 class Migration {
  public:
-  Migration(Database& old, Records& fresh) : old_(old), fresh_(fresh) {}
+  Migration(Database& old, Records& fresh, bool carries_content)
+      : old_(old), fresh_(fresh), carries_content_(carries_content) {}
 
   void run() {
     HeadOfFormat1 was;
@@ -84,7 +96,7 @@ class Migration {
     for (std::int64_t number = first; number <= head_.taken.messages; ++number) {
       std::optional<Fault> fault = is_sound_ ? Fault::discarded : Fault::damaged;
       read(
-          "SELECT made, payload, checksum, session, place, saved_at, set_aside FROM messages WHERE number = "
+          "SELECT made, payload, checksum, set_aside, place, saved_at, session FROM messages WHERE number = "
           "?",
           {number}, [&](Database::Row row) { fault = carry_message(number, row); });
       // One that is set aside outlasts those around it.
@@ -97,14 +109,9 @@ class Migration {
   }
 
   std::optional<Fault> carry_message(std::int64_t number, Database::Row row) {
-    const Message message{Duration{row.number(0)}, row.bytes(1)};
-    const bool is_intact =
-        static_cast<std::uint64_t>(row.number(2)) ==
-        XXH3_64bits_withSeed(message.payload.data(), message.payload.size(), message.made.count());
-    const std::string why = row.text(6);
-    // One without a record is set aside if it has to be sent.
-    if (is_intact || !why.empty()) fresh_.put(Shelf::messages, number, message);
-    if (row.number(4) > 0) numbers_[row.text(3)][row.number(4)] = number;
+    if (carries_content_) carry_content(number, row, fresh_);
+    const std::string why = row.text(3);
+    if (row.number(4) > 0) numbers_[row.text(6)][row.number(4)] = number;
     if (!why.empty()) {
       if (why.starts_with("it is not")) return Fault::other_type;
       return why.ends_with("twice") ? Fault::key_twice : Fault::damaged;
@@ -148,6 +155,7 @@ class Migration {
 
   Database& old_;
   Records& fresh_;
+  bool carries_content_;
   const bool is_sound_ = old_.is_sound();
   Head head_;
   Notes notes_;
@@ -158,6 +166,36 @@ class Migration {
 
 }  // namespace
 
-void migrate_format_1(Database& old, Records& fresh) { Migration{old, fresh}.run(); }
+void migrate_format_1(Database& old, Records& fresh) { Migration{old, fresh, true}.run(); }
+
+void begin_migration(Database& database, Records& records) {
+  Migration{database, records, false}.run();
+  database.run("DROP TABLE head");
+  database.run("DROP TABLE sessions");
+  database.run("ALTER TABLE messages RENAME TO old_messages");
+}
+
+bool is_migrating(Database& database) {
+  try {
+    return database.number("SELECT count(*) FROM sqlite_schema WHERE name = 'old_messages'") > 0;
+  } catch (const Database::Malformed&) {
+    return false;
+  }
+}
+
+void continue_migration(Database& database, Records& records) {
+  constexpr std::size_t portion = 16 * Database::page_bytes;
+  constexpr std::size_t bytes_of_row = 64;
+  std::size_t bytes = 0;
+  std::int64_t last = 0;
+  database.run("SELECT made, payload, checksum, set_aside, number FROM old_messages ORDER BY number", {},
+               [&](Database::Row row) {
+                 last = row.number(4);
+                 bytes += bytes_of_row + carry_content(last, row, records);
+                 return bytes < portion;
+               });
+  if (bytes < portion) return database.run("DROP TABLE old_messages");
+  database.run("DELETE FROM old_messages WHERE number <= ?", {last});
+}
 
 }  // namespace tw::client::spooled

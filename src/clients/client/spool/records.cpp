@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "client/spool/format_1.hpp"
 #include "os/system_clock.hpp"
 
 namespace tw::client::spooled {
@@ -56,7 +57,7 @@ void sync_names_in(const std::filesystem::path& folder) {
 
 }  // namespace
 
-Records::Records(const std::filesystem::path& file, Migrate migrate)
+Records::Records(const std::filesystem::path& file)
     : name_(file.string()),
       database_(std::make_unique<Database>(file)),
       file_(std::filesystem::canonical(file)) {
@@ -72,11 +73,54 @@ Records::Records(const std::filesystem::path& file, Migrate migrate)
   }
   if (found > format) throw ClientError(name_ + " was written by a later version");
   if (found == 1) {
-    replace_file([&](Records& fresh) { migrate(*database_, fresh); });
+    migrate();
   } else if (found == format) {
+    finish_migration();
     repair();
   } else if (!is_new_ && !salvage()) {
     throw ClientError(name_ + " is not a spool");
+  }
+}
+
+void Records::number_next_commit() {
+  // The clock puts it above a commit that a crash undid, whose pieces may lie in free pages.
+  commit_ = std::max<std::int64_t>(commit_ + 1, os::wall_time().count());
+  is_checked_ = false;
+}
+
+void Records::create_state() {
+  database().run(fmt::format("PRAGMA application_id = {}", application_id));
+  database().run(fmt::format("PRAGMA user_version = {}", format));
+  for (const std::string_view table : tables_of(row_of(Shelf::head, 0))) database().run(definition_of(table));
+}
+
+void Records::migrate() {
+  const auto by_copy = [&] { replace_file([&](Records& fresh) { migrate_format_1(database(), fresh); }); };
+  if (!database().is_sound()) return by_copy();
+  try {
+    number_next_commit();
+    database().atomically([&] {
+      create_state();
+      begin_migration(database(), *this);
+      database().run(definition_of(all_tables[0]));
+      database().reserve(least_reserve);
+    });
+  } catch (const Database::InDoubt&) {
+    throw;
+  } catch (const ClientError&) {
+    return by_copy();  // Some damage shows only when the file is written.
+  }
+  finish_migration();
+}
+
+// No repair may come first, since it would find none of the messages that have yet to move.
+void Records::finish_migration() {
+  while (is_migrating(database())) {
+    number_next_commit();
+    database().atomically([&] {
+      continue_migration(database(), *this);
+      database().reserve(least_reserve);
+    });
   }
 }
 
@@ -151,14 +195,11 @@ void Records::write(Shelf shelf, std::int64_t number, ByteView encoded) {
 }
 
 void Records::commit(const std::function<void()>& puts, std::size_t reserve) {
-  // The clock puts it above a commit that a crash undid, whose pieces may lie in free pages.
-  commit_ = std::max<std::int64_t>(commit_ + 1, os::wall_time().count());
-  is_checked_ = false;
+  number_next_commit();
   const auto changes = [&] {
     if (is_new_) {
-      database().run(fmt::format("PRAGMA application_id = {}", application_id));
-      database().run(fmt::format("PRAGMA user_version = {}", format));
-      for (const std::string_view table : all_tables) database().run(definition_of(table));
+      create_state();
+      database().run(definition_of(all_tables[0]));
     }
     puts();
     if (reserve > 0) database().reserve(reserve);
@@ -226,7 +267,7 @@ void Records::replace_file(const std::function<void(Records&)>& fill) {
   remove_with_journal(draft);
   try {
     {
-      Records fresh{draft, nullptr};
+      Records fresh{draft};
       give_same_rights(draft, file_);
       fresh.commit([&] { fill(fresh); }, least_reserve);
       give_same_rights(journal_of(draft), file_);

@@ -12,13 +12,10 @@ enum class Shelf : std::uint8_t { messages, head, notes, sign_offs, sessions };
 /// kept twice, and a file that SQLite finds malformed is made anew from the pieces that are intact.
 class Records {
  public:
-  /// Puts what a file of format 1 holds into a new one.
-  using Migrate = void (*)(Database& old, Records& fresh);
-
   /// Enough for some hundred sessions.
   static constexpr std::size_t least_reserve = 8 * Database::page_bytes;
 
-  Records(const std::filesystem::path& file, Migrate migrate);
+  explicit Records(const std::filesystem::path& file);
 
   /// Nothing has been committed yet.
   [[nodiscard]] bool is_new() const { return is_new_; }
@@ -50,6 +47,12 @@ class Records {
   std::optional<Piece> read_copy(std::string_view table, std::int64_t first_row);
   void write(Shelf shelf, std::int64_t number, ByteView encoded);
   void write(const Piece& piece);
+
+  void number_next_commit();
+  /// All of the format but the table of messages.
+  void create_state();
+  void migrate();
+  void finish_migration();
 
   bool is_sound();
   /// Returns whether there was any need.
