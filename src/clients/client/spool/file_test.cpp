@@ -308,6 +308,21 @@ TEST(SpoolOfFormat1, LosesNoMoveToADamagedCounter) {
   }
 }
 
+TEST(SpoolOfFormat1, IsRefusedIfItsMovesCannotBeFoundOrPlaced) {
+  for (const std::string_view damage :
+       {"ALTER TABLE messages RENAME TO lost", "UPDATE messages SET place = 2 WHERE number = 8"}) {
+    SCOPED_TRACE(damage);
+    Vehicle vehicle;
+    take_over(vehicle, "at-work.spool", {4, 2});
+    Database{vehicle.folder / "spool"}.run(damage);
+    // A disk would not have kept the indexes in step. The last page is one's.
+    std::string damaged = content_of(vehicle.folder / "spool");
+    put_aboard(vehicle, damaged.replace(damaged.size() - 4096, 4096, 4096, '\0'));
+    EXPECT_THROW(vehicle.start(), ClientError);
+    EXPECT_TRUE(content_of(vehicle.folder / "spool") == damaged);
+  }
+}
+
 TEST(SpoolOfFormat1, NeedsNoneOfItsIndexes) {
   for (const std::string_view index : {"by_place", "by_saving"}) {
     Vehicle vehicle;

@@ -41,6 +41,9 @@ class Migration {
       return false;
     });
     if (was.destination.empty()) throw ClientError("its head is damaged");
+    // Without the table's definition, the file would pass for one that has no messages.
+    old_.run(
+        "SELECT number, made, payload, checksum, session, place, saved_at, set_aside FROM messages LIMIT 0");
     notes_ = {.destination = was.destination,
               .schema = was.schema,
               .origin = was.origin,
@@ -111,7 +114,8 @@ class Migration {
   std::optional<Fault> carry_message(std::int64_t number, Database::Row row) {
     if (carries_content_) carry_content(number, row, fresh_);
     const std::string why = row.text(3);
-    if (row.number(4) > 0) numbers_[row.text(6)][row.number(4)] = number;
+    if (row.number(4) > 0 && !numbers_[row.text(6)].emplace(row.number(4), number).second)
+      throw ClientError("its sessions are damaged");
     if (!why.empty()) {
       if (why.starts_with("it is not")) return Fault::other_type;
       return why.ends_with("twice") ? Fault::key_twice : Fault::damaged;
