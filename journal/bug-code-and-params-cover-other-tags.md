@@ -23,6 +23,15 @@ Params and code had a timeline each, and each was edited by its own rules. So a 
 | A release gives the latest params too | It bills old moves at a new tariff. |
 | A federate that refuses the code drops the params | The next leader or the next code would run without them, while the settings say otherwise. |
 
+**Two bugs that this fix caused** were found by a model testing it from outside. In both, a release ran the failing code again.
+
+| Find | Cause | Fix | Test |
+|---|---|---|---|
+| `fix6-rollback-shields-failing-code-from-its-fix` | The params of the way back counted as a change, though they equalled those before. | The values are compared. | `AppliedCode.ThatWasWithdrawnDoesNotKeep...` |
+| `fix6-fix-cannot-reach-backlog-at-its-tariff` | No command took a fix across an earlier `apply` of code and params without moving the tariff too. | Code that is applied alone during a quarantine is the one exception: it gets the whole backlog at the release, unless it was withdrawn. | `deployments.a_fix_reaches_a_backlog_...` |
+
+An empty span marks such a fix, so no stored field was added. Giving it the backlog at once was rejected, since its way back would then leave a mixed pair. Code from before the quarantine, or from a restart, still stops at params that came with other code, since nobody chose it for that backlog.
+
 **Cost.** Format 5 gains `CodeSpan::is_withdrawn`, `SettingsHold::withdraws` and `AppliedCode::tried_params`. With new code, a federate that is named in `--apply-to-backlog` now needs a leader, and gets its backlog one trial later. If `apply` dies in between, it must be repeated.
 
 **Left.** A sound laggard runs the withdrawn pair between the two common tags, which keeps one price at each tag. A shard takes over 1,024 settings in portions, and a failover between two of them can let a federate with no common tag make a step with the new params alone. `--stand-in-for`, and the release of a federate whose state did not load, still give all tags the latest code. Those three were read and not run.

@@ -222,6 +222,45 @@ class DeploymentTest(Rig):
         self.ask("release", "ledger", "--timeout=1min")
         self.assertEqual(self.bills(1), [209])
 
+    def park_and_await_the_quarantine(self):
+        self.park()
+        eventually("the quarantine", lambda: any(shard.get("quarantined") for shard in self.shards()))
+
+    def test_a_fix_reaches_a_backlog_behind_code_and_a_tariff(self):
+        self.begin(parked=False)
+        self.move(-3)
+        self.apply(version=2, price=7)
+        self.move()
+        self.park_and_await_the_quarantine()
+        self.apply(version=3, price=7)
+        self.ask("release", "ledger", "--timeout=1min")
+        self.assertEqual(self.bills(2), [305, 307])
+
+    def test_a_tariff_keeps_its_common_tag_beside_a_time_limit_that_the_nodes_have(self):
+        self.begin(parked=False)
+        limit = ', time_limit = "1h"'
+        for node in self.nodes:
+            self.kill(node)
+        self.files(ledger=limit, place=".")
+        self.run_nodes(self.nodes)
+        self.apply("--stop", price=7, ledger=limit)
+        self.send_an_early_move()
+        self.assertEqual(self.bills(1), [105])
+        self.assertEqual(list(self.data.glob("node*/generation-0")), [])
+
+    def test_a_start_goes_back_to_a_module_that_a_stop_only_kept(self):
+        self.begin()
+        self.apply("--stop", guards=3)
+        self.await_copies()
+        self.stop()
+        self.ask("change", self.files(version=2, guards=4, place="."), "--data", self.data)
+        self.run_nodes(self.nodes)
+        self.stop()
+        self.files(guards=4, place=".")
+        self.run_nodes(self.nodes)
+        self.move()
+        self.assertEqual(self.bills(1), [105])
+
     def test_a_node_that_cannot_fetch_applied_python_says_so_and_is_given_it(self):
         self.begin()
         self.kill(2)

@@ -76,6 +76,40 @@ TEST(AppliedCode, ThatFailsOnlyAfterItWasWithdrawnTakesItsPriceBackAtTheRelease)
   }
 }
 
+TEST(AppliedCode, ThatWasWithdrawnDoesNotKeepABacklogFromItsFix) {
+  Terminal terminal;
+  terminal.set_lag("meter", 30s);
+  terminal.deploy({99, catalog_of<Meter, LaterAccount<accounts_throw>, Ledger, Guard, Siren, Office>()});
+  terminal.harm_in_all = "some harm";
+  ASSERT_EQ(terminal.deploy(later_code<1>(), {.price = 7}).kind, Kind::went_back);
+  terminal.harm_in_all = {};
+  ASSERT_EQ(terminal.deploy(later_code<2>()).kind, Kind::in_force);
+  terminal.set_lag("meter", {});
+  terminal.run_for(31s);
+  terminal.release_casualties();
+  EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1), Pair(testing::_, 2'001)));
+}
+
+TEST(AppliedCode, ThatIsWithdrawnDuringAQuarantineIsNoFix) {
+  Terminal terminal;
+  terminal.set_lag("meter", 30s);
+  terminal.deploy({99, catalog_of<Meter, LaterAccount<accounts_throw>, Ledger, Guard, Siren, Office>()});
+  const Time raised = terminal.deploy(later_code<1>(), {.price = 7}).from.value();
+  terminal.set_lag("meter", {});
+  terminal.run_for(31s);
+  terminal.overlook_quarantines = true;
+  terminal.harm_in_all = "some harm";
+  ASSERT_EQ(terminal.deploy(later_code<2>(), {.price = 7}).kind, Kind::went_back);
+  terminal.release_casualties();
+  terminal.run_for(2s);
+  terminal.harm_in_all = {};
+  ASSERT_EQ(terminal.deploy(later_code<2>(), {.price = 7}).kind, Kind::in_force);
+  terminal.release_casualties();
+  terminal.run_for(2s);
+  EXPECT_THAT(terminal.stop_and_read_prices(),
+              ElementsAre(Pair(0s, 1), Pair(testing::_, 2'001), Pair(first_tick_from(raised), 2'007)));
+}
+
 TEST(AppliedCode, ThatGoesBackLeavesABacklogItsTariffs) {
   Terminal terminal;
   terminal.set_lag("account[1]", 10s);

@@ -5,7 +5,23 @@ namespace {
 
 bool params_begin_at(const State& state, std::uint32_t federate, Time time) {
   const std::unique_ptr<history::OwnSettings>& own = state.own_settings[federate];
-  return own && std::ranges::count(own->next, time, &history::NextParams::from) > 0;
+  if (!own) return false;
+  const auto found = std::ranges::find(own->next, time, &history::NextParams::from);
+  // The way back changes nothing once the params that it withdrew are skipped.
+  return found != own->next.end() &&
+         found->params != (found == own->next.begin() ? own->params : std::prev(found)->params);
+}
+
+/// A fix is code that came alone during a quarantine, and an empty span marks its start. The earlier spans
+/// are kept until the release, since the fix may yet be withdrawn.
+void drop_spans_before_last_fix(std::vector<history::CodeSpan>& spans) {
+  auto first = spans.begin();
+  Time begins = history::at_once;
+  for (auto span = spans.begin(); std::next(span) != spans.end(); ++span) {
+    const bool is_mark = std::exchange(begins, span->until) == span->until;
+    if (is_mark && !span->is_withdrawn && !std::next(span)->is_withdrawn) first = std::next(span);
+  }
+  spans.erase(spans.begin(), first);
 }
 
 void join_spans_with_same_params(const State& state, std::uint32_t federate,
@@ -46,6 +62,8 @@ std::optional<history::CodeSpans> give_tags_to(State& state, std::uint32_t feder
     const auto last = std::ranges::lower_bound(note.spans, from, {}, &history::CodeSpan::until);
     last->until = from;
     note.spans.erase(std::next(last), note.spans.end());
+    const bool is_fix = member.quarantined && !params_begin_at(state, federate, from);
+    if (is_fix) note.spans.push_back({code, from});
   } else if (!has_spans && state.made_by[federate] == code) {
     return std::nullopt;
   }
@@ -70,6 +88,7 @@ void mend_spans(State& state, std::uint32_t federate) {
     }
     begins = span.until;
   }
+  drop_spans_before_last_fix(spans);
   std::erase_if(spans, std::mem_fn(&history::CodeSpan::is_withdrawn));
   join_spans_with_same_params(state, federate, spans);
   if (spans.size() == 1) state.code_spans.erase(found);

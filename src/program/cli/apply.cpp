@@ -309,11 +309,6 @@ Application apply_file(const ApplyOptions& options) {
   if (!loaded.federation)
     throw Error("the federation file is refused:\n{}", config::describe(loaded.problems));
   const std::optional<std::string> limited = find_other_time_limit(stored, *loaded.federation);
-  if (limited && !options.may_stop) {
-    remark(*limited +
-           " has another time_limit than was planned. That is in force only on nodes that were started "
-           "with such a file. --stop gives it to all");
-  }
   std::optional<NodeChange> nodes;
   if (const std::string& cluster = options.connect.cluster_file(); !cluster.empty())
     nodes.emplace(federation, coordinator, stored, *loaded.federation, config::read_cluster(cluster));
@@ -334,7 +329,7 @@ Application apply_file(const ApplyOptions& options) {
   if (fit.fixed_misfits.size() > of_the_federation) {
     fit.fixed_misfits.emplace_back(
         "Such an edit of the cluster file takes `tagwarden stop` and `tagwarden change`.");
-  } else if (options.may_stop && (of_the_federation > 0 || !outdated.empty() || limited)) {
+  } else if (options.may_stop && (of_the_federation > 0 || !outdated.empty())) {
     return with_stop();
   }
 
@@ -351,6 +346,13 @@ Application apply_file(const ApplyOptions& options) {
   std::ranges::copy(spares.obstacles(), std::back_inserter(application.obstacles));
   const apply::CodeEdit code{stored, in_force->shared.code, apply::running_code(stored, survey), wanted};
   list_modules(code, loaded.catalog, application.differences);
+  if (limited) {
+    // The nodes may have it already, and a stop would cost live edits their common tag.
+    if (options.may_stop && application.differences.empty()) return with_stop();
+    remark(*limited +
+           " has another time_limit than was planned. That is in force only on nodes that were started "
+           "with such a file. --stop gives it to all if the file has no live edit left to make");
+  }
   std::ranges::move(find_backlogs_in_doubt(stored, survey, edit, code),
                     std::back_inserter(application.obstacles));
   if (!outdated.empty()) {

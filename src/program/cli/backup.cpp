@@ -53,7 +53,7 @@ backup::Head copy_generation(client::Operator& federation, backup::Writer& file,
   protocol::StoredPlan plan = federation.fetch_plan();
   backup::Head head{node::parse_ticket(plan.ticket), std::move(plan.file), federation.fetch_nodes().list};
   if (const std::optional<Bytes> release = federation.download(folder::release_file))
-    head.replaced = folder::unpack<change::Release>(*release, 0, "a node's release").replaced;
+    head.replaced = folder::unpack<change::Release>(*release, 0, "a node's release").all_that_it_replaces();
   const auto fetch_code = [&](CodeId code) {
     const std::optional<Bytes> files =
         federation.download(std::string{folder::kept_code_prefix} + code_name(code));

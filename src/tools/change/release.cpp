@@ -39,7 +39,8 @@ void store_release(const std::filesystem::path& folder, const Release& release) 
 }
 
 void export_code(const folder::FolderView& folder, Export& saved) {
-  if (const std::optional<Release> release = release_in(folder)) saved.replaced = release->replaced;
+  if (const std::optional<Release> release = release_in(folder))
+    saved.replaced = release->all_that_it_replaces();
   std::set<CodeId> needed;
   for (const ShardSpec& shard : folder.load_node_plan().shards) {
     const auto copy = std::ranges::find(saved.shards, shard.id, &SavedShard::id);

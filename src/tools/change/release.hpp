@@ -30,6 +30,12 @@ struct Release {
   [[nodiscard]] bool replaces(CodeId code) const {
     return std::ranges::count(replaced, code) > 0 && !brings(code);
   }
+  /// What the next generation inherits, which may bring other modules.
+  [[nodiscard]] std::vector<CodeId> all_that_it_replaces() const {
+    std::vector<CodeId> codes = replaced;
+    std::erase_if(codes, [this](CodeId code) { return brings(code); });
+    return codes;
+  }
 };
 
 /// Those of the catalog that the federation `file` gives.
