@@ -114,6 +114,34 @@ On 7af5b5d, after the last fix of the C++ code, another model checked a record o
 
 On 3d8088e, 165 of the 180 first scripts passed. The six that showed their bug are known issues. Nine could not judge: the seven that never reach their trigger, and `guards-report-invents-missing-decisions` and `stress-k28-pause-outlasts-its-cause`, on a busy machine.
 
+## What the fixes of 0.4.0 left
+
+The list is in the README again, and CI runs its tests after the others. A test that passes or cannot judge fails nothing, since many depend on chance. The step fails if most cannot judge.
+
+These remainders were read in the code or seen once, and have no script yet.
+
+| Part | Remainder |
+|---|---|
+| Seats | If a seat's first stage is quarantined or slow, the second makes its last step by a timeout, and later moves reach no handler. An unlimited wait was built, and broke the promise on maxwaits in seed 5000174. A failover begins the count of silence again. Forcing off a holder that promised far ahead frees nothing until then. |
+| Bookings | Refusing a seat that begins over a second ahead was tried and undone: a feed that stays 2 s ahead kept a pool full for good. The next design lets a vacant federate keep what is due from the ceiling on, so that nothing raises its floor, and lets a gap defer every single tick. It needs a field in `Tenure` and one in `Gap`, so that old logs replay as before, and a new rule in the simulator's `check_fresh_starts`. It should mend delayed inputs and the startup tick too. It was drafted, and not built. |
+| Clients | A bank's durable subscriber may have to read on before it can flush after a change; acknowledging by tag would mend that. `timed_for` stops recording after a change. A change can take a session's count from a log that it sets aside. A Python `Flag` loses unknown bits at `&= ~`. |
+| The spool | A renamed port's moves wait until it has its name back. An untyped spool keeps old enum numbers after a renumbering. Its reserve does not help on a copy-on-write file system. |
+| The bridge | A reading is still stamped late at QoS 0, or if the shard fails just after it answers. It ends for a route to a seat's port, or if another client moves a tagged port's progress. |
+| Devices | They run on while the fail-safe process loads the modules, and for good if that takes over 60 s. |
+| Crashes | Memory that leaks over many calls is charged to nobody, and a module that hangs as it loads is not caught. |
+| The black box | Damage to the start of a file's last block looks like a torn write. A restarted spare node does not know an applied `folder`. |
+| The page | It has said "the leader was late" of a killed node, which a script did not bring back. |
+
+Models testing from outside also tried these leads.
+
+| Lead | Result |
+|---|---|
+| Moves of an overloaded port were "never billed" | It showed in one run of five, and was no loss. The example handed them to the spools up to 70 s late, and the next run billed each once. |
+| Devices run on if their node's folder is gone; a module that crashes as it loads; 30 s for a spool to find a restored federation | They showed, and are fixed. |
+| Timers' charges after a restore; a late move after a change; a client that ends; an older broker's state; `message_size_limit`; `incidents` after a restore; a halt on one `bad_alloc` | They showed, and are in the README. |
+| A blocked fail-safe holds the commanding thread; a subscription to a bank lacks `presence`; `fleet` prints escape codes; `apply` ignores an edited port; `restart` is slow with a silent vehicle | They showed, and have no script. |
+| Old commands after a shared clock lead; a grown enum's middle version; a renamed Python rule; a broker's crash with the advised settings; a cut-off shard at a stop; folders made twice; `history --mcap` during a change | They did not show in light tests. |
+
 ## What is not listed
 
 These notes of what a fix left have no script and no row in the README. Nobody has tried them on the present code, and later fixes may cover some.
