@@ -294,6 +294,68 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A sink took old commands for fresh while a clock was a few seconds off](bug-old-command-fresh-by-wrong-clock.md)
 - [A leader that had been paused followed any step of its clock](bug-paused-leader-follows-its-clock.md)
 - [A time that went on from the logs left an outage out of every age](bug-time-from-logs-omits-outage.md)
+- [A paced backlog and the check on holds](a-paced-backlog-and-the-hold-check.md)
+- [A wait counted as spinning](bug-a-wait-counted-as-spinning.md)
+- [`apply` and `status` reported what was decided, and not what ran](bug-apply-reports-what-was-decided.md)
+- [Giving a bank its keys moved a force-off's bar to another vehicle](bug-bar-follows-a-name.md)
+- [A full black box deleted the wrong things, or stopped for good](bug-black-box-evicted-wrongly.md)
+- [The black box kept steps that were never committed](bug-black-box-kept-uncommitted-steps.md)
+- [The bridge was ready too soon, and kept its first password](bug-bridge-judges-its-broker-once.md)
+- [A change or a restore forgot a tariff's common tag](bug-change-forgets-common-tags.md)
+- [A change forgot when a seat's tenure or a former spare began](bug-change-forgets-when-a-member-began.md)
+- [Every clock leapt to a tenure that began far ahead](bug-clocks-leap-to-a-tenure.md)
+- [Code ran with params that came with other code](bug-code-and-params-cover-other-tags.md)
+- [One unreadable copy at `apply --stop` billed saved moves twice](bug-counts-from-an-unreadable-copy.md)
+- [A client that ran through `apply --stop` read STOP as GO](bug-crossing-checks-only-shapes.md)
+- [A publisher crossed `apply --stop` with a session and terms that it no longer had](bug-crossing-publisher-keeps-old-terms.md)
+- [Messages that were dropped as stale left no trace](bug-dropped-readings-leave-no-trace.md)
+- [A durable subscriber with unread messages could never flush after `apply --stop`](bug-durable-flush-after-a-stopped-apply.md)
+- [The fail-safe process could not always load the modules after its node had died](bug-fail-safe-loads-too-late.md)
+- [A command that threw put the fail-safe off](bug-failed-command-feeds-watchdog.md)
+- [`fleet` omitted a barred vehicle, and called a lost one parked](bug-fleet-absences.md)
+- [A node with a full disk could not be retired](bug-full-node-never-retires.md)
+- [A stop, a restore or a new disk brought earlier code back](bug-generation-does-not-own-its-code.md)
+- [`history` and `replay` left steps out, and said nothing](bug-history-left-steps-out.md)
+- [Under an init and a script, a node's crash left its devices running](bug-init-above-script-leaves-devices-running.md)
+- [A backup with a large backlog could not be restored](bug-large-backlog-cannot-be-restored.md)
+- [A log could not be written on sectors of over 4 KiB](bug-large-sectors-halt-log.md)
+- [A reading that reached the bridge in its last second never expired](bug-last-second-of-an-expiry.md)
+- [Small losses in marks and exports](bug-marks-and-exports.md)
+- [A module that crashed as it loaded ended its node](bug-module-crashes-as-it-loads.md)
+- [A move sent each portion again and again](bug-move-floods-its-line.md)
+- [A halted copy still counted after it had moved](bug-moved-halted-copy-ends-node.md)
+- [The Python watchdog gave its write up at a passing error](bug-python-stop-write-not-retried.md)
+- [`replay` judged and counted steps that were not asked for](bug-replay-judged-other-steps.md)
+- [A restart forgets which actions were stamped](bug-restart-forgets-stamped-actions.md)
+- [A restore forgot a session that reconnected during the backup](bug-restore-forgets-a-reconnected-session.md)
+- [A roamer said that it was signed off while it held a seat](bug-roamer-forgets-seats.md)
+- [A roamer made one needless stop after its start](bug-roamer-stops-after-start.md)
+- [A handler that ran away with memory killed leader after leader](bug-runaway-memory-kills-leaders.md)
+- [Seats expired when they should not, and did not when they should](bug-seat-expiry.md)
+- [A seat outlived the right to hold it](bug-seat-outlives-its-right.md)
+- [A subscription to a seat missed its first messages](bug-seat-subscription-begins-late.md)
+- [The VDA 5050 example dropped a vehicle's second last will](bug-second-last-will-dropped.md)
+- [A sign-off dropped its holder's late moves, or cut off its gateway](bug-sign-off-drops-late-moves.md)
+- [One message for a signed-off port ended the bridge, and each later one](bug-signed-off-port-ends-the-bridge.md)
+- [A slow stop buried itself in calls](bug-slow-stop-buries-itself-in-calls.md)
+- [A flipped bit in a spool lost or repeated moves](bug-spool-damage.md)
+- [A spool's file knew no units or enumerators](bug-spool-enumerators.md)
+- [A spool's `publish` threw, and had taken the message](bug-spool-failed-sync.md)
+- [A spool that had filled its disk never sent](bug-spool-full-disk.md)
+- [After a second restore, a spool billed twice or refused itself](bug-spool-second-restore.md)
+- [A spool confirmed signs that it never sent](bug-spool-signs.md)
+- [After a restore, a running spool took 30 s to connect](bug-spool-slow-after-restore.md)
+- [Copies that compared their logs waited for each other for ever](bug-stamps-evict-each-other.md)
+- [The stop of an `apply` differed from its forecast](bug-stop-differs-from-its-forecast.md)
+- [A subscriber of an ingress port missed messages at each `apply --stop`](bug-subscriber-gap-at-a-stopped-apply.md)
+- [A crash on a handler's own thread killed every node](bug-thread-crash-kills-every-node.md)
+- [Two folders from one trial made the sound disk give up its log](bug-twin-backups-erase-sound-log.md)
+- [Removing a connection dropped what its sender still owed](bug-unwiring-drops-a-senders-backlog.md)
+- [`up` founded an empty federation in the folder of a restore that was cut short](bug-up-after-a-cut-restore.md)
+- [The disk of a vacant place halted a sound copy](bug-vacant-disk-halts-a-copy.md)
+- [A truthful vouch left a vacancy on an absent disk](bug-vouch-leaves-stale-vacancy.md)
+- [The spool's record only grows](spool-ranges.md)
+- [Three waits that remain](waits-that-safety-needs.md)
 
 ## Designs that were built and lost
 

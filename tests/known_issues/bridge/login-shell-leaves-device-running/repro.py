@@ -45,8 +45,6 @@ def runs(seconds=25):
     return until(lambda: text("device").split()[-10:] == ["running"] * 10, seconds)
 
 
-
-
 def run():
     write()
     put(

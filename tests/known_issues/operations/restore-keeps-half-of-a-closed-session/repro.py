@@ -6,7 +6,6 @@ import threading
 import os
 import shutil
 import signal
-import sys
 import time
 
 from rig import CONTROL, Cluster, HERE, main, restore, spawn, write
