@@ -142,6 +142,15 @@ Models testing from outside also tried these leads.
 | A blocked fail-safe holds the commanding thread; a subscription to a bank lacks `presence`; `fleet` prints escape codes; `apply` ignores an edited port; `restart` is slow with a silent vehicle | They showed, and have no script. |
 | Old commands after a shared clock lead; a grown enum's middle version; a renamed Python rule; a broker's crash with the advised settings; a cut-off shard at a stop; folders made twice; `history --mcap` during a change | They did not show in light tests. |
 
+Four tests failed once each in a run on 32 cores with a load of about 90.
+
+| Test | What was seen |
+|---|---|
+| `outside.promises_hold_under_faults` | No promise of safety broke. A guard stayed uninformed in half its decisions, so `status` was never healthy. The recorder then gave up without a stop, and "a node did not exit" follows from that: the nodes' logs show no stop. So this failure is no sign of a node that cannot exit. Why the guard stayed uninformed was not traced. |
+| `python.backlog_test` | `up` puts tag 0 further ahead if loading is slow, and the test had stopped and started again before it. It now waits until its moves' tags have passed. |
+| `python.deploy_test` | A trial of 1 s passed code that throws at every tick. Probably no tick ran in that time, which a trial should not take for success. It was not traced. |
+| `port.driver` | A retired vehicle had not signed off when the test stopped the port, 8 s later. It was not traced. |
+
 ## What is not listed
 
 These notes of what a fix left have no script and no row in the README. Nobody has tried them on the present code, and later fixes may cover some.

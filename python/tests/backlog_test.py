@@ -50,6 +50,7 @@ class BacklogTest(unittest.TestCase):
         with self.cluster.start() as client, client.publisher() as publisher:
             for tag in 1 * tw.ms, 2 * tw.ms:
                 publisher.port("move[0]").publish(1, tag=tw.Tag(tag))
+            wait_for("their tags to pass", lambda: client.now() > tag)
         self.stop()
         self.write(after)
 

@@ -307,6 +307,25 @@ TEST_F(Laggards, ABacklogThatNoEntryCouldHoldIsCarriedWhole) {
   EXPECT_EQ(state_of<Archive>("archive").sizes, sizes);
 }
 
+TEST_F(Laggards, AFormerSpareTicksAgainIfItsSingleTickIsPutOff) {
+  const auto file = [](const char* offset) {
+    return fmt::format("[ingress.pose]\n[federate.meter]\ntype = 'Meter'\ntimers.overstay.offset = '{}'\n",
+                       offset) +
+           wire("pose", "meter");
+  };
+  start(file("700ms"));
+  expect_clean_stop(*cluster_, 1s);
+  std::vector<change::SavedShard> copies = read_copies(*cluster_, code_);
+  const Placement place = cluster_->find("meter");
+  for (change::SavedShard& copy : copies) {
+    if (copy.id == place.shard) copy.federates.at(place.federate).tenure = {.first = Tag{100ms}};
+  }
+  const Plan next = plan(file("4s"), code_);
+  go_on(next, change::carry(cluster_->plan(), copies, next, code_, {}, shelf_));
+  expect_clean_stop(*cluster_, 5s);
+  EXPECT_THAT(state_of<Meter>("meter").fines, ElementsAre(700ms, 4'100ms));
+}
+
 /// A vehicle signs on at about 2 s, and a stop follows soon.
 class Overstays : public Laggards {
  protected:

@@ -192,7 +192,9 @@ class Survivor {
       const Time tick = saved_.next_ticks[old];
       const std::uint32_t timer = position_named(type_.timers, old_type_.timers[old].name);
       if (timer != none && spec_.timers[timer].period == was.period) {
-        const bool spent = tick == forever && (heir_.tenure || spec_.timers[timer].offset <= stop);
+        const Time began = heir_.tenure ? heir_.tenure->first.time : Time{};
+        const bool spent =
+            tick == forever && (spec_.is_in_pool() || later_by(began, spec_.timers[timer].offset) <= stop);
         if (spent || spec_.timers[timer].offset == was.offset) {
           heir_.next_ticks[timer] = tick;
           continue;

@@ -54,7 +54,7 @@ def test(rig):
         put_back(rig)
     said = shift.communicate(timeout=120)[1]
     later = rig.spool(["e"], "--then", "parked")
-    total = rig.saved("office.total")[-1][1]
+    total = rig.saved("office.total")[-1][2]
     billed = [box for _, _, line in rig.saved("office.line") for box in line if box[0] != "<"]
     return (
         total != 5 and later.returncode == 0,
