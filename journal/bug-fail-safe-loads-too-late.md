@@ -27,3 +27,11 @@
 **Cost.** The process holds up to 32 MiB of files: those of at most 4 MiB among the nearest 5,000 entries. The second try may come 5 s after the first.
 
 **What is left.** A device runs on while its modules load, and for good if that hangs or takes over 60 s. Data files that C++ code reads are today's.
+
+## The reading held up the watch
+
+A model that tested the fix found `fix6-stalled-file-blinds-fail-safe`. One unrelated file was under a lease, and a killed node's drive ran on for 40 s, since the process read the files before it watched its node.
+
+A child now walks and reads the Python modules' folders, and hands over each file as it goes. Nothing waits for it, and the second try uses the whole files that have come by then. That also covers a dead share, a module in `/` and a frozen node, which were not run. `O_NONBLOCK` would have covered only leases, and a thread would have made the later forks unsafe. The node's own copy of the code is still opened before the watch.
+
+`test_an_unrelated_file_that_is_slow_to_open` failed before. Files that come after a stalled one are copied late, or never.

@@ -3,6 +3,7 @@
 import builtins
 import io
 import os
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -12,9 +13,14 @@ def install() -> dict[Path, bytes]:
     files: dict[Path, bytes] = {}
     if not (source := os.environ.pop("TAGWARDEN_FILES_AT_START", "")):
         return files
-    with open(source, "rb") as stream:
+    with open(source, "rb") as stream, suppress(EOFError):
+        def read(size: int) -> bytes:
+            if len(got := stream.read(size)) < size:
+                raise EOFError  # The last file may be only half copied.
+            return got
+
         def take() -> bytes:
-            return stream.read(int.from_bytes(stream.read(4), "little"))
+            return read(int.from_bytes(read(4), "little"))
 
         while name := take():
             files[Path(os.path.abspath(os.fsdecode(name)))] = take()

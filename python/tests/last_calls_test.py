@@ -1,5 +1,6 @@
 """A killed node's devices are stopped, whatever has become of the files that it was started from."""
 
+import fcntl
 import os
 import shutil
 import signal
@@ -86,10 +87,11 @@ class LastCallsTest(unittest.TestCase):
 
         def has_them():
             with suppress(FileNotFoundError):
-                return any("files-at-start" in os.readlink(each)
+                return any("files-at-start" in os.readlink(each) and each.stat().st_size
                            for each in Path(f"/proc/{process}/fd").iterdir())
 
         wait_for("the fail-safe process to read the files", has_them)
+        wait_for("the last of them", lambda: not Path(f"/proc/{process}/task/{process}/children").read_text())
 
     def expect_stop(self):
         self.cluster.crash()
@@ -99,6 +101,21 @@ class LastCallsTest(unittest.TestCase):
     def test_a_slow_import(self):
         self.start("time.sleep(8 if PROGRAM[0] == 'tw-fail-safe' else 0)")
         self.expect_stop()
+
+    def test_an_unrelated_file_that_is_slow_to_open(self):
+        self.write("release/reports/monday.csv", "1,2")
+        self.addCleanup(signal.signal, signal.SIGIO, signal.signal(signal.SIGIO, lambda *_: None))
+        report = self.enterContext((self.cluster.folder / "release/reports/monday.csv").open("r+"))
+        fcntl.fcntl(report, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        self.start(READS_LIMITS)
+
+        def holds_up_readers():
+            return "BREAKING" in Path(f"/proc/self/fdinfo/{report.fileno()}").read_text()
+
+        wait_for("a reader", holds_up_readers)
+        (self.cluster.folder / "release/limits.json").unlink()  # It is nearer, so it has been read.
+        self.expect_stop()
+        self.assertTrue(holds_up_readers())
 
     def test_a_module_without_devices_that_no_longer_loads(self):
         self.start()

@@ -46,11 +46,12 @@ bool ends_within(pid_t node, Duration wait) {
 }
 
 /// Returns once the node has ended, or with the reason why it must.
-std::optional<std::string> watch_node(const DeviceTable& table) {
+std::optional<std::string> watch_node(const DeviceTable& table, FilesAtStart& at_start) {
   const pid_t node = table.list().node_process;
   std::vector<Duration> overdue(table.states().size());
   Duration frozen{};
   while (!ends_within(node, between_looks_at_node)) {
+    at_start.reap_reader();
     const Duration now = boot_time();
     for (std::size_t position = 0; position < overdue.size(); ++position) {
       const DeviceState& state = table.states()[position];
@@ -76,8 +77,8 @@ int run_fail_safe_process() {
   ::prctl(PR_SET_NAME, fail_safe_process_name);
   const DeviceTable table{storage::Descriptor{device_table_fd}};
   const DeviceList& list = table.list();
-  const FilesAtStart at_start{list.modules, node_folder()};
-  const std::optional<std::string> why_killed = watch_node(table);
+  FilesAtStart at_start{list.modules, node_folder()};
+  const std::optional<std::string> why_killed = watch_node(table, at_start);
   if (why_killed) {
     ::kill(list.node_process, SIGKILL);
     ends_within(list.node_process, longest_freeze);  // A thread may be stuck in the kernel for good.

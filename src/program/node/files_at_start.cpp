@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
 
+#include <csignal>
 #include <deque>
 #include <fstream>
 #include <set>
@@ -48,20 +51,32 @@ std::vector<std::filesystem::path> files_below(std::set<std::filesystem::path> k
 }
 
 /// As `_files_at_start.py` reads it.
-Bytes paths_and_contents(const std::vector<std::filesystem::path>& files) {
-  Bytes all;
+void write_paths_and_contents(const std::vector<std::filesystem::path>& files, int target) {
+  std::size_t written = 0;
   for (const std::filesystem::path& path : files) {
     std::error_code error;
     const std::uintmax_t size = std::filesystem::file_size(path, error);
-    if (error || size > most_bytes_of_one_file || all.size() + size > most_bytes_of_all_files) continue;
+    if (error || size > most_bytes_of_one_file || written + size > most_bytes_of_all_files) continue;
     const std::ifstream file{path, std::ios::binary};
     if (!file) continue;
     std::ostringstream content;
     content << file.rdbuf();
-    encode(all, path.string());
-    encode(all, content.str());
+    Bytes entry;
+    encode(entry, path.string());
+    encode(entry, content.str());
+    if (::write(target, entry.data(), entry.size()) != std::ssize(entry)) return;
+    written += entry.size();
   }
-  return all;
+}
+
+[[noreturn]] void run_reader(const std::set<std::filesystem::path>& folders, int target) noexcept {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  ::prctl(PR_SET_NAME, "tw-read-files");
+  // It may be stuck for good, so it must not share the lock that the next node waits for.
+  ::dup2(target, STDOUT_FILENO);
+  ::closefrom(STDERR_FILENO);
+  write_paths_and_contents(files_below(folders), STDOUT_FILENO);
+  std::_Exit(0);
 }
 
 }  // namespace
@@ -80,11 +95,14 @@ FilesAtStart::FilesAtStart(std::span<const LastStart::Module> modules, const std
     if (file && code_.size() < most_files_held_open)
       code_.emplace(path.lexically_relative(folder), std::move(file));
   }
-  const Bytes contents = paths_and_contents(files_below(python_folders));
-  if (contents.empty()) return;
-  storage::Descriptor memory{::memfd_create("files-at-start", MFD_CLOEXEC)};
-  if (::write(memory.get(), contents.data(), contents.size()) == std::ssize(contents))
-    for_python_ = std::move(memory);
+  if (python_folders.empty()) return;
+  for_python_ = storage::Descriptor{::memfd_create("files-at-start", MFD_CLOEXEC)};
+  if (for_python_) reader_ = ::fork();
+  if (reader_ == 0) run_reader(python_folders, for_python_.get());
+}
+
+void FilesAtStart::reap_reader() {
+  if (reader_ > 0 && ::waitpid(reader_, nullptr, WNOHANG) != 0) reader_ = -1;
 }
 
 std::string FilesAtStart::path_of(const storage::Descriptor& file) const {

@@ -11,7 +11,11 @@ namespace tw::node {
 class FilesAtStart {
  public:
   /// Takes what it can read, and runs none of it. `folder` is the node's.
+  /// A child reads the Python modules' folders, and nothing waits for it, since any file there may stall.
   FilesAtStart(std::span<const LastStart::Module> modules, const std::filesystem::path& folder);
+
+  /// Clears that child away if it has ended.
+  void reap_reader();
 
   [[nodiscard]] bool has_files_for_python() const { return static_cast<bool>(for_python_); }
 
@@ -26,6 +30,7 @@ class FilesAtStart {
   [[nodiscard]] std::string path_of(const storage::Descriptor& file) const;
 
   pid_t keeper_ = ::getpid();
+  pid_t reader_ = -1;
   std::map<std::filesystem::path, storage::Descriptor> code_;  // By path from the node's folder.
   storage::Descriptor for_python_{-1};
 };
