@@ -10,3 +10,8 @@
 **Tests.** Two cases of `tests/mqtt/event_routes_test.py`, which failed before.
 
 **Cost.** None.
+
+## A piped password was sent empty
+
+A model that tested the fix found `fix6-piped-password-is-sent-empty`. The second read of `/dev/stdin` gave nothing, and that of a named pipe never returned.
+The bridge now reads only a regular file again, and uses the first password if the file has become empty. Two more cases of the same test show it, and both failed before.

@@ -1,6 +1,7 @@
 """A route of events, while the federation or the broker changes under it."""
 
 import json
+import os
 import queue
 import socket
 import subprocess
@@ -69,6 +70,22 @@ class EventRoutesTest(Crossing):
         secret.write_text("tuesday")
         self.link.shutdown(socket.SHUT_RDWR)
         self.assertIn(b"tuesday", self.greetings.get(timeout=PATIENCE))
+
+    def test_it_keeps_a_password_that_came_through_a_pipe(self):
+        os.mkfifo(secret := self.cluster.folder / "secret")
+        self.start_bridge('username = "quay"\npassword_file = "secret"')
+        secret.write_text("monday")
+        self.assertIn(b"monday", self.greetings.get(timeout=PATIENCE))
+        self.link.shutdown(socket.SHUT_RDWR)
+        self.assertIn(b"monday", self.greetings.get(timeout=PATIENCE))
+
+    def test_it_keeps_a_password_whose_file_has_been_emptied(self):
+        (secret := self.cluster.folder / "secret").write_text("monday")
+        self.start_bridge('username = "quay"\npassword_file = "secret"')
+        self.greetings.get(timeout=PATIENCE)
+        secret.write_text("")
+        self.link.shutdown(socket.SHUT_RDWR)
+        self.assertIn(b"monday", self.greetings.get(timeout=PATIENCE))
 
     def test_it_is_not_ready_with_a_broker_that_confirms_nothing(self):
         self.terms = bytes([MAXIMUM_QOS, 0])

@@ -182,8 +182,11 @@ std::string topic_for(std::string topic, const std::string& port) {
 }
 
 std::optional<std::string> current_password(const BrokerSettings& broker) {
+  std::error_code gone;
+  if (!fs::is_regular_file(broker.password_file, gone)) return broker.password;  // A pipe gives it only once.
   try {
-    return broker.password_file.empty() ? broker.password : read_password(broker.password_file);
+    const std::string password = read_password(broker.password_file);
+    return password.empty() ? broker.password : password;
   } catch (const Error&) {
     return broker.password;
   }
