@@ -27,3 +27,14 @@ If the federate has threads of its own, the node restarts at once, since nothing
 
 **Left.** The find's script kills a node at 600 MB, a limit that the node cannot see, and that form still fails. With that limit stated by `ulimit -m`, or with `ulimit -d` alone, no node died.
 Memory that is taken over many calls, by a driver or on a pool that another federate started is charged to nobody. A copy that meets `bad_alloc` in a replay still halts.
+
+## A sound call near the limit is convicted too
+
+This is open. A model that tested the fix found `fix6-sound-large-load-is-quarantined`: a sink's `open` takes 1,100 MB once under a limit of 1,300 MB. It ran before the fix, and is now quarantined. It runs under a higher limit.
+Until it stops, such a call looks just like a runaway. None of these options was built.
+
+| Option, on paper | Why not |
+|---|---|
+| A smaller margin | It only moves the line, and a late look then lets a runaway kill each leader in turn. |
+| Spare `open`, `load` and `migrate` | A runaway there would kill the node at each start. |
+| Look more often near the limit, and shrink the margin to match | It is the most promising, but it changes the watchdog's count of time, and needs trials under load. |
