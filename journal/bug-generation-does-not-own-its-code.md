@@ -26,15 +26,18 @@ Now every `apply --stop` makes a generation. Every generation inherits the list 
 
 A first version left the pack's code out of the parts that nodes download. The list in the logs hid that from all but one test.
 
-**Two bugs that this fix caused** were found by a model testing it from outside.
+**Three bugs that this fix caused** were found by a model testing it from outside.
 
 | Find | Cause | Fix | Test in `deployments` |
 |---|---|---|---|
 | `fix6-restart-cannot-go-back-after-wiring-stop` | A release also lists the modules that it brings, and the next generation took them for replaced. | Exports and backups pass on only those that it replaces. | `a_start_goes_back_to_a_module_...` |
 | `fix6-tariff-stops-for-time-limit-in-force` | Any `time_limit` other than the plan's forced a stop, which cost a tariff its common tag. | That is undone in part: it forces one only if no live edit is left, and `apply` says so otherwise. | `a_tariff_keeps_its_common_tag_...` |
+| `fix6-replaced-disk-wants-pruned-module` | Nodes offered only their last 32 modules, and a new folder starts with those of the release. | They keep offering those too. | `a_new_disk_gets_the_code_of_a_stop_...` |
 
 Nodes do not report their time limits, so `apply --stop` with no other edit still stops once for a limit that they all have.
 
 **Cost.** A stop for code alone now ends cursors and leaves a `generation-N` folder. Exports, packs, releases and a backup's head grow in format 5. After a restore or a `change`, a replaced disk on a host with stale files does not start until it has the present ones.
 
 **Left.** A folder that is made by `init --replace` with a federation file has no release, so its drivers and devices run the host's module. A stale module that no node has ever had counts as new code. Both were read and not run.
+
+`fix6-old-backup-still-brings-back-old-code` is open. A backup of format 4 does not say which modules an `apply --stop` had replaced, so hosts that keep one run it after a restore. Such a restore could replace whatever lies on the hosts, as `apply --stop` does. That was not built, since it would also override the modules and time limits of users who never applied anything.

@@ -13,6 +13,8 @@
 
 A plain cap on the stop's length was rejected: on a slow host it would cut off work that can be done, and the change would be refused. For the same reason a forecast counts no work that is merely late.
 
+The first fix of the forecast was incomplete, as a model testing it from outside found: `apply-stop-halts-port-for-foreseeable-refusal` still showed. Work of the last second was left out, and that second ended with the shard's own last entry. A quiet shard logs only every 10 s, and the test asked until it was refused. Now the second ends with the latest entry in any of the node's logs, as read before the shards are. The latest time of all exports was rejected, since a shard that was read earlier would seem to be behind. The test is `a_backlog_is_foreseen_in_a_shard_that_has_been_quiet_since`.
+
 **Cost.** A client that needs over 2 s to promise progress past the stop now counts as silent.
 
-**Left.** A quarantined federate with work due still holds the stop for its whole timeout, since `take_census` does not count its shard as at rest. A spare that hears a busy port and also a federate or a client's tags is still refused at the stop. An `apply` still waits once for a node that has just frozen.
+**Left.** If every shard of a node is quiet, a backlog can still go unforeseen for about 10 s more. A quarantined federate with work due still holds the stop for its whole timeout, since `take_census` does not count its shard as at rest. A spare that hears a busy port and also a federate or a client's tags is still refused at the stop. An `apply` still waits once for a node that has just frozen.

@@ -5,6 +5,7 @@ import re
 import shutil
 import socket
 import subprocess
+import time
 import unittest
 
 from rig import TAGWARDEN, Rig, eventually
@@ -292,6 +293,14 @@ class DeploymentTest(Rig):
                                                                              "--dry-run").stdout)
         self.assertIn("is refused, and nothing was changed", self.ask("apply", file, "--stop", code=2))
 
+    def test_a_backlog_is_foreseen_in_a_shard_that_has_been_quiet_since(self):
+        self.begin(parked=False, guards=4)
+        self.move()
+        time.sleep(5)  # A backlog counts after 3 s.
+        self.tail(3, "guard[0].out")
+        self.await_copies()
+        self.assertIn("ledger still has work", self.apply("--stop", "--dry-run", price=9, guards=5, code=2))
+
     def test_applied_code_outlasts_restores_and_changes(self):
         self.begin()
         self.apply(version=2)
@@ -321,6 +330,21 @@ class DeploymentTest(Rig):
             self.run_nodes([node])
         self.move()
         self.assertEqual(self.bills(1), [205])
+
+    def test_a_new_disk_gets_the_code_of_a_stop_after_many_later_modules(self):
+        self.begin()
+        self.apply("--stop", version=2, guards=3)
+        self.await_copies()
+        for offered in self.data.glob("node*/offered"):
+            for later in range(32):  # As that many applies leave them.
+                (offered / f"code-{later:016x}").touch()
+        self.apply(version=3, guards=3)
+        self.await_copies()
+        self.replace_disk(0)
+        self.assertEqual(len(list(self.data.glob("node0/offered/code-*"))), 1)
+        self.run_nodes([0])
+        self.move()
+        self.assertEqual(self.bills(1), [305])
 
     def test_a_stop_for_code_alone_does_not_strand_a_backlog(self):
         self.begin(parked=False, alone=True)

@@ -1,11 +1,25 @@
 #include "node/code_receiver.hpp"
 
+#include "change/release.hpp"
 #include "client/node_call.hpp"
 #include "folder/packed_file.hpp"
 #include "node/logging.hpp"
 #include "os/rest.hpp"
+#include "storage/followed_folders.hpp"
 
 namespace tw::node {
+namespace {
+
+/// A new folder starts with these, however many modules have come since.
+std::set<std::string> bundles_of_release(const std::filesystem::path& path) {
+  std::set<std::string> names;
+  if (const auto release = change::release_in(folder::FolderView{storage::present_path(path)})) {
+    for (const change::Release::Module& each : release->modules) names.insert(folder::bundle_name(each.id));
+  }
+  return names;
+}
+
+}  // namespace
 
 folder::CodeBundle open_bundle(const net::Station& station, ByteView file) {
   auto bundle = folder::unpack<folder::CodeBundle>(
@@ -36,7 +50,7 @@ void CodeReceiver::take(CodeId code, ByteView file, bool only_keeps) {
       setup_.codes->find_for_new_steps(code) == nullptr)
     throw Error("{}", setup_.codes->failure_of(code));
   folder::write_file(path, file);
-  offered_.keep_latest("code-", kept_bundles);
+  offered_.keep_latest("code-", kept_bundles, bundles_of_release(setup_.folder.path()));
 }
 
 // Whoever missed the code looks for it again, and then the next node is asked.

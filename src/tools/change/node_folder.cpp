@@ -7,6 +7,7 @@
 #include "change/release.hpp"
 #include "folder/directory_turn.hpp"
 #include "folder/incident_logs.hpp"
+#include "history/batch.hpp"
 #include "shard/incidents/incident_store.hpp"
 #include "storage/file_shelf.hpp"
 #include "storage/waiter.hpp"
@@ -92,6 +93,44 @@ void require_unmoved(const folder::DataFolder& held, const Manifest& manifest, c
   }
 }
 
+/// A time that has certainly come. A quiet shard's own log may be ten seconds behind it.
+Time latest_seal(const folder::FolderView& folder, const std::vector<ShardSpec>& shards) {
+  Time latest = Time::min();
+  for (const ShardSpec& shard : shards) {
+    try {
+      storage::LogReader log = folder.read_log(shard.id);
+      if (log.last() < log.first()) continue;
+      log.seek(log.last());
+      if (const std::optional<storage::Entry> entry = log.next()) {
+        ByteView batch = *entry->payload;
+        latest = std::max(latest, history::take_header(batch).sealed);
+      }
+    } catch (const std::exception&) {
+      continue;  // Reading that shard reports it.
+    }
+  }
+  return latest;
+}
+
+/// What has been due for under a second is merely on its way, and a stop would see it handled.
+void drop_work_in_hand(SavedShard& saved, Time read_after) {
+  const auto in_hand_at = [](Time now) {
+    return [now](const auto& event) {
+      return event.tag.time <= now && event.tag.time > now - std::chrono::seconds{1};
+    };
+  };
+  const auto in_hand = in_hand_at(std::max(saved.tables.stop_made, read_after));
+  for (history::Snapshot& federate : saved.federates) {
+    for (history::InputSnapshot& input : federate.inputs) std::erase_if(input.queue, in_hand);
+    std::erase_if(federate.actions, in_hand);
+    if (federate.open_tag && in_hand(*federate.open_tag)) federate.open_tag.reset();
+  }
+  // A quiet shard may not have logged yet that these were confirmed.
+  const auto just_sent = in_hand_at(saved.tables.stop_made);
+  for (auto& messages : saved.unacknowledged) std::erase_if(messages, just_sent);
+  std::erase_if(saved.owed, [&](const Owed& owed) { return just_sent(owed.message); });
+}
+
 }  // namespace
 
 void require_owner(const fs::path& folder) {
@@ -136,13 +175,16 @@ Export read_folder(const folder::FolderView& folder, const OldCode& code, CodeSt
   Export saved{folder.identity(), {folder.node_name()}};
   saved.nodes = folder.load_nodes().list;
   const std::unique_ptr<Shelf> shelf = storage::open_shelf(folder.path());
-  for (const ShardSpec& shard : folder.load_node_plan().shards) {
+  const std::vector<ShardSpec> shards = folder.load_node_plan().shards;
+  const Time read_after = running ? latest_seal(folder, shards) : Time{};
+  for (const ShardSpec& shard : shards) {
     if (shard.id == 0) saved.plan = folder::read_file(folder.path() / folder::plan_file);
     const auto read = [&]() -> SavedShard {
       try {
         storage::LogReader log = folder.read_log(shard.id);
         SavedShard copy = running ? foresee_shard(shard, std::move(log), *shelf)
                                   : read_shard(shard, std::move(log), code, *shelf, kept);
+        if (running) drop_work_in_hand(copy, read_after);
         add_evidence(copy, folder.node(), folder.copy_of(shard), folder.read_log(shard.id));
         return copy;
       } catch (const Error& error) {

@@ -182,21 +182,6 @@ void read_messages(const ShardSpec& spec, storage::LogReader& log, SavedShard& s
   }
 }
 
-/// What has been due for under a second is merely on its way, and a stop would see it handled.
-void drop_work_in_hand(SavedShard& saved, Time now) {
-  const auto in_hand = [now](Tag tag) { return tag.time <= now && tag.time > now - std::chrono::seconds{1}; };
-  const auto drop = [&](auto& events) {
-    std::erase_if(events, [&](const auto& event) { return in_hand(event.tag); });
-  };
-  for (history::Snapshot& federate : saved.federates) {
-    for (history::InputSnapshot& input : federate.inputs) drop(input.queue);
-    drop(federate.actions);
-    if (federate.open_tag && in_hand(federate.open_tag->tag)) federate.open_tag.reset();
-  }
-  std::ranges::for_each(saved.unacknowledged, drop);
-  std::erase_if(saved.owed, [&](const Owed& owed) { return in_hand(owed.message.tag); });
-}
-
 SavedShard read_and_amend(const ShardSpec& spec, storage::LogReader& log, const OldCode& code, Shelf& shelf,
                           CodeStore* kept, const std::function<void(history::Checkpoint&)>& amend) {
   if (log.last() < log.first()) return {.id = spec.id, .trouble = "its log is empty"};
@@ -242,7 +227,6 @@ SavedShard foresee_shard(const ShardSpec& spec, storage::LogReader log, Shelf& s
     const storage::Entry last = entry_at(log, log.last());
     ByteView batch = *last.payload;
     saved.tables.stop_made = history::take_header(batch).sealed;
-    drop_work_in_hand(saved, saved.tables.stop_made);
   } catch (const std::exception& error) {
     return {.id = spec.id, .trouble = error.what()};
   }
