@@ -124,6 +124,8 @@ These remainders were read in the code or seen once, and have no script yet.
 |---|---|
 | Seats | If a seat's first stage is quarantined or slow, the second makes its last step by a timeout, and later moves reach no handler. An unlimited wait was built, and broke the promise on maxwaits in seed 5000174. A failover begins the count of silence again. Forcing off a holder that promised far ahead frees nothing until then. |
 | Bookings | Refusing a seat that begins over a second ahead was tried and undone: a feed that stays 2 s ahead kept a pool full for good. The next design lets a vacant federate keep what is due from the ceiling on, so that nothing raises its floor, and lets a gap defer every single tick. It needs a field in `Tenure` and one in `Gap`, so that old logs replay as before, and a new rule in the simulator's `check_fresh_starts`. It should mend delayed inputs and the startup tick too. It was drafted, and not built. |
+| Code | A fix that is applied before a quarantine, or comes with a restart, does not reach tags from before an earlier `apply` of code and params. That is worse than in 0.3.0; applying a changed module during the quarantine is the way out. `restart` does not say when nodes set their files aside. |
+| Copies | An old folder that 0.3.0 refilled is refused after 128 starts, or if its disk was replaced under an earlier release. Beside two tried folders, a vouch overwrites a sound log that 0.3.0 set aside. |
 | Clients | A bank's durable subscriber may have to read on before it can flush after a change; acknowledging by tag would mend that. `timed_for` stops recording after a change. A change can take a session's count from a log that it sets aside. A Python `Flag` loses unknown bits at `&= ~`. |
 | The spool | A renamed port's moves wait until it has its name back. An untyped spool keeps old enum numbers after a renumbering. Its reserve does not help on a copy-on-write file system. |
 | The bridge | A reading is still stamped late at QoS 0, or if the shard fails just after it answers. It ends for a route to a seat's port, or if another client moves a tagged port's progress. |

@@ -19,7 +19,7 @@ struct Counter : tw::Driver<Move> {
   };
   void open(const Params&, const tw::Self& self) { who = self.index; }
   void run(tw::Feed<Move>& feed) {
-    std::int64_t n = feed.saved_earlier();
+    auto n = static_cast<std::int64_t>(feed.saved_earlier());
     std::ofstream{"driver.log", std::ios::app}
         << "start " + std::to_string(who) + " " + std::to_string(n) + "\n";
     while (feed.sleep(10ms)) {
@@ -64,7 +64,9 @@ struct Drive : tw::Sink {
   tw::Input<Brake> brake{this, "brake"};
   std::string file;
   void open(const Params& p) { file = p.file; }
-  void tell(std::string word) { std::ofstream{file, std::ios::app} << word + std::to_string(EDITION) + "\n"; }
+  void tell(const std::string& word) {
+    std::ofstream{file, std::ios::app} << word + std::to_string(EDITION) + "\n";
+  }
   void declare(tw::Deliveries& deliver) {
     deliver.on(brake, [this](const tw::Delivery<Brake>& c) {
       if (!c.stale) tell("GO");

@@ -3,7 +3,8 @@
 using namespace std::chrono_literals;
 struct Meter : tw::Driver<std::int64_t> {
   void run(tw::Feed<std::int64_t>& feed) {
-    for (std::int64_t next = feed.saved_earlier(); feed.sleep(50ms); ++next) feed.publish(next);
+    for (auto next = static_cast<std::int64_t>(feed.saved_earlier()); feed.sleep(50ms); ++next)
+      feed.publish(next);
   }
 };
 struct Ledger : tw::Federate {

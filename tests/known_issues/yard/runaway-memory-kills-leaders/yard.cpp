@@ -25,7 +25,7 @@ struct Planner : tw::Federate {
           if (p.how == "route") {
             s.route.clear();
             for (std::int64_t at = 0; at < 100; at += lanes) s.route.emplace_back(1000, 'x');
-            return w.set(s.route.size());
+            return w.set(std::ssize(s.route));
           }
           const auto where = p.how == "thread" ? std::launch::async : std::launch::deferred;
           w.set(std::async(where, share, lanes).get());
