@@ -13,3 +13,7 @@ Models that used the tools from outside found it (`stress5-replay-judges-past-to
 **Tests.** `recording.replay_judges_and_counts_only_the_steps_that_were_asked_for`, on logs and boxes and with `--vehicle`, and `recording.replay_says_how_many_steps_come_before_the_first_snapshot`. Both failed before.
 
 **Cost.** A replay scans each batch once more.
+
+**A bug that the fix caused.** A model testing the fix found that `replay --to` passed code which changed only the state (`fix6-replay-to-passes-changed-state`). A C++ state is compared at a snapshot, and every entry after the span was dropped. The replay now reads on until each federate has had a snapshot or a later step. If the step comes first, no record has the state that the span left, and black boxes are not played past `--to`. So new code that passes with `--to` gets a remark. The test is `recording.replay_reads_on_to_the_snapshot_of_the_state_that_a_range_left`.
+
+The fix had also let `a_federate_that_only_the_logs_have_joins_in_from_its_snapshot` take any number of lacks. It now wants exactly one for each jump in the ticks.

@@ -15,3 +15,5 @@ Asking at every start would be simpler, but 3,000 vehicles would each call every
 **Elsewhere.** A restart at a border had the same fault, and is in the second test. Every exit from a zone takes the path of the first.
 
 **The cost.** Protocol 5 has one more request. A program's first `is_signed_off()` waits for every shard that has a pool.
+
+**A bug that the fix caused.** A model testing the fix found that a roamer which parked took its vehicle's seat in an unrelated pool from another program, and was never signed off (fix6-roamer-ousts-vehicles-other-seat). The search went by the holder alone. The answer now names each seat's ingress banks too, and the roamer gives up only seats that have its first port. Going by the pools that it has named would not do, since a restarted roamer may have named none. The test is `Roaming.ItParksAndLeavesItsVehiclesSeatInAnotherKindOfPoolAlone`.

@@ -20,6 +20,13 @@ together = [{{ federates = ["guard[0]", "other[0]", "counter"] }}, {{ federates 
 connect = [{{ from = "gap", to = "guard" }}]
 pool.near = {{ federates = ["gap", "guard"], by = {{ column = "zone" }} }}
 """
+TALLY = """
+ingress.gap = {}
+federate.tally.type = "Tally"
+federate.counter.type = "Counter"
+together = [{ federates = ["tally", "counter"] }]
+connect = [{ from = "gap", to = "tally" }]
+"""
 PATIENTLY = "--timeout=90s"
 BOX = """
 black_box.federates = ["guard", "counter"]
@@ -139,7 +146,7 @@ class RecordingTest(Rig):
         lines = list(map(json.loads, done.stdout.splitlines()))
         ticks = [line["wrote"]["count"] for line in lines if line.get("federate") == "other[0]"]
         jumps = sum(tick != last + 1 for last, tick in zip([0, *ticks], ticks))
-        self.assertLessEqual(jumps, done.stderr.count("\n"))
+        self.assertEqual(jumps, done.stderr.count("\n"))
         self.ask("replay", "--federate=counter", "--federate=other[0]")
 
     def test_without_a_black_box_it_reads_the_logs_and_says_what_they_lack(self):
@@ -180,6 +187,16 @@ class RecordingTest(Rig):
                 listed = self.history(where, *choice, "--federate=guard", "--kind=step")
                 self.assertEqual([counts["steps"], counts["messages"]], [len(listed), 1])
             self.assertIn("no step", self.ask(*new_code, "--at=2199-01-01T00:00Z", code=1).stderr)
+
+    def test_replay_reads_on_to_the_snapshot_of_the_state_that_a_range_left(self):
+        self.begin_with(TALLY, nodes=1)
+        self.ask("publish", "gap", text="5000\n")
+        new_code = ["replay", self.data, "--federate=tally", "--module", BUILD / "lib" / "wary_lookout.so"]
+        difference = "its state is not the one in its snapshot"
+        eventually("a snapshot", lambda: difference in self.ask(*new_code, code=None).stdout)
+        self.stop()
+        step = self.history(self.data, "--federate=tally", "--kind=step")[-1]
+        self.assertIn(difference, self.ask(*new_code, "--to", step["time"][:-1] + "999Z", code=1).stdout)
 
     def test_replay_says_how_many_steps_come_before_the_first_snapshot(self):
         self.begin(box="", nodes=1)

@@ -168,6 +168,36 @@ TEST_F(Roaming, AfterARestartItGivesUpTheSeatsThatItNoLongerNames) {
   EXPECT_THAT(output_of({"fleet", "--json"}).at(0).dump(), HasSubstr(R"("state":"parked")"));
 }
 
+TEST_F(Roaming, ItParksAndLeavesItsVehiclesSeatInAnotherKindOfPoolAlone) {
+  launch(1, terminal("", R"(
+[ingress.energy]
+count = 1
+[federate.meter]
+type = "Shift"
+count = 1
+[[connect]]
+from = "energy"
+to = "meter.charge"
+[[connect]]
+from = "energy.presence"
+to = "meter.presence"
+[pool.charger]
+federates = ["energy", "meter"]
+[[together]]
+federates = ["meter", "shift[C]"]
+)"));
+  Wanderer vehicle{connect()};
+  const auto meter = vehicle.client.publisher();
+  const auto energy = meter->port<Charge>(meter->take_seat("charger", "AGV-1").name_of("energy"));
+  vehicle.roamer.stay_in(PoolNames{"near[1]"});
+  ASSERT_TRUE(vehicle.enter("near[1]"));
+  vehicle.roamer.stay_in({}, Sign::parked);
+  ASSERT_TRUE(vehicle.drive_until(
+      [&] { return vehicle.roamer.is_signed_off() || vehicle.trouble.starts_with("charger"); }));
+  ASSERT_TRUE(vehicle.roamer.is_signed_off()) << vehicle.trouble;
+  EXPECT_NO_THROW(meter->wait_saved(meter->publish(energy, {1})));
+}
+
 TEST_F(Roaming, TheFirstCommandIsNoLongerOwedOnceASeatCounts) {
   launch(1, terminal());
   constexpr Duration deadline = 3s;

@@ -155,7 +155,7 @@ class RawRoamer::Journey {
 
   void give_up_forgotten_seats() {
     try {
-      for (const std::string& pool : search_.poll()) stay_at(pool).may_hold = true;
+      for (const std::string& pool : search_.poll(ports_.front().name)) stay_at(pool).may_hold = true;
     } catch (const ClientError& error) {
       if (options_.on_trouble) options_.on_trouble(error.what());
     }

@@ -2,6 +2,7 @@
 
 #include "client/give_up.hpp"
 #include "client/leader_call.hpp"
+#include "protocol/found_seat.hpp"
 
 namespace tw::client {
 namespace {
@@ -12,9 +13,10 @@ constexpr Duration between_searches = std::chrono::seconds{1};
 
 }  // namespace
 
-SeatSearch::Found SeatSearch::ask_each_shard() const {
+SeatSearch::Found SeatSearch::ask_each_shard(const std::string& bank) const {
   thread_gives_up = closing_;
   const std::shared_ptr<Hub> hub = current_hub(hub_);
+  const std::string prefix = protocol::found_seat_prefix(bank);
   Found found;
   for (ShardId shard = 0; shard < hub->topology().shards.size() && !closing_.stop_requested(); ++shard) {
     if (hub->topology().shards[shard].pools.empty()) continue;
@@ -25,14 +27,17 @@ SeatSearch::Found SeatSearch::ask_each_shard() const {
       throw ClientError(refused->reason);
     const auto* held = reply ? std::get_if<protocol::SeatsFound>(&*reply) : nullptr;
     found.is_all &= held != nullptr;
-    if (held != nullptr) found.pools.insert(found.pools.end(), held->pools.begin(), held->pools.end());
+    if (held == nullptr) continue;
+    for (const std::string& seat : held->pools) {
+      if (seat.starts_with(prefix)) found.pools.push_back(seat.substr(prefix.size()));
+    }
   }
   return found;
 }
 
-std::vector<std::string> SeatSearch::poll() {
+std::vector<std::string> SeatSearch::poll(const std::string& bank) {
   if (!round_.valid() && is_wanted_ && boot_time() >= try_at_) {
-    round_ = std::async(std::launch::async, &SeatSearch::ask_each_shard, this);
+    round_ = std::async(std::launch::async, &SeatSearch::ask_each_shard, this, bank);
     is_wanted_ = false;
     passed_over_.clear();
     return {};

@@ -24,7 +24,8 @@ class SeatSearch {
     if (round_.valid()) passed_over_.insert(pool);
   }
   /// Returns the pools that were found since the last call. It does not wait. Throws ClientError.
-  std::vector<std::string> poll();
+  /// Only seats with a port of `bank` are found, since the holder's other programs see to the rest.
+  std::vector<std::string> poll(const std::string& bank);
 
  private:
   struct Found {
@@ -32,7 +33,7 @@ class SeatSearch {
     bool is_all = true;
   };
 
-  [[nodiscard]] Found ask_each_shard() const;
+  [[nodiscard]] Found ask_each_shard(const std::string& bank) const;
 
   std::shared_ptr<Hub> hub_;
   std::string holder_;

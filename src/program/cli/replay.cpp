@@ -157,6 +157,8 @@ void replay_history(const ReplayCommandOptions& options) {
   }
   if (outcome.steps == 0 && outcome.differences.empty() && (past.is_narrow() || outcome.not_compared > 0))
     throw Error("no step of those federates could be rerun in that time");
+  if (outcome.differences.empty() && !past.modules.empty() && past.span.to != forever)
+    remark("a C++ state is compared only at snapshots, so a change in it may show only with a later --to");
   if (!outcome.differences.empty() ||
       outcome.count(Rerun::from_start) + outcome.count(Rerun::from_snapshot) == 0)
     throw CLI::RuntimeError(1);

@@ -192,12 +192,6 @@ Store::Stock Store::stock_beside(const Needs& needs, const std::vector<WallTime>
   stock.lasting_bytes = stock.evidence_bytes;
   for (const Support* each : needs) of_evidence.erase(each);
   for (const Support* each : of_evidence) stock.lasting_bytes += each->bytes;
-  // Code that some shard is still recorded with would stay without them.
-  for (const Steps& file : files_) {
-    if (file.is_open)
-      std::erase_if(of_evidence, [&](const Support* each) { return file.needs.contains(each); });
-  }
-  for (const Support* each : of_evidence) stock.evidence_bytes += each->bytes;
   return stock;
 }
 

@@ -56,7 +56,7 @@ class Store {
   struct Stock {
     std::map<Worth, Place> oldest;     // By their ends.
     std::uint64_t lasting_bytes = 0;   // Of incidents and marks, with their code.
-    std::uint64_t evidence_bytes = 0;  // The same without the code that still runs.
+    std::uint64_t evidence_bytes = 0;  // The same without the code.
   };
 
   void take_stock(const fs::path& generation);

@@ -111,6 +111,21 @@ TEST_F(Storing, MarksGoOnceTheyFillOverHalfWithTheirCode) {
   }
 }
 
+TEST_F(Storing, OrdinaryStepsGoBeforeSmallMarksWithLargeCode) {
+  std::set<Index> marked;
+  for (int version = 0; version < 3; ++version) {
+    release(180);
+    marked.insert(add(0, 1));
+    mark();
+  }
+  release(180);
+  for (int turn = 0; turn < 30; ++turn) {
+    const Index newest = add(0, 20);
+    const std::set<Index> found = kept(0);
+    ASSERT_TRUE(found.contains(newest) && std::ranges::includes(found, marked)) << turn;
+  }
+}
+
 TEST_F(Storing, SmallMarksAndTheNewestStepsOutlastRandomUse) {
   release(50);
   std::set<Index> marked;

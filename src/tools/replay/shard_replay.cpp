@@ -40,7 +40,16 @@ void ShardReplay::feed(const storage::Entry& entry) {
   // An entry is sealed after its steps, so the first that is too late may still have some in time.
   ByteView records = *entry.payload;
   const bool is_late = history::take_header(records).sealed > scope_.to;
-  if (std::exchange(has_passed_scope_, is_late) && is_late) return;
+  // The state that a federate's last step in scope left is judged at its next snapshot.
+  const auto awaits_snapshot = [&] {
+    for (std::uint32_t federate = 0; federate < chosen_.size(); ++federate) {
+      if (chosen_[federate] && was_in_scope_[federate]) return true;
+    }
+    return false;
+  };
+  if (std::exchange(has_passed_scope_, is_late) && is_late &&
+      (!replayer_ || entry.index != replayer_->next() || !awaits_snapshot()))
+    return;
   if (!replayer_ || entry.index != replayer_->next()) {
     retire_replayer();
     replayer_.emplace(spec_, catalog_, *shelf_, chosen_, entry.index, codes_);
@@ -54,6 +63,11 @@ void ShardReplay::feed(const storage::Entry& entry) {
   list_steps(*entry.payload);
   replayer_->feed(entry);
   count_messages();
+  if (is_late) {
+    history::scan_records(records, Overloaded{[&](const history::Snapshot& snapshot) {
+                            was_in_scope_.at(snapshot.federate) = false;
+                          }});
+  }
   // A Release later in the log clears a federate's mark, so note it now.
   const order::State& state = replayer_->state();
   for (const auto& [federate, mark] : state.broken) {

@@ -74,4 +74,18 @@ struct Alarm : tw::Federate {
   }
 };
 
-TAGWARDEN_MODULE(Guard, Counter, Alarm)
+/// Its margin shows only in its state.
+struct Tally : tw::Federate {
+  struct State {
+    std::int64_t slack = 0;
+  };
+
+  tw::Input<std::int32_t> gap{this, "gap"};
+
+  void declare(tw::Reactions<State>& react) const {
+    react.on(gap).run(
+        [](State& state, tw::Event<std::int32_t> seen) { state.slack += *seen - LOOKOUT_MARGIN; });
+  }
+};
+
+TAGWARDEN_MODULE(Guard, Counter, Alarm, Tally)

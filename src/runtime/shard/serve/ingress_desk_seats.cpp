@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "protocol/found_seat.hpp"
 #include "shard/serve/ingress_desk.hpp"
 #include "shard/serve/signing.hpp"
 
@@ -55,7 +56,10 @@ void IngressDesk::excuse_unsaved(const Connection& connection, std::uint64_t ref
 void IngressDesk::find_seats(ClientId client, const protocol::FindSeats& request) const {
   protocol::SeatsFound answer;
   for (const auto& [name, pool] : parts_.state.pools.by_name()) {
-    if (order::seat_held_by(parts_.state, pool, request.holder) != nullptr) answer.pools.push_back(name);
+    const auto* seat = order::seat_held_by(parts_.state, pool, request.holder);
+    if (seat == nullptr) continue;
+    for (const std::uint32_t port : seat->ports)
+      answer.pools.push_back(protocol::found_seat_prefix(parts_.spec.federates[port].name) + name);
   }
   reply_if_leading(client, std::move(answer));
 }
