@@ -354,6 +354,9 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [`up` founded an empty federation in the folder of a restore that was cut short](bug-up-after-a-cut-restore.md)
 - [The disk of a vacant place halted a sound copy](bug-vacant-disk-halts-a-copy.md)
 - [A truthful vouch left a vacancy on an absent disk](bug-vouch-leaves-stale-vacancy.md)
+- [A timeout of `forever` overflowed in a call to a leader](bug-endless-timeout-overflows.md)
+- [A stop was made behind the steps of a past tenure](bug-stop-behind-a-past-tenures-steps.md)
+- [What the fixes of 0.4.0 cost together](cost-of-the-second-fixes.md)
 - [The spool's record only grows](spool-ranges.md)
 - [Three waits that remain](waits-that-safety-needs.md)
 

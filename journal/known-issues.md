@@ -131,7 +131,7 @@ These remainders were read in the code or seen once, and have no script yet.
 | The bridge | A reading is still stamped late at QoS 0, or if the shard fails just after it answers. It ends for a route to a seat's port, or if another client moves a tagged port's progress. |
 | Devices | They run on while the fail-safe process loads the modules, and for good if that takes over 60 s. |
 | Crashes | Memory that leaks over many calls is charged to nobody, and a module that hangs as it loads is not caught. |
-| The black box | Damage to the start of a file's last block looks like a torn write. A restarted spare node does not know an applied `folder`. |
+| The black box | `replay --to` compares no state if a later step comes before the next snapshot, and says so. Damage to the start of a file's last block looks like a torn write. A restarted spare node does not know an applied `folder`. |
 | The page | It has said "the leader was late" of a killed node, which a script did not bring back. |
 
 Models testing from outside also tried these leads.
@@ -151,7 +151,10 @@ Four tests failed once each in a run on 32 cores with a load of about 90.
 | `outside.promises_hold_under_faults` | No promise of safety broke. A guard stayed uninformed in half its decisions, so `status` was never healthy. The recorder then gave up without a stop, and "a node did not exit" follows from that: the nodes' logs show no stop. So this failure is no sign of a node that cannot exit. Why the guard stayed uninformed was not traced. |
 | `python.backlog_test` | `up` puts tag 0 further ahead if loading is slow, and the test had stopped and started again before it. It now waits until its moves' tags have passed. |
 | `python.deploy_test` | A trial of 1 s passed code that throws at every tick. Probably no tick ran in that time, which a trial should not take for success. It was not traced. |
-| `port.driver` | A retired vehicle had not signed off when the test stopped the port, 8 s later. It was not traced. |
+| `port.driver` | A retired vehicle had not signed off when the test stopped the port, 8 s later. The likely cause is [an overflow](bug-endless-timeout-overflows.md) in its search for seats. |
+
+Two tests of the black box failed once each under sanitizers. `only_what_is_near_an_incident...` assumed that a second process follows within 1 s; a pause there brings its failure back, and it now checks the recorded times.
+In `it_keeps_to_its_size...` the marked step was gone. Its box fills in about 7 s, so the mark may have come too late. That was not traced, and four more runs passed.
 
 ## What is not listed
 

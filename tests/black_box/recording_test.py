@@ -342,12 +342,26 @@ class RecordingTest(Rig):
         self.begin(BOX + 'black_box.around = "1s"\nblack_box.keep_for = "1s"', nodes=1)
         self.drive("AGV-1", 0, 5000)
         self.run_on(500)
-        self.ask("publish", "gap", "--pool=near[0]", "--holder=AGV-2", text="300\n")
-        self.ask("force-off", "--holder=AGV-2", PATIENTLY)
+        sent = []
+
+        def force_off_soon_after_a_step():
+            gap = 300 + len(sent)
+            publish = ["publish", "gap", "--pool=near[0]", f"--holder=AGV-{gap}"]
+            eventually("a seat", lambda: self.ask(*publish, text=f"{gap}\n", code=None).returncode == 0)
+            sent.append({"gap": gap})
+            self.ask("force-off", f"--holder=AGV-{gap}", PATIENTLY)
+            lines = self.history(f"--vehicle=AGV-{gap}", "--federate=guard", "--kind=decision,tenure")
+            times = [datetime.fromisoformat(line["time"]).timestamp() for line in lines
+                     if line.get("saw") or line.get("sign") == "forced"]
+            return len(times) == 2 and times[1] - times[0] < 1
+
+        # A busy host may take longer than `around` from one command to the next.
+        eventually("an incident near a step", force_off_soon_after_a_step)
         self.run_on(600)
         self.stop()
         lines = self.history(self.boxes, "--federate=guard", "--kind=decision")
-        self.assertEqual([line["saw"] for line in lines if line.get("saw")], [{"gap": 300}])
+        kept = [line["saw"] for line in lines if line.get("saw")]
+        self.assertEqual(kept, [each for each in sent[:-1] if each in kept] + sent[-1:])
 
     def test_a_folder_that_cannot_be_written_stops_nothing_and_the_lack_is_named(self):
         obstacle = self.folder / "elsewhere"

@@ -17,10 +17,10 @@ class LeaderCall {
       if (std::exchange(request_, std::nullopt)) reply_.set_value(std::move(reply));
     };
     hub.run([&] {
-      link_ =
-          std::make_unique<LeaderLink>(hub.io(), hub.topology(), shard,
-                                       LeaderLink::Options{.patience = hub.options().timeout, .pings = false},
-                                       LeaderLink::Handlers{.connected = connected, .reply = replied});
+      link_ = std::make_unique<LeaderLink>(
+          hub.io(), hub.topology(), shard,
+          LeaderLink::Options{.patience = std::min(hub.options().timeout, longest_patience), .pings = false},
+          LeaderLink::Handlers{.connected = connected, .reply = replied});
     });
   }
   LeaderCall(const LeaderCall&) = delete;
@@ -42,6 +42,9 @@ class LeaderCall {
   }
 
  private:
+  /// A timeout may be `forever`, and a link adds to its patience.
+  static constexpr Duration longest_patience = std::chrono::hours{1};
+
   Hub& hub_;
   ShardId shard_;
   // For the hub's thread:

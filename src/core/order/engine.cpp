@@ -48,9 +48,11 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
     if (member.type->kind == abi::Kind::ingress) continue;
     if (member.floor.microstep > 0)
       furthest_ = std::max(furthest_, Tag{member.floor.time, member.floor.microstep - 1});
-    // Its floor may have been raised past its last holder's last step.
+    // Its floor may have been raised past its last holder's last step, and this clock may be behind that
+    // step.
     if (member.seated && member.floor.microstep == 0 && state.tenures.at(federate).was_ever_held()) {
-      furthest_ = std::max(furthest_, std::min({member.floor, Tag{now}, state.stop.value_or(Tag::never())}));
+      const Tag reached = std::max(Tag{now}, member.vacated_at);
+      furthest_ = std::max(furthest_, std::min({member.floor, reached, state.stop.value_or(Tag::never())}));
     }
     is_due(federate, member.next_event());
   }

@@ -1,0 +1,12 @@
+# What the fixes of 0.4.0 cost together
+
+The reference port ran for 20 s on four nodes, three times in turn with b96503ba and 52d3378b, on 32 cores of a contended host. Each bug's file has its own costs in availability and format.
+
+| Setting | Commit | On time, % | p99.9, ms | Cores |
+|---|---|---|---|---|
+| Logs in memory, syncs of 1 ms | b96503ba | 100, 100, 100 | 15.2, 15.1, 15.1 | 5.16, 5.13, 5.13 |
+| | 52d3378b | 100, 100, 100 | 11.4, 11.4, 16.2 | 5.19, 5.09, 5.15 |
+| One shared disk | b96503ba | 21.7, 86.4, 56.0 | 7,400, 246, 2,100 | 6.27, 5.96, 5.71 |
+| | 52d3378b | 78.3, 82.8, 64.7 | 727, 108, 100 | 6.13, 6.61, 7.24 |
+
+In memory no cost shows. On that disk both missed many deadlines, and the runs differ too much to compare, though the new commit took more cores in two of three.
