@@ -153,6 +153,8 @@ Four tests failed once each in a run on 32 cores with a load of about 90.
 | `python.deploy_test` | A trial of 1 s passed code that throws at every tick. Probably no tick ran in that time, which a trial should not take for success. It was not traced. |
 | `port.driver` | A retired vehicle had not signed off when the test stopped the port, 8 s later. The likely cause is [an overflow](bug-endless-timeout-overflows.md) in its search for seats. |
 
+The outside check failed in the same way under the thread sanitizer, beside the linters and nine more sanitized ports, at a load of 112. There federates were up to 24 s behind while they waited for no input, so the nodes lacked processor time. The sanitized passes now begin after the linters.
+
 Two tests of the black box failed once each under sanitizers. `only_what_is_near_an_incident...` assumed that a second process follows within 1 s; a pause there brings its failure back, and it now checks the recorded times.
 In `it_keeps_to_its_size...` the marked step was gone. Its box fills in about 7 s, so the mark may have come too late. That was not traced, and four more runs passed.
 
