@@ -13,7 +13,7 @@ def write_federation(window):
 
 
 def scenario():
-    rig.build("../books.cpp", "books.so")
+    rig.build("books.cpp", "books.so")
     write_federation("60s")
     cluster = rig.Cluster()
     cluster.init()
