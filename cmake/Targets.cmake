@@ -42,13 +42,19 @@ function(tagwarden_tests name)
                        PROPERTIES TIMEOUT 600)
 endfunction()
 
+# Sets `result` to the names of the cases in a Python test.
+function(tagwarden_cases_in script result)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${script})
+  file(STRINGS ${script} lines REGEX "def test_")
+  list(TRANSFORM lines REPLACE ".*def test_([a-z_]+).*" "\\1")
+  set(${result} ${lines} PARENT_SCOPE)
+endfunction()
+
 # Adds the cases of a class in `name`_test.py. Most of a case is waiting, so each is a test of its own.
 function(tagwarden_rig_cases name class)
   set(script ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)
-  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${script})
-  file(STRINGS ${script} lines REGEX "def test_")
-  foreach(line IN LISTS lines)
-    string(REGEX REPLACE ".*def test_([a-z_]+).*" "\\1" case "${line}")
+  tagwarden_cases_in(${script} cases)
+  foreach(case IN LISTS cases)
     add_test(NAME ${name}.${case} COMMAND /usr/bin/python3 -B ${script} ${class}.test_${case})
     set_tests_properties(${name}.${case} PROPERTIES TIMEOUT 600 ENVIRONMENT
                          "TAGWARDEN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/monitoring")

@@ -12,7 +12,7 @@ set_tests_properties(
   operations.LostNode.ThatReturnsDropsItsOldLogAndGetsItsCopyBack
   outside.doctored_records_fail
   outside.promises_hold_under_faults
-  port.driver
+  port.kit
   python.sink_test
   recovery.Claims.GiveNoNumberTwoNamesThroughRandomVersionsCutsAndLostDisks
   replication.RandomFaults.NorWhenABenchHasVacatedPlacesToo

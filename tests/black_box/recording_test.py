@@ -322,10 +322,12 @@ class RecordingTest(Rig):
 
     def test_it_keeps_to_its_size_and_a_marked_moment_outlasts_the_rest(self):
         size = (24 << 20) + (BUILD / "lib" / "lookout.so").stat().st_size // 2
-        self.begin(BOX.replace("1GiB", f"{size}B") + 'black_box.around = "0s"', nodes=1, noise=4000)
+        self.begin(BOX.replace("1GiB", f"{size}B") + 'black_box.around = "0s"', nodes=1)
         self.run_on(200)
         marked = self.steps()[-1]
         self.ask("mark", "near miss", "--at", marked["time"])
+        # The noise fills the box in seconds, so a slow host must make its mark first.
+        self.apply("noise_words = 0", "noise_words = 4000")
 
         def has_a_hole_after_the_mark():
             lacks = [line for line in self.steps(self.boxes) if line["kind"] == "lack"]
