@@ -47,3 +47,18 @@ So each part that stays names its commit and says whether that had leases. Where
 The comparisons of old builds moved to [the baseline](baseline.md) and [leases](leases.md). The rest, with the table of missed targets, is in 472e883.
 
 **Test.** None is new. `tests/install/manual_test.py` checks that the links still lead somewhere.
+
+## Pages that left out a condition
+
+A model that listed the manual's promises found these. In each the product does what the more exact page says, and the other page now says so too.
+
+| Statement | Condition that it left out |
+|---|---|
+| A tag waits for its inputs or for t + W. | An `auto` maxwait is the planner's to choose, and is 0 for a silent seat. |
+| A fix must give the same outputs for logged steps. | Only one that stands in. |
+| Budgets take effect at once. | An heir's wait and other shards' cycles follow later. That costs time only. |
+| After `called_off` the federation goes on. | The answer of a shard that is lost as it commits cannot be known. |
+| Clients have no gap. | A plain subscriber beyond the logs gets an error, and `stale_after` drops on request. |
+| An heir takes over within its slack. | It begins then, if it is ready. The ticks that this costs are a known issue. |
+| The logs forget after a minute. | That is the default. |
+| Every unpinned shard has been taken over. | It needs three copies. |
