@@ -113,6 +113,12 @@ class DeploymentTest(Rig):
         (folder / "federation.toml").write_text(text + DEVICE * device + more)
         return folder / "federation.toml"
 
+    def edited(self, old, new, **files):
+        file = self.files(**files)
+        books = file.with_name("books.py")
+        books.write_text(books.read_text().replace(old, new))
+        return file
+
     def write_federation(self, name=None):
         return self.folder / "federation.toml"
 
@@ -444,20 +450,32 @@ class DeploymentTest(Rig):
         self.move()
         self.assertEqual(self.tail(1, "account[b].charge", "--from-start"), [100])
 
-    def test_apply_names_a_federate_that_keeps_other_code(self):
-        def edited(old, new, **files):
-            file = self.files(**files)
-            books = file.with_name("books.py")
-            books.write_text(books.read_text().replace(old, new))
-            return file
+    def test_a_trial_waits_until_the_code_has_run(self):
+        slow = 'timers.tick.period = "9s"'
+        self.begin(guards=f"2, {slow}")
+        self.tail(1, "guard[0].out")
+        self.assertIn("ZeroDivisionError", self.apply(version="1 // 0", guards=f"2, {slow}", code=2))
 
+    def test_a_spare_begins_only_with_code_and_params_of_one_file(self):
+        def accounts(spare, price):
+            return SPARE.replace("gate.out", "guard[0].out") % spare + f"params.price = {price}"
+
+        self.edited("max(move, 0)", "0", more=accounts("true", 5), place=".")
+        self.plan_nodes(3)
+        self.run_nodes(range(3))
+        for version, code in (("(2 // (1 - self.index))", 2), (2, 0)):
+            file = self.edited("max(move, 0)", "0", version=version, more=accounts("false", 7))
+            self.ask("apply", file, "--trial=200ms", "--timeout=1min", code=code)
+        self.assertEqual(self.tail(3, "account[b].charge", "--from-start"), [207] * 3)
+
+    def test_apply_names_a_federate_that_keeps_other_code(self):
         state = FRAGILE.replace('assert not os.path.exists("fragile")', "pass")
-        edited("class Guard(tw.Federate):", FRAGILE, place=".")
+        self.edited("class Guard(tw.Federate):", FRAGILE, place=".")
         self.plan_nodes(3)
         self.run_nodes(range(3))
         self.tail(1, "guard[0].out")
         (self.folder / "fragile").touch()
-        harmful = edited("class Guard(tw.Federate):", state, version="1 // (1 - self.index)")
+        harmful = self.edited("class Guard(tw.Federate):", state, version="1 // (1 - self.index)")
         said = self.ask("apply", harmful, "--trial=1min", "--timeout=1min", code=2)
         self.assertIn("not every federate runs its code", said)
 

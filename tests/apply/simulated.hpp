@@ -217,7 +217,8 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
     }
     return all;
   }
-  std::optional<std::string> watch(const std::string& what, const std::function<void()>& /*renew*/) override {
+  std::optional<std::string> watch(const std::string& what, const std::vector<FederateId>& /*witnesses*/,
+                                   const std::function<void()>& /*renew*/) override {
     run_for(longest());
     if (harm_in_all && what == "all") return harm_in_all;
     const auto all = quarantines();

@@ -255,6 +255,23 @@ void check_code(client::Operator& federation, apply::Outcome& outcome) {
                              : *refusal;
 }
 
+void begin_spares_after_code(const Plan& stored, const Plan& wanted, apply::Coordinator& coordinator,
+                             std::uint64_t author, apply::Outcome& outcome) {
+  using Kind = apply::Outcome::Kind;
+  std::string reason = "the shard that decides settings fell silent";
+  if (const std::optional<history::Edition> edition = coordinator.read_edition()) {
+    const apply::Outcome begun =
+        edition->version == outcome.version
+            ? apply::SpareEdit{stored, *edition, wanted}.make(coordinator, author)
+            : apply::Outcome{Kind::refused, "another apply has come in between", edition->version};
+    outcome.version = begun.version;
+    if (begun.kind == Kind::in_force) return;
+    reason = begun.reason;
+  }
+  outcome.kind = Kind::unknown;
+  outcome.reason = "the new code is in force, but putting the spares in use failed: " + reason;
+}
+
 bool comes_up(const ConnectOptions& connect) {
   const auto end =
       std::chrono::steady_clock::now() + std::max<Duration>(connect.timeout(), std::chrono::minutes{1});
@@ -355,6 +372,11 @@ Application apply_file(const ApplyOptions& options) {
   }
   std::ranges::move(find_backlogs_in_doubt(stored, survey, edit, code),
                     std::back_inserter(application.obstacles));
+  const std::optional<Plan> before_spares = spares.settings_before_them(code.changing());
+  if (auto objection = before_spares ? spares.objection_to_waiting() : std::nullopt) {
+    if (options.may_stop) return with_stop();
+    application.obstacles.push_back(std::move(*objection));
+  }
   if (!outdated.empty()) {
     remark(fmt::format(
         "Drivers, and sinks with a command_period, keep their code on {}. --stop gives them the new code too",
@@ -368,16 +390,19 @@ Application apply_file(const ApplyOptions& options) {
   if (!application.obstacles.empty()) return options.may_stop ? with_stop() : application;
   std::random_device random;
   const std::uint64_t author = std::uniform_int_distribution<std::uint64_t>{1}(random);
-  application.outcome = spares.make(coordinator, author);
+  if (!before_spares) application.outcome = spares.make(coordinator, author);
   application.has_put_spares_in_use = spares.edition().version != in_force->version;
   if (!application.succeeded()) return application;
   if (code.empty()) {
     application.outcome =
         coordinator.apply({stored, spares.edition(), fit.plan, options.drops.backlog}, author);
   } else {
-    apply::SurveyWatch watch{federation, survey, options.trial, remark};
-    application.outcome = apply::deploy({stored, spares.edition(), fit.plan, code, options.drops.backlog},
-                                        coordinator, watch, author);
+    apply::SurveyWatch watch{federation, stored, survey, options.trial, remark};
+    application.outcome = apply::deploy(
+        {stored, spares.edition(), before_spares ? *before_spares : fit.plan, code, options.drops.backlog},
+        coordinator, watch, author);
+    if (before_spares && application.outcome.kind <= apply::Outcome::Kind::decided)
+      begin_spares_after_code(stored, fit.plan, coordinator, author, application.outcome);
   }
   // With no edit at all, it waits for the moves of the last one. An edit of settings only tells of them.
   const bool awaits_moves = edits_nodes || application.differences.empty();

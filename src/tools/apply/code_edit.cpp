@@ -20,6 +20,7 @@ CodeEdit::CodeEdit(const Plan& stored, const history::AppliedCode& in_force, con
 
   const std::vector<const FederateSpec*> complete_readers = find_complete_readers(stored);
   std::map<std::string, std::size_t> tried;  // Every type that can get code live has an entry.
+  std::map<std::string, std::size_t> seen_by_complete;
   for (const auto [shard, position] : stored.placements) {
     const FederateSpec& federate = stored.shards[shard].federates[position];
     if (!order::has_live_params(stored.shards[shard], federate)) continue;
@@ -33,6 +34,8 @@ CodeEdit::CodeEdit(const Plan& stored, const history::AppliedCode& in_force, con
     if (earlier.contains(type)) replaced = earlier[type];
     if (complete_readers[federate.id] == nullptr && count++ < tried_of_a_type)
       tried_on_.push_back(federate.id);
+    if (complete_readers[federate.id] != nullptr && seen_by_complete[type]++ < tried_of_a_type)
+      later_witnesses_.push_back(federate.id);
   }
 
   // A node that restarts with the new files in place must heed a way back too.

@@ -32,12 +32,15 @@ class CodeEdit {
   /// A few members of each type have the new code. None of them can be seen by a `complete` federate, whose
   /// results must change at one tag.
   [[nodiscard]] history::AppliedCode trial(Duration lasts) const;
+  /// A few members of each type, of those that a `complete` federate can see.
+  [[nodiscard]] const std::vector<FederateId>& later_witnesses() const { return later_witnesses_; }
 
  private:
   history::AppliedCode before_;
   history::AppliedCode after_;
   std::vector<FederateId> changing_;
   std::vector<FederateId> tried_on_;
+  std::vector<FederateId> later_witnesses_;
   std::map<CodeId, CodeId> replacements_;
 };
 

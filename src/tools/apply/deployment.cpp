@@ -21,14 +21,15 @@ class Steps {
     if (!trial.tried_on.empty()) {
       const auto try_it = [&] { return decide(earlier_, trial); };
       if (Outcome tried = try_it(); !is_decided(tried)) return tried;
-      if (auto harm = watch_.watch(fmt::format("{} members", trial.tried_on.size()), try_it))
+      if (auto harm = watch_.watch(fmt::format("{} members", trial.tried_on.size()), trial.tried_on, try_it))
         return go_back(*harm, {});
     }
     Outcome outcome = decide(deployment_.wanted, code_.after(), {.changing = code_.changing()});
     if (outcome.kind == Outcome::Kind::unavailable && !trial.tried_on.empty())
       outcome.version = decide(earlier_, code_.before()).version;
     if (!is_decided(outcome)) return outcome;
-    if (const auto harm = watch_.watch("all", [] {})) return go_back(*harm, code_.changing());
+    if (const auto harm = watch_.watch("all", code_.later_witnesses(), [] {}))
+      return go_back(*harm, code_.changing());
     return deployment_.backlog.empty() ? outcome : give_backlog(outcome.from);
   }
 

@@ -15,9 +15,10 @@ class HarmWatch {
   static constexpr Duration between_renewals = std::chrono::seconds{10};
 
   virtual ~HarmWatch() = default;
-  /// Waits until the federates have moved, and then for a trial's length. Returns the first harm at once.
-  /// Meanwhile it calls `renew` at each `between_renewals`.
-  virtual std::optional<std::string> watch(const std::string& what, const std::function<void()>& renew) = 0;
+  /// Waits until the federates have moved and the `witnesses` have run, and then for a trial's length.
+  /// Returns the first harm at once. Meanwhile it calls `renew` at each `between_renewals`.
+  virtual std::optional<std::string> watch(const std::string& what, const std::vector<FederateId>& witnesses,
+                                           const std::function<void()>& renew) = 0;
   /// No `watch` takes longer.
   [[nodiscard]] virtual Duration longest() const = 0;
   /// Releases the federates that have been quarantined since it was made.

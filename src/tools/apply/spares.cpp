@@ -23,16 +23,47 @@ SpareEdit::SpareEdit(const Plan& stored, history::Edition in_force, const Plan& 
       if (each.in_use_since != 0) in_use.insert(shard.federates[each.federate].id);
     }
   }
-  std::set<FederateId> beginning;
   for (FederateId id = 0; id < stored.placements.size(); ++id) {
     const FederateSpec& member = spec_in(wanted, id);
     if (member.is_spare() && in_use.contains(id)) {
       obstacles_.push_back(
           member.name + " is in use, and cannot be a spare again. To remove it, delete it and give --stop");
     }
-    if (spec_in(stored, id).is_spare() && !member.is_spare() && !in_use.contains(id)) beginning.insert(id);
+    if (spec_in(stored, id).is_spare() && !member.is_spare() && !in_use.contains(id)) beginning_.insert(id);
   }
-  if (!beginning.empty()) put_in_order(std::move(beginning));
+  if (!beginning_.empty()) put_in_order(beginning_);
+}
+
+std::optional<Plan> SpareEdit::settings_before_them(const std::vector<FederateId>& with_new_code) const {
+  if (beginning_.empty()) return std::nullopt;
+  const Plan earlier = change::with_edition(stored_, edition_);
+  const auto gets_both = [&](FederateId id) {
+    return beginning_.contains(id) && spec_in(earlier, id).params != spec_in(wanted_, id).params;
+  };
+  if (std::ranges::none_of(with_new_code, gets_both)) return std::nullopt;
+  Plan settings = wanted_;
+  for (const FederateId id : beginning_) spec_in(settings, id).seat = spec_in(stored_, id).seat;
+  return settings;
+}
+
+std::optional<std::string> SpareEdit::objection_to_waiting() const {
+  const Plan earlier = change::with_edition(stored_, edition_);
+  std::vector<FederateId> renewed;
+  for (FederateId id = 0; id < stored_.placements.size(); ++id) {
+    const FederateSpec& wanted = spec_in(wanted_, id);
+    if (!beginning_.contains(id) && !wanted.is_spare() && spec_in(earlier, id).params != wanted.params)
+      renewed.push_back(id);
+  }
+  const std::vector<bool> may_hear_of_it = change::Atlas{stored_}.descendants(std::move(renewed));
+  for (const FederateId id : beginning_) {
+    if (!may_hear_of_it[id]) continue;
+    return fmt::format(
+        "the spare {} can begin only once the new code has passed, and would miss what its senders' new "
+        "params "
+        "send it until then. Apply the code first, and then put it in use",
+        spec_in(wanted_, id).name);
+  }
+  return std::nullopt;
 }
 
 // Those of one version and one shard begin at one tag.

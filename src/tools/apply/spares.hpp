@@ -2,6 +2,7 @@
 
 // Puts spare members in use. What is sent to a spare is dropped, so each begins before any that sends to it,
 // and all of them before the file's other edits. Each group takes a version of its own.
+// If one gets both code and params, they begin after the code has passed, since a beginning cannot be undone.
 
 #include <set>
 
@@ -15,6 +16,10 @@ class SpareEdit {
   SpareEdit(const Plan& stored, history::Edition in_force, const Plan& wanted);
 
   [[nodiscard]] const std::vector<std::string>& obstacles() const { return obstacles_; }
+  /// If they must begin after those federates' new code, the settings to bring that with.
+  [[nodiscard]] std::optional<Plan> settings_before_them(const std::vector<FederateId>& with_new_code) const;
+  /// Why they cannot begin that late: a sender's new params may already tell it to send to them.
+  [[nodiscard]] std::optional<std::string> objection_to_waiting() const;
   /// The other edits may follow only if this is in force.
   Outcome make(Coordinator& coordinator, std::uint64_t author);
   /// The last that it has seen in force.
@@ -28,6 +33,7 @@ class SpareEdit {
   const Plan& stored_;
   const Plan& wanted_;
   history::Edition edition_;
+  std::set<FederateId> beginning_;
   std::vector<std::vector<FederateId>> groups_;
   std::vector<std::string> obstacles_;
 };

@@ -9,16 +9,18 @@ namespace tw::apply {
 /// Judges new code by surveys of the running nodes.
 class SurveyWatch final : public HarmWatch {
  public:
-  /// `federation` and `before` outlive this. A `trial` is made long enough to see a device starve.
-  SurveyWatch(client::Operator& federation, const client::Survey& before, Duration trial,
+  /// The first three outlive this. A `trial` is made long enough to see a device starve.
+  SurveyWatch(client::Operator& federation, const Plan& plan, const client::Survey& before, Duration trial,
               operate::Progress progress);
 
-  std::optional<std::string> watch(const std::string& what, const std::function<void()>& renew) override;
+  std::optional<std::string> watch(const std::string& what, const std::vector<FederateId>& witnesses,
+                                   const std::function<void()>& renew) override;
   [[nodiscard]] Duration longest() const override;
   void release_casualties() override;
 
  private:
   client::Operator& federation_;
+  const Plan& plan_;
   const client::Survey& before_;
   health::FederateName names_;
   health::Trial judge_;

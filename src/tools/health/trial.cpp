@@ -1,6 +1,6 @@
 #include "health/trial.hpp"
 
-#include "health/bouts.hpp"
+#include "base/units.hpp"
 
 namespace tw::health {
 namespace {
@@ -46,10 +46,61 @@ client::Survey with_lateness_as_trouble(client::Survey survey) {
 
 }  // namespace
 
-Trial::Trial(const client::Survey& before, FederateName federate_name)
+Trial::Trial(const client::Survey& before, FederateName federate_name, std::set<std::string> ports)
     : before_(before),
       names_(std::move(federate_name)),
+      ports_(std::move(ports)),
       excused_(judge_before_restart(with_lateness_as_trouble(before), names_)) {}
+
+std::map<Trial::Subject, Work> Trial::recent_work(const client::Survey& survey) {
+  std::map<Subject, Work> all;
+  for (ShardId shard = 0; shard < survey.shards.size(); ++shard) {
+    const client::CopyState* leader = survey.shards[shard].leader();
+    if (leader == nullptr) continue;
+    for (const protocol::BudgetStanding& budget : leader->status->standing.budgets)
+      all[{shard, Kind::budget_missed, budget.name}] = {budget.owed, budget.on_time};
+    for (const protocol::InformedStanding& each : leader->status->standing.informed)
+      all[{shard, Kind::uninformed, each.federate_class}] = {each.decisions, each.informed};
+  }
+  return all;
+}
+
+void Trial::count_lateness_from(const client::Survey& survey, Duration age) {
+  std::map<Subject, Work> now = recent_work(survey);
+  for (const auto& [subject, work] : recent_work(before_)) {
+    const double share = std::get<Kind>(subject) == Kind::uninformed ? least_informed_share : tolerable_share;
+    if (work.owed > 0 && !work.is_under(share)) counted_[subject] = now[subject];
+  }
+  counted_from_ = age;
+}
+
+bool Trial::shows_new_lateness(const client::Survey& survey, Duration age) const {
+  constexpr Duration second = std::chrono::seconds{1};
+  constexpr double suspect_share = 0.25;
+  const Duration counted_for = age - counted_from_;
+  if (counted_for < second || counted_for > longest_doubt) return false;
+  const auto missed = [](Work work) { return static_cast<double>(work.owed - work.on_time); };
+  return std::ranges::any_of(recent_work(survey), [&](const auto& each) {
+    const auto then = counted_.find(each.first);
+    if (then == counted_.end()) return false;
+    // The figures are over a sliding span, so only their rate tells how much work has come due since.
+    const protocol::ShardStatus& status = *survey.shards[std::get<0>(each.first)].leader()->status;
+    const Duration span = std::clamp(status.now - std::max(status.leads_since, Time{}), second, recent_span);
+    const double owed = static_cast<double>(each.second.owed) * in_seconds(counted_for) / in_seconds(span);
+    return missed(each.second) - missed(then->second) > suspect_share * owed;
+  });
+}
+
+// New code cannot have begun a wait that is older than it, or have made a client fall silent.
+void Trial::excuse_waits(Trouble trouble, Duration age) {
+  std::erase_if(trouble.overdue, [&](const auto& each) {
+    const protocol::Overdue& wait = each.second;
+    return wait.obstacle != protocol::Obstacle::input ||
+           (wait.behind <= age && !ports_.contains(wait.source.substr(0, wait.source.rfind('.'))));
+  });
+  std::erase_if(trouble.shards, [&](ShardId shard) { return !trouble.overdue.contains(shard); });
+  if (!trouble.shards.empty()) excused_.troubles.push_back(std::move(trouble));
+}
 
 std::optional<std::string> Trial::harm_in(const client::Survey& survey, Duration age) {
   for (const client::ShardState& shard : survey.shards) {
@@ -60,6 +111,8 @@ std::optional<std::string> Trial::harm_in(const client::Survey& survey, Duration
   std::erase_if(now.troubles, std::not_fn(may_come_from_code));
   std::ranges::copy_if(now.troubles, std::back_inserter(excused_.troubles),
                        std::bind_front(is_older_than, age));
+  for (const Trouble& trouble : now.troubles) excuse_waits(trouble, age);
+  is_late_ = shows_new_lateness(survey, age);
   operate::Objections harm = harm_since(excused_, now, survey.shards);
   add_failing_sinks(before_, excused_, survey, names_, harm);
   if (!harm.lasting.empty()) return harm.lasting.front();

@@ -216,6 +216,35 @@ TEST_F(VerdictTest, ATrialBlamesCodeOnlyForLatenessThatBeganAfterItCame) {
   EXPECT_TRUE(harm(95, 6s));
 }
 
+TEST_F(VerdictTest, ATrialExcusesAWaitFromBeforeItOrForAClient) {
+  const client::Survey before = survey_;
+  const auto harm = [&](Duration behind, const std::string& source) {
+    Trial trial{before, [](ShardId, std::uint32_t) { return "ledger"; }, {"vehicle"}};
+    status(0, 0).standing.overdue = {{"ledger", protocol::Obstacle::input, 1, "ledger", behind, source}};
+    return trial.harm_in(survey_, 11s) || trial.harm_in(survey_, 20s);
+  };
+  EXPECT_FALSE(harm(12s, "meter.out"));
+  EXPECT_FALSE(harm(10s, "vehicle.out"));
+  EXPECT_TRUE(harm(10s, "meter.out"));
+}
+
+TEST_F(VerdictTest, ATrialGoesOnWhileMuchOfTheNewWorkIsLate) {
+  const auto doubts = [&](std::uint64_t on_time_before, std::uint64_t on_time, Duration age) {
+    status(0, 0).standing.budgets = {{0, "avoid", 40ms, 100, on_time_before}};
+    const client::Survey before = survey_;
+    Trial trial{before, [](ShardId, std::uint32_t) { return "guard"; }};
+    trial.count_lateness_from(before, 0s);
+    status(0, 0).standing.budgets[0].on_time = on_time;
+    EXPECT_FALSE(trial.harm_in(survey_, age));
+    return trial.is_in_doubt();
+  };
+  EXPECT_TRUE(doubts(100, 80, 2s));
+  EXPECT_TRUE(doubts(100, 40, 6s));
+  EXPECT_FALSE(doubts(100, 98, 2s));
+  EXPECT_FALSE(doubts(100, 90, 5s));
+  EXPECT_FALSE(doubts(90, 70, 2s));
+}
+
 TEST_F(VerdictTest, ATrialOutwaitsAStallButNotOneThatKeepsComing) {
   const client::Survey before = survey_;
   Trial trial{before, [](ShardId, std::uint32_t) { return "guard"; }};
