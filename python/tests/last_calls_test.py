@@ -4,8 +4,9 @@ import fcntl
 import os
 import shutil
 import signal
+import sqlite3
 import unittest
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 from local_cluster import cluster_of, wait_for
@@ -61,6 +62,16 @@ federate.drive = { type = "Drive", pin = 0, deadline = "1h", command_period = "1
 connect = [{ from = "guard", to = "drive" }]
 """
 READS_LIMITS = "LIMIT = json.loads((HERE / 'release/limits.json').read_text())['speed']"
+LOOKS_AROUND = """
+import ctypes, glob, sqlite3
+RELEASE = HERE / "release"
+assert (RELEASE / "limits.json").is_file() and os.access(RELEASE / "limits.json", os.R_OK)
+assert [file.name for file in RELEASE.glob("*.json")] == ["limits.json"]
+assert glob.glob("FOLDER/release/maps/*.txt") and os.listdir(RELEASE / "maps") == ["quay.txt"]
+assert os.read(os.open(RELEASE / "limits.json", os.O_RDONLY), 1) == b"{"
+sqlite3.connect(RELEASE / "drives.db").execute("SELECT * FROM drives")
+ctypes.CDLL("FOLDER/release/bus")
+"""
 
 
 class LastCallsTest(unittest.TestCase):
@@ -147,6 +158,25 @@ class LastCallsTest(unittest.TestCase):
 
     def test_open_reads_a_file_that_the_new_release_lacks(self):
         self.start(open=READS_LIMITS)
+        self.await_copies()
+        (self.cluster.folder / "release/limits.json").unlink()
+        self.expect_stop()
+
+    def test_a_module_looks_for_files_that_the_new_release_has_renamed(self):
+        release = self.cluster.folder / "release"
+        self.write("release/maps/quay.txt", "")
+        library = next(word for word in Path("/proc/self/maps").read_text().split() if "/libm.so" in word)
+        shutil.copy(library, release / "bus")
+        with closing(sqlite3.connect(release / "drives.db")) as drives:
+            drives.execute("CREATE TABLE drives (address)")
+        self.start(LOOKS_AROUND)
+        self.await_copies()
+        for name in "limits.json", "maps", "bus", "drives.db":
+            (release / name).rename(release / f"new-{name}")
+        self.expect_stop()
+
+    def test_a_module_falls_back_on_another_device_if_its_file_is_gone(self):
+        self.start("if not (HERE / 'release/limits.json').exists(): tell = lambda *_: None")
         self.await_copies()
         (self.cluster.folder / "release/limits.json").unlink()
         self.expect_stop()

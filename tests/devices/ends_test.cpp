@@ -348,6 +348,15 @@ TEST_F(Container, WithAnInitAboveAScriptOutlastsItsNodeToo) {
   EXPECT_EQ(left_running(), "");
 }
 
+TEST_F(Container, WithALoginShellOutlastsItsNodeToo) {
+  const std::string script = "\"$@\"; exit $?";
+  run({"unshare", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c", script,
+       "init", "bash", "-c", "exec -a -bash bash --noprofile \"$@\"", "su", "-c", script, "entrypoint"});
+  ::kill(node_started_by(child_of(child_of(node().pid()))), SIGKILL);
+  EXPECT_EQ(node().exit_code(), 128 + SIGKILL);
+  EXPECT_EQ(left_running(), "");
+}
+
 TEST_F(Container, PassesSignalsOnToItsNode) {
   for (const auto& [signal, code] : {std::pair{SIGTERM, 0}, {SIGABRT, 128 + SIGABRT}}) {
     ::kill(run_inside(), signal);

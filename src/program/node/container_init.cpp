@@ -51,6 +51,7 @@ bool is_wrapper(pid_t process) {
   std::ifstream arguments{fmt::format("/proc/{}/cmdline", process)};
   std::string program;
   std::getline(arguments, program, '\0');
+  if (program.starts_with('-')) program.erase(0, 1);  // It marks a login shell.
   return std::ranges::count(wrappers, std::filesystem::path{program}.filename().string()) > 0;
 }
 

@@ -22,6 +22,7 @@ constexpr std::size_t most_entries_seen = 5000;
 constexpr std::size_t most_bytes_of_one_file = std::size_t{4} << 20U;
 constexpr std::size_t most_bytes_of_all_files = std::size_t{32} << 20U;
 constexpr std::size_t most_files_held_open = 500;
+constexpr const char* files_wanted_variable = "TAGWARDEN_FILES_WANTED";
 
 std::vector<std::filesystem::directory_entry> first_entries_of(const std::filesystem::path& folder,
                                                                std::size_t most) {
@@ -109,8 +110,15 @@ std::string FilesAtStart::path_of(const storage::Descriptor& file) const {
   return fmt::format("/proc/{}/fd/{}", keeper_, file.get());
 }
 
-void FilesAtStart::show_to_python() const {
-  if (for_python_) ::setenv("TAGWARDEN_FILES_AT_START", path_of(for_python_).c_str(), 1);
+void FilesAtStart::tell_python(bool in_place_of_todays) const {
+  if (!for_python_) return;
+  ::setenv("TAGWARDEN_FILES_AT_START", path_of(for_python_).c_str(), 1);
+  ::setenv(files_wanted_variable, in_place_of_todays ? "earlier" : "today's", 1);
+}
+
+bool FilesAtStart::python_has_missed_one() {
+  const char* const wanted = std::getenv(files_wanted_variable);
+  return wanted != nullptr && std::string_view{wanted} == "missed";
 }
 
 void FilesAtStart::copy_code_to(const std::filesystem::path& folder) const {

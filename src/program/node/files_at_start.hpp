@@ -21,8 +21,10 @@ class FilesAtStart {
 
   // These two are for a child of the process that made it.
 
-  /// Python will read the files in its modules' folders as they were.
-  void show_to_python() const;
+  /// Python will read the files in its modules' folders as they were, or only note if one is missed.
+  void tell_python(bool in_place_of_todays) const;
+  /// Whether code in this process has looked in vain for one of them.
+  static bool python_has_missed_one();
   /// Puts the node's copies of the modules in another folder.
   void copy_code_to(const std::filesystem::path& folder) const;
 

@@ -33,6 +33,11 @@ constexpr Duration longest_patience = 60s;
 constexpr Duration between_looks_at_callers = 5ms;
 constexpr std::size_t most_callers = 16;
 
+struct Try {
+  const FilesAtStart& at_start;
+  bool is_last = false;  // It has those files in place of today's.
+};
+
 void stop_device(const DeviceList::Device& device, DeviceState& state, const abi::Catalog& catalog) {
   const Duration give_up = boot_time() + longest_retry;
   while (const auto failure = order::attempt(device.spec.id, [&] {
@@ -48,7 +53,9 @@ void stop_device(const DeviceList::Device& device, DeviceState& state, const abi
     std::this_thread::sleep_for(between_retries);
   }
   std::fflush(nullptr);
-  state.set_stopped();
+  // Without that file it may have fallen back on another address, so the last try is still owed.
+  state.given_up = FilesAtStart::python_has_missed_one();
+  if (!state.given_up) state.set_stopped();
 }
 
 /// They take turns, as when the node opens them.
@@ -78,7 +85,6 @@ void set_signals_for_sinks() {
 /// A module that cannot be loaded even so costs only its own devices their calls.
 void stop_as_at_start(const DeviceTable& table, Positions devices, const FilesAtStart& at_start,
                       const std::filesystem::path& folder) {
-  at_start.show_to_python();
   std::optional<ScratchDirectory> stand_in;
   if (!std::filesystem::exists(folder / folder::code_directory))
     at_start.copy_code_to(stand_in.emplace().path());
@@ -92,16 +98,16 @@ void stop_as_at_start(const DeviceTable& table, Positions devices, const FilesAt
   stop_in_turn(table, devices, catalog);
 }
 
-[[noreturn]] void run_caller(const DeviceTable& table, const Positions& devices,
-                             const FilesAtStart* at_start) noexcept {
+[[noreturn]] void run_caller(const DeviceTable& table, const Positions& devices, Try which) noexcept {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   const std::filesystem::path folder = node_folder();
   ::closefrom(STDERR_FILENO + 1);
   set_signals_for_sinks();
   Logging logging{table.list().node_name, false};
   try {
-    if (at_start != nullptr) {
-      stop_as_at_start(table, devices, *at_start, folder);
+    which.at_start.tell_python(which.is_last);
+    if (which.is_last) {
+      stop_as_at_start(table, devices, which.at_start, folder);
     } else {
       stop_in_turn(table, devices, load_again(table.list().modules, folder));
     }
@@ -115,8 +121,8 @@ void stop_as_at_start(const DeviceTable& table, Positions devices, const FilesAt
 /// A child that stops some devices.
 class Caller {
  public:
-  Caller(const DeviceTable& table, Positions devices, const FilesAtStart* at_start)
-      : table_(table), devices_(std::move(devices)), at_start_(at_start) {
+  Caller(const DeviceTable& table, Positions devices, Try which)
+      : table_(table), devices_(std::move(devices)), try_(which) {
     for (const std::size_t position : devices_)
       patience_ = std::clamp(table.list().devices[position].spec.time_limit, patience_, longest_patience);
   }
@@ -124,7 +130,7 @@ class Caller {
   /// Starts it or looks at it. Returns false once it has ended, or has been killed for making no progress.
   bool tend() {
     if (process_ < 0) process_ = ::fork();
-    if (process_ == 0) run_caller(table_, devices_, at_start_);
+    if (process_ == 0) run_caller(table_, devices_, try_);
     if (process_ > 0 && ::waitpid(process_, nullptr, WNOHANG) != 0) return false;
     const std::uint64_t calls = count_calls();
     idle_ = std::exchange(calls_, calls) == calls ? idle_ + between_looks_at_callers : Duration{};
@@ -157,7 +163,7 @@ class Caller {
 
   const DeviceTable& table_;
   Positions devices_;
-  const FilesAtStart* at_start_;
+  Try try_;
   Duration patience_ = shortest_patience;
   pid_t process_ = -1;
   const std::uint64_t calls_before_ = count_calls();
@@ -165,12 +171,12 @@ class Caller {
   Duration idle_{};
 };
 
-void call_all(const DeviceTable& table, const FilesAtStart* at_start) {
+void call_all(const DeviceTable& table, Try which) {
   std::deque<Positions> waiting{table.running()};
   std::list<Caller> callers;
   while (!waiting.empty() || !callers.empty()) {
     for (; !waiting.empty() && callers.size() < most_callers; waiting.pop_front())
-      callers.emplace_back(table, std::move(waiting.front()), at_start);
+      callers.emplace_back(table, std::move(waiting.front()), which);
     callers.remove_if([&](Caller& caller) {
       if (caller.tend()) return false;
       caller.pass_on_the_rest(waiting);
@@ -188,14 +194,15 @@ std::filesystem::path node_folder() {
 }
 
 void make_last_calls(const DeviceTable& table, const FilesAtStart& at_start) {
-  call_all(table, nullptr);  // Today's files come first, since a password among them may have been rotated.
+  // Today's files come first, since a password among them may have been rotated.
+  call_all(table, {at_start, false});
   bool may_do_better = false;
   for (const std::size_t position : table.running()) {
     DeviceState& state = table.states()[position];
     may_do_better |= state.last_calls.exchange(0) == 0 || at_start.has_files_for_python();
     state.given_up = false;
   }
-  if (may_do_better) call_all(table, &at_start);
+  if (may_do_better) call_all(table, {at_start, true});
 }
 
 }  // namespace tw::node

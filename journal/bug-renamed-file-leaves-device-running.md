@@ -1,0 +1,13 @@
+# A dead node's device ran on if a release had renamed a data file
+
+**Found by** a model testing devices from outside: `renamed-data-file-leaves-device-running`. The module asked whether its file existed, and so failed in both tries of the fail-safe process.
+
+**Cause.** The last try showed the [earlier files](bug-fail-safe-loads-too-late.md) only to `open` and to imports.
+
+**Fix.** It now shows them to `stat`, `access`, `os.open`, listings, `sqlite3.connect` and `ctypes` too. A listing that has lost a file leaves out newer ones. A database's copy is read-only, since a write to it would stop nothing. A mount over the folder would cover C code as well, but it needs rights that a container lacks.
+
+**Elsewhere.** A module that falls back on a default address passed the first try, and its real device ran on. That try now notes a look for a kept file that is gone, and the last try then follows in any case. Showing gone files in the first try was turned down: a module that waits for a lock file to go would hang in both.
+
+**Tests.** `test_a_module_looks_for_files...` and `test_a_module_falls_back...` in `python/tests/last_calls_test.py` failed before.
+
+**Cost.** The first try reads the kept files from memory, and imports `ctypes` and `sqlite3`. Files that C code opens by itself are still today's.
