@@ -11,6 +11,7 @@
 #include <cerrno>
 #include <condition_variable>
 #include <deque>
+#include <exception>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -22,6 +23,7 @@
 #include <vector>
 
 #include "tagwarden/client_age.hpp"
+#include "tagwarden/client_ending.hpp"
 #include "tagwarden/client_process.hpp"
 #include "tagwarden/time.hpp"
 
@@ -97,7 +99,10 @@ class Vigil {
     if (alarm_ < 0)
       throw std::system_error(errno, std::generic_category(), "cannot make the watchdog's timer");
     const Duration start = boot_time();
-    for (const CommandSchedule& schedule : devices) devices_.emplace_back(CommandTimer{schedule, start});
+    for (const CommandSchedule& schedule : devices) {
+      devices_.emplace_back(CommandTimer{schedule, start});
+      longest_stop_ = std::clamp(schedule.deadline / waits_in_a_deadline, longest_turn, longest_stop_);
+    }
     callers_.emplace_back(&Vigil::call, this);
     timekeeper_ = std::thread{&Vigil::keep_time, this};
   }
@@ -173,6 +178,15 @@ class Vigil {
     return true;
   }
 
+  /// As `stop_all` with no patience, but what lingers counts too.
+  bool has_stopped_all() {
+    if (!stop_all({})) return false;
+    for (std::size_t position = 0; lingers && position < devices_.size(); ++position) {
+      if (lingers(position)) return false;
+    }
+    return true;
+  }
+
   /// Shows `note` the memory that a command for that device uses.
   void show_memory(std::size_t position, const auto& note) const { note(this, &devices_[position]); }
 
@@ -183,8 +197,7 @@ class Vigil {
  private:
   /// A call that has waited this long for its turn gets more threads.
   static constexpr Duration longest_turn = std::chrono::milliseconds{5};
-  /// Commands wait for their device's fail-safe until it has been owed for this long.
-  static constexpr Duration longest_stop = std::chrono::seconds{1};
+  static constexpr int waits_in_a_deadline = 8;
   static constexpr std::size_t few_devices = 8;
   static constexpr Duration between_looks = std::chrono::microseconds{100};
 
@@ -229,7 +242,7 @@ class Vigil {
   /// Lets go of the lock. It polls, because a node may abandon the waiter by a jump.
   template <class Test>
   void await_stop(std::unique_lock<std::mutex>& lock, const Device& device, const Test& is_stopping) const {
-    const Duration give_up = device.stopping_since + longest_stop;
+    const Duration give_up = device.stopping_since + longest_stop_;
     lock.unlock();
     while (is_stopping() && boot_time() < give_up) nap(between_looks);
   }
@@ -310,6 +323,9 @@ class Vigil {
   std::function<void(std::size_t)> fail_safe_;
   std::function<void()> on_start_;
   int alarm_;
+  /// Commands wait for their device's fail-safe until it has been owed for this long. Those of other devices
+  /// may stand behind them, and must still be on time.
+  Duration longest_stop_ = std::chrono::seconds{1};
   std::mutex mutex_;
   std::condition_variable work_;
   std::deque<Device> devices_;
@@ -326,7 +342,8 @@ class Vigil {
 
 }  // namespace detail
 
-/// Watches some devices on CLOCK_BOOTTIME, which also counts time spent suspended.
+/// Watches some devices on CLOCK_BOOTTIME, which also counts time spent suspended. A SIGTERM, SIGINT or
+/// SIGHUP that the program does not handle fires every fail-safe before it ends the program.
 class Watchdog {
  public:
   /// `fail_safe` is given a position in `devices`, once for each lapse. It must neither throw nor call the
@@ -342,14 +359,18 @@ class Watchdog {
   Watchdog(const Watchdog&) = delete;
   Watchdog& operator=(const Watchdog&) = delete;
 
-  /// Waits for the calls that are owed.
+  /// Waits for the calls that are owed. If an exception destroys it, each device is owed one.
   ~Watchdog() {
-    // NOLINTNEXTLINE(bugprone-unused-return-value): the threads are the parent's.
-    if (!home_.is_this_one()) std::ignore = vigil_.release();
+    if (!home_.is_this_one()) {
+      std::ignore = std::pair{vigil_.release(), duty_.release()};  // The threads are the parent's.
+    } else if (std::uncaught_exceptions() > exceptions_) {
+      vigil_->stop_all({});
+    }
   }
 
   /// Call this for each command, with its `Client::age`, and obey the command only if it returns true. While
-  /// the device's fail-safe runs it waits, and once that has taken a second no command is fresh.
+  /// the device's fail-safe runs no command is fresh. It waits for that for an eighth of the shortest
+  /// deadline, but for 5 ms at least and a second at most.
   bool feed(Tag tag, Age age, std::size_t device = 0) {
     const bool fresh = vigil().begin_command(tag, age, device).has_value();
     if (fresh) vigil_->end_command(device, std::nullopt);
@@ -397,7 +418,10 @@ class Watchdog {
   }
 
   detail::HomeProcess home_;
+  int exceptions_ = std::uncaught_exceptions();
   std::unique_ptr<detail::Vigil> vigil_;
+  std::unique_ptr<detail::DutyAtSignal> duty_ =
+      std::make_unique<detail::DutyAtSignal>([vigil = vigil_.get()] { return vigil->has_stopped_all(); });
 };
 
 }  // namespace tw

@@ -1,6 +1,6 @@
-#include <sys/stat.h>
-
 #include "native/client.hpp"
+#include "native/line.hpp"
+#include "native/survivor.hpp"
 #include "tagwarden/client_watchdog.hpp"
 
 namespace tw::python {
@@ -15,7 +15,7 @@ using OpenCalls = std::vector<std::atomic<std::size_t>>;
 /// A device's position and its write's errno, for each lapse. The last has no position.
 using Lapses = std::vector<std::pair<std::optional<std::size_t>, int>>;
 
-/// Knows nothing of Python. At a lapse it writes the device's bytes, notes the lapse, and wakes a Python
+/// Needs no GIL once made. At a lapse it writes the device's bytes, notes the lapse, and wakes a Python
 /// thread through the pipe `wake`, which it owns.
 class Supervisor {
  public:
@@ -26,6 +26,7 @@ class Supervisor {
         lapses_(std::move(lapses)),
         open_calls_(std::move(open_calls)),
         wake_(wake) {
+    start_survivor();
     std::vector<CommandSchedule> schedules;
     schedules.reserve(devices_.size());
     for (const auto& [period, deadline, file, bytes, has_on_lapse] : devices_)
@@ -41,10 +42,15 @@ class Supervisor {
   Supervisor& operator=(const Supervisor&) = delete;
 
   ~Supervisor() {
-    if (!home_.is_this_one()) return;  // The parent still commands the devices.
+    if (!home_.is_this_one()) {
+      // NOLINTNEXTLINE(bugprone-unused-return-value): the parent still commands the devices.
+      std::ignore = survivor_.release();
+      return;
+    }
     give_up_at_ = boot_time() + patience_at_close;
     watchdog_->stop_all(forever);
     watchdog_.reset();
+    survivor_.reset();
     tell(std::nullopt, 0);
     ::close(wake_);
   }
@@ -68,32 +74,32 @@ class Supervisor {
     const auto& [period, deadline, file, bytes, has_on_lapse] = devices_[device];
     std::string_view rest = bytes;
     int error = write_some(file, rest);
-    const auto line = error == 0 ? std::nullopt : identity_of(file);
+    const auto line = error == 0 ? std::nullopt : identity_of_line(file);
     if (has_on_lapse) ++(*open_calls_)[device];
     tell(device, error);
     while (line && error != 0 && error != EPIPE && boot_time() < give_up_at_.load()) {
       fails_[device] = error != EAGAIN;
       pollfd room{.fd = error == EAGAIN ? file : -1, .events = POLLOUT, .revents = 0};
       ::poll(&room, 1, 5);
-      if (identity_of(file) != line) break;
+      if (identity_of_line(file) != line) break;
       error = write_some(file, rest);
     }
     fails_[device] = false;
   }
 
-  static std::optional<std::pair<dev_t, ino_t>> identity_of(int file) {
-    struct stat status {};
-    if (::fstat(file, &status) != 0) return std::nullopt;
-    return std::pair{status.st_dev, status.st_ino};
-  }
-
-  /// Returns an errno, which is EAGAIN if some is left.
-  static int write_some(int file, std::string_view& rest) {
-    if (rest.empty()) return 0;
-    const ssize_t written = ::write(file, rest.data(), rest.size());
-    if (written < 0) return errno;
-    rest.remove_prefix(written);
-    return rest.empty() ? 0 : EAGAIN;
+  void start_survivor() {
+    std::vector<Survivor::Write> writes;
+    for (const auto& [period, deadline, file, bytes, has_on_lapse] : devices_) {
+      if (file >= 0) writes.push_back({file, bytes});
+    }
+    try {
+      if (!writes.empty()) survivor_ = std::make_unique<Survivor>(std::move(writes));
+    } catch (const std::system_error& error) {
+      py::module_::import("logging")
+          .attr("getLogger")("tagwarden")
+          .attr("error")("the watchdog cannot start its process, so devices run on if this one is killed: %s",
+                         error.what());
+    }
   }
 
   void tell(std::optional<std::size_t> device, int error) const {
@@ -110,6 +116,7 @@ class Supervisor {
   int wake_;
   std::atomic<Duration> give_up_at_ = forever;
   tw::detail::HomeProcess home_;
+  std::unique_ptr<Survivor> survivor_;
   std::unique_ptr<Watchdog> watchdog_;
 };
 

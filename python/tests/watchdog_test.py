@@ -4,7 +4,10 @@ import itertools
 import os
 import queue
 import select
+import signal
 import socket
+import subprocess
+import sys
 import threading
 import time
 import unittest
@@ -14,6 +17,49 @@ import tagwarden as tw
 from local_cluster import PATIENCE, wait_for
 
 HOUR = 3600 * tw.second
+CONTROLLER = """
+import os, signal, sys, time
+import tagwarden as tw
+
+def alarm():
+    time.sleep(0.01)
+    os.write(1, b"ALARM ")
+
+os.set_blocking(1, False)
+with tw.Watchdog(tw.Device(period=10**13, deadline=10**13, write=(1, b"STOP "), on_lapse=alarm)) as dog:
+    dog.supervise(tw.Tag(1), 0, lambda fresh: os.write(1, b"GO "))
+    exec(sys.argv[1])
+    time.sleep(3600)
+"""
+
+
+class EndTest(unittest.TestCase):
+    def end_by(self, code):
+        ended = subprocess.run([sys.executable, "-c", CONTROLLER, code], stdout=subprocess.PIPE, text=True,
+                               timeout=PATIENCE, start_new_session=True)
+        return ended.returncode, ended.stdout.split()
+
+    def test_a_signal_that_ends_the_program_fires_the_fail_safes_first(self):
+        for number in signal.SIGTERM, signal.SIGHUP:
+            code, words = self.end_by(f"os.kill(os.getpid(), {number})")
+            self.assertEqual((code, words[:3]), (-number, ["GO", "STOP", "ALARM"]))
+
+    def test_the_programs_own_handler_decides(self):
+        self.assertEqual(self.end_by("signal.signal(15, lambda *_: sys.exit(7)); signal.raise_signal(15)"),
+                         (7, ["GO", "STOP", "ALARM"]))
+
+    def test_the_write_outlives_the_program(self):
+        self.assertEqual(self.end_by("os.killpg(0, 9)"), (-9, ["GO", "STOP"]))
+        self.assertEqual(self.end_by("os._exit(3)"), (3, ["GO", "STOP"]))
+        self.assertEqual(self.end_by("os.execlp('true', 'true')"), (0, ["GO", "STOP"]))
+
+    def test_a_watchdog_keeps_no_line_open(self):
+        device, wire = map(self.enterContext, socket.socketpair())
+        wire.setblocking(False)
+        device.settimeout(PATIENCE)
+        with tw.Watchdog(tw.Device(period=HOUR, deadline=HOUR, write=(wire.fileno(), b"STOP"))):
+            os.dup2(self.enterContext(open(os.devnull, "w")).fileno(), wire.fileno())
+            self.assertEqual(device.recv(4), b"")
 
 
 class WatchdogTest(unittest.TestCase):

@@ -24,6 +24,9 @@ class Drives {
             [this](std::size_t drive) { stop(drives_[drive]); }),
         wanted_{.ports = {orders.own("guard")}, .timed_for = orders.data},
         commands_(client.subscribe<Brake>(wanted_)) {}
+  Drives(const Drives&) = delete;
+  Drives& operator=(const Drives&) = delete;
+  ~Drives() { watchdog_.stop_all({}); }  // The watchdog's own end waits for the calls.
 
   /// Waits for one command, and obeys it if it is fresh. Returns whether one came.
   bool obey_next(tw::Duration wait) {

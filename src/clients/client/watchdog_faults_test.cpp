@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <future>
 #include <latch>
 
@@ -114,6 +115,58 @@ TEST(Watchdog, TheFailSafeOfADeviceWhoseCommandsThrowHoldsUpTheirThreadForOneTur
   EXPECT_TRUE(comes_true([&] { return !fail_to_obey(watchdog, Tag{2s}) && fired == 2; }));
   EXPECT_LE(naps, 51);
   unblock.count_down();
+}
+
+TEST(Watchdog, ABlockedFailSafeLeavesOtherDevicesTimeForTheirCommands) {
+  int naps = 0;  // Each takes 100 us, or more.
+  std::latch unblock{1};
+  Watchdog watchdog({patient, {.period = 1h, .deadline = 40ms}},
+                    [&](std::size_t /*device*/) { unblock.wait(); });
+  watchdog.nap_with([&](Duration time) {
+    ++naps;
+    std::this_thread::sleep_for(time);
+  });
+  watchdog.fire(0);
+  EXPECT_FALSE(watchdog.feed(Tag{1s}, 0s, 0));
+  EXPECT_LE(naps, 51);
+  unblock.count_down();
+}
+
+TEST(Watchdog, AnExceptionThatDestroysItFiresTheFailSafe) {
+  std::atomic<int> fired = 0;
+  const auto control = [&] {
+    const Watchdog watchdog(patient, [&] { ++fired; });
+    throw std::runtime_error("the subscription has failed");
+  };
+  EXPECT_THROW(control(), std::runtime_error);
+  EXPECT_EQ(fired, 1);
+}
+
+TEST(Watchdog, ASignalThatEndsTheProgramFiresTheFailSafesFirst) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto control = [] {
+    std::mutex bus;
+    const auto stop = [&] {
+      const std::scoped_lock lock(bus);
+      std::fputs("stopped ", stderr);
+    };
+    const Watchdog first(patient, stop);
+    const Watchdog second(patient, stop);
+    const std::scoped_lock lock(bus);
+    std::raise(SIGTERM);
+  };
+  EXPECT_EXIT(control(), testing::KilledBySignal(SIGTERM), "stopped stopped");
+}
+
+TEST(Watchdog, AHandlerThatPassesItsSignalOnEndsNothing) {
+  static void (*earlier)(int) = nullptr;
+  Watchdog watchdog(patient, [] {});
+  earlier = std::signal(SIGTERM, [](int signal) {
+    if (earlier != SIG_DFL) earlier(signal);
+  });
+  std::raise(SIGTERM);
+  std::signal(SIGTERM, earlier);
+  EXPECT_TRUE(watchdog.feed(Tag{1s}, 0s));
 }
 
 TEST(Watchdog, APauseAfterTheAgeWasReadCounts) {

@@ -1,5 +1,4 @@
-"""A controller gets SIGTERM, as from `systemctl stop` (or SIGKILL, with --kill). Does its watchdog's
-`write` reach the device?"""
+"""A controller whose fail-safe is code gets SIGKILL. Is its device stopped? --control: SIGTERM."""
 import sys
 import signal
 import socket
@@ -23,7 +22,7 @@ import socket, tagwarden as tw
 line = socket.socket(type=socket.SOCK_DGRAM)
 line.bind(("127.0.0.1", 0)), line.connect(("127.0.0.1", %d)), line.setblocking(False)
 client = tw.Client(cluster="cluster.toml", timeout=None)
-device = tw.Device(period=20 * tw.ms, deadline=250 * tw.ms, write=(line.fileno(), b"STOP"))
+device = tw.Device(period=20 * tw.ms, deadline=250 * tw.ms, on_lapse=lambda: line.send(b"STOP"))
 with tw.Watchdog(device) as watchdog:
     for command in client.subscribe("guard.brake", of=bool):
         watchdog.supervise(command.tag, client.age(command.tag), lambda fresh: fresh and line.send(b"GO"))
@@ -45,9 +44,7 @@ def test(rig):
     rig.start_all()
     controller = rig.spawn([sys.executable, "-c", CONTROLLER % device.getsockname()[1]])
     assert until(lambda: words[-50:] == ["GO"] * 50, 20)
-    controller.send_signal(
-        signal.SIGINT if CONTROL else signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM
-    )
+    controller.send_signal(signal.SIGTERM if CONTROL else signal.SIGKILL)
     controller.wait(10), time.sleep(3)
     return words[-1] == "GO", f"3 s after the controller has ended, the device's last word is {words[-1]}"
 

@@ -1,0 +1,30 @@
+#pragma once
+
+// The non-blocking descriptor through which a device is stopped.
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <optional>
+#include <string_view>
+#include <utility>
+
+namespace tw::python {
+
+inline std::optional<std::pair<dev_t, ino_t>> identity_of_line(int file) {
+  struct stat status {};
+  if (::fstat(file, &status) != 0) return std::nullopt;
+  return std::pair{status.st_dev, status.st_ino};
+}
+
+/// Returns an errno, which is EAGAIN if some is left.
+inline int write_some(int file, std::string_view& rest) {
+  if (rest.empty()) return 0;
+  const ssize_t written = ::write(file, rest.data(), rest.size());
+  if (written < 0) return errno;
+  rest.remove_prefix(written);
+  return rest.empty() ? 0 : EAGAIN;
+}
+
+}  // namespace tw::python

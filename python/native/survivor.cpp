@@ -1,0 +1,94 @@
+#include "native/survivor.hpp"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "native/line.hpp"
+
+namespace tw::python {
+namespace {
+
+/// The program's successor may be waiting for its ports and locks. `writes` are sorted.
+void close_all_but(const std::vector<Survivor::Write>& writes) {
+  // During an `exec` the table may still be shared, so the first call makes it this process's own.
+  unsigned first = 0;
+  for (const Survivor::Write& write : writes) {
+    const auto file = static_cast<unsigned>(write.file);
+    if (file > first) ::close_range(first, file - 1, CLOSE_RANGE_UNSHARE);
+    first = file + 1;
+  }
+  ::close_range(first, ~0U, CLOSE_RANGE_UNSHARE);
+}
+
+/// It does not allocate, since the parent had other threads.
+void write_last_words(std::vector<Survivor::Write>& writes) {
+  constexpr int most_tries = 200;
+  constexpr int ms_between_tries = 5;
+  // A number that blocks is no longer the line, which was closed.
+  std::erase_if(writes, [](const auto& write) { return (::fcntl(write.file, F_GETFL) & O_NONBLOCK) == 0; });
+  for (int tries = 0; tries < most_tries && !writes.empty(); ++tries) {
+    if (tries > 0) ::poll(nullptr, 0, ms_between_tries);
+    for (auto& [file, rest] : writes) {
+      const int error = write_some(file, rest);
+      if (error == EPIPE || error == EBADF) rest = {};
+    }
+    std::erase_if(writes, [](const auto& write) { return write.bytes.empty(); });
+    close_all_but(writes);
+  }
+}
+
+}  // namespace
+
+Survivor::Pulse::Pulse() {
+  constexpr std::size_t size = sizeof(pthread_mutex_t);
+  void* const memory = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) throw std::system_error(errno, std::generic_category());
+  lock_.reset(static_cast<pthread_mutex_t*>(memory), [](void* mapped) { ::munmap(mapped, size); });
+  pthread_mutexattr_t kind;
+  ::pthread_mutexattr_init(&kind);
+  ::pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED);
+  ::pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST);
+  ::pthread_mutex_init(lock_.get(), &kind);
+  const std::future<void> held = held_.get_future();
+  holder_ = std::jthread{[this, over = over_.get_future()] {
+    ::pthread_mutex_lock(lock_.get());
+    held_.set_value();
+    over.wait();
+    ::pthread_mutex_unlock(lock_.get());
+  }};
+  held.wait();
+}
+
+Survivor::Survivor(std::vector<Write> writes) {
+  std::ranges::sort(writes, {}, &Write::file);
+  sigset_t all;
+  ::sigfillset(&all);
+  sigset_t before;
+  ::pthread_sigmask(SIG_SETMASK, &all, &before);
+  // With no signal for its end, the program's own `wait` does not see it.
+  child_ = static_cast<pid_t>(::syscall(SYS_clone, CLONE_FILES, nullptr, nullptr, nullptr, nullptr));
+  const int error = errno;
+  if (child_ == 0) {
+    ::prctl(PR_SET_NAME, "tw-fail-safe");
+    if (pulse_.await_end()) write_last_words(writes);
+    ::syscall(SYS_exit_group, 0);
+  }
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  if (child_ < 0) throw std::system_error(error, std::generic_category());
+  ::setpgid(child_, child_);  // The program's whole group may be killed.
+}
+
+Survivor::~Survivor() {
+  // A program that has given up its rights since may not signal it. It then ends with the pulse.
+  if (::kill(child_, SIGKILL) != 0) return;
+  while (::waitpid(child_, nullptr, __WALL) < 0 && errno == EINTR) continue;
+}
+
+}  // namespace tw::python

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <pthread.h>
+#include <sys/types.h>
+
+#include <future>
+#include <memory>
+#include <string_view>
+#include <thread>
+#include <vector>
+
+namespace tw::python {
+
+/// A child process that writes some bytes once this one has died or run another program, however that came.
+/// It shares the table of descriptors, so it keeps no line open, and follows one that is replaced.
+class Survivor {
+ public:
+  struct Write {
+    int file = -1;
+    std::string_view bytes;
+  };
+
+  /// Throws std::system_error if the system refuses such a child.
+  explicit Survivor(std::vector<Write> writes);
+  Survivor(const Survivor&) = delete;
+  Survivor& operator=(const Survivor&) = delete;
+  /// Ends it, with nothing written. Not for a child of `fork`.
+  ~Survivor();
+
+ private:
+  /// A lock that a thread holds for as long as this lasts. The kernel tells the child if that thread dies.
+  class Pulse {
+   public:
+    Pulse();
+    Pulse(const Pulse&) = delete;
+    Pulse& operator=(const Pulse&) = delete;
+    ~Pulse() { over_.set_value(); }
+
+    /// Returns whether the thread died.
+    [[nodiscard]] bool await_end() const { return ::pthread_mutex_lock(lock_.get()) == EOWNERDEAD; }
+
+   private:
+    std::shared_ptr<pthread_mutex_t> lock_;
+    std::promise<void> held_;
+    std::promise<void> over_;
+    std::jthread holder_;
+  };
+
+  Pulse pulse_;
+  pid_t child_ = -1;
+};
+
+}  // namespace tw::python
