@@ -38,6 +38,7 @@ void on_bus_error(int signal, siginfo_t* info, void* /*context*/) {
       std::ignore = ::write(STDERR_FILENO, text.data(), text.size());
     ::syscall(SYS_exit_group, 1);  // The program has an `_exit` of its own, which a handler may not call.
   }
+  std::signal(signal, SIG_DFL);  // SA_RESETHAND would not do, since a later handler may call this one.
   ::raise(signal);
 }
 
@@ -46,7 +47,7 @@ void on_bus_error(int signal, siginfo_t* info, void* /*context*/) {
 void name_files_that_are_cut_short() {
   struct sigaction action {};
   action.sa_sigaction = on_bus_error;
-  action.sa_flags = SA_SIGINFO | SA_RESETHAND;
+  action.sa_flags = SA_SIGINFO;
   ::sigaction(SIGBUS, &action, nullptr);
 }
 
