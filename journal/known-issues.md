@@ -128,7 +128,7 @@ These remainders were read in the code or seen once, and have no script yet.
 | Copies | An old folder that 0.3.0 refilled is refused after 128 starts, or if its disk was replaced under an earlier release. Beside two tried folders, a vouch overwrites a sound log that 0.3.0 set aside. |
 | Clients | A bank's durable subscriber may have to read on before it can flush after a change; acknowledging by tag would mend that. `timed_for` stops recording after a change. A change can take a session's count from a log that it sets aside. A Python `Flag` loses unknown bits at `&= ~`. |
 | The spool | A renamed port's moves wait until it has its name back. An untyped spool keeps old enum numbers after a renumbering. Its reserve does not help on a copy-on-write file system. |
-| The bridge | A reading is still stamped late at QoS 0, or if the shard fails just after it answers. It ends for a route to a seat's port, or if another client moves a tagged port's progress. |
+| The bridge | A reading is still stamped late at QoS 0, or if the shard fails just after it answers. It ends for a route to a seat's port. |
 | Devices | They run on while the fail-safe process loads the modules, and for good if that takes over 60 s. |
 | Crashes | Memory that leaks over many calls is charged to nobody, and a module that hangs as it loads is not caught. |
 | The black box | `replay --to` compares no state if a later step comes before the next snapshot, and says so. Damage to the start of a file's last block looks like a torn write. A restarted spare node does not know an applied `folder`. |

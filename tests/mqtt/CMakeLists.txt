@@ -9,7 +9,7 @@ add_dependencies(bridge_test tagwarden books vda5050)
 
 # They use the Python package, which is not built with sanitizers.
 if(NOT TAGWARDEN_SANITIZE)
-  foreach(name odd_brokers full_shard slow_broker event_routes)
+  foreach(name odd_brokers full_shard slow_broker event_routes moved_progress)
     add_test(NAME bridge.${name} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)
     set_tests_properties(bridge.${name} PROPERTIES TIMEOUT 600 ENVIRONMENT
                          "TAGWARDEN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/lib/python3/dist-packages:${PROJECT_SOURCE_DIR}/python/tests")

@@ -13,7 +13,11 @@ using PortHandle = std::uint32_t;
 /// The tags of the latest messages that were saved. They tell a repeat from a message that was overtaken.
 class RecentTags {
  public:
-  void begin(PortHandle port, Tag progress) { ports_[port].known_from = progress; }
+  /// Forgets what it knew of the port.
+  void begin(PortHandle port, Tag progress) {
+    if (!ports_[port].saved.empty()) std::erase(order_, port);
+    ports_[port] = {.known_from = progress};
+  }
 
   void add(PortHandle port, Tag tag) {
     ports_.at(port).saved.push_back(tag);

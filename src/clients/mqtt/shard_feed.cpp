@@ -23,6 +23,12 @@ bool is_for_ports_standing(std::string_view refusal) {
       [&](const char* words) { return refusal.find(words) != std::string_view::npos; });
 }
 
+/// Another client has moved the port on. A progress that is itself too far ahead needs an operator.
+bool is_for_ports_progress(std::string_view refusal) {
+  return refusal.find("is behind the progress") != std::string_view::npos &&
+         refusal.find("too far ahead") == std::string_view::npos;
+}
+
 }  // namespace
 
 ShardFeed::ShardFeed(Client& client, const std::vector<client::FoundPort>& ports, const Shared& shared,
@@ -191,33 +197,51 @@ void ShardFeed::send(std::span<const Delivery> deliveries) {
     const auto& [value, tag, progress] = item.reading;
     const std::uint64_t number = relay_->relay(port, {value, tag, progress}, terms);
     const std::scoped_lock held(under_way_mutex_);
-    under_way_.emplace(number, *item.message);
+    under_way_.emplace(number, Sent{*item.message, port.handle});
     last_sent_ = ports_[port.handle].last_sent = number;
   }
 }
 
-std::size_t ShardFeed::set_refused_aside(const std::map<std::uint64_t, Message>& settled,
+std::size_t ShardFeed::set_refused_aside(const std::map<std::uint64_t, Sent>& settled,
                                          std::uint64_t through) {
   std::vector<Dropped> dropped;
+  std::set<PortHandle> misjudged;
   std::unique_lock lock(under_way_mutex_);
   for (const MessageRefused& refusal : refusals_) {
+    const bool is_behind = is_for_ports_progress(refusal.what());
     // The bridge ends, with the message unacknowledged.
-    if (!is_for_ports_standing(refusal.what())) throw MessageRefused{refusal};
-    if (const auto message = settled.find(refusal.number); message != settled.end())
-      dropped.push_back({&message->second, refusal.what()});
+    if (!is_behind && !is_for_ports_standing(refusal.what())) throw MessageRefused{refusal};
+    const auto sent = settled.find(refusal.number);
+    if (sent == settled.end()) continue;
+    ++(is_behind ? shared_.counts.repeated : shared_.counts.rejected);
+    dropped.push_back({&sent->second.message, refusal.what()});
+    if (found_[sent->second.port].port.client_tags) misjudged.insert(sent->second.port);
   }
   std::erase_if(refusals_, [&](const MessageRefused& refusal) { return refusal.number <= through; });
   lock.unlock();
-  shared_.counts.rejected += dropped.size();
   complaints_.drop(dropped);
+  if (!misjudged.empty()) learn_progress(misjudged);
   return dropped.size();
+}
+
+/// `sift` reckons that what it lets through is saved, and that nobody else moves the port on.
+void ShardFeed::learn_progress(const std::set<PortHandle>& handles) {
+  std::vector<RawPort> ports;
+  ports.reserve(handles.size());
+  for (const PortHandle handle : handles) ports.push_back(found_[handle].port);
+  const std::scoped_lock lock(mutex_);
+  const std::vector<Tag> progress = asker().progress(ports);
+  for (std::size_t place = 0; place < ports.size(); ++place) {
+    ports_[ports[place].handle].first = progress[place];
+    recent_tags_.begin(ports[place].handle, progress[place]);
+  }
 }
 
 void ShardFeed::flush() {
   const std::uint64_t through = last_sent_;
   relay_->wait_saved(through);
   const std::scoped_lock one_at_a_time(settling_);
-  std::map<std::uint64_t, Message> settled;
+  std::map<std::uint64_t, Sent> settled;
   for (const std::scoped_lock lock(under_way_mutex_);
        !under_way_.empty() && under_way_.begin()->first <= through;)
     settled.insert(under_way_.extract(under_way_.begin()));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "history/known_ids.hpp"
 #include "mqtt/complaints.hpp"
 #include "mqtt/payload.hpp"
@@ -59,9 +61,15 @@ class ShardFeed {
     Reading reading;
   };
 
+  struct Sent {
+    Message message;
+    PortHandle port = 0;
+  };
+
   [[nodiscard]] std::unique_ptr<client::Relay> make_relay(std::string session);
   /// Keeps the messages that the node has refused, and returns how many they are.
-  std::size_t set_refused_aside(const std::map<std::uint64_t, Message>& settled, std::uint64_t through);
+  std::size_t set_refused_aside(const std::map<std::uint64_t, Sent>& settled, std::uint64_t through);
+  void learn_progress(const std::set<PortHandle>& handles);
   Publisher& asker();
   Reading read(const Delivery& delivery);
   bool is_too_far_ahead(const RawPort& port, Tag tag);
@@ -77,7 +85,7 @@ class ShardFeed {
   RecentTags recent_tags_;
   std::mutex settling_;
   std::mutex under_way_mutex_;  // For these two. The client's thread takes it, so it is never held for long.
-  std::map<std::uint64_t, Message> under_way_;
+  std::map<std::uint64_t, Sent> under_way_;
   std::vector<MessageRefused> refusals_;
   std::unique_ptr<client::Relay> relay_;
   std::unique_ptr<client::Relay> second_relay_;
