@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/json.hpp"
 #include "base/text.hpp"
 #include "module/shape.hpp"
 #include "tagwarden/codec.hpp"
@@ -48,6 +49,7 @@ struct Path {
   }
 
   [[noreturn]] void expected(std::string_view what, const Json& got) const {
+    if (is_long_number(got)) refuse(fmt::format("expected {}, got {:.60}", what, spelling_of(got)));
     const bool brief = got.is_number() || got.is_boolean() || got.is_null();
     if (got.is_string() && got.get_ref<const std::string&>().size() <= 40) {
       refuse(fmt::format("expected {}, got a string, {}", what,
@@ -89,16 +91,25 @@ Json text_to_json(std::string text) {
   return text;
 }
 
+/// Writing a value out takes stack for each level.
+class ShallowBuilder : public ExactJsonBuilder {
+ public:
+  explicit ShallowBuilder(Json& value) : ExactJsonBuilder(value, false) {}
+
+  bool start_array(std::size_t size) { return --levels_left_ >= 0 && ExactJsonBuilder::start_array(size); }
+  bool start_object(std::size_t size) { return --levels_left_ >= 0 && ExactJsonBuilder::start_object(size); }
+  bool end_array() { return ++levels_left_ > 0 && ExactJsonBuilder::end_array(); }
+  bool end_object() { return ++levels_left_ > 0 && ExactJsonBuilder::end_object(); }
+
+ private:
+  int levels_left_ = 256;
+};
+
 /// A federate may have put anything there, and its message must still be shown. So other text stays a string.
 Json embedded_json(std::string text) {
-  constexpr int deepest = 256;  // Writing a value out takes stack for each level.
-  bool is_too_deep = false;
-  const auto keeps = [&](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
-    is_too_deep = is_too_deep || depth > deepest;
-    return !is_too_deep;
-  };
-  Json value = Json::parse(text, keeps, false);
-  if (value.is_discarded() || is_too_deep || text.find('\0') != std::string::npos)
+  Json value;
+  ShallowBuilder builder{value};
+  if (text.find('\0') != std::string::npos || !Json::sax_parse(text, &builder))
     return text_to_json(std::move(text));
   return value;
 }
@@ -163,6 +174,7 @@ T number_from_json(const Json& value, const Path& path) {
 template <std::floating_point T>
 T number_from_json(const Json& value, const Path& path) {
   using Limits = std::numeric_limits<T>;
+  if (is_long_number(value)) return number_from_json<T>(Json::parse(spelling_of(value)), path);
   if (!value.is_number()) {
     if (value == "nan") return Limits::quiet_NaN();
     if (value == "inf") return Limits::infinity();
@@ -203,7 +215,7 @@ struct Encoder {
       case Kind::duration:
         return encode(out, duration_from_json(value, path));
       case Kind::string:
-        return node.count == 0 ? write_text(value, path) : encode(out, value.dump());
+        return node.count == 0 ? write_text(value, path) : encode(out, json_line(value));
       case Kind::optional:
         encode(out, !value.is_null());
         if (!value.is_null()) write(position + 1, value, path.in_optional());

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "base/long_number.hpp"
 #include "base/text.hpp"
 #include "config/suggest.hpp"
 
@@ -15,26 +16,26 @@ using nlohmann::json;
 constexpr std::size_t max_depth = 100;
 
 /// The library's own way to watch a parse, a callback, takes quadratic time on an array of objects.
-class StrictBuilder : public nlohmann::detail::json_sax_dom_parser<json> {
+class StrictBuilder : public ExactJsonBuilder {
  public:
   StrictBuilder(json& value, bool (*stays_text)(const std::string&))
-      : json_sax_dom_parser(value), stays_text_(stays_text) {}
+      : ExactJsonBuilder(value), stays_text_(stays_text) {}
 
   bool number_float(double number, const std::string& spelling) {
     if (stays_text_ == nullptr || !stays_text_(spelling))
-      return json_sax_dom_parser::number_float(number, spelling);
+      return ExactJsonBuilder::number_float(number, spelling);
     std::string text = spelling;
     return string(text);
   }
 
-  bool start_array(std::size_t size) { return descend() && json_sax_dom_parser::start_array(size); }
-  bool start_object(std::size_t size) { return descend() && json_sax_dom_parser::start_object(size); }
-  bool end_array() { return ascend() && json_sax_dom_parser::end_array(); }
-  bool end_object() { return ascend() && json_sax_dom_parser::end_object(); }
+  bool start_array(std::size_t size) { return descend() && ExactJsonBuilder::start_array(size); }
+  bool start_object(std::size_t size) { return descend() && ExactJsonBuilder::start_object(size); }
+  bool end_array() { return ascend() && ExactJsonBuilder::end_array(); }
+  bool end_object() { return ascend() && ExactJsonBuilder::end_object(); }
 
   bool key(std::string& name) {
     if (!fields_.back().insert(name).second) throw Error("the field \"{:.80}\" is given twice", name);
-    return json_sax_dom_parser::key(name);
+    return ExactJsonBuilder::key(name);
   }
 
  private:

@@ -13,7 +13,7 @@ namespace tw::config {
 
 inline constexpr std::size_t max_json_bytes = std::size_t{32} << 20U;
 
-/// A fraction whose spelling passes `stays_text` becomes a string.
+/// A fraction whose spelling passes `stays_text` becomes a string. See also base/long_number.hpp.
 nlohmann::json parse_json(std::string_view text, bool (*stays_text)(const std::string&) = nullptr);
 
 /// Reads "1.5s", or "1.5s+2" for microstep 2.

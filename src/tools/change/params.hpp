@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/json.hpp"
 #include "module/json.hpp"
 
 namespace tw::change {
@@ -19,10 +20,10 @@ inline std::vector<ParamDifference> params_differences(const Schema& schema, con
   const nlohmann::json now = module::to_json(schema, after);
   std::vector<ParamDifference> found;
   for (const auto& [field, value] : now.items()) {
-    if (old.at(field).dump() != value.dump())
-      found.push_back({"params." + field, old.at(field).dump(), value.dump()});
+    if (json_line(old.at(field)) != json_line(value))
+      found.push_back({"params." + field, json_line(old.at(field)), json_line(value)});
   }
-  if (found.empty()) found.push_back({"params", old.dump(), now.dump()});
+  if (found.empty()) found.push_back({"params", json_line(old), json_line(now)});
   return found;
 }
 
