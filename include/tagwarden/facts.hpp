@@ -3,35 +3,15 @@
 // Finds the Facts of a C++ type.
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "tagwarden/describe.hpp"
+#include "tagwarden/enumerators.hpp"
 
 namespace tw::detail {
 
-template <auto Value>
-constexpr const char* spell_value() {
-  return __PRETTY_FUNCTION__;
-}
-
-/// Empty if no enumerator has that value: the compiler then spells it as a cast.
-template <class Enum, int Value>
-constexpr std::string_view enumerator_name() {
-  constexpr auto number = static_cast<std::underlying_type_t<Enum>>(Value);
-  // Clang refuses a static_cast beyond the enumerators of an enum that declares no base.
-  std::string_view name = spell_value<std::bit_cast<Enum>(number)>();
-  name.remove_suffix(1);
-  name.remove_prefix(name.find_last_of(":) ") + 1);
-  const bool named = name[0] != '-' && (name[0] < '0' || name[0] > '9');
-  return named && std::cmp_equal(+number, Value) ? name : std::string_view{};
-}
-
 /// What stands for the port in the facts of Params. No port can have this name.
 inline constexpr const char* params_as_port = "its Params";
-
-inline constexpr int first_enumerator = -16;
-inline constexpr int enumerators_sought = 256 - first_enumerator;
 
 class FactFinder {
  public:
@@ -46,7 +26,7 @@ class FactFinder {
       add(path + " unit", std::to_string(T::period::num) + "/" + std::to_string(T::period::den) + " s");
     } else if constexpr (std::is_enum_v<T>) {
       visit<std::underlying_type_t<T>>(path);
-      add_enumerators<T>(path, std::make_integer_sequence<int, enumerators_sought>{});
+      add_enumerators<T>(path);
     } else if constexpr (std::is_arithmetic_v<T>) {
       const char* const kind = std::is_floating_point_v<T> ? "f" : is_signed_everywhere<T> ? "i" : "u";
       add_shape(path, kind + std::to_string(8 * sizeof(T)));
@@ -105,18 +85,16 @@ class FactFinder {
     visit<T>(path);
   }
 
-  template <class Enum, int... Step>
-  void add_enumerators(const std::string& path, std::integer_sequence<int, Step...>) {
-    constexpr std::array<std::string_view, sizeof...(Step)> names{
-        enumerator_name<Enum, first_enumerator + Step>()...};
-    const std::size_t before = facts_.size();
-    for (int step = 0; step < enumerators_sought; ++step) {
-      if (names[step].empty()) continue;
-      const std::string number = std::to_string(first_enumerator + step);
-      add((path + " value ").append(number), std::string{names[step]});
-      add((path + " name ").append(names[step]), number);
+  template <class Enum>
+  void add_enumerators(const std::string& path) {
+    std::string_view last;
+    for (const auto& [value, name] : all_enumerators<Enum>()) {
+      if (std::exchange(last, name) == name) continue;
+      const std::string number = std::to_string(+value);
+      add((path + " value ").append(number), std::string{name});
+      add((path + " name ").append(name), number);
     }
-    if (facts_.size() == before) add(path + " enum", type_name<Enum>());
+    if (last.empty()) add(path + " enum", type_name<Enum>());
     if (!port_.empty() && port_ != params_as_port) add(path + " called", type_name<Enum>());
   }
 

@@ -11,3 +11,11 @@ add_test(NAME sdk.Compiler.RefusesCarelessHandlers
 add_test(NAME sdk.Compiler.GivesCharactersOneSchemaOnEveryArchitecture
          COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -fsyntax-only -funsigned-char -fshort-wchar
                  -I${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR}/unsigned_chars.cxx)
+
+# An installed SDK's headers are system headers.
+add_test(NAME sdk.unlisted_enumerators
+         COMMAND sh -c [[errors=$("$1" -std=c++20 -fsyntax-only -isystem "$2" unlisted_enumerators.cxx 2>&1 | grep error:)
+                         for name in above below between alone; do echo "$errors" | grep missed_$name || exit 1; done
+                         ! echo "$errors" | grep -v missed_]]
+                 sh ${CMAKE_CXX_COMPILER} ${PROJECT_SOURCE_DIR}/include
+         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

@@ -8,7 +8,6 @@
 #include <set>
 
 #include "base/facts.hpp"
-#include "tagwarden/facts.hpp"
 
 namespace tw {
 namespace {
@@ -64,13 +63,11 @@ struct Field {
     });
   }
 
-  /// C++ tells of its enumerators only in a range.
+  /// C++ that was built before 0.4.0 tells of its enumerators only in a range.
   [[nodiscard]] bool may_hide(std::string_view number) const {
     std::int64_t value = std::numeric_limits<std::int64_t>::max();
     std::from_chars(number.begin(), number.end(), value);
-    return is_enum && !is_python &&
-           (value < detail::first_enumerator ||
-            value >= detail::first_enumerator + detail::enumerators_sought);
+    return is_enum && !is_python && (value < -16 || value > 255);
   }
 };
 using Fields = std::map<std::string_view, Field>;  // By path.

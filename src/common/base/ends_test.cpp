@@ -7,6 +7,11 @@
 #include "tagwarden/facts.hpp"
 
 namespace tw {
+
+enum class FarTariff { refund = -999, free = 0, day = 1000, peak = 9999, toll = 123'456, flag = 1 << 20 };
+template <>
+inline constexpr std::array large_enumerators<FarTariff>{FarTariff::toll};
+
 namespace {
 
 /// Of a C++ enum whose `names` count up from `first`.
@@ -77,6 +82,18 @@ TEST(Ends, LearnAnEnumsNameFromTheCompiler) {
   detail::add_facts<LaneState>(facts, "in");
   EXPECT_EQ(dispute(with_short_names(facts), enum_of("CLEAR SHUT")), "");
   EXPECT_EQ(dispute(with_short_names(facts), enum_of("SHUT CLEAR")), " value 0");
+}
+
+TEST(Ends, AreComparedOnLargeEnumeratorsToo) {
+  Facts declared;
+  detail::add_facts<FarTariff>(declared, "in");
+  const Facts facts = with_short_names(declared);
+  for (const auto& [name, number] :
+       {std::pair{"REFUND", -999}, {"DAY", 1000}, {"PEAK", 9999}, {"TOLL", 123'456}, {"FLAG", 1 << 20}}) {
+    EXPECT_EQ(dispute(facts, enum_of(name, number)), "");
+    EXPECT_NE(dispute(facts, enum_of(name, 2000)), "") << name;
+    EXPECT_NE(dispute(facts, enum_of("NIGHT", number)), "") << name;
+  }
 }
 
 TEST(Ends, KeepNoTraceOfAnEnumsNameThatIsNoPrefix) {
