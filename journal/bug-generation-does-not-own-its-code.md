@@ -40,4 +40,4 @@ Nodes do not report their time limits, so `apply --stop` with no other edit stil
 
 **Left.** A folder that is made by `init --replace` with a federation file has no release, so its drivers and devices run the host's module. A stale module that no node has ever had counts as new code. Both were read and not run.
 
-`fix6-old-backup-still-brings-back-old-code` is open. A backup of format 4 does not say which modules an `apply --stop` had replaced, so hosts that keep one run it after a restore. Such a restore could replace whatever lies on the hosts, as `apply --stop` does. That was not built, since it would also override the modules and time limits of users who never applied anything.
+`fix6-old-backup-still-brings-back-old-code` was [fixed later](bug-restore-forgets-what-a-stop-replaced.md).

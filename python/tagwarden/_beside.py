@@ -1,7 +1,8 @@
 """Runs another version of a loaded module, for the tags that belong to that version.
 
-If its other files are the loaded ones, the two share them. Otherwise it runs its own copies under private
-names. Only an import statement can be led to those, so a version that may reach them otherwise is refused.
+If its other files and its data are the loaded ones, the two share those files. Otherwise it runs its own
+copies under private names. Only an import statement can be led to those, so a version that may reach them
+otherwise is refused.
 """
 
 import ast
@@ -12,6 +13,7 @@ from pathlib import Path
 from types import ModuleType
 
 from ._contexts import run_top_level
+from ._data_files import content_of, leading_reads
 from ._import_hook import private_names
 from ._modules import Module, names_imported
 from ._sources import OUTSIDE, Loader, file_of, found, normal, read
@@ -33,10 +35,13 @@ class Version(Module):
         self.home = present.file.parent
         self.folder = kept.with_name("with")
         self.top_level = ModuleType(f"<{kept.parent.name}>")
-        self.top_level.__file__ = str(present.file)  # Files that it reads as data are not kept.
+        self.top_level.__file__ = str(present.file)
+        data = kept.with_name("read")
+        self.changed_data = {file.relative_to(data): file for file in data.rglob("*") if file.is_file()
+                             and content_of(self.home / file.relative_to(data)) != file.read_bytes()}
         self.unrun = {file for file in self.folder.rglob("*") if file.is_file()}
         shared = {self.folder / name: read(file) for name, file in present.kept_files().items()}
-        if all(shared.get(file) == read(file) for file in self.unrun):
+        if all(shared.get(file) == read(file) and not self.changed_data for file in self.unrun):
             self.names, self.own_files, self.unrun = present.names, present.own_files, set()
         else:
             self.prefix = f"{self.top_level.__name__}."
@@ -56,7 +61,8 @@ class Version(Module):
         loader = self.top_level.__loader__ = Loader(root, str(self.file))
         sys.meta_path.insert(0, self)
         try:
-            self.imported = self.context.run(run_top_level, lambda: loader.exec_module(self.top_level))
+            with leading_reads(self.home, self.changed_data.get):
+                self.imported = self.context.run(run_top_level, lambda: loader.exec_module(self.top_level))
         finally:
             sys.meta_path.remove(self)
             sys.path[:] = path

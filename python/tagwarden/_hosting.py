@@ -51,11 +51,12 @@ def as_path(file: bytes) -> Path:
 def files_run(file: bytes) -> list[tuple[bytes, bytes, bytes]]:
     """The name to keep it under, the path and the content of each that a loaded file is made of.
 
-    Its own name is empty.
+    Its own name is empty. Those of the data that its top level has read start with a slash.
     """
     module = load_module(as_path(file))
     return [(b"", file, module.source), *((os.fsencode(name), os.fsencode(path), _sources.read(path))
-                                          for name, path in module.kept_files().items())]
+                                          for name, path in module.kept_files().items()),
+            *((b"/" + os.fsencode(name), b"", content) for name, content in module.data.items())]
 
 
 def load(file: bytes, copies: dict[bytes, bytes], catalog: object) -> str | None:

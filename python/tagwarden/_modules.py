@@ -13,6 +13,7 @@ from types import ModuleType
 
 from . import _sources
 from ._contexts import modules_named, run_top_level
+from ._data_files import content_of, leading_reads
 from ._import_hook import watch_imports
 from ._sources import (GIVEN_PATH, OUTSIDE, Loader, entry_of, finder, is_own, normal, read, refuse_namesakes,
                        resolve)
@@ -50,6 +51,11 @@ class Module:
         self.names: set[str] = set()  # All that it or its own files may import.
         self.own_files: dict[str, Path] = {}  # Of those that are not installed.
         self.prefix = ""  # Of their names in `sys.modules`.
+        self.data: dict[Path, bytes] = {}  # What its top level has read in its folder.
+
+    def note_data(self, name: Path) -> None:
+        if name not in self.data and (content := content_of(self.file.parent / name)) is not None:
+            self.data[name] = content
 
     def run(self) -> None:
         home, before = self.file.parent, Counter(sys.path)
@@ -62,7 +68,8 @@ class Module:
         found_before = set(_sources.found)
         finder().is_loading = True
         try:
-            self.imported = self.context.run(run_top_level, lambda: loader.exec_module(self.top_level))
+            with leading_reads(home, self.note_data):
+                self.imported = self.context.run(run_top_level, lambda: loader.exec_module(self.top_level))
         finally:
             finder().is_loading = False
             added = Counter(sys.path) - before

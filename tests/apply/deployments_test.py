@@ -7,6 +7,7 @@ import socket
 import subprocess
 import time
 import unittest
+from pathlib import Path
 
 from rig import TAGWARDEN, Rig, eventually
 
@@ -184,19 +185,34 @@ class DeploymentTest(Rig):
         self.ask("backup", "now.backup", "--timeout=1min")
         for node in self.nodes:
             self.kill(node)
+        self.install_backup(file, self.nodes)
+
+    def install_backup(self, file, nodes):
+        for node in nodes:
             shutil.rmtree(self.data / f"node{node}")
         shutil.rmtree(self.folder / "pack", ignore_errors=True)
         self.ask("restore", "now.backup", file, "--out=pack")
-        for node in self.nodes:
+        for node in nodes:
             self.tagwarden("change", "install", self.folder / "pack", f"--name=node{node}",
                            "--data", self.data)
-        self.run_nodes(self.nodes)
+        self.run_nodes(nodes)
 
     def replace_disk(self, node):
         ticket = re.findall("[0-9a-f]{80}", self.nodes[node].log.read_text())[-1]
         self.kill(node)
         shutil.rmtree(self.data / f"node{node}")
         self.ask("init", "--replace", ticket, f"--name=node{node}", "--data", self.data)
+
+    def replace_every_disk(self):
+        for node in self.nodes:
+            self.await_copies()
+            self.replace_disk(node)
+            self.run_nodes([node])
+
+    def stop_as_outage(self):
+        self.call("stop", "--timeout=5s", "--as-outage")
+        for node in self.nodes.values():
+            node.wait(90)
 
     def send_an_early_move(self):
         self.ask("publish", lines=[{"port": "vehicle", "value": 0, "tag": "1ms"}])
@@ -419,9 +435,7 @@ class DeploymentTest(Rig):
                             "--cluster", self.cluster)
         eventually("the order", lambda: len(list(self.data.glob("node*/changing"))) == 3)
         change.kill()
-        self.call("stop", "--timeout=5s", "--as-outage")
-        for node in self.nodes.values():
-            node.wait(90)
+        self.stop_as_outage()
         self.assertEqual(list(self.data.glob("node*/generation-0")), [])
 
     def test_a_stop_brings_a_time_limit(self):
@@ -449,6 +463,103 @@ class DeploymentTest(Rig):
         feed.kill()
         self.move()
         self.assertEqual(self.tail(1, "account[b].charge", "--from-start"), [100])
+
+    def test_a_fix_from_before_the_quarantine_reaches_the_backlog(self):
+        self.begin(parked=False)
+        self.move(-3)
+        self.apply(version=2, price=7)
+        self.move()
+        self.apply(version=3, price=7)
+        self.park_and_await_the_quarantine()
+        self.ask("release", "ledger", "--timeout=1min")
+        self.assertEqual(self.bills(2), [305, 307])
+
+    def test_a_fix_that_a_start_brings_reaches_the_backlog(self):
+        self.begin(parked=False)
+        self.move(-3)
+        self.apply(version=2, price=7)
+        self.move()
+        self.park_and_await_the_quarantine()
+        self.stop_as_outage()
+        self.files(version=3, price=7, place=".")
+        self.run_nodes(self.nodes)
+        self.ask("release", "ledger", "--timeout=1min")
+        self.assertEqual(self.bills(2), [305, 307])
+
+    def test_the_code_of_a_backlog_outlasts_every_disk(self):
+        self.begin(parked=False)
+        self.move()
+        self.apply(version=2, place=".")
+        self.move()
+        self.replace_every_disk()
+        self.send_an_early_move()
+        self.assertEqual(self.bills(3), [105, 105, 205])
+
+    def test_a_new_disk_that_cannot_fetch_the_code_of_a_backlog_says_so(self):
+        self.begin(parked=False)
+        self.move()
+        [earlier] = self.data.glob("node1/code/*")
+        self.apply(version=2, place=".")
+        for bundle in self.data.glob(f"node*/offered/code-{earlier.name}"):
+            bundle.unlink()
+        self.await_copies()
+        self.replace_disk(0)
+        self.run_node(0)
+        eventually("the lack", lambda: f"node0 LACKS THE CODE {earlier.name}" in self.call("status").stdout)
+        self.ask("status", "--copies", code=2)
+        shutil.copytree(earlier, self.data / "node0" / "code" / earlier.name)
+        self.await_copies()
+
+    def test_a_backup_does_without_code_that_only_unread_bills_name(self):
+        self.begin()
+        self.move()
+        self.bills(1)
+        self.apply(version=2, place=".")
+        self.move()
+        self.bills(2)
+        for bundle in self.data.glob("node*/offered/code-*"):
+            bundle.unlink()
+        self.replace_every_disk()
+        self.restore(self.files(version=2))
+        self.assertEqual(self.tail(2, "--durable=bills"), [105, 205])
+
+    def test_a_late_move_keeps_the_tariff_from_before_a_stop(self):
+        self.begin(parked=False)
+        self.apply("--stop", price=7, guards=3)
+        self.await_copies()
+        self.apply("--stop", version=2, price=9, guards=4)
+        self.move()
+        self.send_an_early_move()
+        self.assertEqual(self.bills(2), [105, 209])
+
+    def test_a_time_limit_that_a_stop_brought_outlasts_a_restore(self):
+        limit = ', time_limit = "3s"'
+        self.begin(ledger=', time_limit = "1h"')
+        self.apply("--stop", ledger=limit)
+        self.await_copies()
+        self.restore(self.files(ledger=limit))
+        self.move(3600)
+        eventually("the quarantine", lambda: "QUARANTINED" in self.call("status").stdout)
+
+    def test_an_old_backup_brings_the_code_of_a_stop(self):
+        """0.3.0 made it after `apply --stop` had brought version 2 and the price 7."""
+        self.files(price=7, guards=3, place=".")
+        self.plan_nodes(3)
+        shutil.copy(Path(__file__).with_name("format-4-after-stop.backup"), self.folder / "now.backup")
+        self.install_backup(self.files(version=2, price=7, guards=3), range(3))
+        self.move()
+        self.assertEqual(self.bills(1), [207])
+
+    def test_earlier_python_keeps_the_tariff_that_it_read(self):
+        for version, price in (1, 5), (2, 7):
+            self.edited("self.params.price", "rates.PRICE", version=version, place=".")
+            (self.folder / "rates.py").write_text(f"PRICE = int(open('{self.folder}/price').read())")
+            (self.folder / "price").write_text(str(price))
+            self.plan_nodes(3) if version == 1 else self.stop_as_outage()
+            self.run_nodes(range(3))
+            self.move()
+        self.park()
+        self.assertEqual(self.bills(2), [105, 207])
 
     def test_a_trial_waits_until_the_code_has_run(self):
         slow = 'timers.tick.period = "9s"'

@@ -326,6 +326,35 @@ TEST_F(Laggards, AFormerSpareTicksAgainIfItsSingleTickIsPutOff) {
   EXPECT_THAT(state_of<Meter>("meter").fines, ElementsAre(700ms, 4'100ms));
 }
 
+TEST_F(Laggards, ASpareThatAChangePutInUseCountsItsSingleTickFromThen) {
+  const auto file = [](bool is_spare, const char* offset) {
+    return fmt::format(R"([ingress.pose]
+                          [federate.meter]
+                          type = "Meter"
+                          rows = [{{ name = "a", spare = false }}, {{ name = "b", spare = {} }}]
+                          key = "name"
+                          spare = {{ column = "spare" }}
+                          timers.overstay.offset = "{}"
+                          )",
+                       is_spare, offset) +
+           wire("pose", "meter");
+  };
+  const auto change_at = [&](Time stop, const std::string& text) {
+    expect_clean_stop(*cluster_, stop);
+    const Plan next = plan(text, code_);
+    const change::Carried carried =
+        change::carry(cluster_->plan(), read_copies(*cluster_, code_), next, code_, {}, shelf_);
+    ASSERT_FALSE(carried.seeds.empty()) << to_text(carried.review);
+    cluster_ = start_after_change(next, code_, carried, stop + 1'500ms, stop + 2s);
+    cluster_->run_until(stop + 2s);
+  };
+  start(file(true, "7s"));
+  change_at(1s, file(false, "7s"));
+  change_at(4s, file(false, "8s"));
+  expect_clean_stop(*cluster_, 10s);
+  EXPECT_THAT(state_of<Meter>("meter[b]").fines, ElementsAre(9s));
+}
+
 /// A vehicle signs on at about 2 s, and a stop follows soon.
 class Overstays : public Laggards {
  protected:

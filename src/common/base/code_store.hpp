@@ -21,6 +21,8 @@ class CodeStore {
   virtual const abi::Catalog* find(CodeId code) = 0;
   /// This also finds Python that can run beside the own. That is not trusted to make a step again.
   virtual const abi::Catalog* find_for_new_steps(CodeId code) { return find(code); }
+  /// Whether it has that code's files, even if they cannot run. While it is asked, it keeps them.
+  virtual bool keeps(CodeId code) { return find(code) != nullptr; }
 };
 
 }  // namespace tw

@@ -85,12 +85,17 @@ Source python_source(const fs::path& path) {
     return name.empty() ? std::string{python_name} : std::string{companions} + name;
   };
   Files files;
-  for (const auto& [name, each] : run) files[kept_as(name)] = each.first;
+  for (const auto& [name, each] : run) {
+    if (!name.starts_with('/')) files[kept_as(name)] = each.first;
+  }
   Source source{std::move(files)};
   for (const auto& [name, each] : run) {
-    const std::string& content = each.second;
-    if (source.read(kept_as(name)) != Bytes(content.begin(), content.end()))
+    Bytes content(each.second.begin(), each.second.end());
+    if (name.starts_with('/')) {
+      source.data[name.substr(1)] = std::move(content);
+    } else if (source.read(kept_as(name)) != content) {
       throw Error("the module {} changed while it was being loaded: try again", path.string());
+    }
   }
   return source;
 }

@@ -59,7 +59,8 @@ Source read_kept(const fs::path& folder) {
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator{folder}) {
     const std::string name = entry.path().lexically_relative(folder);
     // A crash may leave a draft of the findings.
-    if (entry.is_regular_file() && !name.starts_with(findings_name)) files[name] = entry.path();
+    if (entry.is_regular_file() && !name.starts_with(findings_name) && !name.starts_with(data_directory))
+      files[name] = entry.path();
   }
   return Source{std::move(files)};
 }

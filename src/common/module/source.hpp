@@ -19,6 +19,8 @@ inline constexpr std::string_view library_name = "module.so";
 inline constexpr std::string_view python_name = "module.py";
 /// The other names start with this.
 inline constexpr std::string_view companions = "with/";
+/// In a folder of kept code, this holds a Source's `data`.
+inline constexpr std::string_view data_directory = "read/";
 /// Format 3 put it among kept Python files, to say where they came from. It is not one of them.
 inline constexpr std::string_view findings_name = "found.json";
 
@@ -33,6 +35,8 @@ struct Source {
 
   Files files;
   std::map<std::string, std::uint64_t> hashes;
+  /// What its top level has read in its folder. That may differ by host, so it is no part of the code.
+  std::map<std::string, Bytes> data;
   CodeId id = unknown_code;
   bool runs_from_copy = false;  // So its libraries are not loaded under their own names.
 };

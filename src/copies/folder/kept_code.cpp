@@ -22,6 +22,11 @@ bool is_kept(CodeId code, const fs::path& kept) {
   return fs::exists(kept) && module::read_kept(kept).id == code;
 }
 
+void write_kept_file(const fs::path& to, ByteView content) {
+  storage::make_directory(to.parent_path());
+  storage::write_atomically(*storage::open_disk(to.parent_path()), to.filename(), content);
+}
+
 void write_code(CodeId code, std::span<const CodeBundle::File> files, const fs::path& kept) {
   const fs::path draft = kept.string() + std::string{storage::draft_suffix};
   fs::remove_all(kept);
@@ -30,9 +35,7 @@ void write_code(CodeId code, std::span<const CodeBundle::File> files, const fs::
   for (const auto& [name, content] : files) {
     if (fs::path{name}.is_absolute() || std::ranges::count(fs::path{name}, "..") > 0)
       throw Error("a module has no file named {}", name);
-    const fs::path to = draft / name;
-    storage::make_directory(to.parent_path());
-    storage::write_atomically(*storage::open_disk(to.parent_path()), to.filename(), content);
+    write_kept_file(draft / name, content);
   }
   if (!is_kept(code, draft)) throw Error("those files are not the code {}", code_name(code));
   const std::unique_ptr<storage::Disk> disk = storage::open_disk(kept.parent_path());
@@ -41,8 +44,11 @@ void write_code(CodeId code, std::span<const CodeBundle::File> files, const fs::
 }
 
 void copy(const module::Source& source, const fs::path& kept) {
-  if (is_kept(source.id, kept)) return note_use(kept);
-  write_code(source.id, files_of(source), kept);
+  is_kept(source.id, kept) ? note_use(kept) : write_code(source.id, files_of(source), kept);
+  for (const auto& [name, content] : source.data) {
+    const fs::path to = kept / module::data_directory / name;
+    if (!fs::exists(to) || module::content_of(to) != content) write_kept_file(to, content);
+  }
 }
 
 /// No step needs a module of sinks and drivers, so a node with a full disk starts without that copy.
@@ -86,7 +92,10 @@ void keep_code(const DataFolder& folder, const abi::Catalog& catalog) {
 }
 
 void keep_code(const DataFolder& folder, CodeId code, const CodeBundle& bundle) {
-  keep_code(storage::present_path(folder.path()), code, bundle.files);
+  const fs::path path = storage::present_path(folder.path());
+  keep_code(path, code, bundle.files);
+  // Code that is brought back into use goes with today's data.
+  if (!bundle.types.empty()) fs::remove_all(path / code_directory / code_name(code) / module::data_directory);
 }
 
 void keep_code(const fs::path& folder, CodeId code, std::span<const CodeBundle::File> files) {
@@ -142,6 +151,18 @@ const abi::Catalog* KeptCode::find_for_new_steps(CodeId code) {
     }
   }
   return look_up(python_beside_, code);
+}
+
+bool KeptCode::keeps(CodeId code) {
+  const bool is_loaded = find(code) != nullptr;
+  const std::lock_guard lock{loading_};
+  if (const auto now = std::chrono::steady_clock::now();
+      options_.notes_use && now >= use_noted_until_[code]) {
+    use_noted_until_[code] = now + std::chrono::hours{1};
+    for (const fs::path& folder : options_.folders)
+      note_use(storage::present_path(folder / code_directory / code_name(code)));
+  }
+  return is_loaded || refused_.contains(code);
 }
 
 const abi::Catalog* KeptCode::look_up(const Catalogs& catalogs, CodeId code) {

@@ -42,6 +42,7 @@ class KeptCode final : public CodeStore {
   [[nodiscard]] std::vector<CodeId> stood_in_for() const override { return options_.stood_in_for; }
   const abi::Catalog* find(CodeId code) override;
   const abi::Catalog* find_for_new_steps(CodeId code) override;
+  bool keeps(CodeId code) override;
   /// Why that code, whose files it has, could not be loaded.
   [[nodiscard]] std::string failure_of(CodeId code);
   /// The code that was looked for since the last call, and is in no folder.
@@ -66,6 +67,7 @@ class KeptCode final : public CodeStore {
   std::map<CodeId, std::filesystem::path> untried_python_;  // Where `find` has come across it.
   std::set<CodeId> refused_;  // The files were right, so another try would fail too.
   std::set<CodeId> missed_;
+  std::map<CodeId, std::chrono::steady_clock::time_point> use_noted_until_;
   std::map<CodeId, std::string> failures_;
 };
 

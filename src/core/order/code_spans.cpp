@@ -1,5 +1,7 @@
 #include "order/code_spans.hpp"
 
+#include "order/occasion.hpp"
+
 namespace tw::order {
 namespace {
 
@@ -29,6 +31,16 @@ void join_spans_with_same_params(const State& state, std::uint32_t federate,
   std::erase_if(spans, [&](const history::CodeSpan& span) {
     return span.until != forever && !params_begin_at(state, federate, span.until);
   });
+}
+
+/// The end of the first span after that time whose code came with no params, and not as a way back.
+std::optional<Time> end_of_code_that_came_alone(const State& state, std::uint32_t federate,
+                                                const std::vector<history::CodeSpan>& spans, Time after) {
+  const auto before = std::ranges::adjacent_find(spans, [&](const auto& earlier, const auto& span) {
+    return after < earlier.until && earlier.until < span.until && !earlier.is_withdrawn &&
+           !span.is_withdrawn && !params_begin_at(state, federate, earlier.until);
+  });
+  return before == spans.end() ? std::nullopt : std::optional{std::next(before)->until};
 }
 
 }  // namespace
@@ -78,6 +90,15 @@ void mend_spans(State& state, std::uint32_t federate) {
   const auto found = state.code_spans.find(federate);
   if (found == state.code_spans.end()) return;
   std::vector<history::CodeSpan>& spans = found->second;
+  const auto failure = state.quarantined.find(federate);
+  const Time failed_at = failure == state.quarantined.end() || may_come_from_host(failure->second)
+                             ? forever
+                             : failure->second.tag.time;
+  const auto code_of_failed_tag = [&] {
+    return std::ranges::upper_bound(spans, failed_at, {}, &history::CodeSpan::until)->code;
+  };
+  const std::optional<Time> fix_ends = end_of_code_that_came_alone(state, federate, spans, failed_at);
+  const CodeId failed = fix_ends ? code_of_failed_tag() : unknown_code;
   for (Time begins = history::at_once; const history::CodeSpan& span : spans) {
     if (span.is_withdrawn && params_begin_at(state, federate, span.until)) {
       // If they do not begin there, it has the withdrawn params already.
@@ -91,6 +112,8 @@ void mend_spans(State& state, std::uint32_t federate) {
   drop_spans_before_last_fix(spans);
   std::erase_if(spans, std::mem_fn(&history::CodeSpan::is_withdrawn));
   join_spans_with_same_params(state, federate, spans);
+  if (fix_ends && code_of_failed_tag() == failed)
+    std::erase_if(spans, [&](const history::CodeSpan& span) { return span.until < *fix_ends; });
   if (spans.size() == 1) state.code_spans.erase(found);
 }
 

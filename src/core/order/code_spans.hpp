@@ -17,8 +17,8 @@ CodeId latest_code(const State& state, std::uint32_t federate);
 /// Gives the federate's tags from that time on to `code`. Returns the note to log, if one is needed.
 std::optional<history::CodeSpans> give_tags_to(State& state, std::uint32_t federate, CodeId code, Time from);
 
-/// For a federate that is released: it gets the later code wherever that came without other params, and skips
-/// what was withdrawn.
+/// For a federate that is about to be released: it gets the later code wherever that came without other
+/// params, and skips what was withdrawn. Code that came alone also replaces any that would only fail again.
 void mend_spans(State& state, std::uint32_t federate);
 
 /// Whether it has params ahead that came with other code than it has.

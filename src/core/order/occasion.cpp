@@ -21,4 +21,10 @@ Occasion occasion_of(const history::Quarantine& quarantine) {
   return says("its state could not be saved: ") ? Occasion::save : Occasion::other;
 }
 
+bool may_come_from_host(const history::Quarantine& quarantine) {
+  return std::ranges::any_of(
+      std::array{"time_limit", "memory", "MemoryError", "bad_alloc"},
+      [&](const char* words) { return quarantine.reason.find(words) != std::string::npos; });
+}
+
 }  // namespace tw::order

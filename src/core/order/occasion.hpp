@@ -12,5 +12,7 @@ using history::Occasion;
 std::string reason_for(Occasion occasion, std::string_view failure);
 
 Occasion occasion_of(const history::Quarantine& quarantine);
+/// It ran out of time or memory, so the same code may well succeed at the next try.
+bool may_come_from_host(const history::Quarantine& quarantine);
 
 }  // namespace tw::order

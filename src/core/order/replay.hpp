@@ -70,9 +70,9 @@ class Replay {
   }
   void operator()(const history::Quarantine& note) { state_.quarantine(note); }
   void operator()(const history::Release& release) {
+    mend_spans(state_, release.federate);
     state_.release(release.federate);
     state_.released.insert(release.federate);
-    mend_spans(state_, release.federate);
   }
 
   /// Of the last step.

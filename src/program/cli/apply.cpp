@@ -388,6 +388,7 @@ Application apply_file(const ApplyOptions& options) {
   const apply::Nodes reached{survey, options.connect.identity(), options.connect.timeout()};
   application.obstacles = reached.ship(loaded.catalog, modules_to_ship(code, survey));
   if (!application.obstacles.empty()) return options.may_stop ? with_stop() : application;
+  if (!code.empty()) reached.endorse_code_before(loaded.catalog);
   std::random_device random;
   const std::uint64_t author = std::uniform_int_distribution<std::uint64_t>{1}(random);
   if (!before_spares) application.outcome = spares.make(coordinator, author);

@@ -52,8 +52,12 @@ backup::Head copy_generation(client::Operator& federation, backup::Writer& file,
                              Duration patience) {
   protocol::StoredPlan plan = federation.fetch_plan();
   backup::Head head{node::parse_ticket(plan.ticket), std::move(plan.file), federation.fetch_nodes().list};
-  if (const std::optional<Bytes> release = federation.download(folder::release_file))
-    head.replaced = folder::unpack<change::Release>(*release, 0, "a node's release").all_that_it_replaces();
+  head.tells_what_was_replaced = true;
+  if (const std::optional<Bytes> packed = federation.download(folder::release_file)) {
+    const auto release = folder::unpack<change::Release>(*packed, 0, "a node's release");
+    head.replaced = release.all_that_it_replaces();
+    head.replaced_time_limits = release.replaced_time_limits;
+  }
   const auto fetch_code = [&](CodeId code) {
     const std::optional<Bytes> files =
         federation.download(std::string{folder::kept_code_prefix} + code_name(code));

@@ -55,9 +55,11 @@ void CodeReceiver::take(CodeId code, ByteView file, bool only_keeps) {
 
 // Whoever missed the code looks for it again, and then the next node is asked.
 void CodeReceiver::fetch(CodeId code) {
-  const std::vector<NodeSpec> nodes = setup_.station.nodes.get()->cluster().without_retired().nodes;
-  asked_ = (asked_ + 1) % nodes.size();
-  const NodeSpec& peer = nodes[asked_];
+  std::vector<NodeSpec> nodes = setup_.station.nodes.get()->cluster().nodes;
+  std::ranges::rotate(nodes, nodes.begin() + setup_.station.node + 1);
+  // If all were replaced at once, only those that are retiring have it.
+  std::ranges::stable_partition(nodes, std::logical_not{}, &NodeSpec::retired);
+  const NodeSpec& peer = nodes[tries_[code]++ % nodes.size()];
   try {
     client::NodeCall call{{peer.host, peer.port}, setup_.station.credentials, std::chrono::seconds{2}};
     const std::optional<Bytes> file = call.download(folder::bundle_name(code));

@@ -26,7 +26,7 @@ class CodeReceiver {
   Setup& setup_;
   OfferedFiles offered_{setup_.folder.path()};
   std::mutex mutex_;
-  NodeId asked_ = setup_.station.node;  // The last.
+  std::map<CodeId, std::size_t> tries_;
   std::set<CodeId> warned_;
   std::jthread fetcher_;
 };

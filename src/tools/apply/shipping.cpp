@@ -73,6 +73,38 @@ std::optional<Bytes> Nodes::download(const protocol::NodeEntry& node, const std:
   }
 }
 
+void Nodes::endorse_code_before(const abi::Catalog& next) const {
+  std::set<CodeId> unsigned_code;
+  for (const client::ShardState& shard : survey_.shards) {
+    if (shard.leader() == nullptr) continue;
+    const protocol::CodeStatus& code = shard.leader()->status->code;
+    for (const CodeId each : code.running) {
+      if (std::ranges::count(code.applied, each) == 0 || std::ranges::count(code.own, each) > 0)
+        unsigned_code.insert(each);
+    }
+  }
+  for (const auto& [type, code] : code_of(next)) unsigned_code.erase(code);
+  for (const CodeId code : unsigned_code) endorse(code);
+}
+
+void Nodes::endorse(CodeId code) const {
+  std::optional<Bytes> files;
+  for (const client::NodeState& node : survey_.nodes) {
+    if (node.is_gone) continue;
+    // Without certificates there is no trust to protect.
+    if (!credentials_ && (files || node.failure)) continue;
+    if (node.failure) return;
+    std::optional<Bytes> its = download(node.entry, std::string{folder::kept_code_prefix} + code_name(code));
+    if (credentials_ && (!its || (files && its != files))) return;
+    files = std::move(its);
+  }
+  if (!files) return;
+  const folder::CodeBundle bundle{
+      survey_.federation, {}, from_bytes<std::vector<folder::CodeBundle::File>>(*files)};
+  // If that fails, a node that lacks the code says so.
+  std::ignore = ship({{code, bundle}}, true);
+}
+
 std::vector<std::string> Nodes::ship(const abi::Catalog& catalog, const std::set<CodeId>& modules,
                                      bool only_keeps) const {
   std::map<CodeId, folder::CodeBundle> bundles;
@@ -82,6 +114,11 @@ std::vector<std::string> Nodes::ship(const abi::Catalog& catalog, const std::set
     if (!bundles.contains(source.id)) bundles[source.id] = {survey_.federation, {}, folder::files_of(source)};
     bundles[source.id].types.push_back(type->info().name);
   }
+  return ship(bundles, only_keeps);
+}
+
+std::vector<std::string> Nodes::ship(const std::map<CodeId, folder::CodeBundle>& bundles,
+                                     bool only_keeps) const {
   if (bundles.empty()) return {};
   std::map<CodeId, Bytes> files;
   for (const auto& [code, bundle] : bundles)

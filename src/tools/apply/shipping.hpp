@@ -5,6 +5,7 @@
 #include "apply/code_edit.hpp"
 #include "client/node_call.hpp"
 #include "client/survey.hpp"
+#include "folder/code_bundle.hpp"
 
 namespace tw::apply {
 
@@ -21,6 +22,10 @@ class Nodes {
   [[nodiscard]] std::vector<std::string> ship(const abi::Catalog& catalog, const std::set<CodeId>& modules,
                                               bool only_keeps = false) const;
 
+  /// Signs code that the nodes were started with, so that a new disk can fetch it for a backlog. That takes
+  /// every node to have the same files, or one could have the others run code of its making.
+  void endorse_code_before(const abi::Catalog& next) const;
+
   /// Calls the first alone, so that what ends a process ends only one. Returns the objections.
   std::vector<std::string> call_each(const std::function<void(NodeId, client::NodeCall&)>& work) const;
 
@@ -31,6 +36,10 @@ class Nodes {
   [[nodiscard]] std::optional<Bytes> download(const protocol::NodeEntry& node, const std::string& name) const;
 
  private:
+  void endorse(CodeId code) const;
+  [[nodiscard]] std::vector<std::string> ship(const std::map<CodeId, folder::CodeBundle>& bundles,
+                                              bool only_keeps) const;
+
   const client::Survey& survey_;
   std::shared_ptr<trust::Credentials> credentials_;
   Duration patience_;

@@ -64,6 +64,7 @@ Outcome StoppedChange::make(client::StopOptions stop) {
   for (const change::Release::Module& module : order_.modules) modules.insert(module.id);
   std::vector<std::string> objections = nodes_.ship(after_.catalog, modules, true);
   if (objections.empty()) {
+    nodes_.endorse_code_before(after_.catalog);
     const Bytes file = nodes_.signed_file(folder::pack_bytes(to_bytes(order_), change::order_seed));
     objections = nodes_.call_each([&](NodeId /*node*/, client::NodeCall& call) {
       call.upload(file);

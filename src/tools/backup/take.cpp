@@ -25,6 +25,12 @@ struct Setback : Error {
   using Error::Error;
 };
 
+/// A federate's code since its last snapshot.
+struct CodeInUse {
+  CodeId present = unknown_code;
+  std::set<CodeId> of_steps{};
+};
+
 /// One cut, and the copying of it.
 class Attempt {
  public:
@@ -56,8 +62,8 @@ class Attempt {
       if (code.files.empty()) throw Setback("no node within reach keeps the code {}", code_name(id));
       file.add(std::move(code));
     }
-    // A federate that is merely idle may name code that no node has kept.
-    for (const CodeId id : code_of_backlogs_) {
+    // Old entries, and a federate that is merely idle, may name code that no node has kept.
+    for (const CodeId id : named_codes_) {
       if (codes_.contains(id)) continue;
       if (Code code{id, options_.fetch_code(id)}; !code.files.empty()) file.add(std::move(code));
     }
@@ -160,20 +166,31 @@ class Attempt {
       file.add(std::exchange(piece, {next_shard_}));
       written_through = bytes_;
     }
+    for (auto& [federate, code] : std::exchange(in_use_, {})) {
+      codes_.insert(code.present);
+      codes_.merge(code.of_steps);
+    }
   }
 
   void inspect(ByteView batch, bool thin) {
     // A later round has kept only what was still needed then.
     if (history::take_header(batch).round > cuts_[next_shard_].round && thin) throw_thinned();
     const auto note_spans = [&](const std::vector<history::CodeSpan>& spans) {
-      for (const history::CodeSpan& span : spans) code_of_backlogs_.insert(span.code);
+      for (const history::CodeSpan& span : spans) named_codes_.insert(span.code);
     };
     history::scan_records(batch, Overloaded{[&](const history::Snapshot& snapshot) {
-                                              codes_.insert(snapshot.code);
+                                              named_codes_.insert(snapshot.code);
+                                              in_use_[snapshot.federate] = {snapshot.code};
                                               note_spans(snapshot.code_spans);
                                             },
                                             [&](const history::CodeSpans& note) { note_spans(note.spans); },
-                                            [&](const history::NewCode& move) { codes_.insert(move.code); }});
+                                            [&](const history::NewCode& move) {
+                                              named_codes_.insert(in_use_[move.federate].present = move.code);
+                                            },
+                                            [&](const history::Step& step) {
+                                              CodeInUse& code = in_use_[step.federate];
+                                              code.of_steps.insert(code.present);
+                                            }});
   }
 
   [[noreturn]] void throw_thinned() const {
@@ -185,8 +202,9 @@ class Attempt {
   const TakeOptions& options_;
   std::uint64_t number_;
   std::vector<protocol::ShardCut> cuts_;
-  std::set<CodeId> codes_;
-  std::set<CodeId> code_of_backlogs_;
+  std::set<CodeId> codes_;  // A restore may need these.
+  std::set<CodeId> named_codes_;
+  std::map<std::uint32_t, CodeInUse> in_use_;  // By federate, in the shard that is being copied.
   ShardId next_shard_ = 0;
   ShardId released_before_ = 0;
   std::uint64_t bytes_ = 0;

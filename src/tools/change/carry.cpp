@@ -156,6 +156,7 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   const std::set<std::string> backlogs = expand(old_atlas, drops.backlog, false);
   carry_common_tags(crossing, code, backlogs, is_code_alone ? &earlier : nullptr);
   guard_backlogs(crossing, code, backlogs);
+  keep_tariffs_of_late_work(crossing, code, backlogs, earlier);
   if (from != From::apply) guard_applied_code(crossing, code, earlier.replaced);
   carry_replaced_code(crossing, code, earlier.replaced);
   for (Loss& loss : review.losses)

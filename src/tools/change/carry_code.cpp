@@ -1,6 +1,10 @@
 // What `apply` has settled about params and code outlasts the generation.
 
+#include <ranges>
+
+#include "change/compare.hpp"
 #include "change/crossing.hpp"
+#include "model/complete_readers.hpp"
 #include "model/stop_plan.hpp"
 #include "module/load.hpp"
 #include "order/settings.hpp"
@@ -41,7 +45,78 @@ std::vector<history::CodeSpan> spans_with(CodeId next, Time from, const history:
   return spans;
 }
 
+/// For each federate after the change, whether it is downstream of a client that is behind the stop.
+std::vector<bool> find_readers_of_late_clients(const Crossing& crossing) {
+  std::vector<FederateId> ports;
+  for (FederateId is = 0; is < crossing.after.size(); ++is) {
+    const history::Snapshot& heir = crossing.heir(is);
+    if (crossing.after.federate(is).ingress.client_tags && !heir.ended && !heir.is_vacant() &&
+        heir.floor <= crossing.still.stop)
+      ports.push_back(is);
+  }
+  return crossing.after.descendants(std::move(ports));
+}
+
+bool keeps_its_slots(const Crossing& crossing, FederateId was, FederateId is) {
+  const auto width = [](const auto& output) { return output.width; };
+  return std::ranges::equal(crossing.lineage.old_inputs(is),
+                            std::views::iota(std::size_t{0}, crossing.before.sources(was).size())) &&
+         std::ranges::equal(crossing.before.federate(was).outputs, crossing.after.federate(is).outputs, {},
+                            width, width);
+}
+
+/// Whether its earlier params and code would still understand its state and its ports.
+bool can_go_back(const Crossing& crossing, FederateId was, FederateId is) {
+  const abi::TypeInfo& old_type = crossing.before.type(was);
+  const abi::TypeInfo& type = crossing.after.type(is);
+  const bool may_have_param_for_each_slot =
+      std::ranges::count(type.params.nodes, Schema::Kind::list, &Schema::Node::kind) > 0;
+  return old_type.name == type.name && compare(old_type, type).empty() &&
+         !contradiction(crossing.before.facts(was), crossing.after.facts(is)) &&
+         (!may_have_param_for_each_slot || keeps_its_slots(crossing, was, is));
+}
+
+history::OwnSettings settings_with(const FederateSpec& next, Time from, history::OwnSettings earlier) {
+  std::erase_if(earlier.next, [&](const history::NextParams& each) { return each.from >= from; });
+  if (next.params != (earlier.next.empty() ? earlier.params : earlier.next.back().params))
+    earlier.next.push_back({from, next.params});
+  return {next.maxwait, std::move(earlier.params), std::move(earlier.next), next.latest_start};
+}
+
 }  // namespace
+
+void keep_tariffs_of_late_work(const Crossing& crossing, const abi::Catalog& code,
+                               const std::set<std::string>& backlogs, const EarlierCode& earlier) {
+  const std::vector<bool> may_get_late_work = find_readers_of_late_clients(crossing);
+  const std::vector<const FederateSpec*> complete_readers = find_complete_readers(crossing.after.plan());
+  for (FederateId is = 0; is < crossing.after.size(); ++is) {
+    const FederateId was = crossing.lineage.predecessor(is);
+    const abi::TypeInfo& type = crossing.after.type(is);
+    if (was == none || type.kind != abi::Kind::federate || !may_get_late_work[is] ||
+        complete_readers[is] == nullptr || backlogs.contains(crossing.before.federate(was).name))
+      continue;
+    const history::Snapshot& saved = crossing.still.snapshot(crossing.before, was);
+    const CodeId next = code_of_type(code, type);
+    const bool keeps_code = latest_code_of(saved) == next;
+    if ((keeps_code && keeps_params(crossing, was, is)) || !can_go_back(crossing, was, is)) continue;
+
+    // Both begin at one tag, which is no earlier than any that an `apply` has set.
+    history::OwnSettings settings =
+        saved.settings.value_or(history::OwnSettings{.params = crossing.before.federate(was).params});
+    std::vector<history::CodeSpan> spans = saved.code_spans;
+    Time from = crossing.still.stop.time + Duration{1};
+    if (!settings.next.empty()) from = std::max(from, settings.next.back().from);
+    if (spans.size() > 1) from = std::max(from, spans[spans.size() - 2].until);
+    if (!keeps_code) spans = spans_with(next, from, saved, earlier.runs_beside_the_new);
+    if (!keeps_code && spans.empty()) continue;
+
+    history::Snapshot& heir = crossing.heir(is);
+    if (!spans.empty()) heir.code = next;
+    heir.code_spans = std::move(spans);
+    settings = settings_with(crossing.after.federate(is), from, std::move(settings));
+    if (!settings.next.empty()) heir.settings = std::move(settings);
+  }
+}
 
 void carry_common_tags(const Crossing& crossing, const abi::Catalog& code,
                        const std::set<std::string>& backlogs, const EarlierCode* code_alone) {
@@ -58,7 +133,7 @@ void carry_common_tags(const Crossing& crossing, const abi::Catalog& code,
       heir.code_spans = saved.code_spans;
     } else if (code_alone != nullptr) {
       heir.code_spans = spans_with(next, crossing.still.stop.time + Duration{1}, saved, [&](CodeId earlier) {
-        return earlier != unknown_code && (!type.python || code_alone->is_python_that_runs_beside(earlier));
+        return earlier != unknown_code && (!type.python || code_alone->runs_beside_the_new(earlier));
       });
     }
     if (!heir.code_spans.empty()) heir.code = next;

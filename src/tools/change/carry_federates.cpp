@@ -94,6 +94,9 @@ class Survivor {
     const bool is_idle = old_spec_.seat && saved_.is_vacant();
     if (spec_.seat ? old_spec_.seat.has_value() : !is_idle && old_type_.kind == type_.kind)
       heir_.tenure = saved_.tenure;
+    // Later changes count its single ticks from here.
+    if (is_idle && old_spec_.is_spare() && !spec_.seat && type_.kind == abi::Kind::federate)
+      heir_.tenure = {.first = crossing_.still.stop.next()};
     if (heir_.tenure) {
       heir_.tenure->federate = heir_.federate;
       heir_.tenure->taken_from = std::min<Index>(heir_.tenure->taken_from, 1);

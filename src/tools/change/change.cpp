@@ -133,7 +133,7 @@ void complete(CarriedWithCode& carried, const abi::Catalog& catalog, const Optio
   if (!options.applied.empty()) {
     code.release.modules = options.applied;
     code.release.host_files = Release::HostFiles::unseen;
-  } else if (!code.release.replaced.empty() || !carried.code_of_backlogs.empty()) {
+  } else if (code.release.replaces_anything() || !carried.code_of_backlogs.empty()) {
     code.release.modules = modules_in(catalog, options.federation);
     add_modules(catalog, code.modules);
   }
@@ -141,7 +141,8 @@ void complete(CarriedWithCode& carried, const abi::Catalog& catalog, const Optio
 
 CarriedWithCode carry_exports(const Plan& before, std::vector<Export>& exports, const config::Prepared& after,
                               const std::vector<WrappedPieces>& records, const Options& options,
-                              From from = From::stop) {
+                              From from = From::stop,
+                              Release::HostFiles host_files = Release::HostFiles::known) {
   options.progress(carrying(before, after.plan));
   std::vector<KeptModule> modules = take_code(exports);
   std::map<CodeId, bool> tried;
@@ -159,7 +160,9 @@ CarriedWithCode carry_exports(const Plan& before, std::vector<Export>& exports, 
                                 *storage::open_shelf(fs::temp_directory_path()), carried_pieces, from,
                                 earlier)};
   carried.code = {{.generation = exports.front().identity.generation + 1,
-                   .replaced = {earlier.replaced.begin(), earlier.replaced.end()}},
+                   .replaced = {earlier.replaced.begin(), earlier.replaced.end()},
+                   .host_files = host_files,
+                   .replaced_time_limits = replaced_time_limits(exports, after.plan)},
                   std::move(modules)};
   complete(carried, after.catalog, options);
   carried.review.running = running;
@@ -417,7 +420,9 @@ Combined restore(Backup backup, const fs::path& data, const fs::path& pack, cons
   const config::Prepared after =
       prepare_successor(before, options.federation, new_cluster(options, before.cluster_as_given()));
   exports.front().shards = backup.read_shards(before, after.catalog);
-  CarriedWithCode carried = carry_exports(before, exports, after, {}, options, From::backup);
+  CarriedWithCode carried =
+      carry_exports(before, exports, after, {}, options, From::backup,
+                    backup.may_hide_a_stop ? Release::HostFiles::unseen : Release::HostFiles::known);
   // Tags keep their origin. With another id, no node, cursor or spool takes it for the original.
   const folder::Identity& original = exports.front().identity;
   folder::Identity fresh = folder::new_identity(original.plan_fingerprint, original.origin_ns);

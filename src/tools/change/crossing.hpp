@@ -60,6 +60,10 @@ void guard_complete_federates(const Crossing& crossing);
 /// If the change brings `code_alone`, all tags up to the stop keep their code too, where that can still run.
 void carry_common_tags(const Crossing& crossing, const abi::Catalog& code,
                        const std::set<std::string>& backlogs, const EarlierCode* code_alone);
+/// A client may yet send tags from before the stop. Where a `complete` federate can see those, new params and
+/// code begin after the stop, unless the earlier ones cannot run any more.
+void keep_tariffs_of_late_work(const Crossing& crossing, const abi::Catalog& code,
+                               const std::set<std::string>& backlogs, const EarlierCode& earlier);
 /// Finds federates that would do work from before the stop with other params or code. The user has `allowed`
 /// that for some, which are named as they were.
 void guard_backlogs(const Crossing& crossing, const abi::Catalog& code, const std::set<std::string>& allowed);

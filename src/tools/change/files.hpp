@@ -31,6 +31,7 @@ struct Export {
   NodeList nodes{};
   std::vector<CodeId> replaced{};  // As in its Release.
   std::vector<KeptModule> code{};
+  std::vector<Duration> replaced_time_limits{};  // As in its Release.
 
   static constexpr std::size_t format_2_fields = 4;
   static constexpr std::size_t format_3_fields = 5;

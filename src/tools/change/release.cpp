@@ -39,15 +39,19 @@ void store_release(const std::filesystem::path& folder, const Release& release) 
 }
 
 void export_code(const folder::FolderView& folder, Export& saved) {
-  if (const std::optional<Release> release = release_in(folder))
+  if (const std::optional<Release> release = release_in(folder)) {
     saved.replaced = release->all_that_it_replaces();
+    saved.replaced_time_limits = release->replaced_time_limits;
+  }
   std::set<CodeId> needed;
   for (const ShardSpec& shard : folder.load_node_plan().shards) {
     const auto copy = std::ranges::find(saved.shards, shard.id, &SavedShard::id);
     if (copy == saved.shards.end()) continue;
     for (const history::Snapshot& federate : copy->federates) {
-      // Only its files show whether it can run beside the next version.
-      if (shard.types[shard.federates[federate.federate].type].python) needed.insert(federate.code);
+      // Only its files show whether it can run beside the next version, as late work needs it to.
+      const FederateSpec& spec = shard.federates[federate.federate];
+      if (shard.types[spec.type].python || (!spec.inputs.empty() && spec.maxwait.least == forever))
+        needed.insert(federate.code);
       for (const history::CodeSpan& span : federate.code_spans) needed.insert(span.code);
     }
   }
@@ -79,6 +83,19 @@ std::set<CodeId> replaced_so_far(const std::vector<Export>& exports) {
   return replaced;
 }
 
+std::vector<Duration> replaced_time_limits(const std::vector<Export>& exports, const Plan& next) {
+  const auto planned = [&](Placement place) {
+    return next.shards[place.shard].federates[place.federate].time_limit;
+  };
+  for (const Export& each : exports) {
+    const std::vector<Duration>& limits = each.replaced_time_limits;
+    if (limits.size() == next.placements.size() &&
+        !std::ranges::equal(limits, next.placements, {}, {}, planned))
+      return limits;
+  }
+  return {};
+}
+
 void add_modules(const abi::Catalog& catalog, std::vector<KeptModule>& modules) {
   for (const auto& type : catalog.types) {
     const module::Source& source = *module::source_of(*type);
@@ -98,7 +115,7 @@ void install_code(const std::filesystem::path& pack, const std::filesystem::path
   if (!std::filesystem::exists(pack / packed_code_file)) return;  // As in format 4.
   const auto code = folder::load<PackedCode>(pack / packed_code_file, 0);
   for (const KeptModule& kept : code.modules) folder::keep_code(folder, kept.id, kept.files);
-  if (!code.release.replaced.empty()) store_release(folder, code.release);
+  if (code.release.replaces_anything()) store_release(folder, code.release);
 }
 
 }  // namespace tw::change

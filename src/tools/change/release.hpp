@@ -30,6 +30,9 @@ struct Release {
   [[nodiscard]] bool replaces(CodeId code) const {
     return std::ranges::count(replaced, code) > 0 && !brings(code);
   }
+  [[nodiscard]] bool replaces_anything() const {
+    return !replaced.empty() || !replaced_time_limits.empty() || host_files == HostFiles::unseen;
+  }
   /// What the next generation inherits, which may bring other modules.
   [[nodiscard]] std::vector<CodeId> all_that_it_replaces() const {
     std::vector<CodeId> codes = replaced;
@@ -61,6 +64,8 @@ inline constexpr const char* packed_code_file = "modules";
 std::vector<KeptModule> take_code(std::vector<Export>& exports);
 /// The modules that any `apply` has replaced, in this generation or an earlier one.
 std::set<CodeId> replaced_so_far(const std::vector<Export>& exports);
+/// Those that hosts may still have in a file which fits the `next` plan, unless that has the same.
+std::vector<Duration> replaced_time_limits(const std::vector<Export>& exports, const Plan& next);
 void add_modules(const abi::Catalog& catalog, std::vector<KeptModule>& modules);
 /// Loads that one of the `modules`, if it can.
 bool runs_beside(CodeId code, const std::vector<KeptModule>& modules, const abi::Catalog& loaded);

@@ -26,6 +26,18 @@ Time after_stop(const order::State& state, Time started) {
   return state.stop && state.stop->time < started ? state.stop->time + 1ns : forever;
 }
 
+bool may_get_work_before(const order::Member& member, Tag tag) {
+  const auto is_open = [&](const order::Input& input) { return !input.settled_before(tag); };
+  return !member.vacant && member.floor < tag &&
+         (member.next_event() < tag || std::ranges::any_of(member.inputs, is_open));
+}
+
+/// A start brings no params, so code that it brought during a quarantine is a fix for the whole backlog.
+bool has_fix_from_start(const order::State& state, std::uint32_t federate) {
+  return state.released.contains(federate) && order::applied_to(state, federate) == nullptr &&
+         order::latest_code(state, federate) != order::own_code(state, federate);
+}
+
 }  // namespace
 
 std::optional<CodeId> lacking_code(const order::State& state, const Tables& tables, bool at_end) {
@@ -55,8 +67,9 @@ void settle_code(order::State& state, Tables& tables, Time started, history::Wri
   if (std::exchange(tables.remake.until, until) != until) batch.note(tables.remake);
   const auto give_later_tags_to_own = [&](std::uint32_t federate) {
     if (state.made_by[federate] == unknown_code) return;
-    const Time from = order::is_stood_in_for(state, federate) ? history::at_once
-                                                              : std::min(started, after_stop(state, started));
+    const Time from = order::is_stood_in_for(state, federate) || has_fix_from_start(state, federate)
+                          ? history::at_once
+                          : std::min(started, after_stop(state, started));
     if (const auto note = order::give_tags_to(state, federate, order::own_code(state, federate), from))
       batch.note(*note);
   };
@@ -162,6 +175,8 @@ void CodeKeeper::give_tags_to(std::uint32_t federate, CodeId code, Time from) {
 }
 
 void CodeKeeper::give_later_tags_to_own(std::uint32_t federate) {
+  if (has_fix_from_start(state_, federate))
+    return give_tags_to(federate, order::own_code(state_, federate), history::at_once);
   const bool has_run_since = state_.members[federate].floor.time > after_stop_;
   give_tags_to(federate, order::own_code(state_, federate),
                has_run_since ? engine_.now() : std::min(engine_.now(), after_stop_));
@@ -252,10 +267,26 @@ void CodeKeeper::log_move(const order::Handover& handover) {
 }
 
 // Only for a `complete` federate is a standstill known to be better than other code.
-void CodeKeeper::do_without(std::uint32_t federate, CodeId code) {
+bool CodeKeeper::would_wait_for_code(std::uint32_t federate) const {
   const FederateSpec& spec = parts_.spec.federates[federate];
   const bool may_time_out = state_.maxwait_of(federate).least != forever && !spec.inputs.empty();
-  if (!may_time_out && parts_.copy.options.feeds_complete(spec.id)) {
+  return !may_time_out && parts_.copy.options.feeds_complete(spec.id);
+}
+
+std::vector<CodeId> CodeKeeper::of_backlogs() const {
+  std::vector<CodeId> codes;
+  for (const auto& [federate, spans] : state_.code_spans) {
+    for (const history::CodeSpan& span : spans) {
+      if (span.until != forever && span.code != unknown_code && std::ranges::count(codes, span.code) == 0 &&
+          would_wait_for_code(federate) && may_get_work_before(state_.members[federate], Tag{span.until}))
+        codes.push_back(span.code);
+    }
+  }
+  return codes;
+}
+
+void CodeKeeper::do_without(std::uint32_t federate, CodeId code) {
+  if (would_wait_for_code(federate)) {
     awaited_[federate] = code;
     return engine_.set_awaits_code(federate, true);
   }

@@ -30,6 +30,8 @@ class CodeKeeper {
   Duration poll(Duration now);
   /// The code of the federates that are not in quarantine. `only_needed`: by another copy, to take over.
   [[nodiscard]] std::vector<CodeId> running(bool only_needed) const;
+  /// The earlier code that a federate may still get work for, and would wait for.
+  [[nodiscard]] std::vector<CodeId> of_backlogs() const;
   /// A federate that is about to move, or whose state since then is not committed. A disk that was replaced
   /// now would lack the code to replay it.
   [[nodiscard]] std::optional<std::uint32_t> moving() const;
@@ -56,6 +58,7 @@ class CodeKeeper {
   void prepare(std::uint32_t federate, Tag tag);
   void move(std::uint32_t federate, CodeId code);
   void log_move(const order::Handover& handover);
+  [[nodiscard]] bool would_wait_for_code(std::uint32_t federate) const;
   void do_without(std::uint32_t federate, CodeId code);
 
   LeaderParts parts_;

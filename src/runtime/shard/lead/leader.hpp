@@ -83,6 +83,7 @@ class Leader {
   [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
 
   [[nodiscard]] std::vector<CodeId> needed_code() const { return code_keeper_.running(true); }
+  [[nodiscard]] std::vector<CodeId> code_of_backlogs() const { return code_keeper_.of_backlogs(); }
   [[nodiscard]] std::optional<CodeId> awaited_code() const { return code_keeper_.awaited(); }
   // These two are in leader_status.cpp. `brief` leaves out what costs a pass over the federates.
   void describe(protocol::ShardStatus& status, bool brief) const;

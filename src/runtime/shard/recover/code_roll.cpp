@@ -43,13 +43,19 @@ void CodeRoll::on_report(WorkerAddress from, CodeReport report, Duration now) {
   if (report.asks) send(from, false);
   if (!report.needed) return;
   needed_ = std::move(*report.needed);
+  of_backlogs_ = std::move(report.of_backlogs);
   look_for_needed();
 }
 
-void CodeRoll::poll(std::optional<std::vector<CodeId>> needed, Duration now) {
-  if (needed) needed_ = *needed;
+void CodeRoll::poll(std::optional<std::vector<CodeId>> needed, Duration now,
+                    std::vector<CodeId> of_backlogs) {
+  if (needed) {
+    needed_ = *needed;
+    of_backlogs_ = of_backlogs;
+  }
   look_for_needed();
-  const bool news = withdraw_condemned() || needed != report_.needed;
+  const bool news = withdraw_condemned() || needed != report_.needed || of_backlogs != report_.of_backlogs;
+  report_.of_backlogs = std::move(of_backlogs);
   report_.needed = std::move(needed);
   if (!news && now < report_at_) return;
   report_at_ = now + between_reports;
@@ -89,6 +95,10 @@ void CodeRoll::look_for_needed() {
   const auto absent = std::ranges::find_if(
       needed_, [this](CodeId code) { return codes_->find_for_new_steps(code) == nullptr; });
   lacking_ = absent == needed_.end() ? std::nullopt : std::optional{*absent};
+  unkept_.reset();
+  for (const CodeId code : of_backlogs_) {
+    if (!codes_->keeps(code)) unkept_ = code;
+  }
 }
 
 }  // namespace tw::shard

@@ -13,6 +13,7 @@ struct CodeReport {
   std::vector<CodeId> offered;                // Its own, and what that stands in for.
   std::optional<std::vector<CodeId>> needed;  // From a leader: what it takes to follow it as leader.
   bool asks = false;                          // For a report in return.
+  std::vector<CodeId> of_backlogs{};          // With `needed`: the earlier code that every copy must keep.
 };
 
 /// Keeps track of which copies have which code. It decides when new code starts and who should lead, and no
@@ -28,7 +29,7 @@ class CodeRoll {
     if (peers_.erase(former) > 0) peers_[holder];
   }
   /// Call a few times a second. A copy that leads says what is `needed`.
-  void poll(std::optional<std::vector<CodeId>> needed, Duration now);
+  void poll(std::optional<std::vector<CodeId>> needed, Duration now, std::vector<CodeId> of_backlogs = {});
 
   /// Of the shard's federates, sinks and drivers. Empty for a copy that can never lead.
   [[nodiscard]] const std::vector<CodeId>& started_with() const { return started_with_; }
@@ -38,6 +39,8 @@ class CodeRoll {
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
   /// What the last leader needed, and this node does not have.
   [[nodiscard]] std::optional<CodeId> lacking() const { return lacking_; }
+  /// Code of a backlog that this node does not keep. It can lead until that work comes up.
+  [[nodiscard]] std::optional<CodeId> unkept() const { return unkept_; }
 
  private:
   struct Peer {
@@ -60,6 +63,8 @@ class CodeRoll {
   Duration report_at_ = Duration::min();
   std::vector<CodeId> needed_;
   std::optional<CodeId> lacking_;
+  std::vector<CodeId> of_backlogs_;
+  std::optional<CodeId> unkept_;
   std::string refusal_;
 };
 

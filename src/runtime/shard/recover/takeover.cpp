@@ -105,7 +105,7 @@ void Takeover::review_code(Duration now) {
   const std::optional<CodeId> wanted = rebuilder_.lacking_code();
   rebuilder_.look_for_code();
   if (leader_ != nullptr) {
-    roll_.poll(leader_->needed_code(), now);
+    roll_.poll(leader_->needed_code(), now, leader_->code_of_backlogs());
   } else {
     roll_.poll(wanted && consensus_.leading() ? std::optional{std::vector{*wanted}} : std::nullopt, now);
   }
@@ -127,6 +127,7 @@ void Takeover::describe(protocol::ShardStatus& status) const {
   } else if (awaits_clock()) {
     status.detail = "its clock is far ahead of its log, and no peer bears that out";
   }
+  if (!status.code.lacking) status.code.lacking = roll_.unkept();
 }
 
 }  // namespace tw::shard

@@ -1,12 +1,12 @@
-"""A move from before an `apply --stop` is sent after it, and gets its price. With --control nothing stops."""
+"""A move from before a stop that adds a param is sent after it, and gets its price. --control adds none."""
 from port import SOURCE, bills, park, release, up
 from rig import CONTROL, main
 
 
 def scenario():
     cluster = up()
-    wiring = "" if CONTROL else '[subscriber.more]\nfrom = "ledger.charge"\n'
-    cluster.tw("apply", release(SOURCE, price=7, extra=wiring), "--stop")
+    source = SOURCE if CONTROL else SOURCE.replace("price: int = 0", "price: int = 0\n        fee: int = 0")
+    cluster.tw("apply", release(source, price=7), "--stop")
     cluster.publish([{"port": "vehicle", "tag": "0s", "value": 1}])
     park(cluster)
     [price] = bills(cluster)

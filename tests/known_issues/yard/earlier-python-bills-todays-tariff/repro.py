@@ -1,4 +1,4 @@
-"""Moves saved under one tariff are billed by the next, if the module reads it from a file beside it.
+"""Moves saved under one tariff are billed by the next, if only a data file beside the module has changed.
 
 --control: the tariff is in a Python file beside it instead.
 """
@@ -33,7 +33,7 @@ def release(number, cents):
     if CONTROL:
         return {"bill.py": MODULE % ("from tariff import CENTS", number), "tariff.py": f"CENTS = {cents}\n"}
     read = 'CENTS = json.loads(pathlib.Path(__file__).with_name("tariff.json").read_text())["cents"]'
-    return {"bill.py": MODULE % (read, number), "tariff.json": json.dumps({"cents": cents})}
+    return {"bill.py": MODULE % (read, 1), "tariff.json": json.dumps({"cents": cents})}
 
 
 def test(r):
