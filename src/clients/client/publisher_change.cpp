@@ -75,7 +75,7 @@ void SessionPublisher::settle_by(const protocol::GenerationEnd& change) {
       pump(lane);
       lock.lock();
     } while (lane.outbox.owes_receipts());
-    was_carried_ = was_carried_ || lane.outbox.has_saved_its_own();
+    was_carried_ = was_carried_ || lane.outbox.ever_opened();
   }
 }
 

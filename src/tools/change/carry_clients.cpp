@@ -132,6 +132,13 @@ void carry_sessions(const Crossing& crossing) {
     kept.insert(session.name);
   };
   carry_queues(crossing, by_shard);
+  // Even one that has saved nothing, or its publisher could not tell that it has not been closed.
+  for (const auto& [name, session] : at_home) {
+    const std::optional<ShardId> home = home_of_session(name, homes);
+    if (home && has_home(session) && !protocol::is_nameless(name))
+      by_shard[*home].try_emplace(session.name,
+                                  history::Session{.name = session.name, .owner = session.owner});
+  }
   for (const SavedShard& shard : crossing.still.shards) {
     for (const history::Session& session : shard.tables.sessions) {
       if (has_home(session) && session.birth != 0 && session.birth != at_home[session.name].birth) continue;
