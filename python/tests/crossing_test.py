@@ -6,6 +6,7 @@ import os
 import select
 import signal
 import subprocess
+import sys
 import threading
 import time
 import unittest
@@ -22,6 +23,12 @@ Order = {}
 
 class Idle(tw.Federate):
     pass
+
+class Ledger(tw.Federate):
+    heard = tw.WideInput(int)
+
+    @tw.on(heard)
+    def book(self): pass
 
 class Echo(tw.Federate):
     heard = tw.Input(Order)
@@ -52,7 +59,7 @@ class Crossing(unittest.TestCase):
         self.client = self.enterContext(self.cluster.start(f"--nodes={nodes}", "--threads=1"))
         self.at = "--cluster", self.cluster.data / "cluster.toml"
 
-    def change(self, order=None):
+    def change(self, order=None, options=()):
         """It adds a federate, so it takes a stop."""
         wait_for("health", lambda: tagwarden("status", *self.at).returncode == 0)
         self.file += f'federate.added{len(self.file)}.type = "Idle"\n'
@@ -60,7 +67,7 @@ class Crossing(unittest.TestCase):
         (desk := self.cluster.folder / "desk").mkdir(exist_ok=True)
         (desk / "next.toml").write_text(self.file)
         (desk / "echo.py").write_text(MODULE.format(self.order))
-        done = tagwarden("apply", desk / "next.toml", "--stop", "--timeout=60s", *self.at)
+        done = tagwarden("apply", desk / "next.toml", "--stop", "--timeout=60s", *options, *self.at)
         self.assertEqual(done.returncode, 0, done.stdout)
 
     def send(self, *values, port="gate"):
@@ -71,6 +78,13 @@ class Crossing(unittest.TestCase):
         process = self.enterContext(subprocess.Popen(
             [BUILD / "bin/tagwarden", "publish", "--timeout=90s", *options, *self.at], text=True, bufsize=1,
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE))
+        self.addCleanup(process.kill)
+        return process
+
+    def start_script(self, script):
+        process = self.enterContext(subprocess.Popen(
+            [sys.executable, "-Bc", script, self.at[1]], text=True, bufsize=1,
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE))
         self.addCleanup(process.kill)
         return process
 
@@ -179,10 +193,72 @@ class PlacesTest(Crossing):
             self.assertEqual(first(again, 1)[0].value, 2)
 
 
+class AddedAgainTest(Crossing):
+    """A port that is removed and added again may use tags that it had passed."""
+
+    ROW = ', { id = "b" }'
+    BANK = f"""
+        module = "echo.py"
+        ingress.gate = {{ key = "id", rows = [{{ id = "a" }}{ROW}], tags = "client" }}
+        federate.ledger = {{ type = "Ledger", maxwait = "10ms" }}
+        connect = [{{ from = "gate", to = "ledger" }}]
+        subscriber.books.from = "gate"
+    """
+
+    def setUp(self):
+        self.start("int", self.BANK)
+        self.book(1, ahead=500 * 10**9)
+
+    def book(self, value, key="b", ahead=0):
+        with self.cluster.connect() as client, client.publisher() as publisher:
+            publisher.port(f"gate[{key}]").publish(value, tw.Tag(max(client.now(), 0) + ahead))
+
+    def add_again(self):
+        self.file = self.BANK.replace(self.ROW, "")
+        self.change(options=["--drop-state=gate[b]", "--drop-messages=ledger", "--drop-messages=books"])
+        self.file = self.file.replace('{ id = "a" }', '{ id = "a" }' + self.ROW)
+        self.change()
+
+    def test_a_durable_subscriber_gets_its_messages_and_acknowledges_none_unasked(self):
+        with self.client.subscribe(durable="books") as books:
+            first(books, 1)
+            self.add_again()
+            books.acknowledge()
+            self.book(2)
+            self.book(3, "a")
+            self.assertCountEqual([each.value for each in first(books, 2)], [2, 3])
+            self.change()
+            self.book(4)
+            self.assertEqual(first(books, 1)[0].value, 4)
+            books.flush()
+        with self.client.subscribe(durable="books") as again:
+            self.assertCountEqual([each.value for each in first(again, 3)], [2, 3, 4])
+
+    def test_so_does_one_that_is_paused_until_a_third_change_has_carried_them(self):
+        script = """if True:
+            import os, signal, sys, tagwarden as tw
+            with tw.Client(cluster=sys.argv[1], timeout=90) as client:
+                books = client.subscribe(durable="books")
+                books.next(90)
+                os.kill(os.getpid(), signal.SIGSTOP)
+                print(books.next(90).value)
+        """
+        reader = self.start_script(script)
+        os.waitid(os.P_PID, reader.pid, os.WSTOPPED)
+        self.add_again()
+        self.book(2)
+        self.book(3, ahead=550 * 10**9)
+        self.change()
+        reader.send_signal(signal.SIGCONT)
+        self.assertEqual(reader.communicate(timeout=PATIENCE)[0], "2\n")
+
+
 class PublishersTest(Crossing):
-    def lose_touch(self):
-        """Returns a publisher that has saved 1 in its session, and is paused."""
+    def lose_touch(self, replays=False):
+        """Returns a publisher that has saved 1 in its session, or passed it over, and is paused."""
         self.start("int", FILE + 'subscriber.books.from = "echo"\n')
+        if replays:
+            self.start_publish("--session=gate").communicate(line(value=1), PATIENCE)
         gateway = self.start_publish("--session=gate")
         gateway.stdin.write(line(value=1))
         self.assertTrue(json.loads(gateway.stdout.readline())["saved"])
@@ -236,6 +312,24 @@ class PublishersTest(Crossing):
         self.change()
         self.stand_in(closes=True)
         self.expect_refusal(gateway, "it was closed")
+
+    def test_it_stays_closed_for_a_publisher_that_had_saved_nothing_itself(self):
+        gateway = self.lose_touch(replays=True)
+        self.change()
+        self.stand_in(closes=True)
+        self.expect_refusal(gateway, "it was closed")
+
+    def test_an_empty_session_is_carried_unless_it_was_closed(self):
+        self.start("int")
+        idle, ousted = (self.client.publisher(name, replays=False) for name in ("idle", "gate"))
+        for publisher in idle, ousted:
+            self.assertEqual(publisher.port("gate").saved_earlier(), 0)
+        self.stand_in(closes=True)
+        self.change()
+        with idle:
+            idle.port("gate").publish(1)
+        with self.assertRaisesRegex(tw.ClientError, "it was closed|another client"), ousted:
+            ousted.port("gate").publish(1)
 
     def test_one_that_nobody_took_outlasts_two_changes(self):
         gateway = self.lose_touch()

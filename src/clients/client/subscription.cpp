@@ -186,6 +186,7 @@ class ShardSubscription final : public PiecemealSubscription {
     lanes_.reserve(places.size());
     for (const auto& [shard, channels] : places) {
       ShardFeed& lane = lanes_.emplace_back();
+      lane.generation = generation_;
       lane.shard = shard;
       lane.reads_ingress = with_ingress.contains(shard);
       for (const auto& [channel, position] : channels) {
@@ -245,7 +246,8 @@ class ShardSubscription final : public PiecemealSubscription {
       const protocol::Ports found =
           latest.find_ports(protocol::FindSubscriber{options_.durable}, nullptr, {});
       const std::vector<Index> starts = latest.end_of(latest.topology().generation - 1, {}).next_starts;
-      return hub_->run([&] { return move_lanes(latest, found, starts); });
+      const std::set<std::string> lasted = read_throughout(latest, found);
+      return hub_->run([&] { return move_lanes(latest, found, starts, lasted); });
     }
     for (ShardFeed& lane : lanes_) {
       if (!read_to_the_end(latest, lane, end)) return false;
@@ -256,6 +258,18 @@ class ShardSubscription final : public PiecemealSubscription {
                                       ? latest.find_ports(wanted, nullptr, {})
                                       : latest.find_ended_ports({generation_ + 1, wanted});
     return hub_->run([&] { return move_lanes(latest, found, end.next_starts); });
+  }
+
+  /// Those of the durable subscriber's outputs that it also had in each generation that it has missed.
+  std::set<std::string> read_throughout(Hub& latest, const protocol::Ports& found) const {
+    std::set<std::string> names;
+    for (const protocol::PortEntry& port : found.ports) names.insert(port.name);
+    for (std::uint32_t missed = generation_ + 1; missed < latest.topology().generation; ++missed) {
+      std::set<std::string> later = std::exchange(names, {});
+      const protocol::Ports then = latest.find_ended_ports({missed, {}, options_.durable});
+      for (const protocol::PortEntry& port : then.ports) names.insert(later.extract(port.name));
+    }
+    return names;
   }
 
   /// Returns false if the user must read first.
@@ -277,7 +291,8 @@ class ShardSubscription final : public PiecemealSubscription {
 
   /// A durable subscriber goes to the latest generation, and any other to the next. That has nothing new
   /// before `starts`. Returns whether it is now in the latest.
-  bool move_lanes(Hub& latest, const protocol::Ports& found, const std::vector<Index>& starts) {
+  bool move_lanes(Hub& latest, const protocol::Ports& found, const std::vector<Index>& starts,
+                  const std::set<std::string>& lasted = {}) {
     const bool is_durable = !options_.durable.empty();
     const std::scoped_lock lock(mutex_);
     sources_.follow(found, is_durable);
@@ -287,7 +302,7 @@ class ShardSubscription final : public PiecemealSubscription {
     if (has_crossed) hub_.move_to(latest);
     const bool has_lost_acknowledgement =
         std::ranges::any_of(lanes_, &ShardFeed::owes_acknowledgement) || has_read_beyond_cursors();
-    note_repeats();
+    if (is_durable) note_repeats(lasted, has_lost_acknowledgement);
     for (ShardFeed& lane : former_lanes_.emplace_back(std::exchange(lanes_, {}))) lane.is_former = true;
     lay_out(found);
     for (ShardFeed& lane : lanes_) {
@@ -303,26 +318,30 @@ class ShardSubscription final : public PiecemealSubscription {
     return has_crossed;
   }
 
-  /// A change sends again what a durable subscriber had not acknowledged.
-  void note_repeats() {
-    const auto note = [this](std::size_t source, Tag before) {
-      marks_[source].repeats_before = std::max(marks_[source].repeats_before, before);
-    };
-    for (std::size_t source = 0; source < marks_.size(); ++source) note(source, unread_from_[source]);
-    for (const Arrival& arrival : arrivals_) {
-      for (ByteView rest = ByteView{arrival.messages}.subspan(arrival.read); !rest.empty();) {
-        const protocol::MessageView message = protocol::take_message(rest);
-        note(arrival.lane->sources.at(message.channel)->index, message.tag.next());
-      }
+  /// A change sends again what a durable subscriber had not acknowledged, of the outputs that `lasted`.
+  void note_repeats(const std::set<std::string>& lasted, bool has_lost_acknowledgement) {
+    for (std::uint32_t source = 0; source < marks_.size(); ++source) {
+      SourceMarks& marks = marks_[source];
+      marks.repeats_before = marks.received_before;
+      const bool is_settled = !has_lost_acknowledgement && marks.acknowledged_before == marks.received_before;
+      if (is_settled || !lasted.contains(sources_.all()[source].name)) forget_tags(source);
     }
   }
 
-  [[nodiscard]] Bytes without_repeats(ShardFeed& lane, ByteView messages) const {
+  /// No repeat can come, and a new output of that name may use the same tags again.
+  void forget_tags(std::uint32_t source) {
+    marks_[source] = {.since = generation_, .lane = marks_[source].lane};
+    unread_from_[source] = {};
+  }
+
+  [[nodiscard]] Bytes without_repeats(ShardFeed& lane, ByteView messages) {
     Bytes news;
     while (!messages.empty()) {
       const ByteView from = messages;
       const protocol::MessageView message = protocol::take_message(messages);
       const std::uint32_t source = lane.sources.at(message.channel)->index;
+      if (message.tag < marks_[source].repeats_before && message.after > lane.carried_until)
+        forget_tags(source);
       if (message.tag < marks_[source].repeats_before) {
         lane.repeats.push_back({source, message.tag, lane.last_news, message.after});
       } else {
@@ -331,6 +350,13 @@ class ShardSubscription final : public PiecemealSubscription {
       }
     }
     return news;
+  }
+
+  void note_received(const ShardFeed& lane, ByteView messages) {
+    while (!messages.empty()) {
+      const protocol::MessageView message = protocol::take_message(messages);
+      marks_[lane.sources.at(message.channel)->index].received_before = message.tag.next();
+    }
   }
 
   void acknowledge_repeats(ShardFeed& lane) const {
@@ -383,11 +409,12 @@ class ShardSubscription final : public PiecemealSubscription {
     arrival.read = arrival.messages.size() - rest.size();
     if (!arrival.lane->is_former) taken_[index_of(*arrival.lane)] = view.after;
     note_use(message.source);
+    if (releases_) record_release(message);
     const std::uint32_t source = message.source->index;
+    if (arrival.lane->is_former && arrival.lane->generation < marks_[source].since) return message;
     if (!options_.durable.empty() && unread_from_[source] == marks_[source].acknowledged_before)
       unacknowledged_sources_.push_back(source);
     unread_from_[source] = view.tag.next();
-    if (releases_) record_release(message);
     return message;
   }
 
@@ -526,6 +553,7 @@ class ShardSubscription final : public PiecemealSubscription {
       acknowledge_repeats(lane);
       send_acknowledgement(lane);
     }
+    if (!options_.durable.empty()) note_received(lane, messages);
     lane.at_stop = batch.at_stop;
     if (!last && batch.after <= lane.received) return;
     if (lane.received == protocol::earliest_cursor)

@@ -20,6 +20,7 @@ struct Repeat {
 
 /// The subscription on one shard.
 struct ShardFeed {
+  std::uint32_t generation = 0;
   ShardId shard = 0;
   std::vector<std::uint32_t> channels;
   boost::unordered_flat_map<std::uint32_t, const Source*> sources;  // By channel.
@@ -53,6 +54,8 @@ struct ShardFeed {
 struct SourceMarks {
   Tag acknowledged_before;
   Tag repeats_before;  // Earlier generations have brought those.
+  Tag received_before;
+  std::uint32_t since = 0;  // What earlier generations brought has no bearing on these.
   ShardFeed* lane = nullptr;
 };
 

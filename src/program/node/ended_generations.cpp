@@ -46,8 +46,12 @@ std::optional<protocol::Answer> EndedGenerations::answer(const protocol::Questio
         std::ranges::equal_range(end.sessions, asked->session, {}, &protocol::GenerationEnd::Session::name);
     return protocol::GenerationEnd{end.stop, end.logs, end.next_starts, {its.begin(), its.end()}};
   }
-  if (const auto* asked = std::get_if<protocol::FindEndedPorts>(&question))
-    return names_of(open(asked->generation)).directory.answer(asked->ports);
+  if (const auto* asked = std::get_if<protocol::FindEndedPorts>(&question)) {
+    auto& directory = names_of(open(asked->generation)).directory;
+    if (asked->subscriber.empty()) return directory.answer(asked->ports);
+    const protocol::Answer read = directory.answer(protocol::FindSubscriber{asked->subscriber});
+    return std::holds_alternative<protocol::Ports>(read) ? read : protocol::Ports{};
+  }
   if (const auto* asked = std::get_if<protocol::GetMissed>(&question))
     return read(open(asked->generation), *asked, peer);
   return std::nullopt;

@@ -143,6 +143,7 @@ struct GetGenerationEnd {
 struct FindEndedPorts {
   std::uint32_t generation = 0;
   FindPorts ports;
+  std::string subscriber{};  // In place of `ports`. One that the generation lacked read none.
 };
 
 /// The answer is Messages, whose `at_stop` says that there are no more.
