@@ -9,6 +9,11 @@
 namespace tw::client {
 namespace {
 
+spooled::Count saved_earlier_by(Relay& relay) {
+  const history::PortCount count = relay.all_saved_earlier();
+  return {static_cast<std::int64_t>(count.messages), static_cast<std::int64_t>(count.items)};
+}
+
 class PortOfSpool final : public SpoolDestination {
  public:
   PortOfSpool(std::shared_ptr<Hub> hub, const SpoolOptions& options, const protocol::Ports& found)
@@ -33,9 +38,9 @@ class PortOfSpool final : public SpoolDestination {
   spooled::Count final_count(const spooled::Session& session) override {
     spooled::Count count;
     for (const ShardId shard : shards_of(session)) {
-      const history::PortCount here = make_relay(hub_, shard, {.session = session.name})->all_saved_earlier();
-      count.messages += static_cast<std::int64_t>(here.messages);
-      count.items += static_cast<std::int64_t>(here.items);
+      const spooled::Count here = saved_earlier_by(*make_relay(hub_, shard, {.session = session.name}));
+      count.messages += here.messages;
+      count.items += here.items;
     }
     return count;
   }
@@ -45,9 +50,10 @@ class PortOfSpool final : public SpoolDestination {
       make_relay(hub_, shard, {.session = session.name})->close_session();
   }
 
-  void begin(const std::string& session) override {
+  spooled::Count begin(const std::string& session) override {
     relay_ = make_relay(hub_, shard_, {.session = session});
     port_.reset();
+    return saved_earlier_by(*relay_);
   }
 
   Tenure sign_on() override {

@@ -34,8 +34,9 @@ class SpoolDestination {
   virtual spooled::Count final_count(const spooled::Session& session) = 0;
   virtual void forget(const spooled::Session& session) = 0;
 
-  /// The calls below go to this session.
-  virtual void begin(const std::string& session) = 0;
+  /// The calls below go to this session, and fail if the federation goes back to before this call. Returns
+  /// what it saved earlier.
+  virtual spooled::Count begin(const std::string& session) = 0;
   virtual Tenure sign_on() = 0;
   /// Waits until they are saved.
   virtual void send(std::span<const Outgoing> items) = 0;

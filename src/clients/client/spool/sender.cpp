@@ -113,14 +113,15 @@ void SpoolSender::attach(std::shared_ptr<SpoolDestination> destination) {
   has_just_settled_ = true;
 }
 
-void SpoolSender::settle() {
+void SpoolSender::settle(const std::optional<spooled::Count>& of_latest) {
   // Each session went on from where the earlier ones had reached, so the latest that saved anything decides.
   // Only this thread changes the sessions.
   const std::deque<spooled::Session>& sessions = file_.sessions();
   std::optional<SpoolFile::Answer> latest;
   for (std::size_t index = sessions.size(); index-- > 0 && !latest;) {
     const spooled::Session& session = sessions[index];
-    const spooled::Count count = destination_->final_count(session);
+    const spooled::Count count =
+        of_latest && index + 1 == sessions.size() ? *of_latest : destination_->final_count(session);
     if (count.messages > session.bound) {
       throw ClientError(
           fmt::format("the federation has more of its messages than {} has sent, so that is an old copy of a "
@@ -157,8 +158,9 @@ void SpoolSender::begin_shift(const SpoolFile::Due& due) {
   const std::deque<spooled::Session>& sessions = file_.sessions();
   const bool is_new = due.sign_off || sessions.empty() || !sessions.back().can_stand_for(fresh);
   if (is_new) locked(&SpoolFile::begin, fresh);
-  destination_->begin(sessions.back().name);
-  shift_ = {destination_->sign_on(), due.from, is_new};
+  // Folders may have been put back since it last asked. From here on, that would break the session.
+  settle(destination_->begin(sessions.back().name));
+  if (locked(&SpoolFile::due).from == due.from) shift_ = {destination_->sign_on(), due.from, is_new};
 }
 
 bool SpoolSender::work() {

@@ -53,8 +53,8 @@ class SpoolSender {
   /// Since the Unix epoch, and by the federation's clock once there has been a connection.
   [[nodiscard]] Duration wall_time() const;
   void report(const std::string& trouble) const;
-  /// Asks the federation how far it has got.
-  void settle();
+  /// Asks the federation how far it has got. The latest session is not asked if its count is given.
+  void settle(const std::optional<spooled::Count>& of_latest = {});
   void begin_shift(const SpoolFile::Due& due);
   /// Returns whether there were any.
   bool set_aside_faulty(const Shift& shift, std::span<const SpoolFile::Message> messages);

@@ -170,6 +170,18 @@ TEST(Spool, ParksAgainAndSaysWhatIsLackingThoughAllIsPruned) {
   EXPECT_THAT(vehicle.troubles, ElementsAre(HasSubstr("lacks 2 messages")));
 }
 
+TEST(Spool, SendsAllAgainIfFoldersArePutBackJustAsAShiftBegins) {
+  Vehicle vehicle;
+  Terminal& terminal = *vehicle.terminal;
+  vehicle.persist(true, [&] { vehicle.move_through(1), vehicle.drain(); });
+  const Ledger copy = terminal.ledger;
+  vehicle.persist(false,
+                  [&] { vehicle.move_through(3), vehicle.spool->want(Sign::parked), vehicle.drain(); });
+  terminal.put_back_at_next_session = copy;
+  vehicle.persist(true, [&] { vehicle.move_through(4), vehicle.drain(); });
+  EXPECT_THAT(terminal.ledger.told, ElementsAre("on", "1", "2", "3", "parked", "on", "4"));
+}
+
 TEST(Spool, ParksAPortThatAChangeHasAddedAnew) {
   Vehicle vehicle;
   vehicle.terminal->has_own_port = true;

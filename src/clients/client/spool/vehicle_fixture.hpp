@@ -56,10 +56,12 @@ struct Terminal final : SpoolDestination {
     pass();
   }
 
-  void begin(const std::string& name) override {
+  spooled::Count begin(const std::string& name) override {
     take_in();
+    if (const auto copy = std::exchange(put_back_at_next_session, {})) ledger = *copy;
     session = name;
     items = 0;
+    return ledger.counts[name];
   }
 
   Tenure sign_on() override {
@@ -137,6 +139,7 @@ struct Terminal final : SpoolDestination {
   std::int64_t items = 0;
   mutable Time clock{};
   Ledger ledger;
+  std::optional<Ledger> put_back_at_next_session;
   std::string session;
   std::vector<std::pair<Tag, Move>> under_way;
 };
