@@ -147,6 +147,25 @@ TEST_F(Sessions, APortMayLetTagsGoFurtherAhead) {
   expect_throw<MessageRefused>([&] { publisher->flush(); }, "the max_ahead of meter is 172800s");
 }
 
+TEST_F(Sessions, ADriverGoesOnOnceItsPortIsReadmitted) {
+  launch(1, R"(ingress.gate = { driver = "Till", params.last = 1000000, pin = 0 }
+               federate.ledger.type = "Ledger"
+               subscriber.books.from = "ledger.balance"
+               connect = [{ from = "gate.out", to = "ledger" }])");
+  Client client = connect();
+  expect_balances(*client.subscribe<Balance>({.durable = "books"}), 1, 10);
+  ASSERT_EQ(command({"force-off", "gate"}).exit_code(), 0);
+  nodes_[0]->await_text("the driver of gate failed");
+  const Time forced_off_by = client.now() + 1s;
+  ASSERT_EQ(command({"readmit", "gate"}).exit_code(), 0);
+  const auto books = client.subscribe<Balance>({.durable = "books"});
+  for (Time reached{}; reached <= forced_off_by;) {
+    const auto balance = books->next(60s);
+    ASSERT_TRUE(balance);
+    reached = balance.value().tag.time;
+  }
+}
+
 TEST_F(Sessions, ADriversTagFarAheadIsRefused) {
   launch(1, R"(ingress.meter = { driver = "SlippedMeter", tags = "client", pin = 0 }
                federate.metered.type = "Ledger"

@@ -26,17 +26,27 @@ struct SharedStreak {
   FailureStreak streak;
 };
 
-/// A driver that has failed may be unable to read those messages again.
-void save_what_is_left(Publisher& publisher, const std::stop_token& stop) {
+/// A driver that has failed may be unable to read those messages again. Returns whether all were saved.
+bool save_what_is_left(Publisher& publisher, const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     try {
-      return publisher.flush();
+      publisher.flush();
+      return true;
     } catch (const Unavailable& error) {
       spdlog::debug("a driver that has failed waits for its shard: {}", error.what());
     } catch (const ClientError&) {
-      return;  // All that could be saved is.
+      break;  // All that could be saved is.
     }
   }
+  return false;
+}
+
+/// A driver cannot sign on by itself. This does nothing to a port that is on, and is refused for a barred
+/// one.
+void sign_on_again(Publisher& publisher, const RawPort& port, const std::stop_token& stop) {
+  if (publisher.progress({&port, 1}).at(0) == Tag::never()) return;
+  publisher.send_sign(port, Sign::on);
+  if (!save_what_is_left(publisher, stop)) publisher.flush();  // It throws the reason.
 }
 
 }  // namespace
@@ -145,8 +155,10 @@ void Drivers::keep_running(const ShardSpec& shard, std::uint32_t federate, const
     if (shared->streak.deliver(boot_time())) faults.clear(shard, federate);
   };
   const PublisherOptions options{.session = driver_session(port.name), .on_saved = on_saved};
+  bool was_refused = false;
   while (true) {
-    const auto failure = order::attempt(port.id, [&] { run_once(shard, federate, type, options); });
+    const auto failure =
+        order::attempt(port.id, [&] { run_once(shard, federate, type, options, was_refused); });
     if (failure && failure->abandoned) {
       legacy_.pardon(port.id);  // Its port is sound, and the next process tries it again.
       record->count_crash();
@@ -165,7 +177,7 @@ void Drivers::keep_running(const ShardSpec& shard, std::uint32_t federate, const
 }
 
 void Drivers::run_once(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type,
-                       const PublisherOptions& options) {
+                       const PublisherOptions& options, bool& was_refused) {
   const std::string& name = shard.federates[federate].name;
   std::unique_ptr<Publisher> publisher;
   RawPort port;
@@ -178,11 +190,12 @@ void Drivers::run_once(const ShardSpec& shard, std::uint32_t federate, const abi
       spdlog::debug("the driver of {} waits for its node: {}", name, error.what());
     }
   }
+  if (was_refused) sign_on_again(*publisher, port, stop_.get_token());
   try {
     order::instantiate(shard, federate, type)
         ->drive({publisher.get(), &port, client().origin(), stop_.get_token(), now_});
   } catch (...) {
-    save_what_is_left(*publisher, stop_.get_token());
+    was_refused = !save_what_is_left(*publisher, stop_.get_token());
     throw;
   }
 }

@@ -44,7 +44,7 @@ class Drivers {
   void keep_running(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type,
                     const std::shared_ptr<Record>& record);
   void run_once(const ShardSpec& shard, std::uint32_t federate, const abi::Type& type,
-                const PublisherOptions& options);
+                const PublisherOptions& options, bool& was_refused);
   Client& client();
 
   std::string address_;
