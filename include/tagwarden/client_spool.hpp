@@ -41,8 +41,9 @@ class RawSpool {
   RawSpool(SpoolOptions options, Connect connect, std::optional<Type> type = std::nullopt);
 
   /// Once this returns, the messages are synced to the file and the spool is to be signed on. If it throws,
-  /// none was taken. Returns the last one's number.
-  std::uint64_t send(std::span<const Bytes> payloads);
+  /// none was taken. Returns the last one's number. A program that encodes by `facts()` passes those,
+  /// so that the messages keep their meaning if the port has others by now.
+  std::uint64_t send(std::span<const Bytes> payloads, const Facts& encoded_by = {});
 
   /// These are synced too. Each takes its turn among the messages. A new spool starts as signed on.
   void sign_on();

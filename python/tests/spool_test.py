@@ -70,7 +70,7 @@ class SpoolTest(unittest.TestCase):
             self.assertEqual(spool.unsaved, 0)
         self.assertEqual([got.value for got in first(lines, 3)], ["a", "b", "c, corrected"])
 
-    def test_the_file_keeps_the_names_of_an_enum_for_the_command_and_refuses_others(self):
+    def test_the_file_keeps_the_names_of_an_enum_and_each_move_its_meaning(self):
         cluster = self.enterContext(cluster_of(FEDERATION))
         office = OFFICE.replace("box: str", "box: Kind").replace("move.box", "move.box.name")
         (cluster.folder / "office.py").write_text(KIND + office)
@@ -97,8 +97,17 @@ class SpoolTest(unittest.TestCase):
             box: Swapped
             first_tag: tw.Duration | None = None
 
-        with self.assertRaisesRegex(tw.ClientError, "is lift, but now it is drop"):
-            tw.Spool(file, "moves", Other, cluster=nodes)
+        with tw.Spool(file, "moves", Other, cluster=nodes) as spool:
+            spool.publish(Other(Swapped.drop))
+        with cluster.start() as client:
+            self.assertTrue(client.stop().complete)
+        cluster.wait()
+        (cluster.folder / "office.py").write_text(KIND.replace("lift = 0", "scrap = 0; lift = 2") + office)
+        done = tagwarden("change", cluster.file, "--data", cluster.data)
+        self.assertEqual(done.returncode, 0, done.stdout)
+        lines = self.enterContext(cluster.start()).subscribe("office")
+        self.assertEqual(publish("scrap", "90s"), 0)
+        self.assertEqual([got.value.split(",")[0] for got in first(lines, 3)], ["lift", "drop", "scrap"])
 
 
 if __name__ == "__main__":

@@ -50,6 +50,12 @@ std::vector<FoundPort> Piecemeal::find_ports(Client& client, const std::string& 
   return find_in_directory(client.hub_, protocol::FindPorts{{pattern}});
 }
 
+Facts Piecemeal::facts_of(Client& client, const std::string& pattern) {
+  const protocol::Ports found =
+      client.hub_->find_ports(protocol::FindPorts{.patterns = {pattern}, .only_first = true}, nullptr, {});
+  return found.facts.at(found.ports.at(0).schema);
+}
+
 std::vector<FoundPort> Piecemeal::find_source(Client& client, const std::string& durable) {
   return client.hub_->with_current([&](Hub& hub) {
     return find_in_directory({client.hub_, &hub}, protocol::FindSubscriber{durable});

@@ -40,6 +40,8 @@ class Piecemeal {
 
   // These wait for no shard.
   static std::vector<FoundPort> find_ports(Client& client, const std::string& pattern);
+  /// Those of the first port that matches.
+  static Facts facts_of(Client& client, const std::string& pattern);
   /// Those that a durable subscriber reads.
   static std::vector<FoundPort> find_source(Client& client, const std::string& durable);
 };

@@ -1,11 +1,13 @@
 #include "cli/publish_spooled.hpp"
 
+#include "base/ends.hpp"
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "cli/output.hpp"
 #include "client/piecemeal.hpp"
 #include "module/conform.hpp"
 #include "module/json.hpp"
+#include "module/shape.hpp"
 #include "tagwarden/client_spool.hpp"
 
 namespace tw::cli {
@@ -16,47 +18,75 @@ void print_now(const nlohmann::ordered_json& line) {
   std::fflush(stdout);
 }
 
-/// Knows the enumerators that the spool's file has, and so needs no connection for them.
-class SpooledType {
- public:
-  SpooledType(Schema schema, const Facts& facts, std::string port, Connect connect)
-      : schema_(std::move(schema)),
-        port_(std::move(port)),
-        connect_(std::move(connect)),
-        names_(std::make_shared<Enumerators>(facts, [] { return Facts{}; })) {}
+/// Whether the value gives all its enums by their names.
+bool names_its_enums(const Schema& schema, std::size_t position, const std::string& path,
+                     const nlohmann::json& value, Enumerators& names) {
+  using enum Schema::Kind;
+  const Schema::Node& node = schema.nodes.at(position++);
+  if (node.kind == optional)
+    return value.is_null() || names_its_enums(schema, position, path + "[]", value, names);
+  if (node.kind == list || node.kind == array) {
+    return value.is_array() && std::ranges::all_of(value, [&](const nlohmann::json& item) {
+             return names_its_enums(schema, position, path + "[]", item, names);
+           });
+  }
+  if (node.kind != record) return value.is_string() || names.names_in(path).empty();
+  for (std::size_t left = node.count; left > 0; --left, position = module::end_of(schema, position)) {
+    const std::string& field = schema.nodes.at(position).field;
+    if (value.contains(field) &&
+        !names_its_enums(schema, position, fmt::format("{}.{}", path, field), value[field], names))
+      return false;
+  }
+  return value.is_object();
+}
 
-  Bytes encode(const nlohmann::json& value) {
-    try {
-      return module::from_json(schema_, value, names_.get());
-    } catch (const std::runtime_error&) {
-      if (!ask_for_names()) throw;
-    }
-    return module::from_json(schema_, value, names_.get());
+/// Encodes by the enumerators that the spool's file has, and so needs no connection for them.
+class JsonSpool {
+ public:
+  JsonSpool(RawSpool& spool, Schema schema, std::string port, Connect connect)
+      : spool_(spool), schema_(std::move(schema)), port_(std::move(port)), connect_(std::move(connect)) {}
+
+  std::uint64_t send(const nlohmann::json& value) {
+    Facts facts = spool_.facts();
+    if (!can_encode(value, facts)) facts = ask_for_facts();
+    Enumerators names{facts, [] { return Facts{}; }};
+    const Bytes payload = module::from_json(schema_, value, &names);
+    // A bare number does not say what it counts.
+    std::erase_if(facts, [](const Fact& fact) { return Subject{fact.subject}.topic == "unit"; });
+    return spool_.send({&payload, 1}, names_its_enums(schema_, 0, "", value, names) ? facts : Facts{});
   }
 
  private:
-  bool ask_for_names() {
+  [[nodiscard]] bool can_encode(const nlohmann::json& value, const Facts& facts) const {
+    Enumerators names{facts, [] { return Facts{}; }};
     try {
-      Client client = connect_();
-      names_ = client::Piecemeal::find_ports(client, port_).at(0).enumerators;
+      module::from_json(schema_, value, &names);
       return true;
-    } catch (const ClientError&) {
+    } catch (const std::runtime_error&) {
       return false;
     }
   }
 
+  [[nodiscard]] Facts ask_for_facts() const {
+    try {
+      Client client = connect_();
+      return client::Piecemeal::facts_of(client, port_);
+    } catch (const ClientError&) {
+      return spool_.facts();
+    }
+  }
+
+  RawSpool& spool_;
   Schema schema_;
   std::string port_;
   Connect connect_;
-  std::shared_ptr<Enumerators> names_;
 };
 
 /// Stops at the first line that it cannot take, and says why.
-std::optional<std::string> spool_all(RawSpool& spool, SpooledType type, JsonLines& lines) {
+std::optional<std::string> spool_all(JsonSpool spool, JsonLines& lines) {
   try {
     while (const std::optional<nlohmann::json> value = lines.next()) {
-      const Bytes payload = type.encode(*value);
-      const std::uint64_t number = spool.send({&payload, 1});
+      const std::uint64_t number = spool.send(*value);
       print_now({{"line", lines.line()}, {"spooled", number}});
     }
   } catch (const std::runtime_error& error) {
@@ -90,8 +120,7 @@ void publish_spooled(const PublishOptions& options, WatchfulInput& input) {
   }
   std::istream in{&input};
   JsonLines lines(in);
-  const std::optional<std::string> bad_line =
-      spool_all(spool, {schema, spool.facts(), options.port, connect}, lines);
+  const std::optional<std::string> bad_line = spool_all({spool, schema, options.port, connect}, lines);
   if (!bad_line && !options.then.empty()) spool.sign_off(options.then == "left" ? Sign::left : Sign::parked);
   try {
     spool.flush(timeout);

@@ -5,13 +5,13 @@
 #include <algorithm>
 
 #include "base/ends.hpp"
-#include "base/facts.hpp"
 
 namespace tw::client {
 namespace {
 
 using spooled::Shelf;
 
+constexpr std::int64_t record_of_eras = 1;
 constexpr std::size_t spool_batch_messages = 1'000;
 constexpr std::size_t spool_batch_bytes = std::size_t{1} << 20U;
 /// Both copies, in pages that may be half empty.
@@ -23,23 +23,6 @@ std::string destination_of(const SpoolOptions& options) {
     throw ClientError("a spool has both a pool and a holder, or neither");
   if (options.pool.empty()) return options.port;
   return fmt::format("{} of {}'s seat in {}", options.port, options.holder, options.pool);
-}
-
-void require_same_meaning(const std::string& file, const Facts& before, const Facts& now) {
-  for (const std::span<const Fact> old : by_port(before)) {
-    for (const std::span<const Fact> end : by_port(now)) {
-      if (std::ranges::equal(end, about(before, end.front().port))) continue;
-      const std::vector<Disagreement> all = disagreements(old, end);
-      // A number may get another name. A vehicle takes moves before it can hear of that.
-      const auto is_rename = [](const Disagreement& each) { return Subject{each.subject}.topic == "value"; };
-      if (std::ranges::all_of(all, is_rename)) continue;
-      throw ClientError(
-          fmt::format("in {}, message{} is {}, but now it is {}. Flush it with the units and enumerators "
-                      "that it has, and "
-                      "use another file for the new ones",
-                      file, all[0].subject, all[0].one, all[0].other));
-    }
-  }
 }
 
 }  // namespace
@@ -55,7 +38,14 @@ SpoolFile::SpoolFile(const SpoolOptions& options, const std::optional<RawSpool::
     throw ClientError(
         fmt::format("{} is the spool for {}, not for {}", name_, notes_.destination, destination));
   spooled::Notes notes = notes_;
-  if (type) take_type(notes, type->schema, &spooled::Notes::of_program, with_short_names(type->facts));
+  if (type) {
+    take_shape(notes, type->schema);
+    notes.of_program = with_short_names(type->facts);
+  }
+  // Messages from before there were eras go by the first facts that the file has had.
+  if (eras_.empty())
+    eras_.push_back(
+        {.meaning = {notes_.of_program.empty() ? notes.of_program : notes_.of_program, notes_.of_port}});
   if (records_.is_new() || to_bytes(notes) != to_bytes(notes_))
     save({.head = head_, .notes = notes, .keeps_reserve = records_.is_new()});
 }
@@ -68,6 +58,7 @@ void SpoolFile::load() {
   };
   require(head_, Shelf::head, 0);
   require(notes_, Shelf::notes, 0);
+  eras_ = records_.get<std::vector<spooled::Era>>(Shelf::notes, record_of_eras).value_or(eras_);
   for (std::int64_t number = head_.pruned.sign_offs; number < head_.taken.sign_offs; ++number)
     require(sign_offs_.emplace_back(), Shelf::sign_offs, number);
   for (std::int64_t number = head_.sessions_forgotten; number < head_.sessions_begun; ++number)
@@ -79,7 +70,10 @@ void SpoolFile::save(Change change) {
   const auto puts = [&] {
     if (is_in_doubt_) put_back();
     if (change.puts) change.puts();
-    if (change.notes) records_.put(Shelf::notes, 0, *change.notes);
+    if (change.notes) {
+      records_.put(Shelf::notes, 0, *change.notes);
+      records_.put(Shelf::notes, record_of_eras, eras_);
+    }
     records_.put(Shelf::head, 0, change.head);
   };
   try {
@@ -101,6 +95,7 @@ void SpoolFile::save(Change change) {
 void SpoolFile::put_back() {
   records_.put(Shelf::head, 0, head_);
   records_.put(Shelf::notes, 0, notes_);
+  records_.put(Shelf::notes, record_of_eras, eras_);
   if (!sessions_.empty()) records_.put(Shelf::sessions, head_.sessions_begun - 1, sessions_.back());
 }
 
@@ -115,8 +110,7 @@ bool SpoolFile::end_doubt() noexcept {
   return true;
 }
 
-void SpoolFile::take_type(spooled::Notes& notes, const Schema& schema, Facts spooled::Notes::*end,
-                          const Facts& facts) const {
+void SpoolFile::take_shape(spooled::Notes& notes, const Schema& schema) const {
   if (!notes.schema) notes.schema = schema;
   if (notes.schema->nodes != schema.nodes) {
     throw ClientError(
@@ -124,14 +118,10 @@ void SpoolFile::take_type(spooled::Notes& notes, const Schema& schema, Facts spo
                     "needs another file",
                     name_, notes.schema->name, schema.name));
   }
-  // Even those that are saved may have to be sent again.
-  if (head_.taken.messages > head_.pruned.messages) {
-    require_same_meaning(name_, notes.of_program, facts);
-    require_same_meaning(name_, notes.of_port, facts);
-  } else if (end == &spooled::Notes::of_program && notes.of_program != facts) {
-    notes.of_port.clear();
-  }
-  notes.*end = facts;
+}
+
+std::vector<spooled::Era>::const_iterator SpoolFile::era_of(std::int64_t message) const {
+  return std::ranges::upper_bound(eras_.begin() + 1, eras_.end(), message, {}, &spooled::Era::first) - 1;
 }
 
 std::int64_t SpoolFile::unsaved() const {
@@ -143,18 +133,28 @@ const spooled::Session* SpoolFile::last_to_save() const {
   return last_to_save_ ? &sessions_[*last_to_save_] : nullptr;
 }
 
-void SpoolFile::add(std::span<const Bytes> payloads, Duration made) {
+void SpoolFile::add(std::span<const Bytes> payloads, Duration made, const spooled::Meaning& meaning) {
   if (payloads.empty()) return;
   Change change{.head = head_, .keeps_reserve = true};
   change.head.wanted = Sign::on;
   change.head.lacks_sign_off = false;
   change.head.taken.messages += std::ssize(payloads);
+  std::vector<spooled::Era> eras;
+  // A program that gives names and bare numbers by turns must not begin an era with each message.
+  const bool alternates = eras_.size() > 1 && eras_[eras_.size() - 2].meaning == meaning &&
+                          eras_.back().meaning == spooled::Meaning{.presumed = meaning.presumed};
+  if (eras_.back().meaning != meaning && !alternates) {
+    eras.assign(era_of(head_.pruned.messages), era_of(taken()) + 1);
+    eras.push_back({taken() + 1, meaning});
+  }
   change.puts = [&] {
+    if (!eras.empty()) records_.put(Shelf::notes, record_of_eras, eras);
     for (std::int64_t each = 0; each < std::ssize(payloads); ++each)
       records_.put(Shelf::messages, taken() + 1 + each,
                    spooled::Message{made + Duration{each}, payloads[each]});
   };
   save(std::move(change));
+  if (!eras.empty()) eras_ = std::move(eras);
 }
 
 void SpoolFile::want(Sign sign) {
@@ -191,7 +191,9 @@ void SpoolFile::meet(std::uint64_t federation, Duration origin, const Schema& sc
   spooled::Notes notes = notes_;
   if (!notes.federations.empty() && origin != notes.origin)
     throw ClientError(name_ + " is the spool for another federation");
-  take_type(notes, schema, &spooled::Notes::of_port, facts);
+  take_shape(notes, schema);
+  if (notes.of_port.empty()) eras_.front().meaning.presumed = facts;
+  notes.of_port = facts;
   if (notes.federations.empty() || federation != notes.federations.back()) {
     // Both would go on, and bill the same messages.
     if (std::ranges::count(notes.federations, federation) > 0)
@@ -229,9 +231,11 @@ SpoolFile::Due SpoolFile::due() {
   spooled::Place to = head_.saved;
   const auto is_at_message = [&] { return to.messages < taken() && !sign_off_at(to); };
   while (is_at_message() && is_set_aside(to.messages + 1)) ++to.messages;
-  Due due{.from = to, .sign_off = sign_off_at(to)};
+  const auto era = era_of(to.messages + 1);
+  Due due{.from = to, .sign_off = sign_off_at(to), .meaning = era->meaning};
   for (std::size_t bytes = 0; is_at_message() && !is_set_aside(to.messages + 1) &&
-                              bytes < spool_batch_bytes && due.messages.size() < spool_batch_messages;) {
+                              era_of(to.messages + 1) == era && bytes < spool_batch_bytes &&
+                              due.messages.size() < spool_batch_messages;) {
     std::optional<spooled::Message> found = records_.get<spooled::Message>(Shelf::messages, ++to.messages);
     due.messages.push_back(found ? Message{to.messages, found->made, std::move(found->payload)}
                                  : Message{.number = to.messages, .is_damaged = true});
@@ -294,6 +298,8 @@ std::string SpoolFile::describe(const spooled::SetAside& message) const {
   if (message.fault == spooled::Fault::other_type)
     why = "it is not a " + notes_.schema.value_or(Schema{}).name;
   if (message.fault == spooled::Fault::key_twice) why = "it has one key twice";
+  if (message.fault == spooled::Fault::other_meaning)
+    why = "the port has other units or enumerators by now, and might read it otherwise";
   return fmt::format("message {} of {} is set aside: {}", message.number, name_, why);
 }
 

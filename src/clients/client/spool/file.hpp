@@ -19,12 +19,13 @@ class SpoolFile {
     bool is_damaged = false;
   };
 
-  /// What is to be sent next: some consecutive messages, or a sign-off, or nothing.
+  /// What is to be sent next: some consecutive messages of one era, or a sign-off, or nothing.
   struct Due {
     spooled::Place from;
     std::vector<Message> messages;
     std::optional<Sign> sign_off;
     bool is_all = false;
+    spooled::Meaning meaning;
   };
 
   /// How far a federation has got, and in which of `sessions`.
@@ -48,7 +49,7 @@ class SpoolFile {
   /// The latest that has saved anything in this federation, if any has.
   [[nodiscard]] const spooled::Session* last_to_save() const;
 
-  void add(std::span<const Bytes> payloads, Duration made);
+  void add(std::span<const Bytes> payloads, Duration made, const spooled::Meaning& meaning);
   void want(Sign sign);
 
   /// Throws ClientError for a federation or a type that the messages are not for.
@@ -91,8 +92,8 @@ class SpoolFile {
   /// For a federation that may have gone back to before that sign-off.
   void record_lacking_sign_off();
   void move_saved(spooled::Place through, Duration now);
-  void take_type(spooled::Notes& notes, const Schema& schema, Facts spooled::Notes::*end,
-                 const Facts& facts) const;
+  void take_shape(spooled::Notes& notes, const Schema& schema) const;
+  [[nodiscard]] std::vector<spooled::Era>::const_iterator era_of(std::int64_t message) const;
   [[nodiscard]] bool is_set_aside(std::int64_t number) const;
   /// The one that comes right after the place, if one does.
   [[nodiscard]] std::optional<Sign> sign_off_at(spooled::Place place) const;
@@ -103,6 +104,7 @@ class SpoolFile {
   spooled::Records records_;
   spooled::Head head_;
   std::deque<spooled::SignOff> sign_offs_;  // Those that are not pruned.
+  std::vector<spooled::Era> eras_;
   std::deque<spooled::Session> sessions_;
   std::optional<std::size_t> last_to_save_;
   bool is_in_doubt_ = false;

@@ -147,23 +147,51 @@ TEST(SpoolFile, OnAFullDiskItSendsAllAndParksAndThenMakesRoom) {
   }
 }
 
-TEST(SpoolFile, RefusesOtherUnitsOrEnumeratorsForTheMovesThatItHas) {
-  const Facts seconds{{"message", ".number unit", "1/1 s"}};
-  const Facts milliseconds{{"message", ".number unit", "1/1000 s"}};
-  const Facts lift{{"message", ".number value 1", "lift"}};
-  const Facts renumbered{{"message", ".number value 1", "drop"}, {"message", ".number value 3", "lift"}};
-  for (const auto& [before, after] : {std::pair{seconds, milliseconds}, {lift, renumbered}}) {
-    for (const bool is_of_port : {false, true}) {
-      Vehicle vehicle;
-      Facts& facts = is_of_port ? vehicle.terminal->known_as.facts : vehicle.facts;
-      facts = before;
-      vehicle.persist(true, [&] { vehicle.move_through(1); });
-      facts.push_back({"message", ".number value 2", "shift"});
-      vehicle.reboot();
-      facts = after;
-      EXPECT_THAT([&] { vehicle.reboot(); }, ThrowsMessage<ClientError>(HasSubstr(before[0].sense)));
-    }
-  }
+Facts counted_in(const std::string& unit) { return {{"message", ".number unit", unit}}; }
+
+Facts enum_of(const std::vector<std::string>& names) {
+  Facts facts;
+  facts.reserve(names.size());
+  for (const std::string& name : names)
+    facts.push_back({"message", ".number value " + std::to_string(facts.size() + 1), name});
+  return facts;
+}
+
+/// What is billed of the moves 1, 2 and 3, which were taken before a change, and 4, which came after it.
+std::vector<std::int64_t> billed_across(const Facts& before, const Facts& after, bool is_typed) {
+  Vehicle vehicle;
+  const auto change_to = [&](const Facts& facts) {
+    vehicle.terminal->known_as.facts = facts;
+    if (is_typed) vehicle.facts = facts;
+    vehicle.reboot();
+  };
+  change_to(before);
+  vehicle.move_through(3);
+  change_to(after);
+  vehicle.move_through(4);
+  vehicle.reboot();
+  vehicle.drain();
+  EXPECT_EQ(vehicle.terminal->ledger.billed.size() + vehicle.troubles.size(), 4);
+  EXPECT_THAT(vehicle.troubles, testing::Each(HasSubstr("is set aside")));
+  return vehicle.terminal->ledger.numbers();
+}
+
+TEST(SpoolFile, ItsMovesKeepTheirMeaningUnderOtherUnitsOrEnumerators) {
+  const Facts kinds = enum_of({"lift", "drop", "shift"});
+  EXPECT_THAT(billed_across(counted_in("1/1 s"), counted_in("1/1000 s"), true),
+              ElementsAre(1000, 2000, 3000, 4));
+  EXPECT_THAT(billed_across(kinds, enum_of({"lift", "scrap", "drop", "shift"}), true),
+              ElementsAre(1, 3, 4, 4));
+}
+
+TEST(SpoolFile, SetsAsideOnlyTheMovesWhoseMeaningIsLostOrInDoubt) {
+  const Facts kinds = enum_of({"lift", "drop", "shift"});
+  EXPECT_THAT(billed_across(counted_in("1/2 s"), counted_in("1/1 s"), true), ElementsAre(1, 4));
+  EXPECT_THAT(billed_across(kinds, enum_of({"lift", "shift"}), true), ElementsAre(1, 2, 4));
+  EXPECT_THAT(billed_across(kinds, enum_of({"lift", "drop", "scrap", "move"}), true), ElementsAre(1, 2, 4));
+  // A program that gives bare numbers may have known of the change, or not.
+  EXPECT_THAT(billed_across(kinds, enum_of({"lift", "shift", "drop"}), false), ElementsAre(1, 4));
+  EXPECT_THAT(billed_across(counted_in("1/1 s"), counted_in("1/1000 s"), false), ElementsAre(4));
 }
 
 TEST(SpoolFile, SendsItsMovesThoughAnEnumeratorIsRenamed) {

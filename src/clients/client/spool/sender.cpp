@@ -5,6 +5,7 @@
 #include "base/random.hpp"
 #include "client/alarm.hpp"
 #include "client/spool/first_tag.hpp"
+#include "client/spool/translation.hpp"
 #include "module/conform.hpp"
 #include "os/system_clock.hpp"
 #include "protocol/client_messages.hpp"
@@ -29,13 +30,15 @@ SpoolOptions checked(SpoolOptions options) {
 }  // namespace
 
 SpoolSender::SpoolSender(SpoolOptions options, const std::optional<RawSpool::Type>& type)
-    : options_(checked(std::move(options))), file_(options_, type) {}
+    : options_(checked(std::move(options))),
+      file_(options_, type),
+      meaning_{type ? file_.notes().of_program : Facts{}, file_.notes().of_port} {}
 
 Duration SpoolSender::wall_time() const {
   return destination_ ? destination_->identity().origin + destination_->now() : os::wall_time();
 }
 
-std::uint64_t SpoolSender::add(std::span<const Bytes> payloads) {
+std::uint64_t SpoolSender::add(std::span<const Bytes> payloads, const Facts& encoded_by) {
   const std::scoped_lock lock(mutex_);
   const std::optional<Schema>& type = file_.notes().schema;
   for (const Bytes& payload : payloads) {
@@ -47,7 +50,7 @@ std::uint64_t SpoolSender::add(std::span<const Bytes> payloads) {
       throw ClientError(fmt::format("{} takes a {}, and this is not one", options_.port, type->name));
   }
   // The clock is read under the lock, so no progress is declared past a message that is being added.
-  file_.add(payloads, wall_time());
+  file_.add(payloads, wall_time(), {encoded_by.empty() ? meaning_.declared : encoded_by, meaning_.presumed});
   ++asked_;
   changed_.notify_all();
   return file_.taken();
@@ -104,6 +107,7 @@ void SpoolSender::attach(std::shared_ptr<SpoolDestination> destination) {
     const SpoolDestination::Identity& identity = destination->identity();
     done_ = 0;
     file_.meet(identity.federation, identity.origin, identity.schema, identity.facts);
+    if (!destination_) meaning_.presumed = identity.facts;
     destination_.swap(destination);
     changed_.notify_all();
   }
@@ -191,7 +195,7 @@ bool SpoolSender::work() {
     // Its session could not count what comes next. Another takes over the tenure.
     shift_.reset();
     return true;
-  } else if (set_aside_faulty(*shift_, due.messages)) {
+  } else if (set_aside_faulty(*shift_, due)) {
     return true;
   } else if (due.sign_off) {
     sign_off(*due.sign_off);
@@ -212,16 +216,22 @@ bool SpoolSender::work() {
 }
 
 // The shard would refuse such a one in every session, and all after it with it.
-bool SpoolSender::set_aside_faulty(const Shift& shift, std::span<const SpoolFile::Message> messages) {
+bool SpoolSender::set_aside_faulty(const Shift& shift, SpoolFile::Due& due) {
+  if (due.messages.empty()) return false;
   const Schema& type = destination_->identity().schema;
   std::vector<spooled::SetAside> faulty;
-  for (const SpoolFile::Message& message : messages) {
+  const Translation translation{type, due.meaning, destination_->identity().facts};
+  for (SpoolFile::Message& message : due.messages) {
     if (message.is_damaged) {
       faulty.push_back({message.number, spooled::Fault::damaged});
     } else if (!module::conforms(type, message.payload)) {
       faulty.push_back({message.number, spooled::Fault::other_type});
     } else if (module::repeats_a_key(type, shift.tenure.dicts, message.payload)) {
       faulty.push_back({message.number, spooled::Fault::key_twice});
+    } else if (std::optional<Bytes> translated = translation.of(message.payload)) {
+      message.payload = *std::move(translated);
+    } else {
+      faulty.push_back({message.number, spooled::Fault::other_meaning});
     }
   }
   if (faulty.empty()) return false;

@@ -19,7 +19,7 @@ class SpoolSender {
  public:
   SpoolSender(SpoolOptions options, const std::optional<RawSpool::Type>& type);
 
-  std::uint64_t add(std::span<const Bytes> payloads);
+  std::uint64_t add(std::span<const Bytes> payloads, const Facts& encoded_by = {});
   void want(Sign sign);
   void flush(Duration timeout);
   Bytes discard(std::uint64_t number);
@@ -56,8 +56,8 @@ class SpoolSender {
   /// Asks the federation how far it has got. The latest session is not asked if its count is given.
   void settle(const std::optional<spooled::Count>& of_latest = {});
   void begin_shift(const SpoolFile::Due& due);
-  /// Returns whether there were any.
-  bool set_aside_faulty(const Shift& shift, std::span<const SpoolFile::Message> messages);
+  /// Translates the others for the port. Returns whether there were any.
+  bool set_aside_faulty(const Shift& shift, SpoolFile::Due& due);
   void send(Shift& shift, std::vector<SpoolFile::Message> messages, Time now);
   void send_silence(Shift& shift, Time now);
   void sign_off(Sign why);
@@ -74,6 +74,7 @@ class SpoolSender {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   SpoolFile file_;
+  spooled::Meaning meaning_;  // A run keeps to the facts that its first connection found, as a client does.
   std::shared_ptr<SpoolDestination> destination_;
   std::uint64_t asked_ = 1;  // Counts the calls that make work.
   std::uint64_t done_ = 0;   // All their work is done through this one.

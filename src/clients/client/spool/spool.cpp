@@ -49,7 +49,9 @@ RawSpool::Running& RawSpool::running() const {
   return *running_;
 }
 
-std::uint64_t RawSpool::send(std::span<const Bytes> payloads) { return running().sender.add(payloads); }
+std::uint64_t RawSpool::send(std::span<const Bytes> payloads, const Facts& encoded_by) {
+  return running().sender.add(payloads, encoded_by);
+}
 
 void RawSpool::sign_on() { running().sender.want(Sign::on); }
 

@@ -76,11 +76,25 @@ struct Head {
   bool lacks_sign_off = false;  // It signed off in format 1, which kept no record of that.
 };
 
-enum class Fault : std::uint8_t { damaged, other_type, key_twice, discarded };
+enum class Fault : std::uint8_t { damaged, other_type, key_twice, discarded, other_meaning };
 
 struct SetAside {
   std::int64_t number = 0;
   Fault fault = Fault::damaged;
+};
+
+/// The units and enumerators by which messages were encoded.
+struct Meaning {
+  Facts declared;  // By the program.
+  Facts
+      presumed;  // The port's, as the spool knew them. A program that gives bare numbers may know newer ones.
+  friend bool operator==(const Meaning&, const Meaning&) = default;
+};
+
+/// The messages from `first` until the next era. The list of eras is the second record of the notes.
+struct Era {
+  std::int64_t first = 0;
+  Meaning meaning;
 };
 
 /// What seldom changes.
