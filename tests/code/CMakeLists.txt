@@ -14,6 +14,10 @@ foreach(version 1 2 3 4)
   tagwarden_module(tariffs_${version} module/tariffs.cpp)
   target_compile_definitions(tariffs_${version} PRIVATE VERSION=${version})
 endforeach()
+foreach(version 1 2 3)
+  tagwarden_module(standing_${version} module/standing.cpp)
+  target_compile_definitions(standing_${version} PRIVATE VERSION=${version})
+endforeach()
 add_library(slow_syncs MODULE module/slow_syncs.cpp)
 set_target_properties(slow_syncs PROPERTIES CXX_VISIBILITY_PRESET default)
 # It is loaded ahead of a sanitizer's runtime.
@@ -25,4 +29,4 @@ target_compile_definitions(code_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagwarden>
                                              COUNTING_MODULE="" BOOKS_MODULE="")
 add_dependencies(code_test product slow_syncs versions_1 versions_2 versions_3 versions_4 versions_5
                  stays_1 stays_2 stays_3 stays_4 stays_5 stays_6 stays_7 till_1 till_5 till_6 till_7 till_8
-                 tariffs_1 tariffs_2 tariffs_3 tariffs_4)
+                 tariffs_1 tariffs_2 tariffs_3 tariffs_4 standing_1 standing_2 standing_3)

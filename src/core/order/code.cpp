@@ -54,11 +54,34 @@ const Facts& facts_in(const State& state, CodeId code, std::uint32_t federate) {
 const Facts* earlier_facts(const State& state, std::uint32_t federate) {
   if (state.codes == nullptr) return nullptr;
   const std::uint32_t type = state.spec.federates[federate].type;
-  if (!state.state_facts[type].empty()) return &state.state_facts[type];
+  if (state.members[federate].type->logs_state && !state.state_facts[type].empty())
+    return &state.state_facts[type];
   const CodeId code = state.made_by[federate];
   if (code == own_code(state, federate)) return nullptr;
   return std::ranges::count(state.codes->stood_in_for(), code) > 0 ? &state.spec.planned_facts(type)
                                                                    : &facts_in(state, code, federate);
+}
+
+/// A state may still hold an enumerator that its last code, whose facts are `earlier`, had dropped.
+Facts state_facts_so_far(const State& state, std::uint32_t federate, const Facts& earlier) {
+  const std::span<const Fact> last = about_state(earlier);
+  return with_other_subjects({last.begin(), last.end()},
+                             state.state_facts[state.spec.federates[federate].type]);
+}
+
+/// Gives the federate to the code of `note`, which takes into the log any name that this code drops.
+void pass_on(State& state, history::NewCode& note) {
+  const std::uint32_t federate = note.federate;
+  const CodeId before = std::exchange(state.made_by[federate], note.code);
+  if (note.afresh || state.members[federate].type->logs_state) return;
+  const std::uint32_t type = state.spec.federates[federate].type;
+  const bool is_stood_in_for = std::ranges::count(state.codes->stood_in_for(), before) > 0;
+  const Facts so_far = state_facts_so_far(
+      state, federate, is_stood_in_for ? state.spec.planned_facts(type) : facts_in(state, before, federate));
+  const std::span<const Fact> next = about_state(facts_of(running_type(state, federate)));
+  Facts all = with_other_subjects({next.begin(), next.end()}, so_far);
+  Facts& known = state.state_facts[type];
+  if (known.empty() ? all.size() > next.size() : all != known) note.state_facts = known = std::move(all);
 }
 
 /// How the own code would misread what the code that the log names has saved, if it would.
@@ -66,7 +89,7 @@ std::optional<Failure> misreading(const State& state, std::uint32_t federate) {
   const Facts* earlier = earlier_facts(state, federate);
   if (earlier == nullptr) return std::nullopt;
   const Facts& own = facts_of(own_type(state, federate));
-  if (const auto found = contradiction(about_state(*earlier), about_state(own))) {
+  if (const auto found = contradiction(state_facts_so_far(state, federate, *earlier), about_state(own))) {
     return Failure{.reason = *found + ". That takes a higher state_version, and a change",
                    .occasion = Occasion::load};
   }
@@ -240,7 +263,7 @@ Handover hand_to_own_code(State& state, std::uint32_t federate) {
     destroy(member.id, instance);
     if (handover.refusal) return handover;
   }
-  state.made_by[federate] = handover.note.code;
+  pass_on(state, handover.note);
   state.parked.erase(federate);
   return handover;
 }
@@ -255,7 +278,7 @@ Handover hand_to_kept_code(State& state, std::uint32_t federate, CodeId code) {
   handover.refusal = start(state, federate, *type, handover.state, instance);
   if (!handover.refusal) {
     instance.swap(member.instance);
-    state.made_by[federate] = code;
+    pass_on(state, handover.note);
   }
   destroy(member.id, instance);
   return handover;

@@ -165,7 +165,8 @@ void save_tables(const State& state, history::Checkpoint& checkpoint) {
   checkpoint.stop_made = state.stop_made;
   checkpoint.stop_requested = state.stop_requested;
   checkpoint.gaps = state.gaps;
-  if (state.spec.runs_python()) checkpoint.state_facts = state.state_facts;
+  if (state.spec.runs_python() || !std::ranges::all_of(state.state_facts, &Facts::empty))
+    checkpoint.state_facts = state.state_facts;
   for (const ChannelState& channel : std::span{state.channels}.subspan(state.first_import()))
     checkpoint.frontiers.push_back(channel.frontier);
   for (const auto& [federate, note] : state.quarantined) checkpoint.quarantined.push_back(note);

@@ -1,0 +1,55 @@
+// A state may hold an enumerator that its code has dropped. The versions are those of module/standing.cpp.
+
+#include "clients/fixture.hpp"
+
+namespace tw::test {
+namespace {
+
+class DroppedName : public BooksTest {
+ protected:
+  void begin_with(int version) {
+    module_ = "standing.so";
+    put(version);
+    launch(1, R"(
+ingress.fees = {}
+federate.account.type = "Account"
+connect = [{ from = "fees", to = "account" }]
+)");
+  }
+
+  void put(int version) const {
+    fs::copy_file(fmt::format(VERSIONS "/standing_{}.so", version), folder_ / module_,
+                  fs::copy_options::overwrite_existing);
+  }
+
+  Program& apply(int version) {
+    put(version);
+    return command({"apply", "books.toml", "--trial=200ms"});
+  }
+
+  Program& restart(int version) {
+    put(version);
+    return command({"restart", "--trial=200ms", "--allow-outage"});
+  }
+
+  static void expect_refusal(Program& program) {
+    EXPECT_EQ(program.exit_code(), 2);
+    EXPECT_THAT(program.out() + program.err(), HasSubstr("value 1 was blocked, and is now free_of_charge"));
+  }
+};
+
+TEST_F(DroppedName, KeepsItsNumberThroughApplies) {
+  begin_with(1);
+  ASSERT_EQ(apply(2).exit_code(), 0);
+  expect_refusal(apply(3));
+  EXPECT_EQ(apply(1).exit_code(), 0);
+}
+
+TEST_F(DroppedName, ThatThePlanNeverHadKeepsItsNumberThroughRestarts) {
+  begin_with(2);
+  for (const int version : {1, 2}) ASSERT_EQ(restart(version).exit_code(), 0);
+  expect_refusal(restart(3));
+}
+
+}  // namespace
+}  // namespace tw::test
