@@ -87,6 +87,18 @@ class SparesTest(unittest.TestCase):
             done = tagwarden(command, self.cluster.data)
             self.assertEqual(done.returncode, 0, done.stdout)
 
+    def test_what_a_spare_misses_is_on_record(self):
+        self.expect_after_a_fee(C1=99)
+        self.write("500,")
+        self.assertEqual(self.apply()["result"], "in force")
+        self.expect_after_a_fee(C1=98, C2=499)
+        wait_for("a warning", lambda: "account[C3] was a spare" in self.cluster.log.read_text())
+        self.command("stop")
+        self.assertEqual(self.cluster.wait(), 0, self.cluster.log.read_text())
+        lines = tagwarden("history", self.cluster.data, "--kind=dropped").stdout.splitlines()
+        self.assertEqual(sorted(json.loads(line)["federate"] for line in lines if line.startswith("{")),
+                         ["account[C2]", "account[C3]", "account[C3]"])
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -59,7 +59,9 @@ void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
     const Tag due = reader.delay.apply(tag);
     if (due < reader.input->known && state_.members[reader.federate].passes_by(tag, due)) [[unlikely]] {
       const Member& member = state_.members[reader.federate];
-      if (due <= reader.delay.apply(member.vacated_at))
+      const bool was_spare = !state_.spec.federates[reader.federate].is_in_pool();
+      if (was_spare) state_.spares_that_missed.try_emplace(reader.federate, due);
+      if (was_spare || due <= reader.delay.apply(member.vacated_at))
         recorder_.note(history::Dropped{reader.federate, member.position_of(*reader.input), member.vacated_at,
                                         1, due, due});
       continue;

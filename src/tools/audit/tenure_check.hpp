@@ -63,6 +63,7 @@ class TenureCheck {
   };
   struct Drops {
     std::uint64_t made = 0;
+    std::uint64_t of_a_spare = 0;  // Formats before 5 recorded none of these.
     std::uint64_t recorded = 0;
   };
 
