@@ -56,6 +56,9 @@ class Outages:
 
         self.kill(0)
         self.assert_no_old_reading("node0")
+        self.element("#why-name").send_keys("\n")
+        self.await_text("#why", "does not answer")
+        self.assert_no_old_reading("node0")
         self.run_node(0)
         self.await_text("#node-count", "4 up")
         self.browser.refresh()

@@ -1,6 +1,6 @@
 // `tagwarden why`, for one federate. It is asked again for as long as its answer is open.
 
-import { Asker } from "./api.js";
+import { Asker, Unanswered } from "./api.js";
 import { byId, html, replace } from "./dom.js";
 import { duration } from "./format.js";
 
@@ -21,7 +21,7 @@ function describe({ error, federate, state, chain, cause }) {
 }
 
 const asker = new Asker("why", (answer) => {
-  answeredAt = Date.now();
+  answeredAt = answer.error instanceof Unanswered ? null : Date.now();
   replace(byId("why-answer"), describe(answer));
   if (justOpened) byId("why").scrollIntoView({ block: "nearest" });
   justOpened = false;
