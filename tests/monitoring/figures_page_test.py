@@ -95,6 +95,17 @@ class FiguresTest(BrowserRig):
         self.await_text("#clock", "settings version 1")
         self.await_text("#budgets", "within 300 ms")
 
+        for node in range(3):
+            self.kill(node)
+        self.run_node(0)
+        self.await_text("#node-count", "2 down")
+        self.await_text("#budgets", "a second")
+        self.assertNotIn("400 ms", self.element("body").text)
+        self.await_text("#clock", "settings unknown")
+        for node in 1, 2:
+            self.run_node(node)
+        eventually("the budget", lambda: "within 300 ms" in self.element("#budgets").text)
+
     def test_a_share_of_nothing_is_red_though_no_leader_says_so(self):
         self.launch("at=0s,node=all,cut=1h")
         eventually("a red share", lambda: self.texts("#budgets .figures b.bad") == ["0%"])

@@ -44,6 +44,10 @@ class FleetPageTest(BrowserRig):
         self.await_text("#vehicles td", "near[1]:seen[B]")
         self.element("#vehicle-search").send_keys("img")
         eventually("the search", lambda: self.texts("#vehicles b") == [MARKUP])
+        self.element("#vehicle-search").send_keys("\b\b\bA*2")
+        eventually("the pattern", lambda: self.texts("#vehicles b") == ["AGV-2"])
+        self.element("#vehicle-search").send_keys("2")
+        self.await_text("#fleet-count", "No vehicle matches")
         self.assertIn('vehicle="AGV-2"', get(self.ports[0], "/metrics", self.bearer()).text)
         self.await_text("#incidents", "silent sender")
         self.element("#incidents button").click()
@@ -55,6 +59,16 @@ class FleetPageTest(BrowserRig):
         told = self.tagwarden("incidents", self.data)
         self.assertRegex(told, r"forced off: .* AGV-2 at seen\[B\] by operator-admin")
         self.assertRegex(told, r"silent sender .* at the seats of .*AGV-2")
+
+    def test_a_fleet_with_no_leader_is_incomplete_as_the_command_says(self):
+        self.run_nodes(3)
+        self.command("publish", "--pool=near[1]", "--holder=AGV-2").check_returncode()
+        for node in 1, 2:
+            self.kill(node)
+        self.sign_in(0)
+        eventually("no answer", lambda: "AGV-2" not in self.command("fleet").stdout)
+        self.browser.refresh()
+        self.await_text("#fleet-count", "Incomplete: no leader answers")
 
 
 if __name__ == "__main__":

@@ -16,14 +16,10 @@ add_test(NAME outside.a_fleet_is_billed_exactly_under_faults
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 set(tests outside.promises_hold_under_faults outside.power_cuts_with_other_code_or_a_lost_sender
           outside.endless_microsteps outside.a_fleet_is_billed_exactly_under_faults)
-# These end only once `status` is healthy, for which a chain of commits must fit in the lookout's maxwait.
-set_tests_properties(outside.promises_hold_under_faults outside.power_cuts_with_other_code_or_a_lost_sender
-                     PROPERTIES LABELS quiet_host)
 # This tests the checker, which is Python.
 if(NOT TAGWARDEN_SANITIZE)
   add_test(NAME outside.doctored_records_fail COMMAND python3 -B -m unittest outside.doctored_test
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(outside.doctored_records_fail PROPERTIES LABELS quiet_host)
   list(APPEND tests outside.doctored_records_fail)
 endif()
 set_tests_properties(${tests} PROPERTIES ENVIRONMENT TAGWARDEN_PROGRAM=$<TARGET_FILE:tagwarden> TIMEOUT 600)

@@ -1,5 +1,7 @@
 #include "web/dashboard.hpp"
 
+#include <fnmatch.h>
+
 #include "base/json.hpp"
 #include "operate/why.hpp"
 
@@ -11,8 +13,9 @@ constexpr std::size_t vehicles_shown = 12;
 /// The counts are of all, whatever is searched for.
 nlohmann::ordered_json fleet_excerpt(health::FleetReport report, const std::string& name) {
   const nlohmann::ordered_json counts = health::counts_json(report);
-  std::erase_if(report.vehicles,
-                [&](const health::Vehicle& each) { return each.name.find(name) == std::string::npos; });
+  std::erase_if(report.vehicles, [&](const health::Vehicle& each) {
+    return each.name.find(name) == std::string::npos && ::fnmatch(name.c_str(), each.name.c_str(), 0) != 0;
+  });
   std::ranges::stable_partition(report.vehicles,
                                 [&](const health::Vehicle& each) { return each.name == name; });
   const std::size_t found = report.vehicles.size();

@@ -133,6 +133,12 @@ Json informed_json(const health::Verdict& verdict) {
   return all;
 }
 
+bool has_pools(const Plan& plan) {
+  return std::ranges::any_of(plan.shards, [](const ShardSpec& shard) {
+    return std::ranges::any_of(shard.federates, &FederateSpec::is_in_pool);
+  });
+}
+
 bool has_fleet(const client::Survey& survey) {
   return std::ranges::any_of(survey.shards, [](const client::ShardState& shard) {
     return shard.leader() != nullptr && total(shard.leader()->status->fleet.posts) > 0;

@@ -21,6 +21,7 @@ nlohmann::ordered_json nodes_json(const client::Survey& survey, const Trend& tre
 nlohmann::ordered_json suspects_json(const health::Verdict& verdict);
 nlohmann::ordered_json informed_json(const health::Verdict& verdict);
 bool has_fleet(const client::Survey& survey);
+bool has_pools(const Plan& plan);
 nlohmann::ordered_json moves_json(const client::Survey& survey);
 
 }  // namespace tw::web

@@ -27,13 +27,16 @@ void Trend::add(NodeId node, const protocol::Reading& reading, Time now) {
   last.sent_at = now;
 }
 
-void Trend::add_missed(std::uint32_t budget, double per_second, Time now) {
+void Trend::add_leaderless(ShardId shard, std::uint32_t budget, double per_second, Time now) {
+  leaderless_.insert(shard);
+  if (!leaderless_before_.contains(shard)) return;
   const double seconds = in_seconds(std::max(now - open_.from, Duration{}));
   metrics::row(open_.counts.budgets, budget).owed += std::llround(per_second * seconds);
 }
 
 void Trend::end_round(Time now) {
   open_.until = now;
+  leaderless_before_ = std::exchange(leaderless_, {});
   // The first has only the readings that the next are measured from.
   if (!std::exchange(first_round_, false)) rounds_.push_back(std::move(open_));
   if (rounds_.size() > rounds_kept) rounds_.pop_front();

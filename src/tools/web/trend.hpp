@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "metrics/counts.hpp"
 #include "protocol/directory.hpp"
@@ -22,8 +23,9 @@ class Trend {
   Trend(std::size_t nodes, Time now) : nodes_(nodes), open_{.from = now} {}
 
   void add(NodeId node, const protocol::Reading& reading, Time now);
-  /// Work that no node counts, since its shard has had no leader in the open round.
-  void add_missed(std::uint32_t budget, double per_second, Time now);
+  /// No node counts such a shard's work. It is missed if the last round saw no leader either: a takeover may
+  /// be far shorter than a round, and the new leader counts the ticks that it makes up.
+  void add_leaderless(ShardId shard, std::uint32_t budget, double per_second, Time now);
   void end_round(Time now);
 
   [[nodiscard]] const std::deque<Round>& rounds() const { return rounds_; }
@@ -42,6 +44,8 @@ class Trend {
 
   std::vector<Last> nodes_;
   std::map<ShardId, metrics::Counts> shards_;
+  std::set<ShardId> leaderless_;
+  std::set<ShardId> leaderless_before_;
   Round open_;
   bool first_round_ = true;
   std::deque<Round> rounds_;

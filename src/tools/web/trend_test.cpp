@@ -29,5 +29,16 @@ TEST(Trend, ARoundHasWhatWasAddedInItWhicheverNodesLead) {
   EXPECT_EQ(trend.recent(10s).counts.classes.at(0).timeouts, 13);
 }
 
+TEST(Trend, OnlyARoundThatBeganAndEndedWithNoLeaderIsMissed) {
+  Trend trend{1, 0s};
+  Time now{};
+  for (const bool is_led : {true, false, true, false, false, true}) {
+    now += 1s;
+    if (!is_led) trend.add_leaderless(0, 0, 100, now);
+    trend.end_round(now);
+  }
+  EXPECT_EQ(trend.recent(10s).counts.budgets.at(0).owed, 100);
+}
+
 }  // namespace
 }  // namespace tw::web

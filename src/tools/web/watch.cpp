@@ -95,7 +95,7 @@ void Watch::on_round() {
   for (const ShardSpec& shard : plan_.shards) {
     if (heard_of_.size() < survey_.nodes.size() || survey_.shards[shard.id].leader() != nullptr) continue;
     for (const auto& [budget, rate] : health::scheduled_per_second(legend_, shard))
-      trend_.add_missed(budget, rate, now);
+      trend_.add_leaderless(shard.id, budget, rate, now);
   }
   trend_.end_round(now);
 }
@@ -112,6 +112,7 @@ void Watch::update_survey() { client::take_answers(survey_, std::exchange(answer
 void Watch::update_settings() {
   const ShardId decider = decider_among(plan_.shards);
   const client::CopyState* leader = survey_.shards[decider].leader();
+  has_heard_decider_ |= leader != nullptr;
   if (leader == nullptr || leader->status->settings.decided <= settings_version_) return;
   client::Operator federation{{site_.address.text()}, site_.client_options()};
   // A copy that does not lead names the one that does.
@@ -126,6 +127,14 @@ void Watch::update_settings() {
       return;
     }
   }
+}
+
+bool Watch::knows_settings() const {
+  return has_heard_decider_ && std::ranges::none_of(survey_.shards, [this](const client::ShardState& shard) {
+           const client::CopyState* leader = shard.leader();
+           return leader != nullptr && std::max(leader->status->settings.version,
+                                                leader->status->settings.decided) > settings_version_;
+         });
 }
 
 /// In a storm it takes long, and is then done seldom enough to use a twentieth of a core.
@@ -157,6 +166,7 @@ Json Watch::live() {
   update_survey();
   update_settings();
   regroup();
+  has_fleet_ |= has_fleet(survey_);
   const health::Verdict verdict = health::judge(survey_, [this](ShardId shard, std::uint32_t federate) {
     return plan_.shards.at(shard).federates.at(federate).name;
   });
@@ -173,7 +183,8 @@ Json Watch::live() {
           {"overdue", verdict.overdue},
           {"suspects", suspects_json(verdict)},
           {"informed", informed_json(verdict)},
-          {"has_fleet", has_fleet(survey_)},
+          {"has_fleet", has_fleet_},
+          {"knows_settings", knows_settings()},
           {"nodes", nodes_json(survey_, trend_, verdict)},
           {"moves", moves_json(survey_)},
           {"elsewhere", elsewhere()},

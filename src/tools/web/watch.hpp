@@ -3,6 +3,7 @@
 #include "client/operator.hpp"
 #include "web/archive.hpp"
 #include "web/http.hpp"
+#include "web/live.hpp"
 #include "web/poller.hpp"
 #include "web/trend.hpp"
 
@@ -45,6 +46,7 @@ class Watch final : Poller::Listener {
   [[nodiscard]] std::size_t nodes_lately_heard_of() const;
   void update_survey();
   void update_settings();
+  [[nodiscard]] bool knows_settings() const;
   void regroup();
   [[nodiscard]] Json elsewhere() const;
   Json live();
@@ -53,6 +55,8 @@ class Watch final : Poller::Listener {
   std::shared_ptr<const NodeMap> nodes_ = site_.nodes();
   Plan plan_;  // As this version of the settings has it.
   std::uint64_t settings_version_ = 0;
+  bool has_heard_decider_ = false;  // Until then the stored plan may be long out of date.
+  bool has_fleet_ = has_pools(plan_);
   audit::Graph graph_{plan_};
   Legend legend_ = make_legend(plan_);
   client::Survey survey_ = client::Operator{{site_.address.text()}, site_.client_options()}.outline();

@@ -27,7 +27,7 @@ function draw(chart, budget, limit, live) {
   });
 
   const last = budget.rounds.at(-1) ?? [];
-  const labels = [[limit, `limit ${duration(limit)}`, "bad"], [last[2], "p99.9", "accent"], [last[1], "median", "quiet"]]
+  const labels = [[limit, `limit ${duration(limit)}`, "bad setting"], [last[2], "p99.9", "accent"], [last[1], "median", "quiet"]]
     .filter(([ms]) => typeof ms === "number").sort((a, b) => a[0] - b[0]);
   let free = plot.bottom + 4;
   const step = (width * live.round_s) / span;
@@ -35,7 +35,7 @@ function draw(chart, budget, limit, live) {
     ...budget.rounds.filter((round) => round[3] > 0).map((round) =>
       svg("rect", { x: x(round[0]) - step / 2, width: step, y: plot.top, height: plot.bottom - plot.top })),
     svg("line", { class: "rule", x2: width, y1: plot.bottom, y2: plot.bottom }),
-    svg("line", { class: "limit", x2: width, y1: y(limit), y2: y(limit) }),
+    svg("line", { class: "limit setting", x2: width, y1: y(limit), y2: y(limit) }),
     line(1, "quiet"),
     line(2, "accent"),
     svg("g", { class: "axis" },
@@ -63,7 +63,8 @@ function card(budget, { name, within_ms }, live) {
   return html("article", { class: "panel" },
     html("div", { class: "heading" },
       html("div", {}, html("h2", {}, name),
-        html("span", { class: "quiet" }, `${short(budget.per_second)} a second, within ${duration(within_ms)}`),
+        html("span", { class: "quiet" }, `${live.measured ? short(budget.per_second) : "–"} a second`,
+          html("span", { class: "setting" }, `, within ${duration(within_ms)}`)),
         budget.overdue > 0 && html("b", { class: "bad" }, ` · ${several(budget.overdue, "federate")} overdue`)),
       html("div", { class: "figures" },
         figure(about(budget.p50_ms, owed), "median lag"), figure(about(budget.p999_ms, owed), "p99.9"), onTime)),

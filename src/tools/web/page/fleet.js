@@ -24,6 +24,7 @@ const asker = new Asker("fleet", ({ error, counts, unanswered_shards: unanswered
   byId("fleet-count").textContent = error?.message ??
     Object.entries(counts).filter(([, number]) => number > 0).map(([state, number]) => `${count(number)} ${spoken(state)}`).join(", ") +
     (leftOut > 0 ? `. The table has the first ${vehicles.length}.` : "") +
+    (vehicles.length === 0 && asker.query.name !== "" ? ". No vehicle matches the search." : "") +
     (unanswered.length > 0 ? ` Incomplete: no leader answers for shard ${unanswered.join(", ")}.` : "");
   replace(byId("vehicles"), vehicles.map(row));
 });

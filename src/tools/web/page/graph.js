@@ -80,14 +80,15 @@ export class Graph {
       class: "class", transform: `translate(${x - half} ${y - box.height / 2})`,
       role: "button", onclick: choose, onkeydown,
     },
-    svg("title", {}, `${group.name}: ${several(group.federates, "federate")}. ${budgets}`),
+    svg("title", {}, `${group.name}: ${several(group.federates, "federate")}`),
     svg("rect", { width: box.width, height: box.height, rx: 8 }),
     svg("text", { class: "name", x: 10, y: 18 }, clip(group.name, group.federates > 1 ? 14 : 20)),
     group.federates > 1 &&
       svg("text", { class: "quiet", x: box.width - 10, y: 18, "text-anchor": "end" }, `×${count(group.federates)}`),
-    svg("text", { class: "quiet", x: 10, y: 33 }, waitText(group)),
-    budgets && svg("rect", { class: "badge", x: 10, y: box.height - 7, width: box.width - 20, height: 16, rx: 8 }),
-    budgets && svg("text", { class: "badge", x: half, y: box.height + 5, "text-anchor": "middle" }, clip(budgets, 25)),
+    svg("text", { class: "quiet setting", x: 10, y: 33 }, waitText(group)),
+    budgets && svg("rect", { class: "badge setting", x: 10, y: box.height - 7, width: box.width - 20, height: 16, rx: 8 }),
+    budgets && svg("text", { class: "badge setting", x: half, y: box.height + 5, "text-anchor": "middle" },
+      svg("title", {}, budgets), clip(budgets, 25)),
     svg("text", { class: "warn", x: 10, y: 47 }));
   }
 

@@ -75,8 +75,10 @@ function show(live) {
   elsewhere = live.elsewhere;
   setHealth(...(live.healthy ? ["Healthy", "good"] : ["Not healthy", "bad"]));
   showTroubles(live.troubles);
+  main.classList.toggle("settings-unknown", !live.knows_settings);
+  const version = live.settings_version > 0 ? `settings version ${live.settings_version} · ` : "";
   byId("clock").textContent =
-    (live.settings_version > 0 ? `settings version ${live.settings_version} · ` : "") +
+    (live.knows_settings ? version : "settings unknown · ") +
     `${wallTime(outline, live.now_s)} · tag ${live.now_s.toFixed(0)} s · from ${outline.nodes[outline.served_by]}`;
   showBudgets(outline, live);
   graph.showLateness(live.classes, live.overdue, live.suspects);
