@@ -52,9 +52,10 @@ Edit::Edit(const Plan& stored, const history::Edition& in_force, const Plan& wan
     const FederateSpec& planned = stored.shards[shard].federates[federate];
     const auto part = settings_.find(shard);
     const bool has_own = part != settings_.end() && part->second.contains(federate);
+    // Only its shard knows of the common tags that a change has carried over, and `forever` leaves those.
     compare(stored.shards[shard],
             has_own ? part->second[federate]
-                    : history::NewSettings{federate, 0, planned.maxwait, planned.params, history::at_once,
+                    : history::NewSettings{federate, 0, planned.maxwait, planned.params, forever,
                                            planned.latest_start},
             wanted.shards[shard].federates[federate], complete_readers[planned.id] != nullptr,
             takes_backlog_[planned.id]);
@@ -108,10 +109,9 @@ void Edit::compare(const ShardSpec& shard, history::NewSettings now, const Feder
     now.params = wanted.params;
     now.from = history::at_once;
   } else if (takes_backlog && shard.types[wanted.type].kind == abi::Kind::federate) {
-    // Only its shard knows of the common tags that a change has carried over.
+    const bool is_known = now.from != history::at_once && now.from != forever;
     differences_.push_back({wanted.name, "params",
-                            "from " + (now.from == history::at_once ? "any common tag" : to_text(now.from)),
-                            "for all its work"});
+                            "from " + (is_known ? to_text(now.from) : "any common tag"), "for all its work"});
     now.from = history::at_once;
   }
   if (to_bytes(now.maxwait) != to_bytes(wanted.maxwait)) {

@@ -47,6 +47,9 @@ class Attempt {
       if (cuts_[shard].epoch != prepared[shard].epoch ||
           cuts_[shard].prepared_at != prepared[shard].prepared_at)
         throw Setback("shard {} has a new leader", shard);
+      // Settings do not travel on the links, so no mark keeps an `apply` from falling between two cuts.
+      if (cuts_[shard].settings_version != cuts_.front().settings_version)
+        throw Setback("shard {} has other settings than shard 0", shard);
     }
     return cuts_;
   }
