@@ -86,7 +86,8 @@ class BrowserRig(Rig):
         try:
             eventually(f"{part} in {selector}", lambda: any(part in text for text in self.texts(selector)))
         except AssertionError as error:
-            raise AssertionError(f"{error}, which has {self.texts(selector)[:10]}") from None
+            raise AssertionError(f"{error}, which has {self.texts(selector)[:10]}. The browser's log has "
+                                 f"{self.browser.get_log('browser')[-5:]}") from None
 
     def record(self, selector):
         """From now on, `recorded` has every text that the element is given."""

@@ -60,13 +60,13 @@ class FleetPageTest(BrowserRig):
         self.assertRegex(told, r"forced off: .* AGV-2 at seen\[B\] by operator-admin")
         self.assertRegex(told, r"silent sender .* at the seats of .*AGV-2")
 
-    def test_a_fleet_with_no_leader_is_incomplete_as_the_command_says(self):
+    def test_a_fleet_with_no_leader_is_incomplete(self):
         self.run_nodes(3)
         self.command("publish", "--pool=near[1]", "--holder=AGV-2").check_returncode()
         for node in 1, 2:
             self.kill(node)
         self.sign_in(0)
-        eventually("no answer", lambda: "AGV-2" not in self.command("fleet").stdout)
+        self.await_text("#trouble-list", "NO LEADER")
         self.browser.refresh()
         self.await_text("#fleet-count", "Incomplete: no leader answers")
 

@@ -41,12 +41,6 @@ class WatchedPort(BrowserRig):
         return subprocess.run([TAGWARDEN, *arguments, "--cluster", self.cluster()], capture_output=True,
                               text=True)
 
-    def freeze(self, *names):
-        """`up` would start a killed node again."""
-        for child in descendants(self.port.pid):
-            if set(names) & set(Path(f"/proc/{child}/cmdline").read_text().replace("=", "\0").split("\0")):
-                os.kill(child, signal.SIGSTOP)
-
 
 def main(scenario):
     """`scenario` returns whether the bug shows, and one line of evidence."""
