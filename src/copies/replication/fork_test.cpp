@@ -331,7 +331,10 @@ TEST_F(TriedBackups, AreRefilledByTwoThatRunThoughThoseCannotRemember) {
   group.restart(0, Origin::restarted, tried);
   EXPECT_TRUE(becomes_healthy());
   EXPECT_THAT(refilled, testing::ElementsAre(0));
-  expect_a_halt(tried);
+  for (const CopyId copy : {1, 2}) group.restart(copy);
+  group.restart(0, Origin::restarted, tried);
+  EXPECT_TRUE(becomes_healthy());
+  EXPECT_THAT(refilled, testing::ElementsAre(0, 0));
 }
 
 TEST_F(TriedBackups, MisleadNoCopyThatHasClaimedItsStart) {
@@ -366,6 +369,40 @@ TEST_F(TriedBackups, AndThoughItsOwnDiskWasReplacedAndItsLastEntryIsTrimmed) {
   EXPECT_TRUE(becomes_healthy()) << detail(2);
 }
 
+/// Copy 2's backup has never run, but no other disk remembers its writer or holds its last entry.
+struct ForgottenBackups : TriedBackups {
+  void expect_refills() {
+    group.needed_entries = 10;
+    for (const bool do_all_restart : {false, true}) {
+      kill(2);
+      group.run(do_all_restart ? 0s : 4s);
+      for (CopyId copy = 0; do_all_restart && copy < 2; ++copy) group.restart(copy);
+      group.restart(2, Origin::restarted, backups[2]);
+      ASSERT_TRUE(becomes_healthy()) << detail(2);
+    }
+  }
+};
+
+TEST_F(ForgottenBackups, AreRefilledAfterManyStarts) {
+  restart_all(storage::starts_kept + 1);
+  expect_refills();
+}
+
+TEST_F(ForgottenBackups, AndAfterAReplacementThatTookOverNoStarts) {
+  group.restart(2, Origin::empty, {});
+  group.run(100ms);
+  MemoryLog::Image replacement = log(2).disk();
+  replacement.ballot.starts[2] = {replacement.ballot.wrote_as};
+  group.restart(2, Origin::restarted, replacement);
+  for (const CopyId copy : {0, 1}) {
+    MemoryLog::Image disk = log(copy).disk();
+    disk.ballot.starts[2] = replacement.ballot.starts[2];
+    group.restart(copy, Origin::restarted, disk);
+  }
+  ASSERT_TRUE(becomes_healthy());
+  expect_refills();
+}
+
 TEST_F(TriedBackups, AndWhileEitherOtherRemembers) {
   for (std::size_t time = 0; time <= storage::starts_kept; ++time) {
     group.restart(1);
@@ -393,6 +430,11 @@ TEST_F(TriedBackups, ThoseTakenNodeByNodeGoOn) {
 struct TwinBackups : TriedBackups {
   void put_them_back() {
     restart_all(1);
+    put_snapshots_back();
+  }
+  /// No real copy need have restarted since they were taken.
+  void put_snapshots_back() {
+    ASSERT_TRUE(commits());
     group.proposals_per_step = 0;
     group.run(20ms);
     sim::Group bench{{.seed = 2, .is_bench = true}};
@@ -401,6 +443,8 @@ struct TwinBackups : TriedBackups {
       for (CopyId copy = 0; copy < 3; ++copy) bench.restart(copy);
       bench.run(300ms);
     }
+    bench.power_off(0);
+    bench.run(tried_without_copy_0);
     group.on_refill = [](CopyId copy) { ADD_FAILURE() << "copy " << copy << " is set aside"; };
     for (const CopyId copy : {1, 2}) {
       group.member(copy).is_from_bench = true;
@@ -415,7 +459,47 @@ struct TwinBackups : TriedBackups {
     EXPECT_EQ(role(2), Role::halted);
     for (const CopyId copy : {1, 2}) group.restart(copy, Origin::empty, {});
   }
+  /// The two have given up its place, and go on. They get no leader here, or the checker would object.
+  void expect_a_vouch_to_keep_the_sound_log() {
+    tried_without_copy_0 = 4s;
+    put_snapshots_back();
+    group.power_off(0);
+    group.filter = [](CopyId, CopyId, const Message& message) {
+      return !std::holds_alternative<VoteRequest>(message);
+    };
+    ASSERT_TRUE(group.run_until([&] { return role(1) != Role::recovering && role(2) != Role::recovering; }));
+    group.restart(0, Origin::vouched);
+    group.run(1s);
+    ASSERT_THAT(detail(0), refuses(0));
+    for (const CopyId copy : {1, 2}) group.restart(copy, Origin::empty, {});
+    group.filter = {};
+    EXPECT_TRUE(becomes_healthy());
+  }
+
+  Duration tried_without_copy_0{};
 };
+
+TEST_F(TwinBackups, AreNoticedThoughTheyKnowTheRunThatWroteTheSoundLog) {
+  put_snapshots_back();
+  expect_a_wait();
+  group.restart(0);
+  expect_a_wait();
+  EXPECT_THAT(detail(0), refuses(0));
+  group.restart(0, Origin::vouched);
+  expect_a_wait();
+  replace_them();
+  EXPECT_TRUE(becomes_healthy());
+}
+
+TEST_F(TwinBackups, ThatGaveUpTheThirdPlaceOverwriteNoVouchedLog) {
+  restart_all(1);
+  expect_a_vouch_to_keep_the_sound_log();
+}
+
+TEST_F(TwinBackups, NorOneThatHasStartedMoreOftenThanThey) {
+  restart_all(12);
+  expect_a_vouch_to_keep_the_sound_log();
+}
 
 TEST_F(TwinBackups, DoNotMakeTheSoundDiskGiveUpItsLog) {
   put_them_back();

@@ -159,10 +159,21 @@ void Local::save_place(CopyId peer, const Place& place) {
   awaits_only_places_ = could_acknowledge;
 }
 
-void Local::witness(CopyId peer, StartNumber start) {
+void Local::witness(CopyId peer, StartNumber start, const storage::Ending& found) {
   add_starts(witnessed_.at(peer), {&start, 1});
   storage::Ballot ballot = log_.ballot();
   add_starts(ballot.starts[peer], {&start, 1});
+  std::vector<storage::Ending>& endings = ballot.endings[peer];
+  if (found.writer != 0 && std::ranges::count(endings, found.writer, &storage::Ending::writer) == 0)
+    endings.push_back(found);
+  if (endings.size() > storage::endings_kept) endings.erase(endings.begin());
+  save_with_starts(ballot);
+}
+
+void Local::doubt_unsure_vacancies() {
+  storage::Ballot ballot = log_.ballot();
+  if (ballot.has_sure_vacancies) return;
+  for (Place& place : ballot.places) place.stage = std::min(place.stage, Place::Stage::closing);
   save_with_starts(ballot);
 }
 
@@ -196,7 +207,9 @@ void Local::save_with_starts(storage::Ballot ballot) {
     ballot.roster[peer] = std::max(ballot.roster[peer], place.start);
     if (is_writer_) place = std::max(place, Place{.start = ballot.roster[peer], .holder = place.holder});
   }
-  if (ballot.roster == roster() && ballot.starts == starts() && ballot.places == places()) return;
+  if (ballot.roster == roster() && ballot.starts == starts() && ballot.places == places() &&
+      ballot.endings == log_.ballot().endings)
+    return;
   if (!before_save_) before_save_ = log_.ballot();
   save(ballot);
 }
@@ -213,6 +226,7 @@ bool Local::has_unfinished_claim() const {
 
 void Local::write_on() {
   is_writer_ = true;
+  found_ = {};
   save_with_starts(log_.ballot());
 }
 
@@ -227,6 +241,7 @@ void Local::save_as_writer(const Places& news) {
   ballot.places = later_of(ballot.places, news);
   ballot.places[settings_.self] = {.start = ballot.roster[settings_.self], .holder = settings_.holder};
   ballot.wrote_as = own_start_;
+  ballot.has_sure_vacancies = true;
   add_starts(ballot.starts[settings_.self], {&own_start_, 1});
   save_with_starts(ballot);
 }

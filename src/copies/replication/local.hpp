@@ -12,8 +12,7 @@
 
 namespace tw::replication {
 
-/// The high half of a start number counts starts. In a claim the low half is random, above `least_claim`.
-inline std::uint64_t count_of(StartNumber start) { return start >> 32U; }
+/// The low half of a claim is random, above this.
 inline constexpr std::uint64_t least_claim = std::uint64_t{1} << 31U;
 /// The number that goes with a new holder. It is below any claim that follows `start`.
 inline StartNumber naming_above(StartNumber start, Term term) {
@@ -100,8 +99,12 @@ class Local {
   /// For a writer, and a later place than it has.
   void save_place(CopyId peer, const Place& place);
   [[nodiscard]] const Starts& starts() const { return log_.ballot().starts; }
-  /// Saves a start that its own process has told this one of.
-  void witness(CopyId peer, StartNumber start);
+  /// Saves a start that its own process has told this one of, and what that process found.
+  void witness(CopyId peer, StartNumber start, const storage::Ending& found = {});
+  /// The log as this process took it over. It names no writer if that one's run goes on.
+  [[nodiscard]] const storage::Ending& found() const { return found_; }
+  /// For a disk that is taken at its word. A leader gives such a place up again if it is still silent.
+  void doubt_unsure_vacancies();
   /// Saves them beside those that are known.
   void inherit_starts(const Starts& starts);
   /// Those of the disks that this one replaces, which its peers would otherwise forget as they restart.
@@ -159,6 +162,7 @@ class Local {
   bool is_writer_ = false;
   bool awaits_only_places_ = false;
   Starts witnessed_;
+  storage::Ending found_{log_.ballot().wrote_as, end_of(log_)};
   std::optional<storage::Ballot> before_save_;  // While a save of the roster or of starts is under way.
   Duration owner_now_;
   Duration awake_{};

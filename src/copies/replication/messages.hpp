@@ -107,6 +107,7 @@ struct Hello {
   Time started{};
   std::uint64_t starts_held = 0;  // The digest of the starts that the receiver last reported.
   StampPlaces stamps_wanted{};
+  storage::Ending found{};  // To be stored with the claim.
 };
 
 struct Report {
@@ -123,6 +124,7 @@ struct Report {
   std::vector<EntryStamp> stamps{};
   Places places{};  // Those on the sender's disk.
   bool is_newcomer = false;
+  storage::Endings endings{};
   StartNumber start = 0;
 
   /// Whether the sender knows that its log counts.
@@ -158,6 +160,7 @@ struct SignOfLife {
 struct Vouched {
   StartNumber mark = 0;
   bool is_answer = false;  // The receiver's mark has been stored.
+  storage::Ending found{};
   StartNumber start = 0;
 };
 

@@ -19,6 +19,7 @@ PeerCopy::PeerCopy(const Settings& settings, storage::Log& log, Send send, Durat
     : local_(settings, log, std::move(send), now),
       disk_(disk_state_at_start(settings.origin, log)),
       lookout_(local_, now) {
+  if (disk_ == DiskState::vouched) local_.doubt_unsure_vacancies();
   if (disk_ == DiskState::vouched && !local_.has_unfinished_claim()) {
     begin_on_vouch();
   } else if (disk_ == DiskState::used && settings.origin == Origin::kept) {
@@ -139,10 +140,12 @@ void PeerCopy::receive(CopyId from, ByteView message, Duration now) {
   Message head = take_message(message);
   begin_step(now);
   if (is<Halted>()) return;
-  if (const StartNumber* start = start_of(head); start != nullptr && is_shut_out(from, *start)) {
+  if (const StartNumber* start = start_of(head);
+      start != nullptr && (is_shut_out(from, *start) || skips_claim(from, *start))) {
     if (trusts_rosters())
-      return local_.send(from, Superseded{local_.roster()[from], started_[from], local_.is_closed(from),
-                                          is<Recovery>() && as<Recovery>().has_only_log(from)});
+      return local_.send(
+          from, Superseded{std::max(local_.roster()[from], *start), started_[from], local_.is_closed(from),
+                           is<Recovery>() && as<Recovery>().has_only_log(from)});
     if (!std::holds_alternative<Report>(head)) return;
   } else if (start != nullptr && trusts_rosters() && is_named(from)) {
     learn_of_start(from, *start, std::nullopt);
@@ -159,6 +162,11 @@ bool PeerCopy::trusts_rosters() const { return !is<Recovery>() || as<Recovery>()
 bool PeerCopy::is_shut_out(CopyId copy, StartNumber start) const {
   const StartNumber latest = local_.roster()[copy];
   return start != 0 && (start < latest || (start == latest && local_.is_closed(copy)));
+}
+
+// A disk of another history may have counted more starts.
+bool PeerCopy::skips_claim(CopyId copy, StartNumber start) const {
+  return start != 0 && local_.is_writer() && is_vacant(local_.places(), local_.roster(), copy);
 }
 
 bool PeerCopy::is_named(CopyId copy) const { return places()[copy].holder == local_.places()[copy].holder; }
@@ -307,7 +315,7 @@ void PeerCopy::on(CopyId from, const Hello& hello) {
     void_word_of(from);
   }
   if (takes_claim(from, hello)) {
-    local_.witness(from, hello.claim);
+    local_.witness(from, hello.claim, hello.found);
     learn_of_start(from, hello.claim, hello.started);
     if (local_.is_saving_starts()) known.claiming = hello;
   }
@@ -331,7 +339,7 @@ void PeerCopy::answer(CopyId to, const Hello& hello) {
   local_.send(to, Report{hello, term(), end_of(local_.log()), disk_, acquaintances_[to].token,
                          local_.on_disk().roster, started_, std::move(starts), local_.log().ballot().wrote_as,
                          local_.own_start(), std::move(*stamps), local_.on_disk().places,
-                         is<Recovery>() && as<Recovery>().is_newcomer()});
+                         is<Recovery>() && as<Recovery>().is_newcomer(), local_.on_disk().endings});
 }
 
 void PeerCopy::answer_once_saved() {

@@ -104,6 +104,8 @@ class PeerCopy final : public Consensus {
   /// report.
   [[nodiscard]] bool trusts_rosters() const;
   [[nodiscard]] bool is_shut_out(CopyId copy, StartNumber start) const;
+  /// Whether that process has joined though its place is vacant.
+  [[nodiscard]] bool skips_claim(CopyId copy, StartNumber start) const;
   void learn_of_start(CopyId copy, StartNumber start, std::optional<Time> started);
   void learn_of_places(const Places& places);
   /// Whether the holder that it hears is the one that its disk names.

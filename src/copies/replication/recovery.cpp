@@ -9,7 +9,10 @@ namespace tw::replication {
 Recovery::Recovery(Local& local, DiskState disk)
     : local_(local),
       disk_(disk),
-      hello_{.incarnation = local.new_nonce(), .round = 1, .started = local.settings().started} {
+      hello_{.incarnation = local.new_nonce(),
+             .round = 1,
+             .started = local.settings().started,
+             .found = local.found()} {
   if (disk == DiskState::unused && never_written(local.log()))
     local.save_incarnation(unused_incarnation, none);
 }
@@ -159,6 +162,16 @@ StampPlaces Recovery::stamps_wanted() const {
   return ends;
 }
 
+bool Recovery::is_vouch_disputed() const {
+  const CopyId self = local_.settings().self;
+  return std::ranges::any_of(peers_, [&](const Peer& peer) {
+    const std::optional<Report>& report = peer.latest;
+    return report && report->is_accepted() && is_vacant(report->places, report->roster, self) &&
+           report->roster[self] != local_.roster()[self] &&
+           std::ranges::count(local_.starts()[self], report->roster[self]) == 0;
+  });
+}
+
 void Recovery::judge() {
   verdicts_.reset();
   refusal_.reset();
@@ -169,13 +182,14 @@ void Recovery::judge() {
                                    local_.log().ballot().wrote_as,
                                    local_.starts(),
                                    std::move(*stamps),
-                                   has_claimed() || disk_ == DiskState::vouched,
-                                   local_.places()};
+                                   has_claimed() || (disk_ == DiskState::vouched && !is_vouch_disputed()),
+                                   local_.places(),
+                                   local_.log().ballot().endings};
   for (const CopyId peer : local_.peers()) {
     const std::optional<Report>& report = peers_[peer].latest;
     if (report)
-      disks[peer] = {report->end,    report->wrote_as,      held_[peer].starts,
-                     report->stamps, report->is_accepted(), report->places};
+      disks[peer] = {report->end,           report->wrote_as, held_[peer].starts, report->stamps,
+                     report->is_accepted(), report->places,   report->endings};
   }
   // The disk of a vacant place may be a witness, but it has missed the later starts, and so is no objection.
   const std::optional<CopyId> vacant = seemingly_vacant();

@@ -86,6 +86,9 @@ class Recovery {
 
   void ask();
   void next_round();
+  /// Whether the others have gone on without this place, after a run in it that was not on this disk. If
+  /// the vouch is true they are of another history, and would overwrite the log.
+  [[nodiscard]] bool is_vouch_disputed() const;
   void judge();
   void forget_fruitless_hearsay();
   void give_verdicts(const Disks& disks);

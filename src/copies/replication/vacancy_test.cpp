@@ -1,3 +1,4 @@
+#include "base/stored_fields.hpp"
 #include "replication/local.hpp"
 #include "replication/sim/scenario.hpp"
 
@@ -140,6 +141,33 @@ TEST_F(Vacancies, AVouchLeavesNoDiskWithAVacancyThatHasEnded) {
 TEST_F(Vacancies, NorDoesOneInTheMiddleOfAClaim) {
   claim_the_vacant_place_at_copy_1_alone();
   vouch_for_copy_2_and_lose_the_disk_of_copy_1();
+}
+
+TEST_F(Vacancies, OneThatAnEarlierReleaseStoredMayHaveEndedThoughItsDiskIsVouchedFor) {
+  lose_copy_2();
+  group.run(20ms);
+  MemoryLog::Image stale = log(0).disk();
+  Bytes ballot;
+  for_each_stored_field(stale.ballot, 4, [&](const auto& field) { encode(ballot, field); });
+  stale.ballot = from_stored<storage::Ballot>(ballot, 4, "the ballot");
+  // A vouch ended it there with no word to copy 0. Here copy 0 forgets that word.
+  group.start(2, Origin::restarted);
+  ASSERT_TRUE(becomes_healthy());
+  kill(0);
+  ASSERT_TRUE(commits());
+  kill(2);
+  group.restart(0, Origin::vouched, stale);
+  group.restart(1, Origin::empty, {});
+  EXPECT_FALSE(commits());
+  group.start(2, Origin::vouched);
+  EXPECT_TRUE(becomes_healthy());
+}
+
+TEST_F(Vacancies, OneOfThisReleaseStandsBesideAnEmptyDisk) {
+  lose_copy_2();
+  group.restart(0, Origin::vouched);
+  group.restart(1, Origin::empty, {});
+  EXPECT_TRUE(commits());
 }
 
 TEST_F(Vacancies, ACopyThatIsVouchedForInTheMiddleOfAClaimRefillsTwoEmptyDisks) {

@@ -9,7 +9,7 @@ void VouchMarks::make() {
 
 void VouchMarks::on_message(CopyId from, const Vouched& vouched) {
   if (!vouched.is_answer) {
-    local_.witness(from, vouched.mark);
+    local_.witness(from, vouched.mark, vouched.found);
     unanswered_[from] = vouched.mark;
   } else if (vouched.mark == local_.own_start()) {
     is_untold_[from] = false;
@@ -31,7 +31,7 @@ void VouchMarks::poll() {
   const Duration tell_at = told_at_ + local_.settings().heartbeat;
   if (!local_.has_come(tell_at)) return local_.wake_at(tell_at);
   for (const CopyId peer : local_.peers()) {
-    if (is_untold_[peer]) local_.send(peer, Vouched{.mark = local_.own_start()});
+    if (is_untold_[peer]) local_.send(peer, Vouched{.mark = local_.own_start(), .found = local_.found()});
   }
   told_at_ = local_.now();
 }

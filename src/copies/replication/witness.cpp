@@ -22,9 +22,28 @@ Position last_shared(const Evidence& one, const Evidence& other) {
   return last;
 }
 
-bool witnesses(const Disks& disks, CopyId witness, CopyId copy) {
-  return witness != copy && disks[witness] &&
+bool knows_writer(const Disks& disks, CopyId witness, CopyId copy) {
+  return witness != copy && disks[witness] && disks[copy] &&
          std::ranges::count(disks[witness]->starts[copy], disks[copy]->wrote_as) > 0;
+}
+
+/// Whether the other two have run on together, unknown to this disk, beside an earlier snapshot of it.
+bool were_tried_with_its_snapshot(const Disks& disks, CopyId copy) {
+  const Evidence& disk = *disks[copy];
+  const CopyId one = (copy + 1) % max_copies;
+  const CopyId other = third_beside(copy, one);
+  const auto knows_a_shorter_log = [&](const Evidence& peer) {
+    return std::ranges::any_of(peer.endings[copy], [&](const storage::Ending& ending) {
+      return ending.writer == disk.wrote_as && ending.end < disk.end;
+    });
+  };
+  return knows_writer(disks, one, other) && knows_writer(disks, other, one) &&
+         !knows_writer(disks, copy, one) && !knows_writer(disks, copy, other) &&
+         any_other(disks, copy, knows_a_shorter_log);
+}
+
+bool witnesses(const Disks& disks, CopyId witness, CopyId copy) {
+  return knows_writer(disks, witness, copy) && !were_tried_with_its_snapshot(disks, copy);
 }
 
 /// Whether the third log is known to count, though it and these two know nothing of each other's last runs.
@@ -38,11 +57,24 @@ bool are_of_another_history(const Disks& disks, CopyId one, CopyId other) {
          is_stranger(other);
 }
 
+/// Whether its writer is from before all that `other` remembers, and it knows no start that `other` denies.
+bool is_forgotten_by(const Evidence& other, const Evidence& disk, CopyId copy) {
+  const auto is_too_early = [&](CopyId of, storage::StartNumber start) {
+    return !other.starts[of].empty() && count_of(start) < count_of(std::ranges::min(other.starts[of]));
+  };
+  for (CopyId peer = 0; peer < max_copies; ++peer) {
+    if (disk.starts[peer].empty()) continue;
+    const storage::StartNumber last = disk.starts[peer].back();
+    if (std::ranges::count(other.starts[peer], last) == 0 && !is_too_early(peer, last)) return false;
+  }
+  return is_too_early(copy, disk.wrote_as);
+}
+
 // A higher term may come from two disks of one bench. They are accepted only if they gave this place up
 // there.
 bool covers(const Evidence& other, const Evidence& disk, CopyId copy) {
-  const bool rank_decides =
-      disk.wrote_as == 0 || (other.is_accepted && other.places[copy].stage != Place::Stage::vacant);
+  const bool rank_decides = disk.wrote_as == 0 || is_forgotten_by(other, disk, copy) ||
+                            (other.is_accepted && other.places[copy].stage != Place::Stage::vacant);
   return (rank_decides ? other.end : last_shared(disk, other)) >= disk.end;
 }
 

@@ -13,6 +13,9 @@
 
 namespace tw::replication {
 
+/// The high half of a start number counts starts.
+inline std::uint64_t count_of(storage::StartNumber start) { return start >> 32U; }
+
 /// Names an entry in any history.
 struct EntryStamp {
   Position position;
@@ -33,6 +36,7 @@ struct Evidence {
   std::vector<EntryStamp> stamps{};
   bool is_accepted = false;  // Its process has found that it counts, or an operator has vouched for it.
   Places places{};
+  storage::Endings endings{};
 };
 
 /// By copy. Nothing for one whose disk is not at hand.

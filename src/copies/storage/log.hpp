@@ -41,13 +41,15 @@ struct Position {
   friend auto operator<=>(const Position&, const Position&) = default;
 };
 
-/// Only format 3 used these.
-struct Vouch {
-  StartNumber mark = 0;
+/// Where a log ended when the next process took it over from that writer.
+struct Ending {
+  StartNumber writer = 0;
   Position end;
+  friend bool operator==(const Ending&, const Ending&) = default;
 };
-using Vouches = std::array<std::vector<Vouch>, 3>;
-inline constexpr std::size_t vouches_kept = 8;
+/// For each of a shard's copies, the last `endings_kept` that this disk was told of, oldest first.
+using Endings = std::array<std::vector<Ending>, 3>;
+inline constexpr std::size_t endings_kept = 8;  // No more fit in the state file.
 
 /// What a copy remembers beside its entries.
 struct Ballot {
@@ -56,15 +58,18 @@ struct Ballot {
   std::uint64_t incarnation = 0;
   Roster roster{};
   Starts starts{};
-  Vouches vouches{};  // Only format 3 used this and the next two.
-  std::optional<Position> own_end{};
+  Endings endings{};                  // What format 3 kept here names no writer.
+  std::optional<Position> own_end{};  // Only format 3 used this and the next.
   Position committed{};
   /// The start of the last process that could write the log. Zero if none of format 4 or later could.
   StartNumber wrote_as = 0;
   Places places{};  // Only the process that `wrote_as` names changes them.
+  /// A process of format 5 or later has been the writer. Before that, a vouch could end a vacancy unheard.
+  bool has_sure_vacancies = false;
 
   static constexpr std::size_t format_2_fields = 3;
   static constexpr std::size_t format_3_fields = 8;
+  static constexpr std::size_t format_4_fields = 10;
 };
 
 /// Returns what is to be kept of an entry's payload. It runs on a background thread.

@@ -8,7 +8,7 @@ namespace {
 constexpr std::size_t slot_count = 3;
 constexpr std::size_t mark_slot = 2;
 constexpr std::size_t min_slot_bytes = 4096;
-constexpr std::size_t bytes_for_each_copy = starts_kept * sizeof(StartNumber) + vouches_kept * sizeof(Vouch);
+constexpr std::size_t bytes_for_each_copy = starts_kept * sizeof(StartNumber) + endings_kept * sizeof(Ending);
 static_assert(std::tuple_size_v<Starts> * bytes_for_each_copy + 384 <= min_slot_bytes);
 
 }  // namespace

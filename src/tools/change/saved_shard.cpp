@@ -251,6 +251,7 @@ void add_evidence(SavedShard& saved, NodeId node, std::uint32_t copy, storage::L
   saved.copy = copy;
   saved.places = log.ballot().places;
   saved.starts = log.ballot().starts;
+  saved.endings = log.ballot().endings;
   saved.wrote_as = log.ballot().wrote_as;
   // A log that names no writer must show an entry that another has. After a stop, their ends are close.
   const Index wanted = saved.wrote_as == 0 ? 1024 : 1;

@@ -58,8 +58,8 @@ struct SavedShard {
   std::vector<Facts> facts;   // For each type, by the code that ran last, as far as that is kept.
   std::uint32_t copy = none;  // Which of the shard's copies it is, if its `starts` were read.
   storage::Starts starts{};
-  storage::Vouches vouches{};  // Only format 3 used this and the next three.
-  std::optional<storage::Position> own_end{};
+  storage::Endings endings{};
+  std::optional<storage::Position> own_end{};  // Only format 3 used this and the next two.
   storage::Position committed{};
   std::vector<storage::Position> outline{};
   storage::StartNumber wrote_as = 0;

@@ -27,7 +27,7 @@ void keep_logs_that_count(const Plan& plan, std::vector<SavedShard>& copies, Sta
   for (const SavedShard& copy : copies) {
     if (copy.copy != none)
       disks.at(copy.id).at(copy.copy) = {
-          {copy.term, copy.last}, copy.wrote_as, copy.starts, copy.stamps, false, copy.places};
+          {copy.term, copy.last}, copy.wrote_as, copy.starts, copy.stamps, false, copy.places, copy.endings};
   }
   for (const ShardSpec& shard : plan.shards) {
     const auto name_of = [&](replication::CopyId copy) {

@@ -1,13 +1,8 @@
-"""Two folders of one trial are put back. The folders were snapshots of running nodes, and n0 has not
-restarted since.
+"""Two folders are put back from a trial that had given up the place of the third.
 
---vouch: they were copied while off, the trial ended n0 five seconds before the others, and n0's sound disk is
-vouched for. --control: the folders never ran in a trial, and only one is put back.
+--control: the folders never ran in a trial, and only one is put back.
 """
-import os
 import shutil
-import signal
-import sys
 import time
 
 from rig import CONTROL, Rig, main, must, need, until
@@ -20,7 +15,6 @@ type = "Book"
 from = "gate.out"
 to = "book.in"
 """
-VOUCH = "--vouch" in sys.argv
 
 
 def run():
@@ -43,21 +37,21 @@ def run():
 
         r.begin()
         send(1)
-        each(r.kill if VOUCH else lambda i: r.procs[i].send_signal(signal.SIGSTOP))
+        each(r.kill)
         each(lambda i: copy(r.folder(i), f"{r.dir}/old{i}"))
-        up() if VOUCH else each(lambda i: r.procs[i].send_signal(signal.SIGCONT))
+        up()
         send(6)
         each(r.kill)
         each(lambda i: (copy(r.folder(i), f"{r.dir}/real{i}"), copy(f"{r.dir}/old{i}", r.folder(i))))
         for trial in range(0 if CONTROL else 4):
             up()
-            if VOUCH and trial == 3:
+            if trial == 3:
                 r.kill(0), time.sleep(5)
             each(r.kill)
         for i in (0, 1) if CONTROL else (0,):
             copy(f"{r.dir}/real{i}", r.folder(i))
         each(r.start)
-        if not until(r.whole, 8) and VOUCH:
+        if not until(r.whole, 8):
             r.kill(0), r.start(0, "--vouch")
         healthy = until(r.whole, 8)
         if not any(shard.get("leader") for shard in r.status()["shards"]):
@@ -65,11 +59,7 @@ def run():
         r.spawn("tail", "book.out", "--from-start", out="tail")
         need(lambda: r.lines("tail"), 10, "the bookings"), time.sleep(2)
         lost = sorted(set(range(1, 11)) - {line["value"]["n"] for line in r.lines("tail")})
-        aside = [name for name in os.listdir(r.folder(0)) if "damaged" in name]
-        return (
-            bool(lost),
-            f"saved messages that are gone: {lost}; healthy: {bool(healthy)}; logs set aside on n0: {aside}",
-        )
+        return bool(lost), f"saved messages that are not served: {lost}; healthy: {bool(healthy)}"
 
 
 main(run)
