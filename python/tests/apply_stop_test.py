@@ -30,6 +30,15 @@ class Sum(tw.Federate):
         self.state += more
         self.total.set(self.state)
 """
+HOLDS_THE_COMBINER = """
+class Audit(Sum): pass
+
+if "desk" not in __file__ and os.path.exists("{gate}"):
+    with open("/proc/self/cmdline") as words, open("{gate}", "w") as gate:
+        gate.write(words.read())
+    open("{gate}").close()
+    os.remove("{gate}")
+"""
 FILE = """
 module = "sums.py"
 %s
@@ -259,6 +268,54 @@ class ApplyStopTest(unittest.TestCase):
         (self.desk / "sums.py").write_text(MODULE + "class Audit(Sum): assert 'desk' in __file__")
         self.assertIn("the earlier plan has started again", self.apply()["obstacles"][0])
         self.assertFalse(self.add_one())
+
+    def test_a_quarantined_federate_with_work_due_does_not_hold_the_stop(self):
+        failing = MODULE.replace("+= more", "+= 1 // more") + "class Audit(Sum): pass"
+        for folder in self.cluster.folder, self.desk:
+            (folder / "sums.py").write_text(failing)
+        client = self.enterContext(self.cluster.start("--nodes=3"))
+        self.await_health()
+        with client.publisher() as publisher:
+            publisher.port("gate").publish_many([0, 1])
+        self.cluster.quarantined(client)
+        (self.desk / "next.toml").write_text(GROWN)
+        applied = tagwarden("apply", self.desk / "next.toml", "--stop", "--timeout=1h", *self.at)
+        self.assertEqual(applied.returncode, 0, applied.stdout)
+        with self.cluster.connect() as later, later.subscribe("audit"):
+            self.assertEqual(list(self.cluster.quarantined(later)), ["ledger"])
+
+    def test_a_node_finishes_though_the_one_that_combined_is_gone(self):
+        self.start_separate_nodes()
+        gate = self.desk / "gate"
+        os.mkfifo(gate)
+        (self.desk / "sums.py").write_text(MODULE + HOLDS_THE_COMBINER.format(gate=gate))
+        applying = self.begin_apply()
+        combiner = int(gate.read_text().partition("--name=node")[2][0])
+        late, third = (number for number in range(3) if number != combiner)
+        folder = self.cluster.data / f"node{late}"
+        wait_for("its export", self.has(f"node{late}/offered/*-export"))
+        shutil.copytree(folder, self.desk / "as it stopped")
+        gate.write_text("")
+        self.assertEqual(applying.wait(PATIENCE), 0)
+        wait_for("the third node", self.has(f"node{third}/generation-0"))
+        for number in combiner, late:
+            self.nodes[number].kill()
+            self.nodes[number].wait()
+        shutil.rmtree(folder)
+        (self.desk / "as it stopped").rename(folder)
+        self.run_node(late)
+        wait_for("the change to end", lambda: not (folder / "changing").exists())
+        self.assertTrue((folder / "generation-0").exists())
+        self.run_node(combiner)
+        self.await_health()
+        self.assertTrue(self.add_one())
+
+    def test_a_node_that_has_just_frozen_is_not_awaited_for_the_whole_timeout(self):
+        self.start_separate_nodes()
+        (self.desk / "next.toml").write_text(GROWN)
+        self.nodes[2].send_signal(signal.SIGSTOP)
+        applied = tagwarden("apply", self.desk / "next.toml", "--stop", "--timeout=1h", *self.at)
+        self.assertIn("every node must be up, and node2 is not", applied.stdout)
 
     def test_hosts_may_have_the_files_from_before_and_after_applied_code(self):
         self.start_separate_nodes()

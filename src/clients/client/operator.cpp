@@ -19,6 +19,8 @@ namespace {
 constexpr Duration release_patience = std::chrono::seconds{30};
 /// A sink or a tardy handler fails on what is already behind it, so its progress does not show that it works.
 constexpr auto release_trial = std::chrono::milliseconds{250};
+/// The answers cannot show that a node is absent if it has only just frozen, or has no copy.
+constexpr auto silence_of_the_absent = std::chrono::seconds{10};
 
 /// If the errand has no answer of that kind, its failure says why.
 template <class Frame, class Expected>
@@ -147,8 +149,11 @@ void Operator::update(Survey& survey, const std::vector<NodeId>& nodes, bool bri
     errands.reserve(asked.size());
     for (const NodeId node : asked)
       errands.push_back(make_errand(node, protocol::DirectoryPurpose{}, question));
+    std::optional<Instant> absent_at;
     canvass(*hub_, errands, hub_->options().timeout, {}, [&](const std::vector<NodeId>& silent) {
       if (!passes_over_absent_) return false;
+      if (!absent_at) absent_at = instant_in(silence_of_the_absent);
+      if (steady_now() > *absent_at) return true;
       const std::set<NodeId> left_out = nodes_left_out(survey, errands);
       return std::ranges::all_of(
           silent, [&](NodeId node) { return unanswered_.contains(node) || left_out.contains(node); });

@@ -26,7 +26,7 @@ class Operator {
   /// Asks every node at once. Those that are silent for the timeout count as unreachable.
   Survey survey();
   /// From now on a survey hardly waits for a silent node that did not answer the last one, or whose shards go
-  /// on without it.
+  /// on without it. For any other that says nothing at all, it waits 10 s at most.
   void pass_over_absent_nodes() { passes_over_absent_ = true; }
   /// Asks briefly, and only the nodes that may have those shards. It first waits for that list of nodes.
   Survey survey(const std::vector<ShardId>& shards, std::uint64_t nodes_version);

@@ -17,6 +17,11 @@ using namespace std::chrono_literals;
 
 constexpr Duration between_downloads = 10ms;
 constexpr Duration patience_with_download = 5s;
+constexpr Duration turn_of_the_combiner = 1s;
+/// The first nodes keep the verdict and every part, so that no one disk has the only copy of them.
+constexpr std::size_t most_keepers = 3;
+
+using Nodes = std::span<const protocol::NodeEntry>;
 
 /// Serves the node's offered files, and nothing else.
 class FileServer {
@@ -83,10 +88,9 @@ class Changer {
   void run() {
     spdlog::info("it has stopped for a change, which {} combines", order_.nodes.front().name);
     if (!offered_.has(change::export_name(order_))) offer_export();
-    if (position() == 0 && !offered_.has(change::verdict_name(order_)))
-      folder::store(offered_.path_of(change::verdict_name(order_)), decide(), order_.id);
-    const auto verdict = folder::unpack<change::Verdict>(
-        download(order_.nodes.front(), change::verdict_name(order_), forever), order_.id, "the verdict");
+    const change::Verdict verdict = learn_verdict();
+    // Also if an earlier process stored it, since that may have ended before its sync.
+    folder::store(offered_.path_of(change::verdict_name(order_)), verdict, order_.id);
     if (verdict.kind == change::Verdict::Kind::made) {
       install();
       folder::store(folder::earlier_generation(folder_, order_.before.generation) / folder::end_file,
@@ -108,12 +112,34 @@ class Changer {
   }
 
  private:
+  [[nodiscard]] Nodes keepers() const {
+    return Nodes{order_.nodes}.first(std::min(most_keepers, order_.nodes.size()));
+  }
+  [[nodiscard]] bool is_keeper() const { return position() < most_keepers; }
+
+  /// A node stores the parts that it keeps before it stores the verdict.
+  change::Verdict learn_verdict() {
+    const std::string name = change::verdict_name(order_);
+    if (offered_.has(name)) return folder::load<change::Verdict>(offered_.path_of(name), order_.id);
+    if (position() == 0) return decide();
+    auto verdict = folder::unpack<change::Verdict>(download(keepers(), name), order_.id, "the verdict");
+    if (verdict.kind != change::Verdict::Kind::made) return verdict;
+    // Until a second disk has everything, the loss of the first must leave the change possible to cancel.
+    if (!is_keeper()) std::ignore = download(keepers().subspan(1), name);
+    for (std::size_t node = 1; node < order_.nodes.size(); ++node) {
+      const std::string part = change::part_name(order_, node);
+      if ((is_keeper() || node == position()) && !offered_.has(part))
+        folder::write_file(offered_.path_of(part), download(keepers(), part));
+    }
+    return verdict;
+  }
+
   /// Its next process serves them too, but they would have to wait for its start. Each empties its export
   /// last.
   void await_the_others() const {
     const auto end = std::chrono::steady_clock::now() + patience_with_download;
     const protocol::Download size{change::export_name(order_), std::numeric_limits<std::uint64_t>::max()};
-    for (const protocol::NodeEntry& node : std::span{order_.nodes}.subspan(1)) {
+    for (const protocol::NodeEntry& node : Nodes{order_.nodes}.subspan(1)) {
       try {
         client::NodeCall call{
             {node.host, node.port}, station_.credentials, end - std::chrono::steady_clock::now()};
@@ -139,24 +165,30 @@ class Changer {
     }
   }
 
-  /// Waits until the node offers it. Throws Error once the node has been out of reach for `patience`.
-  [[nodiscard]] Bytes download(const protocol::NodeEntry& node, const std::string& name,
-                               Duration patience) const {
-    if (node.name == options_.name) return folder::read_file(offered_.path_of(name));
-    std::optional<client::NodeCall> call;
-    bool has_warned = false;
-    for (auto heard_at = std::chrono::steady_clock::now();; std::this_thread::sleep_for(between_downloads)) {
+  /// Waits until one of those nodes offers it. Throws Error once all have been out of reach for `patience`.
+  [[nodiscard]] Bytes download(Nodes nodes, const std::string& name, Duration patience = forever) const {
+    if (nodes.size() == 1 && nodes.front().name == options_.name)
+      return folder::read_file(offered_.path_of(name));
+    const auto now = &std::chrono::steady_clock::now;
+    std::vector heard_at(nodes.size(), now());
+    std::set<std::size_t> warned_of;
+    for (std::size_t turn = 0;; turn = (turn + 1) % nodes.size()) {
+      const protocol::NodeEntry& node = nodes[turn];
+      if (node.name == options_.name) continue;
       try {
-        if (!call)
-          call.emplace(client::Address{node.host, node.port}, station_.credentials, patience_with_download);
-        if (std::optional<Bytes> file = call->download(name)) return std::move(*file);
-        heard_at = std::chrono::steady_clock::now();
+        client::NodeCall call{{node.host, node.port}, station_.credentials, patience_with_download};
+        for (const auto end = now() + turn_of_the_combiner; now() < end;
+             std::this_thread::sleep_for(between_downloads)) {
+          if (std::optional<Bytes> file = call.download(name)) return std::move(*file);
+          heard_at[turn] = now();
+          if (turn > 0) break;  // The first is the first to have it.
+        }
       } catch (const ClientError& error) {
-        call.reset();
-        const Duration silence = std::chrono::steady_clock::now() - heard_at;
-        if (silence > patience) throw Error("{} is out of reach: {}", node.name, error.what());
-        if (silence > patience_with_download && !std::exchange(has_warned, true))
+        if (now() - std::ranges::max(heard_at) > patience)
+          throw Error("{} is out of reach: {}", node.name, error.what());
+        if (now() - heard_at[turn] > patience_with_download && warned_of.insert(turn).second)
           spdlog::warn("the change waits for {}: {}", node.name, error.what());
+        std::this_thread::sleep_for(between_downloads);
       }
     }
   }
@@ -179,7 +211,7 @@ class Changer {
         .catalog = load_release(order_.modules, folder_, home_of_code(options_), true), .plan = order_.plan};
     std::vector<change::Export> exports;
     for (const protocol::NodeEntry& node : order_.nodes) {
-      const Bytes file = download(node, change::export_name(order_), protocol::change_lease);
+      const Bytes file = download({&node, 1}, change::export_name(order_), protocol::change_lease);
       if (file.empty()) throw Error("{} did not stop for it, or could not export its folder", node.name);
       exports.push_back(
           folder::unpack<change::Export>(file, change::export_seed, "the export of " + node.name));
@@ -217,9 +249,8 @@ class Changer {
 
   void install() const {
     if (position() > 0) {
-      const auto part = folder::unpack<change::PackPart>(
-          download(order_.nodes.front(), change::part_name(order_, position()), forever), order_.id,
-          "its part of the change");
+      const auto part =
+          folder::load<change::PackPart>(offered_.path_of(change::part_name(order_, position())), order_.id);
       storage::make_directory(pack_);
       for (const auto& [name, content] : part.files)
         folder::write_file(pack_ / std::filesystem::path{name}.filename(), content);

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "change/order.hpp"
 #include "folder/files.hpp"
 #include "storage/followed_folders.hpp"
 
@@ -22,6 +23,9 @@ std::filesystem::path OfferedFiles::path_of(const std::string& name) const {
 protocol::FilePiece OfferedFiles::read(const protocol::Download& asked) const {
   std::ifstream file{path_of(asked.name), std::ios::binary | std::ios::ate};
   if (!file) return {};
+  // The reader acts on it, so a power cut must not take it back. Its writer may have yet to sync the name.
+  if (asked.offset == 0 && asked.name.starts_with(change::offered_prefix))
+    storage::open_disk(directory())->sync_names();
   const std::uint64_t size = file.tellg();
   const std::uint64_t offset = std::min(asked.offset, size);
   Bytes piece(std::min(size - offset, protocol::file_piece_bytes));

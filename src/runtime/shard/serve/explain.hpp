@@ -12,7 +12,7 @@ std::optional<protocol::FederateStatus> explain(const LeaderParts& parts, const 
                                                 const protocol::Explain& asked);
 
 /// Fills in the lag, the waits, the queues and the quarantines, in one pass over the federates. Returns
-/// whether each event that is due waits without limit for an input.
+/// whether each event that is due waits without limit, for an input or for a release.
 bool take_census(const LeaderParts& parts, protocol::ShardStatus& status);
 
 }  // namespace tw::shard
