@@ -80,10 +80,14 @@ class Syncs(unittest.TestCase):
     def run_command(self, *arguments, code=0, **options):
         return self.finish(self.start(*arguments, **options), code)
 
-    def up(self, *options):
-        cluster = self.start("up", "sums.toml", "--data=data", "--no-realtime", *options)
+    def up(self, *options, spy=None):
+        cluster = self.start("up", "sums.toml", "--data=data", "--no-realtime", *options, spy=spy)
         self.assertTrue(any(line.startswith("ready") for line in cluster.stdout))
         return cluster
+
+    def await_copies(self, cluster=CLUSTER):
+        while self.start("status", "--copies", cluster, stdout=subprocess.DEVNULL).wait() != 0:
+            time.sleep(0.2)
 
     def stop(self, cluster, code=0):
         cluster.send_signal(signal.SIGINT)
@@ -154,6 +158,33 @@ class Syncs(unittest.TestCase):
         self.assertEqual(json.loads(self.run_command(*tail)[0])["value"], 5)
         self.stop(cluster)
 
+    def test_no_node_acts_on_a_verdict_that_a_power_cut_could_take_back(self):
+        cluster = self.up("--nodes=3", spy={"SPY_LINGERS_AFTER": "-verdict"})
+        self.await_copies()
+        (self.folder / "next.toml").write_text(FEDERATION + 'federate.more.type = "Counter"\n')
+        self.run_command("apply", "next.toml", "--stop", CLUSTER, "--timeout=90s")
+        self.await_copies()
+        self.stop(cluster)
+        after_verdict = re.split(r"node0/offered/\S+-verdict\n", self.notes.read_text())[1]
+        before_sync, _ = after_verdict.split(f"sync\t{self.folder}/data/node0/offered\n", 1)
+        self.assertEqual(re.findall(r"node[12]/(?:change.pack|generation-0|\S+-verdict)", before_sync), [])
+
+    def test_a_copy_starts_again_once_a_shortage_has_passed(self):
+        cluster = self.up("--nodes=3")
+        self.await_copies()
+        marks = [log / "lacks-memory" for log in self.folder.glob("data/node1/shard-?")]
+        for mark in marks:
+            mark.touch()
+        (self.folder / "input").write_text("5\n")
+        publishing = self.start("publish", "door", "--input=input", CLUSTER, "--timeout=90s")
+        self.assertIn("starts again", next(line for line in cluster.stderr if "has halted" in line))
+        self.assertTrue(any("starts again in 2 s" in line for line in cluster.stderr))
+        for mark in marks:
+            mark.unlink()
+        self.finish(publishing)
+        self.await_copies()
+        self.stop(cluster)
+
     def test_a_copy_that_could_not_sync_is_forgotten_once_it_has_moved(self):
         with (self.folder / "sums.toml").open("a") as file:
             file.write('federate.pinned = { type = "Counter", pin = 1 }\n')
@@ -169,8 +200,7 @@ class Syncs(unittest.TestCase):
         nodes = [self.start("node", "sums.toml", cluster, "--data=data", f"--name=n{node}", "--no-realtime",
                             stderr=subprocess.PIPE if node == 1 else subprocess.DEVNULL) for node in range(4)]
         (self.folder / "input").write_text("5\n")
-        while self.start("status", "--copies", cluster, stdout=subprocess.DEVNULL).wait() != 0:
-            time.sleep(0.2)
+        self.await_copies(cluster)
         shards = json.loads(self.start("status", "--json", cluster).communicate()[0])["shards"]
         shard = next(each["id"] for each in shards if not each["pinned"])
         (self.folder / f"data/n1/shard-{shard}/fails-syncs").touch()

@@ -1,6 +1,7 @@
 // Preloaded into the program. It appends each sync, and each change of a name, to the file $SPY_NOTES as a
 // line with tabs: the thread, what it did, and the paths. With $SPY_FAILS_SYNCS, no sync succeeds. Nor does
-// that of a file whose folder has one named `fails-syncs`.
+// that of a file whose folder has one named `fails-syncs` or `lacks-memory`. With $SPY_LINGERS_AFTER, a
+// thread rests for a second once it has given a file a name that ends so.
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -33,6 +34,10 @@ int noted(long result, const std::string& deed) {
 
 int sync_by(long call, int descriptor) {
   const std::string deed = "sync\t" + path_of(descriptor).string();
+  if (fs::exists(path_of(descriptor).replace_filename("lacks-memory"))) {
+    errno = ENOMEM;
+    return -1;
+  }
   if (std::getenv("SPY_FAILS_SYNCS") == nullptr &&
       !fs::exists(path_of(descriptor).replace_filename("fails-syncs")))
     return noted(::syscall(call, descriptor), deed);
@@ -56,7 +61,9 @@ int mkdir(const char* name, mode_t mode) noexcept {
 
 int rename(const char* from, const char* to) noexcept {
   const std::string deed = "rename\t" + path_of(AT_FDCWD, from) + '\t' + path_of(AT_FDCWD, to);
-  return noted(::syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0), deed);
+  const int result = noted(::syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0), deed);
+  if (const char* end = std::getenv("SPY_LINGERS_AFTER"); end != nullptr && deed.ends_with(end)) ::sleep(1);
+  return result;
 }
 
 int unlinkat(int folder, const char* name, int flags) noexcept {

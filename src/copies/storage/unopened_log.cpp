@@ -9,6 +9,7 @@ class UnopenedLog final : public Log, Repairs {
  public:
   UnopenedLog(std::string damage, std::function<void()> wake)
       : damage_(std::move(damage)), wake_(std::move(wake)) {}
+  explicit UnopenedLog(std::string failure) : failure_(std::move(failure)) {}
 
   void poll() override {}
   [[nodiscard]] Index first() const override { return 1; }
@@ -30,7 +31,7 @@ class UnopenedLog final : public Log, Repairs {
   [[nodiscard]] std::uint64_t stored_bytes() const override { return 0; }
   [[nodiscard]] bool disk_full() const override { return false; }
   [[nodiscard]] const std::optional<std::string>& failure() const override { return failure_; }
-  [[nodiscard]] bool damaged() const override { return failure_.has_value(); }
+  [[nodiscard]] bool damaged() const override { return failure_ && !damage_.empty(); }
   Repairs* repairs() override { return this; }
 
  private:
@@ -57,6 +58,10 @@ class UnopenedLog final : public Log, Repairs {
 
 std::unique_ptr<Log> unopened_log(std::string damage, std::function<void()> wake) {
   return std::make_unique<UnopenedLog>(std::move(damage), std::move(wake));
+}
+
+std::unique_ptr<Log> failed_log(std::string failure) {
+  return std::make_unique<UnopenedLog>(std::move(failure));
 }
 
 }  // namespace tw::storage

@@ -10,4 +10,7 @@ namespace tw::storage {
 /// and leaves the disk alone.
 std::unique_ptr<Log> unopened_log(std::string damage, std::function<void()> wake);
 
+/// Stands for one that could not be opened for another reason. It has failed from the start.
+std::unique_ptr<Log> failed_log(std::string failure);
+
 }  // namespace tw::storage

@@ -6,6 +6,7 @@
 #include "node/logging.hpp"
 #include "os/priority.hpp"
 #include "storage/sealed.hpp"
+#include "storage/unopened_log.hpp"
 
 namespace tw::node {
 
@@ -67,6 +68,17 @@ const StoredCopy& StoredCopies::replace(ShardId shard) {
   spdlog::warn("shard {}: {}. The log is set aside in {}, and the other copies will refill it", shard, damage,
                around_.folder.set_log_aside(shard).string());
   copy.opened = open_log(*copy.spec);
+  return copy;
+}
+
+const StoredCopy& StoredCopies::reopen(ShardId shard) {
+  StoredCopy& copy = copies_.at(shard);
+  copy.opened.log.reset();
+  try {
+    copy.opened = open_log(*copy.spec);
+  } catch (const std::exception& error) {
+    copy.opened = {storage::failed_log(error.what()), replication::Origin::empty};
+  }
   return copy;
 }
 

@@ -32,6 +32,8 @@ class StoredCopies {
   StoredCopy extract(ShardId shard) { return std::move(copies_.extract(shard).mapped()); }
   /// Swaps a log that its mender has given up for an empty one. It waits for the disk.
   const StoredCopy& replace(ShardId shard);
+  /// Opens its log again, as after a crash. If that fails, so has the new log. It waits for the disk.
+  const StoredCopy& reopen(ShardId shard);
   /// Waits a moment at most, since a stalled disk must not keep the node from leaving.
   void let_settle();
   /// That copy is a full member, so a process that replaces this one need not doubt the same log.

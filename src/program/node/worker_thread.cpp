@@ -87,6 +87,7 @@ void WorkerThread::give_up(const ShardSpec& planned) {
   spdlog::info("shard {}: its copy has moved to another node, so its log here is deleted", planned.id);
   witness_.recorder().remove(planned.id);
   damaged_.erase(planned.id);
+  shortages_.forget(planned.id);
   crash_series_.forget(planned.id);
   const auto stored = std::make_shared<StoredCopy>(copies_.extract(planned.id));
   move_logs(planned, [this, id = planned.id, stored] {
@@ -124,7 +125,11 @@ void WorkerThread::finish_moves() {
 }
 
 /// This waits for the disk on the worker's thread, which is a fair price for something so rare.
-void WorkerThread::restart_damaged_copies() {
+void WorkerThread::restart_halted_copies() {
+  for (const ShardId id : shortages_.take_due(clock_.monotonic())) {
+    add(copies_.reopen(id));
+    rehearsal_.repeat();
+  }
   for (const ShardId id : std::exchange(damaged_, {})) {
     add(copies_.replace(id));
     rehearsal_.repeat();
@@ -292,7 +297,7 @@ void WorkerThread::loop() {
     ask_for_priority();
     loop_.receive();
     if (quitting_) return;
-    restart_damaged_copies();
+    restart_halted_copies();
     finish_moves();
     rehearsal_.poll(*worker_, copies_);
     const Duration rest = worker_->poll();
@@ -311,8 +316,9 @@ void WorkerThread::loop() {
       published = polled;
     }
     const Duration flushed = clock_.monotonic();
-    const Duration sleep =
-        std::min({rest, until_fault, until_packet, moving_.empty() ? forever : 5ms}) - (flushed - polled);
+    const Duration sleep = std::min({rest, until_fault, until_packet, shortages_.until_due(polled),
+                                     moving_.empty() ? forever : 5ms}) -
+                           (flushed - polled);
     // A wake-up costs more than most frames do, and costs their sender too. So frames are left to gather.
     const Duration nap = std::clamp(sleep, Duration{}, longest_nap());
     std::this_thread::sleep_for(nap);
@@ -349,7 +355,10 @@ void WorkerThread::on_client_closed(shard::ClientId client, ShardId shard) {
 
 void WorkerThread::on_halted(const ShardSpec& shard, const std::string& reason) {
   if (shard.copies.size() == 1 || !copies_.all().at(shard.id).opened.log->damaged()) {
-    return around_.overseer.shard_halted(shard.id, reason);
+    const std::optional<Duration> rest = shortages_.on_halted(shard.id, reason, clock_.monotonic());
+    if (!rest) return around_.overseer.shard_halted(shard.id, reason);
+    return spdlog::error("shard {} has halted on this node, and starts again in {} s: {}", shard.id,
+                         *rest / 1s, reason);
   }
   damaged_.insert(shard.id);
   loop_.wake();

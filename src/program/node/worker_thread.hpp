@@ -7,6 +7,7 @@
 
 #include "node/crash_series.hpp"
 #include "node/rehearsal.hpp"
+#include "node/shortages.hpp"
 #include "node/stored_copies.hpp"
 #include "node/witness.hpp"
 #include "os/governed_priority.hpp"
@@ -54,7 +55,7 @@ class WorkerThread final : net::Receiver, shard::Lodging {
   void ask_for_priority();
   [[nodiscard]] Duration longest_nap() const;
   void loop();
-  void restart_damaged_copies();
+  void restart_halted_copies();
   void heed_verdicts();
   protocol::ShardStatus status(ShardId shard, bool brief);
   void publish_counters();
@@ -85,6 +86,7 @@ class WorkerThread final : net::Receiver, shard::Lodging {
   os::SystemClock clock_;
   StoredCopies copies_{around_, [this] { loop_.wake(); }};
   std::set<ShardId> damaged_;
+  Shortages shortages_;
   std::map<const ShardSpec*, std::future<std::optional<StoredCopy>>> moving_;
   CrashSeries crash_series_{around_};
   Rehearsal rehearsal_{around_.faults, self_.node, transport_, clock_};

@@ -54,7 +54,7 @@ def run():
         return (
             not goes_on,
             f"with the limit lifted, a new message is saved: {bool(saved)}, and booked: {bool(goes_on)}; "
-            + str(re.findall(r".* is (?:halted|quarantined).*", r.text(), re.I)[:2]),
+            + str(quarantines()[:1]),
         )
 
 
