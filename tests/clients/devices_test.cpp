@@ -1,4 +1,5 @@
 #include "clients/fixture.hpp"
+#include "clients/forwarder.hpp"
 #include "os/priority.hpp"
 
 namespace tw::test {
@@ -42,6 +43,13 @@ to = "valve"
 void await_next(const Program& node, const std::string& line, std::size_t& from) {
   await(line, [&] { return node.out().find(line, from) != std::string::npos; });
   from = node.out().size();
+}
+
+TEST_F(Devices, ADriverNeedsNoRouteToTheAddressThatTheClusterFileGivesItsNode) {
+  create(1, till);
+  command({"node", "books.toml", "--name=node0", "--no-realtime",
+           fmt::format("--listen={}", Forwarder::node_host)})
+      .await_text("the till is jammed");
 }
 
 TEST_F(Devices, ADriverGoesOnAfterAnExceptionAndAfterAKill) {

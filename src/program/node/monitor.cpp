@@ -4,6 +4,7 @@
 #include "node/black_box.hpp"
 #include "node/identity.hpp"
 #include "node/logging.hpp"
+#include "node/own_address.hpp"
 #include "node/worker_thread.hpp"
 #include "web/page.hpp"
 
@@ -24,7 +25,7 @@ void Monitor::serve(const Options& options) {
   const std::uint64_t process = controls_.without_copies().process;
   dashboard_.emplace(
       web::Site{.node = station.node,
-                .address = {self.host, self.port},
+                .address = own_address(setup_.listen_host, self.port),
                 .process = process,
                 .topology = {{}, station.federation, station.plan, station.origin, station.credentials},
                 .identity = identity_of(options),

@@ -26,6 +26,7 @@
 #include "node/meter.hpp"
 #include "node/monitor.hpp"
 #include "node/node_news.hpp"
+#include "node/own_address.hpp"
 #include "node/process_setup.hpp"
 #include "node/service_manager.hpp"
 #include "node/setup.hpp"
@@ -190,7 +191,7 @@ std::optional<int> Node::run() {
   running_workers_ = workers_.size();
   worker_ready();  // The main thread counts as one, so that a node with no shards gets ready too.
   drivers_.emplace(
-      setup_.shards, setup_.catalog, setup_.station.node, client::Address{self_.host, self_.port}.text(),
+      setup_.shards, setup_.catalog, setup_.station.node, own_address(setup_.listen_host, self_.port).text(),
       identity_of(options_), [this] { return setup_.now(); }, containment_.legacy(),
       static_cast<Overseer&>(*this));
   start_gossip();
@@ -439,7 +440,7 @@ void Node::coordinate_stop(Tag at, std::uint64_t number) {
       // Trying again at once keeps the decider from calling it off.
       while (!give_up_stop_.stop_requested()) {
         const client::StopResult result =
-            client::stop_federation({client::Address{self_.host, self_.port}.text()}, stop);
+            client::stop_federation({own_address(setup_.listen_host, self_.port).text()}, stop);
         for (const std::string& obstacle : result.obstacles) spdlog::warn("at the stop: {}", obstacle);
         if (result.ending != protocol::Ending::called_off || result.obstacles.empty()) return;
         spdlog::warn(
