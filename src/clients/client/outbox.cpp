@@ -63,7 +63,7 @@ std::uint64_t Outbox::drop_stale(Duration now, bool is_connected, bool keeps_pla
   for (ByteView rest = bytes; !rest.empty();) {
     auto& [entry, item] =
         unsent.emplace_back(entries_[sent_entries_ + unsent.size()], protocol::take_item(rest));
-    if (entry.skipped || now < entry.stale_at) continue;
+    if (entry.skipped || entry.resent || now < entry.stale_at) continue;
     // The mark of a place is a tag, which a stamped port refuses beside the end of its stream.
     if (keeps_places && item.payload && !item.tag && item.progress) {
       entry.stale_at = forever;
@@ -89,7 +89,8 @@ std::uint64_t Outbox::drop_stale(Duration now, bool is_connected, bool keeps_pla
     protocol::put_item(bytes_, item);
     entry.size = static_cast<std::uint32_t>(bytes_.size() - before);
     entries_.push_back(entry);
-    if (!entry.dropped && !entry.skipped) first_stale_at_ = std::min(first_stale_at_, entry.stale_at);
+    if (!entry.dropped && !entry.skipped && !entry.resent)
+      first_stale_at_ = std::min(first_stale_at_, entry.stale_at);
   }
   return messages;
 }
@@ -226,7 +227,10 @@ void Outbox::opened(std::uint64_t saved, const std::vector<history::PortCount>& 
   saved_ = saved;
   sent_entries_ = sent_bytes_ = 0;
   frame_ends_.clear();
-  for (const Entry& entry : entries_) first_stale_at_ = std::min(first_stale_at_, entry.stale_at);
+  for (Entry& entry : entries_) {
+    entry.resent = entry.resent && has_resent_;
+    first_stale_at_ = std::min(first_stale_at_, entry.stale_at);
+  }
 }
 
 void Outbox::saved(std::uint64_t through) { saved_ = std::max(saved_, std::min(through, ever_sent_)); }
@@ -255,7 +259,7 @@ void Outbox::settle(std::vector<Receipt>& receipts) {
   }
 }
 
-bool Outbox::take_frame(Bytes& out) {
+bool Outbox::take_frame(Bytes& out, Time sent_at) {
   if (sent_entries_ == entries_.size() || frame_ends_.size() >= max_frames_under_way) return false;
   std::size_t end = sent_entries_;
   for (std::size_t size = 0; end < entries_.size() && size < frame_target_bytes; ++end)
@@ -277,10 +281,13 @@ bool Outbox::take_frame(Bytes& out) {
       append(out, item);
     }
   }
-  for (const std::size_t from : {start + framing::frame_prefix_bytes, first_item}) {
+  const auto put_size_before = [&out](std::size_t from) {
     const auto size = static_cast<std::uint32_t>(out.size() - from);
     std::memcpy(&out[from - sizeof size], &size, sizeof size);
-  }
+  };
+  put_size_before(first_item);
+  encode(out, sent_at);
+  put_size_before(start + framing::frame_prefix_bytes);
 
   if (end == entries_.size()) first_stale_at_ = forever;
   frame_ends_.push_back(first_ + end - 1);
@@ -290,10 +297,10 @@ bool Outbox::take_frame(Bytes& out) {
 
 std::optional<protocol::Publish> Outbox::take_for_resend(Duration now) {
   const auto is_spoilt = [now](const Entry& entry) { return entry.skipped || entry.stale_at <= now; };
-  if (!ever_opened_ || entries_.empty() || bytes() > most_resent_bytes ||
-      std::ranges::any_of(entries_, is_spoilt))
-    return std::nullopt;
-  for (Entry& entry : entries_) entry.stale_at = forever;
+  has_resent_ = ever_opened_ && !entries_.empty() && bytes() <= most_resent_bytes &&
+                std::ranges::none_of(entries_, is_spoilt);
+  if (!has_resent_) return std::nullopt;
+  for (Entry& entry : entries_) entry.resent = true;
   ever_sent_ = std::max(ever_sent_, first_ + entries_.size() - 1);
   return protocol::Publish{first_, static_cast<std::uint32_t>(entries_.size()),
                            copy_of(ByteView{bytes_}.subspan(head_))};

@@ -45,10 +45,11 @@ class Outbox {
   [[nodiscard]] bool owes_receipts() const { return !passed_.empty(); }
 
   /// Appends one frame of unsent items, unless there are none or enough frames are under way. Settle first.
-  bool take_frame(Bytes& out);
+  bool take_frame(Bytes& out, Time sent_at = forever);
 
   /// All that is unsaved, for a connection that has yet to hear of its opening. Those items keep their places
-  /// from then on. It gives none if they are many, or one is stale or was refused. Settle first.
+  /// until a connection is opened with no resend. It gives none if they are many, or one is stale or was
+  /// refused. Settle first.
   std::optional<protocol::Publish> take_for_resend(Duration now);
 
   /// The publisher's number of the item in that place, if it is here.
@@ -107,6 +108,7 @@ class Outbox {
     std::uint32_t size = 0;
     bool skipped = false;
     bool dropped = false;  // Only its progress is left.
+    bool resent = false;   // The shard may yet take it in this place.
     Duration stale_at = forever;
   };
 
@@ -147,6 +149,7 @@ class Outbox {
   std::uint64_t saved_ = 0;
   bool has_saved_its_own_ = false;
   bool ever_opened_ = false;
+  bool has_resent_ = false;      // On the latest connection.
   std::uint64_t ever_sent_ = 0;  // The highest place, on any connection.
   std::size_t sent_entries_ = 0;
   std::size_t sent_bytes_ = 0;

@@ -117,19 +117,20 @@ std::vector<RawPort> SessionPublisher::take_on(protocol::Ports found, const Fact
 std::uint64_t SessionPublisher::send(const RawPort& port, const Outgoing& message) {
   check(port, message);
   std::unique_lock lock = enter();
+  const Duration stale_at = stale_at_on(port);
   wait_for_room(lock, *route_of(port).lane);
-  return add(port, message);
+  return add(port, message, stale_at);
 }
 
 std::uint64_t SessionPublisher::send_sign(const RawPort& port, Sign sign) {
   std::unique_lock lock = enter();
   wait_for_room(lock, *route_of(port).lane);
-  return add(port, {}, std::nullopt, sign);
+  return add(port, {}, forever, std::nullopt, sign);
 }
 
 std::uint64_t SessionPublisher::send_sign_at_once(const RawPort& port, Sign sign) {
   const std::unique_lock lock = enter();
-  return add(port, {}, std::nullopt, sign);
+  return add(port, {}, forever, std::nullopt, sign);
 }
 
 void SessionPublisher::add_port(const RawPort& port, std::uint32_t federate, std::shared_ptr<PortType> type) {
@@ -155,7 +156,7 @@ std::uint64_t SessionPublisher::relay(const RawPort& port, const Outgoing& messa
   check(port, message);
   std::unique_lock lock = enter();
   wait_for_room(lock, *route_of(port).lane);
-  return add(port, message, terms);
+  return add(port, message, forever, terms);
 }
 
 Relay::LeftOut SessionPublisher::take_left_out() {
@@ -166,8 +167,9 @@ Relay::LeftOut SessionPublisher::take_left_out() {
 std::uint64_t SessionPublisher::send_all(const RawPort& port, std::span<const Outgoing> messages) {
   for (const Outgoing& message : messages) check(port, message);
   std::unique_lock lock = enter();
+  const Duration stale_at = stale_at_on(port);
   wait_for_room(lock, *route_of(port).lane);
-  for (const Outgoing& message : messages) add(port, message);
+  for (const Outgoing& message : messages) add(port, message, stale_at);
   return numbered_;
 }
 
@@ -175,7 +177,7 @@ std::optional<std::uint64_t> SessionPublisher::try_send(const RawPort& port, con
   check(port, message);
   const std::unique_lock lock = enter();
   if (!failure_ && full(*route_of(port).lane)) return std::nullopt;
-  return add(port, message);
+  return add(port, message, stale_at_on(port));
 }
 
 std::uint64_t SessionPublisher::saved() const {
@@ -252,17 +254,22 @@ void SessionPublisher::wait_for_room(std::unique_lock<std::mutex>& lock, Session
   wait(lock, [&] { return full(lane) && !failure_ ? &lane : nullptr; });
 }
 
-std::uint64_t SessionPublisher::add(const RawPort& port, const Outgoing& message,
+Duration SessionPublisher::stale_at_on(const RawPort& port) const {
+  const Duration stale_after = route_of(port).stale_after;
+  return stale_after == forever ? forever : later_by(boot_time(), stale_after);
+}
+
+std::uint64_t SessionPublisher::add(const RawPort& port, const Outgoing& message, Duration stale_at,
                                     const std::optional<protocol::Relayed>& relayed,
                                     std::optional<Sign> sign) {
   if (failure_) std::rethrow_exception(failure_);
   const Route& route = route_of(port);
   note_items(routes_, gathered_);
-  route.lane->outbox.add(
-      ++numbered_,
-      {route.federate, message.payload, message.tag, message.progress, std::nullopt, relayed, sign,
-       route.tenure},
-      route.stale_after == forever || relayed || sign ? forever : later_by(boot_time(), route.stale_after));
+  route.lane->outbox.add(++numbered_,
+                         {route.federate, message.payload, message.tag, message.progress, std::nullopt,
+                          relayed, sign, route.tenure},
+                         stale_at);
+  if (stale_at != forever && !route.client_tags) has_perishables_ = true;
   check_replay(*route.lane);
   if (replaying_) check_turns();
   if (gathering_ == 0) {
@@ -317,7 +324,8 @@ void SessionPublisher::pump(SessionLane& lane) {
   const bool moved = !receipts_.empty() || oldest != lane.outbox.oldest();
   if (connection != nullptr) connection->relax(is_relaxed());
   const bool held = !lane.vouched || (replaying_ && holds_news());
-  while (connection != nullptr && !held && lane.outbox.take_frame(connection->outgoing())) {
+  const Time now = time_for_frames();
+  while (connection != nullptr && !held && lane.outbox.take_frame(connection->outgoing(), now)) {
   }
   if (connection != nullptr && lane.question && !std::exchange(lane.asked, true))
     lane.link->send(*lane.question);

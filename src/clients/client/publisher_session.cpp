@@ -91,8 +91,10 @@ void SessionPublisher::greet(SessionLane& lane) {
 
 void SessionPublisher::resend(SessionLane& lane, Term term) const {
   if (!options_.session.empty() || failure_) return;
-  if (std::optional<protocol::Publish> unsaved = lane.outbox.take_for_resend(boot_time()))
-    lane.link->send(protocol::Resend{term, std::move(*unsaved)});
+  std::optional<protocol::Publish> unsaved = lane.outbox.take_for_resend(boot_time());
+  if (!unsaved) return;
+  unsaved->sent_at = time_for_frames();
+  lane.link->send(protocol::Resend{term, std::move(*unsaved)});
 }
 
 void SessionPublisher::list_lanes() {

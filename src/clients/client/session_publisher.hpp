@@ -138,7 +138,10 @@ class SessionPublisher final : public Relay {
   [[nodiscard]] std::uint64_t first_unsaved() const;
   [[nodiscard]] bool full(const SessionLane& lane) const;
   void wait_for_room(std::unique_lock<std::mutex>& lock, SessionLane& lane);
-  std::uint64_t add(const RawPort& port, const Outgoing& message,
+  /// The boot time at which a message that is published now goes stale.
+  [[nodiscard]] Duration stale_at_on(const RawPort& port) const;
+  [[nodiscard]] Time time_for_frames() const { return has_perishables_ ? hub_->clock().latest() : forever; }
+  std::uint64_t add(const RawPort& port, const Outgoing& message, Duration stale_at = forever,
                     const std::optional<protocol::Relayed>& relayed = std::nullopt,
                     std::optional<Sign> sign = std::nullopt);
   void post_pump(SessionLane& lane);
@@ -295,7 +298,8 @@ class SessionPublisher final : public Relay {
   std::vector<history::BrokerQueue> earlier_queues_;
   std::uint64_t numbered_ = 0;
   std::uint64_t dropped_ = 0;
-  int gathering_ = 0;  // Calls of `together` that are under way.
+  bool has_perishables_ = false;  // It has had a message that goes stale, and whose tag would not show that.
+  int gathering_ = 0;             // Calls of `together` that are under way.
   std::vector<SessionLane*> gathered_;
   Instant hurried_at_ = steady_now();
   std::exception_ptr failure_;

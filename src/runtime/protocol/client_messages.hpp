@@ -98,6 +98,9 @@ struct Publish {
   std::uint64_t first_number = 0;
   std::uint32_t count = 0;
   Bytes items;  // That many encoded PublishItems, which client_frames.hpp reads in place.
+  /// The federation's time, at the latest. A message that takes longer than its port's `stale_after` from
+  /// then to its stamp is refused for the time being, so that its publisher can drop it.
+  Time sent_at = forever;
 };
 
 /// Follows the OpenSession of a nameless session without waiting for the answer, so that a takeover costs its

@@ -17,6 +17,8 @@ namespace {
 
 /// About 146 years, which leaves room for any delay.
 constexpr Time latest_time = forever / 2;
+/// A refusal costs its publisher about this long, so no shorter delay is worth one.
+constexpr Duration least_stale_delay = std::chrono::milliseconds{100};
 
 std::string taken_over(const std::string& session) {
   return fmt::format("another client has opened session \"{}\"", session);
@@ -308,6 +310,12 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
       too_far_ahead(item.federate, earliest));
 }
 
+bool IngressDesk::is_stale(const protocol::ItemView& item, Time sent_at) const {
+  if (sent_at == forever || !item.payload || item.tag) return false;
+  const Duration stale_after = parts_.spec.federates[item.federate].ingress.stale_after;
+  return engine_.now() > later_by(sent_at, std::max(stale_after, least_stale_delay));
+}
+
 void IngressDesk::take_in(const protocol::ItemView& item, protocol::Saved& saved,
                           std::vector<history::SavedId>& ids) {
   const Tag tag = item.tag ? *item.tag : engine_.next_ingress_tag(item.federate);
@@ -397,6 +405,11 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
     } else if (no_room && item.payload) {
       refusal = {number, true, *no_room};
       engine_.expiry().excuse(item.federate);
+      excuse_unsaved(*connection, number);
+    } else if (is_stale(item, request.sent_at)) {
+      refusal = {number, true,
+                 fmt::format("a message for {} was on its way for longer than the port's stale_after",
+                             parts_.spec.federates[item.federate].name)};
       excuse_unsaved(*connection, number);
     } else {
       if (item.payload) take_in(item, saved, ids);

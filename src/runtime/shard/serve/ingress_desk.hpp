@@ -111,6 +111,8 @@ class IngressDesk {
   [[nodiscard]] std::optional<std::string> fault_in(const protocol::ItemView& item, ClientId client,
                                                     const std::string& session,
                                                     const protocol::Permit& permit) const;
+  /// Whether a stamp would hide that it has been on its way for longer than its port's `stale_after`.
+  [[nodiscard]] bool is_stale(const protocol::ItemView& item, Time sent_at) const;
   /// Publishes a sound message, unless its terms leave it out. `ids` gets its own, if it has one.
   void take_in(const protocol::ItemView& item, protocol::Saved& saved, std::vector<history::SavedId>& ids);
   /// The latest time that the port takes just now.

@@ -1,0 +1,58 @@
+"""A stamp must not make a reading that was held up look new."""
+
+import os
+import signal
+import time
+import unittest
+from pathlib import Path
+
+from local_cluster import cluster_of, first, wait_for
+
+MODULE = """
+import tagwarden as tw
+
+class Reader(tw.Federate):
+    reading = tw.Input(int)
+
+    @tw.on(reading)
+    def read(self): pass
+"""
+FILE = """
+module = "reader.py"
+ingress.meter.stale_after = "200ms"
+federate.reader.type = "Reader"
+connect = [{ from = "meter", to = "reader" }]
+"""
+
+
+class StaleTest(unittest.TestCase):
+    def test_readings_that_go_stale_on_their_way_are_dropped_and_counted(self):
+        cluster = self.enterContext(cluster_of(FILE))
+        (cluster.folder / "reader.py").write_text(MODULE)
+        client = self.enterContext(cluster.start("--nodes=1"))
+        saved, publisher = map(self.enterContext, (client.subscribe("meter"), client.publisher()))
+        meter, node = publisher.port("meter"), cluster.nodes()["node0"]
+
+        def is_saved(reading):
+            dropped = publisher.dropped
+            meter.publish(reading)
+            publisher.flush()
+            return publisher.dropped == dropped
+
+        wait_for("a first reading", lambda: is_saved(1))
+        dropped = publisher.dropped
+        os.kill(node, signal.SIGSTOP)
+        wait_for("the pause", lambda: all("(stopped)" in each.read_text()
+                                          for each in Path(f"/proc/{node}/task").glob("*/status")))
+        for _ in range(5):
+            meter.publish(2)
+        time.sleep(0.6)
+        os.kill(node, signal.SIGCONT)
+        publisher.flush()
+        self.assertEqual(publisher.dropped, dropped + 5)
+        wait_for("a new reading", lambda: is_saved(3))
+        self.assertEqual([each.value for each in first(saved, 2)], [1, 3])
+
+
+if __name__ == "__main__":
+    unittest.main()
