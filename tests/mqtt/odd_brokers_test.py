@@ -79,6 +79,22 @@ class OddBrokersTest(ScriptedBrokerTest):
         self.accept(marked=False).send(message(1, 301))
         self.expect(list(range(1, 302)))
 
+    def test_another_bridges_messages_do_not_make_a_resend_look_new(self):
+        def save(connection, numbers, resends=()):
+            connection.send(*(message(each, each, resent=each in resends) for each in (*resends, *numbers)))
+            self.expect(list(numbers))
+
+        north = self.start("node")
+        program, command, file, *options = self.bridge.args
+        (other := file.with_name("south.toml")).write_text(file.read_text().replace("quay", "south-quay"))
+        self.addCleanup(self.enterContext(subprocess.Popen([program, command, other, *options])).kill)
+        south = self.accept(resumed=False)
+        save(south, [100])
+        save(north, range(1, 11))
+        save(south, range(101, 401))
+        self.replace_bridge()
+        save(self.accept(), [11], resends=range(1, 11))
+
     def test_a_message_that_may_be_in_its_last_second_is_left_to_the_broker_if_it_must_wait(self):
         """Mosquitto sends such a one with no expiry. Here 2 is one, and 3 never expires."""
         old = self.start("node")

@@ -12,6 +12,8 @@ namespace {
 /// commits.
 constexpr Duration word_lasts = std::chrono::seconds{1};
 
+std::string session_of(const Shared& shared) { return "mqtt-" + shared.broker.client_id; }
+
 bool is_perishable(const Delivery& delivery) {
   return delivery.message->expiry && !delivery.target->port.client_tags;
 }
@@ -33,7 +35,11 @@ bool is_for_ports_progress(std::string_view refusal) {
 
 ShardFeed::ShardFeed(Client& client, const std::vector<client::FoundPort>& ports, const Shared& shared,
                      Complaints& complaints)
-    : client_(client), found_(ports), shared_(shared), complaints_(complaints) {}
+    : client_(client),
+      found_(ports),
+      shared_(shared),
+      complaints_(complaints),
+      sender_(history::sender_of(session_of(shared))) {}
 
 std::unique_ptr<client::Relay> ShardFeed::make_relay(std::string session) {
   // Its callers limit what is under way. To wait for room would keep out what a full shard waits for.
@@ -52,7 +58,7 @@ std::unique_ptr<client::Relay> ShardFeed::make_relay(std::string session) {
 void ShardFeed::open() {
   const std::scoped_lock lock(mutex_);
   if (!ports_.empty()) return;
-  relay_ = make_relay("mqtt-" + shared_.broker.client_id);
+  relay_ = make_relay(session_of(shared_));
   std::vector<RawPort> ports;
   std::ranges::transform(found_, std::back_inserter(ports), &client::FoundPort::port);
   const Duration asked_at = boot_time();
@@ -164,6 +170,7 @@ void ShardFeed::add_id(const Item& item, protocol::Relayed& terms) {
   port.known_ids =
       std::min({port.known_ids + 1, port.pinned_ids + KnownIds::latest_kept, KnownIds::most_kept});
   terms.id = id_of(*item.message);
+  terms.sender = sender_;
   terms.pinned_ids = port.pinned_ids;
   terms.may_be_pinned = item.message->resent || expects_copies_;
 }

@@ -80,6 +80,7 @@ class ShardFeed {
   const std::vector<client::FoundPort>& found_;
   const Shared& shared_;
   Complaints& complaints_;
+  std::uint64_t sender_;  // Each id names it, since the relay loses its name at a change.
   std::mutex mutex_;
   std::vector<Port> ports_;  // By handle.
   RecentTags recent_tags_;

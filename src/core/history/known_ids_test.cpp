@@ -11,7 +11,7 @@ class KnownIdsTest : public testing::Test {
   int offer(std::uint64_t first, std::uint64_t last, std::uint32_t pinned = 0, std::uint32_t port = 0) {
     int added = 0;
     for (std::uint64_t number = first; number <= last; ++number) {
-      const SavedId message{port, pinned, {number, 0}};
+      const SavedId message{port, pinned, {number, 0}, sender_};
       if (known_.is_repeat(message)) continue;
       known_.add(message);
       ++added;
@@ -20,6 +20,7 @@ class KnownIdsTest : public testing::Test {
   }
 
   KnownIds known_;
+  std::uint64_t sender_ = 0;
 };
 
 TEST_F(KnownIdsTest, EachPortKnowsItsOwnLatest) {
@@ -48,6 +49,27 @@ TEST_F(KnownIdsTest, APinnedOneThatIsSavedAnewBecomesTheLatest) {
   known_.add({0, 10, {1, 0}});
   offer(1001, 1255);
   EXPECT_EQ(offer(1, 1), 0);
+}
+
+TEST_F(KnownIdsTest, ASendersOwnOutlastThoseOfAnotherAndACheckpoint) {
+  sender_ = 2;
+  offer(1, 256);
+  sender_ = 1;
+  offer(1001, 1300);
+  for (const SavedId& message : std::exchange(known_, {}).all()) known_.add(message);
+  sender_ = 2;
+  EXPECT_EQ(offer(1, 256), 0);
+  EXPECT_EQ(offer(1045, 1300), 0);
+  sender_ = 3;
+  EXPECT_EQ(offer(256, 256), 1);
+}
+
+TEST_F(KnownIdsTest, TheFirstSenderTakesOverThoseOfAnEarlierFormat) {
+  offer(1, 10);
+  sender_ = 1;
+  EXPECT_EQ(known_.count_on(0, 1), 10);
+  offer(11, 2000, 10);
+  EXPECT_EQ(offer(1, 10, 10), 0);
 }
 
 TEST_F(KnownIdsTest, ACheckpointHasThemAllUpToThePortsLimit) {

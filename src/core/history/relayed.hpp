@@ -16,8 +16,12 @@ using MessageId = std::array<std::uint64_t, 2>;
 /// A port has saved a message with that id.
 struct SavedId {
   std::uint32_t federate = 0;
-  std::uint32_t pinned = 0;  // So many of the port's oldest ids may come again, and are not forgotten.
+  std::uint32_t pinned =
+      0;  // So many of the sender's oldest ids there may come again, and are not forgotten.
   MessageId id{};
+  std::uint64_t sender = 0;  // A hash of its bridge's session's name, or zero if that is not known.
+
+  static constexpr std::size_t format_4_fields = 3;
 };
 
 /// A session in which a broker keeps messages for the bridge.

@@ -71,6 +71,7 @@ struct Relayed {
   std::optional<history::MessageId> id;
   std::uint32_t pinned_ids = 0;  // As in history::SavedId.
   bool may_be_pinned = true;     // Otherwise only the port's latest ids can make it a repeat.
+  std::uint64_t sender = 0;      // As in history::SavedId.
 };
 
 /// For a sign-on or sign-off, or any item to a seat. Other items are spared these bytes.
@@ -481,7 +482,7 @@ struct PortProgress {
   std::vector<Tag> tags;     // For each port that was asked about, the first that it can still take.
   std::vector<Time> latest;  // And the latest time that it takes just now.
   std::vector<std::vector<std::uint32_t>> dicts;  // And the nodes of its schema that may not repeat a key.
-  std::vector<std::uint32_t> known_ids;           // And how many ids it keeps.
+  std::vector<std::uint32_t> known_ids;           // And how many of this session's ids it keeps.
 };
 
 using Reply =

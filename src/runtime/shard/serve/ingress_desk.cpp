@@ -320,8 +320,8 @@ void IngressDesk::take_in(const protocol::ItemView& item, protocol::Saved& saved
                           std::vector<history::SavedId>& ids) {
   const Tag tag = item.tag ? *item.tag : engine_.next_ingress_tag(item.federate);
   if (item.relayed) {
-    const auto& [last_stamp, id, pinned_ids, may_be_pinned] = *item.relayed;
-    if (id && tables_.known_ids.is_repeat({item.federate, may_be_pinned ? pinned_ids : 0, *id})) {
+    const auto& [last_stamp, id, pinned_ids, may_be_pinned, sender] = *item.relayed;
+    if (id && tables_.known_ids.is_repeat({item.federate, may_be_pinned ? pinned_ids : 0, *id, sender})) {
       ++saved.repeated;
       return;
     }
@@ -329,7 +329,7 @@ void IngressDesk::take_in(const protocol::ItemView& item, protocol::Saved& saved
       ++saved.expired;
       return;
     }
-    if (id) tables_.known_ids.add(ids.emplace_back(history::SavedId{item.federate, pinned_ids, *id}));
+    if (id) tables_.known_ids.add(ids.emplace_back(history::SavedId{item.federate, pinned_ids, *id, sender}));
   }
   saved.last_tag = tag;
   engine_.publish(item.federate, tag, item.payload.value());
@@ -444,7 +444,7 @@ void IngressDesk::tell_progress(ClientId client, const protocol::GetProgress& re
     answer.tags.push_back(engine_.next_ingress_tag(federate));
     answer.latest.push_back(latest_on(federate));
     answer.dicts.push_back(ports_[federate].dicts);
-    answer.known_ids.push_back(tables_.known_ids.count_on(federate));
+    answer.known_ids.push_back(tables_.known_ids.count_on(federate, history::sender_of(connection->session)));
   }
   const history::Session& known = *connection->held;
   if (SessionShares::places_for(request.queues) > room_for(known) + SessionShares::places_for(known.queues))
