@@ -273,6 +273,21 @@ TEST_P(Oversized, AnEventIsSetAsideAndTheOthersGoOn) {
   EXPECT_THAT(heard_through(device, 4), ElementsAre(1, 3, 4));
 }
 
+TEST_P(Oversized, ACommandIsCountedAndTheOthersGoOn) {
+  launch(1);
+  start_broker(fmt::format("allow_anonymous true\n{} 1000", GetParam()));
+  Device device(port_, "orders");
+  Program& bridge = start_bridge("[[out]]\ntopic = 'orders'\nport = 'gate'\ndeadline = '1h'\n");
+  const auto publisher = connect().publisher();
+  publisher->publish(publisher->port<Charge>("gate"), {1, std::string(1000, 'x')});
+  publisher->publish(publisher->port<Charge>("gate"), {2, std::string(800, 'x')});
+  bridge.await_text("too large");
+  EXPECT_THAT(heard_through(device, 2), ElementsAre(2));
+  const json counts = counts_at_exit(bridge);
+  EXPECT_EQ(counts["oversized"], 1);
+  EXPECT_EQ(counts["sent"], 1);
+}
+
 TEST_P(Oversized, EachEventAroundTheLimitIsSentOrKept) {
   launch(1, std::string{two_ledgers} + "[subscriber.charges]\nfrom = 'gate'\n");
   start_broker(fmt::format("allow_anonymous true\n{} 1000", GetParam()));

@@ -6,6 +6,7 @@
 #include "mqtt/node_time.hpp"
 #include "mqtt/oversized.hpp"
 #include "mqtt/payload.hpp"
+#include "mqtt/size_limit.hpp"
 #include "os/rest.hpp"
 
 namespace tw::mqtt {
@@ -46,7 +47,7 @@ class Outbound final : public Leg {
         return run_once(stop, ready);
       } catch (const BrokerLost&) {
         // Mosquitto may hang up after it has refused a message. That is no outage.
-        if (!std::exchange(just_refused_, false)) throw;
+        if (!size_limit_.note_loss() && !std::exchange(just_refused_, false)) throw;
       }
     }
   }
@@ -90,7 +91,11 @@ class Outbound final : public Leg {
     BrokerLink link(shared_.broker, client_id_);
     if (!commands()) link.require_confirmations();
     shared_.has_served = true;
-    if (commands()) skip_earlier_commands(stop);
+    if (commands()) {
+      size_limit_.begin(link, stop);
+      drop_oversized_commands();
+      skip_earlier_commands(stop);
+    }
     bool is_ready = false;
     const auto say_if_ready = [&] {
       if (is_ready || !has_begun()) return;
@@ -118,6 +123,41 @@ class Outbound final : public Leg {
   /// A broker that is paused or cut off would pass commands on whenever it came back. Returns false if it was
   /// stopped first.
   bool clear_the_way(BrokerLink& link, BridgeFence::Hold* hold, const std::stop_token& stop) {
+    do {
+      size_limit_.explore(link, largest_payload(), stop);
+      if (!await_pongs(link, hold, stop) || !link.settled()) return false;
+    } while (!size_limit_.can_judge(largest_payload()) && !stop.stop_requested());
+    drop_oversized_commands();
+    return true;
+  }
+
+  [[nodiscard]] std::size_t largest_payload() const {
+    std::size_t largest = 0;
+    for (const Event& event : burst_) largest = std::max(largest, event.publication.payload.size());
+    return largest;
+  }
+
+  void drop_oversized_commands() {
+    for (Event& event : burst_) {
+      if (event.fate != Fate::open || !size_limit_.refuses(event.publication.payload.size())) continue;
+      drop_as_oversized(event);
+      event.fate = Fate::done;
+    }
+  }
+
+  static std::string too_large(const Event& event) {
+    return fmt::format("{} is too large for the broker, with {} bytes", event.message.id(),
+                       event.publication.payload.size());
+  }
+
+  /// Commands come many times a second, and are of no use later.
+  void drop_as_oversized(const Event& command) {
+    if (std::has_single_bit(++oversized_commands_))
+      shared_.say(fmt::format("{}, so it is dropped ({} so far)", too_large(command), oversized_commands_));
+    ++shared_.counts.oversized;
+  }
+
+  bool await_pongs(BrokerLink& link, BridgeFence::Hold* hold, const std::stop_token& stop) {
     // The fence's answer vouches for no command that comes after its ping.
     if (hold != nullptr) gather(0ms);
     const std::uint64_t ping = hold != nullptr ? hold->ping() : 0;
@@ -178,15 +218,11 @@ class Outbound final : public Leg {
 
   /// It would be refused for ever, and hold up all the others. Returns false if it was stopped first.
   bool pass_over(const Event& event, BrokerLink& link, const std::stop_token& stop) {
-    const std::string news = fmt::format("{} is too large for the broker, with {} bytes", event.message.id(),
-                                         event.publication.payload.size());
     if (commands()) {
-      // Commands come many times a second, and are of no use later.
-      if (std::has_single_bit(++oversized_commands_))
-        shared_.say(fmt::format("{}, so it is dropped ({} so far)", news, oversized_commands_));
-      ++shared_.counts.oversized;
+      drop_as_oversized(event);
       return true;
     }
+    const std::string news = too_large(event);
     for (bool told = false; !stop.stop_requested(); link.exchange(500ms)) {
       try {
         shared_.say(fmt::format("{}, so it is kept in {}", news,
@@ -293,6 +329,7 @@ class Outbound final : public Leg {
   std::string first_place_;  // Of a durable subscription.
   Time not_before_ = Time::min();
   std::uint64_t oversized_commands_ = 0;
+  SizeLimit size_limit_{shared_.broker};
   bool just_refused_ = false;
   std::map<std::string, std::shared_ptr<Enumerators>> enumerators_;  // By source.
   std::vector<std::vector<Target>> targets_;                         // By source.
