@@ -39,6 +39,7 @@ class StaleTest(unittest.TestCase):
             publisher.flush()
             return publisher.dropped == dropped
 
+        wait_for("the origin", lambda: client.now() > 0)
         wait_for("a first reading", lambda: is_saved(1))
         dropped = publisher.dropped
         os.kill(node, signal.SIGSTOP)
@@ -46,12 +47,16 @@ class StaleTest(unittest.TestCase):
                                           for each in Path(f"/proc/{node}/task").glob("*/status")))
         for _ in range(5):
             meter.publish(2)
-        time.sleep(0.6)
+        time.sleep(0.4 + 2 * client.clock().doubt / 1e9)
+        stale_by = client.now()
+        time.sleep(0.2)
         os.kill(node, signal.SIGCONT)
         publisher.flush()
-        self.assertEqual(publisher.dropped, dropped + 5)
+        kept = 5 - (publisher.dropped - dropped)  # The node may have read its clock just before the pause.
         wait_for("a new reading", lambda: is_saved(3))
-        self.assertEqual([each.value for each in first(saved, 2)], [1, 3])
+        readings = first(saved, kept + 2)
+        self.assertEqual([each.value for each in readings], [1, *[2] * kept, 3])
+        self.assertLess(readings[-2].tag.time, stale_by)
 
 
 if __name__ == "__main__":

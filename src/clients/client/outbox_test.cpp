@@ -88,6 +88,18 @@ TEST(Outbox, WhatWasResentBeforeAnOpeningKeepsItsPlaceThoughItGoesStale) {
   EXPECT_THAT(settle(outbox), ElementsAre(1, 2));
 }
 
+TEST(Outbox, WhatWasResentInVainGoesStaleOnceALaterConnectionIsOpen) {
+  using namespace std::chrono_literals;
+  Outbox outbox{false};
+  outbox.opened(0);
+  outbox.add(1, item(1), 5s);
+  EXPECT_TRUE(outbox.take_for_resend(4s));
+  EXPECT_FALSE(outbox.take_for_resend(6s));
+  EXPECT_EQ(outbox.drop_stale(6s, false), 0U);
+  outbox.opened(0);
+  EXPECT_EQ(outbox.drop_stale(6s, true), 1U);
+}
+
 TEST(Outbox, EachStaleReadingIsSavedOrCountedAndThePortKeepsItsProgress) {
   using namespace std::chrono_literals;
   Outbox outbox{false};
