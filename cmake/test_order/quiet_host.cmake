@@ -6,5 +6,3 @@ set_tests_properties(
   outside.power_cuts_with_other_code_or_a_lost_sender
   outside.promises_hold_under_faults
   PROPERTIES LABELS quiet_host)
-# The check of `up --verify` has a low priority, so it catches up only if a processor is free.
-set_tests_properties(process.Up.NothingIsTrimmedAheadOfACheckThatHasFallenBehind PROPERTIES LABELS quiet_host)

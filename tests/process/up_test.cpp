@@ -54,7 +54,8 @@ TEST_F(Up, NothingIsTrimmedAheadOfACheckThatHasFallenBehind) {
   const auto trimmed = [&] {
     try {
       return std::ranges::any_of(fs::directory_iterator{folder_ / "data/node0"}, [](const fs::path& log) {
-        return fs::is_directory(log) && !log.has_extension() && storage::LogReader{log}.first() > 1;
+        return log.filename().string().starts_with("shard-") && !log.has_extension() &&
+               storage::LogReader{log}.first() > 1;
       });
     } catch (const Error&) {
       return false;  // It changed while it was opened.

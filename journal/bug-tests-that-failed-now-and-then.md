@@ -1,0 +1,17 @@
+# Tests that failed now and then
+
+A whole run failed, and only the end of its log was kept, which named no test. `./dev test --sanitizers` now repeats its failures last. To find the candidates, every real-time test was run under each set of sanitizers at a load of 50 to 190, with its data in memory, and in the plain build on a disk that was swamped.
+
+| Test | Cause | Remedy |
+|---|---|---|
+| `monitoring.outage_page` | A bug in the page, which showed if a question was open as its node died. | [Fixed](bug-page-untrue-without-leaders.md). |
+| `outside.promises_hold_under_faults` | It ends only once `status` is healthy. For that a chain of commits must fit in a maxwait of 20 ms, and the kept record had commits of up to 320 ms: over 500 threads on the host were waiting for the disk. The verdict was true. | It runs once the builds, linters and other tests have ended. Its limits, workload and seed are unchanged. |
+| `outside.power_cuts_with_other_code_or_a_lost_sender` | Under the thread sanitizer at that load, a client took up to 7 s to start, and the test kills each every few seconds. A publisher then went too long with no receipt. That is the likely cause, and no safety check failed. | The same. |
+| `Up.NothingIsTrimmedAhead...` | It took the folder `code` for a log, and gave up at that error. So it depended on the order in which the file system lists a folder. | It reads only the shards' folders. |
+| `recording.it_keeps_to_its_size...` | By reading, its mark raced with the filling of the box. | The filling begins after the mark. |
+| `python.deploy_test` | A trial passed code that had not run yet. | A trial now counts from the code's first step. |
+| `port.driver` | No failure, but its 18 cases took up to 300 s in a row. | Each is a test of its own. |
+
+**The wrong guess.** The check of `up --verify` has a low priority, so the fourth row looked like a lack of processor time. But it also failed in the plain build with idle cores, and only with its data in memory.
+
+Seven tests of rolling restarts ran out of time while syncs took seconds. They are unchanged.
