@@ -32,6 +32,7 @@ constexpr auto spell_values() {
 // Clang objects to a value beyond the enumerators of an enum that declares no base.
 #ifdef __clang__
 #pragma clang diagnostic push
+#pragma clang diagnostic ignored "-Wunknown-warning-option"
 #pragma clang diagnostic ignored "-Wenum-constexpr-conversion"
 #endif
 template <class Enum, std::int64_t First, int... Step>
@@ -137,7 +138,8 @@ inline constexpr auto enumerators_of = find_enumerators<Enum>(
 template <class Enum>
 const auto& all_enumerators() {
   []<std::size_t... Place>(std::index_sequence<Place...>) {
-    [[maybe_unused]] const std::array checks{&require_none_missed<Enum, enumerators_of<Enum>, Place>...};
+    [[maybe_unused]] const std::array<void (*)(Enum), sizeof...(Place)> checks{
+        &require_none_missed<Enum, enumerators_of<Enum>, Place>...};
   }
   (std::make_index_sequence<std::max<std::size_t>(1, enumerators_of<Enum>.size())>{});
   return enumerators_of<Enum>;
