@@ -12,4 +12,6 @@ If a spare would get both code and params, the spares now begin after the code h
 | Begin first, with the new code | A beginning cannot be undone, and a rollback would have no params to give it. |
 | Always refuse | Adding a customer along with a release is ordinary use. |
 
-**Cost.** What is sent to a spare is dropped. If the same file gives new params to one of its senders, those may tell it to send there during the trial, and no order is safe. That file is refused before anything changes, or takes a stop if `--stop` is given. This refusal has no test.
+**Cost.** What is sent to a spare is dropped. If the same file gives new code or params to one of its senders, those may tell it to send there during the trial, and no order is safe. That file is refused before anything changes, or takes a stop if `--stop` is given. `deployments.a_spare_does_not_begin_after_a_senders_new_code` shows that.
+
+At first only a sender's params counted. A model testing the fix from outside lost 13 of 106 moves to a router's new code, in `spare-misses-new-codes-charges`.

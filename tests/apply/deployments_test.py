@@ -214,6 +214,10 @@ class DeploymentTest(Rig):
         for node in self.nodes.values():
             node.wait(90)
 
+    def feed_the_gate(self):
+        return self.start("bash", "-c", 'exec "$@" < <(while echo 0; do sleep 0.005; done)', "feed",
+                          TAGWARDEN, "publish", "gate", "--timeout=1min", "--cluster", self.cluster)
+
     def send_an_early_move(self):
         self.ask("publish", lines=[{"port": "vehicle", "value": 0, "tag": "1ms"}])
         self.park()
@@ -456,8 +460,7 @@ class DeploymentTest(Rig):
 
     def test_a_stop_puts_a_spare_in_use_under_traffic(self):
         self.begin(more=SPARE % "true")
-        feed = self.start("bash", "-c", 'exec "$@" < <(while echo 0; do sleep 0.005; done)', "feed",
-                          TAGWARDEN, "publish", "gate", "--timeout=1min", "--cluster", self.cluster)
+        feed = self.feed_the_gate()
         self.bills(1)
         self.apply("--stop", more=SPARE % "false", guards=3)
         feed.kill()
@@ -561,6 +564,27 @@ class DeploymentTest(Rig):
         self.park()
         self.assertEqual(self.bills(2), [105, 207])
 
+    def test_a_restored_backlog_keeps_its_code_on_hosts_with_a_later_module(self):
+        self.begin(parked=False)
+        self.move()
+        self.files(version=2, place=".")
+        self.restore(self.files())
+        self.move()
+        self.park()
+        self.assertEqual(self.bills(2), [105, 205])
+
+    def test_a_restore_refuses_a_backlog_whose_code_is_lost(self):
+        self.begin(parked=False)
+        self.move()
+        earlier = list(self.data.glob("node*/code/*"))
+        self.apply(version=2)
+        for kept in earlier:
+            shutil.rmtree(kept)
+        self.ask("backup", "now.backup", "--timeout=1min")
+        restore = "restore", "now.backup", self.files(version=2), "--dry-run"
+        self.assertIn("which this backup lacks", self.ask(*restore, code=2))
+        self.ask(*restore, "--apply-to-backlog=ledger")
+
     def test_a_trial_waits_until_the_code_has_run(self):
         slow = 'timers.tick.period = "9s"'
         self.begin(guards=f"2, {slow}")
@@ -568,16 +592,18 @@ class DeploymentTest(Rig):
         self.assertIn("ZeroDivisionError", self.apply(version="1 // 0", guards=f"2, {slow}", code=2))
 
     def test_a_spare_begins_only_with_code_and_params_of_one_file(self):
-        def accounts(spare, price):
-            return SPARE.replace("gate.out", "guard[0].out") % spare + f"params.price = {price}"
-
-        self.edited("max(move, 0)", "0", more=accounts("true", 5), place=".")
-        self.plan_nodes(3)
-        self.run_nodes(range(3))
-        for version, code in (("(2 // (1 - self.index))", 2), (2, 0)):
-            file = self.edited("max(move, 0)", "0", version=version, more=accounts("false", 7))
-            self.ask("apply", file, "--trial=200ms", "--timeout=1min", code=code)
+        self.begin(more=SPARE % "true" + "params.price = 5")
+        self.feed_the_gate()
+        in_use = SPARE % "false" + "params.price = 7"
+        self.assertIn("did harm", self.apply(version="(2 // (1 - self.index))", more=in_use, code=2))
+        self.apply(version=2, more=in_use)
         self.assertEqual(self.tail(3, "account[b].charge", "--from-start"), [207] * 3)
+
+    def test_a_spare_does_not_begin_after_a_senders_new_code(self):
+        accounts = SPARE.replace("gate.out", "guard[0].out")
+        self.begin(more=accounts.replace("spare = false", "spare = true") % "true")
+        self.assertIn("Put it in use first",
+                      self.apply(version=2, more=accounts % "false" + "params.price = 7", code=2))
 
     def test_apply_names_a_federate_that_keeps_other_code(self):
         state = FRAGILE.replace('assert not os.path.exists("fragile")', "pass")

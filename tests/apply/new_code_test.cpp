@@ -140,6 +140,35 @@ TEST(AppliedCode, ThatCannotTakeAFederateOverKeepsItsParamsFromTheEarlierCode) {
   EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1)));
 }
 
+TEST(AppliedCode, ThatCannotTakeAFederateOverLeavesItsBacklogTheEarlierCode) {
+  for (const bool python : {false, true}) {
+    Terminal terminal{1, 3, {}, python};
+    terminal.set_lag("meter", 10s);
+    const Time raised = terminal.deploy(later_code<1>(), {.price = 7}).from.value();
+    terminal.harm_in_all = "some harm";
+    EXPECT_EQ(terminal.deploy(later_code<accounts_cannot_start>(), {.price = 7}).kind, Kind::went_back);
+    terminal.set_lag("meter", {});
+    terminal.run_for(11s);
+    EXPECT_THAT(terminal.stop_and_read_prices(),
+                ElementsAre(Pair(0s, 1), Pair(first_tick_from(raised), 1'007)));
+  }
+}
+
+TEST(AppliedCode, NeedNotStartWithTheParamsOfOtherCode) {
+  for (const bool python : {false, true}) {
+    Terminal terminal{1, 3, {}, python};
+    ASSERT_EQ(terminal.deploy(later_code<knows_only_7>(), {.price = 7}).kind, Kind::in_force);
+    terminal.harm_in_all = "some harm";
+    EXPECT_EQ(terminal.deploy(later_code<knows_only_8>(), {.price = 8}).kind, Kind::went_back);
+    for (NodeId node = 0; node < Terminal::nodes; ++node) terminal.lose_power(node);
+    terminal.start_all();
+    terminal.run_for(3s);
+    EXPECT_THAT(terminal.stop_and_read_prices(),
+                ElementsAre(Pair(0s, 1), Pair(testing::_, 17'007), Pair(testing::_, 18'008),
+                            Pair(testing::_, 17'007)));
+  }
+}
+
 TEST(AppliedCode, IsTriedWithItsOwnParams) {
   Terminal terminal;
   ASSERT_EQ(terminal.deploy(later_code<1>(), {.margin = 5}).kind, Kind::in_force);

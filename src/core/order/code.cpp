@@ -4,6 +4,7 @@
 
 #include "base/facts.hpp"
 #include "order/applied_code.hpp"
+#include "order/caretaker.hpp"
 #include "order/snapshot.hpp"
 
 namespace tw::order {
@@ -15,14 +16,18 @@ thread_local CodeId last_tried = unknown_code;
 
 /// Makes `instance` unless there is one. Returns why it failed, if it did.
 std::optional<Failure> start(State& state, std::uint32_t federate, const abi::Type& type,
-                             const std::optional<SavedState>& saved,
-                             std::unique_ptr<abi::Instance>& instance) {
+                             const std::optional<SavedState>& saved, std::unique_ptr<abi::Instance>& instance,
+                             bool may_await_params = true) {
   std::optional<Failure> failure;
   calls.occasion = Occasion::start;
   if (!instance)
     failure = state.attempt(federate, instance, [&] {
       instance = instantiate(state.spec, federate, type, state.params_of(federate));
     });
+  if (failure && saved && may_await_params && !failure->abandoned && !failure->interrupted) {
+    instance = start_caretaker(state, federate, type, failure->reason);
+    if (instance) failure.reset();
+  }
   calls.occasion = Occasion::load;
   if (saved && !failure)
     failure = state.attempt(federate, instance, [&] { instance->load(saved->bytes, saved->version); });
@@ -220,7 +225,7 @@ std::optional<Failure> renew_instance(State& state, std::uint32_t federate) {
   try {
     const SavedState saved = save_instance(state, federate);
     destroy(member.id, member.instance);
-    return start(state, federate, running_type(state, federate), saved, member.instance);
+    return start(state, federate, running_type(state, federate), saved, member.instance, false);
   } catch (const SaveFailed& failure) {
     return failure.failure();
   }

@@ -117,14 +117,23 @@ void mend_spans(State& state, std::uint32_t federate) {
   if (spans.size() == 1) state.code_spans.erase(found);
 }
 
-bool has_params_for_other_code(const State& state, std::uint32_t federate) {
+std::optional<history::CodeSpans> take_tags_from(State& state, std::uint32_t federate, CodeId code) {
   const auto found = state.code_spans.find(federate);
-  if (found == state.code_spans.end()) return false;
-  Time begins = history::at_once;
-  return std::ranges::any_of(found->second, [&](const history::CodeSpan& span) {
-    return params_begin_at(state, federate, std::exchange(begins, span.until)) &&
-           span.code != state.made_by[federate];
-  });
+  if (found == state.code_spans.end()) return std::nullopt;
+  history::CodeSpans note{federate};
+  for (Time end = history::at_once; history::CodeSpan span : found->second) {
+    const Time begins = std::exchange(end, span.until);
+    if (span.code != code || params_begin_at(state, federate, begins)) {
+      note.spans.push_back(span);
+    } else if (note.spans.empty()) {
+      note.spans.push_back({state.made_by[federate], span.until});
+    } else {
+      note.spans.back().until = span.until;
+    }
+  }
+  note.spans.back().is_withdrawn = false;  // A release must leave it some code.
+  set_spans(state, note);
+  return note;
 }
 
 bool drop_past_spans(State& state, std::uint32_t federate) {

@@ -21,8 +21,9 @@ std::optional<history::CodeSpans> give_tags_to(State& state, std::uint32_t feder
 /// params, and skips what was withdrawn. Code that came alone also replaces any that would only fail again.
 void mend_spans(State& state, std::uint32_t federate);
 
-/// Whether it has params ahead that came with other code than it has.
-bool has_params_for_other_code(const State& state, std::uint32_t federate);
+/// For code that cannot take the federate over. Its tags go to the code before it, unless params came with
+/// it.
+std::optional<history::CodeSpans> take_tags_from(State& state, std::uint32_t federate, CodeId code);
 
 /// Forgets the spans that the federate is past. Returns whether it may yet need other code than it has.
 bool drop_past_spans(State& state, std::uint32_t federate);

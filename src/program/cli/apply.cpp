@@ -373,7 +373,7 @@ Application apply_file(const ApplyOptions& options) {
   std::ranges::move(find_backlogs_in_doubt(stored, survey, edit, code),
                     std::back_inserter(application.obstacles));
   const std::optional<Plan> before_spares = spares.settings_before_them(code.changing());
-  if (auto objection = before_spares ? spares.objection_to_waiting() : std::nullopt) {
+  if (auto objection = before_spares ? spares.objection_to_waiting(code.changing()) : std::nullopt) {
     if (options.may_stop) return with_stop();
     application.obstacles.push_back(std::move(*objection));
   }

@@ -46,21 +46,22 @@ std::optional<Plan> SpareEdit::settings_before_them(const std::vector<FederateId
   return settings;
 }
 
-std::optional<std::string> SpareEdit::objection_to_waiting() const {
+std::optional<std::string> SpareEdit::objection_to_waiting(
+    const std::vector<FederateId>& with_new_code) const {
   const Plan earlier = change::with_edition(stored_, edition_);
   std::vector<FederateId> renewed;
   for (FederateId id = 0; id < stored_.placements.size(); ++id) {
     const FederateSpec& wanted = spec_in(wanted_, id);
-    if (!beginning_.contains(id) && !wanted.is_spare() && spec_in(earlier, id).params != wanted.params)
+    if (!beginning_.contains(id) && !wanted.is_spare() &&
+        (spec_in(earlier, id).params != wanted.params || std::ranges::binary_search(with_new_code, id)))
       renewed.push_back(id);
   }
   const std::vector<bool> may_hear_of_it = change::Atlas{stored_}.descendants(std::move(renewed));
   for (const FederateId id : beginning_) {
     if (!may_hear_of_it[id]) continue;
     return fmt::format(
-        "the spare {} can begin only once the new code has passed, and would miss what its senders' new "
-        "params "
-        "send it until then. Apply the code first, and then put it in use",
+        "the spare {} gets both code and params, so it could begin only after the trial, and would miss "
+        "what its senders' new code or params send it until then. Put it in use first, or give --stop",
         spec_in(wanted_, id).name);
   }
   return std::nullopt;

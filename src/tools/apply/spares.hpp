@@ -18,8 +18,9 @@ class SpareEdit {
   [[nodiscard]] const std::vector<std::string>& obstacles() const { return obstacles_; }
   /// If they must begin after those federates' new code, the settings to bring that with.
   [[nodiscard]] std::optional<Plan> settings_before_them(const std::vector<FederateId>& with_new_code) const;
-  /// Why they cannot begin that late: a sender's new params may already tell it to send to them.
-  [[nodiscard]] std::optional<std::string> objection_to_waiting() const;
+  /// Why they cannot begin that late: a sender's new code or params may already tell it to send to them.
+  [[nodiscard]] std::optional<std::string> objection_to_waiting(
+      const std::vector<FederateId>& with_new_code) const;
   /// The other edits may follow only if this is in force.
   Outcome make(Coordinator& coordinator, std::uint64_t author);
   /// The last that it has seen in force.

@@ -155,8 +155,9 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   guard_complete_federates(crossing);
   const std::set<std::string> backlogs = expand(old_atlas, drops.backlog, false);
   carry_common_tags(crossing, code, backlogs, is_code_alone ? &earlier : nullptr);
-  guard_backlogs(crossing, code, backlogs);
+  guard_backlogs(crossing, code, backlogs, earlier);
   keep_tariffs_of_late_work(crossing, code, backlogs, earlier);
+  name_code_of_earlier_work(crossing, code);
   if (from != From::apply) guard_applied_code(crossing, code, earlier.replaced);
   carry_replaced_code(crossing, code, earlier.replaced);
   for (Loss& loss : review.losses)
@@ -164,6 +165,7 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   if (review.refused()) return carried;
   for (const ShardSpec& shard : after.shards) {
     for (const history::Snapshot& heir : heirs[shard.id].federates) {
+      if (heir.code != unknown_code) carried.code_of_backlogs.insert(heir.code);
       for (const history::CodeSpan& span : heir.code_spans) carried.code_of_backlogs.insert(span.code);
     }
     carried.seeds.push_back(make_seed(shard, std::move(heirs[shard.id]), still.stop,

@@ -26,6 +26,7 @@ enum class From : std::uint8_t { stop, backup, apply };
 struct EarlierCode {
   std::set<CodeId> replaced;  // By an `apply`. Hosts may still have these.
   std::function<bool(CodeId)> runs_beside_the_new = [](CodeId) { return false; };
+  std::function<bool(CodeId)> is_at_hand = [](CodeId) { return true; };
 };
 
 struct Carried {

@@ -45,7 +45,8 @@ std::vector<history::CodeSpan> spans_with(CodeId next, Time from, const history:
   return spans;
 }
 
-/// For each federate after the change, whether it is downstream of a client that is behind the stop.
+/// For each federate after the change, whether it is downstream of a client that is behind the stop,
+/// and a `complete` federate can see it.
 std::vector<bool> find_readers_of_late_clients(const Crossing& crossing) {
   std::vector<FederateId> ports;
   for (FederateId is = 0; is < crossing.after.size(); ++is) {
@@ -54,7 +55,11 @@ std::vector<bool> find_readers_of_late_clients(const Crossing& crossing) {
         heir.floor <= crossing.still.stop)
       ports.push_back(is);
   }
-  return crossing.after.descendants(std::move(ports));
+  std::vector<bool> readers = crossing.after.descendants(std::move(ports));
+  const std::vector<const FederateSpec*> complete_readers = find_complete_readers(crossing.after.plan());
+  for (FederateId is = 0; is < readers.size(); ++is)
+    readers[is] = readers[is] && complete_readers[is] != nullptr;
+  return readers;
 }
 
 bool keeps_its_slots(const Crossing& crossing, FederateId was, FederateId is) {
@@ -88,12 +93,11 @@ history::OwnSettings settings_with(const FederateSpec& next, Time from, history:
 void keep_tariffs_of_late_work(const Crossing& crossing, const abi::Catalog& code,
                                const std::set<std::string>& backlogs, const EarlierCode& earlier) {
   const std::vector<bool> may_get_late_work = find_readers_of_late_clients(crossing);
-  const std::vector<const FederateSpec*> complete_readers = find_complete_readers(crossing.after.plan());
   for (FederateId is = 0; is < crossing.after.size(); ++is) {
     const FederateId was = crossing.lineage.predecessor(is);
     const abi::TypeInfo& type = crossing.after.type(is);
     if (was == none || type.kind != abi::Kind::federate || !may_get_late_work[is] ||
-        complete_readers[is] == nullptr || backlogs.contains(crossing.before.federate(was).name))
+        backlogs.contains(crossing.before.federate(was).name))
       continue;
     const history::Snapshot& saved = crossing.still.snapshot(crossing.before, was);
     const CodeId next = code_of_type(code, type);
@@ -145,6 +149,20 @@ void carry_common_tags(const Crossing& crossing, const abi::Catalog& code,
     if (saved.settings->next.back().params == spec.params &&
         !contradiction_in_ports(crossing.before.facts(was), crossing.after.facts(is)))
       heir.settings = {spec.maxwait, saved.settings->params, saved.settings->next, spec.latest_start};
+  }
+}
+
+void name_code_of_earlier_work(const Crossing& crossing, const abi::Catalog& code) {
+  std::vector<bool> has_work = find_backlogs(crossing);
+  for (const ShardSpec& shard : crossing.after.plan().shards) {
+    for (const history::Quarantine& each : crossing.heirs[shard.id].tables.quarantined)
+      has_work[shard.federates[each.federate].id] = true;
+  }
+  const std::vector<bool> may_get_late_work = find_readers_of_late_clients(crossing);
+  for (FederateId is = 0; is < crossing.after.size(); ++is) {
+    const abi::TypeInfo& type = crossing.after.type(is);
+    if (type.kind == abi::Kind::federate && (has_work[is] || may_get_late_work[is]))
+      crossing.heir(is).code = code_of_type(code, type);
   }
 }
 

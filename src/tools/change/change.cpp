@@ -147,9 +147,11 @@ CarriedWithCode carry_exports(const Plan& before, std::vector<Export>& exports, 
   std::vector<KeptModule> modules = take_code(exports);
   std::map<CodeId, bool> tried;
   const EarlierCode earlier{
-      replaced_so_far(exports), [&](CodeId code) {
+      replaced_so_far(exports),
+      [&](CodeId code) {
         return tried.contains(code) ? tried[code] : tried[code] = runs_beside(code, modules, after.catalog);
-      }};
+      },
+      [&](CodeId code) { return std::ranges::count(modules, code, &KeptModule::id) > 0; }};
   std::vector<SavedShard> copies;
   for (Export& each : exports) std::ranges::move(std::exchange(each.shards, {}), std::back_inserter(copies));
   const bool running =

@@ -66,7 +66,13 @@ void keep_tariffs_of_late_work(const Crossing& crossing, const abi::Catalog& cod
                                const std::set<std::string>& backlogs, const EarlierCode& earlier);
 /// Finds federates that would do work from before the stop with other params or code. The user has `allowed`
 /// that for some, which are named as they were.
-void guard_backlogs(const Crossing& crossing, const abi::Catalog& code, const std::set<std::string>& allowed);
+void guard_backlogs(const Crossing& crossing, const abi::Catalog& code, const std::set<std::string>& allowed,
+                    const EarlierCode& earlier);
+/// For each federate after the change, whether it has work from before the stop, or may get some from a
+/// sender that has.
+std::vector<bool> find_backlogs(const Crossing& crossing);
+/// Work from before the stop belongs to the code that was judged for it, whichever module the hosts have.
+void name_code_of_earlier_work(const Crossing& crossing, const abi::Catalog& code);
 /// Finds modules that would undo an `apply`.
 void guard_applied_code(const Crossing& crossing, const abi::Catalog& code, const std::set<CodeId>& replaced);
 /// Has the new logs say that `code` runs in place of those modules, whatever a node's folder knows.

@@ -18,19 +18,11 @@ bool holds_work_through(const history::Snapshot& snapshot, Tag stop) {
          });
 }
 
-/// For each federate after the change, whether it has work from before the stop, or may get some from a
-/// sender that has.
-std::vector<bool> find_backlogs(const Crossing& crossing) {
-  std::vector<FederateId> holders;
-  for (FederateId is = 0; is < crossing.after.size(); ++is) {
-    const FederateId was = crossing.lineage.predecessor(is);
-    if (holds_work_through(crossing.heir(is), crossing.still.left_through(was))) holders.push_back(is);
+std::optional<CodeId> find_lost_code(const history::Snapshot& heir, const EarlierCode& earlier) {
+  for (const history::CodeSpan& span : heir.code_spans) {
+    if (span.code != heir.code && !earlier.is_at_hand(span.code)) return span.code;
   }
-  std::vector<bool> found = crossing.after.descendants(std::move(holders));
-  for (const ShardSpec& shard : crossing.after.plan().shards) {
-    for (const Owed& owed : crossing.heirs[shard.id].owed) found[shard.federates[owed.federate].id] = true;
-  }
-  return found;
+  return std::nullopt;
 }
 
 /// One that is behind has yet to run tags that belong to the params from before an `apply`.
@@ -71,6 +63,19 @@ std::string alteration_of(const Crossing& crossing, const abi::Catalog& code, Fe
 
 }  // namespace
 
+std::vector<bool> find_backlogs(const Crossing& crossing) {
+  std::vector<FederateId> holders;
+  for (FederateId is = 0; is < crossing.after.size(); ++is) {
+    const FederateId was = crossing.lineage.predecessor(is);
+    if (holds_work_through(crossing.heir(is), crossing.still.left_through(was))) holders.push_back(is);
+  }
+  std::vector<bool> found = crossing.after.descendants(std::move(holders));
+  for (const ShardSpec& shard : crossing.after.plan().shards) {
+    for (const Owed& owed : crossing.heirs[shard.id].owed) found[shard.federates[owed.federate].id] = true;
+  }
+  return found;
+}
+
 void list_unsent_backlogs(const Crossing& crossing) {
   const Atlas& before = crossing.before;
   std::vector<FederateId> holders;
@@ -98,13 +103,20 @@ void list_unsent_backlogs(const Crossing& crossing) {
   }
 }
 
-void guard_backlogs(const Crossing& crossing, const abi::Catalog& code,
-                    const std::set<std::string>& allowed) {
+void guard_backlogs(const Crossing& crossing, const abi::Catalog& code, const std::set<std::string>& allowed,
+                    const EarlierCode& earlier) {
   const std::vector<bool> backlogs = find_backlogs(crossing);
   for (FederateId is = 0; is < crossing.after.size(); ++is) {
     const FederateId was = crossing.lineage.predecessor(is);
     if (was == none || !backlogs[is]) continue;
     const std::string& name = crossing.before.federate(was).name;
+    if (const std::optional<CodeId> lost = find_lost_code(crossing.heir(is), earlier)) {
+      crossing.review.obstacles.push_back(fmt::format(
+          "{0} still has work that may belong to the code {1}, which {2}. To do all its work with the "
+          "present code and params, give --apply-to-backlog '{0}'",
+          name, code_name(*lost),
+          crossing.review.restores ? "this backup lacks" : "no node has in its code/"));
+    }
     const std::string alteration = alteration_of(crossing, code, was, is);
     if (alteration.empty() || allowed.contains(name)) continue;
     crossing.review.obstacles.push_back(

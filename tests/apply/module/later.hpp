@@ -10,6 +10,8 @@ inline constexpr int guards_throw = 13;
 inline constexpr int accounts_throw = 14;
 inline constexpr int guards_crash = 15;
 inline constexpr int accounts_cannot_start = 16;
+inline constexpr int knows_only_7 = 17;  // As a price.
+inline constexpr int knows_only_8 = 18;
 
 template <int Version>
 struct LaterAccount : Account {
@@ -17,6 +19,8 @@ struct LaterAccount : Account {
 
   static State initial(const Params& params) {
     if (Version == accounts_cannot_start) throw std::runtime_error("a bug at the start");
+    if ((Version == knows_only_7 && params.price != 7) || (Version == knows_only_8 && params.price != 8))
+      throw std::runtime_error("no such price");
     return Account::initial(params);
   }
 

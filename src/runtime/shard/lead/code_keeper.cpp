@@ -241,8 +241,7 @@ void CodeKeeper::move(std::uint32_t federate, CodeId code) {
     if (!handover.refusal) return log_move(handover);
     if (!is_own) return parts_.quarantine(federate, member.floor, *handover.refusal);
     behind_.erase(federate);
-    if (!order::has_params_for_other_code(state_, federate))
-      give_tags_to(federate, state_.made_by[federate], history::at_once);
+    if (const auto note = order::take_tags_from(state_, federate, code)) parts_.note(*note);
     if (!refusal_.empty()) return;
     refusal_ =
         fmt::format("{} keeps the code {}, since with the code {} {}", parts_.spec.federates[federate].name,
