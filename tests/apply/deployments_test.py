@@ -414,6 +414,15 @@ class DeploymentTest(Rig):
         self.send_an_early_move()
         self.assertEqual(self.bills(3), [105, 106, 207])
 
+    def test_carried_common_tags_outlast_an_edit_of_a_budget(self):
+        budget = '[budget.billing]\nfederates = "ledger"\nwithin = "%s"\n'
+        self.begin(parked=False, more=budget % "10min")
+        self.apply(price=7, more=budget % "10min")
+        self.apply("--stop", price=7, guards=3, more=budget % "10min")
+        self.apply(price=7, guards=3, more=budget % "30min")
+        self.send_an_early_move()
+        self.assertEqual(self.bills(1), [105])
+
     def test_a_backlog_can_be_named_after_its_common_tags_were_carried(self):
         self.begin(parked=False)
         self.apply(version=2, price=7)
