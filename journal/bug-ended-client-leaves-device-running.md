@@ -27,3 +27,15 @@
 **Cost.** Such a signal ends the program up to 5 s later, if a fail-safe or a command blocks. A process gets one more thread. Each Python watchdog with a `write` gets a thread and a child, which keeps the memory that the program had when it made the watchdog. After a signal the bytes are written twice.
 
 **What is left.** A fail-safe that is code cannot run once its process has been killed or has crashed, since its connections and state are gone. Nor can the child help if it is killed too, as when a container ends.
+
+## What the handler broke
+
+A model that tested the fix found `chained-handler-never-ends-client` and `restored-handler-loses-fail-safe`.
+
+| Case | Fix |
+|---|---|
+| A later handler passes SIGTERM on in order to die of it. I had ignored that, since other programs pass it on before an orderly end. | The devices are stopped at once, and the program is ended if it still has a watchdog 5 s later. A SIGHUP that is passed on is still ignored. |
+| The thread kept alive a process whose main thread had left by `pthread_exit`. | It ends with the last watchdog. |
+| Python puts back the default action, since it never saw the handler. | The watchdog sets it again within 0.1 s, under the GIL. |
+
+`Watchdog.ATerminationThatAHandlerPassesOn...` and `test_a_handler_that_has_been_put_back...` failed before. An exception that nothing catches unwinds nothing, and so is a crash.

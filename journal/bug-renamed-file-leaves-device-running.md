@@ -11,3 +11,5 @@
 **Tests.** `test_a_module_looks_for_files...` and `test_a_module_falls_back...` in `python/tests/last_calls_test.py` failed before.
 
 **Cost.** The first try reads the kept files from memory, and imports `ctypes` and `sqlite3`. Files that C code opens by itself are still today's.
+
+**What the fix broke.** A model that tested it found `stopped-device-is-tried-with-old-key`: after a key file was rotated by name, the last try made 99 logins with the old key, and said that the stopped drive might be running. After a first try that returned, the last now makes one attempt, and the device counts as stopped in any case. `test_a_key_that_has_been_withdrawn...` failed before. One login with the old key is left, since nothing tells a rotated key from a fallback on the wrong device.

@@ -5,6 +5,7 @@
 #include <semaphore.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 #include <cstdlib>
@@ -39,7 +40,16 @@ class DutyAtSignal {
     const std::scoped_lock lock(list_.mutex);
     list_.duties.erase(place_);
     list_.has_duties = !list_.duties.empty();
-    if (!list_.has_duties) replace_handlers(on_signal, SIG_DFL);
+    if (list_.has_duties) return;
+    replace_handlers(on_signal, SIG_DFL);
+    list_.passed_on = 0;
+    ::sem_post(&list_.woken);
+  }
+
+  /// For a runtime that puts back the default action, because it has not seen the handlers being set.
+  static void renew_handlers() {
+    const List* const list = latest_list();
+    if (is_own(list) && list->has_duties && list->signal == 0) replace_handlers(SIG_DFL, on_signal);
   }
 
  private:
@@ -50,11 +60,15 @@ class DutyAtSignal {
 
   /// One for each process. It is never destroyed, since a signal may come at any time.
   struct List {
-    List() { ::sem_init(&woken, 0, 0); }
+    List() {
+      ::sem_init(&woken, 0, 0);
+      std::atexit(await_end_if_signalled);
+    }
 
     const pid_t process = ::getpid();
     sem_t woken{};
     std::atomic<int> signal = 0;
+    std::atomic<int> passed_on = 0;  // By a handler of the program's own.
     std::atomic<bool> has_duties = false;
     std::mutex mutex;
     Duties duties;
@@ -90,10 +104,16 @@ class DutyAtSignal {
 
   /// It returns at once, since its thread may hold a lock that a fail-safe needs.
   static void on_signal(int signal) {
-    if (handler_of(signal) != on_signal) return;  // The program's own handler has passed it on.
     List* const list = latest_list();
-    if (!is_own(list) || !list->has_duties) end_by(signal);
-    list->signal = signal;
+    if (handler_of(signal) == on_signal) {
+      if (is_own(list)) list->signal = signal;
+      if (!is_own(list) || !list->has_duties) end_by(signal);
+    } else {
+      // A later handler passes it on either to die of it, or before an orderly end, which gets some time. To
+      // many programs a SIGHUP means no end at all.
+      if (signal == SIGHUP || !is_own(list) || !list->has_duties) return;
+      list->passed_on = signal;
+    }
     ::sem_post(&list->woken);
   }
 
@@ -112,19 +132,26 @@ class DutyAtSignal {
     const std::unique_ptr<sigset_t, decltype(restore)> guard(&before, restore);
     std::thread{serve, std::ref(list)}.detach();
     list.has_thread = true;
-    std::atexit(await_end_if_signalled);
   }
 
+  /// It ends with the last duty, or it would keep alive a process whose other threads have ended.
   static void serve(List& list) {
-    while (list.signal == 0) ::sem_wait(&list.woken);
-    const std::scoped_lock lock(list.mutex);
-    for (const Duration give_up = boot_time() + patience; boot_time() < give_up;) {
+    std::unique_lock lock(list.mutex);
+    for (Duration give_up = forever; !list.duties.empty() || list.signal != 0; lock.lock()) {
+      const int signal = list.signal != 0 ? list.signal : list.passed_on;
+      give_up = signal == 0 ? forever : std::min(give_up, boot_time() + patience);
+      if (signal == 0) {
+        lock.unlock();
+        ::sem_wait(&list.woken);
+        continue;
+      }
       bool all_done = true;
       for (const auto& is_done : list.duties) all_done = is_done() && all_done;
-      if (all_done) break;
+      if ((all_done && list.signal != 0) || boot_time() > give_up) end_by(signal);
+      lock.unlock();
       std::this_thread::sleep_for(std::chrono::milliseconds{1});
     }
-    end_by(list.signal);
+    list.has_thread = false;
   }
 
   [[noreturn]] static void end_by(int signal) {

@@ -148,6 +148,7 @@ void bind_watchdog(py::module_& core) {
            [](const PythonWatchdog& self) {
              return self.lapses->open([](Lapses& all) { return std::exchange(all, {}); });
            })
+      .def_static("renew_handlers", &tw::detail::DutyAtSignal::renew_handlers)
       .def("end_call", [](const PythonWatchdog& self, std::size_t device) { --self.open_calls->at(device); })
       .def("close", [](PythonWatchdog& self) {
         if (!self.supervisor.is_open()) return;

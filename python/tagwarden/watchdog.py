@@ -17,6 +17,7 @@ from .time import Tag
 
 LAST_CALLS = 1  # Seconds that a command waits for them. Its caller may hold a lock that they need.
 TURN = 0.005  # The seconds for which one device's `on_lapse` may hold up the next.
+RENEWAL = 0.1  # The seconds for which `signal.signal` may leave a signal with its default action.
 log = logging.getLogger("tagwarden")
 
 
@@ -167,8 +168,9 @@ class Watchdog(Scoped):
         news.register(woken, select.POLLIN)
         watching = True
         while watching:
-            if news.poll(TURN * 1000 if self._callers.catch_up() else None):
+            if news.poll(1000 * (TURN if self._callers.catch_up() else RENEWAL)):
                 os.read(woken, 65536)
+            self._core.renew_handlers()
             for position, error in self._core.take_lapses():
                 if position is None:
                     watching = False

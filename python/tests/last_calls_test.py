@@ -181,6 +181,17 @@ class LastCallsTest(unittest.TestCase):
         (self.cluster.folder / "release/limits.json").unlink()
         self.expect_stop()
 
+    def test_a_key_that_has_been_withdrawn_is_tried_only_once(self):
+        self.write("release/key-1", "")
+        self.start(open="tell('logins', key := max(HERE.glob('release/key-*')).name); "
+                        "assert not (HERE / f'withdrawn-{key}').exists()")
+        self.await_copies()
+        self.write("release/key-2", "")
+        (self.cluster.folder / "release/key-1").rename(self.cluster.folder / "withdrawn-key-1")
+        self.expect_stop()
+        self.assertEqual(self.words("logins"), ["key-1", "key-2", "key-1"])
+        self.assertNotIn("could not be stopped", self.cluster.log.read_text())
+
     def test_a_module_is_loaded_again_only_once_its_node_has_ended(self):
         self.start("if PROGRAM[0] == 'tw-fail-safe': tell('loads', 1)")
         self.await_copies()

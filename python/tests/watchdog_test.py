@@ -48,6 +48,13 @@ class EndTest(unittest.TestCase):
         self.assertEqual(self.end_by("signal.signal(15, lambda *_: sys.exit(7)); signal.raise_signal(15)"),
                          (7, ["GO", "STOP", "ALARM"]))
 
+    def test_a_handler_that_has_been_put_back_still_fires_them(self):
+        code, words = self.end_by("signal.signal(15, signal.signal(15, signal.SIG_IGN))\n"
+                                  "on = lambda: int(open('/proc/self/stat').read().split()[33]) >> 14 & 1\n"
+                                  "for _ in range(3000): on() or time.sleep(0.01)\n"
+                                  "signal.raise_signal(15)")
+        self.assertEqual((code, words[:3]), (-15, ["GO", "STOP", "ALARM"]))
+
     def test_the_write_outlives_the_program(self):
         self.assertEqual(self.end_by("os.killpg(0, 9)"), (-9, ["GO", "STOP"]))
         self.assertEqual(self.end_by("os._exit(3)"), (3, ["GO", "STOP"]))

@@ -158,15 +158,29 @@ TEST(Watchdog, ASignalThatEndsTheProgramFiresTheFailSafesFirst) {
   EXPECT_EXIT(control(), testing::KilledBySignal(SIGTERM), "stopped stopped");
 }
 
-TEST(Watchdog, AHandlerThatPassesItsSignalOnEndsNothing) {
+void raise_through_a_later_handler(int signal) {
   static void (*earlier)(int) = nullptr;
-  Watchdog watchdog(patient, [] {});
-  earlier = std::signal(SIGTERM, [](int signal) {
-    if (earlier != SIG_DFL) earlier(signal);
+  earlier = std::signal(signal, [](int number) {
+    if (earlier != SIG_DFL && earlier != SIG_IGN) earlier(number);
   });
-  std::raise(SIGTERM);
-  std::signal(SIGTERM, earlier);
+  std::raise(signal);
+  std::signal(signal, earlier);
+}
+
+TEST(Watchdog, AHangupThatAHandlerPassesOnEndsNothing) {
+  Watchdog watchdog(patient, [] {});
+  raise_through_a_later_handler(SIGHUP);
   EXPECT_TRUE(watchdog.feed(Tag{1s}, 0s));
+}
+
+TEST(Watchdog, ATerminationThatAHandlerPassesOnEndsAProgramThatGoesOn) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto control = [] {
+    const Watchdog watchdog(patient, [] { std::fputs("stopped", stderr); });
+    raise_through_a_later_handler(SIGTERM);
+    comes_true([] { return false; });
+  };
+  EXPECT_EXIT(control(), testing::KilledBySignal(SIGTERM), "stopped");
 }
 
 TEST(Watchdog, APauseAfterTheAgeWasReadCounts) {

@@ -46,6 +46,7 @@ class DeviceState {
   // These two are the fail-safe process's own.
   std::atomic<std::uint32_t> last_calls = 0;  // Those that it has begun.
   std::atomic<bool> given_up = false;
+  std::atomic<bool> seems_stopped = false;  // By a last call that missed one of its files.
 
  private:
   void count_call() { calls_.store(calls_.load(std::memory_order_relaxed) + 1, std::memory_order_release); }

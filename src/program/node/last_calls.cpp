@@ -46,6 +46,7 @@ void stop_device(const DeviceList::Device& device, DeviceState& state, const abi
            ++state.last_calls;
            sink->fail_safe();
          })) {
+    if (state.seems_stopped) return state.set_stopped();  // The earlier files may have a withdrawn key.
     if (boot_time() > give_up) {
       state.given_up = true;
       return spdlog::error("the last try to stop {} failed: {}", device.spec.name, failure->reason);
@@ -54,7 +55,7 @@ void stop_device(const DeviceList::Device& device, DeviceState& state, const abi
   }
   std::fflush(nullptr);
   // Without that file it may have fallen back on another address, so the last try is still owed.
-  state.given_up = FilesAtStart::python_has_missed_one();
+  state.given_up = state.seems_stopped = FilesAtStart::python_has_missed_one();
   if (!state.given_up) state.set_stopped();
 }
 
@@ -203,6 +204,9 @@ void make_last_calls(const DeviceTable& table, const FilesAtStart& at_start) {
     state.given_up = false;
   }
   if (may_do_better) call_all(table, {at_start, true});
+  for (const std::size_t position : table.running()) {
+    if (table.states()[position].seems_stopped) table.states()[position].set_stopped();
+  }
 }
 
 }  // namespace tw::node
