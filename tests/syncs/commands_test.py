@@ -159,7 +159,7 @@ class Syncs(unittest.TestCase):
         self.stop(cluster)
 
     def test_no_node_acts_on_a_verdict_that_a_power_cut_could_take_back(self):
-        cluster = self.up("--nodes=3", spy={"SPY_LINGERS_AFTER": "-verdict"})
+        cluster = self.up("--nodes=4", spy={"SPY_LINGERS_AFTER": "-verdict"})
         self.await_copies()
         (self.folder / "next.toml").write_text(FEDERATION + 'federate.more.type = "Counter"\n')
         self.run_command("apply", "next.toml", "--stop", CLUSTER, "--timeout=90s")
@@ -167,7 +167,7 @@ class Syncs(unittest.TestCase):
         self.stop(cluster)
         after_verdict = re.split(r"node0/offered/\S+-verdict\n", self.notes.read_text())[1]
         before_sync, _ = after_verdict.split(f"sync\t{self.folder}/data/node0/offered\n", 1)
-        self.assertEqual(re.findall(r"node[12]/(?:change.pack|generation-0|\S+-verdict)", before_sync), [])
+        self.assertEqual(re.findall(r"node[1-3]/(?:change.pack|generation-0|\S+-verdict)", before_sync), [])
 
     def test_a_copy_starts_again_once_a_shortage_has_passed(self):
         cluster = self.up("--nodes=3")
