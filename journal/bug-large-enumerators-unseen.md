@@ -26,4 +26,5 @@ Closes `large-enumerators-swap-silently`. Found by a model testing the clients f
 **Left.** `-w` silences the proof. A module that has not been rebuilt still hides its large values, and its facts do not say which kind it is. So a client may still name a large number that its C++ port lacks.
 
 **What a tester of this fix found.** Clang refused an enum of 250 enumerators, since deducing an array's type folds over all its items. The type is now stated. Clang 14 also warned of a pragma. The tester's script passes now; no test here runs Clang.
+A newly seen sentinel without a `k` kept `kIdle` from matching `IDLE`. Large enumerators no longer count for that rule (`Ends.MayLeaveOutAK...`).
 Clang finds no enumerator of an unused scoped enum inside a class template, and does not stop. That is left, since only g++ is supported.

@@ -23,6 +23,13 @@ std::string folded(std::string_view name) {
   return letters;
 }
 
+/// C++ that was built before 0.4.0 tells of no such enumerator.
+bool is_large(std::string_view number) {
+  std::int64_t value = std::numeric_limits<std::int64_t>::max();
+  std::from_chars(number.begin(), number.end(), value);
+  return value < -16 || value > 255;
+}
+
 struct Enumerator {
   std::string_view spelling;
   std::string_view number;
@@ -63,11 +70,8 @@ struct Field {
     });
   }
 
-  /// C++ that was built before 0.4.0 tells of its enumerators only in a range.
   [[nodiscard]] bool may_hide(std::string_view number) const {
-    std::int64_t value = std::numeric_limits<std::int64_t>::max();
-    std::from_chars(number.begin(), number.end(), value);
-    return is_enum && !is_python && (value < -16 || value > 255);
+    return is_enum && !is_python && is_large(number);
   }
 };
 using Fields = std::map<std::string_view, Field>;  // By path.
@@ -83,8 +87,12 @@ void add_names_without_k(std::vector<Enumerator>& names) {
   const auto has_k = [](std::string_view name) {
     return name.size() > 1 && name[0] == 'k' && is_capital_or_digit(name[1]) && !may_be_kilo(name);
   };
-  if (!std::ranges::all_of(names, has_k, &Enumerator::spelling)) return;
-  for (const Enumerator& name : std::vector{names}) names.push_back({name.spelling.substr(1), name.number});
+  // A sentinel such as FORCE_32_BITS often has a style of its own.
+  const auto fits = [&](const Enumerator& name) { return has_k(name.spelling) || is_large(name.number); };
+  if (!std::ranges::all_of(names, fits)) return;
+  for (const Enumerator& name : std::vector{names}) {
+    if (has_k(name.spelling)) names.push_back({name.spelling.substr(1), name.number});
+  }
 }
 
 Fields fields_in(std::span<const Fact> facts) {

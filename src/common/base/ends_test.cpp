@@ -96,6 +96,12 @@ TEST(Ends, AreComparedOnLargeEnumeratorsToo) {
   }
 }
 
+TEST(Ends, MayLeaveOutAKThatOnlyASentinelLacks) {
+  Facts facts = enum_of("kIdle kBusy");
+  facts.push_back({"in", " value 2147483647", "FORCE_32_BITS"});
+  EXPECT_EQ(dispute(facts, enum_of("IDLE BUSY")), "");
+}
+
 TEST(Ends, KeepNoTraceOfAnEnumsNameThatIsNoPrefix) {
   EXPECT_EQ(enum_of("clear shut", 0, "Path"), enum_of("clear shut", 0, "Lane"));
 }
