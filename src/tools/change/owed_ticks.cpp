@@ -58,7 +58,12 @@ void carry_gaps(const Crossing& crossing) {
     return crossing.before.shard(crossing.lineage.predecessor(is)).id;
   };
   const Gaps gaps = old_gaps(crossing, debtors.empty() ? 0 : old_shard(std::ranges::min(debtors).second));
-  for (Inheritance& heir : crossing.heirs) heir.tables.gaps = gaps;
+  for (Inheritance& heir : crossing.heirs) {
+    heir.tables.gaps = gaps;
+    // A stop that has a number, and has not taken place, is called off at the start and leaves no gap.
+    if (crossing.review.restores)
+      heir.tables.stops = {.number = 1, .old_gaps = static_cast<std::uint32_t>(gaps.size())};
+  }
 
   for (const auto& [first, is] : debtors) {
     const Gaps own = old_gaps(crossing, old_shard(is));
