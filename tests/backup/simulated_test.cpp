@@ -265,6 +265,33 @@ pool.tills.federates = ["amounts", "till"]
   EXPECT_EQ(sown[till.federate].state, to_bytes(Till::State{}));
 }
 
+TEST(BackupOfATimer, MakesUpItsTicksFromTheBackupToTheRestore) {
+  const abi::Catalog code = catalog_of<Till>();
+  sim::Cluster original{R"(
+ingress.amounts.count = 2
+federate.till = { type = "Till", count = 2, complete = true }
+connect = [{ from = "amounts", to = "till" }]
+apart = [{ federates = "till" }]
+)",
+                        code, 2, 1};
+  const Time end = 2s;
+  original.options.stop_at = Tag{end};
+  original.start_all();
+  original.run_until(200ms);
+  Dice dice{1};
+  SlowOperator keeper{original, dice};
+  ASSERT_EQ(keeper.back_up(500'000), std::nullopt);
+  const change::Carried carried = keeper.restore(original.plan(), code);
+  const Time start = end - 100ms;
+  ASSERT_LT(carried.review.stop.time, start - 500ms);
+  const auto restored = start_after_change(original.plan(), code, carried, start, start, Tag{end});
+  for (sim::Cluster* cluster : {restored.get(), &original}) {
+    cluster->run_until(std::max(cluster->now(), end));
+    expect_clean_stop(*cluster, end);
+  }
+  EXPECT_EQ(final_states(*restored, code), final_states(original, code));
+}
+
 /// The session's home and its port are in different shards.
 class BackupOfASession : public testing::Test {
  protected:
@@ -303,6 +330,7 @@ class BackupOfASession : public testing::Test {
       act();
     };
     EXPECT_EQ(keeper.back_up(500'000), std::nullopt);
+    said_ = keeper.said;
     return keeper.restore(original_.plan(), code_).review.kept.sessions;
   }
 
@@ -318,6 +346,7 @@ apart = [{ federates = "amounts" }]
   const Placement port_ =
       original_.find(original_.find("amounts[0]").shard == home_ ? "amounts[1]" : "amounts[0]");
   shard::ClientId client_ = 0;
+  std::string said_;
 };
 
 TEST_F(BackupOfASession, ThatBeganAfterItsHomeWasCutKeepsItsCount) {
@@ -352,6 +381,51 @@ TEST_F(BackupOfASession, WhoseClosingBrokeOffGivesTheNextOfItsNameNoCount) {
     original_.ask(home_, protocol::OpenSession{.name = "night", .holder = 2, .epoch = 6});
   };
   EXPECT_EQ(sessions_kept(When::before_any_cut, begin_again), 0);
+}
+
+TEST_F(BackupOfASession, ThatIsClosedAfterItsHomeWasCutKeepsItsCountAndThenCloses) {
+  open(5, 5);
+  save();
+  bool is_closed = false;
+  const auto close = [&] {
+    const shard::ClientId closer =
+        original_.connect(home_, original_.leader_of(home_).value(), [&](const auto& reply) {
+          is_closed |= reply && std::holds_alternative<protocol::SessionClosed>(*reply);
+        });
+    original_.request(closer, protocol::OpenSession{.name = "night", .holder = 1, .epoch = 5});
+    original_.request(closer, protocol::CloseSession{});
+    original_.run_for(20ms);
+    if (is_closed) original_.request(client_, protocol::CloseSession{});
+    original_.run_for(20ms);
+  };
+  EXPECT_EQ(sessions_kept(When::after_the_homes_cut, close), 1);
+  EXPECT_TRUE(is_closed);
+}
+
+TEST_F(BackupOfASession, WhoseClosingCannotWaitAnyLongerSpoilsTheCut) {
+  open(5, 5);
+  save();
+  const auto close = [&] {
+    original_.request(client_, protocol::CloseSession{});
+    original_.run_for(4s);
+    EXPECT_TRUE(original_.records<history::Session>(port_.shard).back().closed);
+  };
+  EXPECT_EQ(sessions_kept(When::after_the_homes_cut, close), 0);
+  EXPECT_THAT(said_, testing::HasSubstr("a session was closed; trying again"));
+}
+
+TEST_F(BackupOfASession, WhoseCloserReconnectsAfterTheHomeHasForgottenItKeepsNoCount) {
+  open(5, 5);
+  save();
+  const shard::ClientId closer =
+      original_.connect(home_, original_.leader_of(home_).value(), [](const auto&) {});
+  original_.request(closer, protocol::OpenSession{.name = "night", .holder = 1, .epoch = 5});
+  original_.request(closer, protocol::CloseSession{});
+  original_.run_for(20ms);
+  const auto reconnect = [&] {
+    original_.ask(port_.shard, protocol::OpenSession{.name = "night", .holder = 1, .epoch = 5, .birth = 5});
+  };
+  EXPECT_EQ(sessions_kept(When::before_any_cut, reconnect), 0);
 }
 
 class BackupOfAChain : public testing::Test {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/overloaded.hpp"
 #include "base/scratch_directory.hpp"
 #include "change/named_code.hpp"
 #include "history/batch.hpp"
@@ -23,14 +24,20 @@ change::Progress now_and_then(const change::Progress& progress) {
   };
 }
 
-/// Makes a log of the shard's entries. Returns the sessions that were in use there while the shards were
+/// Makes a log of the shard's entries. Returns the sessions that began there while the shards were
 /// being cut.
 std::set<std::string> unpack_log(Reader& file, ShardId shard, const fs::path& directory) {
   const protocol::ShardCut& cut = file.head().cuts.at(shard);
-  std::set<std::string> in_use;
+  std::map<std::string, std::uint64_t> births;
+  std::set<std::string> begun;
   storage::Waiter waiter;
   const auto log = storage::open_log(directory, {.wake = waiter.wake()});
   if (cut.first > 1) log->restart_after(cut.first - 1, 1);
+  const auto note_birth = [&](const history::Session& session) {
+    if (std::exchange(births[session.name], session.birth) != session.birth &&
+        log->last() >= cut.prepared_after)
+      begun.insert(session.name);
+  };
   for (Bytes entry; log->last() < cut.last; waiter.until_synced(*log)) {
     const Record record = file.next();
     const auto* piece = std::get_if<ShardPiece>(&record);
@@ -38,14 +45,15 @@ std::set<std::string> unpack_log(Reader& file, ShardId shard, const fs::path& di
     for (const protocol::EntryPart& part : piece->parts) {
       append(entry, part.bytes);
       if (part.left > 0) continue;
-      if (log->last() >= cut.prepared_after) {
-        history::scan_batch(entry, [&](const history::Session& session) { in_use.insert(session.name); });
-      }
+      history::scan_batch(entry, Overloaded{note_birth, [&](const history::Checkpoint& tables) {
+                                              for (const history::Session& session : tables.sessions)
+                                                births[session.name] = session.birth;
+                                            }});
       log->append({log->last() + 1, part.term, cut.first, part.thin,
                    std::make_shared<const Bytes>(std::exchange(entry, {}))});
     }
   }
-  return in_use;
+  return begun;
 }
 
 }  // namespace
@@ -60,7 +68,7 @@ std::vector<change::SavedShard> read_shards(Reader& file, const Plan& plan, cons
   for (const ShardSpec& spec : plan.shards) {
     tell(fmt::format("replaying shard {} of {}", spec.id + 1, plan.shards.size()));
     const ScratchDirectory scratch;
-    const std::set<std::string> in_use = unpack_log(file, spec.id, scratch.path());
+    const std::set<std::string> begun = unpack_log(file, spec.id, scratch.path());
     change::SavedShard& saved =
         shards.emplace_back(change::read_cut(spec, storage::LogReader{scratch.path()}, tag,
                                              file.head().cuts[spec.id].receipts, code, *shelf, kept));
@@ -69,7 +77,7 @@ std::vector<change::SavedShard> read_shards(Reader& file, const Plan& plan, cons
     // A client is no part of the cut, so the home may lack the birth of such a one. It must not pass for one
     // that was closed.
     for (history::Session& session : saved.tables.sessions) {
-      if (in_use.contains(session.name) && home_of_session(session.name, homes) != spec.id) session.birth = 0;
+      if (begun.contains(session.name) && home_of_session(session.name, homes) != spec.id) session.birth = 0;
     }
   }
   return shards;

@@ -39,6 +39,8 @@ class Attempt {
 
   const std::vector<protocol::ShardCut>& cut() {
     const std::vector<protocol::ShardCut> prepared = ask_all(Stage::prepare);
+    // By the second time no shard closes a session, so one that begins after it still stands at the cut.
+    const std::vector<protocol::ShardCut> all_prepared = ask_all(Stage::prepare);
     ask_all(Stage::cut);
     renewed_at_ = leaders_.monotonic();
     cuts_ = ask_all(Stage::confirm);
@@ -47,6 +49,7 @@ class Attempt {
       if (cuts_[shard].epoch != prepared[shard].epoch ||
           cuts_[shard].prepared_at != prepared[shard].prepared_at)
         throw Setback("shard {} has a new leader", shard);
+      cuts_[shard].prepared_after = std::min(all_prepared[shard].prepared_after, cuts_[shard].last);
       // Settings do not travel on the links, so no mark keeps an `apply` from falling between two cuts.
       if (cuts_[shard].settings_version != cuts_.front().settings_version)
         throw Setback("shard {} has other settings than shard 0", shard);

@@ -200,7 +200,7 @@ void Leader::on_claim(WorkerAddress from, ShardId its_shard, const ClaimRequest&
 void Leader::review() {
   settings_.review();
   warn_of_what_spares_missed(parts_, state_);
-  backups_.review();
+  if (backups_.review()) runner_.wake();
   if (stops_.review()) runner_.wake();
 }
 

@@ -6,6 +6,8 @@ namespace {
 /// Copying and encrypting this much takes the worker under 0.1 ms.
 constexpr std::size_t log_piece_bytes = std::size_t{64} << 10U;
 constexpr std::size_t log_piece_parts = 128;
+/// A backup that dies must not use up a closer's patience.
+constexpr Duration longest_wait_to_close = std::chrono::seconds{3};
 
 }  // namespace
 
@@ -25,10 +27,12 @@ void BackupDesk::serve(ClientId client, const protocol::CutShard& asked) {
   if (asked.backup != backup_) return refuse(client, "it has a new leader, or another backup has begun");
   lapses_at_ = parts_.copy.monotonic() + protocol::backup_lease;
   trimmer_.keep_for(backup_, cut_.first);
+  if (asked.stage == Stage::prepare) cut_.prepared_after = parts_.gate.sealed();
   if (asked.stage == Stage::cut) cut_once(asked.backup);
   if (under_way_ != nullptr) return refuse(client, under_way_);
   if (asked.stage != Stage::confirm) return reply(parts_.network, client, cut_);
   links_.exports().mark_parcels(0);
+  allow_closings();
   parts_.after_fresh_commit([&network = parts_.network, client, cut = cut_] { reply(network, client, cut); });
 }
 
@@ -36,6 +40,7 @@ void BackupDesk::serve(ClientId client, const protocol::CutShard& asked) {
 void BackupDesk::prepare(std::uint64_t backup) {
   forget();
   backup_ = backup;
+  closings_wait_until_ = forever;
   cut_ = {.epoch = epoch_,
           .prepared_at = parts_.engine.now(),
           .prepared_after = parts_.gate.sealed(),
@@ -50,7 +55,7 @@ void BackupDesk::cut_once(std::uint64_t backup) {
   cut_.cut_at = parts_.engine.now();
   cut_.furthest = parts_.engine.furthest();
   cut_.settings_version = parts_.tables.settings.version;
-  under_way_ = what_is_under_way();
+  if (under_way_ == nullptr) under_way_ = what_is_under_way();
   links_.exports().mark_parcels(backup);
 }
 
@@ -64,10 +69,29 @@ void BackupDesk::forget() {
   lapses_at_ = forever;
   under_way_ = nullptr;
   links_.exports().mark_parcels(0);
+  allow_closings();
 }
 
-void BackupDesk::review() {
-  if (parts_.copy.monotonic() >= lapses_at_) forget();
+void BackupDesk::close_session(ClientId client, std::function<void()> close) {
+  if (!closings_wait_until_ || !named_.contains(client)) return close();
+  closings_wait_until_ = std::min(*closings_wait_until_, parts_.copy.monotonic() + longest_wait_to_close);
+  closings_.try_emplace(client, std::move(close));
+}
+
+void BackupDesk::allow_closings() {
+  closings_wait_until_.reset();
+  for (const auto& [client, close] : std::exchange(closings_, {})) close();
+}
+
+bool BackupDesk::review() {
+  const Duration now = parts_.copy.monotonic();
+  const bool had_closings = !closings_.empty();
+  if (had_closings && now >= closings_wait_until_) {
+    under_way_ = "the cut took so long that a session was closed";
+    allow_closings();
+  }
+  if (now >= lapses_at_) forget();
+  return had_closings && closings_.empty();
 }
 
 void BackupDesk::serve(ClientId client, const protocol::KeepLog& asked) {

@@ -6,6 +6,8 @@
 //
 // None of this is logged. Instead each leader confirms, once all are cut, that it has led all the while.
 // If one has not, the backup begins again.
+//
+// A session that was closed between two cuts would keep only some of its counts, so closings wait meanwhile.
 
 #include "shard/lead/links.hpp"
 #include "shard/retain/trimmer.hpp"
@@ -29,13 +31,22 @@ class BackupDesk {
   void serve(ClientId client, const protocol::KeepLog& asked);
   void serve(ClientId client, const protocol::ReadLog& asked);
 
-  /// Call a few times a second.
-  void review();
+  void note_named_session(ClientId client) { named_.insert(client); }
+  /// Calls `close` now, or once every shard has been cut.
+  void close_session(ClientId client, std::function<void()> close);
+  void forget(ClientId client) {
+    closings_.erase(client);
+    named_.erase(client);
+  }
+
+  /// Call a few times a second. Returns whether it closed a session.
+  bool review();
 
  private:
   void prepare(std::uint64_t backup);
   void cut_once(std::uint64_t backup);
   void forget();
+  void allow_closings();
   /// A restore could not tell which settings, code or stop such a cut is to go on with.
   [[nodiscard]] const char* what_is_under_way() const;
   void refuse(ClientId client, std::string reason) const;
@@ -47,6 +58,9 @@ class BackupDesk {
   Index epoch_;
   std::uint64_t backup_ = 0;
   Duration lapses_at_ = forever;
+  std::set<ClientId> named_;  // Other sessions have no counts.
+  std::optional<Duration> closings_wait_until_;
+  std::map<ClientId, std::function<void()>> closings_;
   protocol::ShardCut cut_;
   const char* under_way_ = nullptr;  // At the cut.
 };

@@ -16,6 +16,16 @@ void Requests::serve(ClientId client, const protocol::Request& request, const pr
   std::visit(
       Overloaded{
           [&](const SessionRequest auto&) { admission_.on_request(client, request, permit); },
+          [&](const protocol::OpenSession& open) {
+            if (!protocol::is_nameless(open.name)) backups_.note_named_session(client);
+            admission_.on_request(client, request, permit);
+          },
+          [&](const protocol::CloseSession&) {
+            const auto close = [this, client, request, permit] {
+              if (!has_released_) admission_.on_request(client, request, permit);
+            };
+            backups_.close_session(client, close);
+          },
           [&](const SettingsRequest auto& asked) { settings_.serve(client, asked); },
           [&](const BackupRequest auto& asked) { backups_.serve(client, asked); },
           [&](const protocol::EditNodes& asked) { nodes_.serve(client, asked); },
@@ -58,6 +68,7 @@ bool Requests::release(std::uint32_t federate) {
 void Requests::forget(ClientId client) {
   admission_.forget(client);
   subscriptions_.forget(client);
+  backups_.forget(client);
 }
 
 }  // namespace tw::shard
