@@ -422,8 +422,11 @@ Combined restore(Backup backup, const fs::path& data, const fs::path& pack, cons
   const config::Prepared after =
       prepare_successor(before, options.federation, new_cluster(options, before.cluster_as_given()));
   exports.front().shards = backup.read_shards(before, after.catalog);
+  // Its records begin here, so no earlier generation has left any behind.
+  const std::vector<WrappedPieces> records(after.plan.shards.size(),
+                                           {history::wrap({.carried_from = 0}, 1, {})});
   CarriedWithCode carried =
-      carry_exports(before, exports, after, {}, options, From::backup,
+      carry_exports(before, exports, after, records, options, From::backup,
                     backup.may_hide_a_stop ? Release::HostFiles::unseen : Release::HostFiles::known);
   // Tags keep their origin. With another id, no node, cursor or spool takes it for the original.
   const folder::Identity& original = exports.front().identity;
@@ -436,9 +439,8 @@ Combined restore(Backup backup, const fs::path& data, const fs::path& pack, cons
   storage::make_directory(target);
   const storage::Descriptor lock = folder::take_turn_in(target, options.progress);
   require_vacant();
-  restored.identity = write_pack(pack.empty() ? data / local_pack : pack, fresh, {}, after.plan, carried,
-                                 std::vector<WrappedPieces>(carried.seeds.size()))
-                          .after;
+  restored.identity =
+      write_pack(pack.empty() ? data / local_pack : pack, fresh, {}, after.plan, carried, records).after;
   if (pack.empty()) install_all(data, options.progress);
   restored.review.made = true;
   return restored;
