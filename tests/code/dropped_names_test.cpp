@@ -51,5 +51,18 @@ TEST_F(DroppedName, ThatThePlanNeverHadKeepsItsNumberThroughRestarts) {
   expect_refusal(restart(3));
 }
 
+TEST_F(DroppedName, KeepsItsNumberThroughChanges) {
+  begin_with(1);
+  const auto change = [&](int version) -> Program& {
+    put(version);
+    std::ofstream{folder_ / "books.toml", std::ios::app} << "subscriber.s" << version << ".from = 'fees'\n";
+    return command({"change", "books.toml"});
+  };
+  ASSERT_EQ(command({"stop"}).exit_code(), 0);
+  nodes_[0]->exit_code();
+  ASSERT_EQ(change(2).exit_code(), 0);
+  expect_refusal(change(3));
+}
+
 }  // namespace
 }  // namespace tw::test

@@ -155,7 +155,10 @@ void restore(State& state, const history::Snapshot& snapshot) {
     restore_queue(state, snapshot.federate, saved.input, saved.queue);
   }
   set_spans(state, {snapshot.federate, snapshot.code_spans});
-  take_up(state, snapshot.federate, snapshot.code, SavedState{snapshot.state, snapshot.state_version});
+  // A change gives no version to a federate that has never been able to start.
+  const bool has_state = snapshot.state_version != none;
+  take_up(state, snapshot.federate, snapshot.code,
+          has_state ? std::optional{SavedState{snapshot.state, snapshot.state_version}} : std::nullopt);
 }
 
 void save_tables(const State& state, history::Checkpoint& checkpoint) {

@@ -115,6 +115,7 @@ class Survivor {
     if (objection) return forfeits.add(old_spec_.id, std::move(*objection));
     heir_.ended = saved_.ended;
     heir_.open_tag = saved_.open_tag;
+    carry_dropped_names(shard.tables.state_facts, state.spec.types.size());
     carry_maxwait();
     carry_timers();
     carry_actions();
@@ -174,6 +175,17 @@ class Survivor {
     ++crossing_.review.kept.states;
     if (saved_.state_version != heir_.state_version) ++crossing_.review.kept.migrated;
     return std::nullopt;
+  }
+
+  /// Unless it was migrated, the state may hold an enumerator that the new code has no name for.
+  void carry_dropped_names(std::vector<Facts>& by_type, std::size_t types) const {
+    if (saved_.state_version != type_.state_version) return;
+    const std::span<const Fact> old = about_state(crossing_.before.facts(old_spec_.id));
+    const std::span<const Fact> now = about_state(crossing_.after.facts(spec_.id));
+    if (std::ranges::includes(now, old) || contradiction(old, now)) return;
+    by_type.resize(types);
+    const Facts both = with_other_subjects({now.begin(), now.end()}, {old.begin(), old.end()});
+    by_type[spec_.type] = with_other_subjects(by_type[spec_.type], both);
   }
 
   /// One that the federate chose for itself stands, as far as the file still allows.
@@ -238,6 +250,18 @@ class Survivor {
   history::Snapshot& heir_;
 };
 
+/// It has no state, since it could not start before either, with the same params.
+bool has_never_started(const Crossing& crossing, const FederateSpec& spec) {
+  const FederateId was = crossing.lineage.predecessor(spec.id);
+  if (was == none || crossing.before.type(was).name != crossing.after.type(spec.id).name ||
+      crossing.before.federate(was).params != spec.params)
+    return false;
+  const Placement place = crossing.before.plan().placements[was];
+  const SavedShard& shard = crossing.still.shards[place.shard];
+  return shard.federates[place.federate].state_version == never_ran &&
+         note_on(shard.tables.quarantined, place.federate) != nullptr;
+}
+
 history::Snapshot newcomer(const Crossing& crossing, order::State& state, std::uint32_t federate) {
   const FederateSpec& spec = state.spec.federates[federate];
   history::Snapshot snapshot{.federate = federate};
@@ -245,8 +269,11 @@ history::Snapshot newcomer(const Crossing& crossing, order::State& state, std::u
     if (state.broken.contains(federate)) throw order::SaveFailed(state.broken.at(federate).reason);
     snapshot = order::take_snapshot(state, federate);
   } catch (const order::SaveFailed& failure) {
-    crossing.review.obstacles.push_back(
-        fmt::format("the new code fails for {}: {}", spec.name, failure.what()));
+    snapshot.state_version = never_ran;
+    if (!has_never_started(crossing, spec)) {
+      crossing.review.obstacles.push_back(
+          fmt::format("the new code fails for {}: {}", spec.name, failure.what()));
+    }
   }
   snapshot.next_ticks.clear();
   for (const TimerSpec& timer : spec.timers)

@@ -50,7 +50,8 @@ std::string alteration_of(const Crossing& crossing, const abi::Catalog& code, Fe
     return fmt::format("other params ({} {:.60} -> {:.60})", first.setting, first.before, first.after);
   }
   if (has_other_params_left(crossing, was, is)) return "other params";
-  if (type.kind != abi::Kind::federate) return {};  // The log names no other code.
+  if (type.kind != abi::Kind::federate) return {};              // The log names no other code.
+  if (crossing.heir(is).state_version == never_ran) return {};  // Neither code can start it.
   const module::Source* source = module::source_of(*code.find(type.name));
   const history::Snapshot& saved = crossing.still.snapshot(crossing.before, was);
   const auto is_same = [&](const history::CodeSpan& span) { return span.code == source->id; };
