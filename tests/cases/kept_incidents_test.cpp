@@ -79,6 +79,18 @@ TEST_P(KeptIncidents, AStormOutlastsTheLogAndAPowerLoss) {
   EXPECT_THAT(causes({0, 1}), ElementsAre("node0: stalled"));
 }
 
+// tests/known_issues sets the variable, which shows that a disk with less room keeps none.
+TEST_P(KeptIncidents, AreKeptOnADiskThatIsFarSmallerThanTheirQuota) {
+  start("retention.incident_quota = '64GiB'");
+  const std::uint64_t mebibytes = std::getenv("TAGWARDEN_NEARLY_FULL") != nullptr ? 60 : 1024;
+  cluster_->host(1).volumes().at(stage().id).disk.set_capacity(mebibytes << 20U);
+  const std::vector<Json> storm = this->storm();
+  ASSERT_GT(storm.size(), 20U);
+  cluster_->run_for(30s);
+  ASSERT_THAT(listed("timeout"), ElementsAre());
+  EXPECT_TRUE(records({1}) == storm) << "records are lost";
+}
+
 TEST_P(KeptIncidents, NothingIsWrittenInCalm) {
   start();
   const std::uint64_t syncs = disk(1).syncs();

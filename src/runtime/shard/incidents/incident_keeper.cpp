@@ -16,6 +16,7 @@ constexpr Duration between_pages = 200ms;
 constexpr Index most_unsynced_pages = 16;
 constexpr Index longest_stride = Index{1} << 20U;
 constexpr std::size_t most_missing_ranges = 32;
+constexpr std::uint64_t most_bytes_left_free = std::uint64_t{64} << 20U;
 
 }  // namespace
 
@@ -145,7 +146,7 @@ void IncidentKeeper::miss(Index first, Index last) {
 /// It leaves the last of a disk to the logs.
 bool IncidentKeeper::has_room() const {
   return !store_->log().disk_full() && !log_.disk_full() &&
-         log_.free_bytes() >= spec_.retention.incident_quota_bytes / 4;
+         log_.free_bytes() >= std::min(spec_.retention.incident_quota_bytes / 4, most_bytes_left_free);
 }
 
 void IncidentKeeper::write_page() {
