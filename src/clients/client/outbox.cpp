@@ -71,12 +71,15 @@ std::uint64_t Outbox::drop_stale(Duration now, bool is_connected, bool keeps_pla
     }
     if (item.payload) ++messages;
     const auto place = keeps_places && (item.payload || item.tag) ? std::optional{Tag{}} : std::nullopt;
-    entry.dropped = true;
+    if (item.payload) entry.dropped = true;
     std::optional<Tag> progress =
         std::max(item.progress, item.payload && item.tag ? std::optional{item.tag->next()} : std::nullopt);
     if (progress || !place) {
       const auto [last, is_first] = last_dropped.try_emplace({item.federate, item.tenure});
-      if (!is_first) progress = std::max(progress, std::exchange(unsent[last->second].second.progress, {}));
+      if (!is_first) {
+        progress = std::max(progress, std::exchange(unsent[last->second].second.progress, {}));
+        merge(unsent[last->second].first, entry.number);
+      }
       last->second = unsent.size() - 1;
     }
     item = {.federate = item.federate, .tag = place, .progress = progress, .tenure = item.tenure};
@@ -89,10 +92,18 @@ std::uint64_t Outbox::drop_stale(Duration now, bool is_connected, bool keeps_pla
     protocol::put_item(bytes_, item);
     entry.size = static_cast<std::uint32_t>(bytes_.size() - before);
     entries_.push_back(entry);
-    if (!entry.dropped && !entry.skipped && !entry.resent)
+    if (now < entry.stale_at && !entry.skipped && !entry.resent)
       first_stale_at_ = std::min(first_stale_at_, entry.stale_at);
   }
   return messages;
+}
+
+void Outbox::merge(Entry& earlier, std::uint64_t later) {
+  std::vector<std::uint64_t> numbers;
+  if (const auto known = merged_.extract(earlier.number)) numbers = std::move(known.mapped());
+  if (!std::exchange(earlier.dropped, true) && (is_heard_ || numbers.empty()))
+    numbers.push_back(earlier.number);
+  if (!numbers.empty()) merged_[later] = std::move(numbers);
 }
 
 void Outbox::pass_over(std::uint64_t number, const protocol::ItemView& item, Earlier& earlier) {
@@ -187,6 +198,7 @@ std::optional<std::uint64_t> Outbox::oldest() const {
   std::optional<std::uint64_t> oldest = number_at(first_);
   const auto include = [&](std::uint64_t number) { oldest = std::min(number, oldest.value_or(number)); };
   if (!passed_.empty()) include(passed_.top());
+  for (const auto& [later, numbers] : merged_) include(numbers.front());
   if (differing_port_) include(differing_number_);
   return oldest;
 }
@@ -244,9 +256,11 @@ void Outbox::settle(std::vector<Receipt>& receipts) {
   for (; !entries_.empty() && first_ <= saved_; ++first_) {
     const Entry entry = entries_.front();
     entries_.pop_front();
+    if (const auto merged = merged_.extract(entry.number); merged && !entry.skipped) {
+      for (const std::uint64_t number : merged.mapped()) receipts.push_back({number});
+    }
     if (!entry.skipped && !entry.dropped) receipts.push_back({entry.number});
     head_ += entry.size;
-    has_saved_its_own_ = true;
     if (sent_entries_ > 0) {
       --sent_entries_;
       sent_bytes_ -= entry.size;
@@ -334,6 +348,7 @@ void Outbox::hand_over(const std::function<Outbox&(protocol::ItemView&, Duration
     Duration stale_at = entry.stale_at;
     Outbox& next = reroute(item, stale_at);
     next.push(entry.number, item, stale_at);
+    next.merged_.insert(merged_.extract(entry.number));
     next.entries_.back().dropped = entry.dropped;
     next.entries_.back().skipped = entry.skipped;
   }
@@ -343,6 +358,7 @@ void Outbox::hand_over(const std::function<Outbox&(protocol::ItemView&, Duration
 void Outbox::truncate(std::uint64_t place) {
   while (first_ + entries_.size() > place && !entries_.empty()) {
     bytes_.resize(bytes_.size() - entries_.back().size);
+    merged_.erase(entries_.back().number);
     entries_.pop_back();
   }
   sent_entries_ = entries_.size();

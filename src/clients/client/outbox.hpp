@@ -19,7 +19,9 @@ namespace tw::client {
 class Outbox {
  public:
   /// With `skips`, a number may go without a receipt, as one does whose replay cannot be compared.
-  explicit Outbox(bool replays, bool skips = false) : replays_(replays), skips_(skips) {}
+  /// Unless it `is_heard`, nobody reads the receipts.
+  explicit Outbox(bool replays, bool skips = false, bool is_heard = true)
+      : replays_(replays), skips_(skips), is_heard_(is_heard) {}
 
   /// A port whose replay has begun, and is still too short to be compared.
   struct Doubt {
@@ -66,7 +68,6 @@ class Outbox {
   void take_over_port(std::uint32_t federate, const Outbox& former, std::uint32_t its_federate);
   /// Moves each item to the outbox that `reroute` gives, once that has changed its port. Settle first.
   void hand_over(const std::function<Outbox&(protocol::ItemView&, Duration& stale_at)>& reroute);
-  [[nodiscard]] bool has_saved_its_own() const { return has_saved_its_own_; }
 
   /// By place. Empty until the first opening has told what the places are.
   [[nodiscard]] std::vector<protocol::Unsaved> unsaved() const;
@@ -124,12 +125,17 @@ class Outbox {
 
   void push(std::uint64_t number, const protocol::ItemView& item, Duration stale_at);
   void pass_over(std::uint64_t number, const protocol::ItemView& item, Earlier& earlier);
+  /// The later item takes the progress of the earlier, and so owes its receipts.
+  void merge(Entry& earlier, std::uint64_t later);
   void confirm(Earlier& earlier);
   void count_in(const Earlier& earlier);
   void learn_earlier(const std::vector<history::PortCount>& ports);
 
   bool replays_;
   bool skips_;
+  bool is_heard_;
+  /// By an item's number: those of the stale declarations that it stands for.
+  std::map<std::uint64_t, std::vector<std::uint64_t>> merged_;
   // A replay is passed over port by port, since a change may have brought ports together from several shards.
   std::map<std::uint32_t, Earlier> earlier_;
   history::PortCount all_earlier_;
@@ -147,7 +153,6 @@ class Outbox {
   std::size_t head_ = 0;
   std::uint64_t first_ = 1;  // The place of the first entry.
   std::uint64_t saved_ = 0;
-  bool has_saved_its_own_ = false;
   bool ever_opened_ = false;
   bool has_resent_ = false;      // On the latest connection.
   std::uint64_t ever_sent_ = 0;  // The highest place, on any connection.

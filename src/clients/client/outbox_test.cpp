@@ -132,6 +132,23 @@ TEST(Outbox, EachStaleReadingIsSavedOrCountedAndThePortKeepsItsProgress) {
   EXPECT_THAT(settle(outbox), ElementsAre(4, 6));
 }
 
+TEST(Outbox, StaleDeclarationsTravelAsOneAndEachGetsItsReceipt) {
+  using namespace std::chrono_literals;
+  Outbox outbox{false};
+  outbox.opened(0);
+  outbox.add(1, {.federate = 3, .progress = Tag{1s}}, 5s);
+  outbox.add(2, item(2), 5s);
+  EXPECT_EQ(outbox.drop_stale(6s, false), 1U);
+  outbox.add(3, {.federate = 3, .progress = Tag{2s}}, 7s);
+  outbox.add(4, {.federate = 3, .progress = Tag::never()}, 7s);
+  EXPECT_EQ(outbox.drop_stale(8s, true), 0U);
+  EXPECT_EQ(next_frame(outbox).value().items.size(), 1U);
+  EXPECT_EQ(outbox.oldest(), 1U);
+  outbox.saved(1);
+  EXPECT_THAT(settle(outbox), ElementsAre(1, 3, 4));
+  EXPECT_FALSE(outbox.oldest());
+}
+
 TEST(Outbox, AReplayIsPassedOverPortByPort) {
   Outbox outbox{true};
   outbox.add(1, {.federate = 7, .progress = Tag{}});
