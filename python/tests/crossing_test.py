@@ -331,6 +331,29 @@ class PublishersTest(Crossing):
         with self.assertRaisesRegex(tw.ClientError, "it was closed|another client"), ousted:
             ousted.port("gate").publish(1)
 
+    def test_a_closing_goes_on_after_the_change(self):
+        self.start("int")
+        script = """if True:
+            import os, signal, sys, threading, tagwarden as tw
+            with tw.Client(cluster=sys.argv[1], timeout=90) as client, client.publisher("gate") as publisher:
+                publisher.port("gate").publish(1)
+                publisher.flush()
+                input("saved\\n")
+                threading.Timer(0.5, os.kill, (os.getpid(), signal.SIGSTOP)).start()
+                publisher.close_session()
+        """
+        job = self.start_script(script)
+        job.stdout.readline()
+        self.cluster.crash()
+        job.stdin.write("\n")
+        os.waitid(os.P_PID, job.pid, os.WSTOPPED)
+        with self.cluster.start():
+            self.change()
+            job.send_signal(signal.SIGCONT)
+            self.assertEqual(job.wait(PATIENCE), 0)
+        with self.cluster.connect() as client, client.publisher("gate") as publisher:
+            self.assertEqual(publisher.port("gate").saved_earlier(), 0)
+
     def test_one_that_nobody_took_outlasts_two_changes(self):
         gateway = self.lose_touch()
         self.change()

@@ -1,4 +1,4 @@
-"""The bridge on a port with the client's tags, which somebody else signs off and on."""
+"""The bridge on a port that somebody else signs off and on."""
 
 import os
 import unittest
@@ -53,6 +53,20 @@ class MovedProgressTest(ScriptedBrokerTest):
         self.deliver(2, begin + 1)
         self.assertEqual(first(self.saved, 1)[0].value, 2)
         self.assertIn("is behind the progress", next(self.cluster.folder.rglob("dropped.jsonl")).read_text())
+
+
+class SignedOffTest(ScriptedBrokerTest):
+    def test_the_resend_of_a_saved_message_is_not_set_aside_for_a_correction(self):
+        self.cluster = self.enterContext(cluster_of(FEDERATION.replace('.tags = "client"', " = {}")))
+        client = self.enterContext(self.cluster.start("--nodes", "1"))
+        connection = self.start_bridge('[[in]]\ntopic = "gate"\nport = "gate"\nid = "."\n')
+        connection.link.sendall(message(1, 1))
+        wait_for("its receipt", lambda: 1 in connection.acknowledged)
+        with client.publisher() as operator:
+            operator.port("gate").sign_off(tw.Sign.PARKED)
+        connection.link.sendall(message(2, 1, resent=True) + message(3, 2))
+        wait_for("their verdicts", lambda: 3 in connection.acknowledged)
+        self.assertEqual(len(next(self.cluster.folder.rglob("dropped.jsonl")).read_text().splitlines()), 1)
 
 
 if __name__ == "__main__":

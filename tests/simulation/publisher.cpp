@@ -105,7 +105,7 @@ void Publisher::on_reply(const protocol::Reply& reply) {
     if (saved->through > saved_at_.size() && items_.at(saved->through - 1).payload)
       told_tags_[saved->through] = saved->last_tag;
     note_saved(saved->through);
-  } else {
+  } else if (!std::holds_alternative<protocol::Refusals>(reply)) {  // The first of them follows by itself.
     const auto& refused = std::get<protocol::Refused>(reply);
     if (!refused.temporary)
       world_.outcome.fail("P2 clients", "session {} was refused: {}", session_, refused.reason);

@@ -46,6 +46,7 @@ SessionPublisher::SessionPublisher(std::shared_ptr<Hub> hub, PublisherOptions op
 
 SessionPublisher::~SessionPublisher() {
   std::unique_lock lock(mutex_);
+  means_to_close_ = false;
   if (protocol::is_nameless(session_)) {
     begin_closing();
     changed_.wait_for(lock, farewell, [&] {

@@ -32,7 +32,9 @@ bool SessionPublisher::begin_to_cross() {
   // A new seat's promises are for ports whose names it may not know.
   const bool is_promising =
       silence_.last_number > 0 && (silence_.is_wanted || first_unsaved() <= silence_.last_number);
-  if (is_bound || is_promising || failure_ || closing_) return false;
+  const bool is_over =
+      means_to_close_ ? find_lane(std::mem_fn(&SessionLane::failure)) != nullptr : failure_ || closing_;
+  if (is_bound || is_promising || is_over) return false;
   if (std::exchange(is_crossing_, true)) return true;
   crossing_ = keep_trying([this] { return hub_->with_current([this](Hub& hub) { return cross(hub); }); },
                           [this](const std::string& cause) {
@@ -46,6 +48,7 @@ bool SessionPublisher::begin_to_cross() {
 
 bool SessionPublisher::cross(Hub& successor) {
   const protocol::GenerationEnd change = successor.end_of(hub_->topology().generation, session_);
+  if (hub_->run([&] { return close_by(change); })) return true;
   protocol::FindPorts names;
   for (const std::scoped_lock lock(mutex_); const Route& route : routes_)
     names.patterns.push_back(route.name);
@@ -57,6 +60,17 @@ bool SessionPublisher::cross(Hub& successor) {
     move_lanes(successor, found);
     return true;
   });
+}
+
+bool SessionPublisher::close_by(const protocol::GenerationEnd& change) {
+  const std::scoped_lock lock(mutex_);
+  const bool is_gone = home_shard_ ? std::ranges::count(change.sessions, *home_shard_,
+                                                        &protocol::GenerationEnd::Session::shard) == 0
+                                   : protocol::is_nameless(session_);
+  if (!closing_ || !(is_gone || (home_ != nullptr && home_->closed))) return false;
+  for (auto& [shard, lane] : lanes_) lane.closed = true;
+  changed_.notify_all();
+  return true;
 }
 
 void SessionPublisher::settle_by(const protocol::GenerationEnd& change) {
@@ -100,6 +114,7 @@ void SessionPublisher::move_lanes(Hub& successor, const protocol::Ports& found) 
   home_ = nullptr;
   epoch_ = EpochChoice{created_at_};
   birth_ = 0;
+  if (means_to_close_) closing_ = false;
   awaiting_home_.clear();
   go_home();
   std::map<std::pair<const SessionLane*, std::uint32_t>, const Route*> moved;

@@ -17,14 +17,17 @@ void SessionPublisher::close_session() {
   flush();
   hub_->run([&] {
     const std::scoped_lock held(mutex_);
+    means_to_close_ = true;
     if (!all_listed_ && !closing_) visit_unlisted_shards();
   });
   std::unique_lock lock = enter();
-  // What an earlier format saved has no birth until it is opened, and would outlive a closing that broke
-  // off.
-  if (!closing_) wait_for_lanes(lock, [](const SessionLane& lane) { return !lane.outbox.ever_opened(); });
-  begin_closing();
-  wait_for_lanes(lock, [](const SessionLane& lane) { return !lane.closed; });
+  do {
+    // What an earlier format or generation saved has no birth until it is opened, and would outlive a closing
+    // that broke off.
+    if (!closing_) wait_for_lanes(lock, [](const SessionLane& lane) { return !lane.outbox.ever_opened(); });
+    begin_closing();
+    wait_for_lanes(lock, [this](const SessionLane& lane) { return closing_ && !lane.closed; });
+  } while (!closing_);  // A change has carried the session on.
 }
 
 bool SessionPublisher::needs_home(const SessionLane& lane) {
@@ -57,7 +60,8 @@ void SessionPublisher::visit_unlisted_shards() {
 }
 
 SessionLane& SessionPublisher::lane_of(ShardId shard) {
-  const auto [position, added] = lanes_.try_emplace(shard, replays_, options_.on_refused != nullptr);
+  const auto [position, added] =
+      lanes_.try_emplace(shard, replays_, options_.on_refused != nullptr, options_.on_saved != nullptr);
   SessionLane& lane = position->second;
   if (!added) return lane;
   lane.listed = lane.vouched = !home_shard_;
@@ -146,6 +150,10 @@ void SessionPublisher::ask_to_close(SessionLane& lane) {
 void SessionPublisher::on_reply(SessionLane& lane, const protocol::Reply& reply) {
   if (const auto* refused = std::get_if<protocol::Refused>(&reply)) {
     on_refused(lane, *refused);
+  } else if (const auto* all = std::get_if<protocol::Refusals>(&reply);
+             all != nullptr && options_.on_refused) {
+    lane.link->reconnect({});
+    for (const protocol::Refused& each : all->items) give_up_item(lane, each);
   } else {
     const std::scoped_lock lock(mutex_);
     std::visit(Overloaded{[&](const protocol::SessionOpened& opened) { on_opened(lane, opened); },
@@ -217,12 +225,15 @@ void SessionPublisher::on_opened(SessionLane& lane, const protocol::SessionOpene
 void SessionPublisher::on_refused(SessionLane& lane, const protocol::Refused& refused) {
   if (const std::scoped_lock held(mutex_); refused.reason == outdated_client && begin_to_cross()) return;
   lane.link->reconnect(refused.temporary ? after_temporary_refusal : Duration{});
+  if (!refused.temporary) return give_up_item(lane, refused);
   std::unique_lock lock(mutex_);
-  if (refused.temporary) {
-    lane.temporary_refusal = refused.reason;
-    lock.unlock();
-    return hub_->report(refused.reason);
-  }
+  lane.temporary_refusal = refused.reason;
+  lock.unlock();
+  hub_->report(refused.reason);
+}
+
+void SessionPublisher::give_up_item(SessionLane& lane, const protocol::Refused& refused) {
+  std::unique_lock lock(mutex_);
   const std::optional<std::uint64_t> number = lane.outbox.number_at(refused.number);
   if (!number || *number == last_skipped_) return break_session(lane, refused.reason);
   const MessageRefused error(*number, refused.reason);

@@ -20,7 +20,7 @@ std::string unique_session_name();
 
 /// The session on one shard.
 struct SessionLane {
-  SessionLane(bool replays, bool skips) : outbox(replays, skips) {}
+  SessionLane(bool replays, bool skips, bool is_heard) : outbox(replays, skips, is_heard) {}
 
   /// The lowest number that the user has not yet been told is saved, but for those in doubt.
   [[nodiscard]] std::uint64_t unsaved() const {
@@ -205,6 +205,7 @@ class SessionPublisher final : public Relay {
   void on_opened(SessionLane& lane, const protocol::SessionOpened& opened);
   // Hanging up also discards the refusals of the frames that were under way behind this one.
   void on_refused(SessionLane& lane, const protocol::Refused& refused);
+  void give_up_item(SessionLane& lane, const protocol::Refused& refused);
   void break_session(SessionLane& lane, const std::string& cause);
   void fail(SessionLane& lane, const std::exception_ptr& failure);
 
@@ -214,6 +215,8 @@ class SessionPublisher final : public Relay {
   bool begin_to_cross();
   /// Returns false if it must be tried again.
   bool cross(Hub& successor);
+  /// Ends a closing, and returns true, if the change has carried nothing of the session.
+  bool close_by(const protocol::GenerationEnd& change);
   void settle_by(const protocol::GenerationEnd& change);
   void move_lanes(Hub& successor, const protocol::Ports& found);
 
@@ -303,6 +306,7 @@ class SessionPublisher final : public Relay {
   std::vector<SessionLane*> gathered_;
   Instant hurried_at_ = steady_now();
   std::exception_ptr failure_;
+  bool means_to_close_ = false;  // Unlike `closing_`, it outlasts a change.
   bool closing_ = false;
   bool replaying_ = false;                                  // `holds_news` may be true.
   std::list<std::map<ShardId, SessionLane>> former_lanes_;  // A caller may still be waiting for one.

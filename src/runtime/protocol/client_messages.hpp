@@ -269,6 +269,12 @@ struct Refused {
   std::string reason;
 };
 
+/// Comes before the Refused of a Publish that has further faulty items, and lists them from that one on. So a
+/// publisher that skips such items need not open its session again for each.
+struct Refusals {
+  std::vector<Refused> items;
+};
+
 struct Subscribed {
   Cursor cursor;
 };
@@ -485,9 +491,9 @@ struct PortProgress {
   std::vector<std::uint32_t> known_ids;           // And how many of this session's ids it keeps.
 };
 
-using Reply =
-    std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages, Acknowledged,
-                 ShardStatus, PortProgress, Explanation, Epoch, ShardsListed, Tenures, SettingsInForce,
-                 Proposed, Decided, SeatTaken, Fleet, Readmitted, NodeList, ShardCut, LogPiece, SeatsFound>;
+using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,
+                           Acknowledged, ShardStatus, PortProgress, Explanation, Epoch, ShardsListed, Tenures,
+                           SettingsInForce, Proposed, Decided, SeatTaken, Fleet, Readmitted, NodeList,
+                           ShardCut, LogPiece, SeatsFound, Refusals>;
 
 }  // namespace tw::protocol

@@ -20,6 +20,12 @@ constexpr Time latest_time = forever / 2;
 /// A refusal costs its publisher about this long, so no shorter delay is worth one.
 constexpr Duration least_stale_delay = std::chrono::milliseconds{100};
 
+constexpr std::size_t most_refusals_at_once = 512;
+
+bool only_keeps_place(const protocol::ItemView& item) {
+  return !item.payload && !item.progress && !item.sign;
+}
+
 std::string taken_over(const std::string& session) {
   return fmt::format("another client has opened session \"{}\"", session);
 }
@@ -261,8 +267,8 @@ std::optional<std::string> IngressDesk::fault_in_port(std::uint32_t federate,
 std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item, ClientId client,
                                                  const std::string& session,
                                                  const protocol::Permit& permit) const {
-  // It keeps the place of a refused item, which may have been refused for the permit.
-  if (!item.payload && !item.progress && !item.sign) return std::nullopt;
+  // The item whose place it keeps may have been refused for the permit.
+  if (only_keeps_place(item)) return std::nullopt;
   const bool seated = item.federate < ports_.size() && ports_[item.federate].tenure != nullptr;
   if (auto fault = fault_in_port(item.federate, seated ? protocol::Permit::unlimited() : permit))
     return fault;
@@ -275,8 +281,11 @@ std::optional<std::string> IngressDesk::fault_in(const protocol::ItemView& item,
   if (item.sign == tw::Sign::on) [[unlikely]] {
     if (auto bar = why_barred(parts_.spec.federates[item.federate].name)) return bar;
   }
-  if (item.sign || parts_.state.members[item.federate].vacant) [[unlikely]]
+  if (item.sign || parts_.state.members[item.federate].vacant) [[unlikely]] {
+    // To refuse a saved message would have it sent again as a correction.
+    if (item.payload && !item.progress && !item.sign && is_repeat(item)) return std::nullopt;
     return fault_in_signing(parts_.state, item);
+  }
   const FederateSpec& port = parts_.spec.federates[item.federate];
   const auto& [schema, plain_size, client_tags, max_ahead, heard_at, heard_from, dicts, tenure, route] =
       ports_[item.federate];
@@ -316,12 +325,36 @@ bool IngressDesk::is_stale(const protocol::ItemView& item, Time sent_at) const {
   return engine_.now() > later_by(sent_at, std::max(stale_after, least_stale_delay));
 }
 
+void IngressDesk::tell_further_faults(ClientId client, const protocol::Refused& first, ByteView rest,
+                                      std::size_t count, const std::string& session,
+                                      const protocol::Permit& permit) {
+  protocol::Refusals all{{first}};
+  // A sound item, such as a sign-on, may change what its port makes of the next.
+  std::set<std::uint32_t> unsettled;
+  for (std::size_t later = 1; later <= count && all.items.size() < most_refusals_at_once; ++later) {
+    const protocol::ItemView item = protocol::take_item(rest);
+    if (only_keeps_place(item) || unsettled.contains(item.federate)) continue;
+    if (auto fault = fault_in(item, client, session, permit)) {
+      all.items.push_back({first.number + later, false, std::move(*fault)});
+    } else {
+      unsettled.insert(item.federate);
+    }
+  }
+  if (all.items.size() > 1) parts_.reply_after_commit(client, std::move(all));
+}
+
+bool IngressDesk::is_repeat(const protocol::ItemView& item) const {
+  if (!item.relayed) return false;
+  const auto& [last_stamp, id, pinned_ids, may_be_pinned, sender] = *item.relayed;
+  return id && tables_.known_ids.is_repeat({item.federate, may_be_pinned ? pinned_ids : 0, *id, sender});
+}
+
 void IngressDesk::take_in(const protocol::ItemView& item, protocol::Saved& saved,
                           std::vector<history::SavedId>& ids) {
   const Tag tag = item.tag ? *item.tag : engine_.next_ingress_tag(item.federate);
   if (item.relayed) {
     const auto& [last_stamp, id, pinned_ids, may_be_pinned, sender] = *item.relayed;
-    if (id && tables_.known_ids.is_repeat({item.federate, may_be_pinned ? pinned_ids : 0, *id, sender})) {
+    if (is_repeat(item)) {
       ++saved.repeated;
       return;
     }
@@ -400,6 +433,7 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
                  fmt::format("the session's next message is number {}, not {}", saved.through + 1, number)};
     } else if (auto fault = fault_in(item, client, connection->session, permit)) {
       refusal = {number, false, std::move(*fault)};
+      tell_further_faults(client, refusal.value(), items, request.count - i - 1, connection->session, permit);
     } else if (overflows(item.federate)) {
       refusal = out_of_room(before.owner);
     } else if (no_room && item.payload) {

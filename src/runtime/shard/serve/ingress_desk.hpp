@@ -113,6 +113,11 @@ class IngressDesk {
                                                     const protocol::Permit& permit) const;
   /// Whether a stamp would hide that it has been on its way for longer than its port's `stale_after`.
   [[nodiscard]] bool is_stale(const protocol::ItemView& item, Time sent_at) const;
+  /// `rest` are the items that follow the refused one in its Publish.
+  void tell_further_faults(ClientId client, const protocol::Refused& first, ByteView rest, std::size_t count,
+                           const std::string& session, const protocol::Permit& permit);
+  /// Whether its port has saved a message with its id.
+  [[nodiscard]] bool is_repeat(const protocol::ItemView& item) const;
   /// Publishes a sound message, unless its terms leave it out. `ids` gets its own, if it has one.
   void take_in(const protocol::ItemView& item, protocol::Saved& saved, std::vector<history::SavedId>& ids);
   /// The latest time that the port takes just now.
