@@ -10,7 +10,7 @@ Closes `dropped-enumerator-gets-another-name`. Found by a model testing the clie
 
 **Tests.** `DroppedName.*` in tests/code, each of which failed without the fix.
 
-**Elsewhere.** `restart` takes the same path, and so does a rollback. One test gains the name, goes back and then brings the other name, all by restarts.
+**Elsewhere.** `restart` takes the same path, and so does a rollback. One test gains the name, goes back and then brings the other name, all by restarts. A change forgot the names too. It now carries them unless the state is migrated.
 
 **Cost.** The fields were in the format already. A checkpoint has the facts of such a type. A number cannot be used again even if no state holds it.
 
