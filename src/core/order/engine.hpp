@@ -158,7 +158,8 @@ class Engine {
     agenda_[federate] = true;
   }
 
-  /// `prepare` is called for a federate that `may_change_code`. It may quarantine it, or have it await code.
+  /// `prepare` is called for a federate that `may_change_code`, also before it signs on. It may quarantine
+  /// it, or have it await code.
   void before_each_step(std::function<void(std::uint32_t federate, Tag tag)> prepare) {
     prepare_ = std::move(prepare);
   }
@@ -184,6 +185,8 @@ class Engine {
   bool is_due(std::uint32_t federate, Tag event);
   void step(std::uint32_t federate, Tag tag, bool goes_on);
   /// Gives it the params for that tag. Returns whether it can make the step.
+  /// See Seating::Prepare.
+  bool prepare_to_begin(std::uint32_t federate, Tag first);
   bool take_params(std::uint32_t federate, Tag tag);
   void count_round(std::uint32_t federate, Tag tag);
   void record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended);
@@ -206,7 +209,8 @@ class Engine {
   IngressPorts ports_{state_, recorder_, agenda_, wakes_, frontiers_, dispatch_};
   Stepper stepper_;
   StateLog states_{state_, recorder_, dispatch_};
-  Seating seating_{state_, recorder_, agenda_, frontiers_.vacancies(), dispatch_, ports_, states_};
+  Seating seating_{state_,    recorder_, agenda_, frontiers_.vacancies(),
+                   dispatch_, ports_,    states_, std::bind_front(&Engine::prepare_to_begin, this)};
   Expiry expiry_{state_, seating_, recorder_.now()};
   Spinners spinners_;
   Scout scout_;

@@ -262,6 +262,13 @@ void Replay::operator()(const history::Saved& saved) {
   state_.is_blank[saved.federate] = false;
   if (member == nullptr || (member->health == Health::broken && !saved.whole)) return;
   const std::optional<SavedState>& before = state_.logged[saved.federate];
+  // A check makes a tenure's first state again, as it does a step.
+  if (purpose_ == Purpose::check && member->type->logs_state && member->health == Health::sound &&
+      member->seated && member->floor == member->first_tag && !member->instance &&
+      has_code_of(state_, saved.federate)) {
+    python_codes_.insert(state_.made_by[saved.federate]);
+    require_instance(state_, saved.federate);
+  }
   Bytes bytes = apply_delta(before && !saved.whole ? ByteView{before->bytes} : ByteView{}, saved.state);
   if (checksum_of(bytes) != saved.checksum)
     throw Error("the saved state of {} does not follow from the one before",

@@ -1,6 +1,6 @@
 #include "order/seating.hpp"
 
-#include "order/code.hpp"
+#include "order/first_state.hpp"
 #include "order/leaving.hpp"
 #include "order/tenure.hpp"
 
@@ -39,14 +39,15 @@ bool is_free(const State& state, const SeatMembers& seat) {
 }
 
 Seating::Seating(State& state, Recorder& recorder, Agenda& agenda, Vacancies& vacancies, Dispatch& dispatch,
-                 IngressPorts& ports, StateLog& states)
+                 IngressPorts& ports, StateLog& states, Prepare prepare)
     : state_(state),
       recorder_(recorder),
       agenda_(agenda),
       vacancies_(vacancies),
       dispatch_(dispatch),
       ports_(ports),
-      states_(states) {}
+      states_(states),
+      prepare_(std::move(prepare)) {}
 
 Tag Seating::first_free_tag(const SeatMembers& seat) const {
   Tag tag;
@@ -59,8 +60,8 @@ Tag Seating::first_free_tag(const SeatMembers& seat) const {
   return without_microstep(tag);
 }
 
-const SeatMembers* Seating::take(std::span<const SeatMembers> pool, const std::string& holder,
-                                 const Taker& taker, Duration replay_window) {
+std::optional<const SeatMembers*> Seating::take(std::span<const SeatMembers> pool, const std::string& holder,
+                                                const Taker& taker, Duration replay_window) {
   if (const SeatMembers* held = seat_held_by(state_, pool, holder)) {
     for (const std::uint32_t port : held->ports) {
       history::Tenure& tenure = state_.tenures.at(port);
@@ -82,7 +83,12 @@ const SeatMembers* Seating::take(std::span<const SeatMembers> pool, const std::s
     if (is_free(state_, seat) && (best == nullptr || rank(seat) < rank(*best))) best = &seat;
   }
   if (best == nullptr) return nullptr;
-  const Tag first = std::max(first_free_tag(*best), first_tag_for(state_, pool, holder));
+  Tag first = std::max(first_free_tag(*best), first_tag_for(state_, pool, holder));
+  for (const std::uint32_t member : best->all())
+    first = std::max(first, without_microstep(vacancies_.first_unread(member)));
+  for (const std::uint32_t federate : best->federates) {
+    if (!prepare_(federate, first)) return std::nullopt;
+  }
   sign_on(*best,
           {.first = first,
            .holder = holder,
@@ -95,8 +101,6 @@ const SeatMembers* Seating::take(std::span<const SeatMembers> pool, const std::s
 
 void Seating::sign_on(const SeatMembers& seat, history::Tenure tenure, Duration replay_window) {
   state_.new_tenures.insert(seat.ports.front());
-  for (const std::uint32_t member : seat.all())
-    tenure.first = std::max(tenure.first, without_microstep(vacancies_.first_unread(member)));
   for (const std::uint32_t member : seat.all()) vacancies_.end(member, tenure.first);
   // The federates go first, since they may read the ports' presence.
   const history::Tenure& before = state_.tenures.at(seat.ports.front());
@@ -122,23 +126,20 @@ void Seating::put_in_use(std::vector<std::uint32_t> spares) {
   Tag first = std::max({first_free_tag({{}, spares}), Tag{state_.ceiling}, Tag{recorder_.now()}});
   for (const std::uint32_t federate : spares)
     first = std::max(first, without_microstep(vacancies_.first_unread(federate)));
+  for (const std::uint32_t federate : spares) prepare_(federate, first);
   for (const std::uint32_t federate : spares) vacancies_.end(federate, first);
   for (const std::uint32_t federate : spares) start({.federate = federate, .first = first});
 }
 
 void Seating::start(const history::Tenure& tenure) {
   const std::uint32_t federate = tenure.federate;
-  Member& member = state_.members[federate];
+  const Member& member = state_.members[federate];
   states_.save(federate);
   states_.start_over(federate);
   recorder_.note(tenure);
   begin_or_end(state_, tenure, recorder_.logged_time());
   agenda_[federate] = true;
-  if (member.type->logs_state) {
-    start_logged_afresh(state_, federate);
-  } else if (!member.instance && member.health == Health::sound) {
-    require_instance(state_, federate);
-  }
+  make_first_state(state_, recorder_, federate);
   if (const auto failed = state_.broken.find(federate); failed != state_.broken.end() && !member.quarantined)
     dispatch_.quarantine(failed->second);
 }

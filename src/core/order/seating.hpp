@@ -2,6 +2,8 @@
 
 // Gives out a shard's seats, and ends their tenures.
 
+#include <functional>
+
 #include "order/ingress_ports.hpp"
 #include "order/state_log.hpp"
 
@@ -22,13 +24,17 @@ struct Taker {
 
 class Seating {
  public:
+  /// Gives a federate the code of that tag. False if it cannot have that tag's code and params just now.
+  using Prepare = std::function<bool(std::uint32_t federate, Tag tag)>;
+
   Seating(State& state, Recorder& recorder, Agenda& agenda, Vacancies& vacancies, Dispatch& dispatch,
-          IngressPorts& ports, StateLog& states);
+          IngressPorts& ports, StateLog& states, Prepare prepare);
 
   /// The holder's seat, which it is given if it has none. From now on only that session may publish to it.
-  /// Null if the pool is full. The seat remembers who has held it within `replay_window`.
-  const SeatMembers* take(std::span<const SeatMembers> pool, const std::string& holder, const Taker& taker,
-                          Duration replay_window);
+  /// Null if the pool is full, and nothing if the holder must ask again, since the seat cannot be prepared.
+  /// The seat remembers who has held it within `replay_window`.
+  std::optional<const SeatMembers*> take(std::span<const SeatMembers> pool, const std::string& holder,
+                                         const Taker& taker, Duration replay_window);
   /// Starts those spares at one tag, but for any that have begun.
   void put_in_use(std::vector<std::uint32_t> spares);
   /// Does nothing to a seat that is signed off.
@@ -47,6 +53,7 @@ class Seating {
   Dispatch& dispatch_;
   IngressPorts& ports_;
   StateLog& states_;
+  Prepare prepare_;
 };
 
 }  // namespace tw::order

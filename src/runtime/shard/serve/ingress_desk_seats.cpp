@@ -37,14 +37,15 @@ void IngressDesk::take_seat(ClientId client, const protocol::TakeSeat& request) 
     return reply_if_leading(client, protocol::SeatTaken{.refusal = std::move(*bar)});
   const std::optional<history::SharedSettings>& applied = tables_.settings.shared;
   const Duration window = applied ? applied->replay_window : parts_.spec.retention.replay_window;
-  protocol::SeatTaken answer = give_seat(
+  std::optional<protocol::SeatTaken> answer = give_seat(
       engine_, request, {connection->session, connection->holder, parts_.gate.released() + 1}, window);
-  if (answer.seat) {
+  if (!answer) return turn_away(client, "the seat waits for the code and params of its first tag");
+  if (answer->seat) {
     if (tables_.absences.by_name().contains(request.holder)) note_absence({request.holder});
     const auto& pool = parts_.state.pools.by_name().find(request.pool)->second;
     hear(order::seat_held_by(parts_.state, pool, request.holder)->ports.front(), client);
   }
-  reply_if_leading(client, std::move(answer));
+  reply_if_leading(client, std::move(*answer));
 }
 
 void IngressDesk::excuse_unsaved(const Connection& connection, std::uint64_t refused) {

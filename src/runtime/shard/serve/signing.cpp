@@ -66,18 +66,21 @@ std::optional<Tag> next_tenure(const order::State& state, const SeatMembers& sea
   return past == tenure.past_holders.end() ? std::nullopt : std::optional{past->until};
 }
 
-protocol::SeatTaken give_seat(order::Engine& engine, const protocol::TakeSeat& request,
-                              const order::Taker& taker, Duration replay_window) {
+std::optional<protocol::SeatTaken> give_seat(order::Engine& engine, const protocol::TakeSeat& request,
+                                             const order::Taker& taker, Duration replay_window) {
   const order::State& state = engine.state();
   const auto pool = state.pools.by_name().find(request.pool);
-  if (pool == state.pools.by_name().end()) return {.refusal = "the shard has no such pool"};
+  if (pool == state.pools.by_name().end())
+    return protocol::SeatTaken{.refusal = "the shard has no such pool"};
   if (request.holder.empty() || request.holder.size() > max_holder_bytes)
-    return {.refusal = fmt::format("a holder's name has 1 to {} bytes", max_holder_bytes)};
-  const SeatMembers* members = engine.seating().take(pool->second, request.holder, taker, replay_window);
+    return protocol::SeatTaken{.refusal = fmt::format("a holder's name has 1 to {} bytes", max_holder_bytes)};
+  const auto taken = engine.seating().take(pool->second, request.holder, taker, replay_window);
+  if (!taken) return std::nullopt;
+  const SeatMembers* members = *taken;
   if (members == nullptr) {
     const auto is_held = [&](const SeatMembers& seat) { return !state.members[seat.ports.front()].vacant; };
     const auto held = std::ranges::count_if(pool->second, is_held);
-    return {
+    return protocol::SeatTaken{
         .refusal = fmt::format("the pool {} is full: {} seats are held, and {} have yet to finish their last "
                                "holder's work",
                                request.pool, held, std::ssize(pool->second) - held),
@@ -90,7 +93,7 @@ protocol::SeatTaken give_seat(order::Engine& engine, const protocol::TakeSeat& r
     if (state.spec.federates[port].ingress.client_tags) tagged_ports.push_back(port);
   }
   for (const std::uint32_t member : members->all()) seat.members.push_back(state.spec.federates[member].name);
-  return {.seat = std::move(seat), .tagged_ports = std::move(tagged_ports)};
+  return protocol::SeatTaken{.seat = std::move(seat), .tagged_ports = std::move(tagged_ports)};
 }
 
 void list_pools(const order::State& state, protocol::ShardStatus& status) {

@@ -18,8 +18,9 @@ std::optional<std::string> fault_in_holder(const order::State& state, const hist
 /// no such tenure.
 std::optional<Tag> next_tenure(const order::State& state, const SeatMembers& seat,
                                const protocol::Ticket& ticket);
-protocol::SeatTaken give_seat(order::Engine& engine, const protocol::TakeSeat& request,
-                              const order::Taker& taker, Duration replay_window);
+/// Nothing if the holder must ask again.
+std::optional<protocol::SeatTaken> give_seat(order::Engine& engine, const protocol::TakeSeat& request,
+                                             const order::Taker& taker, Duration replay_window);
 
 void list_pools(const order::State& state, protocol::ShardStatus& status);
 void list_signed_off(const order::State& state, protocol::ShardStatus& status);
