@@ -75,7 +75,7 @@ void BackupDesk::forget() {
 void BackupDesk::close_session(ClientId client, std::function<void()> close) {
   if (!closings_wait_until_ || !named_.contains(client)) return close();
   closings_wait_until_ = std::min(*closings_wait_until_, parts_.copy.monotonic() + longest_wait_to_close);
-  closings_.try_emplace(client, std::move(close));
+  closings_[client] = std::move(close);
 }
 
 void BackupDesk::allow_closings() {
