@@ -12,6 +12,6 @@ A node now keeps what the top level read in the module's folder at its last star
 | Keep digests, and wait with `LACKS THE CODE` | A restart nearly always has a small backlog, so any edit of a settings file would halt billing. |
 | Send the copies along with the code | They may hold a host's secrets, which would reach backups and black boxes. |
 
-**Cost.** The data folder holds those files, up to 64 MiB each. A version whose data has changed no longer shares its imports with the present one, so it must meet the rules for running beside it.
+**Cost.** The data folder holds those files, up to 64 MiB each. A version whose data has changed no longer shares its imports with the present one, [unless it has to](bug-edited-data-halts-earlier-python.md).
 
 **Left.** Data that is edited without the code still reprices a backlog, which remains a known issue. So does data of a version that the node never started with, as after a live `apply` or on a new disk. Files that are read outside the folder, by a handler or by C code, and installed packages, are taken as they are now.

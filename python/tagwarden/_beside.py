@@ -2,7 +2,7 @@
 
 If its other files and its data are the loaded ones, the two share those files. Otherwise it runs its own
 copies under private names. Only an import statement can be led to those, so a version that may reach them
-otherwise is refused.
+otherwise is refused, unless only its data differs: then it shares them after all.
 """
 
 import ast
@@ -30,7 +30,7 @@ def may_import_by_value(source: bytes) -> bool:
 
 
 class Version(Module):
-    def __init__(self, kept: Path, present: Module) -> None:
+    def __init__(self, kept: Path, present: Module, must_share: bool = False) -> None:
         super().__init__(kept)
         self.home = present.file.parent
         self.folder = kept.with_name("with")
@@ -41,7 +41,8 @@ class Version(Module):
                              and content_of(self.home / file.relative_to(data)) != file.read_bytes()}
         self.unrun = {file for file in self.folder.rglob("*") if file.is_file()}
         shared = {self.folder / name: read(file) for name, file in present.kept_files().items()}
-        if all(shared.get(file) == read(file) and not self.changed_data for file in self.unrun):
+        self.can_share = all(shared.get(file) == read(file) for file in self.unrun)
+        if self.can_share and (must_share or not self.changed_data):
             self.names, self.own_files, self.unrun = present.names, present.own_files, set()
         else:
             self.prefix = f"{self.top_level.__name__}."
@@ -51,6 +52,7 @@ class Version(Module):
         for name in [each for each in list(sys.modules) if each.startswith(root)]:
             del sys.modules[name]
         sys.modules[root] = self.top_level
+        private_names.pop(root, None)
         if self.prefix:
             for file in self.file, *self.unrun:
                 if file.suffix != ".py" or may_import_by_value(read(file)):
@@ -92,3 +94,15 @@ class Version(Module):
             spec.loader = Loader(name, str(file))
             spec.origin = str(found.get(plain, self.home / file.relative_to(self.folder)))
         return spec
+
+
+def run_version(kept: Path, present: Module) -> Version:
+    version = Version(kept, present)
+    try:
+        version.run()
+    except DeclarationError:
+        if not (version.prefix and version.can_share):
+            raise
+        version = Version(kept, present, must_share=True)
+        version.run()
+    return version

@@ -11,7 +11,7 @@ from types import TracebackType
 from typing import Any
 
 from . import _contexts, _import_hook, _sources
-from ._beside import Version
+from ._beside import run_version
 from ._constants import constants_for
 from ._core import Cause, Declaration, Role
 from ._facts import PARAMS, facts_of
@@ -75,8 +75,7 @@ def load(file: bytes, copies: dict[bytes, bytes], catalog: object) -> str | None
 def load_beside(kept: bytes, loaded: bytes, catalog: object) -> str | None:
     """The same for a kept version of a file that is loaded."""
     try:
-        version = Version(as_path(kept), load_module(as_path(loaded)))
-        version.run()
+        version = run_version(as_path(kept), load_module(as_path(loaded)))
     except BaseException as error:
         return describe_load(error, as_path(kept))
     # A declaration writes to its class, which the two versions may share.

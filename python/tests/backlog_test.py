@@ -29,6 +29,7 @@ class Billing(tw.Federate):
         self.state += moves * {cents}
         self.total.set(self.state)
 """
+TARIFF = "import pathlib\nCENTS = int(pathlib.Path(__file__).with_name('cents').read_text().split()[0])"
 
 
 class BacklogTest(unittest.TestCase):
@@ -60,7 +61,7 @@ class BacklogTest(unittest.TestCase):
             publisher.port("move[0]").publish(1, tag=tw.Tag(now))
             publisher.port("move[1]").advance(tw.Tag(now + 1))
         with client.subscribe(durable="books") as books:
-            self.assertEqual([each.value for each in first(books, 3)], totals)
+            self.assertEqual([each.value for each in first(books, len(totals))], totals)
 
     def test_an_edited_module(self):
         self.deploy_while_a_carrier_is_silent({"bill.py": MODULE.format(top="", cents=100)},
@@ -79,6 +80,37 @@ class BacklogTest(unittest.TestCase):
              "tariff.py": "CENTS = 100"}, {"tariff.py": "CENTS = 250"})
         with self.cluster.start() as client:
             self.expect_totals(client, [100, 200, 450])
+
+    def test_a_longer_table_does_not_halt_files_that_cannot_be_kept_apart(self):
+        for more in "import pickle", "def later():\n    import other":
+            with self.subTest(more):
+                self.deploy_while_a_carrier_is_silent(
+                    {"bill.py": MODULE.format(top="import tariff", cents="tariff.CENTS"),
+                     "tariff.py": f"{TARIFF}\n{more}", "other.py": "", "cents": "100"},
+                    {"bill.py": MODULE.format(top="import tariff", cents="2 * tariff.CENTS"),
+                     "cents": "100 900"})
+                with self.cluster.start() as client:
+                    self.expect_totals(client, [100, 200, 400])
+                self.stop()
+
+    def test_a_module_that_shares_its_files_keeps_the_data_that_it_read_itself(self):
+        top = f"import other, pickle\n{TARIFF}"
+        self.deploy_while_a_carrier_is_silent(
+            {"bill.py": MODULE.format(top=top, cents="CENTS"), "other.py": "", "cents": "100"},
+            {"bill.py": MODULE.format(top=top, cents="2 * CENTS"), "cents": "250"})
+        with self.cluster.start() as client:
+            self.expect_totals(client, [100, 200, 700])
+
+    def test_code_that_is_applied_again_reads_todays_data(self):
+        earlier = {"bill.py": MODULE.format(top=TARIFF, cents="CENTS")}
+        later = {"bill.py": MODULE.format(top=TARIFF, cents="2 * CENTS")}
+        self.deploy_while_a_carrier_is_silent(earlier | {"cents": "100"}, later | {"cents": "250"})
+        with self.cluster.start() as client:
+            self.expect_totals(client, [100, 200, 700])
+            self.write(earlier)
+            applied = self.command("apply", self.cluster.file, "--trial=1s")
+            self.assertEqual(applied.returncode, 0, applied.stdout)
+            self.expect_totals(client, [100, 200, 700, 950])
 
     def test_versions_that_cannot_be_kept_apart_wait_for_an_operator(self):
         self.deploy_while_a_carrier_is_silent(

@@ -144,6 +144,7 @@ const abi::Catalog* KeptCode::find_for_new_steps(CodeId code) {
   const std::lock_guard lock{loading_};
   if (const auto kept = untried_python_.extract(code)) {
     try {
+      if (fs::exists(kept.mapped() / module::data_directory)) with_kept_data_[code] = kept.mapped();
       add(python_beside_, code, load_python(kept.mapped()));
     } catch (const std::exception& error) {
       failures_[code] = error.what();
@@ -151,6 +152,18 @@ const abi::Catalog* KeptCode::find_for_new_steps(CodeId code) {
     }
   }
   return look_up(python_beside_, code);
+}
+
+void KeptCode::renew_data(CodeId code) {
+  const std::lock_guard loading{loading_};
+  if (!with_kept_data_.contains(code)) return;
+  const fs::path kept = storage::present_path(with_kept_data_[code]);
+  if (fs::exists(kept / module::data_directory)) return;
+  abi::Catalog catalog = load_python(kept);
+  with_kept_data_.erase(code);
+  const std::lock_guard lock{mutex_};
+  superseded_.push_back(python_beside_.extract(code));
+  python_beside_.emplace(code, std::move(catalog));
 }
 
 bool KeptCode::keeps(CodeId code) {

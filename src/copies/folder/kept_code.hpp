@@ -43,6 +43,8 @@ class KeptCode final : public CodeStore {
   const abi::Catalog* find(CodeId code) override;
   const abi::Catalog* find_for_new_steps(CodeId code) override;
   bool keeps(CodeId code) override;
+  /// Loads that Python again if it was loaded with data that is no longer kept. Throws Error.
+  void renew_data(CodeId code);
   /// Why that code, whose files it has, could not be loaded.
   [[nodiscard]] std::string failure_of(CodeId code);
   /// The code that was looked for since the last call, and is in no folder.
@@ -67,6 +69,8 @@ class KeptCode final : public CodeStore {
   std::map<CodeId, std::filesystem::path> untried_python_;  // Where `find` has come across it.
   std::set<CodeId> refused_;  // The files were right, so another try would fail too.
   std::set<CodeId> missed_;
+  std::map<CodeId, std::filesystem::path> with_kept_data_;
+  std::vector<Catalogs::node_type> superseded_;  // Their types may still be in use.
   std::map<CodeId, std::chrono::steady_clock::time_point> use_noted_until_;
   std::map<CodeId, std::string> failures_;
 };
