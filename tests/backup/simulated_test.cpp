@@ -7,6 +7,7 @@
 #include "change/random.hpp"
 #include "link/messages.hpp"
 #include "model/session_homes.hpp"
+#include "order/settings.hpp"
 #include "tagwarden/module.hpp"
 
 namespace tw::changes {
@@ -506,6 +507,21 @@ TEST_F(BackupOfAChain, BeginsAgainIfLateRequestsCutANewLeader) {
   };
   ASSERT_EQ(keeper.back_up(500'000), std::nullopt);
   EXPECT_THAT(keeper.said, testing::StartsWith("shard 0 has a new leader; trying again"));
+}
+
+TEST_F(BackupOfAChain, BeginsAgainIfOnlySomeShardsHaveNewSettings) {
+  // The other shards hear of them only when they next ask the decider.
+  ShardId decider = 0;
+  std::optional<protocol::Proposed> proposed;
+  for (; !proposed; ++decider) {
+    const protocol::Reply reply = original_->ask(decider, protocol::ProposeSettings{1, 0, 10s}).value();
+    if (const auto* its = std::get_if<protocol::Proposed>(&reply)) proposed = *its;
+  }
+  const history::Edition edition{1, 1, {}, order::shared_settings_of(original_->plan())};
+  original_->ask(decider - 1, protocol::DecideSettings{proposed->proposal, edition});
+  SlowOperator keeper{*original_, dice_};
+  ASSERT_EQ(keeper.back_up(500'000), std::nullopt);
+  EXPECT_THAT(keeper.said, testing::HasSubstr("has other settings than shard 0; trying again"));
 }
 
 TEST_F(BackupOfAChain, GivesUpOnAShardThatIsDown) {
