@@ -8,4 +8,4 @@ A change refused to reprice a backlog that it could see. A move that was still i
 
 **Cost.** Exports and packs also carry the earlier C++ module of such federates, and a change loads it once.
 
-**Left.** The earlier pair cannot run after a migration, with other ports or fields of `Params`, or as Python that cannot run beside the new. Params with a list may be by slot, so they are not kept if the slots change. Late moves then get the new tariff, which remains a known issue. A refusal there was not built: nearly every connected vehicle is a little behind a stop, so nearly every migration would be refused.
+**Left.** [Linked stages go back together](bug-late-move-gets-parts-of-two-releases.md), or not at all. The earlier pair cannot run after a migration, with other ports or fields of `Params`, or as Python that cannot run beside the new. Params with a list may be by slot, so they are not kept if the slots change. Late moves then get the new tariff, which remains a known issue. A refusal there was not built: nearly every connected vehicle is a little behind a stop, so nearly every migration would be refused.

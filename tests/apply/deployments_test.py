@@ -49,6 +49,33 @@ key = "name"
 spare = { column = "spare" }
 """
 
+INVOICE = """
+class Invoice(tw.Federate):
+    @dataclass(frozen=True)
+    class Params:
+        fee: int = 0
+        %s
+
+    params: Params
+    charge = tw.Input(int)
+    bill = tw.Output(int)
+
+    @tw.on(charge, writes=[bill])
+    def book(self, charge: int) -> None:
+        self.bill.set(charge + self.params.fee)
+
+class Guard("""
+
+STAGE = """
+[[connect]]
+from = "%s"
+to = "invoice.charge"
+[federate.invoice]
+type = "Invoice"
+complete = true
+params.fee = %d
+"""
+
 FRAGILE = """
 import os
 
@@ -543,6 +570,43 @@ class DeploymentTest(Rig):
         self.move()
         self.send_an_early_move()
         self.assertEqual(self.bills(2), [105, 209])
+
+    def with_invoice(self, source="ledger.charge", fee=0, field="", **files):
+        return self.edited("class Guard(", INVOICE % field, more=STAGE % (source, fee), **files)
+
+    def send_a_move_from_before(self, release, *options):
+        """Starts with the hosts' files, and stops for the release."""
+        self.plan_nodes(3)
+        self.run_nodes(range(3))
+        self.ask("apply", release, "--stop", "--trial=200ms", "--timeout=1h", *options)
+        self.send_an_early_move()
+
+    def test_a_late_move_keeps_the_earlier_release_in_every_stage(self):
+        self.with_invoice(place=".")
+        self.send_a_move_from_before(self.with_invoice(price=7, fee=20, guards=3))
+        self.assertEqual(self.tail(1, "invoice.bill", "--from-start"), [105])
+
+    def test_a_late_move_pays_once_if_a_fee_goes_to_an_edited_stage(self):
+        self.with_invoice(place=".")
+        self.send_a_move_from_before(self.with_invoice(price=0, fee=5, field="tax: int = 0", guards=3))
+        self.assertEqual(self.tail(1, "invoice.bill", "--from-start"), [105])
+
+    def test_a_late_move_keeps_its_tariff_beside_an_edited_reader_and_a_new_vehicle(self):
+        self.with_invoice(source="vehicle.out", place=".")
+        release = self.with_invoice(source="vehicle.out", field="tax: int = 0", price=7)
+        guest = '[[connect]]\nfrom = "guest.out"\nto = "ledger.moves"\n[ingress.guest]\ntags = "client"\n'
+        release.write_text(release.read_text() + guest)
+        self.send_a_move_from_before(release)
+        self.assertEqual(self.bills(1), [105])
+
+    def test_a_late_move_in_another_slot_gets_the_params_for_that_slot(self):
+        by_slot = "+ self.params.price", "+ (self.slot == self.params.price)"
+        self.edited(*by_slot, price=1, place=".")
+        release = self.edited(*by_slot, price=0)
+        gate = '[[connect]]\nfrom = "gate.out"\nto = "ledger.moves"\n'
+        release.write_text(release.read_text().replace(gate, "").replace("ingress.gate = {}", ""))
+        self.send_a_move_from_before(release, "--drop-state=gate")
+        self.assertEqual(self.bills(1), [101])
 
     def test_a_time_limit_that_a_stop_brought_outlasts_a_restore(self):
         limit = ', time_limit = "3s"'

@@ -62,12 +62,37 @@ std::vector<bool> find_readers_of_late_clients(const Crossing& crossing) {
   return readers;
 }
 
-bool keeps_its_slots(const Crossing& crossing, FederateId was, FederateId is) {
+bool keeps_its_widths(const FederateSpec& old_spec, const FederateSpec& spec) {
   const auto width = [](const auto& output) { return output.width; };
+  return std::ranges::equal(old_spec.outputs, spec.outputs, {}, width, width);
+}
+
+bool keeps_its_slots(const Crossing& crossing, FederateId was, FederateId is) {
   return std::ranges::equal(crossing.lineage.old_inputs(is),
                             std::views::iota(std::size_t{0}, crossing.before.sources(was).size())) &&
-         std::ranges::equal(crossing.before.federate(was).outputs, crossing.after.federate(is).outputs, {},
-                            width, width);
+         keeps_its_widths(crossing.before.federate(was), crossing.after.federate(is));
+}
+
+/// Whether late work would take the same ways and slots as before. Clients may come and go behind the others.
+bool keeps_its_place(const Crossing& crossing, FederateId was, FederateId is,
+                     const std::vector<bool>& may_get_late_work) {
+  const FederateSpec& old_spec = crossing.before.federate(was);
+  const FederateSpec& spec = crossing.after.federate(is);
+  std::vector<bool> survives(old_spec.inputs.size());
+  for (std::uint32_t input = 0; input < spec.inputs.size(); ++input) {
+    const std::uint32_t old_input = crossing.lineage.old_inputs(is)[input];
+    if (old_input == none) {
+      if (may_get_late_work[crossing.after.origin(is, input).federate]) return false;
+    } else {
+      if (old_spec.inputs[old_input].slot != spec.inputs[input].slot) return false;
+      survives[old_input] = true;
+    }
+  }
+  for (std::uint32_t input = 0; input < survives.size(); ++input) {
+    const FederateId sender = crossing.before.origin(was, input).federate;
+    if (!survives[input] && crossing.before.type(sender).kind == abi::Kind::federate) return false;
+  }
+  return keeps_its_widths(old_spec, spec);
 }
 
 /// Whether its earlier params and code would still understand its state and its ports.
@@ -88,37 +113,82 @@ history::OwnSettings settings_with(const FederateSpec& next, Time from, history:
   return {next.maxwait, std::move(earlier.params), std::move(earlier.next), next.latest_start};
 }
 
+/// A federate's earlier params and code, and the tag at which the new ones follow.
+struct Tariffs {
+  history::OwnSettings settings;
+  std::vector<history::CodeSpan> spans;
+};
+
+/// Nothing if the earlier ones cannot run any more.
+std::optional<Tariffs> find_tariffs(const Crossing& crossing, FederateId was, FederateId is, CodeId next,
+                                    const EarlierCode& earlier) {
+  if (!can_go_back(crossing, was, is)) return std::nullopt;
+  const history::Snapshot& saved = crossing.still.snapshot(crossing.before, was);
+  // Both begin at one tag, which is no earlier than any that an `apply` has set.
+  history::OwnSettings settings =
+      saved.settings.value_or(history::OwnSettings{.params = crossing.before.federate(was).params});
+  std::vector<history::CodeSpan> spans = saved.code_spans;
+  Time from = crossing.still.stop.time + Duration{1};
+  if (!settings.next.empty()) from = std::max(from, settings.next.back().from);
+  if (spans.size() > 1) from = std::max(from, spans[spans.size() - 2].until);
+  if (latest_code_of(saved) != next) {
+    spans = spans_with(next, from, saved, earlier.runs_beside_the_new);
+    if (spans.empty()) return std::nullopt;
+  }
+  return Tariffs{settings_with(crossing.after.federate(is), from, std::move(settings)), std::move(spans)};
+}
+
+/// These, and the federates that pass late work to or from them, however indirectly.
+std::vector<bool> find_linked_stages(const Atlas& atlas, std::vector<FederateId> pending,
+                                     const std::vector<bool>& may_get_late_work) {
+  std::vector<bool> linked(atlas.size());
+  while (!pending.empty()) {
+    const FederateId id = pending.back();
+    pending.pop_back();
+    if (linked[id] || !may_get_late_work[id] || atlas.type(id).kind != abi::Kind::federate) continue;
+    linked[id] = true;
+    pending.insert(pending.end(), atlas.receivers(id).begin(), atlas.receivers(id).end());
+    for (std::uint32_t input = 0; input < atlas.federate(id).inputs.size(); ++input)
+      pending.push_back(atlas.origin(id, input).federate);
+  }
+  return linked;
+}
+
 }  // namespace
 
 void keep_tariffs_of_late_work(const Crossing& crossing, const abi::Catalog& code,
                                const std::set<std::string>& backlogs, const EarlierCode& earlier) {
   const std::vector<bool> may_get_late_work = find_readers_of_late_clients(crossing);
+  std::vector<std::pair<FederateId, Tariffs>> kept;
+  std::vector<FederateId> only_new;
   for (FederateId is = 0; is < crossing.after.size(); ++is) {
     const FederateId was = crossing.lineage.predecessor(is);
     const abi::TypeInfo& type = crossing.after.type(is);
-    if (was == none || type.kind != abi::Kind::federate || !may_get_late_work[is] ||
-        backlogs.contains(crossing.before.federate(was).name))
+    if (type.kind != abi::Kind::federate || !may_get_late_work[is]) continue;
+    if (was == none || !keeps_its_place(crossing, was, is, may_get_late_work)) {
+      only_new.push_back(is);
       continue;
-    const history::Snapshot& saved = crossing.still.snapshot(crossing.before, was);
+    }
     const CodeId next = code_of_type(code, type);
-    const bool keeps_code = latest_code_of(saved) == next;
-    if ((keeps_code && keeps_params(crossing, was, is)) || !can_go_back(crossing, was, is)) continue;
+    const bool keeps_code = latest_code_of(crossing.still.snapshot(crossing.before, was)) == next;
+    if (keeps_code && keeps_params(crossing, was, is)) continue;
+    const bool is_named = backlogs.contains(crossing.before.federate(was).name);
+    if (auto tariffs = is_named ? std::nullopt : find_tariffs(crossing, was, is, next, earlier)) {
+      kept.emplace_back(is, std::move(*tariffs));
+    } else {
+      only_new.push_back(is);
+    }
+  }
 
-    // Both begin at one tag, which is no earlier than any that an `apply` has set.
-    history::OwnSettings settings =
-        saved.settings.value_or(history::OwnSettings{.params = crossing.before.federate(was).params});
-    std::vector<history::CodeSpan> spans = saved.code_spans;
-    Time from = crossing.still.stop.time + Duration{1};
-    if (!settings.next.empty()) from = std::max(from, settings.next.back().from);
-    if (spans.size() > 1) from = std::max(from, spans[spans.size() - 2].until);
-    if (!keeps_code) spans = spans_with(next, from, saved, earlier.runs_beside_the_new);
-    if (!keeps_code && spans.empty()) continue;
-
+  // Half of each release would give a result that neither gives.
+  const std::vector<bool> gets_the_new =
+      find_linked_stages(crossing.after, std::move(only_new), may_get_late_work);
+  for (auto& [is, tariffs] : kept) {
+    if (gets_the_new[is]) continue;
     history::Snapshot& heir = crossing.heir(is);
-    if (!spans.empty()) heir.code = next;
-    heir.code_spans = std::move(spans);
-    settings = settings_with(crossing.after.federate(is), from, std::move(settings));
-    if (!settings.next.empty()) heir.settings = std::move(settings);
+    if (!tariffs.spans.empty()) heir.code = tariffs.spans.back().code;
+    heir.code_spans = std::move(tariffs.spans);
+    if (!tariffs.settings.next.empty()) heir.settings = std::move(tariffs.settings);
   }
 }
 

@@ -149,7 +149,8 @@ CarriedWithCode carry_exports(const Plan& before, std::vector<Export>& exports, 
   const EarlierCode earlier{
       replaced_so_far(exports),
       [&](CodeId code) {
-        return tried.contains(code) ? tried[code] : tried[code] = runs_beside(code, modules, after.catalog);
+        if (!tried.contains(code)) tried[code] = runs_beside(code, modules, after.catalog);
+        return tried[code];
       },
       [&](CodeId code) { return std::ranges::count(modules, code, &KeptModule::id) > 0; }};
   std::vector<SavedShard> copies;

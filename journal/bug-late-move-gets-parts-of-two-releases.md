@@ -1,0 +1,18 @@
+# A late move ran through parts of two releases
+
+**Found by** a model testing [the fix for late moves](bug-late-move-gets-price-of-change.md) from outside, as `late-move-gets-half-of-each-release` and `late-move-gets-old-params-on-new-slots`. That fix caused both.
+
+A release moved a tax from a ledger to the next stage, and a late move paid it twice. Another moved a guest into a slot that the earlier params let ride free.
+
+**Cause.** `keep_tariffs_of_late_work` judged each federate alone, and supposed that only a list in `Params` can name a slot.
+
+**Fix.** It first finds the stages that can only run the new release: those that are new, rewired, unable to go back, or named by `--apply-to-backlog`. Every stage that passes late work to or from one of them gets the new release too. The tests `deployments.a_late_move_*` show it for an edited stage and a moved slot. A new `complete` stage behind a late client was already refused. Removed stages, output widths, migrations, `--apply-to-backlog` and Python that cannot run beside take the same path, and have no test with two stages.
+
+**Options.** One decision for the whole federation is simpler, but an unrelated migration would reprice every ledger. Requiring the very same connections would do so whenever a vehicle is added, so clients may come and go as long as no other connection moves.
+
+**Cost.** More changes give a late move the new price, as all did in 0.3.0. Nothing stored changes.
+
+**Left**, as known issues:
+
+- A sink, or a stage that no `complete` federate sees, has the new release at once. Letting it decide for the ledger would reprice late moves whenever a display shares the ledger's module.
+- A late move can hit a bug that the same stop fixed, if params came too (`late-move-hits-bug-that-stop-fixed`). The fix with the earlier params would again be half of each release. The quarantine is loud and `--apply-to-backlog` ends it, whereas undoing the rule would bring back a silent wrong price.
