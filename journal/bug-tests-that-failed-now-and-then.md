@@ -10,6 +10,8 @@ A whole run failed, and only the end of its log was kept, which named no test. `
 | `Up.NothingIsTrimmedAhead...` | It took the folder `code` for a log, and gave up at that error. So it depended on the order in which the file system lists a folder. | It reads only the shards' folders. |
 | `recording.it_keeps_to_its_size...` | By reading, its mark raced with the filling of the box. | The filling begins after the mark. |
 | `python.deploy_test` | A trial passed code that had not run yet. | A trial now counts from the code's first step. |
+| `Forwarded.StatusFindsTheNode` | Its forwarder took a free TCP port, and then failed to bind. By the code, that number was in use for UDP. The transport's `Middleman` did the same. | Both try ports until one is free for both. |
+| `EverySignal` | A node spun on a bus error that came as its modules loaded. | Fixed. |
 | `port.driver` | No failure, but its 18 cases took up to 300 s in a row. | Each is a test of its own. |
 
 **The wrong guess.** The check of `up --verify` has a low priority, so the fourth row looked like a lack of processor time. But it also failed in the plain build with idle cores, and only with its data in memory.

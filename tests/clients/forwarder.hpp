@@ -7,6 +7,7 @@
 #include <map>
 #include <thread>
 
+#include "net/twin_port_fixture.hpp"
 #include "tagwarden/bytes.hpp"
 
 namespace tw::test {
@@ -18,6 +19,8 @@ class Forwarder {
   static constexpr const char* node_host = "127.0.0.2";
 
   explicit Forwarder(std::uint16_t target) : target_(target) {
+    net::bind_twin(acceptor_, inward_);
+    port_ = acceptor_.local_endpoint().port();
     acceptor_.non_blocking(true);
     thread_ = std::jthread{[this](const std::stop_token& stop) {
       for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::microseconds{200})) relay();
@@ -91,8 +94,8 @@ class Forwarder {
   boost::asio::ip::address node_host_ = boost::asio::ip::make_address(node_host);
   boost::asio::io_context io_;
   Tcp::acceptor acceptor_{io_, {loopback_, 0}};
-  std::uint16_t port_ = acceptor_.local_endpoint().port();
-  Udp::socket inward_{io_, {loopback_, port_}};
+  std::uint16_t port_ = 0;
+  Udp::socket inward_{io_, Udp::v4()};
   Udp::socket stranger_{io_, {loopback_, 0}};
   std::list<std::array<Tcp::socket, 2>> streams_;
   std::map<Udp::endpoint, Udp::socket> outward_;  // By client.

@@ -2,6 +2,7 @@
 
 #include "base/scratch_directory.hpp"
 #include "net/network_fixture.hpp"
+#include "net/twin_port_fixture.hpp"
 #include "trust/authority.hpp"
 
 namespace tw::net {
@@ -67,9 +68,9 @@ class Middleman {
   using Udp = asio::ip::udp;
 
   explicit Middleman(std::uint16_t target) : target_(target) {
-    acceptor_.non_blocking(true);
     for (Udp::socket& socket : udp_) socket.set_option(Udp::socket::reuse_address{true});
-    udp_[0].bind({loopback_, port()});
+    bind_twin(acceptor_, udp_[0]);
+    acceptor_.non_blocking(true);
   }
 
   [[nodiscard]] std::uint16_t port() const { return acceptor_.local_endpoint().port(); }
