@@ -278,6 +278,40 @@ TEST_F(Seats, AChangeKeepsAHeldSeatAndRemovesOnlyAVacantOne) {
   stop_and_check();
 }
 
+TEST_F(Seats, AChangeKeepsABookingInVacantSeatsAndGivesItToNewOnes) {
+  const auto tipped = [](int seats) {
+    std::string file = terminal("", R"(
+[ingress.tips]
+tags = "client"
+[[connect]]
+from = "tips"
+to = "shift.tips")",
+                                seats);
+    return file.replace(file.find("Shift"), 5, "Tipped");
+  };
+  launch(1, tipped(3));
+  {
+    Client client = connect();
+    const auto tipper = client.publisher();
+    tipper->wait_saved(tipper->publish(tipper->port<Charge>("tips"), {100}, Tag{client.now() + 9min}));
+  }
+  for (const auto& [seats, kept] : {std::pair{2, 2}, {3, 2}, {3, 3}}) {
+    stop_and_check();
+    write("books.toml",
+          fmt::format("name = \"books\"\nmodule = \"{}\"\n{}", module_,
+                      tipped(seats) + (kept == 3 ? "\n[subscriber.other]\nfrom = 'tips.out'\n" : "")));
+    Program& change = command({"change", "books.toml"});
+    ASSERT_EQ(change.exit_code(), 0) << change.out() << change.err();
+    EXPECT_THAT(change.out(), HasSubstr(fmt::format(" {} messages for federates", kept)));
+    run_all();
+  }
+  Client client = connect();
+  const Rider rider{client, "near[1]", "AGV-1"};
+  EXPECT_LT(rider.seat.since.time, 9min);
+  rider.leave();
+  stop_and_check();
+}
+
 TEST_F(Seats, TheFileIsRefusedWhereATenureCouldNotBeWhole) {
   EXPECT_THAT(problems_of(terminal("", "expire_after = \"1min\"" + std::string{billed})),
               HasSubstr("office is complete"));

@@ -177,9 +177,11 @@ void Rider::check(const History& history) {
 void check_fresh_starts(World& world, const ShardSpec& shard, const History& history) {
   std::map<std::uint32_t, Tag> untouched;  // Those that have had no step since they signed on at that tag.
   std::vector<Tag> signed_off(shard.federates.size(), Tag{Time::min()});
+  std::vector<Tag> last_before = signed_off;
   const Overloaded visit{
       [&](const history::Tenure& tenure) {
         if (!tenure.is_on()) signed_off[tenure.federate] = tenure.last;
+        if (tenure.is_on()) last_before[tenure.federate] = signed_off[tenure.federate];
         if (shard.types[shard.federates[tenure.federate].type].kind == abi::Kind::federate && tenure.is_on())
           untouched[tenure.federate] = tenure.first;
         if (tenure.sign == Sign::expired) world.count("fleet: members of seats that expired");
@@ -187,14 +189,17 @@ void check_fresh_starts(World& world, const ShardSpec& shard, const History& his
       [&](const history::Step& step) { untouched.erase(step.federate); },
       [&](const history::Stamp& stamp) { untouched.erase(stamp.federate); },
       [&](const history::Snapshot& snapshot) {
+        if (snapshot.is_vacant() && snapshot.keeps_for_next_holder())
+          world.count("fleet: snapshots of vacant seats with messages");
         const auto found = untouched.find(snapshot.federate);
         if (found == untouched.end()) return;
         const FederateSpec& federate = shard.federates[snapshot.federate];
         // A past holder's tardy message may wait for its record. `check_late_for_past_holders` follows it.
         const auto holds_earlier = [&](const history::InputSnapshot& input) {
           return std::ranges::any_of(input.queue, [&](const history::QueuedMessage& message) {
-            return message.tag > signed_off[snapshot.federate] &&
-                   message.tag < federate.inputs[input.input].delay.apply(found->second);
+            const Tag last = last_before[snapshot.federate];
+            return message.tag > last && (message.tag < found->second ||
+                                          message.tag <= federate.inputs[input.input].delay.apply(last));
           });
         };
         Bytes initial;

@@ -16,6 +16,9 @@ struct Delay {
 
   [[nodiscard]] constexpr bool is_zero() const { return after == Duration{} && !microstep; }
   [[nodiscard]] constexpr Tag apply(Tag tag) const { return microstep ? tag.next() : tag.after(after); }
+  [[nodiscard]] constexpr Tag sent_at(Tag due) const {
+    return microstep ? Tag{due.time, due.microstep - 1} : Tag{due.time - after, due.microstep};
+  }
 };
 
 struct Maxwait {

@@ -157,13 +157,19 @@ struct StrayTimer {
 /// if the stop was called off.
 struct Gap {
   static constexpr std::size_t format_2_fields = 2;
+  static constexpr std::size_t format_4_fields = 3;
 
   Time stopped{};
   Time resumed{};
   std::vector<StrayTimer> strays;
+  bool defers_single_ticks = false;
 
-  /// A single tick at this time is put off until `resumed`. A change gives it to a new federate's timer.
+  /// A single tick at this time is put off in any format. A change gives it to a new federate's timer.
   [[nodiscard]] Time deferred() const { return stopped + Duration{1}; }
+  /// Whether a single tick at that time is put off until `resumed`.
+  [[nodiscard]] bool defers(Time tick) const {
+    return tick == deferred() || (defers_single_ticks && stopped < tick && tick < resumed);
+  }
 };
 
 /// How far the federation's stops have got, as this shard knows. It replaces the record before it.
@@ -389,6 +395,12 @@ struct Snapshot {
   [[nodiscard]] bool is_signed_off() const { return tenure && !tenure->is_on(); }
   /// It has made the last step of its tenure, if it makes steps.
   [[nodiscard]] bool is_vacant() const { return is_signed_off() && floor > tenure->last && !open_tag; }
+  /// For one that is vacant.
+  [[nodiscard]] bool keeps_for_next_holder() const {
+    return std::ranges::any_of(inputs, [this](const InputSnapshot& input) {
+      return !input.queue.empty() && input.queue.back().tag >= floor;
+    });
+  }
 
   static constexpr std::size_t format_1_fields = 10;
   static constexpr std::size_t format_2_fields = 12;

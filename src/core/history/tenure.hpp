@@ -32,6 +32,7 @@ struct Tenure {
   std::vector<PastHolder> past_holders;  // Of a seat's first port: those of the replay window.
   Index taken_from = 0;                  // Of a seat's port: where its holder's subscriptions begin.
   std::uint64_t taken_by = 0;            // And which of the session's publishers took it then.
+  bool reads_delayed = false;            // Of a seat's federate: see `first_sent`.
 
   static constexpr std::size_t format_4_fields = 9;
 
@@ -42,6 +43,9 @@ struct Tenure {
 
   [[nodiscard]] bool was_ever_held() const { return first >= Tag{}; }
   [[nodiscard]] bool is_on() const { return sign == Sign::on; }
+  /// A seat's federate reads what is due in its tenure, and was sent from this tag on. Anything earlier may
+  /// be meant for the holder before.
+  [[nodiscard]] Tag first_sent() const { return reads_delayed ? last_before.next() : first; }
   /// The port takes no message before this.
   [[nodiscard]] Tag floor() const { return is_on() ? Tag{first.time + Duration{1}} : last.next(); }
 };

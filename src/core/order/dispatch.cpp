@@ -2,6 +2,7 @@
 
 #include "order/leaving.hpp"
 #include "order/settings.hpp"
+#include "order/tenure.hpp"
 
 namespace tw::order {
 namespace {
@@ -43,7 +44,7 @@ Dispatch::Dispatch(State& state, Recorder& recorder, Agenda& agenda, Frontiers& 
 // While messages wait, the federate's outputs promise silence up to there.
 void Dispatch::cover_last_stamp(const Member& member) {
   if (member.latecomers.empty() || member.last_stamp <= Tag{state_.ceiling}) return;
-  state_.ceiling = member.last_stamp.time + Duration{1};
+  set_ceiling(state_, member.last_stamp.time + Duration{1}, &recorder_);
   recorder_.note(history::Ceiling{state_.ceiling});
 }
 
@@ -57,7 +58,7 @@ void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
   Shipment kept_waiting{state_.pool, recorder_.logged_time() - unheard.length(), payload};
   for (const Reader& reader : state.readers) {
     const Tag due = reader.delay.apply(tag);
-    if (due < reader.input->known && state_.members[reader.federate].passes_by(tag, due)) [[unlikely]] {
+    if (due < reader.input->known && passes_by(state_, reader, tag)) [[unlikely]] {
       const Member& member = state_.members[reader.federate];
       const bool was_spare = !state_.spec.federates[reader.federate].is_in_pool();
       if (was_spare) state_.spares_that_missed.try_emplace(reader.federate, due);

@@ -13,6 +13,7 @@
 #include "history/lowered_maxwait.hpp"
 #include "history/notes.hpp"
 #include "history/room.hpp"
+#include "history/seat_inbox.hpp"
 #include "model/shard_spec.hpp"
 #include "model/triggers.hpp"
 #include "order/latecomers.hpp"
@@ -160,9 +161,10 @@ struct alignas(cache_line_bytes) Member {
   Time opened{};  // When the first event of the open tag arrived.
   Tag last_stamp;
   Tag timed_out_until;  // The furthest of its inputs.
-  // These four are for a federate in a seat.
+  // These five are for a federate in a seat.
   Tag vacated_at{Time::min()};  // The last step of the latest tenure that is over.
   Tag first_tag;                // Of its tenure. A former spare keeps it too.
+  Tag first_sent;               // As in history::Tenure.
   Tag last_tag = Tag::never();  // From its sign-off until it has made a step there.
   Time signed_off_at{};
 
@@ -174,13 +176,9 @@ struct alignas(cache_line_bytes) Member {
   /// A message for that tag came too late for a past holder. It is tardy, but no handler may see it.
   [[nodiscard]] bool is_past_holders(Tag due) const { return due <= vacated_at; }
 
-  /// Whether a message is neither this holder's nor tardy, and so has no reader here. The next sign-on then
-  /// comes after it.
-  bool passes_by(Tag sent, Tag due) {
-    if ((!seated && first_tag == Tag{}) || is_past_holders(due)) [[likely]]
-      return false;
-    if (vacant) floor = std::max(floor, Tag{sent.time + Duration{1}});
-    return vacant || sent < first_tag;
+  [[nodiscard]] history::SeatInbox inbox(Time ceiling) const {
+    if (vacant) return history::SeatInbox::while_vacant(vacated_at, floor, ceiling);
+    return {vacated_at, first_sent, first_tag};
   }
 
   [[nodiscard]] Duration patience() const { return shifted(maxwait, shift); }
@@ -189,6 +187,7 @@ struct alignas(cache_line_bytes) Member {
   [[nodiscard]] Tag next_event() const {
     if (open) return open_tag.tag;
     Tag next = actions.empty() ? Tag::never() : actions.begin()->first;
+    if (seated && vacant) return Tag::never();
     if (seated) next = earlier(next, last_tag);
     for (const Timer& timer : timers) next = earlier(next, Tag{timer.next});
     if (fan_in) return earlier(next, fan_in->queued.earliest());

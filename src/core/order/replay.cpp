@@ -162,7 +162,7 @@ void Replay::route(Channel channel, Tag tag, ByteView payload) {
   Shipment shipment{state_.pool, now_, payload};
   for (const Reader& reader : state.readers) {
     Member& member = state_.members[reader.federate];
-    if (member.health == Health::dormant || member.passes_by(tag, reader.delay.apply(tag))) continue;
+    if (member.health == Health::dormant || passes_by(state_, reader, tag)) continue;
     Input& input = *reader.input;
     const Tag due = reader.delay.apply(tag);
     if (due < member.closed_until(input)) [[unlikely]] {
@@ -214,6 +214,8 @@ void Replay::operator()(const history::Tenure& tenure) {
   if (awake(tenure.federate) != nullptr) begin_or_end(state_, tenure, now_);
 }
 
+void Replay::operator()(const history::Ceiling& ceiling) { set_ceiling(state_, ceiling.time); }
+
 void Replay::operator()(const history::Skip& skip) {
   if (Member* member = awake(skip.federate))
     state_.advance_timer(item(member->timers, skip.timer), skip.until);
@@ -241,6 +243,7 @@ void Replay::operator()(const history::Snapshot& snapshot) {
   const Member* member = awake(snapshot.federate);
   state_.is_blank[snapshot.federate] = false;
   if (member == nullptr) return restore(state_, snapshot);
+  agree_with(state_, snapshot);
   if (!member->type->logs_state)
     return compare_state(snapshot.federate, snapshot.state, snapshot.state_version);
   reach({.federate = snapshot.federate,

@@ -62,7 +62,7 @@ class Replay {
   void operator()(const history::NewSettings& settings);
   void operator()(const history::Anchor& anchor) { state_.anchors.add(anchor); }
   void operator()(const history::Lead& lead) { state_.anchors.add(lead); }
-  void operator()(const history::Ceiling& ceiling) { state_.ceiling = ceiling.time; }
+  void operator()(const history::Ceiling& ceiling);
   void operator()(const history::StopAt& stop) { state_.set_stop(stop); }
   void operator()(const history::Gap& gap) { state_.add_gap(gap); }
   void operator()(const history::FarFrontier& far) {

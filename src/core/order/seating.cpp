@@ -108,7 +108,8 @@ void Seating::sign_on(const SeatMembers& seat, history::Tenure tenure, Duration 
     start({.federate = federate,
            .first = tenure.first,
            .holder = tenure.holder,
-           .last_before = state_.members[federate].vacated_at});
+           .last_before = state_.members[federate].vacated_at,
+           .reads_delayed = true});
   tenure.past_holders = before.past_holders;
   std::erase_if(tenure.past_holders, [&](const history::PastHolder& past) {
     return later_by(past.until.time, replay_window) < recorder_.now();
@@ -128,7 +129,8 @@ void Seating::put_in_use(std::vector<std::uint32_t> spares) {
     first = std::max(first, without_microstep(vacancies_.first_unread(federate)));
   for (const std::uint32_t federate : spares) prepare_(federate, first);
   for (const std::uint32_t federate : spares) vacancies_.end(federate, first);
-  for (const std::uint32_t federate : spares) start({.federate = federate, .first = first});
+  for (const std::uint32_t federate : spares)
+    start({.federate = federate, .first = first, .reads_delayed = true});
 }
 
 void Seating::start(const history::Tenure& tenure) {
@@ -137,7 +139,7 @@ void Seating::start(const history::Tenure& tenure) {
   states_.save(federate);
   states_.start_over(federate);
   recorder_.note(tenure);
-  begin_or_end(state_, tenure, recorder_.logged_time());
+  begin_or_end(state_, tenure, recorder_.logged_time(), &recorder_);
   agenda_[federate] = true;
   make_first_state(state_, recorder_, federate);
   if (const auto failed = state_.broken.find(federate); failed != state_.broken.end() && !member.quarantined)

@@ -154,6 +154,7 @@ void restore(State& state, const history::Snapshot& snapshot) {
       member.time_out({saved.input, saved.timed_out_from, saved.timed_out_until});
     restore_queue(state, snapshot.federate, saved.input, saved.queue);
   }
+  if (member.vacant) sift_kept(state, snapshot.federate);
   set_spans(state, {snapshot.federate, snapshot.code_spans});
   // A change gives no version to a federate that has never been able to start.
   const bool has_state = snapshot.state_version != none;
@@ -182,7 +183,7 @@ void save_tables(const State& state, history::Checkpoint& checkpoint) {
 void restore_tables(State& state, const history::Checkpoint& checkpoint) {
   state.anchors.restore(checkpoint);
   for (const history::Gap& gap : checkpoint.gaps) state.add_gap(gap);
-  state.ceiling = checkpoint.ceiling;
+  set_ceiling(state, checkpoint.ceiling);
   state.state_facts = checkpoint.state_facts;
   state.state_facts.resize(state.spec.types.size());
   if (checkpoint.frontiers.size() == state.logged_frontiers.size())

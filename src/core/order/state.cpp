@@ -186,6 +186,7 @@ void State::advance_timer(Timer& timer, Time until) const {
       return &timers_.at(stray.timer) == &timer && timer.next < stray.next;
     };
     if (std::ranges::any_of(gap.strays, has_yet_to_stray)) return;
+    if (timer.period == Duration{} && gap.defers(timer.next)) timer.next = gap.resumed;
     if (timer.next > gap.stopped) pass(gap.resumed);
   }
 }

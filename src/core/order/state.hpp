@@ -149,7 +149,7 @@ class State {
   std::vector<Member> members;
   std::vector<ChannelState> channels;
   skew::AnchorBook anchors{spec};
-  Time ceiling{};
+  Time ceiling{};  // See `set_ceiling`.
   std::optional<Tag> stop;
   Time stop_made = forever;  // These two are as in history::StopAt.
   bool stop_requested = false;
@@ -161,6 +161,9 @@ class State {
   std::map<std::uint32_t, history::Tenure> tenures;  // Of seats' members, and of ports that have signed off.
   /// With the first tag for which this leader dropped a message, or none once it has said so.
   std::map<std::uint32_t, std::optional<Tag>> spares_that_missed;
+  /// For each input of a vacant federate that keeps messages: the first one's tag, the federate and the
+  /// input.
+  std::set<std::tuple<Tag, std::uint32_t, std::uint32_t>> kept_for_holders;
   std::map<std::uint32_t, history::Quarantine> quarantined;
   std::map<std::uint32_t, history::Quarantine> broken;
   CodeStore* const codes;

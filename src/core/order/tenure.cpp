@@ -1,27 +1,54 @@
 #include "order/tenure.hpp"
 
 #include "order/code.hpp"
+#include "order/recorder.hpp"
 #include "order/settings.hpp"
 
 namespace tw::order {
 namespace {
 
-/// From now on it reads what is sent at or after `first`.
-void open_inputs(State& state, std::uint32_t federate, Tag first) {
+Delay delay_of(const State& state, std::uint32_t federate, const Input& input) {
+  return state.spec.federates[federate].inputs[state.members[federate].position_of(input)].delay;
+}
+
+/// Pops the messages that pass by.
+void sift(State& state, std::uint32_t federate, Input& input, Recorder* recorder = nullptr) {
   Member& member = state.members[federate];
+  const history::SeatInbox inbox = member.inbox(state.ceiling);
+  for (; !input.queue.empty(); input.queue.pop()) {
+    const Tag due = input.queue.next_tag();
+    const Tag sent = delay_of(state, federate, input).sent_at(due);
+    if (!inbox.passes_by(sent, due)) {
+      if (member.vacant) state.kept_for_holders.emplace(due, federate, member.position_of(input));
+      return;
+    }
+    if (member.vacant) member.floor = inbox.floor_past(sent, member.floor);
+    if (recorder == nullptr || state.spec.federates[federate].is_in_pool()) continue;
+    state.spares_that_missed.try_emplace(federate, due);
+    recorder->note(history::Dropped{federate, member.position_of(input), member.vacated_at, 1, due, due});
+  }
+}
+
+void open_inputs(State& state, const history::Tenure& tenure, Recorder* recorder = nullptr) {
+  Member& member = state.members[tenure.federate];
   member.vacant = false;
-  member.first_tag = first;
+  member.first_tag = tenure.first;
+  member.first_sent = tenure.first_sent();
   for (Input& input : member.inputs) {
-    const Delay delay = state.spec.federates[federate].inputs[member.position_of(input)].delay;
-    input.known = delay.apply(std::max(first, state.channels[input.channel].frontier));
+    sift(state, tenure.federate, input, recorder);
+    const Tag unsent = std::max(member.first_sent, state.channels[input.channel].frontier);
+    input.known = std::max(tenure.first, delay_of(state, tenure.federate, input).apply(unsent));
+    if (!input.queue.empty()) input.known = std::max(input.known, input.queue.copies().back().first.next());
     if (member.fan_in) member.fan_in->known.fell(input, input.known);
   }
 }
 
-void start_afresh(State& state, std::uint32_t federate, Tag first) {
+void start_afresh(State& state, const history::Tenure& tenure, Recorder* recorder) {
+  const std::uint32_t federate = tenure.federate;
+  const Tag first = tenure.first;
   Member& member = state.members[federate];
   const FederateSpec& spec = state.spec.federates[federate];
-  open_inputs(state, federate, first);
+  open_inputs(state, tenure, recorder);
   member.floor = first;
   member.ended = false;
   member.maxwait = state.maxwait_of(federate).initial;
@@ -51,14 +78,14 @@ void set_up_seats(State& state) {
   }
 }
 
-void begin_or_end(State& state, const history::Tenure& tenure, Time now) {
+void begin_or_end(State& state, const history::Tenure& tenure, Time now, Recorder* recorder) {
   Member& member = state.members.at(tenure.federate);
   state.tenures[tenure.federate] = tenure;
   if (member.type->kind == abi::Kind::ingress) {
     member.vacant = !tenure.is_on();
     member.floor = std::max(member.floor, tenure.floor());
   } else if (tenure.is_on()) {
-    start_afresh(state, tenure.federate, tenure.first);
+    start_afresh(state, tenure, recorder);
   } else {
     member.last_tag = tenure.last;
     member.signed_off_at = now;
@@ -74,7 +101,7 @@ void restore_tenure(State& state, const history::Snapshot& snapshot) {
     return;
   }
   member.vacated_at = tenure.last_before;
-  open_inputs(state, snapshot.federate, tenure.first);
+  open_inputs(state, tenure);
   if (member.type->kind != abi::Kind::ingress) member.last_tag = tenure.last;
 }
 
@@ -97,15 +124,51 @@ std::vector<history::Dropped> vacate(State& state, std::uint32_t federate) {
   for (const auto& [due, action] : member.actions) count(none, due);
   member.drop_actions_through(Tag::never());
   for (Input& input : member.inputs) {
-    const Delay delay = state.spec.federates[federate].inputs[member.position_of(input)].delay;
-    for (; !input.queue.empty(); input.queue.pop()) {
-      const Tag due = input.queue.next_tag();
-      member.passes_by({due.time - delay.after}, due);
-      if (due <= delay.apply(member.vacated_at)) count(member.position_of(input), due);
-    }
+    const Tag last_of_holder = delay_of(state, federate, input).apply(member.vacated_at);
+    for (; !input.queue.empty() && input.queue.next_tag() <= last_of_holder; input.queue.pop())
+      count(member.position_of(input), input.queue.next_tag());
     input.known = Tag::never();
   }
+  sift_kept(state, federate);
   return dropped;
+}
+
+bool passes_by(State& state, const Reader& reader, Tag sent) {
+  Member& member = state.members[reader.federate];
+  if (!member.seated && member.first_tag == Tag{}) return false;
+  const history::SeatInbox inbox = member.inbox(state.ceiling);
+  const Tag due = reader.delay.apply(sent);
+  const bool passes = inbox.passes_by(sent, due);
+  if (!member.vacant || member.is_past_holders(due)) return passes;
+  if (passes) {
+    member.floor = inbox.floor_past(sent, member.floor);
+  } else if (reader.input->queue.empty()) {
+    state.kept_for_holders.emplace(due, reader.federate, member.position_of(*reader.input));
+  }
+  return passes;
+}
+
+void set_ceiling(State& state, Time ceiling, Recorder* recorder) {
+  state.ceiling = ceiling;
+  auto& kept = state.kept_for_holders;
+  while (!kept.empty() && std::get<Tag>(*kept.begin()) < Tag{ceiling}) {
+    const auto [due, federate, input] = kept.extract(kept.begin()).value();
+    if (state.members[federate].vacant)
+      sift(state, federate, state.members[federate].inputs[input], recorder);
+  }
+}
+
+void sift_kept(State& state, std::uint32_t federate) {
+  for (Input& input : state.members[federate].inputs) sift(state, federate, input);
+}
+
+void agree_with(State& state, const history::Snapshot& snapshot) {
+  Member& member = state.members[snapshot.federate];
+  if (!member.vacant || snapshot.keeps_for_next_holder()) return;
+  member.floor = std::max(member.floor, snapshot.floor);
+  for (Input& input : member.inputs) {
+    while (!input.queue.empty()) input.queue.pop();
+  }
 }
 
 }  // namespace tw::order

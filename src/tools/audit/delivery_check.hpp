@@ -34,11 +34,14 @@ class DeliveryCheck {
     if (!owed_.empty() || !given_.empty()) compare_effects();
   }
 
-  /// After the last step of a tenure, takes the messages that are due later. Tardy ones still need a verdict.
-  std::vector<Delivery> vacate(std::uint32_t federate) {
-    auto [messages, replies] = std::exchange(inboxes_[federate], {});
-    messages.insert(messages.end(), replies.begin(), replies.end());
-    return messages;
+  /// Drops those of a seat's messages that are no holder's. Tardy ones still need a verdict.
+  void drop_if(std::uint32_t federate, const auto& passes_by) {
+    for (const Heap& heap : std::exchange(inboxes_[federate], {})) {
+      for (const Delivery& message : heap) {
+        const Receiver& to = scene_.wiring.receiver(federate, message.input);
+        if (!passes_by(to, to.delay.sent_at(message.tag))) enqueue(to, message);
+      }
+    }
   }
   /// The federate should have done everything through `tag`.
   void expect_done(std::uint32_t federate, Tag tag);

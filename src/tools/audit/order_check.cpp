@@ -146,7 +146,7 @@ bool OrderCheck::take_stamps(std::uint32_t federate, Tag tag) {
 
 Time OrderCheck::outside_gaps(Time tick, const TimerSpec& timer) const {
   for (const history::Gap& gap : gaps_) {
-    if (timer.period == Duration{} && tick == gap.deferred()) tick = std::max(tick, gap.resumed);
+    if (timer.period == Duration{} && gap.defers(tick)) tick = std::max(tick, gap.resumed);
     if (tick > gap.stopped) tick = first_tick_from(tick, timer, gap.resumed);
   }
   return tick;

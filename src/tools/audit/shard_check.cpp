@@ -92,6 +92,7 @@ void ShardCheck::settle() {
         tenure_.pass_by(to, undecided_.tag);
         continue;
       }
+      if (tenure_.is_spare(to.federate)) kept_by_spares_.emplace(to.delay.apply(undecided_.tag), to.federate);
       deliver(to, {to.delay.apply(undecided_.tag), undecided_.fingerprint, undecided_.arrived, to.input},
               undecided_.overtaken);
     }
@@ -136,9 +137,22 @@ void ShardCheck::on(const history::Step& step) {
            std::min(delivery_.first_arrival(step, waiting), tenure_.ends_at(step.federate, step.tag)));
   if (!tenure_.on(step)) return;
   tenure_.drop_actions(step.federate, order_.vacate(step.federate));
-  for (const Delivery& message : delivery_.vacate(step.federate))
-    tenure_.drop_message(scene_.wiring.receiver(step.federate, message.input), message.tag);
+  sift(step.federate);
   tardy_.vacate(step);
+}
+
+void ShardCheck::sift(std::uint32_t federate) {
+  delivery_.drop_if(federate, [this](const Receiver& to, Tag sent) {
+    if (tenure_.reaches(to, sent)) return false;
+    tenure_.pass_by(to, sent);
+    return true;
+  });
+}
+
+void ShardCheck::on(const history::Ceiling& ceiling) {
+  tenure_.on(ceiling);
+  while (!kept_by_spares_.empty() && kept_by_spares_.begin()->first < Tag{ceiling.time})
+    sift(kept_by_spares_.extract(kept_by_spares_.begin()).value().second);
 }
 
 void ShardCheck::on(const history::Emit& emit) {
@@ -212,6 +226,7 @@ void ShardCheck::on(const history::Tenure& tenure) {
   if (!judged(tenure.federate)) return;
   tenure_.on(tenure);
   if (scene_.wiring.kind(tenure.federate) == abi::Kind::ingress) return;
+  if (tenure.is_on()) sift(tenure.federate);
   order_.on(tenure);
   hold_.on(tenure);
   content_.on(tenure);
@@ -264,9 +279,28 @@ void ShardCheck::on(const history::LinkPosition& position) {
   if (const auto unchecked = in.reach(position, scene_.entry, scene_.clock)) leave_unchecked(*unchecked);
 }
 
+void ShardCheck::compare(const history::Snapshot& snapshot) {
+  if (tenure_.is_vacant(snapshot.federate)) {
+    sift(snapshot.federate);
+    if (!snapshot.keeps_for_next_holder()) {
+      tenure_.raise_floor(snapshot);
+      delivery_.drop_if(snapshot.federate,
+                        [&](const Receiver& /*to*/, Tag sent) { return sent < snapshot.floor; });
+    }
+  }
+  delivery_.compare(snapshot);
+}
+
 void ShardCheck::on(const history::Snapshot& snapshot) {
+  if (snapshot.is_vacant() && snapshot.federate < scene_.wiring.federates() &&
+      !scene_.wiring.federate(snapshot.federate).is_in_pool()) {
+    for (const history::InputSnapshot& input : snapshot.inputs) {
+      for (const history::QueuedMessage& message : input.queue)
+        kept_by_spares_.emplace(message.tag, snapshot.federate);
+    }
+  }
   settle();
-  if (judged(snapshot.federate)) return delivery_.compare(snapshot);
+  if (judged(snapshot.federate)) return compare(snapshot);
   if (!tables_known_) return;
   order_.restore(snapshot);
   delivery_.restore(snapshot);
@@ -324,6 +358,8 @@ void ShardCheck::finish(bool stop_completed, Findings& findings) {
   }
   for (std::uint32_t federate = 0; federate < state_known_.size(); ++federate) {
     if (state_known_[federate] == 0) continue;
+    if (tenure_.is_vacant(federate))
+      delivery_.drop_if(federate, [](const Receiver& /*to*/, Tag /*sent*/) { return true; });
     if (stop_completed && order_.stop() && !quarantined_[federate]) {
       order_.expect_done(federate, *order_.stop());
       delivery_.expect_done(federate, *order_.stop());

@@ -27,14 +27,25 @@ class TenureCheck {
   /// Compares the members of the seats that have changed hands. `known` has a flag for each federate.
   void end_entry(std::span<const std::uint8_t> known);
 
-  /// Whether a message that was sent at that tag has a reader there, or is too late for a past one.
+  /// Whether a message that was sent at that tag has a reader there or may get one, or is too late for a past
+  /// one.
   [[nodiscard]] bool reaches(const Receiver& to, Tag sent) const {
     const Member& member = members_[to.federate];
-    return (!is_seated(to.federate) && member.tenure.first == Tag{}) ||
-           (!member.vacant && sent >= member.tenure.first) || to.delay.apply(sent) <= member.vacated_at;
+    const Tag due = to.delay.apply(sent);
+    if (!is_seated(to.federate) || due <= member.vacated_at) return true;
+    if (member.vacant) return sent > member.vacated_at && due >= std::max(member.floor, Tag{ceiling_});
+    return sent >= member.tenure.first_sent() && due >= member.tenure.first;
   }
   /// One that has none must come before the next tenure.
   void pass_by(const Receiver& to, Tag sent);
+  /// Before format 5 a vacant federate kept nothing, and its floor went past all that was sent to it.
+  void raise_floor(const history::Snapshot& snapshot) {
+    members_[snapshot.federate].floor = std::max(members_[snapshot.federate].floor, snapshot.floor);
+  }
+  [[nodiscard]] bool is_spare(std::uint32_t federate) const {
+    return is_vacant(federate) && !scene_.wiring.federate(federate).is_in_pool();
+  }
+  [[nodiscard]] bool is_vacant(std::uint32_t federate) const { return members_[federate].vacant; }
   /// These two say what a record must own up to.
   void drop_message(const Receiver& to, Tag due);
   void drop_actions(std::uint32_t federate, std::size_t at_least);

@@ -7,11 +7,6 @@ namespace {
 
 using Queue = std::vector<history::QueuedMessage>;
 
-Tag sent_at(Tag due, Delay delay) {
-  if (delay.microstep) return {due.time, due.microstep - 1};
-  return {due.time - delay.after, due.microstep};
-}
-
 /// What clients have saved for tags past the stop, by ingress port and output. Only they can send that far
 /// ahead.
 using Ahead = std::map<std::pair<FederateId, std::uint32_t>, std::map<Tag, Bytes>>;
@@ -22,7 +17,7 @@ Ahead find_messages_ahead(const Crossing& crossing) {
   const auto note = [&](FederateId sender, std::uint32_t output, const Queue& queue, Delay delay) {
     if (before.type(sender).kind != abi::Kind::ingress) return;
     for (const history::QueuedMessage& message : queue) {
-      if (const Tag sent = sent_at(message.tag, delay); sent > crossing.still.stop)
+      if (const Tag sent = delay.sent_at(message.tag); sent > crossing.still.stop)
         ahead[{sender, output}].try_emplace(sent, message.payload);
     }
   };
@@ -49,27 +44,35 @@ void fill_new_input(const Crossing& crossing, const Ahead& ahead, FederateId is,
       !crossing.reads_alike(port, crossing.before.type(port).outputs[source.output], is,
                             crossing.after.input_port(is, input)))
     return;
+  Queue& queue = queue_of(crossing.heir(is), input);
+  for (const auto& [tag, payload] : found->second) queue.push_back({source.delay.apply(tag), payload});
+}
+
+/// A new connection or delay may have given a seat messages that are no holder's.
+void sift_seat(const Crossing& crossing, FederateId is) {
   history::Snapshot& heir = crossing.heir(is);
-  if (heir.is_vacant()) {
-    heir.floor = std::max(heir.floor, Tag{found->second.rbegin()->first.time + Duration{1}});
-    return;
-  }
-  Queue& queue = queue_of(heir, input);
-  for (const auto& [tag, payload] : found->second) {
-    if (!heir.tenure || tag >= heir.tenure->first) queue.push_back({source.delay.apply(tag), payload});
+  for (history::InputSnapshot& input : heir.inputs) {
+    const Delay delay = crossing.after.sources(is)[input.input].delay;
+    std::erase_if(input.queue, [&](const history::QueuedMessage& message) {
+      return passes_by(heir, crossing.still.stop.time, delay.sent_at(message.tag), message.tag);
+    });
   }
 }
 
-/// Messages on their way get the new delay, or later ones could pass them. Returns how many cannot.
-std::size_t retag(Queue& queue, Delay old_delay, Delay delay, Tag stop) {
-  if (old_delay.apply({}) == delay.apply({})) return 0;
+/// What a vacant seat keeps for its next holder is nobody's yet.
+std::size_t count_owed(const history::Snapshot& reader, const Queue& queue) {
+  const Tag last = reader.is_vacant() ? reader.tenure.value().last : Tag::never();
+  return std::ranges::upper_bound(queue, last, {}, &history::QueuedMessage::tag) - queue.begin();
+}
+
+/// Messages on their way get the new delay, or later ones could pass them. Those that cannot are dropped.
+void retag(Queue& queue, Delay old_delay, Delay delay, Tag stop) {
+  if (old_delay.apply({}) == delay.apply({})) return;
   const auto retagged = [&](const history::QueuedMessage& message) {
-    return delay.apply(sent_at(message.tag, old_delay));
+    return delay.apply(old_delay.sent_at(message.tag));
   };
-  const std::size_t lost = std::erase_if(
-      queue, [&](const auto& message) { return std::min(message.tag, retagged(message)) <= stop; });
+  std::erase_if(queue, [&](const auto& message) { return std::min(message.tag, retagged(message)) <= stop; });
   for (history::QueuedMessage& message : queue) message.tag = retagged(message);
-  return lost;
 }
 
 /// Returns the new position of each old input, or `none` if its messages have no place.
@@ -91,12 +94,14 @@ std::vector<std::uint32_t> carry_queues(const Crossing& crossing, const Ahead& a
         crossing.lose_messages(before.federate(was).name, count,
                                fmt::format("{} {}", before.connection_name(was, saved.input), why));
     };
+    const std::size_t owed = count_owed(still.snapshot(before, was), saved.queue);
     if (input == none) {
-      lose(saved.queue.size(), "is gone, or has another type");
+      lose(owed, "is gone, or has another type");
       continue;
     }
-    lose(retag(saved.queue, before.sources(was)[saved.input].delay, after.sources(is)[input].delay,
-               still.stop),
+    const std::size_t queued = saved.queue.size();
+    retag(saved.queue, before.sources(was)[saved.input].delay, after.sources(is)[input].delay, still.stop);
+    lose(std::min(owed, queued - saved.queue.size()),
          "has another delay, with which they would be due before the stop");
     review.kept.queued_messages += saved.queue.size();
     crossing.heir(is).inputs.push_back(
@@ -150,6 +155,9 @@ void carry_inputs(const Crossing& crossing) {
     if (crossing.lineage.predecessor(is) != none) continue;
     for (std::uint32_t input = 0; input < crossing.after.sources(is).size(); ++input)
       fill_new_input(crossing, ahead, is, input);
+  }
+  for (FederateId is = 0; is < crossing.after.size(); ++is) {
+    if (crossing.after.federate(is).seat) sift_seat(crossing, is);
   }
 }
 

@@ -40,7 +40,7 @@ std::uint64_t count_ticks(Time next, Duration period, Time stop, Gaps gaps) {
   std::ranges::sort(gaps, {}, &history::Gap::stopped);
   Time counted = Time::min();
   for (const history::Gap& gap : gaps) {
-    if (period == Duration{} && next == gap.deferred()) return count;
+    if (period == Duration{} && gap.defers(next)) return count;
     const Time from = std::max(counted, gap.stopped);
     counted = std::max(from, gap.resumed - Duration{1});
     count -= through(counted) - through(from);

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/text.hpp"
+#include "history/seat_inbox.hpp"
 #include "model/node_map.hpp"
 #include "model/stop_plan.hpp"
 #include "replication/witness.hpp"
@@ -87,14 +88,6 @@ void enqueue(std::vector<history::QueuedMessage>& queue, Tag tag, const Bytes& p
                {tag, payload});
 }
 
-/// As order::Member::passes_by does.
-bool passes_by(history::Snapshot& seated, Tag sent, Tag due) {
-  const history::Tenure& tenure = seated.tenure.value();
-  if (!seated.is_vacant()) return due > tenure.last_before && sent < tenure.first;
-  if (due > tenure.last) seated.floor = std::max(seated.floor, Tag{sent.time + Duration{1}});
-  return due > tenure.last;
-}
-
 /// Does for one shard what its links would have done after the next start.
 void receive_the_rest(const Plan& plan, const ShardSpec& spec, Standstill& still) {
   SavedShard& receiver = still.shards[spec.id];
@@ -137,7 +130,7 @@ void receive_the_rest(const Plan& plan, const ShardSpec& spec, Standstill& still
       history::Snapshot& reader = receiver.federates[federate];
       for (const history::QueuedMessage* message : lacking[inputs[input].channel]) {
         const Tag due = inputs[input].delay.apply(message->tag);
-        if (!reader.tenure || !passes_by(reader, message->tag, due))
+        if (!reader.tenure || !passes_by(reader, receiver.tables.ceiling, message->tag, due))
           enqueue(queue_of(reader, input), due, message->payload);
       }
     }
@@ -216,7 +209,18 @@ std::vector<history::QueuedMessage>& queue_of(history::Snapshot& snapshot, std::
   return snapshot.inputs.insert(after, {input})->queue;
 }
 
+bool passes_by(history::Snapshot& seated, Time ceiling, Tag sent, Tag due) {
+  const history::Tenure& tenure = seated.tenure.value();
+  if (!seated.is_vacant())
+    return history::SeatInbox{tenure.last_before, tenure.first_sent(), tenure.first}.passes_by(sent, due);
+  const auto inbox = history::SeatInbox::while_vacant(tenure.last, seated.floor, ceiling);
+  if (!inbox.passes_by(sent, due)) return false;
+  seated.floor = inbox.floor_past(sent, seated.floor);
+  return true;
+}
+
 Tag next_event(const history::Snapshot& snapshot) {
+  if (snapshot.is_vacant()) return Tag::never();
   if (snapshot.open_tag) return snapshot.open_tag->tag;
   Tag next = snapshot.actions.empty() ? Tag::never() : snapshot.actions.front().tag;
   for (const Time tick : snapshot.next_ticks) next = std::min(next, Tag{tick});

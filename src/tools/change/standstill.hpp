@@ -38,4 +38,7 @@ Tag next_event(const history::Snapshot& snapshot);
 /// The queue of that input, which is added if need be.
 std::vector<history::QueuedMessage>& queue_of(history::Snapshot& snapshot, std::uint32_t input);
 
+/// As order::passes_by does for a federate in a seat.
+bool passes_by(history::Snapshot& seated, Time ceiling, Tag sent, Tag due);
+
 }  // namespace tw::change

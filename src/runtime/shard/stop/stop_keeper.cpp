@@ -34,7 +34,10 @@ std::vector<history::StrayTimer> timers_that_ticked_after(Time time, const order
     for (std::size_t position = 0; position < member.timers.size(); ++position, ++number) {
       const order::Timer& timer = member.timers[position];
       const Time offset = state.spec.federates[federate].timers[position].offset;
-      const Time last = timer.period == Duration{} ? offset : timer.next - timer.period;
+      // If a seat's single tick has yet to come, its last was an earlier holder's.
+      const Time single =
+          timer.next == forever ? later_by(member.first_tag.time, offset) : member.vacated_at.time;
+      const Time last = timer.period == Duration{} ? single : timer.next - timer.period;
       // A vacant seat's timer has no next tick, but starts again with the next holder.
       const Time next = timer.next == forever
                             ? later_by(member.floor.time, Duration{member.floor.microstep > 0 ? 1 : 0})
@@ -94,7 +97,7 @@ void StopKeeper::mark_as_made(Ending ending) {
 
 void StopKeeper::end(Time resumed) {
   const Time stopped = parts_.state.stop.value().time;
-  engine_.resume({stopped, std::max(stopped, resumed)});
+  engine_.resume({.stopped = stopped, .resumed = std::max(stopped, resumed), .defers_single_ticks = true});
   ++stops_.number;
   log();
 }
@@ -138,7 +141,8 @@ void StopKeeper::on_question(WorkerAddress from, const StopQuestion& question) {
   if (question.started && stops_.has_taken_place() && exiting_ == 0)
     end(question.resume_at.value_or(engine_.now()));
   StopAnswer answer{question.serial, stops_, parts_.state.stop};
-  for (const history::Gap& gap : parts_.state.gaps) answer.gaps.push_back({gap.stopped, gap.resumed});
+  for (const history::Gap& gap : parts_.state.gaps)
+    answer.gaps.push_back({gap.stopped, gap.resumed, {}, gap.defers_single_ticks});
   parts_.after_fresh_commit([this, from, answer = std::move(answer)] { line_.answer(from, answer); });
 }
 

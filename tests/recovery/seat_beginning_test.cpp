@@ -1,0 +1,71 @@
+// A tenure begins at once, and gets all that is due in it.
+
+#include "recovery/zone.hpp"
+
+namespace tw::recovery::zone {
+namespace {
+
+Bill leave(Zone& zone, Zone::Caller& caller, const Seat& seat, Time at) {
+  zone.run_until(at);
+  caller.sign_off(seat);
+  caller.send();
+  zone.run_for(1s);
+  return Tally::bills.at(seat.holder);
+}
+
+TEST(SeatBeginning, ABookingGoesToWhoeverHoldsTheSeatAtItsTag) {
+  Zone zone{{.seats = 1}};
+  Zone::Caller& caller = zone.caller();
+  Zone::Caller& office = zone.caller("fees");
+  office.book(1, 2s);
+  office.book(10, 14s);
+  office.book(100, 17s);
+  office.book(1000, 25s);
+  office.book(10'000, 5min);
+  office.send();
+  zone.fail_over();
+  const Seat first = caller.take_seat("AGV-1");
+  ASSERT_LT(first.since.time, zone.now() + 100ms);
+  zone.fail_over();
+  EXPECT_EQ(leave(zone, caller, first, 15s).fees, 10);
+  zone.fail_over();
+  EXPECT_EQ(leave(zone, caller, caller.take_seat("AGV-2"), 26s).fees, 1000);
+  zone.expect_sound();
+}
+
+TEST(SeatBeginning, ADelayedMessageIsReadUnlessItWasSentInAnEarlierTenure) {
+  Zone zone{{.seats = 1, .fees = R"(after = "10s")"}};
+  Zone::Caller& caller = zone.caller();
+  Zone::Caller& office = zone.caller("fees");
+  office.book(1, 1s);
+  office.send();
+  zone.run_until(3s);
+  const Seat first = caller.take_seat("AGV-1");
+  office.book(10, 2s);
+  office.book(100, 8s);
+  office.book(1000, 13500ms);
+  office.send();
+  zone.fail_over();
+  EXPECT_EQ(leave(zone, caller, first, 13s).fees, 11);
+  EXPECT_EQ(leave(zone, caller, caller.take_seat("AGV-2"), 24s).fees, 1000);
+  EXPECT_EQ(zone.records<history::Dropped>(zone.shard()).size(), 1U);
+  zone.expect_sound();
+}
+
+TEST(SeatBeginning, AStartupTickThatAStopCoversComesAtTheNextStart) {
+  Zone zone;
+  Zone::Caller& caller = zone.caller();
+  ASSERT_TRUE(zone.stop_at({2s}));
+  const Seat seat = caller.take_seat("AGV-1");
+  ASSERT_TRUE(zone.conclude_stop());
+  for (NodeId node = 0; node < 3; ++node) zone.kill(node);
+  zone.options.resume_at = 6s;
+  zone.start_all();
+  zone.run_until(7s);
+  zone.fail_over();
+  EXPECT_EQ(leave(zone, caller, seat, 13s).startups, 1);
+  zone.expect_sound();
+}
+
+}  // namespace
+}  // namespace tw::recovery::zone
