@@ -6,6 +6,8 @@
 
 **Cause.** Actions that a tardy handler scheduled count against neither the limit on actions nor a chain of rounds. A `Snapshot` or a `Saved` does not say which those are. A replay takes them all for the federate's own, and a new leader takes all that are due for a handler's. By reading, a federate near either limit can therefore be quarantined at another step after a restart than without one. That was not shown on real nodes.
 
-**Still open.** `tests/known_issues/seeds/restart-forgets-stamped-actions` runs the seed.
+**Fix.** `ScheduledAction` has a last field in format 5 that says who scheduled it. Snapshots, logged states and changes keep it. A new leader guesses only for those that an earlier format saved.
 
-**The fix to try.** Give `ScheduledAction` a last field that says who scheduled it, and is unknown in formats 1 to 4. Keep it in `actions_of`, `restore`, `Replay::reach`, `StateLog::add_step` and a change's `carry_actions`. `Dispatch` then guesses only for the unknown ones. The model can also check that a restart leaves each federate's count of its own actions as it was.
+**Tests.** `Maxwait.ARestartRemembersWhichActionsATardyHandlerScheduled` runs the seed. The model also checks at every restart that each federate's count of its own actions is as it was.
+
+**Cost.** Each saved action takes one more byte.

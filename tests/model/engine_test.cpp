@@ -114,5 +114,9 @@ TEST(Maxwait, RoundsThatWaitedForAnInputAreNotTakenForSpinning) {
   EXPECT_GT(explore({.tagged_ingress = false}, 1, {}, false, {.first = 17554, .count = 1}).turns, 0);
 }
 
+TEST(Maxwait, ARestartRemembersWhichActionsATardyHandlerScheduled) {
+  EXPECT_GT(explore({}, 2, storm, true, {.first = 16821, .count = 1}).stamps, 0);
+}
+
 }  // namespace
 }  // namespace tw::sequential

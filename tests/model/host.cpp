@@ -165,8 +165,11 @@ void Host::restart(bool from_snapshots, Time now) {
   back_since_ = now;
   engine_.reset();
   replayed->pace = state_->pace;
-  state_ = std::move(replayed);
+  const std::unique_ptr<order::State> before = std::exchange(state_, std::move(replayed));
   start_engine(now);
+  const auto own_actions = [](const order::Member& member) { return member.own_actions.count; };
+  if (!std::ranges::equal(before->members, state_->members, {}, own_actions, own_actions))
+    throw Error("a restart changed which actions count against a federate's limit");
   commit();
 }
 

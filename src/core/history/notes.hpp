@@ -337,10 +337,16 @@ struct QueuedMessage {
   Bytes payload;
 };
 
+/// Formats 1 to 4 did not say.
+enum class ScheduledBy : std::uint8_t { unknown, reaction, tardy_handler };
+
 struct ScheduledAction {
   Tag tag;
   std::uint16_t action = 0;
   Bytes payload;
+  ScheduledBy by = ScheduledBy::unknown;
+
+  static constexpr std::size_t format_4_fields = 3;
 };
 
 /// An input has one of these for each range of tags that timed out and is still ahead. The last has its

@@ -33,9 +33,8 @@ Dispatch::Dispatch(State& state, Recorder& recorder, Agenda& agenda, Frontiers& 
       frontiers_(frontiers),
       in_line_(state.members.size()),
       handlers_(state) {
-  // A snapshot does not say which actions were stamped. Any that are due may have been.
   for (Member& member : state.members) {
-    member.count_as_stamped_through(recorder.now());
+    member.sort_out_unknown_actions(recorder.now());
     if (!member.latecomers.empty()) member.last_stamp = std::max(member.last_stamp, Tag{state.ceiling});
   }
   for (const Member& member : state.members) cover_last_stamp(member);
@@ -134,7 +133,8 @@ void Dispatch::stamp_actions(std::uint32_t federate) {
   for (const abi::Effects::Write& write : handlers_.effects().writes) {
     Bytes value = copy_of(handlers_.effects().payload(write));
     recorder_.note(history::Stamp{federate, write.port, stamp, value});
-    member.schedule(stamp, {write.port, recorder_.now(), std::move(value), true});
+    member.schedule(stamp,
+                    {write.port, recorder_.now(), std::move(value), history::ScheduledBy::tardy_handler});
   }
 }
 

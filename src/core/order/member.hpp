@@ -77,7 +77,9 @@ struct Action {
   std::uint16_t action = 0;
   Time scheduled{};
   Bytes payload;
-  bool stamped = false;  // By a tardy handler.
+  history::ScheduledBy by = history::ScheduledBy::reaction;
+
+  [[nodiscard]] bool is_stamped() const { return by == history::ScheduledBy::tardy_handler; }
 };
 
 using history::ActionLoad;
@@ -195,10 +197,10 @@ struct alignas(cache_line_bytes) Member {
     return next;
   }
 
-  ActionLoad& load_of(const Action& action) { return action.stamped ? stamped_actions : own_actions; }
+  ActionLoad& load_of(const Action& action) { return action.is_stamped() ? stamped_actions : own_actions; }
 
   void schedule(Tag tag, Action action) {
-    if (action.stamped) last_stamp = std::max(last_stamp, tag);
+    if (action.is_stamped()) last_stamp = std::max(last_stamp, tag);
     ++load_of(action).count;
     load_of(action).bytes += action.payload.size();
     if (type->has_several_actions) {
@@ -228,10 +230,13 @@ struct alignas(cache_line_bytes) Member {
     }
   }
 
-  void count_as_stamped_through(Time time) {
+  /// For those that an earlier format saved. Any that is due may have been stamped.
+  void sort_out_unknown_actions(Time now) {
+    using enum history::ScheduledBy;
     for (auto& [tag, action] : actions) {
-      if (tag.time > time) return;
-      if (std::exchange(action.stamped, true)) continue;
+      if (action.by != unknown) continue;
+      action.by = tag.time > now ? reaction : tardy_handler;
+      if (!action.is_stamped()) continue;
       last_stamp = std::max(last_stamp, tag);
       own_actions = {own_actions.count - 1, own_actions.bytes - action.payload.size()};
       stamped_actions = {stamped_actions.count + 1, stamped_actions.bytes + action.payload.size()};

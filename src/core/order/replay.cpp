@@ -193,7 +193,7 @@ void Replay::operator()(const history::Tardy& tardy) {
 
 void Replay::operator()(const history::Stamp& stamp) {
   if (Member* member = awake(stamp.federate)) {
-    member->schedule(stamp.tag, {stamp.action, now_, stamp.payload, true});
+    member->schedule(stamp.tag, {stamp.action, now_, stamp.payload, history::ScheduledBy::tardy_handler});
   }
 }
 
@@ -296,7 +296,7 @@ void Replay::reach(const history::Saved& saved, SavedState state) {
     if (saved.open_tag && saved.open_tag->actions != 0) member.opened = {};
     if (saved.whole) member.drop_actions_through(Tag::never());
     for (const history::ScheduledAction& action : saved.actions)
-      member.schedule(action.tag, {action.action, {}, action.payload});
+      member.schedule(action.tag, {action.action, {}, action.payload, action.by});
   }
   if (member.type->logs_state) {
     state_.logged[saved.federate] = std::move(state);

@@ -22,7 +22,8 @@ std::vector<std::pair<Tag, Bytes>> waiting_at(const Member& member, std::uint32_
 std::vector<history::ScheduledAction> actions_of(const Member& member) {
   std::vector<history::ScheduledAction> actions;
   actions.reserve(member.actions.size());
-  for (const auto& [tag, action] : member.actions) actions.push_back({tag, action.action, action.payload});
+  for (const auto& [tag, action] : member.actions)
+    actions.push_back({tag, action.action, action.payload, action.by});
   return actions;
 }
 
@@ -145,7 +146,7 @@ void restore(State& state, const history::Snapshot& snapshot) {
     state.advance_timer(member.timers[i], snapshot.next_ticks[i]);
   }
   for (const history::ScheduledAction& action : snapshot.actions) {
-    member.schedule(action.tag, {action.action, {}, action.payload});
+    member.schedule(action.tag, {action.action, {}, action.payload, action.by});
   }
   restore_tenure(state, snapshot);
   for (const history::InputSnapshot& saved : snapshot.inputs) {

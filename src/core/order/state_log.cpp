@@ -24,8 +24,8 @@ void StateLog::add_step(std::uint32_t federate, const Stepper& stepper) {
   count(unsaved, unsaved.turns.view().size() - kept);
   for (const abi::Effects::Write& write : stepper.effects().writes) {
     if (!write.action) continue;
-    unsaved.actions.push_back(
-        {stepper.due_tag(write), write.port, copy_of(stepper.effects().payload(write))});
+    unsaved.actions.push_back({stepper.due_tag(write), write.port, copy_of(stepper.effects().payload(write)),
+                               history::ScheduledBy::reaction});
     count(unsaved, write.size);
   }
 }

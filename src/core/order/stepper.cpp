@@ -113,7 +113,7 @@ std::uint32_t Stepper::spun() const {
 bool Stepper::runs_by_itself() const {
   return present_.empty() && !actions_.empty() &&
          std::ranges::none_of(member_->actions | std::views::take(actions_.size()),
-                              [](const auto& due) { return due.second.stamped; });
+                              [](const auto& due) { return due.second.is_stamped(); });
 }
 
 void Stepper::check_spin_and_actions() const {
@@ -127,7 +127,7 @@ void Stepper::check_spin_and_actions() const {
   if (!schedules_) return;
   ActionLoad left = member_->own_actions;
   for (const auto& [due, action] : member_->actions | std::views::take(actions_.size())) {
-    if (action.stamped) continue;
+    if (action.is_stamped()) continue;
     --left.count;
     left.bytes -= action.payload.size();
   }

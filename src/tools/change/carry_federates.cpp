@@ -231,7 +231,8 @@ class Survivor {
         ++lost[old.name];
         continue;
       }
-      heir_.actions.push_back({action.tag, static_cast<std::uint16_t>(position), std::move(action.payload)});
+      heir_.actions.push_back(
+          {action.tag, static_cast<std::uint16_t>(position), std::move(action.payload), action.by});
     }
     crossing_.review.kept.actions += heir_.actions.size();
     for (const auto& [name, count] : lost)
