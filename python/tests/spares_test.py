@@ -88,21 +88,9 @@ class SparesTest(unittest.TestCase):
             done = tagwarden(command, self.cluster.data)
             self.assertEqual(done.returncode, 0, done.stdout)
 
-    def test_what_a_spare_misses_is_on_record(self):
-        self.expect_after_a_fee(C1=99)
-        self.write("500,")
-        self.assertEqual(self.apply()["result"], "in force")
-        self.expect_after_a_fee(C1=98, C2=499)
-        wait_for("a warning", lambda: "account[C3] was a spare" in self.cluster.log.read_text())
-        self.command("stop")
-        self.assertEqual(self.cluster.wait(), 0, self.cluster.log.read_text())
-        lines = tagwarden("history", self.cluster.data, "--kind=dropped").stdout.splitlines()
-        self.assertEqual(sorted(json.loads(line)["federate"] for line in lines if line.startswith("{")),
-                         ["account[C2]", "account[C3]", "account[C3]"])
-
 
 class BookedSpareTest(unittest.TestCase):
-    def test_it_gets_what_falls_due_once_it_is_in_use_and_what_it_misses_is_on_record(self):
+    def test_it_gets_what_falls_due_once_it_is_in_use(self):
         cluster = self.enterContext(cluster_of(FILE.replace("fees = {}", 'fees = { tags = "client" }')))
         (cluster.folder / "accounts.py").write_text(MODULE)
         table = cluster.folder / "customers.csv"
@@ -110,16 +98,14 @@ class BookedSpareTest(unittest.TestCase):
         client = self.enterContext(cluster.start("--verify"))
         with client.publisher() as office:
             fees = office.port("fees", int)
-            fees.publish(1, tw.Tag(max(client.now(), 0) + 500 * tw.ms))
+            fees.publish(1, tw.Tag(missed := max(client.now(), 0) + 500 * tw.ms))
             fees.publish(10, tw.Tag(client.now() + 540_000 * tw.ms))
-        wait_for("a warning", lambda: "account[C2] was a spare" in cluster.log.read_text())
+        wait_for("the first fee's tag", lambda: client.now() > missed)
         table.write_text("number,deposit,spare\nC1,100,\nC2,500,\n")
         done = tagwarden("apply", cluster.file, "--timeout=60s", "--cluster", cluster.data / "cluster.toml")
         self.assertEqual(done.returncode, 0, done.stdout)
         self.assertTrue(client.stop().complete)
         self.assertEqual(cluster.wait(), 0, cluster.log.read_text())
-        lines = tagwarden("history", cluster.data, "--kind=dropped").stdout.splitlines()
-        self.assertEqual(len([line for line in lines if line.startswith("{")]), 1)
         table.write_text("number,deposit,spare\nC1,100,\nC2,500,\nC3,0,\n")
         # The booking waits at each account, the former spare too.
         done = tagwarden("change", cluster.file, "--data", cluster.data)

@@ -43,7 +43,7 @@ Dispatch::Dispatch(State& state, Recorder& recorder, Agenda& agenda, Frontiers& 
 // While messages wait, the federate's outputs promise silence up to there.
 void Dispatch::cover_last_stamp(const Member& member) {
   if (member.latecomers.empty() || member.last_stamp <= Tag{state_.ceiling}) return;
-  set_ceiling(state_, member.last_stamp.time + Duration{1}, &recorder_);
+  set_ceiling(state_, member.last_stamp.time + Duration{1});
   recorder_.note(history::Ceiling{state_.ceiling});
 }
 
@@ -59,9 +59,7 @@ void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
     const Tag due = reader.delay.apply(tag);
     if (due < reader.input->known && passes_by(state_, reader, tag)) [[unlikely]] {
       const Member& member = state_.members[reader.federate];
-      const bool was_spare = !state_.spec.federates[reader.federate].is_in_pool();
-      if (was_spare) state_.spares_that_missed.try_emplace(reader.federate, due);
-      if (was_spare || due <= reader.delay.apply(member.vacated_at))
+      if (due <= reader.delay.apply(member.vacated_at))
         recorder_.note(history::Dropped{reader.federate, member.position_of(*reader.input), member.vacated_at,
                                         1, due, due});
       continue;

@@ -60,7 +60,7 @@ void IngressPorts::raise_ceiling() {
   renew_at_ = followers_.any() || state_.pools.has_seats() ? now + ceiling_lead / 2 : forever;
   if (renew_at_ == forever) return;
   if (now + ceiling_lead > state_.ceiling) {
-    set_ceiling(state_, now + ceiling_lead, &recorder_);
+    set_ceiling(state_, now + ceiling_lead);
     recorder_.timed().note(history::Ceiling{state_.ceiling});
   }
   agenda_ |= followers_;
@@ -75,7 +75,7 @@ void IngressPorts::visit(std::uint32_t port) {
     member.floor = std::max(member.floor, Tag{now + 1ns});
     if (member.floor > Tag{state_.ceiling} && member.floor.time <= now + most_ceiling_lead) {
       // A sign-on or a takeover puts the floor at the ceiling, and must not add a lead each time.
-      set_ceiling(state_, std::max(now + 1ns + ceiling_lead, member.floor.time + 1us), &recorder_);
+      set_ceiling(state_, std::max(now + 1ns + ceiling_lead, member.floor.time + 1us));
       recorder_.timed().note(history::Ceiling{state_.ceiling});
     }
     // On a grid, so that a timer on the same grid finds the port known as soon as it is due.

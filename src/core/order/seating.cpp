@@ -139,7 +139,7 @@ void Seating::start(const history::Tenure& tenure) {
   states_.save(federate);
   states_.start_over(federate);
   recorder_.note(tenure);
-  begin_or_end(state_, tenure, recorder_.logged_time(), &recorder_);
+  begin_or_end(state_, tenure, recorder_.logged_time());
   agenda_[federate] = true;
   make_first_state(state_, recorder_, federate);
   if (const auto failed = state_.broken.find(federate); failed != state_.broken.end() && !member.quarantined)

@@ -159,8 +159,6 @@ class State {
   const Pools pools{spec};
   std::set<std::uint32_t> new_tenures;  // Seats' first ports, until their subscribers have been looked at.
   std::map<std::uint32_t, history::Tenure> tenures;  // Of seats' members, and of ports that have signed off.
-  /// With the first tag for which this leader dropped a message, or none once it has said so.
-  std::map<std::uint32_t, std::optional<Tag>> spares_that_missed;
   /// For each input of a vacant federate that keeps messages: the first one's tag, the federate and the
   /// input.
   std::set<std::tuple<Tag, std::uint32_t, std::uint32_t>> kept_for_holders;

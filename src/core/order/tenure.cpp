@@ -1,7 +1,6 @@
 #include "order/tenure.hpp"
 
 #include "order/code.hpp"
-#include "order/recorder.hpp"
 #include "order/settings.hpp"
 
 namespace tw::order {
@@ -12,7 +11,7 @@ Delay delay_of(const State& state, std::uint32_t federate, const Input& input) {
 }
 
 /// Pops the messages that pass by.
-void sift(State& state, std::uint32_t federate, Input& input, Recorder* recorder = nullptr) {
+void sift(State& state, std::uint32_t federate, Input& input) {
   Member& member = state.members[federate];
   const history::SeatInbox inbox = member.inbox(state.ceiling);
   for (; !input.queue.empty(); input.queue.pop()) {
@@ -23,19 +22,16 @@ void sift(State& state, std::uint32_t federate, Input& input, Recorder* recorder
       return;
     }
     if (member.vacant) member.floor = inbox.floor_past(sent, member.floor);
-    if (recorder == nullptr || state.spec.federates[federate].is_in_pool()) continue;
-    state.spares_that_missed.try_emplace(federate, due);
-    recorder->note(history::Dropped{federate, member.position_of(input), member.vacated_at, 1, due, due});
   }
 }
 
-void open_inputs(State& state, const history::Tenure& tenure, Recorder* recorder = nullptr) {
+void open_inputs(State& state, const history::Tenure& tenure) {
   Member& member = state.members[tenure.federate];
   member.vacant = false;
   member.first_tag = tenure.first;
   member.first_sent = tenure.first_sent();
   for (Input& input : member.inputs) {
-    sift(state, tenure.federate, input, recorder);
+    sift(state, tenure.federate, input);
     const Tag unsent = std::max(member.first_sent, state.channels[input.channel].frontier);
     input.known = std::max(tenure.first, delay_of(state, tenure.federate, input).apply(unsent));
     if (!input.queue.empty()) input.known = std::max(input.known, input.queue.copies().back().first.next());
@@ -43,12 +39,12 @@ void open_inputs(State& state, const history::Tenure& tenure, Recorder* recorder
   }
 }
 
-void start_afresh(State& state, const history::Tenure& tenure, Recorder* recorder) {
+void start_afresh(State& state, const history::Tenure& tenure) {
   const std::uint32_t federate = tenure.federate;
   const Tag first = tenure.first;
   Member& member = state.members[federate];
   const FederateSpec& spec = state.spec.federates[federate];
-  open_inputs(state, tenure, recorder);
+  open_inputs(state, tenure);
   member.floor = first;
   member.ended = false;
   member.maxwait = state.maxwait_of(federate).initial;
@@ -78,14 +74,14 @@ void set_up_seats(State& state) {
   }
 }
 
-void begin_or_end(State& state, const history::Tenure& tenure, Time now, Recorder* recorder) {
+void begin_or_end(State& state, const history::Tenure& tenure, Time now) {
   Member& member = state.members.at(tenure.federate);
   state.tenures[tenure.federate] = tenure;
   if (member.type->kind == abi::Kind::ingress) {
     member.vacant = !tenure.is_on();
     member.floor = std::max(member.floor, tenure.floor());
   } else if (tenure.is_on()) {
-    start_afresh(state, tenure, recorder);
+    start_afresh(state, tenure);
   } else {
     member.last_tag = tenure.last;
     member.signed_off_at = now;
@@ -148,13 +144,12 @@ bool passes_by(State& state, const Reader& reader, Tag sent) {
   return passes;
 }
 
-void set_ceiling(State& state, Time ceiling, Recorder* recorder) {
+void set_ceiling(State& state, Time ceiling) {
   state.ceiling = ceiling;
   auto& kept = state.kept_for_holders;
   while (!kept.empty() && std::get<Tag>(*kept.begin()) < Tag{ceiling}) {
     const auto [due, federate, input] = kept.extract(kept.begin()).value();
-    if (state.members[federate].vacant)
-      sift(state, federate, state.members[federate].inputs[input], recorder);
+    if (state.members[federate].vacant) sift(state, federate, state.members[federate].inputs[input]);
   }
 }
 

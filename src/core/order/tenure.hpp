@@ -1,7 +1,6 @@
 #pragma once
 
-// What a sign-on or a sign-off does to one member. Live work and replay share it. Live work gives
-// its recorder, for the messages that a spare misses.
+// What a sign-on or a sign-off does to one member. Live work and replay share it.
 //
 // A vacant federate has no events, and its inputs count as known for ever, so no frontier wakes it. It keeps
 // the messages that may fall in its next tenure.
@@ -10,13 +9,11 @@
 
 namespace tw::order {
 
-class Recorder;
-
 /// Every seat starts vacant.
 void set_up_seats(State& state);
 
 /// A federate that signs on starts afresh. It then has an instance only if a replay would give it one.
-void begin_or_end(State& state, const history::Tenure& tenure, Time now, Recorder* recorder = nullptr);
+void begin_or_end(State& state, const history::Tenure& tenure, Time now);
 
 /// For a member that has been given the rest of its snapshot, but not yet its inputs.
 void restore_tenure(State& state, const history::Snapshot& snapshot);
@@ -29,7 +26,7 @@ std::vector<history::Dropped> vacate(State& state, std::uint32_t federate);
 bool passes_by(State& state, const Reader& reader, Tag sent);
 
 /// No tenure begins before it, so vacant federates let go of what is due by then.
-void set_ceiling(State& state, Time ceiling, Recorder* recorder = nullptr);
+void set_ceiling(State& state, Time ceiling);
 
 /// For a vacant federate whose queues have been filled: drops what no holder can read, and keeps track of the
 /// rest.

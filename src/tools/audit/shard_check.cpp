@@ -92,7 +92,6 @@ void ShardCheck::settle() {
         tenure_.pass_by(to, undecided_.tag);
         continue;
       }
-      if (tenure_.is_spare(to.federate)) kept_by_spares_.emplace(to.delay.apply(undecided_.tag), to.federate);
       deliver(to, {to.delay.apply(undecided_.tag), undecided_.fingerprint, undecided_.arrived, to.input},
               undecided_.overtaken);
     }
@@ -147,12 +146,6 @@ void ShardCheck::sift(std::uint32_t federate) {
     tenure_.pass_by(to, sent);
     return true;
   });
-}
-
-void ShardCheck::on(const history::Ceiling& ceiling) {
-  tenure_.on(ceiling);
-  while (!kept_by_spares_.empty() && kept_by_spares_.begin()->first < Tag{ceiling.time})
-    sift(kept_by_spares_.extract(kept_by_spares_.begin()).value().second);
 }
 
 void ShardCheck::on(const history::Emit& emit) {
@@ -292,13 +285,6 @@ void ShardCheck::compare(const history::Snapshot& snapshot) {
 }
 
 void ShardCheck::on(const history::Snapshot& snapshot) {
-  if (snapshot.is_vacant() && snapshot.federate < scene_.wiring.federates() &&
-      !scene_.wiring.federate(snapshot.federate).is_in_pool()) {
-    for (const history::InputSnapshot& input : snapshot.inputs) {
-      for (const history::QueuedMessage& message : input.queue)
-        kept_by_spares_.emplace(message.tag, snapshot.federate);
-    }
-  }
   settle();
   if (judged(snapshot.federate)) return compare(snapshot);
   if (!tables_known_) return;

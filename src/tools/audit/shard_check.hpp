@@ -62,7 +62,7 @@ class ShardCheck {
   void on(const history::MaxwaitChange& change);
   void on(const history::NewSettings& settings);
   void on(const history::EndOfStream& end);
-  void on(const history::Ceiling& ceiling);
+  void on(const history::Ceiling& ceiling) { tenure_.on(ceiling); }
   void on(const history::Tenure& tenure);
   void on(const history::Dropped& dropped);
   void on(const history::Progress& progress);
@@ -103,7 +103,6 @@ class ShardCheck {
   Undecided undecided_;
   std::vector<history::Tardy> verdicts_;
   Coverage coverage_;
-  std::set<std::pair<Tag, std::uint32_t>> kept_by_spares_;  // Each drop is recorded as the ceiling passes it.
 };
 
 }  // namespace tw::audit

@@ -73,8 +73,7 @@ bool TenureCheck::on(const history::Step& step) {
 void TenureCheck::pass_by(const Receiver& to, Tag sent) {
   Member& member = members_[to.federate];
   if (member.vacant) member.floor = std::max(member.floor, sent.next());
-  if (scene_.wiring.federate(to.federate).is_in_pool()) return drop_message(to, to.delay.apply(sent));
-  ++drops_[{to.federate, to.input}].of_a_spare;
+  drop_message(to, to.delay.apply(sent));
 }
 
 void TenureCheck::drop_message(const Receiver& to, Tag due) {
@@ -94,7 +93,6 @@ void TenureCheck::compare_drops() {
     // The log has only the actions that were stamped.
     const bool are_actions = place.second == none;
     if (are_actions ? drops.recorded >= drops.made : drops.recorded == drops.made) continue;
-    if (drops.recorded == drops.made + drops.of_a_spare) continue;
     scene_.flag(Promise::delivery, "{} dropped {} {} after a sign-off, and recorded {}",
                 scene_.name(place.first), drops.made, are_actions ? "actions" : "messages", drops.recorded);
   }

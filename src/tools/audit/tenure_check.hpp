@@ -42,9 +42,6 @@ class TenureCheck {
   void raise_floor(const history::Snapshot& snapshot) {
     members_[snapshot.federate].floor = std::max(members_[snapshot.federate].floor, snapshot.floor);
   }
-  [[nodiscard]] bool is_spare(std::uint32_t federate) const {
-    return is_vacant(federate) && !scene_.wiring.federate(federate).is_in_pool();
-  }
   [[nodiscard]] bool is_vacant(std::uint32_t federate) const { return members_[federate].vacant; }
   /// These two say what a record must own up to.
   void drop_message(const Receiver& to, Tag due);
@@ -74,7 +71,6 @@ class TenureCheck {
   };
   struct Drops {
     std::uint64_t made = 0;
-    std::uint64_t of_a_spare = 0;  // Formats before 5 recorded none of these.
     std::uint64_t recorded = 0;
   };
 

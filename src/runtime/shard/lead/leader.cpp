@@ -1,7 +1,6 @@
 #include "shard/lead/leader.hpp"
 
 #include "base/error.hpp"
-#include "base/text.hpp"
 
 namespace tw::shard {
 namespace {
@@ -19,17 +18,6 @@ history::Writer& first_batch(CommitGate& gate, const LeaderContext& context, Rep
   if (copy.decides_stops()) log_claim(claim, replayed.tables(), gate, copy.options.claimant);
   settle_code(replayed.state(), replayed.tables(), copy.clock.started(), gate.batch());
   return gate.batch();
-}
-
-/// Once for each spare.
-void warn_of_what_spares_missed(const LeaderParts& parts, order::State& state) {
-  for (auto& [federate, untold] : state.spares_that_missed) {
-    const std::optional<Tag> tag = std::exchange(untold, std::nullopt);
-    if (!tag) continue;
-    parts.observer.warn(parts.spec, fmt::format("{} was a spare at {}, so a message to it is dropped. "
-                                                "`history --kind dropped` lists all such",
-                                                parts.spec.federates[federate].name, to_text(*tag)));
-  }
 }
 
 }  // namespace
@@ -199,7 +187,6 @@ void Leader::on_claim(WorkerAddress from, ShardId its_shard, const ClaimRequest&
 
 void Leader::review() {
   settings_.review();
-  warn_of_what_spares_missed(parts_, state_);
   if (backups_.review()) runner_.wake();
   if (stops_.review()) runner_.wake();
 }
