@@ -50,7 +50,8 @@ TEST(Facts, OfAStateCoverVariantsAndStructsThatHoldThemselves) {
                                                     {".work<1>.branches", "a list"},
                                                     {".work<1>.branches[]", "the struct 1 further out"},
                                                     {".far", "u16"},
-                                                    {".far enum", "Far"}};
+                                                    {".far name away", "1000"},
+                                                    {".far value 1000", "away"}};
   EXPECT_EQ(facts_at<Kept>({}), expected);
 }
 
