@@ -356,6 +356,62 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A truthful vouch left a vacancy on an absent disk](bug-vouch-leaves-stale-vacancy.md)
 - [A timeout of `forever` overflowed in a call to a leader](bug-endless-timeout-overflows.md)
 - [A stop was made behind the steps of a past tenure](bug-stop-behind-a-past-tenures-steps.md)
+- [A signed-off device's readings held up the sound devices](bug-a-commit-for-each-refusal.md)
+- [A long number in an `AnyJson` was rounded](bug-anyjson-rounds-long-numbers.md)
+- [`apply` waited out its timeout for what could not come](bug-apply-waits-out-its-timeout.md)
+- [Renewing the hosts destroyed the code that a backlog needed](bug-backlog-loses-its-code.md)
+- [A backup cut its shards on both sides of an `apply`](bug-backup-straddles-an-apply.md)
+- [One device's blocked fail-safe held up the commands of the others](bug-blocked-fail-safe-holds-commands.md)
+- [The bridge trusted its own idea of a port's progress](bug-bridge-misjudges-a-ports-progress.md)
+- [A spare that a change put in use ticked early after the next change](bug-changed-spare-has-no-tenure.md)
+- [An ousted publisher reopened a closed session after a change](bug-closed-session-reopened-after-change.md)
+- [`close_session()` failed for good at a change](bug-closing-failed-at-change.md)
+- [Commands over `message_size_limit` counted as sent](bug-commands-over-unannounced-limit.md)
+- [In two deployments, a saved enumerator got another meaning](bug-dropped-enumerator-renamed.md)
+- [Earlier Python billed a backlog by today's tariff file](bug-earlier-python-reads-todays-data.md)
+- [A node that got SIGBUS as it started spun for good](bug-early-bus-error-spins.md)
+- [An edit of a budget gave a backlog the later tariff](bug-edit-drops-carried-common-tags.md)
+- [An edited data file halted the backlog of earlier Python](bug-edited-data-halts-earlier-python.md)
+- [A client that was ended left its devices running](bug-ended-client-leaves-device-running.md)
+- [A tenure's first state was made again with later code or params](bug-first-state-was-made-again.md)
+- [A fix reached a backlog only if it was applied during the quarantine](bug-fix-misses-the-backlog.md)
+- [A move between versions erased a backlog's code, or started one with the other's params](bug-handover-mixes-versions.md)
+- [`incidents` asked a restored federation for an earlier generation](bug-incidents-after-restore.md)
+- [Enumerators above 255 were never compared](bug-large-enumerators-unseen.md)
+- [A large `incident_quota` kept no records](bug-large-incident-quota-keeps-nothing.md)
+- [A late move ran through parts of two releases](bug-late-move-gets-parts-of-two-releases.md)
+- [A move from before a change was billed at the change's price](bug-late-move-gets-price-of-change.md)
+- [Under a login shell, a container ended before its devices were stopped](bug-login-shell-ends-container.md)
+- [A durable subscriber took a new port's messages for repeats](bug-new-messages-taken-for-repeats.md)
+- [A node behind a forwarded port never started its drivers](bug-node-dials-its-public-address.md)
+- [Open: a broker that goes back to an older state counts as no gap](bug-older-broker-state.md)
+- [The page said untrue things while a shard had no leader](bug-page-untrue-without-leaders.md)
+- [A driver's port stayed off after `readmit`](bug-readmitted-driver.md)
+- [A dead node's device ran on if a release had renamed a data file](bug-renamed-file-leaves-device-running.md)
+- [A restore brought back a host's old time limit or module](bug-restore-forgets-what-a-stop-replaced.md)
+- [One federate that could not start made `restore` refuse the backup](bug-restore-refuses-failed-start.md)
+- [A restore left out the ticks since the backup](bug-restore-skips-ticks.md)
+- [A session that was closed during a backup kept some of its counts](bug-restore-tears-closed-session.md)
+- [Python that was rolled back billed new moves by its old data](bug-rollback-keeps-old-data.md)
+- [A saved message was listed as one to send again](bug-saved-message-listed-for-correction.md)
+- [One bridge's messages made a port forget another's ids](bug-second-bridge-evicts-ids.md)
+- [A restore judged one module for a backlog, and the nodes ran another](bug-seed-names-no-code.md)
+- [A passing shortage halted a copy for good](bug-shortage-halts-a-copy-for-good.md)
+- [A spare ran new params with old code](bug-spare-begins-before-its-code.md)
+- [Messages to a spare were dropped with no record](bug-spare-drops-unrecorded.md)
+- [Other units or numbers stranded a spool's moves, or changed their meaning](bug-spool-across-other-units.md)
+- [Folders that were put back as a shift began lost a spool's moves](bug-spool-rollback-as-shift-begins.md)
+- [A saved end of stream had no receipt, or a false one](bug-stale-declaration-had-no-receipt.md)
+- [Readings that were under way in a dead spot were stamped as new](bug-stale-readings-stamped-as-new.md)
+- [A stop swallowed a single tick](bug-stop-swallows-single-tick.md)
+- [A tenure began with one version's code and another's params](bug-tenure-began-with-other-code.md)
+- [Tests that failed now and then](bug-tests-that-failed-now-and-then.md)
+- [A trial passed code that had not run or was too slow, and blamed sound code](bug-trial-judges-by-the-wall-clock.md)
+- [Two tried snapshots made a sound log pass for an old one](bug-twin-snapshots-cut-sound-log.md)
+- [A vacancy that 0.3.0 had left stale was trusted after the upgrade](bug-upgrade-keeps-stale-vacancy.md)
+- [A booking shut every vacant seat, and delayed inputs read as absent](bug-vacant-seats-drop-bookings.md)
+- [The verdict of `apply --stop` rested on one disk](bug-verdict-rests-on-one-disk.md)
+- [Five documented limits, tried](documented-limits.md)
 - [What the fixes of 0.4.0 cost together](cost-of-the-second-fixes.md)
 - [The spool's record only grows](spool-ranges.md)
 - [Three waits that remain](waits-that-safety-needs.md)

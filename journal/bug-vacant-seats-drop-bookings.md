@@ -24,6 +24,8 @@ A delayed message that was sent by the end of an earlier tenure is still dropped
 | Elsewhere | Result |
 |---|---|
 | A booking that is queued when a holder leaves | The same fault. It is in the first test. |
-| A spare with a booking or a delayed input | A spare is a vacant seat, so the same code mends it. What it lets go of is recorded as dropped (`BookedSpareTest` in python/tests). |
+| A spare with a booking or a delayed input | A spare is a vacant seat, so the same code mends it (`BookedSpareTest` in python/tests). |
 
 **The cost.** A vacant seat queues and snapshots bookings, and messages whose delay is over 25 ms, as a held one does. A seat that dropped a booking before the upgrade is still not free until that tag.
+
+**A regression that was kept.** A model testing the fix showed that an answer which is sent over a delay during a vacancy reaches the next holder (`next-holder-gets-last-holders-order`). The node cannot tell it from a reading that the next holder needs. A sender can avoid this by `presence`, whereas the old bug told every new holder that a present input was absent. So the old bug was worse.

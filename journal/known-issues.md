@@ -123,15 +123,15 @@ These remainders were read in the code or seen once, and have no script yet.
 | Part | Remainder |
 |---|---|
 | Seats | If a seat's first stage is quarantined or slow, the second makes its last step by a timeout, and later moves reach no handler. An unlimited wait was built, and broke the promise on maxwaits in seed 5000174. A failover begins the count of silence again. Forcing off a holder that promised far ahead frees nothing until then. |
-| Bookings | Refusing a seat that begins over a second ahead was tried and undone: a feed that stays 2 s ahead kept a pool full for good. The next design lets a vacant federate keep what is due from the ceiling on, so that nothing raises its floor, and lets a gap defer every single tick. It needs a field in `Tenure` and one in `Gap`, so that old logs replay as before, and a new rule in the simulator's `check_fresh_starts`. It should mend delayed inputs and the startup tick too. It was drafted, and not built. |
-| Code | A fix that is applied before a quarantine, or comes with a restart, does not reach tags from before an earlier `apply` of code and params. That is worse than in 0.3.0; applying a changed module during the quarantine is the way out. `restart` does not say when nodes set their files aside. |
-| Copies | An old folder that 0.3.0 refilled is refused after 128 starts, or if its disk was replaced under an earlier release. Beside two tried folders, a vouch overwrites a sound log that 0.3.0 set aside. |
-| Clients | A bank's durable subscriber may have to read on before it can flush after a change; acknowledging by tag would mend that. `timed_for` stops recording after a change. A change can take a session's count from a log that it sets aside. A Python `Flag` loses unknown bits at `&= ~`. |
-| The spool | A renamed port's moves wait until it has its name back. An untyped spool keeps old enum numbers after a renumbering. Its reserve does not help on a copy-on-write file system. |
-| The bridge | A reading is still stamped late at QoS 0, or if the shard fails just after it answers. It ends for a route to a seat's port. |
-| Devices | They run on while the fail-safe process loads the modules, and for good if that takes over 60 s. |
+| Code | A release lets later code that came alone replace code that threw, even across a tariff, and nothing checks that it understands the earlier params. A rollback of Python deletes the kept data before it loads the code. `restart` does not say when nodes set their files aside. A tenure's first state is not logged if `initial` failed, memory was suspect, it is over 240 MiB, or an earlier release logged the sign-on. New code that cannot take a vacant seat over quarantines it at the next sign-on. |
+| Copies | Beside two tried folders, a sound log is still cut if its node has not restarted since their snapshots and the trial started that node over 8 times or never. After over 128 such starts it is set aside. A stale vacancy of 0.3.0 is still trusted beside a backup from that vacancy. |
+| Clients | A bank's durable subscriber may have to read on before it can flush after a change; acknowledging by tag would mend that. `timed_for` stops recording after a change. A change can take a session's count from a log that it sets aside. If one change renames a port and gives another its name, a durable subscriber with later tags of the first may miss the second's messages across a further change. |
+| The spool | Its reserve does not help on a copy-on-write file system. |
+| The bridge | A reading is still stamped late at QoS 0, or if the shard fails just after it answers. It ends for a route to a seat's port. A command that the broker's rules deny counts as sent. A resend may be both saved and listed in `dropped.jsonl`. |
+| Devices | They run on while the fail-safe process loads the modules, and for good if that takes over 60 s. `status` does not tell of a driver that cannot reach its node. |
 | Crashes | Memory that leaks over many calls is charged to nobody, and a module that hangs as it loads is not caught. |
 | The black box | `replay --to` compares no state if a later step comes before the next snapshot, and says so. Damage to the start of a file's last block looks like a torn write. A restarted spare node does not know an applied `folder`. |
+| Small disks | In two of six runs with disks of 170 to 200 MiB, they filled up as a backlog drained, and shards stood for the minute that was watched. With full shards, `apply --stop` seems to outlast its `--timeout` by a minute. |
 | The page | It has said "the leader was late" of a killed node, which a script did not bring back. |
 
 Models testing from outside also tried these leads.
@@ -140,7 +140,7 @@ Models testing from outside also tried these leads.
 |---|---|
 | Moves of an overloaded port were "never billed" | It showed in one run of five, and was no loss. The example handed them to the spools up to 70 s late, and the next run billed each once. |
 | Devices run on if their node's folder is gone; a module that crashes as it loads; 30 s for a spool to find a restored federation | They showed, and are fixed. |
-| Timers' charges after a restore; a late move after a change; a client that ends; an older broker's state; `message_size_limit`; `incidents` after a restore; a halt on one `bad_alloc` | They showed, and are in the README. |
+| Timers' charges after a restore; a late move after a change; a client that ends; an older broker's state; `message_size_limit`; `incidents` after a restore; a halt on one `bad_alloc` | They showed. Each has a file of its own, or a line in the README. |
 | A blocked fail-safe holds the commanding thread; a subscription to a bank lacks `presence`; `fleet` prints escape codes; `apply` ignores an edited port; `restart` is slow with a silent vehicle | They showed, and have no script. |
 | Old commands after a shared clock lead; a grown enum's middle version; a renamed Python rule; a broker's crash with the advised settings; a cut-off shard at a stop; folders made twice; `history --mcap` during a change | They did not show in light tests. |
 
@@ -157,6 +157,18 @@ The outside check failed in the same way under the thread sanitizer, beside the 
 
 Two tests of the black box failed once each under sanitizers. `only_what_is_near_an_incident...` assumed that a second process follows within 1 s; a pause there brings its failure back, and it now checks the recorded times.
 In `it_keeps_to_its_size...` the marked step was gone. Its box fills in about 7 s, so the mark may have come too late. That was not traced, and four more runs passed.
+
+[Later runs](bug-tests-that-failed-now-and-then.md) traced most of these.
+
+## Testers of bb8dd6ad, and of the fixes after it
+
+| Part | Finds | What held |
+|---|---|---|
+| A checked record | 5, all wrong bills from code or params | 14 runs with 129,000 spooled moves lost, doubled and reordered none. Four of them lacked `verify`, and two were not checked for completeness. |
+| Clients and connectors | 8 | 88,000 messages through 124 runs of `apply --stop` with kills and pauses, and 64 kills as old spools were converted. |
+| The operator's tools | 8 | All ten runbooks billed rightly with a silent vehicle, though six show `healthy` where `status` then does not. So did 51 of 52 random sequences of operations. |
+
+Three more tested the fixes, and made 15 finds, of which 14 were regressions. One fix was [undone](bug-spare-drops-unrecorded.md). The repairs had no tester of their own.
 
 ## What is not listed
 
