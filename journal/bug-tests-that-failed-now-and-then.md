@@ -16,4 +16,4 @@ A whole run failed, and only the end of its log was kept, which named no test. `
 
 **The wrong guess.** The check of `up --verify` has a low priority, so the fourth row looked like a lack of processor time. But it also failed in the plain build with idle cores, and only with its data in memory.
 
-Seven tests of rolling restarts ran out of time while syncs took seconds. They are unchanged.
+Seven tests of rolling restarts ran out of time while syncs took seconds. They are unchanged. The sanitized builds wrote those gigabytes, beside the plain tests, and now come before them.

@@ -65,17 +65,17 @@ class DriverTest(unittest.TestCase):
         if not has_them():
             self.assertLessEqual(self.run_until(has_them, *arguments)["ledger"]["checked"], statements + 10)
 
+    def statements_ahead(self, *seconds: int) -> Iterator[bool]:
+        for seconds_ahead in seconds:
+            number = math.ceil(time.monotonic() - self.began) + seconds_ahead
+            while f'"number":{number},' not in self.printed():
+                yield False
+        yield True
+
     def run_until_gateways_have_worked(self, *arguments: str) -> dict[str, Any]:
         """Statement N needs every gateway's moves up to N s. One that is not due at the launch shows that
         they have begun, and a late lidar first speaks 1 s after that."""
-        def progress() -> Iterator[bool]:
-            for seconds_ahead in (1, 2):
-                number = math.ceil(time.monotonic() - self.began) + seconds_ahead
-                while f'"number":{number},' not in self.printed():
-                    yield False
-            yield True
-
-        report = self.run_until(progress().__next__, *arguments)
+        report = self.run_until(self.statements_ahead(1, 2).__next__, *arguments)
         self.assertEqual(report["budgets"]["avoid"]["timed_by_clients"], report["budgets"]["avoid"]["owed"])
         self.assertLessEqual(report["ledger"]["awaited"], 10)
         return report
@@ -221,14 +221,16 @@ class DriverTest(unittest.TestCase):
             shutil.copytree(lost / kept, self.data / kept)
         shutil.copy(lost / "cluster.toml", self.data)
         # The driver's books go back to the backup's tag, as the runbook says. The spools stay as they are.
-        for name, edit in (("settings.json", {"nodes": 2}), ("reports/000000.json", {"stopped_ns": cuts[0]})):
+        outage = {"stopped_ns": cuts[0], "ended_as_outage": True}
+        for name, edit in (("settings.json", {"nodes": 2}), ("reports/000000.json", outage)):
             path = self.data / "port" / name
             path.write_text(json.dumps(json.loads(path.read_text()) | edit))
         (self.data / "port/statements.jsonl").write_text("".join(
             line for line in self.printed().splitlines(True)
             if json.loads(line)["tag"]["time_ns"] <= cuts[0]))
-        wanted = original["ledger"]["checked"] + 1
-        restored = self.run_until(lambda: f'"number":{wanted},' in self.printed())
+        lost_seconds = original["ledger"]["checked"] - cuts[0] // 10**9
+        # The statements since the backup are made up at once, so only later ones show that it has run on.
+        restored = self.run_until(self.statements_ahead(0, lost_seconds + 1).__next__)
         self.assertEqual(restored["verify"]["violations"], 0)
         self.assertGreaterEqual(restored["ledger"]["moves"], max(original["ledger"]["moves"], 1))
 
