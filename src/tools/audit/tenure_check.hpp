@@ -32,7 +32,9 @@ class TenureCheck {
   [[nodiscard]] bool reaches(const Receiver& to, Tag sent) const {
     const Member& member = members_[to.federate];
     const Tag due = to.delay.apply(sent);
-    if (!is_seated(to.federate) || due <= member.vacated_at) return true;
+    // After a change a former spare has no seat, but keeps its first tag.
+    const bool has_tenure = is_seated(to.federate) || member.tenure.first > Tag{};
+    if (!has_tenure || due <= member.vacated_at) return true;
     if (member.vacant) return sent > member.vacated_at && due >= std::max(member.floor, Tag{ceiling_});
     return sent >= member.tenure.first_sent() && due >= member.tenure.first;
   }
