@@ -17,3 +17,5 @@ A whole run failed, and only the end of its log was kept, which named no test. `
 **The wrong guess.** The check of `up --verify` has a low priority, so the fourth row looked like a lack of processor time. But it also failed in the plain build with idle cores, and only with its data in memory.
 
 Seven tests of rolling restarts ran out of time while syncs took seconds. They are unchanged. The sanitized builds wrote those gigabytes, beside the plain tests, and now come before them.
+
+Four more failed beside those builds, and pass after them. One was the port with live changes, which also said that some of a vehicle's moves were never billed. That looks like the [lead of the overloaded port](known-issues.md#what-the-fixes-of-040-left), and was not traced.

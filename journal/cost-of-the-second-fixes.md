@@ -10,3 +10,14 @@ The reference port ran for 20 s on four nodes, three times in turn with b96503ba
 | | 52d3378b | 78.3, 82.8, 64.7 | 727, 108, 100 | 6.13, 6.61, 7.24 |
 
 In memory no cost shows. On that disk both missed many deadlines, and the runs differ too much to compare, though the new commit took more cores in two of three.
+
+The same ran for 6b6a361e, on a quiet host. Every run was wholly on time and informed, and no cost shows.
+
+| Setting | Commit | p99.9, ms | Cores |
+|---|---|---|---|
+| Logs in memory, syncs of 1 ms | b96503ba | 10.6, 10.8, 10.7 | 4.23, 4.47, 4.35 |
+| | 6b6a361e | 10.6, 10.7, 10.9 | 4.32, 4.41, 4.44 |
+| One shared disk | b96503ba | 15.7, 19.1, 17.8 | 4.74, 4.78, 4.81 |
+| | 6b6a361e | 18.2, 18.4, 16.1 | 4.73, 4.73, 4.92 |
+
+That port has no seats. Each sign-on now logs its first states: with 4 MB each, 20 sign-ons left 626 MB on disk, against 142 MB.
