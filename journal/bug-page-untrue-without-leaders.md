@@ -10,7 +10,7 @@
 | An empty table for a pattern (`search-by-pattern-finds-nothing`), and "0 a second" before the first round | It searched for text alone, and took no measure for zero. | It takes the patterns of `fleet` too, and says when nothing matches. The rate is a dash until it is measured. | `test_vehicles_that_are_switched_off...` |
 | "Kept up to date" under "does not answer" | A failed `why` counted as a fresh answer. That showed only if a question was open as the node died. | It counts as no answer. | `test_a_serving_node_that_freezes_or_dies...` now always asks one. |
 
-The four browser tests failed before. The first row's test uses the new interface, so only its script was seen to fail. That script still failed after the fix, with 94% at a load of about 100, where the lateness may be real. So it stays a known issue.
+The four browser tests failed before. The first row's test uses the new interface, so only its script was seen to fail. That script still failed after the fix, with 94% at a load of about 100, where the lateness may be real. It passes on a quieter host, and stays a known issue until that is settled.
 
 **Cost.** An outage shows in the share on time one round later.
 

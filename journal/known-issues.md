@@ -170,6 +170,8 @@ In `it_keeps_to_its_size...` the marked step was gone. Its box fills in about 7 
 
 Three more tested the fixes, and made 15 finds, of which 14 were regressions. One fix was [undone](bug-spare-drops-unrecorded.md). The repairs had no tester of their own.
 
+On 6b6a361e, one of 3,700 fresh seeds over all five ranges failed. That is 611254, whose stop was slow, and it was not traced.
+
 ## What is not listed
 
 These notes of what a fix left have no script and no row in the README. Nobody has tried them on the present code, and later fixes may cover some.
