@@ -10,9 +10,11 @@ A release moved a tax from a ledger to the next stage, and a late move paid it t
 
 **Options.** One decision for the whole federation is simpler, but an unrelated migration would reprice every ledger. Requiring the very same connections would do so whenever a vehicle is added, so clients may come and go as long as no other connection moves.
 
-**Cost.** More changes give a late move the new price, as all did in 0.3.0. Nothing stored changes.
+**A second fix.** A stage that no `complete` federate sees still had the new release at once. Now every stage after a `complete` one keeps its part too. If it cannot, the change is [refused](bug-late-move-gets-price-of-change.md). A stage whose code alone differs has no say over its senders, or a display in the ledgers' module would tie them all together. The tests are `deployments.a_late_move_keeps_the_earlier_release_in_a_stage_that_is_not_complete` and `a_late_move_pays_once_if_a_fee_goes_to_a_new_stage`.
+
+**Cost.** More changes need `--apply-to-backlog`. Exports carry the C++ module of every federate that has an input.
 
 **Left**, as known issues:
 
-- A sink, or a stage that no `complete` federate sees, has the new release at once. Letting it decide for the ledger would reprice late moves whenever a display shares the ledger's module.
+- A live `apply` gives later stages no common tag, and a sink always runs the latest code (`live-apply-charges-backlog-twice`). A common tag there would take every guard behind a `complete` federate out of the first stage of a trial, and could hold it at that tag. Refusing new code in a sink would refuse nearly every release.
 - A late move can hit a bug that the same stop fixed, if params came too (`late-move-hits-bug-that-stop-fixed`). The fix with the earlier params would again be half of each release. The quarantine is loud and `--apply-to-backlog` ends it, whereas undoing the rule would bring back a silent wrong price.

@@ -8,4 +8,10 @@ A change refused to reprice a backlog that it could see. A move that was still i
 
 **Cost.** Exports and packs also carry the earlier C++ module of such federates, and a change loads it once.
 
-**Left.** [Linked stages go back together](bug-late-move-gets-parts-of-two-releases.md), or not at all. The earlier pair cannot run after a migration, with other ports or fields of `Params`, or as Python that cannot run beside the new. Params with a list may be by slot, so they are not kept if the slots change. Late moves then get the new tariff, which remains a known issue. A refusal there was not built: nearly every connected vehicle is a little behind a stop, so nearly every migration would be refused.
+**A second fix.** The earlier pair cannot run after a migration, with other ports or fields of `Params`, or as Python that cannot run beside the new. Late moves then still got the new tariff, with no word. Such a change is now refused, as it is for a backlog that is already there, and the refusal names the client and `--apply-to-backlog`. `deployments.a_late_move_gets_another_price_only_with_consent` shows it.
+
+Running the earlier code beside other fields of `Params` was rejected after reading `CodeKeeper`: a leader hands each idle federate to the new code, which could not decode the earlier params.
+
+Nearly every connected vehicle is a little behind a stop, so the stop of an `apply` now waits for each client's progress (`StopTally.ForAChangeItAwaitsAClientThatNoWorkWaitsFor`).
+
+**Its cost.** With any silent client, that stop takes its full 2 s. A client that has been silent for under 3 s is not foreseen, so the refusal then comes after the halt. After a plain `stop`, a migration usually needs the option if vehicles were signed on.

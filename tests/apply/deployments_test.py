@@ -72,9 +72,11 @@ from = "%s"
 to = "invoice.charge"
 [federate.invoice]
 type = "Invoice"
-complete = true
+complete = %s
 params.fee = %d
 """
+
+ANOTHER_FIELD = "price: int = 0", "price: int = 0\n        fee: int = 0"
 
 FRAGILE = """
 import os
@@ -571,14 +573,21 @@ class DeploymentTest(Rig):
         self.send_an_early_move()
         self.assertEqual(self.bills(2), [105, 209])
 
-    def with_invoice(self, source="ledger.charge", fee=0, field="", **files):
-        return self.edited("class Guard(", INVOICE % field, more=STAGE % (source, fee), **files)
+    def with_invoice(self, source="ledger.charge", fee=0, field="", complete=True, **files):
+        stage = STAGE % (source, json.dumps(complete), fee)
+        return self.edited("class Guard(", INVOICE % field, more=stage, **files)
 
-    def send_a_move_from_before(self, release, *options):
-        """Starts with the hosts' files, and stops for the release."""
+    def send_a_move_from_before(self, release, *options, repriced=()):
+        """Starts with the hosts' files, and stops for the release, which needs consent for the `repriced`."""
         self.plan_nodes(3)
         self.run_nodes(range(3))
-        self.ask("apply", release, "--stop", "--trial=200ms", "--timeout=1h", *options)
+        command = "apply", release, "--stop", "--trial=200ms", "--timeout=1h", *options
+        if repriced:
+            refusal = self.call(*command)
+            self.assertEqual(refusal.returncode, 2, refusal.stdout + refusal.stderr)
+            self.assertIn("vehicle may still send work from before the stop", refusal.stdout + refusal.stderr)
+            self.await_copies()
+        self.ask(*command, *(f"--apply-to-backlog={name}" for name in repriced))
         self.send_an_early_move()
 
     def test_a_late_move_keeps_the_earlier_release_in_every_stage(self):
@@ -588,15 +597,37 @@ class DeploymentTest(Rig):
 
     def test_a_late_move_pays_once_if_a_fee_goes_to_an_edited_stage(self):
         self.with_invoice(place=".")
-        self.send_a_move_from_before(self.with_invoice(price=0, fee=5, field="tax: int = 0", guards=3))
+        self.send_a_move_from_before(self.with_invoice(price=0, fee=5, field="tax: int = 0", guards=3),
+                                     repriced=["ledger", "invoice"])
         self.assertEqual(self.tail(1, "invoice.bill", "--from-start"), [105])
+
+    def test_a_late_move_keeps_the_earlier_release_in_a_stage_that_is_not_complete(self):
+        self.with_invoice(complete=False, place=".")
+        self.send_a_move_from_before(self.with_invoice(complete=False, price=0, fee=20, guards=3))
+        self.assertEqual(self.tail(1, "invoice.bill", "--from-start"), [105])
+
+    def test_a_late_move_pays_once_if_a_fee_goes_to_a_new_stage(self):
+        self.files(place=".")
+        self.send_a_move_from_before(self.with_invoice(complete=False, price=0, fee=20), repriced=["ledger"])
+        self.assertEqual(self.tail(1, "invoice.bill", "--from-start"), [120])
+
+    def test_a_late_move_gets_another_price_only_with_consent(self):
+        self.files(place=".")
+        self.send_a_move_from_before(self.edited(*ANOTHER_FIELD, price=7), repriced=["ledger"])
+        self.assertEqual(self.bills(1), [107])
+
+    def test_a_parked_vehicle_needs_no_consent(self):
+        self.begin()
+        self.ask("apply", self.edited(*ANOTHER_FIELD, price=7), "--stop", "--timeout=1h")
+        self.move()
+        self.assertEqual(self.bills(1), [107])
 
     def test_a_late_move_keeps_its_tariff_beside_an_edited_reader_and_a_new_vehicle(self):
         self.with_invoice(source="vehicle.out", place=".")
         release = self.with_invoice(source="vehicle.out", field="tax: int = 0", price=7)
         guest = '[[connect]]\nfrom = "guest.out"\nto = "ledger.moves"\n[ingress.guest]\ntags = "client"\n'
         release.write_text(release.read_text() + guest)
-        self.send_a_move_from_before(release)
+        self.send_a_move_from_before(release, repriced=["invoice"])
         self.assertEqual(self.bills(1), [105])
 
     def test_a_late_move_in_another_slot_gets_the_params_for_that_slot(self):
@@ -605,8 +636,26 @@ class DeploymentTest(Rig):
         release = self.edited(*by_slot, price=0)
         gate = '[[connect]]\nfrom = "gate.out"\nto = "ledger.moves"\n'
         release.write_text(release.read_text().replace(gate, "").replace("ingress.gate = {}", ""))
-        self.send_a_move_from_before(release, "--drop-state=gate")
+        self.send_a_move_from_before(release, "--drop-state=gate", repriced=["ledger"])
         self.assertEqual(self.bills(1), [101])
+
+    def test_restored_folders_can_be_changed_before_they_have_run(self):
+        self.begin(parked=False)
+        self.move()
+        self.ask("backup", "now.backup", "--timeout=1min")
+        for node in self.nodes:
+            self.kill(node)
+        self.ask("restore", "now.backup", self.files(), "--data=restored")
+        said = self.ask("change", self.files(guards=3, place="."), "--data=restored", "--json")
+        for node in self.nodes:
+            shutil.rmtree(self.data / f"node{node}")
+            (self.folder / "restored" / f"node{node}").rename(self.data / f"node{node}")
+        self.run_nodes(range(3))
+        self.park()
+        self.assertEqual(self.bills(1), [105])
+        # As after any restore, timers leave out no tick.
+        first = json.loads(self.ask("tail", "guard[0].out", "--from-start", "--count=1"))
+        self.assertLessEqual(first["tag"]["time_ns"], json.loads(said)["stop"]["time_ns"] + 100_000_000)
 
     def test_a_time_limit_that_a_stop_brought_outlasts_a_restore(self):
         limit = ', time_limit = "3s"'

@@ -109,6 +109,8 @@ class Coordinator {
       // decider must commit the tag before the others hear of it.
       tally_.emplace(ticking, decider_, options_.at, 100ms + 4 * interval_ + (greeted_at_ - created_at_) / 4);
     }
+    // A change may be refused for a client that is only just behind the stop.
+    if (options_.for_change) tally_->await_clients();
     begun_at_ = moved_at_ = steady_now();
     for (ShardId shard = 0; shard < shards_.size(); ++shard) {
       std::optional<protocol::ShardStatus> status = std::exchange(shards_[shard].greeting, std::nullopt);

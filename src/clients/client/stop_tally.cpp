@@ -78,7 +78,12 @@ protocol::Request StopTally::ask(ShardId shard) {
   if (shard == decider_) {
     if (!decided_.tag && !at_once_ && !can_take_place()) return protocol::GetStatus{.brief = true};
     const Ending reached = ending();
-    const bool is_done = awaits_only_shards_ ? confirmed_ == shards_.size() : reached == Ending::complete;
+    const auto awaits_client = [this](const Shard& each) {
+      return awaits_clients_ && each.status.awaits_client;
+    };
+    const bool is_done = awaits_only_shards_
+                             ? confirmed_ == shards_.size()
+                             : reached == Ending::complete && std::ranges::none_of(shards_, awaits_client);
     if (decided_.has_taken_place || ((hurried_ || is_done) && all_have_agreed()))
       return protocol::ConcludeStop{*tag_, reached, decided_.number};
   }

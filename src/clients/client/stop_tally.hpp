@@ -47,6 +47,8 @@ class StopTally {
   /// The stop is to take place as soon as all that can run has run, whoever still waits for a client or a
   /// release.
   void await_only_shards() { awaits_only_shards_ = true; }
+  /// Until then it waits for each client's progress too, even if no work does.
+  void await_clients() { awaits_clients_ = true; }
   /// The stop cannot take place until it has.
   [[nodiscard]] bool has_yet_to_agree(ShardId shard) const;
   /// The decider is in reach, and so is each shard that has yet to agree.
@@ -115,6 +117,7 @@ class StopTally {
   bool waiting_ = false;
   bool has_proposed_ = false;
   bool awaits_only_shards_ = false;
+  bool awaits_clients_ = false;
   bool hurried_ = false;
   bool at_once_ = false;
   Duration lead_{};

@@ -81,6 +81,23 @@ TEST(StopTally, WorkBetweenTwoLooksVoidsThemBoth) {
   EXPECT_TRUE(has_found_all_drained(tally));
 }
 
+TEST(StopTally, ForAChangeItAwaitsAClientThatNoWorkWaitsFor) {
+  const Tag tag{5s};
+  StopTally tally(all_tick(1), 0, tag, 100ms);
+  ShardStatus behind = drained_at(tag, 1);
+  behind.awaits_client = true;
+  tally.connected(0, behind);
+  poll(tally, 0, behind);
+  EXPECT_TRUE(has_found_all_drained(tally));
+  tally.await_clients();
+  EXPECT_FALSE(has_found_all_drained(tally));
+  StopTally out_of_patience = tally;
+  out_of_patience.await_only_shards();
+  EXPECT_TRUE(has_found_all_drained(out_of_patience));
+  for (int look = 0; look < 2; ++look) poll(tally, 0, drained_at(tag, 2));
+  EXPECT_TRUE(has_found_all_drained(tally));
+}
+
 TEST(StopTally, ASecondLookMustBeginAfterEveryFirst) {
   const Tag tag{5s};
   StopTally tally(all_tick(2), 0, tag, 100ms);

@@ -45,21 +45,37 @@ std::vector<history::CodeSpan> spans_with(CodeId next, Time from, const history:
   return spans;
 }
 
-/// For each federate after the change, whether it is downstream of a client that is behind the stop,
-/// and a `complete` federate can see it.
-std::vector<bool> find_readers_of_late_clients(const Crossing& crossing) {
+/// The ports whose clients may yet send tags from before the stop.
+std::vector<FederateId> find_late_ports(const Crossing& crossing) {
   std::vector<FederateId> ports;
   for (FederateId is = 0; is < crossing.after.size(); ++is) {
     const history::Snapshot& heir = crossing.heir(is);
     if (crossing.after.federate(is).ingress.client_tags && !heir.ended && !heir.is_vacant() &&
-        heir.floor <= crossing.still.stop)
+        heir.floor <= crossing.still.left_through(crossing.lineage.predecessor(is)))
       ports.push_back(is);
   }
-  std::vector<bool> readers = crossing.after.descendants(std::move(ports));
+  return ports;
+}
+
+/// For each federate after the change, whether it is downstream of a client that is behind the stop,
+/// and a `complete` federate can see it.
+std::vector<bool> find_readers_of_late_clients(const Crossing& crossing) {
+  std::vector<bool> readers = crossing.after.descendants(find_late_ports(crossing));
   const std::vector<const FederateSpec*> complete_readers = find_complete_readers(crossing.after.plan());
   for (FederateId is = 0; is < readers.size(); ++is)
     readers[is] = readers[is] && complete_readers[is] != nullptr;
   return readers;
+}
+
+/// The same, with the stages after each `complete` federate, since a release may move a charge there.
+std::vector<bool> with_later_stages(const Atlas& atlas, const std::vector<bool>& readers) {
+  std::vector<FederateId> complete;
+  for (FederateId id = 0; id < atlas.size(); ++id) {
+    if (readers[id] && atlas.federate(id).complete) complete.push_back(id);
+  }
+  std::vector<bool> stages = atlas.descendants(std::move(complete));
+  for (FederateId id = 0; id < atlas.size(); ++id) stages[id] = stages[id] || readers[id];
+  return stages;
 }
 
 bool keeps_its_widths(const FederateSpec& old_spec, const FederateSpec& spec) {
@@ -138,58 +154,152 @@ std::optional<Tariffs> find_tariffs(const Crossing& crossing, FederateId was, Fe
   return Tariffs{settings_with(crossing.after.federate(is), from, std::move(settings)), std::move(spans)};
 }
 
-/// These, and the federates that pass late work to or from them, however indirectly.
-std::vector<bool> find_linked_stages(const Atlas& atlas, std::vector<FederateId> pending,
-                                     const std::vector<bool>& may_get_late_work) {
-  std::vector<bool> linked(atlas.size());
-  while (!pending.empty()) {
-    const FederateId id = pending.back();
-    pending.pop_back();
-    if (linked[id] || !may_get_late_work[id] || atlas.type(id).kind != abi::Kind::federate) continue;
-    linked[id] = true;
-    pending.insert(pending.end(), atlas.receivers(id).begin(), atlas.receivers(id).end());
-    for (std::uint32_t input = 0; input < atlas.federate(id).inputs.size(); ++input)
-      pending.push_back(atlas.origin(id, input).federate);
-  }
-  return linked;
+/// What a change means for the late work of one federate or sink.
+struct LateStage {
+  bool is_altered = false;  // It has other params or code.
+  bool has_say = false;     // Its senders may keep the earlier release only if it does.
+  bool gets_the_new = false;
+  std::optional<Tariffs> tariffs;
+};
+
+/// Late work would then be tardy, and a federate never goes back to earlier params.
+bool may_go_on_without_late_work(const FederateSpec& spec, const abi::TypeInfo& type) {
+  const auto may_lapse = [](const InputSpec& input) { return input.absent_after != forever; };
+  return spec.inputs.size() + spec.timers.size() + type.actions.size() > 1 &&
+         (spec.maxwait.least != forever || std::ranges::any_of(spec.inputs, may_lapse));
 }
+
+/// Decides which release each stage runs late work with. Half of each would give a result that neither gives.
+class LateWork {
+ public:
+  LateWork(const Crossing& crossing, const abi::Catalog& code, const std::set<std::string>& backlogs,
+           const EarlierCode& earlier)
+      : crossing_(crossing), code_(code), backlogs_(backlogs), earlier_(earlier) {
+    for (FederateId is = 0; is < stages_.size(); ++is) {
+      if (is_stage(is)) stages_[is] = judge(is);
+    }
+    spread(&LateStage::has_say, [&](FederateId id) { return senders(id); });
+    spread(&LateStage::gets_the_new, [&](FederateId id) {
+      std::vector<FederateId> linked = stages_[id].has_say ? senders(id) : std::vector<FederateId>{};
+      linked.insert(linked.end(), after_.receivers(id).begin(), after_.receivers(id).end());
+      return linked;
+    });
+  }
+
+  void keep_tariffs() {
+    for (FederateId is = 0; is < stages_.size(); ++is) {
+      std::optional<Tariffs>& tariffs = stages_[is].tariffs;
+      if (stages_[is].gets_the_new || !tariffs) continue;
+      history::Snapshot& heir = crossing_.heir(is);
+      if (!tariffs->spans.empty()) heir.code = tariffs->spans.back().code;
+      heir.code_spans = std::move(tariffs->spans);
+      if (!tariffs->settings.next.empty()) heir.settings = std::move(tariffs->settings);
+    }
+  }
+
+  void refuse_other_tariffs() const {
+    std::vector<bool> reached(stages_.size());
+    for (const FederateId port : find_late_ports(crossing_)) {
+      for (std::vector<FederateId> pending{port}; !pending.empty();) {
+        const FederateId is = pending.back();
+        pending.pop_back();
+        if (reached[is] || !is_seen_[is]) continue;
+        reached[is] = true;
+        pending.insert(pending.end(), after_.receivers(is).begin(), after_.receivers(is).end());
+        if (is_repriced_unasked(is)) refuse(port, is);
+      }
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_stage(FederateId id) const {
+    return is_reached_[id] && after_.type(id).kind != abi::Kind::ingress;
+  }
+
+  [[nodiscard]] const std::string& old_name(FederateId is) const {
+    return crossing_.before.federate(crossing_.lineage.predecessor(is)).name;
+  }
+
+  [[nodiscard]] std::vector<FederateId> senders(FederateId id) const {
+    std::vector<FederateId> all(after_.sources(id).size());
+    std::ranges::transform(after_.sources(id), all.begin(), &audit::Source::sender);
+    return all;
+  }
+
+  void spread(bool LateStage::*mark, const std::function<std::vector<FederateId>(FederateId)>& neighbours) {
+    std::vector<FederateId> pending;
+    for (FederateId id = 0; id < stages_.size(); ++id) {
+      if (stages_[id].*mark) pending.push_back(id);
+    }
+    while (!pending.empty()) {
+      const FederateId id = pending.back();
+      pending.pop_back();
+      for (const FederateId next : neighbours(id)) {
+        if (is_stage(next) && !std::exchange(stages_[next].*mark, true)) pending.push_back(next);
+      }
+    }
+  }
+
+  [[nodiscard]] LateStage judge(FederateId is) const {
+    const FederateId was = crossing_.lineage.predecessor(is);
+    if (was == none) return {.has_say = true, .gets_the_new = true};
+    const abi::TypeInfo& type = after_.type(is);
+    const bool is_sink = type.kind != abi::Kind::federate;  // The log names no code of its.
+    const CodeId next = code_of_type(code_, type);
+    const bool has_other_params = !keeps_params(crossing_, was, is);
+    const bool has_other_code =
+        is_sink
+            ? !compare(crossing_.before.type(was), type).empty()
+            : next != unknown_code && latest_code_of(crossing_.still.snapshot(crossing_.before, was)) != next;
+    LateStage stage{.is_altered = has_other_params || has_other_code};
+    const bool outruns_params =
+        has_other_params && !is_seen_[is] && may_go_on_without_late_work(after_.federate(is), type);
+    if (stage.is_altered && !is_sink && !outruns_params && !backlogs_.contains(old_name(is)))
+      stage.tariffs = find_tariffs(crossing_, was, is, next, earlier_);
+    stage.gets_the_new =
+        (stage.is_altered && !stage.tariffs) || !keeps_its_place(crossing_, was, is, is_reached_);
+    // A display that merely shares the module of several ledgers does not tie them together.
+    stage.has_say = is_seen_[is] || has_other_params || stage.gets_the_new;
+    return stage;
+  }
+
+  [[nodiscard]] bool is_repriced_unasked(FederateId is) const {
+    if (!stages_[is].is_altered || !stages_[is].gets_the_new) return false;
+    const history::Snapshot& saved =
+        crossing_.still.snapshot(crossing_.before, crossing_.lineage.predecessor(is));
+    const bool takes_work =
+        !saved.ended && !saved.is_vacant() && crossing_.heir(is).state_version != never_ran;
+    return takes_work && !backlogs_.contains(old_name(is));
+  }
+
+  void refuse(FederateId port, FederateId is) const {
+    crossing_.review.obstacles.push_back(fmt::format(
+        "{0} may still send work from before the stop, and {1} would do that with other params or code, "
+        "since it or a stage that is linked with it cannot keep the earlier ones. {2}, or accept that with "
+        "--apply-to-backlog '{1}'",
+        after_.federate(port).name, old_name(is),
+        crossing_.review.restores ? "Restore it with the files of that time"
+                                  : "First let the client sign off or promise progress beyond the stop"));
+  }
+
+  const Crossing& crossing_;
+  const Atlas& after_ = crossing_.after;
+  const abi::Catalog& code_;
+  const std::set<std::string>& backlogs_;
+  const EarlierCode& earlier_;
+  std::vector<bool> is_seen_ = find_readers_of_late_clients(crossing_);  // By a `complete` federate.
+  std::vector<bool> is_reached_ = with_later_stages(after_, is_seen_);
+  std::vector<LateStage> stages_ = std::vector<LateStage>(after_.size());
+};
 
 }  // namespace
 
 void keep_tariffs_of_late_work(const Crossing& crossing, const abi::Catalog& code,
                                const std::set<std::string>& backlogs, const EarlierCode& earlier) {
-  const std::vector<bool> may_get_late_work = find_readers_of_late_clients(crossing);
-  std::vector<std::pair<FederateId, Tariffs>> kept;
-  std::vector<FederateId> only_new;
-  for (FederateId is = 0; is < crossing.after.size(); ++is) {
-    const FederateId was = crossing.lineage.predecessor(is);
-    const abi::TypeInfo& type = crossing.after.type(is);
-    if (type.kind != abi::Kind::federate || !may_get_late_work[is]) continue;
-    if (was == none || !keeps_its_place(crossing, was, is, may_get_late_work)) {
-      only_new.push_back(is);
-      continue;
-    }
-    const CodeId next = code_of_type(code, type);
-    const bool keeps_code = latest_code_of(crossing.still.snapshot(crossing.before, was)) == next;
-    if (keeps_code && keeps_params(crossing, was, is)) continue;
-    const bool is_named = backlogs.contains(crossing.before.federate(was).name);
-    if (auto tariffs = is_named ? std::nullopt : find_tariffs(crossing, was, is, next, earlier)) {
-      kept.emplace_back(is, std::move(*tariffs));
-    } else {
-      only_new.push_back(is);
-    }
-  }
-
-  // Half of each release would give a result that neither gives.
-  const std::vector<bool> gets_the_new =
-      find_linked_stages(crossing.after, std::move(only_new), may_get_late_work);
-  for (auto& [is, tariffs] : kept) {
-    if (gets_the_new[is]) continue;
-    history::Snapshot& heir = crossing.heir(is);
-    if (!tariffs.spans.empty()) heir.code = tariffs.spans.back().code;
-    heir.code_spans = std::move(tariffs.spans);
-    if (!tariffs.settings.next.empty()) heir.settings = std::move(tariffs.settings);
-  }
+  LateWork late{crossing, code, backlogs, earlier};
+  // The other guards may have said the same of that client or federate.
+  if (crossing.review.obstacles.empty()) late.refuse_other_tariffs();
+  late.keep_tariffs();
 }
 
 void carry_common_tags(const Crossing& crossing, const abi::Catalog& code,
@@ -228,7 +338,8 @@ void name_code_of_earlier_work(const Crossing& crossing, const abi::Catalog& cod
     for (const history::Quarantine& each : crossing.heirs[shard.id].tables.quarantined)
       has_work[shard.federates[each.federate].id] = true;
   }
-  const std::vector<bool> may_get_late_work = find_readers_of_late_clients(crossing);
+  const std::vector<bool> may_get_late_work =
+      with_later_stages(crossing.after, find_readers_of_late_clients(crossing));
   for (FederateId is = 0; is < crossing.after.size(); ++is) {
     const abi::TypeInfo& type = crossing.after.type(is);
     if (type.kind == abi::Kind::federate && (has_work[is] || may_get_late_work[is]))

@@ -61,7 +61,7 @@ void guard_complete_federates(const Crossing& crossing);
 void carry_common_tags(const Crossing& crossing, const abi::Catalog& code,
                        const std::set<std::string>& backlogs, const EarlierCode* code_alone);
 /// A client may yet send tags from before the stop. Where a `complete` federate can see those, new params and
-/// code begin after the stop, unless the earlier ones cannot run any more.
+/// code begin after the stop, in later stages too. It is an obstacle if the earlier ones cannot run any more.
 void keep_tariffs_of_late_work(const Crossing& crossing, const abi::Catalog& code,
                                const std::set<std::string>& backlogs, const EarlierCode& earlier);
 /// Finds federates that would do work from before the stop with other params or code. The user has `allowed`

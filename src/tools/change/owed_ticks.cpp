@@ -61,7 +61,7 @@ void carry_gaps(const Crossing& crossing) {
   for (Inheritance& heir : crossing.heirs) {
     heir.tables.gaps = gaps;
     // A stop that has a number, and has not taken place, is called off at the start and leaves no gap.
-    if (crossing.review.restores)
+    if (crossing.still.is_cut)
       heir.tables.stops = {.number = 1, .old_gaps = static_cast<std::uint32_t>(gaps.size())};
   }
 

@@ -50,8 +50,7 @@ void export_code(const folder::FolderView& folder, Export& saved) {
     for (const history::Snapshot& federate : copy->federates) {
       // Only its files show whether it can run beside the next version, as late work needs it to.
       const FederateSpec& spec = shard.federates[federate.federate];
-      if (shard.types[spec.type].python || (!spec.inputs.empty() && spec.maxwait.least == forever))
-        needed.insert(federate.code);
+      if (shard.types[spec.type].python || !spec.inputs.empty()) needed.insert(federate.code);
       for (const history::CodeSpan& span : federate.code_spans) needed.insert(span.code);
     }
   }

@@ -72,8 +72,11 @@ void choose_copies(const Plan& plan, std::vector<SavedShard> copies, Standstill&
   }
   // One with no number is a change's own, or from before format 3.
   const history::Checkpoint& decided = still.shards[decider_among(plan.shards)].tables;
-  if (decided.stop && decided.stop != no_stop_yet && decided.stops.number > 0 &&
-      !decided.stops.has_taken_place())
+  const bool is_unfinished = decided.stop && decided.stop != no_stop_yet && decided.stops.number > 0 &&
+                             !decided.stops.has_taken_place();
+  still.is_cut =
+      is_unfinished && decided.stops.number == 1 && decided.stop_made == Time::min();  // In a seed.
+  if (is_unfinished && !still.is_cut)
     still.obstacles.push_back(
         fmt::format("the stop at {} was begun and never finished", to_text(*decided.stop)));
   for (const SavedShard& shard : still.shards) {
@@ -195,7 +198,7 @@ void find_unfinished(const Atlas& atlas, Standstill& still) {
     // Steps that were lost under a lease must be made again in the shards that know them for repeats.
     const history::Checkpoint& tables = still.shards[atlas.shard(id).id].tables;
     const bool may_repeat = event.time < std::max(tables.lease.bound, tables.remake.until);
-    if ((excused[id] && !may_repeat) || event > still.stop) continue;
+    if (((excused[id] || still.is_cut) && !may_repeat) || event > still.stop) continue;
     still.obstacles.push_back(fmt::format("{} still holds {}, short of the stop at {}",
                                           atlas.federate(id).name, to_text(event), to_text(still.stop)));
   }
@@ -249,6 +252,7 @@ Standstill settle(const Atlas& atlas, std::vector<SavedShard> copies) {
 
 Standstill settle_cut(const Atlas& atlas, std::vector<SavedShard> shards) {
   Standstill still{shards.at(0).tables.stop.value(), std::move(shards)};
+  still.is_cut = true;
   hand_messages_over(atlas.plan(), still);
   return still;
 }

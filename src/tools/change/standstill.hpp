@@ -10,6 +10,7 @@ struct Standstill {
   Tag stop;
   std::vector<SavedShard> shards;
   std::vector<std::string> obstacles;  // Why it did not stop cleanly. If there are any, the rest is void.
+  bool is_cut = false;  // By a backup, and not started since. So it has work in hand, and timers catch up.
   // Only in a forecast, while the shards are at work:
   std::vector<bool>
       is_stuck{};  // A silent client or a quarantine keeps that federate from the tag `overdue`.

@@ -1,4 +1,4 @@
-"""A release moves a tax of 20 % from the ledger to a stage that is not complete (--control: it is)."""
+"""A live apply moves a tax of 20 % from the ledger to a stage that is not complete (--control: it is)."""
 from rig import CONTROL, Cluster, main, write
 
 CODE = """from dataclasses import dataclass
@@ -40,8 +40,8 @@ def scenario():
     cluster = Cluster()
     cluster.init()
     cluster.start()
-    write("next.toml", FED % (100, complete, 20) + 'subscriber.bills.from = "invoice.bill"\n')
-    cluster.tw("apply", "next.toml", "--stop", timeout=120)
+    write("next.toml", FED % (100, complete, 20))
+    cluster.tw("apply", "next.toml", timeout=120)
     cluster.await_copies()
     cluster.publish([{"port": "vehicle", "value": 1, "tag": "1ms"}, {"port": "vehicle", "sign": "parked"}])
     [bill] = [m["value"] for m in cluster.tail("invoice.bill", seconds=3)]
