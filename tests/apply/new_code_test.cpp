@@ -202,6 +202,34 @@ TEST(AppliedCode, EndsItsTrialByItselfIfApplyDies) {
   EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1)));
 }
 
+bool can_be_cut(Terminal& terminal, std::uint64_t backup) {
+  using Stage = protocol::CutShard::Stage;
+  terminal.ask(0, protocol::CutShard{backup, Stage::prepare});
+  terminal.ask(0, protocol::CutShard{backup, Stage::cut});
+  return std::holds_alternative<protocol::ShardCut>(
+      terminal.ask(0, protocol::CutShard{backup, Stage::confirm}).value());
+}
+
+TEST(AppliedCode, IsInNoBackupUntilItsTrialIsOver) {
+  for (const bool dies : {false, true}) {
+    Terminal terminal;
+    terminal.while_all_are_watched = [&](const std::function<void()>& renew) {
+      terminal.run_for(3s);
+      EXPECT_FALSE(can_be_cut(terminal, 1));
+      renew();
+      EXPECT_FALSE(can_be_cut(terminal, 2));
+      if (dies) throw ApplyDied{};
+    };
+    if (dies) {
+      EXPECT_THROW(terminal.deploy(later_code<1>()), ApplyDied);
+      terminal.run_for(22s);
+    } else {
+      EXPECT_EQ(terminal.deploy(later_code<1>()).kind, Kind::in_force);
+    }
+    EXPECT_TRUE(can_be_cut(terminal, 3));
+  }
+}
+
 TEST(AppliedCode, IsRunByAnotherCopyWhileANodeLacksIt) {
   Terminal terminal;
   const ShardId shard = terminal.find("account[0]").shard;

@@ -182,6 +182,7 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
   bool overlook_quarantines = false;
   std::optional<std::string> harm_in_all;  // What the second stage of a trial finds.
   std::function<void(const protocol::Request&)> before_asking;
+  std::function<void(const std::function<void()>& renew)> while_all_are_watched;
   std::function<bool()> loses_reply;
 
  private:
@@ -218,8 +219,9 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
     return all;
   }
   std::optional<std::string> watch(const std::string& what, const std::vector<FederateId>& /*witnesses*/,
-                                   const std::function<void()>& /*renew*/) override {
+                                   const std::function<void()>& renew) override {
     run_for(longest());
+    if (while_all_are_watched && what == "all") while_all_are_watched(renew);
     if (harm_in_all && what == "all") return harm_in_all;
     const auto all = quarantines();
     return all.empty() || overlook_quarantines ? std::nullopt : std::optional{all.front().second.reason};

@@ -24,13 +24,22 @@ class Steps {
       if (auto harm = watch_.watch(fmt::format("{} members", trial.tried_on.size()), trial.tried_on, try_it))
         return go_back(*harm, {});
     }
-    Outcome outcome = decide(deployment_.wanted, code_.after(), {.changing = code_.changing()});
+    history::AppliedCode watched = code_.after();
+    watched.trial_lasts = trial.trial_lasts;
+    Outcome outcome = decide(deployment_.wanted, watched, {.changing = code_.changing()});
     if (outcome.kind == Outcome::Kind::unavailable && !trial.tried_on.empty())
       outcome.version = decide(earlier_, code_.before()).version;
     if (!is_decided(outcome)) return outcome;
-    if (const auto harm = watch_.watch("all", code_.later_witnesses(), [] {}))
+    // Only backups wait for this stage to end, and none can be made while a shard is out of reach.
+    const auto tell = [&](const history::AppliedCode& code) {
+      if (all_have_heard_) decide(deployment_.wanted, code);
+    };
+    if (const auto harm = watch_.watch("all", code_.later_witnesses(), [&] { tell(watched); }))
       return go_back(*harm, code_.changing());
-    return deployment_.backlog.empty() ? outcome : give_backlog(outcome.from);
+    if (!deployment_.backlog.empty()) return give_backlog(outcome.from);
+    tell(code_.after());
+    outcome.version = version_;
+    return outcome;
   }
 
  private:
@@ -76,6 +85,7 @@ class Steps {
     if (reach.withdraws) edit.withdraw();
     Outcome outcome = coordinator_.apply(edit, author_);
     if (is_decided(outcome)) version_ = outcome.version;
+    all_have_heard_ = outcome.kind == Outcome::Kind::in_force;
     return outcome;
   }
 
@@ -99,6 +109,7 @@ class Steps {
   Plan earlier_ = change::with_edition(deployment_.stored, deployment_.in_force);
   history::Edition edition_ = deployment_.in_force;  // The last that was read.
   std::uint64_t version_ = edition_.version;         // The last that was decided.
+  bool all_have_heard_ = false;
 };
 
 }  // namespace

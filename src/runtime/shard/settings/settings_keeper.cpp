@@ -203,8 +203,11 @@ Duration SettingsKeeper::poll(Duration now) {
 
 bool SettingsKeeper::is_changing() const {
   const history::Edition& decided = parts_.tables.edition;
-  return settings_.hold || incoming_ || (settings_.shared && !settings_.shared->code.tried_on.empty()) ||
-         decided.version > settings_.version || engine_.now() < decided.last_common_tag + 1s;
+  const history::AppliedCode& code = code_in_force();
+  const bool is_on_trial = !code.tried_on.empty() || (code.trial_lasts > Duration{} &&
+                                                      engine_.now() < later_by(code.from, code.trial_lasts));
+  return settings_.hold || incoming_ || is_on_trial || decided.version > settings_.version ||
+         engine_.now() < decided.last_common_tag + 1s;
 }
 
 void SettingsKeeper::describe(protocol::ShardStatus& status) const {
