@@ -19,13 +19,15 @@ class Decoder {
     py::object value = read(shape);
     // Only a first reading can tell where the values end.
     const ByteView values = all.first(all.size() - in_.size());
+    if (exact && skip(complements_mark)) tw::decode(in_, complements_);
     if (exact && skip(constants_mark)) tw::decode(in_, namings_);
     if (!namings_.empty() && constants_ != nullptr && constants_->prepare) constants_->prepare(namings_);
     if (exact && skip(aliases_mark)) aliases_ = std::exchange(in_, {});
-    if (in_.empty() && (!aliases_.empty() || !namings_.empty())) {
+    if (in_.empty() && (!aliases_.empty() || !namings_.empty() || !complements_.empty())) {
       in_ = values;
       value = {};
       seen_.clear();
+      members_ = 0;
       value = read(shape);
       in_ = aliases_;
     }
@@ -111,8 +113,15 @@ class Decoder {
       default:
         py::object number;
         module::with_number(shape.kind, [&]<class T>(T) { number = read_number<T>(); });
-        return shape.form == Form::member ? member_of(shape.type, number) : number;
+        return shape.form == Form::member ? with_its_bits(member_of(shape.type, number)) : number;
     }
+  }
+
+  py::object with_its_bits(py::object member) {
+    const auto found = std::ranges::equal_range(complements_, members_++, {}, &Complement::member);
+    if (found.empty()) return member;
+    return py::module_::import("tagwarden._flags")
+        .attr("complement")(member, py::int_{py::str{found.front().bits}});
   }
 
   [[nodiscard]] py::object member_of(const py::object& type, const py::object& number) const {
@@ -122,7 +131,7 @@ class Decoder {
       return py::module_::import("tagwarden._shapes").attr("substitute")(type, number, member);
     } catch (const py::error_already_set& error) {
       if (strays_ == Strays::refused || !error.matches(PyExc_ValueError)) throw;
-      return py::module_::import("tagwarden._shapes").attr("stray_member")(type, number);
+      return py::module_::import("tagwarden._flags").attr("stray_member")(type, number);
     }
   }
 
@@ -201,6 +210,8 @@ class Decoder {
   std::vector<py::object> seen_;
   ByteView aliases_;  // Those that are still to come.
   std::vector<py::object> frozen_;
+  std::vector<Complement> complements_;
+  std::uint32_t members_ = 0;
   std::vector<Naming> namings_;
   std::size_t next_naming_ = 0;
   bool took_a_constant_ = false;

@@ -62,6 +62,10 @@ class Encoder {
   }
 
   void write_identities() {
+    if (!complements_.empty()) {
+      append(out_, view_of(complements_mark));
+      tw::encode(out_, complements_);
+    }
     if (!constants_->imports.empty()) namings_.push_back({naming_of_imports, constants_->imports});
     if (!namings_.empty()) {
       append(out_, view_of(constants_mark));
@@ -126,8 +130,13 @@ class Encoder {
     return name != nullptr;
   }
 
-  static py::object value_of_member(const Shape& shape, py::handle value) {
+  py::object value_of_member(const Shape& shape, py::handle value) {
     if (!is_exactly(value, shape.type)) expected(shape.type.attr("__name__").cast<std::string>(), value);
+    if (exact) {
+      if (py::hasattr(value, "_all_bits"))
+        complements_.push_back({members_, py::str(value.attr("_all_bits"))});
+      ++members_;
+    }
     return value.attr("_value_");
   }
 
@@ -336,6 +345,8 @@ class Encoder {
   std::vector<py::object> kept_;  // So that no other object gets the address of one that was seen.
   std::vector<Alias> aliases_;
   std::vector<Naming> namings_;
+  std::vector<Complement> complements_;
+  std::uint32_t members_ = 0;
   boost::unordered_flat_set<const std::string*> named_;
   std::size_t least_size_ = 0;  // A message's reader wants a byte for each item of a list.
 };

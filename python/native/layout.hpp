@@ -40,6 +40,15 @@ inline constexpr std::uint32_t naming_of_imports = 0xFFFF'FFFF;
 
 inline constexpr std::string_view constants_mark = "constants:";
 
+/// A flag that `~` has made also stands for bits that have no name. If a state holds any, `complements_mark`
+/// and a list of these, in order, come right after its values. Members of enums are numbered from zero.
+struct Complement {
+  std::uint32_t member = 0;
+  std::string bits;  // In decimal, since they may take 65.
+};
+
+inline constexpr std::string_view complements_mark = "complements:";
+
 /// Whether both would be saved as the same values in a state.
 bool are_saved_alike(const Shape& shape, py::handle one, py::handle other);
 

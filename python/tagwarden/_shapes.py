@@ -8,7 +8,7 @@ from types import NoneType, UnionType
 from typing import Any
 
 from ._core import Codec, Form, Kind
-from ._flags import conforms, keep_bits_in_operators
+from ._flags import conforms, keep_bits_in_complements
 from .errors import DeclarationError
 from .values import JSON_TEXT, Length
 
@@ -99,6 +99,8 @@ def unsized_shape_of(hint: Any, width: Kind | None, place: str, within: tuple[ty
                                "keep. Use a dict or a list")
     if isinstance(hint, type):
         if issubclass(hint, enum.Enum) and all(isinstance(member.value, int) for member in hint):
+            if issubclass(hint, enum.Flag):
+                keep_bits_in_complements(hint)
             return Shape(width or Kind.i32, form=Form.member, python_type=hint)
         if dataclasses.is_dataclass(hint):
             frozen = getattr(hint, "__dataclass_params__").frozen
@@ -123,16 +125,3 @@ def substitute(kind: type[enum.Enum], number: int, member: object) -> object:
     if issubclass(kind, enum.Flag) and not conforms(kind):
         raise ValueError(f"{number} is not a valid {kind.__qualname__}")
     return member
-
-
-@functools.cache
-def stray_member(kind: type[enum.Enum], number: int) -> enum.Enum:
-    """Stands for a number that a C++ enum or a client sent, and that this enum lacks."""
-    member: Any = int.__new__(kind, number) if issubclass(kind, int) else object.__new__(kind)
-    vars(member).update(_name_=str(number), _value_=number)
-    if issubclass(kind, enum.Flag):
-        member._is_stray = True
-        # Or `~` would make this the inverse of a real member, for good.
-        member._inverted_ = kind(~number & getattr(kind, "_flag_mask_"))
-        keep_bits_in_operators(kind, stray_member)
-    return typing.cast(enum.Enum, member)

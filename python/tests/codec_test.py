@@ -128,6 +128,20 @@ class MessageTest(unittest.TestCase):
             self.assertIs(flags[9] & fault.HOT, fault.HOT)
             self.assertEqual(flags[8] | fault.HOT, flags[9])
 
+    def test_a_complement_clears_only_its_own_bits(self):
+        for base in enum.Flag, enum.IntFlag:
+            fault = base("Fault", "HOT WET")
+            codec, states = codec_of(fault), codec_of(list[fault])
+            nine, more = (codec.decode(struct.pack("<i", number)) for number in (9, 27))
+            wet, mask = states.restore(states.save([fault.WET, ~fault.HOT]))
+            results = (nine & ~fault.HOT, ~fault.HOT & nine, nine & mask, nine & wet, more & ~nine,
+                       more & (~fault.HOT & ~fault.WET), nine & ~~fault.HOT, nine | mask, mask)
+            self.assertEqual([struct.unpack("<i", codec.encode(each))[0] for each in results],
+                             [8, 8, 8, 0, 18, 24, 1, 11, 2])
+            self.assertEqual({fault.WET: "found"}[mask], "found")
+            self.assertFalse(mask != fault.WET)
+            self.assertIs((fault.HOT | fault.WET) & mask, fault.WET)
+
     def test_a_flag_that_asks_to_conform_drops_them(self):
         class Lenient(enum.Flag, boundary=enum.CONFORM):
             pass
