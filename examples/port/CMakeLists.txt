@@ -19,9 +19,10 @@ if(TAGWARDEN_TESTS)
   foreach(name IN LISTS files)
     add_port_test(${name} ${name}_test)
   endforeach()
-  # Each of these runs a port.
+  # Each of these runs a port, and several at once would overload the host. They take turns, from the start.
   tagwarden_cases_in(${CMAKE_CURRENT_SOURCE_DIR}/harrowgate/driver_test.py cases)
   foreach(case IN LISTS cases)
     add_port_test(driver.${case} driver_test.DriverTest.test_${case})
+    set_tests_properties(port.driver.${case} PROPERTIES RESOURCE_LOCK port PROCESSORS 2 COST 2000)
   endforeach()
 endif()
