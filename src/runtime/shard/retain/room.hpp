@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "history/settings.hpp"
@@ -39,7 +40,11 @@ class Room {
 
   /// Whether something still needs entries from before the previous round.
   void set_pinned(bool pinned) { pinned_ = pinned; }
-  [[nodiscard]] bool has_backlog() const { return pinned_ || shelf_.stored_bytes() > usual_shelved_bytes; }
+  [[nodiscard]] bool has_backlog() const {
+    return pinned_ == true || shelf_.stored_bytes() > usual_shelved_bytes;
+  }
+  /// After a start, it takes a round to tell whether it has one.
+  [[nodiscard]] bool knows_of_backlog() const { return pinned_.has_value() || has_backlog(); }
 
   [[nodiscard]] std::uint64_t used() const { return log_.stored_bytes() + shelf_.stored_bytes(); }
   /// The most that it can store and still leave that much, and a share of the rest, on each disk that a
@@ -61,7 +66,7 @@ class Room {
   const storage::Log& log_;
   const CountedShelf& shelf_;
   const replication::Consensus& consensus_;
-  bool pinned_ = false;
+  std::optional<bool> pinned_;
 };
 
 }  // namespace tw::shard
