@@ -9,6 +9,7 @@
 #include "health/limits.hpp"
 #include "health/wording.hpp"
 #include "operate/causes.hpp"
+#include "operate/full_shard.hpp"
 #include "operate/text.hpp"
 #include "skew/text.hpp"
 
@@ -62,13 +63,21 @@ class Judge {
     }
   }
 
+  void add_no_room(Copy copy, const ShardStatus& status, const std::string& it) {
+    const std::string text = it + (status.disk_full ? " has a FULL DISK" : " is AT ITS QUOTA");
+    if (status.serving && !status.disk_full) {
+      const auto [because, advice] = operate::why_out_of_room(status);
+      return add(copy, text, {Kind::no_room, fmt::format("{}, because {}", text, because), advice});
+    }
+    add(copy, Kind::no_room, text,
+        "Make room on that disk, or end what keeps the shard's leader at its quota. Nothing saved is "
+        "dropped.");
+  }
+
   void add_copy(Copy copy, const ShardStatus& status) {
     const std::string node = node_name_(copy.node);
     const std::string it = fmt::format("the copy of shard {} on {}", copy.shard, node);
-    if (client::lacks_room(status)) {
-      add(copy, Kind::no_room, it + (status.disk_full ? " has a FULL DISK" : " is AT ITS QUOTA"),
-          "Get the shard's slowest reader going again, or make room on that disk. Nothing saved is dropped.");
-    }
+    if (client::lacks_room(status)) add_no_room(copy, status, it);
     if (!status.damage.empty()) {
       add(copy, Kind::damaged_log, fmt::format("{} has a DAMAGED LOG: {}", it, status.damage),
           fmt::format("Check the disk of {}. Restart no other node of that shard until this has passed.",
@@ -77,7 +86,8 @@ class Judge {
     if (!status.incident_failure.empty()) {
       add(copy, Kind::damaged_log,
           fmt::format("{} has a FAILED INCIDENT LOG: {}", it, status.incident_failure),
-          fmt::format("Check the disk of {}, and restart it. Replace no other disk of that shard until then.",
+          fmt::format("Check the disk of {}, and restart it unless it only lacked room. Replace no other "
+                      "disk of that shard until then.",
                       node));
     }
     if (!status.black_box_failure.empty()) {

@@ -76,6 +76,20 @@ TEST_F(VerdictTest, WhatPassesInAMomentIsHealthy) {
   EXPECT_THAT(kinds_at_nodes(), testing::IsEmpty());
 }
 
+TEST_F(VerdictTest, AShardAtItsQuotaSaysWhatItWaitsFor) {
+  const auto fill = [](ShardStatus& leader) {
+    leader.stored_bytes = leader.quota_bytes = 1024;
+    leader.backlogs = {{.subscriber = "books", .entries = 9000}, {.receiver = 1, .entries = 9}};
+    leader.waits = {
+        {"report", Tag{80s}, "approval"}, {"audit", Tag{81s}, "approval"}, {"guard", Tag{100s}, "lidar"}};
+  };
+  expect_trouble(0, fill, Kind::no_room, "AT ITS QUOTA");
+  fill(status(0, 0));
+  EXPECT_THAT(
+      verdict().troubles.at(0).text,
+      testing::EndsWith("because the durable subscriber books is far behind, and report waits for approval"));
+}
+
 TEST_F(VerdictTest, EachOfTheseIsTroubleThoughEveryCopyKeepsUp) {
   expect_trouble(
       2, [](auto& s) { s.damage = "a bad sum"; }, Kind::damaged_log, "on n2 has a DAMAGED LOG: a bad sum");

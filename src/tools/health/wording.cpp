@@ -39,7 +39,7 @@ std::pair<std::string, std::string> explain(const protocol::Overdue& overdue) {
           "Its senders go on and write nothing. Look at their code, and at the clients or drivers that feed "
           "them; a driver's errors are in the log of its node."};
     case Obstacle::quota:
-      return {"held at its shard's quota", fmt::format("{} names the reader that is behind.", why)};
+      return {"held at its shard's quota", fmt::format("{} says what keeps it there.", why)};
     default:
       return {
           "although it waits for no input",

@@ -6,6 +6,7 @@
 
 #include "base/code_advice.hpp"
 #include "base/text.hpp"
+#include "operate/full_shard.hpp"
 #include "operate/text.hpp"
 
 namespace tw::operate {
@@ -38,20 +39,20 @@ std::string describe_copies(const client::Survey& survey, const client::ShardSta
 }
 
 Cause at_quota(const Sighting& seen) {
-  std::string reader = "a reader";
-  if (!seen.shard.backlogs.empty()) {
-    const protocol::Backlog& longest = seen.shard.backlogs.front();
-    reader = !longest.sink.empty()        ? "the sink " + longest.sink
-             : longest.subscriber.empty() ? fmt::format("shard {}", longest.receiver)
-                                          : "the durable subscriber " + longest.subscriber;
-  }
-  return {"quota",
-          fmt::format("shard {} is held at its quota of {}, because {} is far behind", seen.shard_id,
-                      rough_size(seen.shard.quota_bytes), reader),
-          fmt::format("Get {} reading again. If the disk of {} is nearly full, make room. Nothing saved is "
-                      "dropped.",
-                      reader, seen.node),
+  const auto [because, advice] = why_out_of_room(seen.shard);
+  const std::string held =
+      client::lacks_room(seen.shard) ? "at its quota of " + rough_size(seen.shard.quota_bytes) : "back";
+  return {"quota", fmt::format("shard {} is held {}, because {}", seen.shard_id, held, because), advice,
           seen.node};
+}
+
+/// A shard that is short of room still takes what its oldest tag needs, unless it stands for a reader.
+bool refuses_client(const Sighting& seen) {
+  const protocol::ShardStatus& shard = seen.shard;
+  const bool full = client::lacks_room(shard);
+  if (!full && shard.hold != Hold::quota) return false;
+  const bool awaited = shard.lag > Duration{} && seen.federate.floor.time <= shard.now - shard.lag;
+  return !awaited || (full && has_reader_far_behind(shard));
 }
 
 Cause cannot_commit(const Sighting& seen) {
@@ -206,9 +207,9 @@ std::optional<Cause> why_held(const Sighting& seen, Time horizon) {
   if (port ? federate.floor.time >= horizon : !federate.holds_event && federate.awaited.empty())
     return std::nullopt;
   if (shard.hold == Hold::uncommitted) return cannot_commit(seen);
-  if (shard.hold == Hold::quota && (port || could_run)) return at_quota(seen);
   if (federate.feed == protocol::Feed::client_port)
-    return shard.stored_bytes >= shard.quota_bytes ? at_quota(seen) : silent_client(seen);
+    return refuses_client(seen) ? at_quota(seen) : silent_client(seen);
+  if (shard.hold == Hold::quota && (port || could_run)) return at_quota(seen);
   if (!port) return std::nullopt;
   if (shard.hold != Hold::free) return why_slow(seen);
   return Cause{

@@ -57,9 +57,38 @@ TEST(Why, NamesTheReaderBehindAQuota) {
   scene.wait(0, 1);
   scene.hold(1);
   scene.told[1].shard.hold = protocol::Hold::quota;
+  scene.told[1].shard.stored_bytes = 1024;
   scene.told[1].shard.backlogs = {{.subscriber = "books", .entries = 9}};
   EXPECT_THAT(to_text(scene.ask()),
               HasSubstr("quota of 1.0 KiB, because the durable subscriber books is far behind"));
+}
+
+TEST(Why, NamesTheWaiterBehindAQuotaAndThenItsSilentClient) {
+  Scene scene{2};
+  scene.wait(0, 1);
+  scene.hold(1);
+  auto& [shard, federate] = scene.told[1];
+  shard.hold = protocol::Hold::quota;
+  shard.stored_bytes = 1024;
+  shard.lag = 20s;
+  shard.waits = {{"report", Tag{80s}, "approval"}};
+  shard.backlogs = {{.subscriber = "books", .entries = 9}};
+  EXPECT_THAT(to_text(scene.ask()),
+              AllOf(HasSubstr("because report waits for approval"), Not(HasSubstr("books"))));
+
+  federate = {.name = "approval"};
+  federate.feed = protocol::Feed::client_port;
+  federate.floor = Tag{79s};
+  EXPECT_EQ(to_json(scene.ask())["cause"]["kind"], "silent_client");
+  shard.backlogs[0].entries = 9000;
+  EXPECT_EQ(to_json(scene.ask())["cause"]["kind"], "quota");
+}
+
+TEST(Why, AShardWithRoomIsNotSaidToBeAtItsQuota) {
+  Scene scene{1};
+  scene.hold(0);
+  scene.told[0].shard.hold = protocol::Hold::quota;
+  EXPECT_THAT(to_text(scene.ask()), HasSubstr("held back, because a shard that it sends to is out of room"));
 }
 
 TEST(Why, ASinkThatFailsOrGetsNoCommandIsNotRunning) {
