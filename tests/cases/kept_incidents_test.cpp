@@ -63,6 +63,25 @@ class KeptIncidents : public Lateness {
     return all;
   }
 
+  std::string failure() {
+    return std::get<protocol::ShardStatus>(cluster_->ask(stage().id, 1, protocol::GetStatus{}, 1s).value())
+        .incident_failure;
+  }
+
+  void leave_free(std::uint64_t bytes) {
+    storage::SimDisk& shared = cluster_->host(1).volumes().at(stage().id).disk;
+    shared.set_capacity(shared.used_bytes() + bytes);
+  }
+
+  /// Leaves less free than a few times what earlier records take.
+  void crowd_the_disk() {
+    cluster_->set_lag("source", 50ms);
+    cluster_->run_for(30s);
+    cluster_->set_lag("source", 0ms);
+    cluster_->run_for(30s);
+    leave_free(1U << 20U);
+  }
+
   const ShardSpec& stage() { return cluster_->plan().shards[cluster_->find("stage").shard]; }
   storage::SimDisk& disk(NodeId node) { return cluster_->host(node).volumes().at(stage().id).incidents; }
 };
@@ -79,16 +98,25 @@ TEST_P(KeptIncidents, AStormOutlastsTheLogAndAPowerLoss) {
   EXPECT_THAT(causes({0, 1}), ElementsAre("node0: stalled"));
 }
 
-// tests/known_issues sets the variable, which shows that a disk with less room keeps none.
+// tests/known_issues sets the variable, which shows that a disk with next to no room keeps none.
 TEST_P(KeptIncidents, AreKeptOnADiskThatIsFarSmallerThanTheirQuota) {
   start("retention.incident_quota = '64GiB'");
-  const std::uint64_t mebibytes = std::getenv("TAGWARDEN_NEARLY_FULL") != nullptr ? 60 : 1024;
-  cluster_->host(1).volumes().at(stage().id).disk.set_capacity(mebibytes << 20U);
+  std::getenv("TAGWARDEN_NEARLY_FULL") != nullptr ? crowd_the_disk() : leave_free(4U << 20U);
   const std::vector<Json> storm = this->storm();
   ASSERT_GT(storm.size(), 20U);
   cluster_->run_for(30s);
   ASSERT_THAT(listed("timeout"), ElementsAre());
   EXPECT_TRUE(records({1}) == storm) << "records are lost";
+}
+
+TEST_P(KeptIncidents, ADiskThatIsTooFullForThemIsInTheStatusUntilThereIsRoom) {
+  start();
+  crowd_the_disk();
+  storm();
+  EXPECT_THAT(failure(), HasSubstr("until there is room"));
+  leave_free(4U << 20U);
+  cluster_->run_for(2s);
+  EXPECT_EQ(failure(), "");
 }
 
 TEST_P(KeptIncidents, NothingIsWrittenInCalm) {
@@ -153,10 +181,6 @@ TEST_P(KeptIncidents, AFailingIncidentLogDoesNotStopTheShardOrItsTrimming) {
 
 TEST_P(KeptIncidents, AFailedIncidentLogIsInTheStatusUntilARestart) {
   start();
-  const auto failure = [&] {
-    return std::get<protocol::ShardStatus>(cluster_->ask(stage().id, 1, protocol::GetStatus{}, 1s).value())
-        .incident_failure;
-  };
   EXPECT_EQ(failure(), "");
   disk(1).fail_syncs(true);
   storm();

@@ -16,7 +16,8 @@ constexpr Duration between_pages = 200ms;
 constexpr Index most_unsynced_pages = 16;
 constexpr Index longest_stride = Index{1} << 20U;
 constexpr std::size_t most_missing_ranges = 32;
-constexpr std::uint64_t most_bytes_left_free = std::uint64_t{64} << 20U;
+constexpr std::uint64_t most_bytes_left_free = std::uint64_t{16} << 20U;
+constexpr std::uint64_t left_free_per_kept_byte = 8;
 
 }  // namespace
 
@@ -143,10 +144,17 @@ void IncidentKeeper::miss(Index first, Index last) {
   for (Lender& lender : lenders_) lender.start_over();
 }
 
-/// It leaves the last of a disk to the logs.
+/// It leaves the last of a disk to the logs, but records that are small beside that endanger no commit.
 bool IncidentKeeper::has_room() const {
-  return !store_->log().disk_full() && !log_.disk_full() &&
-         log_.free_bytes() >= std::min(spec_.retention.incident_quota_bytes / 4, most_bytes_left_free);
+  const storage::Log& pages = store_->log();
+  return !pages.disk_full() && !log_.disk_full() &&
+         log_.free_bytes() >= std::min({spec_.retention.incident_quota_bytes / 4, most_bytes_left_free,
+                                        left_free_per_kept_byte * pages.stored_bytes()});
+}
+
+std::string IncidentKeeper::failure() const {
+  if (store_ == nullptr || place_.unwritten.empty() || has_room()) return failure_;
+  return "its disk is too full, so it keeps no more records until there is room";
 }
 
 void IncidentKeeper::write_page() {

@@ -28,8 +28,8 @@ class IncidentKeeper {
   void on_peer_frame(WorkerAddress from, Envelope::Kind kind, ByteView message);
   /// It may yet get records from other copies, or has some from them that are not on its disk.
   [[nodiscard]] bool is_borrowing() const;
-  /// Why its store is of no more use, or empty.
-  [[nodiscard]] const std::string& failure() const { return failure_; }
+  /// Why it keeps no more records, or empty.
+  [[nodiscard]] std::string failure() const;
   /// The log should keep its entries whole from this one on.
   [[nodiscard]] Index needed_from() const;
   void replace_peer(WorkerAddress former, WorkerAddress holder);
