@@ -11,6 +11,14 @@
 namespace tw::client {
 namespace {
 
+/// Tags that go this many times slower than the clock come no nearer to a stop.
+constexpr int slowest_headway = 100;
+/// A longer time without any gain was a wait or one slow step, and says nothing of the pace.
+constexpr Duration longest_crawl = std::chrono::milliseconds{100};
+
+}  // namespace
+namespace {
+
 using protocol::Ending;
 
 /// Until this long before its tag, a stop is known only to its coordinator. So it cannot stand in the way of
@@ -169,17 +177,27 @@ void StopTally::observe(Shard& shard, const protocol::ShardStatus& status) {
 
 void StopTally::note_headway(Record& record, const protocol::ShardStatus& status) {
   if (!agrees(status)) return;
-  Record best = record;
-  best.drained |= status.drained;
-  best.done_before = std::max(best.done_before, std::min(status.now - status.lag, tag_->time));
+  bool nearer = status.drained && !std::exchange(record.drained, true);
+  if (const Time done = std::min(status.now - status.lag, tag_->time); done > record.done_before) {
+    // A cycle with a delay of nanoseconds gains a little at every look, and would take hours. A dense backlog
+    // gains as little, but shrinks.
+    const Duration taken = status.now - record.gained_at.value_or(status.now);
+    nearer |= done == tag_->time ||
+              done - record.done_before >= std::min(taken, longest_crawl) / slowest_headway ||
+              status.queued_bytes < record.queued_bytes;
+    record.done_before = done;
+    record.gained_at = status.now;
+    record.queued_bytes = nearer ? status.queued_bytes : record.queued_bytes;
+  }
   // Until then a backlog may still grow.
-  if (best.done_before >= tag_->time && status.lag == Duration{}) {
+  if (record.done_before >= tag_->time && status.lag == Duration{}) {
     Index backlog = 0;
     for (const protocol::Backlog& each : status.backlogs)
       backlog += each.subscriber.empty() ? each.entries : 0;
-    best.backlog = std::min(best.backlog, backlog);
+    nearer |= backlog < record.backlog;
+    record.backlog = std::min(record.backlog, backlog);
   }
-  if (std::exchange(record, best) != best) ++headway_;
+  if (nearer) ++headway_;
 }
 
 void StopTally::raise(Tag tag) {

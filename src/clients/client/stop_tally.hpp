@@ -79,9 +79,10 @@ class StopTally {
   /// The best that a shard has shown.
   struct Record {
     bool drained = false;
-    Time done_before{};  // So the wait for tag 0 is no headway.
+    Time done_before{};              // So the wait for tag 0 is no headway.
+    std::optional<Time> gained_at;   // When that last rose, by the shard's clock.
+    std::uint64_t queued_bytes = 0;  // At the last headway.
     Index backlog = std::numeric_limits<Index>::max();
-    friend bool operator==(const Record&, const Record&) = default;
   };
 
   struct Shard {

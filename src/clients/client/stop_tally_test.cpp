@@ -173,6 +173,26 @@ TEST(StopTally, OnlyComingNearerToTheStopIsHeadway) {
   EXPECT_FALSE(moves({.now = 11s, .stop = tag, .backlogs = {{.entries = 8}}}));
 }
 
+TEST(StopTally, TagsThatCrawlAreHeadwayOnlyWhileABacklogShrinks) {
+  const Tag tag{5s};
+  StopTally tally(all_tick(1), 0, tag, 100ms);
+  tally.connected(0, {.now = 1s, .decided_stop = {1}});
+  Time now = 6s;
+  Time done = 2s;
+  const auto moves = [&](Duration gain, std::uint64_t queued) {
+    const std::uint64_t before = tally.headway();
+    now += 10ms;
+    done += gain;
+    poll(tally, 0, {.now = now, .stop = tag, .lag = now - done, .queued_bytes = queued});
+    return tally.headway() > before;
+  };
+  EXPECT_TRUE(moves(10us, 900));
+  for (int look = 0; look < 1000; ++look) ASSERT_FALSE(moves(10us, 900 + look % 2));
+  EXPECT_TRUE(moves(10us, 800));
+  EXPECT_TRUE(moves(1ms, 2000));
+  EXPECT_TRUE(moves(10us, 1900));
+}
+
 TEST(StopTally, ProposesALaterTagIfOneIsPassed) {
   StopTally tally(all_tick(1), 0, Tag{1s}, 100ms);
   IdleShard shard = IdleShard::led_by_the_first(1)[0];
