@@ -44,7 +44,7 @@ StopPatience::StopPatience(World& world)
       return downstream[other].contains(id) && places[other].shard != places[id].shard;
     });
     held_up_by_.push_back(on_ring ? downstream[id] : std::set<FederateId>{});
-    if (on_ring && world.scenario.cramped) add_fenced(held_up_by_.back(), world.scenario.federation, places);
+    add_fenced(fenced_by_.emplace_back(held_up_by_.back()), world.scenario.federation, places);
   }
   deadlines_.assign(downstream.size(), start_ + patience);
 }
@@ -58,6 +58,17 @@ std::set<ShardId> StopPatience::held_up_for(Duration length) const {
   return shards;
 }
 
+// Some seeds that are not cramped have a tiny quota too.
+bool StopPatience::may_be_fenced(FederateId id) const {
+  if (world_.scenario.cramped) return true;
+  const ShardSpec& shard = world_.shards()[world_.cluster.plan().placements[id].shard];
+  return std::ranges::any_of(shard.copies, [&](WorkerAddress copy) {
+    sim::Host& host = world_.cluster.host(copy.node);
+    const storage::Log* log = host.running() ? host.log(shard.id) : nullptr;
+    return log != nullptr && log->stored_bytes() >= shard.retention.quota_bytes;
+  });
+}
+
 bool StopPatience::lasts() {
   const Time now = world_.now();
   for (const auto& [id, tag] : world_.devices.furthest) {
@@ -67,7 +78,8 @@ bool StopPatience::lasts() {
                           to_text(tag), to_text(now - start_));
     }
     if (tag.time + overdue_after >= now) continue;
-    for (const FederateId waiting : held_up_by_[id]) deadlines_[waiting] = now + patience;
+    for (const FederateId waiting : may_be_fenced(id) ? fenced_by_[id] : held_up_by_[id])
+      deadlines_[waiting] = now + patience;
   }
   return now < std::min(std::ranges::max(deadlines_), start_ + most_renewals * patience);
 }
