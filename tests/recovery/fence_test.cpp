@@ -410,6 +410,26 @@ TEST(Fence, BrakesGoOnAfterARestartBesideASensorThatIsHeldBack) {
   site.expect_decisions_until(40s);
 }
 
+TEST(Fence, BrakesThatStoodAtTheLastRoomDoNotWaitForASensorThatIsStillHeldBack) {
+  BrakesBesideABacklog site{absent_books, "brake"};
+  site.run_until(40s);
+  site.disk.set_capacity(last_reserve + site.disk.used_bytes());
+  site.run_until(43s);
+  ASSERT_LT(FencedBrake::last_decision.time, 41s);
+  site.disk.set_capacity(last_reserve + 16 * fence_quota);
+  site.run_until(52s);
+  site.expect_decisions_until(55s);
+}
+
+TEST(Fence, AQuarantinedFederateHoldsBackOnlyWhatFillsTheDisk) {
+  BrakesBesideABacklog site{federate("logger", "Join", 0, "maxwait = \"20ms\"") +
+                                wire("lidar.scan", "logger.in") + wire("lidar.scan", "logger.gate"),
+                            "brake"};
+  outside.adder_throws_at = 1;
+  site.expect_decisions_until(30s);
+  EXPECT_LT(FencedBrake::last_scan.time, 20s);
+}
+
 TEST(Fence, ALedgerThatIsOutOfDiskHoldsBackOnlyWhatFillsIt) {
   BrakesBesideABacklog site{door(0) + federate("gatekeeper", "Join", 0, "maxwait = \"20ms\"") +
                                 wire("door", "gatekeeper.in") + wire("door", "gatekeeper.gate") +
