@@ -61,7 +61,7 @@ A drain that writes far more than it reads can still fill a disk. So can a sende
 At the quota, a federate that waits or is quarantined pauses its whole bulk shard, and senders whose links cannot be held. A shard with deadlines no longer holds back what its healthy federates read, so it can pass its quota further.
 Protocol 3 changes in `Ack` and `OpenSession`. A full leader scans each entry once more.
 
-What is left of the small waiter is the known issue `large-waiter-keeps-shard-full`. `waiting-ledger-stops-remote-guard` is open too, and was not tried.
+What was left then is in [the large waiter](bug-large-waiter-keeps-shard-full.md) and [the brakes](bug-backlog-stops-brakes.md).
 
 ## The check of `capped` overruns
 

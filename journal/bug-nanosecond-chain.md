@@ -13,6 +13,6 @@
 
 **Cost.** A finite chain of over 100,000 such rounds, which used to run, is now quarantined.
 
-**Left.** A cycle of connections with `after` under 1 µs still has no limit across times. A member that hears only the cycle cannot tell an endless exchange from a burst that another member takes in from outside, and to quarantine it for the latter is worse than to fall behind. `status` shows it as `overdue`.
+**Left.** A cycle of connections with `after` under 1 µs still has no limit across times. A member that hears only the cycle cannot tell an endless exchange from a burst that another member takes in from outside, and to quarantine it for the latter is worse than to fall behind. `status` shows it as `overdue`, and [`stop` suspends it](bug-stop-waits-for-a-crawl.md).
 
 **Tests.** `Endless.AChainOfNanosecondsIsEndedLikeOneOfMicrosteps`, and `RoundsUpToTheLimitsAreNobodysFault`.

@@ -22,7 +22,7 @@ While `~HOT` is the object `WET`, no `&` can tell which was meant.
 ## Incident records and a second disk
 
 `status --copies` [already waits](bug-false-go-aheads.md) until a copy has borrowed. Trying the other half, full disks, found [a bug](bug-large-incident-quota-keeps-nothing.md).
-With under 64 MiB free on every copy, records still go. A reserve for them only moves that point, and to hold the log for them would stop commits for the sake of diagnostics.
+With [next to no room](bug-nearly-full-disk-keeps-no-incidents.md) on every copy, records still go. A reserve for them only moves that point, and to hold the log for them would stop commits for the sake of diagnostics.
 
 ## Folders that are created twice
 
