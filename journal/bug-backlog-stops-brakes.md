@@ -21,6 +21,7 @@ The whole shard stands only when a quarter of the room that was left then remain
 | Hold every writer that has a reader behind | A brake whose few bytes go to the same absent archive would stop. |
 | Choose the smallest writers afresh at each review | Equal sensors would take turns at the allowance, and all grow. A filler stays one until half of its charge is taken. |
 | Give fillers the usual lead of 1 s | Built. After a restart the lidar wrote 2 s more, which took the last room. They get a tenth of it. My first guess was that the new leader did not know of the backlog yet. That gap is closed too, but closing it did not make the test pass. |
+| Let a seat expire while its port is spared | Built, and taken back. Its gateway may be stuck behind a refused message for another port. |
 | One more maxwait when a filler goes on | A grace is for the whole shard, and would make the brakes late. |
 
 ## What cannot be fixed
@@ -44,7 +45,7 @@ Both now name the readers that are far behind, the oldest waits and any quaranti
 ## Tests
 
 In `Fence.*`, those that use `BrakesBesideABacklog`, and `AShardWithDeadlinesRefusesOnlyThePortsThatFillIt`. `Why.*` and `VerdictTest.AShardAtItsQuotaSaysWhatItWaitsFor` have the words.
-`FencedJoin` had relied on the whole shard pausing at the first limit. Its disk now goes to the last room at once, and its tests assert what they did.
+`FencedJoin` had relied on the whole shard pausing at the first limit. Its disk now goes to the last room at once, and its tests assert what they did. So does that of `SeatHolding.AShardAtItsQuotaExpiresNobodyWhomItRefuses`, which had relied on a bystander being refused.
 
 ## Cost
 

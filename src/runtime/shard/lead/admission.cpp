@@ -33,7 +33,8 @@ Admission::Admission(const LeaderParts& parts, order::Engine& engine, Tables& ta
       no_room_(std::move(no_room)),
       ingress_(parts, engine, tables) {
   engine.expiry().set_intake([this](std::uint32_t port) -> std::optional<Time> {
-    if (fence_.limits_ingress() && !fence_.admits(port) && !fence_.spares(port)) return std::nullopt;
+    // One that is spared may still be stuck behind a refused message of its session.
+    if (fence_.limits_ingress() && !fence_.admits(port)) return std::nullopt;
     return limit_for_clients();
   });
 }
