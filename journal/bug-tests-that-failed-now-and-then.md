@@ -19,3 +19,19 @@ A whole run failed, and only the end of its log was kept, which named no test. `
 Seven tests of rolling restarts ran out of time while syncs took seconds. They are unchanged. The sanitized builds wrote those gigabytes, beside the plain tests, and now come before them.
 
 Four more failed beside those builds, and pass after them. One was the port with live changes, which also said that some of a vehicle's moves were never billed. That looks like the [lead of the overloaded port](known-issues.md#what-the-fixes-of-040-left), and was not traced.
+
+## The second failed run
+
+That run named 17 tests, on a host that was slower than ours. It kept the output of none but one.
+
+| Tests | Cause | Remedy |
+|---|---|---|
+| Twelve cases of `port.driver`, under the thread sanitizer | The split above was a mistake. Each such port takes three to four cores, and a first run of ctest starts them all together. On 12 cores, 14 of 17 failed again, with nodes that answered nobody. Our own runs had passed on quicker cores. | They take turns, as they did before the split. The sanitized passes also run 11 tests at once on 32 cores, and not 16. |
+| `Change.KilledAfterAnyStep...` ran out of its 600 s | It makes 27,000 syncs, which take 2 s on our disk. At 22 ms each they take the 600 s, and every other test waits behind them. That host's syncs were not measured. | CI keeps the tests' files in memory. Only the suites about files also run on the disk. No test relied on a real disk for a power cut. |
+| `RandomFaults.NorWhenHeirs...` ran out of its 600 s | It has only the time that other tests leave. Three like it passed there after 501 to 553 s. | They get the 1,800 s of the simulator's seeds. Their seeds and simulated limits are unchanged. |
+| `Backups.HasTheSettingsAndTheCode...` | Unknown. Its `apply` has a trial with a budget of 900 ms, which slow syncs would fail. | Its files are in memory too. |
+| `monitoring.fleet_page`, `monitoring.outage_page` | They have [a file of their own](bug-page-tests-on-a-slow-host.md). | |
+
+So arranged, all 1,614 real-time tests passed under the thread sanitizer on 14 cores that compilers shared, at a load of 100 to 150. That is a better trial than a whole run on a quiet machine, which had passed.
+
+The cost is that CI no longer runs whole clusters on a real disk, apart from the known issues' tests. `./dev test` still does.

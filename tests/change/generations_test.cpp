@@ -51,14 +51,19 @@ TEST_F(Generations, IncidentsMissesNothingOnANodeThatAChangeAdded) {
   }
 }
 
-TEST_F(Generations, NoneStartsFromABackupThatHasRunElsewhere) {
+/// The runs since a backup, at home and elsewhere. Each adds a term, so the tried log is behind, level or
+/// ahead.
+class TriedElsewhere : public Generations, public testing::WithParamInterface<std::pair<int, int>> {};
+INSTANTIATE_TEST_SUITE_P(Generations, TriedElsewhere,
+                         testing::Values(std::pair{4, 1}, std::pair{1, 1}, std::pair{1, 6}));
+
+TEST_P(TriedElsewhere, NoneStartsFromSuchABackup) {
   up();
   for (const char* name : {"backup", "bench"})
     fs::copy(folder_ / "data", folder_ / name, fs::copy_options::recursive);
-  up();
-  // A tried log that is not ahead is only set aside. Each run adds a term, so these outdo the one above.
-  for (int run = 0; run < 6; ++run)
-    expect_exit(0, {"up", "counting.toml", "--data=bench", "--nodes=3", "--for=50ms", "--no-realtime"});
+  for (int run = 0; run < GetParam().first; ++run) up();
+  for (int run = 0; run < GetParam().second; ++run)
+    expect_exit(0, {"up", "counting.toml", "--data=bench", "--nodes=3", "--for=290ms", "--no-realtime"});
 
   restore_node0("bench");
   write_federation("timers.tick.period = \"5ms\"");

@@ -225,8 +225,7 @@ TEST_F(Change, RefusesABackupThatWasTriedWithOneOtherCopyWhileItsNodeWasDown) {
   };
   create_on_hosts({"a", "b", "c"});
   copy("host-b", "real-b");
-  // A tried log that is not ahead is only set aside. Each run adds a term, so these outdo the one below.
-  for (int run = 0; run < 6; ++run) run_on_a_vouch({"a", "b"});
+  run_on_a_vouch({"a", "b"});
   copy("real-b", "host-b");
   run_on_a_vouch({"b", "c"});
 

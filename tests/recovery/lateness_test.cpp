@@ -130,6 +130,12 @@ TEST_F(Lateness, AStepsSilentInputsShareARecordAndEachIsStillTold) {
   EXPECT_GT(shown, 270'000U);  // Each of 100 inputs, at 10 steps a millisecond.
   EXPECT_LT(timeouts.size(), shown / 3);
   EXPECT_LT(bytes, 3 * timeouts.size());
+
+  const std::vector steps = cluster.records<history::Step>(shard);
+  const auto step_at = [&](Tag tag) { return std::ranges::lower_bound(steps, tag, {}, &history::Step::tag); };
+  std::uint64_t recorded = 0;
+  for (const history::Timeout& timeout : timeouts) recorded += step_at(timeout.until) - step_at(timeout.from);
+  EXPECT_EQ(recorded, shown);
   expect_sound_after_restart();
 }
 
@@ -158,6 +164,14 @@ TEST_F(Lateness, AZoneWithSilentInputsKeepsUpWithItsShardAfterAPause) {
       EXPECT_TRUE(emit.tag.time < 150ms || missed == before + 100);
     });
   }
+
+  // The thread has a tenth of its time to spare, so it needs ten times the pause.
+  cluster.run_until(1500ms);
+  std::map<std::uint32_t, Time> latest;
+  for (const history::Step& step : cluster.records<history::Step>(zone.shard))
+    latest[step.federate] = step.tag.time;
+  EXPECT_EQ(latest.size(), 91U);
+  for (const auto& [federate, time] : latest) EXPECT_GT(time, 1450ms) << federate;
   expect_sound_after_restart();
 }
 
@@ -237,7 +251,7 @@ TEST_F(Lateness, AGuestThatTheThreadHasNoRoomForDoesNotSinkItsHost) {
   cluster.run_until(6s);
   EXPECT_LT(longest_lag("b[69]"), 200ms);
   EXPECT_LT(longest_lag("c[69]"), 200ms);
-  EXPECT_LT(longest_lag("a[69]"), 4500ms);
+  EXPECT_LT(longest_lag("a[69]"), 4s);
 }
 
 }  // namespace

@@ -198,13 +198,17 @@ TEST_F(TunnelEnds, AReadingThatMissesItsBeatIsAskedForAndSoHasAThirdTryInTime) {
   EXPECT_LT(packets_, ticks * 26 / 10);
 }
 
-TEST_F(TunnelEnds, TheFirstLossOnAPathThatHasStoodByIsRepairedAsSoonAsAnyOther) {
+/// The parameter is the milliseconds from a reading to its command.
+class TunnelPhases : public TunnelEnds, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Each, TunnelPhases, testing::Values(1, 6));
+
+TEST_P(TunnelPhases, TheFirstLossOnAPathThatHasStoodByIsRepairedAsSoonAsAnyOther) {
   watches_beat_ = true;
   run_for(1min);
-  for (std::uint32_t number = 0; number < 20; ++number) tick(number, 1ms, 25ms);
+  for (std::uint32_t number = 0; number < 20; ++number) tick(number, GetParam() * 1ms, 25ms);
   const Duration sent = now_;
   is_lost_ = [&](const End& sender) { return &sender == &client_ && (now_ == sent || now_ == sent + 10ms); };
-  for (std::uint32_t number = 20; number < 25; ++number) tick(number, 1ms, 25ms);
+  for (std::uint32_t number = 20; number < 25; ++number) tick(number, GetParam() * 1ms, 25ms);
   EXPECT_THAT(node_.got.at(20), testing::Pair(20, testing::Le(sent + 15ms)));
 }
 
@@ -220,14 +224,14 @@ TEST_F(TunnelEnds, AReadingComesInTimeThoughItAndTheNextAndTheQuestionAreLost) {
   EXPECT_THAT(node_.got.at(20), testing::Pair(20, testing::Le(sent + 15ms)));
 }
 
-TEST_F(TunnelEnds, AReadingThatCameLateDoesNotPutOffTheQuestionForTheNext) {
+TEST_P(TunnelPhases, AReadingThatCameLateDoesNotPutOffTheQuestionForTheNext) {
   watches_beat_ = true;
-  for (std::uint32_t number = 0; number < 20; ++number) tick(number, 1ms, 25ms);
+  for (std::uint32_t number = 0; number < 20; ++number) tick(number, GetParam() * 1ms, 25ms);
   const Duration sent = now_;
   is_lost_ = [&](const End& sender) {
     return &sender == &client_ && (now_ - sent) % 10ms == 0ms && now_ <= sent + 20ms;
   };
-  for (std::uint32_t number = 20; number < 25; ++number) tick(number, 1ms, 25ms);
+  for (std::uint32_t number = 20; number < 25; ++number) tick(number, GetParam() * 1ms, 25ms);
   EXPECT_THAT(node_.got.at(21), testing::Pair(21, testing::Le(sent + 25ms)));
 }
 

@@ -1,0 +1,30 @@
+# Tests that had been loosened
+
+A model read the commits from ddfbb37 to b96503ba, and listed the tests that were loosened after they had failed. Each old condition was put back and run, unless its row says otherwise.
+
+| Test | What had been loosened | Now |
+|---|---|---|
+| `Stop.CompletesThoughItsCalls...` | It was switched off. | Restored, and [its bug is fixed](bug-slow-stop-buries-itself-in-calls.md). |
+| The known issues' tests | CI no longer ran them. | Restored. |
+| `Lateness.AGuest...` | Its lag could be 4.5 s. | Restored to 4 s, over the whole run. |
+| `Lateness.AStepsSilentInputs...` | Records were not counted against the timeouts that the federate saw. | Replaced. A record may cover several steps, and the steps that all of them cover must be exactly those seen. The log takes 202 kB, where the old bound allowed 551 kB. |
+| `Lateness.AZoneWithSilentInputs...` | The zone had only to keep up with its shard, which might never catch up. | Replaced. The old bound fails: the zone has reached 608 ms at 700 ms, and not 650 ms. Its thread has a tenth of its time to spare, so that bound needs the zone to go before 90 others with the same deadline. Now all 91 must have caught up ten times the pause after it. |
+| `CopiedIncidents.TheKeeperKeepsUp...` | Only the mean backlog was bounded. | Restored, for each of 20 readings. The peak was 1,313 of 2,000. |
+| `Fence.OverdueTicksKeepStep...` | The bound went from 6 quotas to 20, in a longer outage. | The old bound fails, with 11.4 quotas of 1 MiB. A shard with deadlines may store 8 MiB before it waits for its readers, so that its brakes return sooner. The old case runs again with a bound of 12, which is looser than it was. |
+| Two of `TunnelEnds` | A command followed its reading by 1 ms, and not 6 ms. | Restored, with both values, as `TunnelPhases`. |
+| `Generations.NoneStartsFromABackup...`, `Change.RefusesABackup...` | The tried backup was always ahead. | Restored. The first is now `TriedElsewhere`, with a backup that is behind, level or ahead. Each is refused. |
+| `Tunnels.AClientFollowsATakeover...` | It waits for every copy between pauses. | The old test fails nearly always, and was traced. Its client has a patience of an hour and no standing question yet, so the first pause lasts 4 s and the place becomes vacant. The next node is paused 12 ms after the thaw, and a copy [needs both others](../docs/faults.md#vacant-places) to take a vacant place. That wait is documented, so the test stays as it is. By hand, a second pause straight after one of 0.7 s was survived three times of three. |
+| `syncs.commands`, `NorFromItsPeers`, `large_page` | Nothing, on a second look. | Unchanged. |
+| `Claims`, `Cost.ALoop...`, `NeedlessWork` | A total in place of a count for each seed; 20 more bytes for a new field; the best of five timings. | Read, and unchanged. None bounds a promise. |
+| The simulator's grace after a fence | One more maxwait. | [Reviewed before](simulator-allowances.md#the-grace-after-a-fence), and unchanged. |
+| The simulator's `waited_for_cycle` | An entry of a sink or a port may stay open for one cycle. | Read, and unchanged. It does not apply if the wait passes the end of the maxwait, so it hides no late start. |
+
+These have not been put back or run.
+
+| Test | What is still loose |
+|---|---|
+| `clients go on`, in the outside check | A stall is bounded by six answers of `status`, and not by the clock. Any fault excuses a shard with no leader. |
+| `port.driver` | Live changes and the timed dead spot have a deadline of 2 s in every build. At 40 ms they would assert a wall-clock bound. |
+| `Up.NothingIsTrimmedAhead...`, and the black box's stops | They wait 90 s for a stop, for the same reason. |
+| The simulator's thaws, rings and unwitnessed logs | Nobody has planted bugs to see those checks fail, or bounded the halts that are excused. |
+| `RandomFaults` of replication | A tried backup is wiped if recovery stalls after a move. |
