@@ -26,6 +26,9 @@ Span reach(const Outage& outage, Span time) {
   return {time.first - std::max(slice_width, aftermath_of(outage)), time.last + aftermath_of(outage)};
 }
 
+/// The same for a stall by itself, whatever others the outage has.
+Span reach(Span stall) { return reach({.longest = stall.length()}, stall); }
+
 Verdict commonest_verdict(const Lateness& lateness) {
   return static_cast<Verdict>(std::ranges::max_element(lateness.verdicts) - lateness.verdicts.begin());
 }
@@ -46,6 +49,7 @@ class Inquiry {
       incidents_.back().other_nodes = outage.other_nodes;
       for (const Outage::Break& pause : outage.breaks) {
         outages_at_.add(reach(outage, pause.time), place);
+        if (!outage.new_leader) stalls_at_.add(reach(pause.time), place);
         if (plan.shards[pause.shard].realtime) realtime_outages_at_.add(reach(outage, pause.time), place);
       }
     }
@@ -94,10 +98,20 @@ class Inquiry {
     for (const auto& [cell, lateness] : episode.cells) give(place, cell, *lateness);
   }
 
+  /// On a busy host, short stalls join into an outage of any length. A sender that they held up would be
+  /// heard between them.
+  [[nodiscard]] bool is_silent_between_stalls(std::size_t place, const Episode& episode, Span tags) const {
+    return !outages_[place].new_leader && episode.total.tardy == 0 &&
+           !(stalls_at_.covers(place, tags.first) && stalls_at_.covers(place, tags.last));
+  }
+
   /// For an episode that begins within the outage's reach.
   [[nodiscard]] bool coincides(std::size_t place, const Episode& episode) const {
     const Outage& outage = outages_[place];
     const Span tags = episode.total.tags;
+    for (const auto& [cell, lateness] : episode.cells) {
+      if (is_silent_between_stalls(place, episode, lateness->tags)) return false;
+    }
     // On a small host the bulk thread stalls all the time, which shards with deadlines do not feel.
     if (!is_major(outage) && plan_.shards[episode.feed.shard].realtime &&
         plan_.shards[episode.receiver].realtime)
@@ -127,9 +141,11 @@ class Inquiry {
     for (const auto& [cell, lateness] : episode.cells) {
       // An episode with a cause of its own still yields the part that a major outage falls on. One next door
       // comes before a greater one further off.
-      std::optional<std::size_t> place = outages_at_.last_at(
-          lateness->tags.first,
-          [&, at = cell](std::size_t one) { return is_major(outages_[one]) && is_direct(one, at); });
+      std::optional<std::size_t> place =
+          outages_at_.last_at(lateness->tags.first, [&, at = cell, tags = lateness->tags](std::size_t one) {
+            return is_major(outages_[one]) && is_direct(one, at) &&
+                   !is_silent_between_stalls(one, episode, tags);
+          });
       if (!place) {
         place = std::max(whole, outages_at_.last_at(lateness->tags.first, [&](std::size_t one) {
           return is_major(outages_[one]) && !episode.feed.sources &&
@@ -239,6 +255,7 @@ class Inquiry {
   Fallout fallout_;
   TimeIndex outages_at_;
   TimeIndex realtime_outages_at_;
+  TimeIndex stalls_at_;
   std::map<NodeId, TimeIndex> bad_links_;  // The peers with which a node had network trouble.
   std::vector<Incident> incidents_;        // First one for each outage.
 };

@@ -342,6 +342,20 @@ TEST_F(Report, DoesNotBlameABulkThreadsHiccupsForALateFeedWithDeadlines) {
   EXPECT_EQ(cause(), "stalled");
 }
 
+TEST_F(Report, DoesNotBlameAChainOfStallsForASenderThatIsSilentBetweenThem) {
+  for (ShardSpec& shard : plan.shards) shard.realtime = false;
+  std::vector<Tally> tallies(plan.shards.size());
+  for (Time time = 1s; time < 9s; time += slice_width)
+    tallies[1].slices[time].late_feeds[{0, true}] = {.timeouts = 5, .tags = {time, time + 80ms}};
+  for (Time time = 1s; time < 10s; time += 400ms) tallies[1].stalls.emplace_back(1, Span{time, time + 8ms});
+  const auto cause = [&] { return find_incidents(plan, tallies, {}).at(0).cause; };
+  EXPECT_EQ(cause(), "silent sender");
+  tallies[1].stalls.emplace_back(1, Span{3s, 3200ms});
+  EXPECT_EQ(cause(), "silent sender");
+  tallies[1].stalls.emplace_back(1, Span{1s, 9s});
+  EXPECT_EQ(cause(), "stalled");
+}
+
 TEST_F(Report, BlamesTheSenderUnlessTheReceiverStalled) {
   EXPECT_THAT(report()["incidents"].dump(),
               HasSubstr(R"([{"cause":"late sender","node":0,"node_name":"n0","timeouts":1,"tardy":1,)"));
