@@ -8,6 +8,7 @@
 #include "base/text.hpp"
 #include "operate/full_shard.hpp"
 #include "operate/text.hpp"
+#include "protocol/silence.hpp"
 
 namespace tw::operate {
 namespace {
@@ -64,15 +65,20 @@ Cause cannot_commit(const Sighting& seen) {
           seen.node};
 }
 
-Cause silent_client(const Sighting& seen) {
+Cause awaited_client(const Sighting& seen) {
   const protocol::FederateStatus& port = seen.federate;
   const std::string state =
       port.floor == Tag{} ? std::string{"has never been heard from"}
                           : fmt::format("has declared progress only to {}, which is {} behind the clock",
                                         to_text(port.floor), rough(seen.shard.now - port.floor.time));
-  return {"silent_client",
-          fmt::format("the client of {}{} {}", port.name, port.holder.empty() ? "" : ", " + port.holder + ",",
-                      state),
+  const std::string text = fmt::format("the client of {}{} {}", port.name,
+                                       port.holder.empty() ? "" : ", " + port.holder + ",", state);
+  if (port.floor != Tag{} && seen.shard.now - port.floor.time <= protocol::silent_after) {
+    return {"quiet_client", text,
+            "Nothing, if so short a wait does no harm. Otherwise have that client declare progress more "
+            "often, and check its clock."};
+  }
+  return {"silent_client", text,
           fmt::format("Start or mend that client. It tags its own messages, so it must declare progress even "
                       "when it has nothing to send, or sign off. If it cannot come back, run `tagwarden "
                       "force-off '{}'`; what it has not saved is then left out.",
@@ -208,7 +214,7 @@ std::optional<Cause> why_held(const Sighting& seen, Time horizon) {
     return std::nullopt;
   if (shard.hold == Hold::uncommitted) return cannot_commit(seen);
   if (federate.feed == protocol::Feed::client_port)
-    return refuses_client(seen) ? at_quota(seen) : silent_client(seen);
+    return refuses_client(seen) ? at_quota(seen) : awaited_client(seen);
   if (shard.hold == Hold::quota && (port || could_run)) return at_quota(seen);
   if (!port) return std::nullopt;
   if (shard.hold != Hold::free) return why_slow(seen);

@@ -129,6 +129,18 @@ TEST(Why, AStopExplainsOnlyWhatLiesBeyondIt) {
   EXPECT_THAT(to_text(scene.ask()), HasSubstr("Cause: the client of f1 has never been heard from"));
 }
 
+TEST(Why, AdvisesAForceOffOnlyForAClientThatHasFallenSilent) {
+  Scene scene{2};
+  scene.wait(0, 1);
+  scene.told[1].federate.feed = protocol::Feed::client_port;
+  scene.told[1].federate.floor = Tag{now - 2s};
+  EXPECT_EQ(to_json(scene.ask())["cause"]["kind"], "quiet_client");
+  EXPECT_THAT(to_text(scene.ask()), Not(HasSubstr("force-off")));
+  scene.told[1].federate.floor = Tag{now - 2001ms};
+  EXPECT_EQ(to_json(scene.ask())["cause"]["kind"], "silent_client");
+  EXPECT_THAT(to_text(scene.ask()), HasSubstr("force-off"));
+}
+
 TEST(Why, NamesTheShardThatDecidesStopsWhileATimerWaitsForIt) {
   Scene scene{2};
   scene.told[0].shard.awaited_decider = 1;

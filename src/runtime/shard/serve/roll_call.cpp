@@ -3,14 +3,13 @@
 #include <algorithm>
 
 #include "model/member_name.hpp"
+#include "protocol/silence.hpp"
 
 namespace tw::shard {
 namespace {
 
 using protocol::Attendance;
 
-/// A client that tags is silent once its progress is this old, and it has sent nothing for as long.
-constexpr Duration silent_after = std::chrono::seconds{2};
 constexpr std::size_t silent_posts_told = 32;
 
 }  // namespace
@@ -48,7 +47,7 @@ void RollCall::look_at(std::span<const std::uint32_t> ports) {
   if (seen.caller != nullptr && seen.caller->is_driver) return;
   // Nobody waits for a port that the node stamps, so it need have no client.
   if (seen.caller == nullptr && !owes_progress && !parts_.state.members[seen.port].seated) return;
-  if (seen.caller == nullptr || (owes_progress && now_ - heard > silent_after)) {
+  if (seen.caller == nullptr || (owes_progress && now_ - heard > protocol::silent_after)) {
     seen.state = Attendance::silent;
     seen.away_for =
         std::max(now_ - (owes_progress ? heard : std::max(heard, ingress_.opened_at())), Duration{});
