@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "health/limits.hpp"
+
 namespace tw::health {
 namespace {
 
@@ -199,13 +201,35 @@ void add_faults_of_new_code(const client::ShardState& before, const client::Shar
   }
 }
 
+/// Sound federates wait for a moment all the time, so it must still be for a tag from `then`.
+bool is_earlier_wait(const protocol::Overdue& wait, Time now, const protocol::ShardStatus& then) {
+  // `behind` is as old as the leader's last review.
+  return now - wait.behind <= then.now + grace &&
+         std::ranges::any_of(then.standing.starving, [&](const protocol::Overdue& earlier) {
+           return earlier.federate_class == wait.federate_class && earlier.source == wait.source;
+         });
+}
+
+bool was_silent(const std::string& source, const client::Survey& before) {
+  const auto is_its_post = [&](const protocol::Post& post) {
+    return post.away_for > grace && source.starts_with(post.name + ".");
+  };
+  return std::ranges::any_of(before.shards, [&](const client::ShardState& shard) {
+    const client::CopyState* leader = shard.leader();
+    return leader != nullptr && std::ranges::any_of(leader->status->fleet.silent, is_its_post);
+  });
+}
+
 }  // namespace
 
 Verdict judge_before_restart(client::Survey survey, const FederateName& federate_name) {
   for (client::ShardState& shard : survey.shards) {
     for (client::CopyState& copy : shard.copies) {
-      if (copy.status)
-        std::ranges::copy(copy.status->standing.starving, std::back_inserter(copy.status->standing.overdue));
+      if (!copy.status) continue;
+      protocol::Standing& standing = copy.status->standing;
+      std::ranges::copy_if(
+          standing.starving, std::back_inserter(standing.overdue),
+          [](const protocol::Overdue& each) { return each.obstacle == Obstacle::no_command; });
     }
   }
   Verdict verdict = judge(survey, federate_name);
@@ -215,6 +239,20 @@ Verdict judge_before_restart(client::Survey survey, const FederateName& federate
       fault.kind = Kind::device;
       fault.federate = federate_name(shard, sink);
       fault.shards = {shard};
+    }
+  }
+  return verdict;
+}
+
+Verdict with_earlier_waits(Verdict verdict, const client::Survey& before, const client::Survey& now) {
+  for (ShardId shard = 0; shard < now.shards.size(); ++shard) {
+    const client::CopyState* then = before.shards.at(shard).leader();
+    const client::CopyState* leader = now.shards[shard].leader();
+    if (then == nullptr || leader == nullptr) continue;
+    for (const protocol::Overdue& wait : leader->status->standing.overdue) {
+      if (wait.obstacle == Obstacle::input &&
+          (is_earlier_wait(wait, leader->status->now, *then->status) || was_silent(wait.source, before)))
+        verdict.troubles.push_back({.kind = Kind::overdue, .shards = {shard}, .overdue = {{shard, wait}}});
     }
   }
   return verdict;

@@ -9,6 +9,9 @@ namespace tw::health {
 /// One whose commands have ended counts as overdue.
 Verdict judge_before_restart(client::Survey survey, const FederateName& federate_name);
 
+/// Adds the waits that are overdue only `now`, but had begun `before`, or are for a client that was silent.
+Verdict with_earlier_waits(Verdict verdict, const client::Survey& before, const client::Survey& now);
+
 /// A copy that has yet to get the new code lacks it once a stand-in leads, and its own turn will cure that.
 Verdict judge_during_restart(const client::Survey& before, client::Survey now,
                              const FederateName& federate_name);

@@ -5,6 +5,7 @@
 namespace tw::health {
 namespace {
 
+using namespace std::chrono_literals;
 using protocol::Obstacle;
 using testing::ElementsAre;
 using testing::IsEmpty;
@@ -38,6 +39,30 @@ TEST(Harm, ANewQuarantineEndsARestartAndOtherTroubleIsWaitedOut) {
   const operate::Objections harm = harm_since({}, {{quarantine("guard"), overdue()}});
   EXPECT_THAT(harm.lasting, ElementsAre("guard"));
   EXPECT_THAT(harm.passing, ElementsAre("overdue"));
+}
+
+TEST(Harm, AWaitIsExcusedIfItHadBegunOrItsClientWasSilent) {
+  protocol::ShardStatus then{.role = "leader", .serving = true, .now = 100s};
+  const auto is_harm = [&](Time since, const std::string& source) {
+    protocol::ShardStatus status{.role = "leader", .serving = true, .now = 120s};
+    Trouble trouble = overdue();
+    trouble.overdue[0] = {"ledger", Obstacle::input, 1, "ledger", status.now - since, source};
+    status.standing.overdue = {trouble.overdue[0]};
+    client::Survey before;
+    client::Survey now;
+    before.shards.push_back({.copies = {{0, then}}});
+    now.shards.push_back({.copies = {{0, status}}});
+    const Verdict earlier = with_earlier_waits({}, before, now);
+    return !harm_since(earlier, {{trouble}}).passing.empty();
+  };
+  EXPECT_TRUE(is_harm(93s, "vehicle.out"));
+  then.standing.starving = {{"ledger", Obstacle::input, 1, "ledger", 7s, "vehicle.out"}};
+  EXPECT_FALSE(is_harm(93s, "vehicle.out"));
+  EXPECT_TRUE(is_harm(93s, "gate.out"));
+  EXPECT_TRUE(is_harm(105s, "vehicle.out")) << "the earlier wait has ended";
+  then.fleet.silent = {{.name = "vehicle", .away_for = 7s}};
+  EXPECT_FALSE(is_harm(105s, "vehicle.out"));
+  EXPECT_TRUE(is_harm(105s, "vehicle_gate.out"));
 }
 
 TEST(Harm, EarlierTroubleExcusesItselfAndItsEffectsButNoOtherOfItsKind) {

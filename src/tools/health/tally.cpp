@@ -90,7 +90,7 @@ void Tally::review(Time now, std::span<const Owing> behind, const OnMissed& on_m
       continue;
     if (past_budget || holds_too_long(owing, now)) {
       note(overdue_, owing, past_budget.value_or(now - owing.since));
-    } else if (owing.obstacle == Obstacle::no_command) {
+    } else if (owing.obstacle == Obstacle::no_command || owing.obstacle == Obstacle::input) {
       note(starving_, owing, now - owing.since);
     }
   }

@@ -197,6 +197,13 @@ TEST_F(TallyTest, AHoldIsJudgedByTheMaxwaitOrElseByWhatIsPlannedUpstream) {
   EXPECT_THAT(troubles(), testing::SizeIs(1));
 }
 
+TEST_F(TallyTest, AWaitThatIsNotOverdueYetIsToldAndIsNoTrouble) {
+  review(8s, {{billing, Obstacle::input, 1s, true, 1s, forever, 0}});
+  EXPECT_THAT(troubles(), IsEmpty());
+  EXPECT_THAT(status_.standing.starving,
+              ElementsAre(testing::Field(&protocol::Overdue::source, "lidar.scan")));
+}
+
 TEST_F(TallyTest, NothingIsOwedPastAStopThatComesOff) {
   review(3s, {holds(timed, 1s, Obstacle::stop)});
   EXPECT_EQ(owed_, 0U);
