@@ -306,6 +306,18 @@ class RecordingTest(Rig):
         self.run_again()
         self.assertIn(last["tag"], (step.get("tag") for step in self.steps(self.boxes)))
 
+    def test_a_shard_that_was_never_recorded_is_a_lack_before_a_change_of_plan_too(self):
+        self.begin(box=BOX.replace('"guard", ', ""))
+        self.run_on(50)
+        self.apply("federate.counter", 'federate.added = { type = "Counter" }\nfederate.counter', "--stop")
+        self.await_health()
+        self.stop()
+        lines = self.steps(self.boxes, "--federate=other[1]")
+        step = [line for line in lines if line["kind"] == "step"][10]
+        lacks = [line for line in lines if line["kind"] == "lack" and line["shard"] != step["shard"]]
+        self.assertTrue(any(lack["time"] <= step["time"] <= lack["until"] for lack in lacks), lacks)
+        self.assertEqual(self.assert_every_tick(50, self.boxes), [])
+
     def test_another_node_makes_up_for_damage_and_what_none_has_is_named(self):
         self.begin()
         self.run_on(400)

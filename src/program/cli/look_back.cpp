@@ -214,6 +214,7 @@ class BlackBoxReview {
 
   void play(std::list<Track>& tracks) {
     std::optional<WallTime> ended;
+    std::list<Track> played;
     while (!tracks.empty()) {
       const auto track =
           std::ranges::min_element(tracks, {}, [](const Track& each) { return each.playback.reached(); });
@@ -221,9 +222,10 @@ class BlackBoxReview {
       list_marks_through(reached);
       if (track->playback.play(track->listener)) continue;
       if (track->playback.has_recorded()) ended = std::min(ended.value_or(forever), reached);
-      tracks.erase(track);
+      played.splice(played.end(), tracks, track);
     }
     reached_ = ended.value_or(reached_);
+    for (const Track& track : played) track.playback.ran_until(reached_, track.listener);
   }
 
   void list_marks_through(WallTime time) {

@@ -143,6 +143,11 @@ bool Playback::play(const Listener& listener) {
   return true;
 }
 
+void Playback::ran_until(WallTime end, const Listener& listener) const {
+  if (has_recorded_ || reaches_present_ || !wanted_.are_named) return;
+  tell_of({wanted_.blocks.shard, {std::max({reached_, wanted_.ended, lost_until_}), end}}, listener);
+}
+
 void Playback::begin(const Candidate& block, const Listener& listener) {
   const ShardId shard = wanted_.blocks.shard;
   const WallSpan span = block.offer.sealed;

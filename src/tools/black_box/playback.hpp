@@ -42,6 +42,8 @@ class Playback {
   [[nodiscard]] WallTime reached() const { return reached_; }
   /// Goes on a little. Returns false at the end.
   bool play(const Listener& listener);
+  /// After the last `play`. Only other shards show how long one that was never recorded has run.
+  void ran_until(WallTime end, const Listener& listener) const;
 
  private:
   struct Candidate {
