@@ -1,9 +1,11 @@
 """Who is let in, and what bad requests get."""
 
+import signal
 import socket
 import ssl
 import subprocess
 import sys
+import time
 import unittest
 
 from rig import ROOT, TAGWARDEN, Rig, eventually, get
@@ -62,6 +64,20 @@ class GuardTest(Rig):
         for _ in range(200):
             self.enterContext(socket.create_connection(("127.0.0.1", self.ports[0])))
         self.assertEqual(self.status("/metrics", self.bearer()), 200)
+
+    def test_a_node_that_stood_still_for_seconds_still_serves_the_script_that_was_asked_for(self):
+        self.plan_nodes(1)
+        self.run_node(0)
+        eventually("the page", lambda: self.status("/"))
+        with socket.create_connection(("127.0.0.1", self.ports[0])) as caller:
+            caller.sendall(b"GET /main.js HTTP/1.1\r\n")
+            self.status("/")  # Calls are taken in order.
+            self.freeze(0)
+            time.sleep(6)
+            self.nodes[0].send_signal(signal.SIGCONT)
+            self.status("/")
+            caller.sendall(b"Host: localhost\r\n\r\n")
+            self.assertIn(b" 200 ", caller.recv(100))
 
     def run_again_cut_off(self):
         """In a network namespace, so that nothing listens on the host's own addresses."""

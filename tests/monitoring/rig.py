@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import signal
 import socket
 import subprocess
 import tempfile
@@ -64,6 +65,13 @@ def eventually(what, look):
         if time.monotonic() > deadline:
             raise AssertionError(f"gave up waiting for {what}")
         time.sleep(0.05)
+
+
+def eventually_equal(look, expected):
+    try:
+        eventually(expected, lambda: look() == expected)
+    except AssertionError as error:
+        raise AssertionError(f"{error}, and found {look()}") from None
 
 
 def get(port, path, headers=None, method="GET", tls=None):
@@ -141,14 +149,31 @@ class Rig(unittest.TestCase):
         self.nodes[node].kill()
         self.nodes[node].wait()
 
+    def freeze(self, node):
+        """A process runs on after the signal, until one of its threads gets a core to take it on."""
+        self.nodes[node].send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.nodes[node].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def told(self, *arguments):
+        """What a command prints with --json, which is nothing if no node answers it in time."""
+        command = [TAGWARDEN, *arguments, "--cluster", self.cluster, "--json"]
+        return json.loads(eventually(
+            arguments, lambda: subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout))
+
+    def shard_of(self, federate):
+        return self.told("why", federate)["chain"][0]["shard"]
+
     def copies_of(self, federate):
         """The nodes with a copy of its shard, the planned leader first."""
         plan = json.loads(self.tagwarden("plan", self.folder / "federation.toml", "--cluster", self.cluster,
                                          "--json"))
-        why = subprocess.run([TAGWARDEN, "why", federate, "--cluster", self.cluster, "--json"],
-                             stdout=subprocess.PIPE, check=False)
-        shard = plan["shards"][json.loads(why.stdout)["chain"][0]["shard"]]
+        shard = plan["shards"][self.shard_of(federate)]
         return [int(name.removeprefix("node")) for name in shard["copies"]]
+
+    def live(self, port):
+        """What the page is told, or nothing if it is told to ask again."""
+        response = get(port, "/api/live", self.bearer())
+        return {} if response.status == 503 else json.loads(response.text)
 
     def send(self, port, path):
         """Returns the connection, without waiting for the answer."""

@@ -48,4 +48,22 @@ std::shared_ptr<SSL_CTX> server_context(const fs::path& identity) {
   return context;
 }
 
+std::shared_ptr<SSL_CTX> server_context(const fs::path& identity, const fs::path& site_identity) {
+  struct Contexts {
+    std::shared_ptr<SSL_CTX> own;
+    std::shared_ptr<SSL_CTX> site;
+  };
+  const auto both =
+      std::make_shared<Contexts>(Contexts{server_context(identity), server_context(site_identity)});
+  const auto choose = +[](SSL* session, int* /*alert*/, void* own) {
+    const char* name = SSL_get_servername(session, TLSEXT_NAMETYPE_host_name);
+    if (name != nullptr && std::string_view{name} == common_server_name)
+      SSL_set_SSL_CTX(session, static_cast<SSL_CTX*>(own));
+    return SSL_TLSEXT_ERR_OK;
+  };
+  SSL_CTX_set_tlsext_servername_callback(both->site.get(), choose);
+  SSL_CTX_set_tlsext_servername_arg(both->site.get(), both->own.get());
+  return {both, both->site.get()};
+}
+
 }  // namespace tw::trust

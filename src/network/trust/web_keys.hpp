@@ -31,5 +31,8 @@ bool same_token(std::string_view shown, std::string_view token);
 
 /// For TLS 1.3 under the key and the certificates in that file. Throws Error.
 std::shared_ptr<ssl_ctx_st> server_context(const fs::path& identity);
+/// Shows `site_identity`, except to a caller that asks for `common_server_name`. Hold the result until the
+/// handshakes under it have ended.
+std::shared_ptr<ssl_ctx_st> server_context(const fs::path& identity, const fs::path& site_identity);
 
 }  // namespace tw::trust

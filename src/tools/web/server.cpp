@@ -22,7 +22,8 @@ using boost::system::error_code;
 using namespace std::chrono_literals;
 
 constexpr std::size_t most_connections = 128;
-constexpr auto time_for_a_stranger = 5s;
+/// The page's own files are fetched by strangers, and on a busy host this thread gets no core for seconds.
+constexpr auto time_for_a_stranger = 60s;
 constexpr auto time_for_a_guest = 120s;  // Longer than a scraper's usual interval.
 constexpr auto between_calls = 2ms;      // So that a flood of handshakes cannot fill a core.
 
@@ -56,22 +57,22 @@ class Session : public std::enable_shared_from_this<Session> {
   }
 
   void start(std::shared_ptr<SSL_CTX> context, bool only_tls) {
-    beast::async_detect_ssl(
-        socket_, buffer_,
-        [self = shared_from_this(), context = std::move(context), only_tls](error_code error, bool is_tls) {
-          if (error) return;
-          if (is_tls) return self->shake_hands(context.get());
-          if (!only_tls) self->read();
-        });
+    context_ = std::move(context);
+    beast::async_detect_ssl(socket_, buffer_,
+                            [self = shared_from_this(), only_tls](error_code error, bool is_tls) {
+                              if (error) return;
+                              if (is_tls) return self->shake_hands();
+                              if (!only_tls) self->read();
+                            });
   }
 
   void close() { socket_.close(); }
   [[nodiscard]] bool admitted() const { return admitted_; }
 
  private:
-  void shake_hands(SSL_CTX* shared) {
-    SSL_CTX_up_ref(shared);
-    asio::ssl::context context{shared};
+  void shake_hands() {
+    SSL_CTX_up_ref(context_.get());
+    asio::ssl::context context{context_.get()};
     tls_.emplace(socket_, context)
         .async_handshake(asio::ssl::stream_base::server, buffer_.data(),
                          [self = shared_from_this()](error_code error, std::size_t used) {
@@ -146,6 +147,7 @@ class Session : public std::enable_shared_from_this<Session> {
   const Server::Options& options_;
   const Gate& gate_;
   beast::tcp_stream socket_;
+  std::shared_ptr<SSL_CTX> context_;
   std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_;
   beast::flat_buffer buffer_;
   std::optional<http::request_parser<http::empty_body>> parser_;  // It takes 8 KiB of headers, and no body.
@@ -197,10 +199,9 @@ class Server::Body {
   }
 
   [[nodiscard]] std::shared_ptr<SSL_CTX> load_tls() const {
-    return trust::server_context(
-        exists(storage::present_path(site_identity()))
-            ? site_identity()
-            : trust::identity_file(options_.keys, trust::node_holder(options_.node)));
+    const std::filesystem::path own = trust::identity_file(options_.keys, trust::node_holder(options_.node));
+    return exists(storage::present_path(site_identity())) ? trust::server_context(own, site_identity())
+                                                          : trust::server_context(own);
   }
 
   /// Takes up a renewed certificate, and keeps the last one while its file is broken.
