@@ -14,4 +14,4 @@ The four browser tests failed before. The first row's test uses the new interfac
 
 **Cost.** An outage shows in the share on time one round later.
 
-**What is left.** With no pools, a page that is first opened while no shard has a leader has no fleet. Once, at a load of 150 under the address sanitizer, the page never loaded. Its thread has a low priority and gives a stranger 5 s, so a script may have been cut off; that was not traced.
+**What is left.** With no pools, a page that is first opened while no shard has a leader has no fleet. Once, at a load of 150 under the address sanitizer, the page never loaded. [That has been traced since](bug-page-tests-on-a-slow-host.md).

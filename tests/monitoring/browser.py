@@ -1,12 +1,14 @@
 """Debian's Chromium, headless. It can resolve no name, so a page that needed the internet would fail."""
 
+import contextlib
 import os
 import subprocess
 
 from selenium import webdriver
+from selenium.common import exceptions
 from selenium.webdriver.chrome.service import Service
 
-from rig import Rig, eventually
+from rig import Rig, eventually, eventually_equal
 
 MARKUP = '<img src=x onerror="document.title=1">&amp;'
 
@@ -88,6 +90,27 @@ class BrowserRig(Rig):
         except AssertionError as error:
             raise AssertionError(f"{error}, which has {self.texts(selector)[:10]}. The browser's log has "
                                  f"{self.browser.get_log('browser')[-5:]}") from None
+
+    def await_texts(self, selector, expected):
+        eventually_equal(lambda: self.texts(selector), expected)
+
+    def click(self, selector, part=""):
+        """Aims again if a refresh has moved or replaced the element before the click came down."""
+        def lands():
+            target = self.browser.execute_script("""
+                const target = [...document.querySelectorAll(arguments[0])]
+                  .find((one) => one.textContent.includes(arguments[1]));
+                window.landed = false;
+                target?.addEventListener("click", () => { landed = true; });
+                return target;
+            """, selector, part)
+            with contextlib.suppress(exceptions.StaleElementReferenceException,
+                                     exceptions.ElementClickInterceptedException,
+                                     exceptions.ElementNotInteractableException):
+                if target:
+                    target.click()
+            return self.browser.execute_script("return landed")
+        eventually(f"a click on {selector} {part}", lands)
 
     def record(self, selector):
         """From now on, `recorded` has every text that the element is given."""

@@ -27,6 +27,7 @@ class FiguresTest(BrowserRig):
             self.run_node(node, f"--fault={fault}")
         for process in self.nodes.values():
             eventually("a node", lambda: "ready on" in process.log.read_text())
+        self.opened_at = time.monotonic()
         self.sign_in(0)
 
     def figures(self):
@@ -54,8 +55,7 @@ class FiguresTest(BrowserRig):
         eventually("both boxes", lambda: len(self.texts("#graph .class.late")) == 2)
         self.await_text("#trouble-list", "drive[2]")
         self.click_box("drive")
-        self.await_text("#why-answer h3", "drive[")
-        self.assertEqual(self.texts("#why-answer h3"), ["drive[2]: starved"])
+        self.await_texts("#why-answer h3", ["drive[2]: starved"])
         top, bottom, height = self.browser.execute_script(
             "const { top, bottom } = document.querySelector('#why-answer h3').getBoundingClientRect();"
             "return [top, bottom, innerHeight]")
@@ -68,10 +68,9 @@ class FiguresTest(BrowserRig):
 
     def test_a_share_claims_no_longer_a_span_than_was_measured(self):
         self.launch("at=0s,federates=guard[0..0],delay=1ms")
-        began = time.monotonic()
         label = eventually("a share", lambda: [text for text in self.texts("#budgets small")
                                                if "on time" in text])[0]
-        self.assertLessEqual(int(re.search(r"last (\d+) s", label)[1]), time.monotonic() - began + 2)
+        self.assertLessEqual(int(re.search(r"last (\d+) s", label)[1]), time.monotonic() - self.opened_at + 2)
 
     def test_why_knows_of_every_late_member_and_blames_the_right_thing(self):
         self.launch("at=0s,federates=guard[0..2],delay=180ms")

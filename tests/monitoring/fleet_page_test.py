@@ -1,11 +1,11 @@
 """Vehicles as `fleet`, `status`, `incidents`, the metrics and the page show them."""
 
-import json
+import re
 import subprocess
 import unittest
 
 from browser import MARKUP, BrowserRig
-from rig import BUILD, TAGWARDEN, eventually, get
+from rig import BUILD, TAGWARDEN, eventually, eventually_equal, get
 
 ZONES = """
 ingress.seen = { tags = "client", key = "seat", rows = SEATS }
@@ -35,12 +35,12 @@ class FleetPageTest(BrowserRig):
         self.command("publish", "--pool=near[1]", "--holder=AGV-2").check_returncode()
 
         self.await_text("#trouble-list", "UNINFORMED")
-        status = json.loads(self.command("status", "--json").stdout)
-        self.assertEqual([(each["kind"], each["federate"]) for each in status["troubles"]],
+        # A slow disk adds a trouble of its own for a while.
+        eventually_equal(lambda: [(one["kind"], one["federate"]) for one in self.told("status")["troubles"]],
                          [("uninformed", "guard[B]")])
         self.await_text("#informed", "guard: ")
         self.await_text("#fleet-count", "1 silent, 1 parked")
-        self.assertEqual(self.texts("#vehicles b"), ["AGV-2", MARKUP])
+        self.await_texts("#vehicles b", ["AGV-2", MARKUP])
         self.await_text("#vehicles td", "near[1]:seen[B]")
         self.element("#vehicle-search").send_keys("img")
         eventually("the search", lambda: self.texts("#vehicles b") == [MARKUP])
@@ -48,17 +48,18 @@ class FleetPageTest(BrowserRig):
         eventually("the pattern", lambda: self.texts("#vehicles b") == ["AGV-2"])
         self.element("#vehicle-search").send_keys("2")
         self.await_text("#fleet-count", "No vehicle matches")
-        self.assertIn('vehicle="AGV-2"', get(self.ports[0], "/metrics", self.bearer()).text)
-        self.await_text("#incidents", "silent sender")
-        self.element("#incidents button").click()
+        eventually("its metric",
+                   lambda: 'vehicle="AGV-2"' in get(self.ports[0], "/metrics", self.bearer()).text)
+        self.click("#incidents button", "silent sender")
         self.await_text("#incident-title", "AGV-2")
 
         self.command("force-off", "--holder=AGV-2").check_returncode()
         self.await_text("#fleet-count", "1 forced off, 1 parked")
         self.await_text("#health", "Healthy")
-        told = self.tagwarden("incidents", self.data)
-        self.assertRegex(told, r"forced off: .* AGV-2 at seen\[B\] by operator-admin")
-        self.assertRegex(told, r"silent sender .* at the seats of .*AGV-2")
+        # It reads the disk, which a realtime shard does not wait for.
+        for line in (r"forced off: .* AGV-2 at seen\[B\] by operator-admin",
+                     r"silent sender .* at the seats of .*AGV-2"):
+            eventually(line, lambda: re.search(line, self.tagwarden("incidents", self.data)))
 
     def test_a_fleet_with_no_leader_is_incomplete(self):
         self.run_nodes(3)

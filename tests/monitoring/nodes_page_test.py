@@ -1,7 +1,6 @@
 """The page in a real browser while nodes are added and retired."""
 
 import socket
-import subprocess
 import unittest
 
 from browser import BrowserRig
@@ -20,9 +19,9 @@ class NodesPageTest(BrowserRig):
         added = f'\nname = "node3"\nhost = "127.0.0.1"\nport = {held.getsockname()[1]}\n'
         self.cluster.write_text("[[node]]".join(["", *kept, added]))
         self.tagwarden("certify", "--cluster", self.cluster)
-        subprocess.run([TAGWARDEN, "apply", self.folder / "federation.toml", "--cluster", self.cluster,
-                        "--timeout=3s"], stdout=subprocess.DEVNULL, check=False)
+        apply = self.start(TAGWARDEN, "apply", "federation.toml", "--cluster", self.cluster, "--timeout=90s")
         self.await_text("#node-count", "1 retiring")
+        apply.kill()
         self.await_text("#moves li", "the copy of node3 is on node0, since node3 is silent")
         self.run_node(3)
         self.assertEqual(self.nodes[0].wait(90), 0)

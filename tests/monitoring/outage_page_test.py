@@ -5,6 +5,7 @@ import itertools
 import json
 import re
 import signal
+import ssl
 import threading
 import time
 import unittest
@@ -33,6 +34,17 @@ class Outages:
         for comfort in (" up", "Safe to restart", "Healthy", "%", "merger: ", "No timeouts"):
             self.assertNotIn(comfort, shown)
 
+    def dies_with_all_in_reach(self):
+        """On a busy host a node may miss the last reading, and then rightly gets no link."""
+        self.kill(0)
+        self.assert_no_old_reading("node0")
+        if "down" not in self.element("#node-count").get_property("textContent"):
+            return True
+        self.run_node(0)
+        self.sign_in(0)
+        self.await_text("#node-count", "4 up")
+        return False
+
     def test_a_serving_node_that_freezes_or_dies_leaves_no_old_reading_and_a_way_on(self):
         self.run_nodes(4)
         self.sign_in(0)
@@ -43,9 +55,9 @@ class Outages:
         self.await_text("#why h3", "merger: ")
 
         # What it knew before it froze is wrong by the time that it thaws.
-        self.nodes[0].send_signal(signal.SIGSTOP)
+        self.freeze(0)
         self.assert_no_old_reading("node0")
-        self.nodes[3].send_signal(signal.SIGSTOP)
+        self.freeze(3)
         time.sleep(2)
         self.record("#node-count")
         self.nodes[0].send_signal(signal.SIGCONT)
@@ -58,14 +70,16 @@ class Outages:
         self.assert_no_old_reading("node0")
         self.element("#why-name").send_keys("\n")
         self.await_text("#why", "does not answer")
+        self.record("#clock")
+        eventually("two more tries", lambda: len(self.recorded()) >= 2)
+        self.assertEqual(self.texts("#why-answer"), ["The node that serves this page does not answer."])
         self.assert_no_old_reading("node0")
         self.run_node(0)
         self.await_text("#node-count", "4 up")
         self.browser.refresh()
         self.await_text("#node-count", "4 up")
 
-        self.kill(0)
-        self.assert_no_old_reading("node0")
+        eventually("a last reading with every node in it", self.dies_with_all_in_reach)
         self.assertEqual(sorted(self.texts("#silence a")), ["node1", "node2", "node3"])
         self.browser.find_element("link text", "node2").click()
         self.await_text("#clock", "from node2")
@@ -94,7 +108,7 @@ class TlsOutageTest(Outages, BrowserRig):
         self.await_text("#why", "Cause: ")
 
         # It goes on growing after its list is full.
-        self.browser.find_element("xpath", f"//*[@id='incidents']/button[contains(., '{blame}')]").click()
+        self.click("#incidents button", blame)
         self.await_text("#records-note", "The first 200 of ")
         full = self.texts("#records-note")
         eventually("a higher count", lambda: self.texts("#records-note") != full)
@@ -103,6 +117,10 @@ class TlsOutageTest(Outages, BrowserRig):
         self.run_nodes(2, without_site_certificate=[1])
         self.sign_in(0)
         self.await_text("#node-count", "2 up")
+        # A scraper knows only the federation's authority, and the name that all nodes have.
+        scraper = ssl.create_default_context(cafile=self.keys / "trusted.pem")
+        for port in self.ports:
+            self.assertEqual(get(port, "/metrics", self.bearer(), tls=scraper).status, 200)
         self.browser.get(self.address(1))
         self.assertIn("ERR_CERT_AUTHORITY_INVALID", self.browser.page_source)
 
@@ -113,7 +131,7 @@ class PlainOutageTest(Outages, BrowserRig):
         self.sign_in(0)
         self.await_text("#node-count", "3 up")
         self.kill(0)
-        impostor = http.server.HTTPServer(("127.0.0.1", self.ports[0]), Impostor)
+        impostor = http.server.ThreadingHTTPServer(("127.0.0.1", self.ports[0]), Impostor)
         impostor.shown, impostor.door = [], get(self.ports[1], "/door").text
         threading.Thread(target=impostor.serve_forever).start()
         try:
@@ -135,8 +153,7 @@ class PlainOutageTest(Outages, BrowserRig):
         home, *others = self.copies_of("late")
         self.sign_in(others[0])
         self.await_text("#node-count", "4 up")
-        why = get(self.ports[home], "/api/why?federate=late", self.bearer())
-        shard = json.loads(why.text)["chain"][0]["shard"]
+        shard = self.shard_of("late")
 
         def takeovers():
             listed = json.loads(self.tagwarden("incidents", self.data, "--json"))["takeovers"]
@@ -175,11 +192,11 @@ class PlainOutageTest(Outages, BrowserRig):
         self.run_nodes(4)
 
         def nodes():
-            return json.loads(get(self.ports[0], "/api/live", self.bearer()).text).get("nodes")
+            return self.live(self.ports[0]).get("nodes")
 
         eventually("a reading", nodes)
         for node in (0, 3):
-            self.nodes[node].send_signal(signal.SIGSTOP)
+            self.freeze(node)
         time.sleep(2.5)  # Long enough for a node that ran to call the other one down.
         self.nodes[0].send_signal(signal.SIGCONT)
         self.assertEqual(eventually("a new reading", nodes)[3]["state"], "down")
@@ -188,8 +205,8 @@ class PlainOutageTest(Outages, BrowserRig):
         self.run_nodes(4)
         frozen = self.copies_of("late")[0]
         port = self.ports[(frozen + 1) % 4]
-        eventually("a reading", lambda: json.loads(get(port, "/api/live", self.bearer()).text).get("ready"))
-        self.nodes[frozen].send_signal(signal.SIGSTOP)
+        eventually("a reading", lambda: self.live(port).get("ready"))
+        self.freeze(frozen)
         # Each waits seconds for that node.
         questions = [self.send(port, "/api/why?federate=late") for _ in range(6)]
         self.assertEqual(questions[0].getresponse().status, 200)

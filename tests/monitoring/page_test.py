@@ -2,11 +2,10 @@
 
 import collections
 import json
-import subprocess
 import unittest
 
 from browser import MARKUP, BrowserRig
-from rig import LATE, TAGWARDEN, eventually
+from rig import LATE, eventually
 
 
 class PageTest(BrowserRig):
@@ -75,13 +74,13 @@ class PageTest(BrowserRig):
                 counts = f"{incident['timeouts']} timeouts, {incident['tardy']} tardy"
                 nodes = " and ".join([incident["node_name"], *incident["other_nodes"]])
                 cause = f"{nodes}: {incident['cause']}"
-                for place, row in enumerate(self.texts("#incidents .row")):
+                for row in self.texts("#incidents .row"):
                     if incident["tardy"] >= 10 and counts in row and cause in row:
-                        return incident, place
-        incident, place = eventually("the incident", largest_as_the_command_has_it)
-        self.element(f"#incidents .row:nth-child({place + 1})").click()
+                        return incident, row
+        incident, listed = eventually("the incident", largest_as_the_command_has_it)
+        self.click("#incidents .row", listed)
         self.await_text("#records-note", f" of {incident['tardy']}.")
-        self.element("#records .row:nth-child(3)").click()
+        self.click("#records .row:nth-child(3)")
         records = map(json.loads, self.tagwarden("incidents", self.data, "--list=1", "--json").splitlines())
         third = [record for record in records if record["kind"] == "tardy"][2]
         intended, delivered, verdict = self.texts("#record dd")[:3]
@@ -97,7 +96,7 @@ class PageTest(BrowserRig):
             self.filter_receivers(typed)
             self.await_text("#records .row", row)
 
-        self.element("#export").click()
+        self.click("#export")
         # The browser makes an empty file of that name, and then moves the whole download over it.
         file = eventually("the trace", lambda: next(
             (file for file in self.folder.glob("incident-*.json") if file.stat().st_size), None))
@@ -112,21 +111,17 @@ class PageTest(BrowserRig):
     def test_stalled_federates_turn_the_verdict_and_leave_no_green_share(self):
         self.run_nodes(1)
         self.sign_in(0)
-        eventually("all well", lambda: self.texts("#health.good, #budgets b.good") == ["Healthy", "100%"])
-        self.assertFalse(self.element("#troubles").is_displayed())
+        self.await_texts("#health.good, #budgets b.good, #troubles", ["Healthy", "100%"])
 
         # Nothing is released late, and no node has a fault. The work just stops coming.
         self.kill(0)
         self.run_node(0, "--fault=at=0s,federates=drain,delay=1h")
         self.await_text("#troubles li", "drain")
-        eventually("a red share", lambda: self.texts("#budgets .figures b.bad") == ["0%"])
-        self.assertEqual(self.texts("#health.bad"), ["Not healthy"])
-        self.assertEqual(self.texts(".good"), [])
-        self.assertIn("overdue", self.element("#budgets").text)
-        status = subprocess.run([TAGWARDEN, "status", "--cluster", self.cluster, "--json"],
-                                stdout=subprocess.PIPE, check=False)
-        self.await_text("#troubles li", json.loads(status.stdout)["troubles"][0]["advice"])
-        self.element("#troubles button:not([hidden])").click()
+        self.await_texts("#health.bad, #budgets .figures b.bad, .good", ["Not healthy", "0%"])
+        eventually("overdue work", lambda: "overdue" in self.element("#budgets").text)
+        eventually("the advice of status", lambda: self.told("status")["troubles"][0]["advice"]
+                   in "".join(self.texts("#troubles li")))
+        self.click("#troubles button:not([hidden])")
         self.await_text("#why h3", "drain: ")
 
 

@@ -11,7 +11,7 @@ import { Nodes } from "./nodes.js";
 import { showSilence } from "./silence.js";
 import { showTakeovers } from "./takeovers.js";
 import { showTroubles } from "./troubles.js";
-import { closeWhy, explain, forgetWhy, refreshWhy } from "./why.js";
+import { closeWhy, explain, refreshWhy, withdrawWhy } from "./why.js";
 
 const refreshMs = 1000;
 const freshForMs = 4000;
@@ -43,7 +43,7 @@ function withdrawReading() {
   main.classList.add("stale");
   byId("informed").textContent = "";
   parts?.graph.showLateness([]);
-  forgetWhy();
+  withdrawWhy();
 }
 
 function fallSilent(cause) {

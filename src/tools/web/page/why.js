@@ -36,10 +36,16 @@ function showAge() {
     : old ? `This answer is ${duration(1000 * Math.round(age / 1000))} old. Asking again…` : "Kept up to date";
 }
 
-export function forgetWhy() {
+function forgetWhy() {
   answeredAt = null;
   replace(byId("why-answer"));
   showAge();
+}
+
+/** An answer on its way may be as old as the one shown, so it is asked for anew. That none came stays true. */
+export function withdrawWhy() {
+  if (asker.busy) asker.ask(asker.query && { ...asker.query });
+  if (answeredAt !== null) forgetWhy();
 }
 
 export function refreshWhy() {
