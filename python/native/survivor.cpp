@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 
 #include "native/line.hpp"
@@ -27,21 +28,53 @@ void close_all_but(const std::vector<Survivor::Write>& writes) {
   ::close_range(first, ~0U, CLOSE_RANGE_UNSHARE);
 }
 
+/// Whether the line is closed or gone, or only the program could have mended the write.
+bool is_hopeless(int file, int error) {
+  constexpr std::array lasting{EPIPE, EBADF, ENODEV, ENXIO, ENOTCONN, EDESTADDRREQ, EINVAL, EMSGSIZE};
+  pollfd line{.fd = file, .events = 0, .revents = 0};
+  ::poll(&line, 1, 0);
+  return (line.revents & POLLHUP) != 0 || std::ranges::count(lasting, error) > 0;
+}
+
 /// It does not allocate, since the parent had other threads.
 void write_last_words(std::vector<Survivor::Write>& writes) {
-  constexpr int most_tries = 200;
   constexpr int ms_between_tries = 5;
   // A number that blocks is no longer the line, which was closed.
   std::erase_if(writes, [](const auto& write) { return (::fcntl(write.file, F_GETFL) & O_NONBLOCK) == 0; });
-  for (int tries = 0; tries < most_tries && !writes.empty(); ++tries) {
-    if (tries > 0) ::poll(nullptr, 0, ms_between_tries);
+  for (bool is_first = true; !writes.empty(); is_first = false) {
+    if (!is_first) ::poll(nullptr, 0, ms_between_tries);
     for (auto& [file, rest] : writes) {
       const int error = write_some(file, rest);
-      if (error == EPIPE || error == EBADF) rest = {};
+      if (error != 0 && is_hopeless(file, error)) rest = {};
     }
     std::erase_if(writes, [](const auto& write) { return write.bytes.empty(); });
     close_all_but(writes);
   }
+}
+
+/// The child hears no signals. With none for its end either, the program's own `wait` does not see it.
+/// Returns minus the errno if it is refused.
+pid_t start_child(unsigned long flags, const auto& job) {
+  sigset_t all;
+  ::sigfillset(&all);
+  sigset_t before;
+  ::pthread_sigmask(SIG_SETMASK, &all, &before);
+  const auto child = static_cast<pid_t>(::syscall(SYS_clone, flags, nullptr, nullptr, nullptr, nullptr));
+  const int error = errno;
+  if (child == 0) {
+    ::prctl(PR_SET_NAME, "tw-fail-safe");
+    ::syscall(SYS_exit_group, job());
+  }
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  if (child < 0) return -error;
+  ::setpgid(child, child);  // The program's whole group may be killed.
+  return child;
+}
+
+int await_exit_code(pid_t child) {
+  int status = 0;
+  while (::waitpid(child, &status, __WALL) < 0 && errno == EINTR) continue;
+  return WEXITSTATUS(status);
 }
 
 }  // namespace
@@ -68,27 +101,30 @@ Survivor::Pulse::Pulse() {
 
 Survivor::Survivor(std::vector<Write> writes) {
   std::ranges::sort(writes, {}, &Write::file);
-  sigset_t all;
-  ::sigfillset(&all);
-  sigset_t before;
-  ::pthread_sigmask(SIG_SETMASK, &all, &before);
-  // With no signal for its end, the program's own `wait` does not see it.
-  child_ = static_cast<pid_t>(::syscall(SYS_clone, CLONE_FILES, nullptr, nullptr, nullptr, nullptr));
-  const int error = errno;
-  if (child_ == 0) {
-    ::prctl(PR_SET_NAME, "tw-fail-safe");
+  child_ = start_child(CLONE_FILES, [&] {
     if (pulse_.await_end()) write_last_words(writes);
-    ::syscall(SYS_exit_group, 0);
-  }
-  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  if (child_ < 0) throw std::system_error(error, std::generic_category());
-  ::setpgid(child_, child_);  // The program's whole group may be killed.
+    return 0;
+  });
+  if (child_ < 0) throw std::system_error(-child_, std::generic_category());
 }
 
 Survivor::~Survivor() {
   // A program that has given up its rights since may not signal it. It then ends with the pulse.
-  if (::kill(child_, SIGKILL) != 0) return;
-  while (::waitpid(child_, nullptr, __WALL) < 0 && errno == EINTR) continue;
+  if (::kill(child_, SIGKILL) == 0) await_exit_code(child_);
+}
+
+int Survivor::leave_behind(std::vector<Write> writes) {
+  std::ranges::sort(writes, {}, &Write::file);
+  const auto write_all = [&] {
+    write_last_words(writes);
+    return 0;
+  };
+  // The writer is a grandchild, so that the program need not wait for it.
+  const pid_t child = start_child(0, [&] {
+    close_all_but(writes);
+    return std::max(0, -start_child(0, write_all));
+  });
+  return child < 0 ? -child : await_exit_code(child);
 }
 
 }  // namespace tw::python

@@ -27,6 +27,9 @@ class Survivor {
   /// Ends it, with nothing written. Not for a child of `fork`.
   ~Survivor();
 
+  /// Starts another process, which writes at once and keeps each line open until it has. Returns an errno.
+  static int leave_behind(std::vector<Write> writes);
+
  private:
   /// A lock that a thread holds for as long as this lasts. The kernel tells the child if that thread dies.
   class Pulse {

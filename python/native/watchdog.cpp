@@ -12,7 +12,8 @@ using Device = std::tuple<Duration, Duration, int, std::string, bool>;
 /// For each device, the calls of `on_lapse` that are owed or under way.
 using OpenCalls = std::vector<std::atomic<std::size_t>>;
 
-/// A device's position and its write's errno, for each lapse. The last has no position.
+/// A device's position and its write's errno, for each lapse. The last has no position, and the errno
+/// of leaving the unfinished writes behind.
 using Lapses = std::vector<std::pair<std::optional<std::size_t>, int>>;
 
 /// Needs no GIL once made. At a lapse it writes the device's bytes, notes the lapse, and wakes a Python
@@ -23,6 +24,7 @@ class Supervisor {
              std::shared_ptr<OpenCalls> open_calls, int wake)
       : devices_(std::move(devices)),
         fails_(devices_.size()),
+        unwritten_(devices_.size()),
         lapses_(std::move(lapses)),
         open_calls_(std::move(open_calls)),
         wake_(wake) {
@@ -50,8 +52,9 @@ class Supervisor {
     give_up_at_ = boot_time() + patience_at_close;
     watchdog_->stop_all(forever);
     watchdog_.reset();
+    const int error = leave_unwritten_behind();
     survivor_.reset();
-    tell(std::nullopt, 0);
+    tell(std::nullopt, error);
     ::close(wake_);
   }
 
@@ -59,7 +62,6 @@ class Supervisor {
   /// ends.
   void stop_devices() {
     if (!home_.is_this_one()) return;
-    give_up_at_ = boot_time() + patience_at_close;
     watchdog_->stop_all(patience_at_close);
   }
 
@@ -72,12 +74,18 @@ class Supervisor {
   /// `on_lapse` does not. The program may close it meanwhile, and give its number to another file.
   void fire(std::size_t device) {
     const auto& [period, deadline, file, bytes, has_on_lapse] = devices_[device];
-    std::string_view rest = bytes;
+    std::string owed = std::exchange(unwritten_[device], {});
+    if (!owed.empty() && !owed.ends_with(bytes)) owed += bytes;  // Half a write would garble this one.
+    std::string_view rest = owed.empty() ? bytes : owed;
     int error = write_some(file, rest);
     const auto line = error == 0 ? std::nullopt : identity_of_line(file);
     if (has_on_lapse) ++(*open_calls_)[device];
     tell(device, error);
-    while (line && error != 0 && error != EPIPE && boot_time() < give_up_at_.load()) {
+    while (line && error != 0 && error != EPIPE) {
+      if (boot_time() >= give_up_at_.load()) {
+        unwritten_[device] = rest;
+        break;
+      }
       fails_[device] = error != EAGAIN;
       pollfd room{.fd = error == EAGAIN ? file : -1, .events = POLLOUT, .revents = 0};
       ::poll(&room, 1, 5);
@@ -85,6 +93,15 @@ class Supervisor {
       error = write_some(file, rest);
     }
     fails_[device] = false;
+  }
+
+  [[nodiscard]] int leave_unwritten_behind() const {
+    std::vector<Survivor::Write> writes;
+    for (std::size_t device = 0; device < devices_.size(); ++device) {
+      if (!unwritten_[device].empty())
+        writes.push_back({std::get<int>(devices_[device]), unwritten_[device]});
+    }
+    return writes.empty() ? 0 : Survivor::leave_behind(std::move(writes));
   }
 
   void start_survivor() {
@@ -111,6 +128,7 @@ class Supervisor {
 
   std::vector<Device> devices_;
   std::vector<std::atomic<bool>> fails_;  // Its write does.
+  std::vector<std::string> unwritten_;    // What closing could not wait for.
   std::shared_ptr<Mailbox<Lapses>> lapses_;
   std::shared_ptr<OpenCalls> open_calls_;
   int wake_;

@@ -174,6 +174,9 @@ class Watchdog(Scoped):
             for position, error in self._core.take_lapses():
                 if position is None:
                     watching = False
+                    if error:
+                        log.error("a device may run on, since no process could take over its write: %s",
+                                  os.strerror(error))
                 else:
                     self._heed(position, error)
         os.close(woken)

@@ -11,6 +11,7 @@ import sys
 import threading
 import time
 import unittest
+from contextlib import suppress
 from unittest import mock
 
 import tagwarden as tw
@@ -59,6 +60,37 @@ class EndTest(unittest.TestCase):
         self.assertEqual(self.end_by("os.killpg(0, 9)"), (-9, ["GO", "STOP"]))
         self.assertEqual(self.end_by("os._exit(3)"), (3, ["GO", "STOP"]))
         self.assertEqual(self.end_by("os.execlp('true', 'true')"), (0, ["GO", "STOP"]))
+
+    def end_with_full_line(self, code):
+        """Returns the device's end of the line, and the program's."""
+        device, wire = (self.enterContext(open(end, mode, 0)) for end, mode in zip(os.pipe(), ("rb", "wb")))
+        fill = ("import contextlib\nwith contextlib.suppress(BlockingIOError):\n"
+                "    while True: os.write(1, b' ')\n")
+        subprocess.run([sys.executable, "-c", CONTROLLER, fill + code], stdout=wire,
+                       stderr=subprocess.DEVNULL, timeout=PATIENCE, start_new_session=True)
+        return device, wire
+
+    def test_the_last_write_waits_for_room_however_long_after_the_end(self):
+        for code in "os.killpg(0, 9)", "sys.exit()":
+            with self.subTest(code):
+                device, wire = self.end_with_full_line(code)
+                wire.close()
+                time.sleep(2)
+                self.assertEqual(device.read().split(), [b"GO", b"STOP"])
+
+    def test_a_last_write_that_can_never_succeed_keeps_no_port(self):
+        with socket.socket(type=socket.SOCK_DGRAM) as wire:  # It has no peer.
+            wire.bind(("127.0.0.1", 0))
+            wire.setblocking(False)
+            address = wire.getsockname()
+            tw.Watchdog(tw.Device(period=HOUR, deadline=HOUR, write=(wire.fileno(), b"STOP"))).close()
+
+        def is_free():
+            with socket.socket(type=socket.SOCK_DGRAM) as successor, suppress(OSError):
+                successor.bind(address)
+                return True
+
+        wait_for("its port", is_free)
 
     def test_a_watchdog_keeps_no_line_open(self):
         device, wire = map(self.enterContext, socket.socketpair())
