@@ -545,6 +545,25 @@ TEST_F(Bridge, RefusesRoutesThatCouldGiveAWrongAnswer) {
                  "Let a federate pass them on");
 }
 
+TEST_F(Bridge, AMessageForASeatsPortIsRejectedAndTheOtherRoutesGoOn) {
+  launch(1, R"(ingress = { gate = {}, pose.count = 2 }
+               federate = { ledger.type = "Ledger", tracker = { type = "Ledger", count = 2 } }
+               pool.near.federates = ["pose", "tracker"]
+               connect = [{ from = "gate", to = "ledger" }, { from = "pose", to = "tracker" }])");
+  start_broker();
+  const auto books = connect().subscribe<Balance>({.ports = {"ledger"}, .from_start = true});
+  Program& bridge =
+      start_bridge("[[in]]\ntopic = 'pose/{}'\nport = 'pose'\nid = 'amount'\n" + std::string{gate_in});
+  Device device(port_, "none");
+  device.publish("pose/0", amount(7));
+  for (const int value : {1, 2}) {
+    device.publish("gates/north/charge", amount(value));
+    expect_balances(*books, value, value);
+  }
+  EXPECT_EQ(counts_at_exit(bridge)["rejected"], 1);
+  EXPECT_THAT(read_text(folder_ / "quay-oversized/dropped.jsonl"), HasSubstr("is in a seat of near"));
+}
+
 TEST_F(Bridge, CommandsGoOnWhileTheBrokerRefusesEvents) {
   launch(1);
   write("acl", "topic readwrite brake\ntopic read books\n");

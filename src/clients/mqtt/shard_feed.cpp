@@ -18,10 +18,11 @@ bool is_perishable(const Delivery& delivery) {
   return delivery.message->expiry && !delivery.target->port.client_tags;
 }
 
-/// Others can sign a port off or end it at any time. Any other refusal shows a wrong set-up.
+/// Others can sign a port off, end it or put it in a pool at any time. Any other refusal shows a wrong
+/// set-up.
 bool is_for_ports_standing(std::string_view refusal) {
   return std::ranges::any_of(
-      std::array{"must sign on first", "was forced off", "has ended"},
+      std::array{"must sign on first", "was forced off", "has ended", "is in a seat of"},
       [&](const char* words) { return refusal.find(words) != std::string_view::npos; });
 }
 
