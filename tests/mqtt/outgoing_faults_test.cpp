@@ -146,6 +146,37 @@ TEST_F(OutgoingFaults, RoutesWithOneTopicDoNotTakeEachOthersConnection) {
   EXPECT_THAT(bridge.err(), testing::Not(HasSubstr("no connection")));
 }
 
+TEST_F(OutgoingFaults, ATopicThatTheBrokerDeniesKeepsNoOtherMembersCommandsBack) {
+  launch(1,
+         "ingress.gate = {}\nfederate.ledger = { type = 'Ledger', count = 3 }\n"
+         "connect = [{ from = 'gate', to = 'ledger' }]\n");
+  write("acl", "topic readwrite tagwarden/#\ntopic read #\ntopic write brake/0\ntopic write brake/2\n");
+  start_broker("allow_anonymous true\nacl_file acl");
+  Device devices(port_, "brake/+");
+  Program& bridge = start_bridge(commands("ledger", "brake/{}"));
+  const auto publisher = connect().publisher();
+  std::int64_t charged = 0;
+  const auto charge_until_heard_on = [&](const std::string& topic) {
+    return devices.listen([&](const auto& so_far) {
+      ++charged;
+      charge(*publisher, charged, charged);
+      return std::ranges::count(so_far, topic, &Device::Heard::topic) >= 20;
+    });
+  };
+  charge_until_heard_on("brake/0");
+  charge_until_heard_on("brake/2");
+  // Some versions of Mosquitto drop such a command without a sign.
+  if (in_broker_log("CONNACK to quay-out") > 1) bridge.await_text("hangs up at commands on brake/1");
+  write("acl", "topic readwrite #\n");
+  ::kill(broker_.id(), SIGHUP);
+  std::map<std::string, std::int64_t> latest;
+  for (const Device::Heard& heard : charge_until_heard_on("brake/1")) {
+    const std::int64_t value = json::parse(heard.payload).at("amount");
+    EXPECT_LT(std::exchange(latest[heard.topic], value), value);
+  }
+  EXPECT_THAT(bridge.err(), testing::Not(testing::ContainsRegex("brake/[02]")));
+}
+
 TEST_F(OutgoingFaults, BookedCommandsThatAFederatePassesOnOutlastTheBridge) {
   launch(1);
   start_broker();

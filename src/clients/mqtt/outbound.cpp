@@ -7,6 +7,7 @@
 #include "mqtt/oversized.hpp"
 #include "mqtt/payload.hpp"
 #include "mqtt/size_limit.hpp"
+#include "mqtt/topic_trials.hpp"
 #include "os/rest.hpp"
 
 namespace tw::mqtt {
@@ -46,8 +47,15 @@ class Outbound final : public Leg {
       try {
         return run_once(stop, ready);
       } catch (const BrokerLost&) {
+        if (const auto topic = trials_.note_loss(boot_time())) {
+          shared_.say(
+              fmt::format("the broker hangs up at commands on {}, so they are rejected until it takes one. "
+                          "Do its rules allow that topic?",
+                          *topic));
+        }
         // Mosquitto may hang up after it has refused a message. That is no outage.
-        if (!size_limit_.note_loss() && !std::exchange(just_refused_, false)) throw;
+        const bool was_trying = std::exchange(is_trying_, false);
+        if (!size_limit_.note_loss() && !std::exchange(just_refused_, false) && !was_trying) throw;
       }
     }
   }
@@ -109,7 +117,7 @@ class Outbound final : public Leg {
       if (burst_.empty()) gather(100ms);
       if (hold) hold->throw_if_lost();
       if (commands() && !burst_.empty() && !clear_the_way(link, hold.get(), stop)) break;
-      send(link, burst_);
+      commands() ? send_commands(link, stop) : send(link, burst_);
       for (Event& event : burst_) {
         if (event.fate == Fate::oversized && !pass_over(event, link, stop)) return subscription_->flush();
         event.fate = Fate::done;
@@ -126,6 +134,7 @@ class Outbound final : public Leg {
     do {
       size_limit_.explore(link, largest_payload(), stop);
       if (!await_pongs(link, hold, stop) || !link.settled()) return false;
+      trials_.note_pong();
     } while (!size_limit_.can_judge(largest_payload()) && !stop.stop_requested());
     drop_oversized_commands();
     return true;
@@ -157,13 +166,17 @@ class Outbound final : public Leg {
     ++shared_.counts.oversized;
   }
 
+  static bool await_pong(BrokerLink& link, const std::stop_token& stop) {
+    for (link.ping(); !link.answered() && !stop.stop_requested();) link.exchange(100ms);
+    return link.answered();
+  }
+
   bool await_pongs(BrokerLink& link, BridgeFence::Hold* hold, const std::stop_token& stop) {
     // The fence's answer vouches for no command that comes after its ping.
     if (hold != nullptr) gather(0ms);
     const std::uint64_t ping = hold != nullptr ? hold->ping() : 0;
     do {
-      for (link.ping(); !link.answered() && !stop.stop_requested();) link.exchange(100ms);
-      if (!link.answered()) return false;
+      if (!await_pong(link, stop)) return false;
       // While the fence's answer is late, the connection's own would grow old.
     } while (hold != nullptr && !hold->answered(ping, 10ms));
     if (hold == nullptr) gather(0ms);
@@ -183,7 +196,42 @@ class Outbound final : public Leg {
   /// One from the future shows that a clock has just stepped, so its age is not known.
   [[nodiscard]] bool is_stale(Tag tag) const { return commands() && abs(client_.age(tag)) > route_.deadline; }
 
+  /// Those whose topics may cost the connection go last, and one by one.
+  void send_commands(BrokerLink& link, const std::stop_token& stop) {
+    const auto strikes = [&](const Event& event) { return trials_.strikes(event.publication.topic); };
+    const auto is_cleared = [&](const Event& event) { return trials_.is_cleared(event.publication.topic); };
+    if (!std::ranges::is_sorted(burst_, {}, strikes)) std::ranges::stable_sort(burst_, {}, strikes);
+    const auto suspects = std::ranges::upper_bound(burst_, 0U, {}, strikes);
+    const std::span others{burst_.begin(), suspects};
+    std::ranges::all_of(others, is_cleared) ? send(link, others) : try_topics(link, others, stop);
+    for (Event& command : std::span{suspects, burst_.end()}) {
+      if (command.fate != Fate::open) continue;
+      if (!trials_.is_left_out(command.publication.topic, boot_time())) {
+        try_topics(link, {&command, 1}, stop);
+        continue;
+      }
+      ++shared_.counts.rejected;
+      command.fate = Fate::done;
+    }
+  }
+
+  /// They count as sent only if the connection outlasts them.
+  void try_topics(BrokerLink& link, std::span<Event> events, const std::stop_token& stop) {
+    // They must not be blamed for the commands before them.
+    if (trials_.awaits_pong() && await_pong(link, stop)) trials_.note_pong();
+    hand_over(link, events);
+    is_trying_ = true;
+    if (trials_.awaits_pong() && await_pong(link, stop)) trials_.note_pong();
+    is_trying_ = false;
+    settle(link, events);
+  }
+
   void send(BrokerLink& link, std::span<Event> events) {
+    hand_over(link, events);
+    settle(link, events);
+  }
+
+  void hand_over(BrokerLink& link, std::span<Event> events) {
     for (Event& event : events) {
       if (event.fate != Fate::open) continue;
       // Judged last of all, since making the burst's payloads takes time.
@@ -192,8 +240,13 @@ class Outbound final : public Leg {
         event.fate = Fate::done;
       } else if (event.number = link.publish(event.publication); !event.number) {
         event.fate = Fate::oversized;
+      } else if (commands()) {
+        trials_.note_written(event.publication.topic);
       }
     }
+  }
+
+  void settle(BrokerLink& link, std::span<Event> events) {
     try {
       link.exchange({});
       while (!link.settled()) link.exchange(100ms);
@@ -331,6 +384,8 @@ class Outbound final : public Leg {
   std::uint64_t oversized_commands_ = 0;
   SizeLimit size_limit_{shared_.broker};
   bool just_refused_ = false;
+  TopicTrials trials_;
+  bool is_trying_ = false;
   std::map<std::string, std::shared_ptr<Enumerators>> enumerators_;  // By source.
   std::vector<std::vector<Target>> targets_;                         // By source.
   std::optional<std::uint32_t> targets_generation_;
