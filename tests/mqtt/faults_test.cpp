@@ -216,8 +216,8 @@ TEST_F(BridgeFaults, ABrokerThatNamesSessionsByTheLoginLosesNothingToASpare) {
   };
   Program& first = start();
   first.await_text("there is no spare session");
-  first.await_text("connected to the broker");
   EXPECT_EQ(counts_at_exit(first)["gaps"], 0);
+  EXPECT_THAT(first.err(), testing::Not(HasSubstr("no connection")));
   publish(1);
   start();
   publish(2);

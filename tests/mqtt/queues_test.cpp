@@ -118,6 +118,32 @@ TEST_F(BridgeQueues, ABacklogFollowsThePortsThatAChangeMoves) {
   }
 }
 
+TEST_F(BridgeQueues, QueuesThatWereMadeSinceABackupAreDrainedAfterItsRestore) {
+  launch(3, two_pinned_ledgers);
+  start_broker();
+  constexpr std::string_view one_gate = "[[in]]\ntopic = 'gates/0'\nport = 'gate[0]'\nid = 'amount'\n";
+  counts_at_exit(start_bridge(one_gate));
+  ASSERT_EQ(command({"backup", "monday"}).exit_code(), 0);
+  counts_at_exit(start_bridge(gates_in));
+  for (const int node : {0, 1, 2}) kill_node(node);
+  send(0, 1, 5);
+  fs::remove_all(folder_ / "tagwarden-data");
+  ASSERT_EQ(command({"restore", "monday", "books.toml"}).exit_code(), 0);
+
+  run_all();
+  start_bridge(one_gate);
+  send(0, 6, 10);
+  expect_booked(0, 10);
+}
+
+TEST_F(BridgeQueues, TheBrokersListCannotMakeItEraseAnotherClientsSession) {
+  launch(3, two_pinned_ledgers);
+  start_broker();
+  Device(port_, "none").publish("tagwarden/quay/queues", R"([{"name":"crane","filters":["gates/0"]}])", true);
+  counts_at_exit(start_bridge(gates_in));
+  EXPECT_EQ(in_broker_log("as crane"), 0);
+}
+
 TEST_F(BridgeQueues, AWildcardLeavesAnotherShardsTopicToThatOnesQueue) {
   launch(3, two_pinned_ledgers);
   start_broker();

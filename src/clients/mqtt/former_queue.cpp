@@ -19,10 +19,11 @@ class FormerQueue final : public QueueReader {
       : QueueReader(inbound, name, std::nullopt), queues_(inbound.queues) {}
 
   void run(const std::stop_token& stop, const std::function<void()>& ready) override {
+    queues_.check_broker(stop);
+    if (!was_found_) queues_.share_list(stop);
     while (!queues_.may_be_read(name())) {
       if (!os::rest(std::chrono::milliseconds{20}, stop)) return;
     }
-    queues_.check_broker(stop);
     if (!is_empty_) {
       connect(stop);
       ready();
@@ -31,6 +32,7 @@ class FormerQueue final : public QueueReader {
     if (!is_empty_) return;
     const BrokerLink clean_start(shared().broker, name(), {}, stop);
     queues_.note_drained(name(), was_found_);
+    queues_.share_list(stop);
   }
 
  private:

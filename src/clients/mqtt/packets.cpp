@@ -231,7 +231,8 @@ std::optional<Bytes> publish_packet(const Publication& publication, std::uint16_
   put_sized(body, properties);
   body.insert(body.end(), publication.payload.begin(), publication.payload.end());
   if (body.size() > most_variable_number) return std::nullopt;
-  return packet_of(CMD_PUBLISH | (publication.confirmed ? 2U : 0U), body);
+  return packet_of(CMD_PUBLISH | (publication.confirmed ? 2U : 0U) | (publication.is_retained ? 1U : 0U),
+                   body);
 }
 
 Bytes acknowledge_packet(std::uint16_t packet) {

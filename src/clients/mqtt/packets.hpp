@@ -89,6 +89,7 @@ struct Publication {
   std::vector<std::pair<const char*, std::string>> properties;
   bool confirmed = false;  // QoS 1, and not 0.
   std::optional<std::chrono::seconds> expiry;
+  bool is_retained = false;
 };
 
 Bytes connect_packet(const Greeting& greeting);

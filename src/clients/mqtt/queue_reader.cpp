@@ -1,6 +1,7 @@
 #include "mqtt/queue_reader.hpp"
 
 #include "mqtt/bookmarks.hpp"
+#include "mqtt/broker_list.hpp"
 #include "mqtt/size_limit.hpp"
 
 namespace tw::mqtt {
@@ -205,8 +206,9 @@ void QueueReader::send(std::span<const Message> messages) {
   std::vector<Dropped> unrouted;
   const std::string ends = end_topic();
   const std::string sizes = size_topic(shared().broker);
+  const std::string lists = list_topic(shared().broker);
   for (const Message& message : messages) {
-    if (message.topic == ends || message.topic == sizes) continue;
+    if (message.topic == ends || message.topic == sizes || message.topic == lists) continue;
     const Routing::Target* target = inbound_.routing.target_of(message.topic);
     if (target == nullptr) {
       if (!message.is_retained) unrouted.push_back({&message, "no route takes that topic"});

@@ -1,5 +1,6 @@
 #include "mqtt/queues.hpp"
 
+#include "mqtt/broker_list.hpp"
 #include "mqtt/filters.hpp"
 
 namespace tw::mqtt {
@@ -80,6 +81,57 @@ std::vector<BrokerQueue> Queues::list(const std::vector<BrokerQueue>& knew) {
   return all;
 }
 
+void Queues::learn_from_broker(std::vector<BrokerQueue> listed) {
+  // A former queue is erased, so the list must not name anybody else's session.
+  std::erase_if(listed, [&](const BrokerQueue& queue) {
+    return !queue.name.starts_with(stem_) ||
+           queue.name.find_first_not_of("0123456789abcdef", stem_.size()) != std::string::npos;
+  });
+  learn(listed);
+  // A restored shard may know only some of them, so the broker's order holds.
+  const std::scoped_lock lock(mutex_);
+  const auto place = [&](const Former& each) {
+    return std::ranges::find(listed, each.name, &BrokerQueue::name);
+  };
+  formers_.sort([&](const Former& one, const Former& other) { return place(one) < place(other); });
+}
+
+std::vector<BrokerQueue> Queues::list_for_broker(const std::vector<BrokerQueue>& had) {
+  std::vector<BrokerQueue> queues = list({});
+  if (is_listed_everywhere()) return queues;
+  // An heir has no topics yet, so an edit that is undone meanwhile need not wait for a dead shard.
+  std::erase_if(queues, [&](const BrokerQueue& queue) {
+    return std::ranges::count(had, queue.name, &BrokerQueue::name) == 0 && !may_be_read(queue.name);
+  });
+  return queues;
+}
+
+void Queues::share_list(const std::stop_token& stop) {
+  const std::scoped_lock lock(sharing_);
+  if (at_broker_ && at_broker_ == list_for_broker(*at_broker_)) return;
+  try {
+    BrokerList broker(shared_.broker, stop);
+    has_reached_broker_ = true;
+    if (!at_broker_) {
+      std::vector<BrokerQueue> listed = broker.read();
+      learn_from_broker(listed);
+      at_broker_ = std::move(listed);
+    }
+    std::vector<BrokerQueue> queues = list_for_broker(*at_broker_);
+    if (at_broker_ != queues) broker.write(queues);
+    at_broker_ = std::move(queues);
+  } catch (const BrokerLost& lost) {
+    if (!has_reached_broker_ || stop.stop_requested() || std::exchange(has_complained_, true)) return;
+    shared_.say(
+        fmt::format("the broker has no list of the bridge's queues, so a restore may leave some unread: {}",
+                    lost.what()));
+  }
+}
+
+void Queues::note_broker_in_reach(const std::stop_token& stop) {
+  if (!has_reached_broker_.exchange(true)) share_list(stop);
+}
+
 bool Queues::may_be_read(const std::string& name) {
   const std::scoped_lock lock(mutex_);
   const auto as_former = std::ranges::find(formers_, name, &BrokerQueue::name);
@@ -140,6 +192,7 @@ void Queues::check_broker(const std::stop_token& stop) {
 }
 
 void Queues::subscribe_heirs(const std::string& former, const std::stop_token& stop) {
+  share_list(stop);
   const std::vector<std::string> filters = filters_of_former(former);
   for (auto& [shard, heir] : current_) {
     if (!overlap(heir.queue.filters, filters)) continue;

@@ -1,8 +1,8 @@
 #pragma once
 
 // Each shard has a queue: a session at the broker, with the subscriptions for its ports. MQTT cannot list
-// sessions or subscriptions, so every shard saves the list of them. One that is on it and that this bridge
-// does not use is a *former* queue. Its *heirs* are the queues that have taken over any of its topics.
+// sessions or subscriptions, so every shard saves the list of them, and so does the broker. One that is on it
+// and that this bridge does not use is a *former* queue. Its *heirs* have taken over any of its topics.
 
 #include <atomic>
 #include <list>
@@ -43,6 +43,12 @@ class Queues {
   /// know.
   [[nodiscard]] bool is_listed_everywhere() const { return lists_saved_ == current_.size(); }
 
+  /// Learns the broker's list, and brings it up to date. A failure is only logged, since a broker that keeps
+  /// none is still of use. Throws QueueNameTaken.
+  void share_list(const std::stop_token& stop);
+  /// Calls that again if it has never got through, since the broker may only just have come up.
+  void note_broker_in_reach(const std::stop_token& stop);
+
   /// Whether no earlier queue may still hold messages of its topics.
   bool may_be_read(const std::string& name);
   bool all_drained();
@@ -71,6 +77,8 @@ class Queues {
   };
 
   Former& former(const std::string& name);
+  void learn_from_broker(std::vector<BrokerQueue> listed);
+  std::vector<BrokerQueue> list_for_broker(const std::vector<BrokerQueue>& had);
   void report_if_lost(Former& former) const;
 
   const Routing& routing_;
@@ -81,6 +89,10 @@ class Queues {
   std::atomic<std::size_t> lists_saved_ = 0;
   std::mutex checking_;
   bool is_checked_ = false;
+  std::mutex sharing_;
+  std::optional<std::vector<BrokerQueue>> at_broker_;
+  std::atomic<bool> has_reached_broker_ = false;
+  bool has_complained_ = false;
   std::mutex mutex_;
   std::list<Former> formers_;
 };

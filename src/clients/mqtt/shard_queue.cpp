@@ -30,15 +30,16 @@ class ShardQueue final : public QueueReader {
   }
 
   void run(const std::stop_token& stop, const std::function<void()>& ready) override {
-    if (saved_.empty()) {
-      queues_.check_broker(stop);
+    const bool is_first = saved_.empty();
+    if (!is_first) feed_.check_in();
+    queues_.check_broker(stop);
+    if (!has_successor() && (was_in_reach_ || !has_begun_)) queues_.share_list(stop);
+    if (!has_begun_) {
       save_list();  // Or a later bridge might not know of the subscriptions.
-      queues_.note_list_saved();
+      if (is_first) queues_.note_list_saved();
       while (!queues_.may_be_read(name())) {
         if (!os::rest(20ms, stop)) return;
       }
-    } else {
-      feed_.check_in();
     }
     try {
       run_once(stop, ready);
@@ -53,6 +54,7 @@ class ShardQueue final : public QueueReader {
     // A broker that is out of reach is called only once for each try.
     if (!has_successor() && std::exchange(was_in_reach_, false)) inbound().spare.set_up(stop);
     queues_.subscribe_own(own_shard_, [&] { connect(stop); });
+    queues_.note_broker_in_reach(stop);
     const std::jthread keeper{[&](const std::stop_token& lost) { inbound().spare.keep_up(lost); }};
     shared().has_served = true;
     ready_ = ready;

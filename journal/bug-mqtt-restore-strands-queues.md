@@ -1,0 +1,16 @@
+# A restore hid the broker queues that were made since the backup
+
+**Found by** a model testing the connectors from outside (`restore-strands-brokers-queues`). Half of the readings that the broker confirmed during an outage were never saved, and their session stayed subscribed for good.
+
+**Cause.** MQTT cannot list sessions. Only the shards kept the list of queues, and a restore took that back in time.
+
+**Fix.** The broker keeps the list too, in a retained message (`BrokerList`). The bridge reads it before it reads any queue, and writes it before a queue subscribes. A mark that it sends through the topic shows that there is no list, which silence would not.
+It never writes before it has read, and takes only names of its own form, since it erases what it drains.
+
+**First attempt.** It listed new queues at once. An edit that was undone while a shard was down then looked half drained, and the renaming waited for that shard. An existing test showed this. Heirs are now listed only once every shard has them.
+
+**Cost.** One more session, `ID-list`, which is empty, and a few round trips at each start. A broker that lets the bridge write that topic but not read it costs 10 s for each try. One that refuses the list is served as before, with a line in the log.
+A queue that was drained into the original after the backup still counts as a gap, since the restored federation lacks what it held.
+
+**Tests.** `BridgeQueues.QueuesThatWereMadeSinceABackupAreDrainedAfterItsRestore` failed before. `TheBrokersListCannotMakeItEraseAnotherClientsSession` guards the names.
+`ABrokerThatNamesSessionsByTheLoginLosesNothingToASpare` waited for the second probe to break the bridge's connection. The first probe now finds the list's session, so the test demands that no connection breaks.
