@@ -2,6 +2,7 @@
 
 #include "backup/restore.hpp"
 #include "backup/take.hpp"
+#include "base/printable.hpp"
 #include "base/random.hpp"
 #include "cli/connect.hpp"
 #include "cli/drop_options.hpp"
@@ -128,7 +129,7 @@ void restore_backup(const RestoreOptions& options) {
         fmt::format("This was a dry run. The backup can be restored. It has {}.\n", extent_of_backup(head));
   }
   json.update(change::to_json(review));
-  fmt::print("{}", options.json ? json_line(json) + "\n" : text);
+  fmt::print("{}", options.json ? json_line(json) + "\n" : printable_lines(text));
   if (review.refused()) throw CLI::RuntimeError(2);
 }
 

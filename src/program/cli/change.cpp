@@ -1,4 +1,5 @@
 #include "change/change.hpp"
+#include "base/printable.hpp"
 
 #include <nlohmann/json.hpp>
 
@@ -29,7 +30,7 @@ struct Arguments {
 using Shared = std::shared_ptr<Arguments>;
 
 void tell(const Arguments& arguments, const Json& json, const std::string& text) {
-  fmt::print("{}", arguments.json ? json_line(json) + "\n" : text);
+  fmt::print("{}", arguments.json ? json_line(json) + "\n" : printable_lines(text));
 }
 
 void conclude(const Arguments& arguments, const change::Review& review, Json json, const std::string& next) {

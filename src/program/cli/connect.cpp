@@ -1,6 +1,7 @@
 #include "cli/connect.hpp"
 
 #include "base/error.hpp"
+#include "base/printable.hpp"
 #include "base/text.hpp"
 #include "client/address.hpp"
 #include "config/load.hpp"
@@ -87,11 +88,14 @@ void add_duration(CLI::App& command, const std::string& name, Duration& value, c
 
 void print_reasons(const std::vector<std::string>& reasons) {
   constexpr std::size_t most = 20;
-  for (std::size_t i = 0; i < std::min(most, reasons.size()); ++i) fmt::print("  {}\n", reasons[i]);
+  for (std::size_t i = 0; i < std::min(most, reasons.size()); ++i)
+    fmt::print("  {}\n", printable_lines(reasons[i]));
   if (reasons.size() > most) fmt::print("  and {} more, which --json lists\n", reasons.size() - most);
 }
 
 /// A log that cannot be written must not end the work.
-void remark(const std::string& text) { std::ignore = std::fprintf(stderr, "tagwarden: %s\n", text.c_str()); }
+void remark(const std::string& text) {
+  std::ignore = std::fprintf(stderr, "tagwarden: %s\n", printable_lines(text).c_str());
+}
 
 }  // namespace tw::cli

@@ -1,4 +1,5 @@
 #include "base/error.hpp"
+#include "base/printable.hpp"
 #include "cli/connect.hpp"
 #include "client/operator.hpp"
 #include "history/tenure_text.hpp"
@@ -25,7 +26,7 @@ void force_off(const ForceOffOptions& options) {
   for (const auto& [name, tenure] : all.tenures) {
     nlohmann::ordered_json line{{"port", name}};
     line.update(history::to_json(tenure));
-    fmt::print("{}\n", options.json ? json_line(line) : name + ' ' + history::describe(tenure));
+    fmt::print("{}\n", options.json ? json_line(line) : name + ' ' + printable(history::describe(tenure)));
   }
 }
 
@@ -33,7 +34,7 @@ void readmit(const ForceOffOptions& options) {
   if (options.ports.empty() == options.holder.empty()) throw Error("name either ports, or a --holder");
   const std::vector<std::string> names = options.connect.as_operator().readmit(options.ports, options.holder);
   if (names.empty()) fmt::print("nothing of that name is barred\n");
-  for (const std::string& name : names) fmt::print("{} may sign on again\n", name);
+  for (const std::string& name : names) fmt::print("{} may sign on again\n", printable(name));
 }
 
 }  // namespace

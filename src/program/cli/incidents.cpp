@@ -1,4 +1,5 @@
 #include "report/incidents.hpp"
+#include "base/printable.hpp"
 
 #include <fmt/chrono.h>
 
@@ -77,11 +78,12 @@ void print_incidents(const Json& all, const Json& long_holds, const Json& moves,
                                              {"forced_off", forced}}));
   for (const Json& each : takeovers) fmt::print("takeover: {}\n", report::describe_takeover(each));
   for (const Json& move : moves) fmt::print("move: {}\n", report::describe_move(move));
-  for (const Json& one : forced) fmt::print("forced off: {}\n", report::describe_forced_off(one));
-  for (const Json& stretch : long_holds) fmt::print("overrun: {}\n", report::describe_long_hold(stretch));
+  for (const Json& one : forced) fmt::print("forced off: {}\n", printable(report::describe_forced_off(one)));
+  for (const Json& stretch : long_holds)
+    fmt::print("overrun: {}\n", printable(report::describe_long_hold(stretch)));
   if (all.empty()) fmt::print("no timeouts and no tardy messages\n");
   for (const Json& incident : all) {
-    fmt::print("{}. {}\n", incident["number"].dump(), report::describe_incident(incident));
+    fmt::print("{}. {}\n", incident["number"].dump(), printable(report::describe_incident(incident)));
     fmt::print("   {}; {} of the timeouts at that node or its direct neighbours",
                incident["from_utc"].get<std::string>(), incident["direct_timeouts"].dump());
     for (const auto& [verdict, count] : incident["verdicts"].items())

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "base/printable.hpp"
 #include "cli/command.hpp"
 #include "cli/descriptors.hpp"
 #include "cli/output.hpp"
@@ -68,7 +69,7 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return std::min(app.exit(error), 1);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "tagwarden: {}\n", error.what());
+    fmt::print(stderr, "tagwarden: {}\n", tw::printable_lines(error.what()));
     return 1;
   }
   return 0;

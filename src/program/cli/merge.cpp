@@ -1,4 +1,5 @@
 #include "gather/merge.hpp"
+#include "base/printable.hpp"
 
 #include "base/json.hpp"
 #include "cli/run_options.hpp"
@@ -33,7 +34,7 @@ void merge(MergeCommandOptions options) {
   for (const std::string& spec : options.faults) add_fault(spec, plan, options.merging);
 
   const nlohmann::ordered_json report = gather::merge(plan, std::move(summaries), options.merging);
-  fmt::print("{}{}", report::summary(report), gather::describe_machines(report));
+  fmt::print("{}{}", printable_lines(report::summary(report)), gather::describe_machines(report));
   if (!options.report.empty() && !(std::ofstream{options.report} << json_indented(report) << '\n'
                                                                  << std::flush))
     throw Error("cannot write the report to {}", options.report.string());

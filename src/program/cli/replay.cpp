@@ -3,6 +3,7 @@
 #include <fstream>
 #include <mutex>
 
+#include "base/printable.hpp"
 #include "base/scratch_directory.hpp"
 #include "base/text.hpp"
 #include "cli/arithmetic.hpp"
@@ -63,7 +64,7 @@ class Changes {
     for (auto& [shard, file] : files_) {
       file.seekg(0);
       for (std::string line; std::getline(file, line) && !file.eof(); ++printed)
-        as_json_ ? fmt::print("{}{}", printed == 0 ? "" : ",", line) : fmt::print("{}\n", line);
+        as_json_ ? fmt::print("{}{}", printed == 0 ? "" : ",", line) : fmt::print("{}\n", printable(line));
     }
     if (printed != count_)
       throw Error("the temporary folder has no room for all {} changed decisions", count_);
@@ -95,10 +96,10 @@ void print(const replay::Outcome& outcome, Changes& changes) {
   if (changes.count() > 0) fmt::print("{} decisions would change\n\n", changes.count());
   for (std::size_t shown = 0; shown < std::min(outcome.differences.size(), differences_shown); ++shown) {
     const replay::Difference& difference = outcome.differences[shown];
-    fmt::print("{} at {}: {}\n", difference.name, to_text(difference.tag), difference.how);
+    fmt::print("{} at {}: {}\n", difference.name, to_text(difference.tag), printable_lines(difference.how));
   }
   for (const replay::Difference& end : outcome.cut_short)
-    fmt::print("{} was not compared after {}: {}\n", end.name, to_text(end.tag), end.how);
+    fmt::print("{} was not compared after {}: {}\n", end.name, to_text(end.tag), printable_lines(end.how));
   if (outcome.count(Rerun::not_at_all) > 0)
     fmt::print("{} federates were not rerun: these folders hold no snapshot of them\n",
                outcome.count(Rerun::not_at_all));

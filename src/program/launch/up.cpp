@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "base/json.hpp"
+#include "base/printable.hpp"
 #include "base/text.hpp"
 #include "launch/supervisor.hpp"
 #include "os/system_clock.hpp"
@@ -46,7 +47,7 @@ void tell_how_it_ended(const std::optional<client::StopResult>& stop) {
                "Ended as an outage, since a shard did not agree to the stop. Nothing saved is lost, and in "
                "the next run timers catch up.\n");
   }
-  for (const std::string& obstacle : stop->obstacles) fmt::print(stderr, "  {}\n", obstacle);
+  for (const std::string& obstacle : stop->obstacles) fmt::print(stderr, "  {}\n", printable_lines(obstacle));
 }
 
 std::vector<report::LateFederate> late_federates(const LocalCluster& cluster) {
@@ -115,7 +116,7 @@ std::optional<int> run_once(Options& options, nlohmann::ordered_json& before_cha
   if (!before_changes.empty()) report["before_changes"] = before_changes;
   std::filesystem::remove_all(cluster.releases());
   std::filesystem::remove(cluster.bookmarks());
-  fmt::print("{}", report::summary(report));
+  fmt::print("{}", printable_lines(report::summary(report)));
   if (report_file.is_open() && !(report_file << json_indented(report) << '\n' << std::flush)) {
     throw Error("cannot write the report to {}", options.report.string());
   }

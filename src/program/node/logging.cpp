@@ -7,6 +7,8 @@
 #include <future>
 #include <set>
 
+#include "base/printable.hpp"
+
 namespace tw::node {
 namespace {
 
@@ -19,7 +21,11 @@ class RepeatFilter final : public spdlog::sinks::dist_sink_mt {
     }
     const bool fresh =
         line.level != spdlog::level::warn || shown_.emplace(line.payload.data(), line.payload.size()).second;
-    if (fresh) dist_sink::sink_it_(line);
+    if (!fresh) return;
+    const std::string text = printable_lines({line.payload.data(), line.payload.size()});
+    spdlog::details::log_msg shown = line;
+    shown.payload = text;
+    dist_sink::sink_it_(shown);
   }
 
  private:

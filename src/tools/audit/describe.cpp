@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/printable.hpp"
 #include "base/text.hpp"
 
 namespace tw::audit {
@@ -31,7 +32,7 @@ std::string describe_gap(const Coverage& shard) {
 std::string to_text(const Violation& violation) {
   const std::string entry = violation.entry == 0 ? "" : fmt::format(", entry {}", violation.entry);
   return fmt::format("P{}: shard {}{}: {}", static_cast<int>(violation.promise), violation.shard, entry,
-                     violation.text);
+                     printable(violation.text));
 }
 
 std::string to_text(const Findings& findings) {

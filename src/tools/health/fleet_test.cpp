@@ -18,5 +18,10 @@ TEST(FleetReport, OfAParkingAndAnExpiryTheLaterCounts) {
   }
 }
 
+TEST(FleetReport, ANameCannotSteerTheTerminalOrForgeARow) {
+  const std::string text = fleet_text(report_on({{{.vehicle = "Å\x1b[2J\nB\u009b", .pool = "near"}}}));
+  EXPECT_NE(text.find(R"(Å\x1b[2J\x0aB\u009b  )"), std::string::npos) << text;
+}
+
 }  // namespace
 }  // namespace tw::health

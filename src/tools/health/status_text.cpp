@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/printable.hpp"
 #include "base/text.hpp"
 #include "client/stop_tally.hpp"
 #include "health/moves.hpp"
@@ -235,7 +236,7 @@ class Report {
 }  // namespace
 
 std::string status_text(const client::Survey& survey, const Verdict& verdict, std::size_t most) {
-  return Report{survey, verdict}.text(most);
+  return printable_lines(Report{survey, verdict}.text(most));
 }
 
 }  // namespace tw::health

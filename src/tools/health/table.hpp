@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/printable.hpp"
 #include "tagwarden/time.hpp"
 
 namespace tw::health {
@@ -17,7 +18,10 @@ class Table {
  public:
   explicit Table(Cells heading) : heading_(std::move(heading)) {}
 
-  void add(Cells cells, Duration weight = {}) { rows_.push_back({std::move(cells), weight, rows_.size()}); }
+  void add(Cells cells, Duration weight = {}) {
+    for (std::string& cell : cells) cell = printable(cell);
+    rows_.push_back({std::move(cells), weight, rows_.size()});
+  }
 
   std::string text(std::size_t most) {
     if (rows_.empty()) return {};

@@ -6,6 +6,7 @@
 #include <set>
 #include <variant>
 
+#include "base/printable.hpp"
 #include "base/text.hpp"
 #include "history/tenure_text.hpp"
 #include "operate/text.hpp"
@@ -79,7 +80,8 @@ class Inquiry {
   }
 
   void add(const Sighting& seen, std::string waits_for, std::string text) {
-    if (!seen.federate.holder.empty()) text += fmt::format(" (its holder is {})", seen.federate.holder);
+    if (!seen.federate.holder.empty())
+      text += fmt::format(" (its holder is {})", printable(seen.federate.holder));
     chain_.push_back({seen.federate.name, seen.shard_id, seen.node, std::move(waits_for), std::move(text)});
   }
 
@@ -319,7 +321,7 @@ std::string to_text(const Diagnosis& diagnosis) {
   }
   if (diagnosis.cause)
     text += fmt::format("\nCause: {}.\nTo do: {}\n", diagnosis.cause->text, diagnosis.cause->advice);
-  return text;
+  return printable_lines(text);
 }
 
 }  // namespace tw::operate
