@@ -28,6 +28,6 @@ A delayed message that was sent by the end of an earlier tenure is still dropped
 
 **The cost.** A vacant seat queues and snapshots bookings, and messages whose delay is over 25 ms, as a held one does. A seat that dropped a booking before the upgrade is still not free until that tag.
 
-**A regression that was kept.** A model testing the fix showed that an answer which is sent over a delay during a vacancy reaches the next holder (`next-holder-gets-last-holders-order`). The node cannot tell it from a reading that the next holder needs. A sender can avoid this by `presence`, whereas the old bug told every new holder that a present input was absent. So the old bug was worse.
+**A regression that was kept.** A model testing the fix showed that an answer which is sent over a delay during a vacancy reaches the next holder (`next-holder-gets-last-holders-order`). The node cannot tell it from a reading that the next holder needs. A sender can avoid this by `presence`, whereas the old bug told every new holder that a present input was absent. So the old bug was worse. The wiring can tell the two apart, and that has [mended it since](bug-next-holder-gets-last-answer.md).
 
 The fix also made `verify` forget a former spare's first tag, and report a message as missing. `Spares.GoOnPassingOverWhatIsFromBeforeTheyBeganAfterAChange` showed that, and it is mended.

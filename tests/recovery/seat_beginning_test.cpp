@@ -52,6 +52,55 @@ TEST(SeatBeginning, ADelayedMessageIsReadUnlessItWasSentInAnEarlierTenure) {
   zone.expect_sound();
 }
 
+constexpr const char* answering_office = R"([federate.office]
+type = "Office"
+maxwait = "2s"
+[[connect]]
+from = "fees"
+to = "office.fee"
+[[connect]]
+from = "moves"
+to = "office.moves"
+[[connect]]
+from = "office.answer"
+to = "tally.fee"
+after = "10s"
+)";
+
+/// Of those that are sent before the first tenure, after the first sign-off, just before the next sign-on, so
+/// that they come after it, and in the next tenure.
+std::pair<int, int> answers_of_two_holders(Zone& zone, int seats) {
+  Zone::Caller& caller = zone.caller();
+  Zone::Caller& office = zone.caller("fees");
+  for (const auto& [fee, at] : {std::pair{1, 2s}, {10, 15s}, {20, 24s}, {100, 25s}}) office.book(fee, at);
+  office.send();
+  zone.run_until(3s);
+  const Seat first = caller.take_seat("AGV-1");
+  if (seats > 1) caller.take_seat("AGV-3");
+  const int of_first = leave(zone, caller, first, 13s).fees / 1000;
+  zone.run_until(18s);
+  zone.fail_over();
+  zone.set_lag("office", 1500ms);
+  zone.run_until(24500ms);
+  const Seat second = caller.take_seat("AGV-2");
+  zone.run_for(2s);
+  zone.fail_over();
+  return {of_first, leave(zone, caller, second, 36s).fees / 1000};
+}
+
+TEST(SeatBeginning, AnAnswerThatWasSentInTheVacancyIsDroppedOnRecord) {
+  Zone zone{{.seats = 1, .pool = answering_office}};
+  EXPECT_EQ(answers_of_two_holders(zone, 1), std::pair(1, 100));
+  EXPECT_EQ(zone.records<history::Dropped>(zone.shard()).size(), 2U);
+  zone.expect_sound();
+}
+
+TEST(SeatBeginning, WhatGoesToEverySeatIsNoAnswer) {
+  Zone zone{{.seats = 2, .pool = answering_office}};
+  EXPECT_EQ(answers_of_two_holders(zone, 2), std::pair(1, 130));
+  zone.expect_sound();
+}
+
 TEST(SeatBeginning, AStartupTickThatAStopCoversComesAtTheNextStart) {
   Zone zone;
   Zone::Caller& caller = zone.caller();

@@ -73,6 +73,19 @@ struct Picture : Federate {
   }
 };
 
+/// It may hear of moves, and passes fees on.
+struct Office : Federate {
+  struct State {};
+  WideInput<int> moves{this, "moves"};
+  Input<int> fee{this, "fee"};
+  Output<int> answer{this, "answer"};
+
+  void declare(Reactions<State>& react) const {
+    react.on(moves).run([](State& /*state*/) {});
+    react.on(fee).writes(answer).run([](const Event<int>& got, Writer<int> out) { out.set(*got * 1000); });
+  }
+};
+
 struct Layout {
   int seats = 2;
   std::string pool;  // More keys of the pool, and then more tables.
@@ -152,7 +165,8 @@ class Zone : public sim::Cluster {
   };
 
   explicit Zone(const Layout& layout = {})
-      : sim::Cluster(file_of(layout), catalog_of<Filter, Tally, Picture, Counter>(), 3, layout.copies) {
+      : sim::Cluster(file_of(layout), catalog_of<Filter, Tally, Picture, Office, Counter>(), 3,
+                     layout.copies) {
     Filter::throws = Tally::throws = false;
     Tally::bills.clear();
     options.snapshot_interval = 500ms;

@@ -34,6 +34,11 @@ struct InputSpec {
   Delay delay;
   Duration absent_after = forever;
   Rhythm rhythm;
+  std::optional<bool> may_answer;  // Of a delayed input in a pool. See answers.hpp.
+
+  static constexpr std::size_t format_4_fields = 6;
+
+  [[nodiscard]] bool brings_answers() const { return may_answer.value_or(false); }
 };
 
 struct OutputSpec {

@@ -101,6 +101,13 @@ NodePlan FolderView::load_node_plan() const {
   std::vector<ShardSpec> all = std::exchange(part.shards, {});
   std::ranges::move(std::exchange(*part.spares, {}), std::back_inserter(all));
   add_later_shards(*this, all);
+  if (std::ranges::any_of(all, lacks_answer_marks)) {
+    const Plan plan = load_plan();
+    for (ShardSpec& shard : all) {
+      for (std::size_t each = 0; each < shard.federates.size(); ++each)
+        shard.federates[each].inputs = plan.shards.at(shard.id).federates.at(each).inputs;
+    }
+  }
   std::ranges::sort(all, {}, &ShardSpec::id);
   for (ShardSpec& shard : all)
     (std::ranges::binary_search(shard_ids_, shard.id) ? part.shards : *part.spares)

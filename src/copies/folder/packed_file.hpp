@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "base/stored_fields.hpp"
+#include "model/answers.hpp"
 
 namespace tw::folder {
 
@@ -35,7 +36,9 @@ void store(const std::filesystem::path& path, const T& value, std::uint64_t seed
 template <class T>
 T unpack(ByteView file, std::uint64_t seed, const std::filesystem::path& path) {
   const Unpacked unpacked = unpack_bytes(file, seed, path);
-  return from_stored<T>(unpacked.body, unpacked.format, path.string());
+  T value = from_stored<T>(unpacked.body, unpacked.format, path.string());
+  if constexpr (std::is_same_v<T, Plan>) mark_answers(value);  // Before format 5.
+  return value;
 }
 
 template <class T>

@@ -17,6 +17,11 @@ struct SeatInbox {
     return {vacated_at, vacated_at.next(), std::max(floor, Tag{ceiling})};
   }
 
+  /// That of one input, in a tenure. An answer that was sent before it began may be an earlier holder's.
+  [[nodiscard]] SeatInbox of_input(bool brings_answers) const {
+    return {vacated_at, brings_answers && vacated_at >= Tag{} ? first_due : first_sent, first_due};
+  }
+
   /// The message is no holder's.
   [[nodiscard]] bool passes_by(Tag sent, Tag due) const {
     return due > vacated_at && (sent < first_sent || due < first_due);

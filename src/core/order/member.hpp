@@ -13,7 +13,6 @@
 #include "history/lowered_maxwait.hpp"
 #include "history/notes.hpp"
 #include "history/room.hpp"
-#include "history/seat_inbox.hpp"
 #include "model/shard_spec.hpp"
 #include "model/triggers.hpp"
 #include "order/latecomers.hpp"
@@ -177,11 +176,6 @@ struct alignas(cache_line_bytes) Member {
 
   /// A message for that tag came too late for a past holder. It is tardy, but no handler may see it.
   [[nodiscard]] bool is_past_holders(Tag due) const { return due <= vacated_at; }
-
-  [[nodiscard]] history::SeatInbox inbox(Time ceiling) const {
-    if (vacant) return history::SeatInbox::while_vacant(vacated_at, floor, ceiling);
-    return {vacated_at, first_sent, first_tag};
-  }
 
   [[nodiscard]] Duration patience() const { return shifted(maxwait, shift); }
 

@@ -139,7 +139,8 @@ void Seating::start(const history::Tenure& tenure) {
   states_.save(federate);
   states_.start_over(federate);
   recorder_.note(tenure);
-  begin_or_end(state_, tenure, recorder_.logged_time());
+  for (const history::Dropped& dropped : begin_or_end(state_, tenure, recorder_.logged_time()))
+    recorder_.note(dropped);
   agenda_[federate] = true;
   make_first_state(state_, recorder_, federate);
   if (const auto failed = state_.broken.find(federate); failed != state_.broken.end() && !member.quarantined)

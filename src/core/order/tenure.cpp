@@ -1,19 +1,44 @@
 #include "order/tenure.hpp"
 
+#include "history/seat_inbox.hpp"
 #include "order/code.hpp"
 #include "order/settings.hpp"
 
 namespace tw::order {
 namespace {
 
-Delay delay_of(const State& state, std::uint32_t federate, const Input& input) {
-  return state.spec.federates[federate].inputs[state.members[federate].position_of(input)].delay;
+const InputSpec& connection_of(const State& state, std::uint32_t federate, const Input& input) {
+  return state.spec.federates[federate].inputs[state.members[federate].position_of(input)];
 }
 
-/// Pops the messages that pass by.
-void sift(State& state, std::uint32_t federate, Input& input) {
+Delay delay_of(const State& state, std::uint32_t federate, const Input& input) {
+  return connection_of(state, federate, input).delay;
+}
+
+history::SeatInbox inbox_of(const State& state, std::uint32_t federate, const Input& input) {
+  const Member& member = state.members[federate];
+  if (member.vacant) return history::SeatInbox::while_vacant(member.vacated_at, member.floor, state.ceiling);
+  return history::SeatInbox{member.vacated_at, member.first_sent, member.first_tag}.of_input(
+      connection_of(state, federate, input).brings_answers());
+}
+
+/// Each input's come together, in tag order.
+void add_drop(std::vector<history::Dropped>& dropped, const State& state, std::uint32_t federate,
+              std::uint32_t input, Tag due) {
+  if (dropped.empty() || dropped.back().input != input)
+    dropped.push_back({.federate = federate,
+                       .input = input,
+                       .signed_off = state.members[federate].vacated_at,
+                       .first = due});
+  ++dropped.back().count;
+  dropped.back().last = due;
+}
+
+/// Pops the messages that pass by, and adds those that need a record to `dropped`.
+void sift(State& state, std::uint32_t federate, Input& input,
+          std::vector<history::Dropped>* dropped = nullptr) {
   Member& member = state.members[federate];
-  const history::SeatInbox inbox = member.inbox(state.ceiling);
+  const history::SeatInbox inbox = inbox_of(state, federate, input);
   for (; !input.queue.empty(); input.queue.pop()) {
     const Tag due = input.queue.next_tag();
     const Tag sent = delay_of(state, federate, input).sent_at(due);
@@ -22,21 +47,26 @@ void sift(State& state, std::uint32_t federate, Input& input) {
       return;
     }
     if (member.vacant) member.floor = inbox.floor_past(sent, member.floor);
+    if (dropped != nullptr && is_earlier_holders(member, sent, due))
+      add_drop(*dropped, state, federate, member.position_of(input), due);
   }
 }
 
-void open_inputs(State& state, const history::Tenure& tenure) {
+std::vector<history::Dropped> open_inputs(State& state, const history::Tenure& tenure) {
   Member& member = state.members[tenure.federate];
   member.vacant = false;
   member.first_tag = tenure.first;
   member.first_sent = tenure.first_sent();
+  std::vector<history::Dropped> dropped;
   for (Input& input : member.inputs) {
-    sift(state, tenure.federate, input);
-    const Tag unsent = std::max(member.first_sent, state.channels[input.channel].frontier);
+    sift(state, tenure.federate, input, &dropped);
+    const Tag unsent =
+        std::max(inbox_of(state, tenure.federate, input).first_sent, state.channels[input.channel].frontier);
     input.known = std::max(tenure.first, delay_of(state, tenure.federate, input).apply(unsent));
     if (!input.queue.empty()) input.known = std::max(input.known, input.queue.copies().back().first.next());
     if (member.fan_in) member.fan_in->known.fell(input, input.known);
   }
+  return dropped;
 }
 
 void start_afresh(State& state, const history::Tenure& tenure) {
@@ -44,7 +74,6 @@ void start_afresh(State& state, const history::Tenure& tenure) {
   const Tag first = tenure.first;
   Member& member = state.members[federate];
   const FederateSpec& spec = state.spec.federates[federate];
-  open_inputs(state, tenure);
   member.floor = first;
   member.ended = false;
   member.maxwait = state.maxwait_of(federate).initial;
@@ -74,18 +103,21 @@ void set_up_seats(State& state) {
   }
 }
 
-void begin_or_end(State& state, const history::Tenure& tenure, Time now) {
+std::vector<history::Dropped> begin_or_end(State& state, const history::Tenure& tenure, Time now) {
   Member& member = state.members.at(tenure.federate);
   state.tenures[tenure.federate] = tenure;
   if (member.type->kind == abi::Kind::ingress) {
     member.vacant = !tenure.is_on();
     member.floor = std::max(member.floor, tenure.floor());
   } else if (tenure.is_on()) {
+    std::vector<history::Dropped> dropped = open_inputs(state, tenure);
     start_afresh(state, tenure);
+    return dropped;
   } else {
     member.last_tag = tenure.last;
     member.signed_off_at = now;
   }
+  return {};
 }
 
 void restore_tenure(State& state, const history::Snapshot& snapshot) {
@@ -110,13 +142,7 @@ std::vector<history::Dropped> vacate(State& state, std::uint32_t federate) {
   member.timeouts.clear();
 
   std::vector<history::Dropped> dropped;
-  const auto count = [&](std::uint32_t input, Tag due) {
-    if (dropped.empty() || dropped.back().input != input)
-      dropped.push_back(
-          {.federate = federate, .input = input, .signed_off = member.vacated_at, .first = due});
-    ++dropped.back().count;
-    dropped.back().last = due;
-  };
+  const auto count = [&](std::uint32_t input, Tag due) { add_drop(dropped, state, federate, input, due); };
   for (const auto& [due, action] : member.actions) count(none, due);
   member.drop_actions_through(Tag::never());
   for (Input& input : member.inputs) {
@@ -132,7 +158,7 @@ std::vector<history::Dropped> vacate(State& state, std::uint32_t federate) {
 bool passes_by(State& state, const Reader& reader, Tag sent) {
   Member& member = state.members[reader.federate];
   if (!member.seated && member.first_tag == Tag{}) return false;
-  const history::SeatInbox inbox = member.inbox(state.ceiling);
+  const history::SeatInbox inbox = inbox_of(state, reader.federate, *reader.input);
   const Tag due = reader.delay.apply(sent);
   const bool passes = inbox.passes_by(sent, due);
   if (!member.vacant || member.is_past_holders(due)) return passes;
@@ -142,6 +168,11 @@ bool passes_by(State& state, const Reader& reader, Tag sent) {
     state.kept_for_holders.emplace(due, reader.federate, member.position_of(*reader.input));
   }
   return passes;
+}
+
+bool is_earlier_holders(const Member& member, Tag sent, Tag due) {
+  return sent <= member.vacated_at ||
+         (!member.vacant && sent >= member.first_sent && due >= member.first_tag);
 }
 
 void set_ceiling(State& state, Time ceiling) {

@@ -13,7 +13,8 @@ namespace tw::order {
 void set_up_seats(State& state);
 
 /// A federate that signs on starts afresh. It then has an instance only if a replay would give it one.
-void begin_or_end(State& state, const history::Tenure& tenure, Time now);
+/// Returns the answers that would have been due in its tenure, and may be an earlier holder's.
+std::vector<history::Dropped> begin_or_end(State& state, const history::Tenure& tenure, Time now);
 
 /// For a member that has been given the rest of its snapshot, but not yet its inputs.
 void restore_tenure(State& state, const history::Snapshot& snapshot);
@@ -24,6 +25,9 @@ std::vector<history::Dropped> vacate(State& state, std::uint32_t federate);
 
 /// Whether the message is no holder's. If this is false, the caller must queue the message or find it tardy.
 bool passes_by(State& state, const Reader& reader, Tag sent);
+
+/// For one that passes by: whether it may have been meant for an earlier holder, and so needs a record.
+bool is_earlier_holders(const Member& member, Tag sent, Tag due);
 
 /// No tenure begins before it, so vacant federates let go of what is due by then.
 void set_ceiling(State& state, Time ceiling);

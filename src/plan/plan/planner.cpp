@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "model/answers.hpp"
 #include "plan/completeness.hpp"
 #include "plan/maxwaits.hpp"
 #include "plan/placement.hpp"
@@ -67,6 +68,7 @@ std::optional<Plan> try_plan(const Federation& federation, const Cluster& cluste
   set_latest_starts(topology, ranks, plan);
   space_bulk_links(lanes, plan);
   mark_awaited_presence(plan);
+  mark_answers(plan);
   check_pools(federation, plan, findings);
   if (findings.failed()) return std::nullopt;
   for (ShardSpec& shard : plan.shards) {

@@ -77,7 +77,10 @@ void TenureCheck::pass_by(const Receiver& to, Tag sent) {
 }
 
 void TenureCheck::drop_message(const Receiver& to, Tag due) {
-  if (due <= to.delay.apply(members_[to.federate].vacated_at)) ++drops_[{to.federate, to.input}].made;
+  const Member& member = members_[to.federate];
+  const bool is_answer =
+      !member.vacant && due >= std::max(member.tenure.first, to.delay.apply(member.tenure.first_sent()));
+  if (is_answer || due <= to.delay.apply(member.vacated_at)) ++drops_[{to.federate, to.input}].made;
 }
 
 void TenureCheck::drop_actions(std::uint32_t federate, std::size_t at_least) {

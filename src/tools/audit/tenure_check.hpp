@@ -36,6 +36,9 @@ class TenureCheck {
     const bool has_tenure = is_seated(to.federate) || member.tenure.first > Tag{};
     if (!has_tenure || due <= member.vacated_at) return true;
     if (member.vacant) return sent > member.vacated_at && due >= std::max(member.floor, Tag{ceiling_});
+    if (sent < member.tenure.first && member.vacated_at >= Tag{} &&
+        scene_.wiring.federate(to.federate).inputs[to.input].brings_answers())
+      return false;
     return sent >= member.tenure.first_sent() && due >= member.tenure.first;
   }
   /// One that has none must come before the next tenure.

@@ -89,7 +89,7 @@ void compare_inputs(const Lineage& lineage, FederateId is, std::vector<Edit>& ed
   static const auto fields = Fields<I>{}
                                  .call(&I::delay, "delay")
                                  .call(&I::absent_after, "absent_after")
-                                 .leave_out(&I::channel, &I::port, &I::slot, &I::rhythm);
+                                 .leave_out(&I::channel, &I::port, &I::slot, &I::rhythm, &I::may_answer);
   const FederateId was = lineage.predecessor(is);
   const FederateSpec& after = lineage.after.federate(is);
   std::vector<bool> kept(was == none ? 0 : lineage.before.sources(was).size());

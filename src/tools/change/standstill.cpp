@@ -133,7 +133,7 @@ void receive_the_rest(const Plan& plan, const ShardSpec& spec, Standstill& still
       history::Snapshot& reader = receiver.federates[federate];
       for (const history::QueuedMessage* message : lacking[inputs[input].channel]) {
         const Tag due = inputs[input].delay.apply(message->tag);
-        if (!reader.tenure || !passes_by(reader, receiver.tables.ceiling, message->tag, due))
+        if (!reader.tenure || !passes_by(reader, inputs[input], receiver.tables.ceiling, message->tag, due))
           enqueue(queue_of(reader, input), due, message->payload);
       }
     }
@@ -212,10 +212,12 @@ std::vector<history::QueuedMessage>& queue_of(history::Snapshot& snapshot, std::
   return snapshot.inputs.insert(after, {input})->queue;
 }
 
-bool passes_by(history::Snapshot& seated, Time ceiling, Tag sent, Tag due) {
+bool passes_by(history::Snapshot& seated, const InputSpec& input, Time ceiling, Tag sent, Tag due) {
   const history::Tenure& tenure = seated.tenure.value();
   if (!seated.is_vacant())
-    return history::SeatInbox{tenure.last_before, tenure.first_sent(), tenure.first}.passes_by(sent, due);
+    return history::SeatInbox{tenure.last_before, tenure.first_sent(), tenure.first}
+        .of_input(input.brings_answers())
+        .passes_by(sent, due);
   const auto inbox = history::SeatInbox::while_vacant(tenure.last, seated.floor, ceiling);
   if (!inbox.passes_by(sent, due)) return false;
   seated.floor = inbox.floor_past(sent, seated.floor);
