@@ -88,6 +88,23 @@ class SparesTest(unittest.TestCase):
             done = tagwarden(command, self.cluster.data)
             self.assertEqual(done.returncode, 0, done.stdout)
 
+    def test_what_a_spare_misses_stays_on_record_through_a_change(self):
+        self.expect_after_a_fee(C1=99)
+        wait_for("a warning", lambda: "messages for the spare account[C" in self.cluster.log.read_text())
+        self.write("500,")
+        self.assertEqual(self.apply()["result"], "in force")
+        self.expect_after_a_fee(C1=98, C2=499)
+        self.cluster.file.write_text('subscriber.more.from = "fees"' + FILE)
+        self.assertEqual(self.apply("--stop")["result"], "in force")
+        self.expect_after_a_fee(C1=97, C2=498)
+        self.command("stop")
+        self.assertEqual(self.cluster.wait(), 0, self.cluster.log.read_text())
+        lines = tagwarden("history", self.cluster.data, "--kind=dropped").stdout.splitlines()
+        records = [json.loads(line) for line in lines if line.startswith("{")]
+        self.assertEqual({each["federate"]: each["as_spare"] for each in records},
+                         {"account[C2]": 1, "account[C3]": 3})
+        self.assertIn("dropped by spares", tagwarden("verify", self.cluster.data).stdout)
+
 
 class BookedSpareTest(unittest.TestCase):
     def test_it_gets_what_falls_due_once_it_is_in_use(self):

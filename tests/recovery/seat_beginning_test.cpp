@@ -101,6 +101,36 @@ TEST(SeatBeginning, WhatGoesToEverySeatIsNoAnswer) {
   zone.expect_sound();
 }
 
+TEST(SeatBeginning, ASpareCountsEachMessageThatItMissesOnceThroughFailovers) {
+  Zone zone{{.pool = R"([federate.reserve]
+type = "Picture"
+spare = true
+[[connect]]
+from = "fees"
+to = "reserve.moves"
+)"}};
+  Zone::Caller& office = zone.caller("fees");
+  for (int fee = 0; fee < 100; ++fee) office.book(fee, 100ms + fee * 100ms);
+  office.book(100, 5min);
+  office.send();
+  const auto [shard, reserve] = zone.find("reserve");
+  for (int round = 0; round < 3; ++round) {
+    const NodeId leader = zone.leader_of(shard).value();
+    zone.kill(leader);
+    zone.run_for(1s);
+    zone.start(leader);
+    zone.run_for(4s);
+  }
+  zone.run_for(20s);
+  history::Missed missed;
+  for (const history::Snapshot& snapshot : zone.records<history::Snapshot>(shard)) {
+    if (snapshot.federate == reserve) missed = snapshot.missed.value_or(history::Missed{});
+  }
+  EXPECT_EQ(std::tuple(missed.count, missed.first, missed.last), std::tuple(100U, Tag{100ms}, Tag{10s}));
+  EXPECT_TRUE(zone.records<history::Dropped>(shard).empty());
+  zone.expect_sound();
+}
+
 TEST(SeatBeginning, AStartupTickThatAStopCoversComesAtTheNextStart) {
   Zone zone;
   Zone::Caller& caller = zone.caller();

@@ -397,6 +397,7 @@ struct Snapshot {
   std::optional<Tenure> tenure;
   std::optional<OwnSettings> settings;
   std::vector<CodeSpan> code_spans;
+  std::optional<Missed> missed;
 
   [[nodiscard]] bool is_signed_off() const { return tenure && !tenure->is_on(); }
   /// It has made the last step of its tenure, if it makes steps.
@@ -411,6 +412,7 @@ struct Snapshot {
   static constexpr std::size_t format_1_fields = 10;
   static constexpr std::size_t format_2_fields = 12;
   static constexpr std::size_t format_3_fields = 13;
+  static constexpr std::size_t format_4_fields = 16;
 };
 
 /// Further messages for the first Snapshot of a generation, since no entry could hold a large backlog. They

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -48,6 +49,16 @@ struct Tenure {
   [[nodiscard]] Tag first_sent() const { return reads_delayed ? last_before.next() : first; }
   /// The port takes no message before this.
   [[nodiscard]] Tag floor() const { return is_on() ? Tag{first.time + Duration{1}} : last.next(); }
+};
+
+/// The messages that were due at a spare before it began. They are only counted, since a record for each
+/// would multiply a broadcast by the number of spares.
+struct Missed {
+  std::uint64_t count = 0;
+  Tag first = Tag::never();  // These two are when they were due.
+  Tag last;
+
+  void add(Tag due) { *this = {count + 1, std::min(first, due), std::max(last, due)}; }
 };
 
 constexpr std::string_view name_of(Sign sign) {

@@ -168,6 +168,7 @@ struct alignas(cache_line_bytes) Member {
   Tag first_sent;               // As in history::Tenure.
   Tag last_tag = Tag::never();  // From its sign-off until it has made a step there.
   Time signed_off_at{};
+  history::Missed missed;
 
   /// See leaving.hpp.
   [[nodiscard]] bool is_leaving() const { return seated && last_tag != Tag::never(); }

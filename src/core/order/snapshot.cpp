@@ -82,6 +82,7 @@ history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::S
     snapshot.tenure = found->second;
   if (const auto& own = state.own_settings[federate]) snapshot.settings = *own;
   if (drop_past_spans(state, federate)) snapshot.code_spans = state.code_spans[federate];
+  if (member.missed.count > 0) snapshot.missed = member.missed;
   if (member.open) snapshot.open_tag = member.open_tag;
   for (const Timer& timer : member.timers) snapshot.next_ticks.push_back(timer.next);
   snapshot.actions = actions_of(member);
@@ -132,6 +133,7 @@ void restore(State& state, const history::Snapshot& snapshot) {
   member.maxwait = snapshot.maxwait;
   member.ended = snapshot.ended;
   member.spun = snapshot.spun;
+  member.missed = snapshot.missed.value_or(history::Missed{});
   member.beat = snapshot.beat.value_or(history::Beat{});
   if (const auto& own = snapshot.settings) {
     state.own_settings[snapshot.federate] = std::make_unique<history::OwnSettings>(*own);

@@ -162,6 +162,7 @@ class State {
   /// For each input of a vacant federate that keeps messages: the first one's tag, the federate and the
   /// input.
   std::set<std::tuple<Tag, std::uint32_t, std::uint32_t>> kept_for_holders;
+  std::vector<std::uint32_t> spares_that_miss;  // From the first message of each, until a leader has said so.
   std::map<std::uint32_t, history::Quarantine> quarantined;
   std::map<std::uint32_t, history::Quarantine> broken;
   CodeStore* const codes;

@@ -34,6 +34,14 @@ void add_drop(std::vector<history::Dropped>& dropped, const State& state, std::u
   dropped.back().last = due;
 }
 
+/// For a message that passes by.
+void count_if_spare(State& state, std::uint32_t federate, Tag due) {
+  if (state.spec.federates[federate].is_in_pool()) return;
+  history::Missed& missed = state.members[federate].missed;
+  if (missed.count == 0) state.spares_that_miss.push_back(federate);
+  missed.add(due);
+}
+
 /// Pops the messages that pass by, and adds those that need a record to `dropped`.
 void sift(State& state, std::uint32_t federate, Input& input,
           std::vector<history::Dropped>* dropped = nullptr) {
@@ -47,6 +55,7 @@ void sift(State& state, std::uint32_t federate, Input& input,
       return;
     }
     if (member.vacant) member.floor = inbox.floor_past(sent, member.floor);
+    count_if_spare(state, federate, due);
     if (dropped != nullptr && is_earlier_holders(member, sent, due))
       add_drop(*dropped, state, federate, member.position_of(input), due);
   }
@@ -161,6 +170,7 @@ bool passes_by(State& state, const Reader& reader, Tag sent) {
   const history::SeatInbox inbox = inbox_of(state, reader.federate, *reader.input);
   const Tag due = reader.delay.apply(sent);
   const bool passes = inbox.passes_by(sent, due);
+  if (passes) count_if_spare(state, reader.federate, due);
   if (!member.vacant || member.is_past_holders(due)) return passes;
   if (passes) {
     member.floor = inbox.floor_past(sent, member.floor);
@@ -190,6 +200,7 @@ void sift_kept(State& state, std::uint32_t federate) {
 
 void agree_with(State& state, const history::Snapshot& snapshot) {
   Member& member = state.members[snapshot.federate];
+  member.missed = snapshot.missed.value_or(history::Missed{});
   if (!member.vacant || snapshot.keeps_for_next_holder()) return;
   member.floor = std::max(member.floor, snapshot.floor);
   for (Input& input : member.inputs) {

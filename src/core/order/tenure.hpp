@@ -36,8 +36,8 @@ void set_ceiling(State& state, Time ceiling);
 /// rest.
 void sift_kept(State& state, std::uint32_t federate);
 
-/// For a snapshot that a replay comes to. Before format 5 a vacant federate kept nothing, and every copy must
-/// agree with one that starts from that snapshot.
+/// For a snapshot that a replay comes to. Before format 5 a vacant federate kept and counted nothing, and
+/// every copy must agree with one that starts from that snapshot.
 void agree_with(State& state, const history::Snapshot& snapshot);
 
 }  // namespace tw::order

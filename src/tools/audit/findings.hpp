@@ -54,7 +54,10 @@ struct Coverage {
   std::uint64_t messages_unchecked = 0;
   // Everything that the shard did after this local time was checked.
   Time checked_after = Time::min();
-  std::uint64_t overrunning = 0;  // Federates whose overrun is still going on where the history ends.
+  std::uint64_t overrunning = 0;       // Federates whose overrun is still going on where the history ends.
+  std::uint64_t missed_by_spares = 0;  // Ever, as of their last snapshots.
+
+  static constexpr std::size_t format_4_fields = 7;
 
   [[nodiscard]] bool whole() const { return first == 1 && holes == 0 && messages_unchecked == 0; }
 };

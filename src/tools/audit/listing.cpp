@@ -267,6 +267,17 @@ void Listing::on(const history::NewSettings& settings) {
 void Listing::on(const history::Snapshot& snapshot) {
   if (snapshot.tenure) note_holder(*snapshot.tenure);
   if (snapshot.settings) maxwaits_[snapshot.federate] = snapshot.settings->maxwait;
+  if (!snapshot.missed || !wanted("dropped", snapshot.federate)) return;
+  const auto [count, first, last] = *snapshot.missed;
+  const std::uint64_t listed = std::exchange(missed_[snapshot.federate], count);
+  if (count <= listed) return;
+  list("dropped", snapshot.federate,
+       {{"input", nullptr},
+        {"count", count - listed},
+        {"first", tag_json(first)},
+        {"last", tag_json(last)},
+        {"signed_off", nullptr},
+        {"as_spare", count}});
 }
 
 void Listing::on(const history::Resume& resume) {

@@ -88,6 +88,7 @@ class Listing {
   std::function<Json(const history::Step&)> decide_;
   std::vector<std::string> holders_;   // The latest of each federate in a seat.
   std::set<std::uint32_t> concerned_;  // With a holder in the filter: the federates that are its own now.
+  std::map<std::uint32_t, std::uint64_t> missed_;  // The count that was last listed for each spare.
   Index entry_ = 0;
   Time clock_{};
   history::Bearing bearing_;

@@ -286,6 +286,7 @@ void ShardCheck::compare(const history::Snapshot& snapshot) {
 
 void ShardCheck::on(const history::Snapshot& snapshot) {
   settle();
+  tenure_.note_missed(snapshot);
   if (judged(snapshot.federate)) return compare(snapshot);
   if (!tables_known_) return;
   order_.restore(snapshot);
@@ -354,6 +355,7 @@ void ShardCheck::finish(bool stop_completed, Findings& findings) {
     if (!quarantined_[federate]) finish_hold(federate);
     findings.pending += delivery_.waiting(federate);
   }
+  coverage_.missed_by_spares = tenure_.missed_by_spares();
   findings.shards[scene_.wiring.spec().id] = coverage_;
   findings.violations.add(std::exchange(scene_.violations, {}));
 }

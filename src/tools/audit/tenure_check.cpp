@@ -91,6 +91,12 @@ void TenureCheck::on(const history::Dropped& dropped) {
   drops_[{dropped.federate, dropped.input}].recorded += dropped.count;
 }
 
+std::uint64_t TenureCheck::missed_by_spares() const {
+  std::uint64_t total = 0;
+  for (const auto& [spare, count] : missed_) total += count;
+  return total;
+}
+
 void TenureCheck::compare_drops() {
   for (const auto& [place, drops] : std::exchange(drops_, {})) {
     // The log has only the actions that were stamped.

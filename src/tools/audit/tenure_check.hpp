@@ -47,6 +47,10 @@ class TenureCheck {
   void raise_floor(const history::Snapshot& snapshot) {
     members_[snapshot.federate].floor = std::max(members_[snapshot.federate].floor, snapshot.floor);
   }
+  void note_missed(const history::Snapshot& snapshot) {
+    if (snapshot.missed) missed_[snapshot.federate] = snapshot.missed->count;
+  }
+  [[nodiscard]] std::uint64_t missed_by_spares() const;
   [[nodiscard]] bool is_vacant(std::uint32_t federate) const { return members_[federate].vacant; }
   /// These two say what a record must own up to.
   void drop_message(const Receiver& to, Tag due);
@@ -90,6 +94,7 @@ class TenureCheck {
   std::vector<Member> members_;
   std::set<std::uint32_t> changed_;                                 // In this entry.
   std::map<std::pair<std::uint32_t, std::uint32_t>, Drops> drops_;  // By federate and input.
+  std::map<std::uint32_t, std::uint64_t> missed_;                   // By spare.
   Time ceiling_{};
 };
 

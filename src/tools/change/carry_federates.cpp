@@ -90,6 +90,7 @@ class Survivor {
   /// `heir_` is as a new federate's would be, and so is `member`. Whatever happens it repeats no tag.
   void carry(order::State& state, Inheritance& shard, const Forfeits& forfeits) {
     heir_.floor = std::max(heir_.floor, saved_.floor);
+    heir_.missed = saved_.missed;
     // A spare that has been put in use goes on passing over what was sent before it began.
     const bool is_idle = old_spec_.seat && saved_.is_vacant();
     if (spec_.seat ? old_spec_.seat.has_value() : !is_idle && old_type_.kind == type_.kind)

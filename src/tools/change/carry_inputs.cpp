@@ -52,10 +52,8 @@ void fill_new_input(const Crossing& crossing, const Ahead& ahead, FederateId is,
 void sift_seat(const Crossing& crossing, FederateId is) {
   history::Snapshot& heir = crossing.heir(is);
   for (history::InputSnapshot& input : heir.inputs) {
-    const Delay delay = crossing.after.sources(is)[input.input].delay;
     std::erase_if(input.queue, [&](const history::QueuedMessage& message) {
-      return passes_by(heir, crossing.after.federate(is).inputs[input.input], crossing.still.stop.time,
-                       delay.sent_at(message.tag), message.tag);
+      return passes_by(heir, crossing.after.federate(is), input.input, crossing.still.stop.time, message.tag);
     });
   }
 }

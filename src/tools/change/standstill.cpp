@@ -133,7 +133,8 @@ void receive_the_rest(const Plan& plan, const ShardSpec& spec, Standstill& still
       history::Snapshot& reader = receiver.federates[federate];
       for (const history::QueuedMessage* message : lacking[inputs[input].channel]) {
         const Tag due = inputs[input].delay.apply(message->tag);
-        if (!reader.tenure || !passes_by(reader, inputs[input], receiver.tables.ceiling, message->tag, due))
+        if (!reader.tenure ||
+            !passes_by(reader, spec.federates[federate], input, receiver.tables.ceiling, due))
           enqueue(queue_of(reader, input), due, message->payload);
       }
     }
@@ -212,15 +213,17 @@ std::vector<history::QueuedMessage>& queue_of(history::Snapshot& snapshot, std::
   return snapshot.inputs.insert(after, {input})->queue;
 }
 
-bool passes_by(history::Snapshot& seated, const InputSpec& input, Time ceiling, Tag sent, Tag due) {
+bool passes_by(history::Snapshot& seated, const FederateSpec& spec, std::uint32_t input, Time ceiling,
+               Tag due) {
   const history::Tenure& tenure = seated.tenure.value();
-  if (!seated.is_vacant())
-    return history::SeatInbox{tenure.last_before, tenure.first_sent(), tenure.first}
-        .of_input(input.brings_answers())
-        .passes_by(sent, due);
-  const auto inbox = history::SeatInbox::while_vacant(tenure.last, seated.floor, ceiling);
+  const Tag sent = spec.inputs[input].delay.sent_at(due);
+  const history::SeatInbox inbox =
+      seated.is_vacant() ? history::SeatInbox::while_vacant(tenure.last, seated.floor, ceiling)
+                         : history::SeatInbox{tenure.last_before, tenure.first_sent(), tenure.first}.of_input(
+                               spec.inputs[input].brings_answers());
   if (!inbox.passes_by(sent, due)) return false;
-  seated.floor = inbox.floor_past(sent, seated.floor);
+  if (seated.is_vacant()) seated.floor = inbox.floor_past(sent, seated.floor);
+  if (!spec.is_in_pool()) (seated.missed ? *seated.missed : seated.missed.emplace()).add(due);
   return true;
 }
 

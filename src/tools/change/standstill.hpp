@@ -40,6 +40,7 @@ Tag next_event(const history::Snapshot& snapshot);
 std::vector<history::QueuedMessage>& queue_of(history::Snapshot& snapshot, std::uint32_t input);
 
 /// As order::passes_by does for a federate in a seat.
-bool passes_by(history::Snapshot& seated, const InputSpec& input, Time ceiling, Tag sent, Tag due);
+bool passes_by(history::Snapshot& seated, const FederateSpec& spec, std::uint32_t input, Time ceiling,
+               Tag due);
 
 }  // namespace tw::change

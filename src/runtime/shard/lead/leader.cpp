@@ -20,6 +20,15 @@ history::Writer& first_batch(CommitGate& gate, const LeaderContext& context, Rep
   return gate.batch();
 }
 
+void warn_of_spares(const LeaderParts& parts, std::span<const std::uint32_t> spares) {
+  if (spares.empty()) return;
+  parts.observer.warn(parts.spec,
+                      fmt::format("messages for the spare {}{} are dropped, since they were due before it "
+                                  "was put in use. `history --kind dropped` counts them",
+                                  parts.spec.federates[spares.front()].name,
+                                  spares.size() > 1 ? fmt::format(" (and {} more)", spares.size() - 1) : ""));
+}
+
 }  // namespace
 
 Leader::Leader(const LeaderContext& context, std::unique_ptr<Replayer> replayed, const Round& round,
@@ -187,6 +196,7 @@ void Leader::on_claim(WorkerAddress from, ShardId its_shard, const ClaimRequest&
 
 void Leader::review() {
   settings_.review();
+  warn_of_spares(parts_, std::exchange(state_.spares_that_miss, {}));
   if (backups_.review()) runner_.wake();
   if (stops_.review()) runner_.wake();
 }
