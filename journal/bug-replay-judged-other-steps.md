@@ -17,3 +17,5 @@ Models that used the tools from outside found it (`stress5-replay-judges-past-to
 **A bug that the fix caused.** A model testing the fix found that `replay --to` passed code which changed only the state (`fix6-replay-to-passes-changed-state`). A C++ state is compared at a snapshot, and every entry after the span was dropped. The replay now reads on until each federate has had a snapshot or a later step. If the step comes first, no record has the state that the span left, and black boxes are not played past `--to`. So new code that passes with `--to` gets a remark. The test is `recording.replay_reads_on_to_the_snapshot_of_the_state_that_a_range_left`.
 
 The fix had also let `a_federate_that_only_the_logs_have_joins_in_from_its_snapshot` take any number of lacks. It now wants exactly one for each jump in the ticks.
+
+**What the fix had missed.** A model testing it from outside found that `replay --vehicle` blamed a vehicle when new code threw in the next holder's step (`replay-blames-vehicle-for-next-holder`). Failures were filtered by time alone. A throw in an earlier holder's step was blamed too, and left the federate broken, so the vehicle's own steps were never rerun. A failure now counts only in the tenure that has it, and one of another holder's is forgotten at the next sign-on. The test is `recording.replay_blames_a_throw_only_on_the_holder_whose_step_it_is`. It costs nothing.

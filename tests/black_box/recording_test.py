@@ -188,6 +188,19 @@ class RecordingTest(Rig):
                 self.assertEqual([counts["steps"], counts["messages"]], [len(listed), 1])
             self.assertIn("no step", self.ask(*new_code, "--at=2199-01-01T00:00Z", code=1).stderr)
 
+    def test_replay_blames_a_throw_only_on_the_holder_whose_step_it_is(self):
+        self.begin(nodes=1, window="1h")
+        for holder, gap in ("AGV-1", 5000), ("AGV-2", -3000), ("AGV-3", 2600):
+            self.drive(holder, 0, gap)
+        self.stop()
+        for where in self.data, self.boxes:
+            new_code = ["replay", where, "--federate=guard", "--module", BUILD / "lib" / "wary_lookout.so"]
+            self.ask(*new_code, "--vehicle=AGV-1")
+            self.assertIn("a bug", self.ask(*new_code, "--vehicle=AGV-2", code=1).stdout)
+            told = self.ask(*new_code, "--vehicle=AGV-3", code=1).stdout
+            self.assertIn("1 decisions would change", told)
+            self.assertNotIn("a bug", told)
+
     def test_replay_reads_on_to_the_snapshot_of_the_state_that_a_range_left(self):
         self.begin_with(TALLY, nodes=1)
         self.ask("publish", "gap", text="5000\n")

@@ -211,7 +211,9 @@ void Replay::operator()(const history::Progress& progress) {
 
 void Replay::operator()(const history::Tenure& tenure) {
   expect_no_more_emits();
-  if (awake(tenure.federate) != nullptr) begin_or_end(state_, tenure, now_);
+  if (awake(tenure.federate) == nullptr) return;
+  if (onlooker_ != nullptr && tenure.is_on()) onlooker_->signs_on(tenure.federate);
+  begin_or_end(state_, tenure, now_);
 }
 
 void Replay::operator()(const history::Ceiling& ceiling) { set_ceiling(state_, ceiling.time); }

@@ -15,6 +15,8 @@ class Onlooker {
   virtual void stepped(const history::Step& step, const Stepper& stepper) = 0;
   /// The federate's outputs or its state are not those of the log. Returns whether it is to go on regardless.
   virtual bool tolerates(std::uint32_t federate, Tag tag, const std::string& difference) = 0;
+  /// The federate is about to start afresh, and still has its last tenure.
+  virtual void signs_on(std::uint32_t federate) = 0;
 };
 
 /// Moves a State through logged records. It judges nothing: steps, timeouts and tardy verdicts come from the

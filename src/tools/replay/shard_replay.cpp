@@ -69,18 +69,39 @@ void ShardReplay::feed(const storage::Entry& entry) {
                           }});
   }
   // A Release later in the log clears a federate's mark, so note it now.
+  for (const auto& [federate, mark] : replayer_->state().broken) note_failure(mark);
+}
+
+bool ShardReplay::has_failed_for_another(std::uint32_t federate) {
   const order::State& state = replayer_->state();
-  for (const auto& [federate, mark] : state.broken) {
-    if (const auto late = first_after_scope_.find(federate);
-        late != first_after_scope_.end() && mark.tag >= late->second)
-      continue;
-    const auto lacking = state.lacking.find(federate);
-    if (lacking != state.lacking.end() && state.members[federate].type->logs_state &&
-        lacking->second != python_)
-      continue;
-    const bool is_first = broken_.try_emplace(federate, mark).second;
-    if (is_first && lacking != state.lacking.end()) without_code_.insert(federate);
+  return state.broken.contains(federate) && !state.lacking.contains(federate) &&
+         !scope_.has_federate(state, federate);
+}
+
+// No failure of an earlier holder's keeps the next from being judged.
+void ShardReplay::signs_on(std::uint32_t federate) {
+  order::State& state = replayer_->state();
+  if (has_failed_for_another(federate)) {
+    state.broken.erase(federate);
+    state.members[federate].health = order::Health::sound;
+  } else if (const auto mark = state.broken.find(federate); mark != state.broken.end()) {
+    note_failure(mark->second);
   }
+}
+
+void ShardReplay::note_failure(const history::Quarantine& mark) {
+  const std::uint32_t federate = mark.federate;
+  const order::State& state = replayer_->state();
+  if (has_failed_for_another(federate)) return;
+  if (const auto late = first_after_scope_.find(federate);
+      late != first_after_scope_.end() && mark.tag >= late->second)
+    return;
+  const auto lacking = state.lacking.find(federate);
+  if (lacking != state.lacking.end() && state.members[federate].type->logs_state &&
+      lacking->second != python_)
+    return;
+  const bool is_first = broken_.try_emplace(federate, mark).second;
+  if (is_first && lacking != state.lacking.end()) without_code_.insert(federate);
 }
 
 void ShardReplay::leave_out(const std::vector<std::uint32_t>& federates) {

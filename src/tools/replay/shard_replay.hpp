@@ -78,6 +78,10 @@ class ShardReplay final : order::Onlooker {
   void retire_replayer();
   void stepped(const history::Step& step, const order::Stepper& stepper) override;
   bool tolerates(std::uint32_t federate, Tag tag, const std::string& difference) override;
+  void signs_on(std::uint32_t federate) override;
+  /// It is broken by a failure in a tenure that was not asked for.
+  [[nodiscard]] bool has_failed_for_another(std::uint32_t federate);
+  void note_failure(const history::Quarantine& mark);
 
   const ShardSpec& spec_;
   const abi::Catalog& catalog_;

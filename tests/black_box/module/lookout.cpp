@@ -21,6 +21,7 @@ struct Guard : tw::Federate {
 
   void declare(tw::Reactions<State>& react) const {
     react.on(gap).writes(brake).run([](State& state, tw::Event<std::int32_t> seen, tw::Writer<Brake> out) {
+      if (*seen == -LOOKOUT_MARGIN) throw std::runtime_error("a bug");
       state.gaps.push_back(*seen);
       out.set(*seen < LOOKOUT_MARGIN ? Brake{true, Reason::too_close} : Brake{});
     });
