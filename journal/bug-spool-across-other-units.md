@@ -17,6 +17,6 @@
 
 **Tests.** `SpoolFile.ItsMovesKeepTheirMeaningUnderOtherUnitsOrEnumerators`, `SetsAsideOnlyTheMovesWhoseMeaningIsLostOrInDoubt`, and the enum's case in `python/tests/spool_test.py`. They replace the tests of the refusal.
 
-**Elsewhere.** A rebuilt typed program could not open its file, and now can. A renamed port still strands its moves, since to a change it is one port removed and another added (`tests/known_issues/fleet/renamed-port-strands-spool`).
+**Elsewhere.** A rebuilt typed program could not open its file, and now can. A renamed port [stranded its moves](bug-renamed-port-strands-spool.md) too.
 
 **Cost.** The spool's format 2 has one more record. A file without it opens as before.

@@ -115,6 +115,39 @@ TEST_F(Spools, MovesOutlastAnOutageARebootAndAChange) {
   EXPECT_EQ(billed(), 111);
 }
 
+TEST_F(Spools, MovesFollowARenamedPortAndPoolAndFindTheWayBack) {
+  const auto open_renamed = [this](const char* holder) -> Spool<Move> {
+    return {{.file = folder_ / "spool", .port = "lifts", .pool = "quay", .holder = holder},
+            [this] { return connect(); }};
+  };
+  launch(1, metered_seats);
+  work_a_shift(1);
+  expect_throw<ClientError>([&] { open_renamed("AGV-1"); }, "is the spool for moves");
+  stop_all();
+  std::filesystem::copy(folder_ / "tagwarden-data", folder_ / "backup",
+                        std::filesystem::copy_options::recursive);
+  open_spool().publish({10});
+  run_all();
+  const std::string renamed = std::regex_replace(std::string{metered_seats}, std::regex{"moves"}, "lifts");
+  change_to(std::regex_replace(renamed, std::regex{"tally"}, "quay"), {"--shift-slots=office"});
+
+  expect_throw<ClientError>([&] { open_renamed("AGV-2"); }, "is the spool for moves");
+  {
+    Spool<Move> spool = open_renamed("AGV-1");
+    spool.sign_off();
+    spool.flush(long_enough);
+  }
+  EXPECT_EQ(billed(), 11);
+
+  stop_all();
+  std::filesystem::remove_all(folder_ / "tagwarden-data");
+  std::filesystem::rename(folder_ / "backup", folder_ / "tagwarden-data");
+  write("books.toml", fmt::format("module = \"{}\"\n{}", module_, metered_seats));
+  vouch_for(0);
+  work_a_shift(100);
+  EXPECT_EQ(billed(), 111);
+}
+
 TEST_F(Spools, FoldersThatArePutBackFromABackupAreSentWhatTheyLack) {
   launch(1, metered_seats);
   Spool<Move> spool = open_spool();

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "client/publisher.hpp"
 #include "client/spool/first_tag.hpp"
 #include "model/session_homes.hpp"
@@ -14,13 +16,31 @@ spooled::Count saved_earlier_by(Relay& relay) {
   return {static_cast<std::int64_t>(count.messages), static_cast<std::int64_t>(count.items)};
 }
 
+/// None if there is no such port. Ask for a port that must be there afterwards, since a client that has been
+/// shut out gets the same error.
+std::optional<ShardId> shard_with(Hub& hub, const SpoolAddress& address) {
+  try {
+    const protocol::Ports found =
+        hub.find_ports(protocol::FindPorts{.patterns = {address.port}, .only_first = true}, nullptr, {});
+    if (found.ports.at(0).ingress == protocol::Ingress::no) return std::nullopt;
+    return address.pool.empty() ? found.ports.at(0).shard
+                                : shard_of_pool(hub.topology().shards, address.pool);
+  } catch (const Unavailable&) {
+    throw;
+  } catch (const ClientError&) {
+    return std::nullopt;
+  }
+}
+
 class PortOfSpool final : public SpoolDestination {
  public:
-  PortOfSpool(std::shared_ptr<Hub> hub, const SpoolOptions& options, const protocol::Ports& found)
+  PortOfSpool(std::shared_ptr<Hub> hub, const SpoolOptions& options, const protocol::Ports& found,
+              std::set<ShardId> former_shards)
       : hub_(std::move(hub)),
         options_(options),
         shard_(options.pool.empty() ? found.ports.at(0).shard
                                     : shard_of_pool(hub_->topology().shards, options.pool)),
+        former_shards_(std::move(former_shards)),
         identity_{hub_->topology().federation,
                   hub_->topology().origin,
                   found.schemas.at(found.ports.at(0).schema),
@@ -85,10 +105,12 @@ class PortOfSpool final : public SpoolDestination {
 
  private:
   /// Its count is on these.
-  [[nodiscard]] std::vector<ShardId> shards_of(const spooled::Session& session) const {
-    const ShardId keeper = keeper_of_spool_count(session.name, hub_->topology().session_homes);
-    if (identity_.generation <= session.generation || keeper == shard_) return {shard_};
-    return {shard_, keeper};
+  [[nodiscard]] std::set<ShardId> shards_of(const spooled::Session& session) const {
+    std::set<ShardId> shards = former_shards_;
+    shards.insert(shard_);
+    if (identity_.generation > session.generation)
+      shards.insert(keeper_of_spool_count(session.name, hub_->topology().session_homes));
+    return shards;
   }
 
   const RawPort& open_port() {
@@ -102,6 +124,7 @@ class PortOfSpool final : public SpoolDestination {
   std::shared_ptr<Hub> hub_;
   SpoolOptions options_;
   ShardId shard_;
+  std::set<ShardId> former_shards_;
   Identity identity_;
   std::unique_ptr<Relay> relay_;
   std::optional<RawPort> port_;
@@ -111,7 +134,12 @@ class PortOfSpool final : public SpoolDestination {
 
 std::unique_ptr<SpoolDestination> find_destination(const std::shared_ptr<Hub>& hub,
                                                    const SpoolOptions& options,
-                                                   const std::optional<RawSpool::Type>& type) {
+                                                   const std::optional<RawSpool::Type>& type,
+                                                   std::span<const SpoolAddress> former) {
+  std::set<ShardId> former_shards;
+  for (const SpoolAddress& address : former) {
+    if (const std::optional<ShardId> shard = shard_with(*hub, address)) former_shards.insert(*shard);
+  }
   // Otherwise each vehicle of a fleet would be told of every other's seat.
   const protocol::FindPorts wanted{.patterns = {options.port}, .only_first = !options.pool.empty()};
   const protocol::Ports found =
@@ -120,7 +148,7 @@ std::unique_ptr<SpoolDestination> find_destination(const std::shared_ptr<Hub>& h
     throw ClientError(fmt::format("{} names {} ports, not one", options.port, found.ports.size()));
   if (found.ports.at(0).ingress == protocol::Ingress::no)
     throw ClientError(options.port + " is not an ingress port");
-  auto destination = std::make_unique<PortOfSpool>(hub, options, found);
+  auto destination = std::make_unique<PortOfSpool>(hub, options, found, std::move(former_shards));
   const SpoolDestination::Identity& port = destination->identity();
   if (port.client_tags && !has_first_tag(port.schema)) {
     throw ClientError(fmt::format(
@@ -129,6 +157,14 @@ std::unique_ptr<SpoolDestination> find_destination(const std::shared_ptr<Hub>& h
         options.port, port.schema.name));
   }
   return destination;
+}
+
+bool has_moved(const std::shared_ptr<Hub>& hub, const SpoolAddress& from, const SpoolOptions& to,
+               const spooled::Notes& notes) {
+  if (shard_with(*hub, from)) return false;
+  const SpoolDestination::Identity port = find_destination(hub, to, std::nullopt, {})->identity();
+  return (notes.federations.empty() || notes.origin == port.origin) &&
+         (!notes.schema || notes.schema->nodes == port.schema.nodes);
 }
 
 }  // namespace tw::client

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/spool/address.hpp"
 #include "client/spool/stored.hpp"
 #include "tagwarden/client_spool.hpp"
 
@@ -48,8 +49,14 @@ class SpoolDestination {
   virtual void stay_off(const std::string& session, Sign why) = 0;
 };
 
+/// A restore may have brought back one of the `former` ports, with what the spool had sent there.
 std::unique_ptr<SpoolDestination> find_destination(const std::shared_ptr<Hub>& hub,
                                                    const SpoolOptions& options,
-                                                   const std::optional<RawSpool::Type>& type);
+                                                   const std::optional<RawSpool::Type>& type,
+                                                   std::span<const SpoolAddress> former);
+
+/// Whether this is the federation of the notes, and has a port of their type at `to`, and none at `from`.
+bool has_moved(const std::shared_ptr<Hub>& hub, const SpoolAddress& from, const SpoolOptions& to,
+               const spooled::Notes& notes);
 
 }  // namespace tw::client

@@ -17,27 +17,22 @@ constexpr std::size_t spool_batch_bytes = std::size_t{1} << 20U;
 /// Both copies, in pages that may be half empty.
 constexpr std::size_t spool_session_bytes = 600;
 
-std::string destination_of(const SpoolOptions& options) {
-  if (options.file.empty() || options.port.empty()) throw ClientError("a spool needs a file and a port");
-  if (options.pool.empty() != options.holder.empty())
-    throw ClientError("a spool has both a pool and a holder, or neither");
-  if (options.pool.empty()) return options.port;
-  return fmt::format("{} of {}'s seat in {}", options.port, options.holder, options.pool);
-}
-
 }  // namespace
 
-SpoolFile::SpoolFile(const SpoolOptions& options, const std::optional<RawSpool::Type>& type)
-    : notes_{.destination = destination_of(options)},
+SpoolFile::SpoolFile(const SpoolOptions& options, const std::optional<RawSpool::Type>& type,
+                     const HasMoved& has_moved)
+    : notes_{.destination = address_text(options)},
       name_(options.file.string()),
       saving_span_(std::max<Duration>(options.keep / 32, std::chrono::seconds{5})),
       records_(options.file) {
   const std::string destination = notes_.destination;
   if (!records_.is_new()) load();
-  if (notes_.destination != destination)
-    throw ClientError(
-        fmt::format("{} is the spool for {}, not for {}", name_, notes_.destination, destination));
   spooled::Notes notes = notes_;
+  if (notes_.destination != destination) {
+    require_move(options, has_moved);
+    std::erase(notes.former_destinations, destination);
+    notes.former_destinations.push_back(std::exchange(notes.destination, destination));
+  }
   if (type) {
     take_shape(notes, type->schema);
     notes.of_program = with_short_names(type->facts);
@@ -48,6 +43,22 @@ SpoolFile::SpoolFile(const SpoolOptions& options, const std::optional<RawSpool::
         {.meaning = {notes_.of_program.empty() ? notes.of_program : notes_.of_program, notes_.of_port}});
   if (records_.is_new() || to_bytes(notes) != to_bytes(notes_))
     save({.head = head_, .notes = notes, .keeps_reserve = records_.is_new()});
+}
+
+void SpoolFile::require_move(const SpoolOptions& options, const HasMoved& has_moved) const {
+  const std::string refusal =
+      fmt::format("{} is the spool for {}, not for {}", name_, notes_.destination, address_text(options));
+  const std::optional<SpoolAddress> from = address_in(notes_.destination, options.holder);
+  if (!from || !has_moved) throw ClientError(refusal);
+  try {
+    if (has_moved(*from, notes_)) return;
+  } catch (const Unavailable& error) {
+    throw Unavailable(
+        fmt::format("{}. Only the federation can tell whether that is a rename: {}", refusal, error.what()));
+  } catch (const ClientError& error) {
+    throw ClientError(fmt::format("{}: {}", refusal, error.what()));
+  }
+  throw ClientError(refusal);
 }
 
 void SpoolFile::load() {

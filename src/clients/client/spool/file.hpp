@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "client/spool/address.hpp"
 #include "client/spool/records.hpp"
 #include "client/spool/stored.hpp"
 #include "tagwarden/client_spool.hpp"
@@ -34,8 +35,12 @@ class SpoolFile {
     spooled::Place reach;
   };
 
-  /// Throws ClientError if the file is for another destination, or another type.
-  SpoolFile(const SpoolOptions& options, const std::optional<RawSpool::Type>& type);
+  /// Whether the port of the options can take the place of the file's.
+  using HasMoved = std::function<bool(const SpoolAddress& from, const spooled::Notes& notes)>;
+
+  /// Throws ClientError if the file is for another type, or for another destination that has not moved.
+  SpoolFile(const SpoolOptions& options, const std::optional<RawSpool::Type>& type,
+            const HasMoved& has_moved = {});
   SpoolFile(const SpoolFile&) = delete;
   SpoolFile& operator=(const SpoolFile&) = delete;
   ~SpoolFile() { end_doubt(); }
@@ -81,6 +86,7 @@ class SpoolFile {
     bool keeps_reserve = false;  // It fails rather than take the room that sending needs.
   };
 
+  void require_move(const SpoolOptions& options, const HasMoved& has_moved) const;
   void load();
   void save(Change change);
   /// Writes again each record that a change can overwrite.

@@ -29,9 +29,10 @@ SpoolOptions checked(SpoolOptions options) {
 
 }  // namespace
 
-SpoolSender::SpoolSender(SpoolOptions options, const std::optional<RawSpool::Type>& type)
+SpoolSender::SpoolSender(SpoolOptions options, const std::optional<RawSpool::Type>& type,
+                         const SpoolFile::HasMoved& has_moved)
     : options_(checked(std::move(options))),
-      file_(options_, type),
+      file_(options_, type, has_moved),
       meaning_{type ? file_.notes().of_program : Facts{}, file_.notes().of_port} {}
 
 Duration SpoolSender::wall_time() const {
@@ -88,6 +89,14 @@ Schema SpoolSender::schema(Duration timeout) {
 }
 
 Facts SpoolSender::facts() { return locked(&SpoolFile::notes).of_port; }
+
+std::vector<SpoolAddress> SpoolSender::former_addresses() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<SpoolAddress> addresses;
+  for (const std::string& text : file_.notes().former_destinations)
+    addresses.push_back(address_in(text, options_.holder).value());
+  return addresses;
+}
 
 Bytes SpoolSender::discard(std::uint64_t number) {
   return locked(&SpoolFile::discard, static_cast<std::int64_t>(number));

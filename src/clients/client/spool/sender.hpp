@@ -17,7 +17,8 @@ namespace tw::client {
 /// A spool without its thread. One thread calls `attach`, `work`, `rest` and `fail`, and any the others.
 class SpoolSender {
  public:
-  SpoolSender(SpoolOptions options, const std::optional<RawSpool::Type>& type);
+  SpoolSender(SpoolOptions options, const std::optional<RawSpool::Type>& type,
+              const SpoolFile::HasMoved& has_moved = {});
 
   std::uint64_t add(std::span<const Bytes> payloads, const Facts& encoded_by = {});
   void want(Sign sign);
@@ -27,6 +28,7 @@ class SpoolSender {
   std::uint64_t unsaved();
   Schema schema(Duration timeout);
   Facts facts();
+  std::vector<SpoolAddress> former_addresses();
 
   /// Begins anew, as it must at first and once either of these has thrown.
   void attach(std::shared_ptr<SpoolDestination> destination);

@@ -10,14 +10,18 @@ namespace tw {
 class RawSpool::Running {
  public:
   Running(SpoolOptions options, Connect connect, std::optional<Type> type)
-      : sender(options, type),
+      : sender(options, type,
+               [&](const client::SpoolAddress& from, const client::spooled::Notes& notes) {
+                 return client::has_moved(current_hub(connect().hub_), from, options, notes);
+               }),
         thread_([this, options = std::move(options), connect = std::move(connect),
                  type = std::move(type)](const std::stop_token& stop) {
           client::thread_gives_up = stop;
           client::thread_gives_up_if_turned_away = true;
           while (!stop.stop_requested()) {
             try {
-              sender.attach(client::find_destination(current_hub(connect().hub_), options, type));
+              sender.attach(client::find_destination(current_hub(connect().hub_), options, type,
+                                                     sender.former_addresses()));
               serve(stop);
             } catch (const std::exception& error) {
               if (!stop.stop_requested()) sender.fail(error.what(), stop);

@@ -106,6 +106,7 @@ struct Notes {
   Duration origin{};
   std::vector<std::uint64_t> federations;  // That it has sent to. Each later one is a restored one.
   std::vector<SetAside> set_aside;         // In order.
+  std::vector<std::string> former_destinations;
 };
 
 }  // namespace tw::client::spooled
