@@ -47,8 +47,9 @@ Objection Permit::objection_to(const Request& request, const ShardSpec& shard) c
     return fmt::format("{} may not use that session's name", holder);
   };
   const auto open = [&](const OpenSession& session) -> Objection {
-    // A named session is also opened at its home, and wherever its earlier publishers have been.
-    if (!ports.any() && pools.empty() && (!publishes || is_made_up(session.name)))
+    // A named session is also opened at its home, and wherever its earlier publishers have been. A spool's is
+    // opened wherever a change may have left its count.
+    if (!ports.any() && pools.empty() && (!publishes || is_nameless(session.name)))
       return fmt::format("{} may not publish to any port of shard {}", holder, shard.id);
     return use_name(session.name);
   };

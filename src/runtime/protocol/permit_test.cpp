@@ -18,5 +18,13 @@ TEST(Permit, LeavesAClientWhatItNeedsToFindCopiesAndToAgeCommands) {
   EXPECT_THAT(told.earlier_leads, testing::ElementsAre(testing::Field(&EarlierLead::by, 3s)));
 }
 
+TEST(Permit, LetsASpoolAskAnyShardForItsCount) {
+  const std::string number(32, 'a');
+  const Permit elsewhere{.publishes = true};
+  EXPECT_FALSE(elsewhere.objection_to(OpenSession{"spool~" + number}, ShardSpec{}));
+  EXPECT_TRUE(elsewhere.objection_to(OpenSession{"~" + number}, ShardSpec{}));
+  EXPECT_TRUE(Permit{}.objection_to(OpenSession{"spool~" + number}, ShardSpec{}));
+}
+
 }  // namespace
 }  // namespace tw::protocol
