@@ -19,6 +19,16 @@ A model testing the ordering from outside found both (order5-sign-off-drops-hold
 
 **What remains.** A sender in the seat may be in quarantine, or wait for longer than its reader's maxwait. The reader then makes its last step by a timeout, and what comes later is recorded as tardy with no handler, as for a sender outside the seat. To mend that too, a federate would have to keep its state and make steps after its last tag.
 
+A second look at that remainder (`last-step-misses-moves-of-slow-stage`) weighed these against the code, and built none.
+
+| Option | Why not |
+|---|---|
+| Put the last tag past the slow stage's maxwait | The tenure's timers tick on, so a meter charges for time after the sign-off. It does nothing for a quarantine, or for a result that the slow stage passes on in its own last step. |
+| Move the reader's last tag on at each timeout | The same, for as long as a quarantine lasts. |
+| Cut the slow stage's wait short | It would act on less than its file promises. |
+| Wait without limit where the reader has one sender and no timer | That harms no zone, and would mend the repro. But a stage that reads `presence`, as one with a result does, would lose moves as before. |
+| Let the reader linger after its last step, for tardy messages of its own seat alone | This is the one to try. It needs a state with no ticks, in which bookings are kept and outputs follow the clock, in the engine, snapshots, `verify`, a change and a seat's subscriptions. |
+
 **The tests** are `SeatEnding.*` in tests/recovery, and `check_last_steps` in the simulator.
 
 | Elsewhere | Result |
