@@ -480,9 +480,15 @@ TEST_F(BackupOfAChain, ThatDiesLeavesNothingHeld) {
 TEST_F(BackupOfAChain, KeepsItsCutForLongerThanALeaseAndLetsGoAtTheEnd) {
   SlowOperator keeper{*original_, dice_};
   ASSERT_EQ(keeper.back_up(500'000), std::nullopt);
-  const Time began = original_->now();
-  ASSERT_EQ(keeper.back_up(keeper.bytes_read / 60), std::nullopt);
-  EXPECT_GT(original_->now() - began, protocol::backup_lease);
+  // A backup's size depends on where its cut falls between snapshots, so one rate may not be slow enough.
+  Duration taken{};
+  const std::uint64_t rate = keeper.bytes_read / 60;
+  for (std::uint64_t slower = 1; slower <= 4 && taken <= protocol::backup_lease; slower *= 2) {
+    const Time began = original_->now();
+    ASSERT_EQ(keeper.back_up(rate / slower), std::nullopt);
+    taken = original_->now() - began;
+  }
+  EXPECT_GT(taken, protocol::backup_lease);
   EXPECT_THAT(keeper.said, testing::Not(testing::HasSubstr("trying again")));
   const Index last_then = original_->history(0).back().index;
   original_->run_for(3s);
