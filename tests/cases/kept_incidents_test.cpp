@@ -208,9 +208,8 @@ TEST_P(CopiedIncidents, TheKeeperKeepsUpWithAStormThatFillsSeveralPagesInOneSync
   cluster_->run_for(20s);
   // Of 10,000 and more. The log cannot be trimmed past what the keeper has yet to write. It grows from one
   // trim to the next, so one reading says little.
-  std::size_t sum = 0;
-  for (int reading = 0; reading < 20; ++reading, cluster_->run_for(250ms)) sum += listed("timeout").size();
-  EXPECT_LT(sum / 20, 2'000U);
+  for (int reading = 0; reading < 20; ++reading, cluster_->run_for(250ms))
+    EXPECT_LT(listed("timeout").size(), 2'000U);
 }
 
 TEST_P(CopiedIncidents, AStormOutlastsEveryDiskThatSawIt) {

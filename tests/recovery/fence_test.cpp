@@ -517,25 +517,31 @@ TEST(Fence, OverdueTicksLeaveRoomOnTheDisk) {
   site.expect_well();
 }
 
-TEST(Fence, OverdueTicksKeepStepWithAReaderThatCatchesUpSlowly) {
+void expect_ticks_to_keep_step(Time outage_until, Time watched_until, std::uint64_t quotas) {
   FencedSite site{federate("lidar", "Counter", 0) + federate("radar", "Counter", 1) +
                   federate("watch", "FencedGuard", 0, "maxwait = \"20ms\"") +
                   federate("guard", "FencedGuard", 1, "maxwait = \"20ms\"") +
                   wire("lidar.chatter", "guard.in") + wire("radar.chatter", "watch.in")};
   site.run_until(1s);
   for (const NodeId node : {0, 1}) site.kill(node);
-  site.run_until(1000s);
+  site.run_until(outage_until);
   site.host(0).work_per_reading = 1us;
   site.host(1).work_per_reading = 20us;
   site.start_all();
   std::uint64_t most = 0;
-  for (; site.now() < 1120s; site.run_for(20ms)) {
+  for (; site.now() < watched_until; site.run_for(20ms)) {
     for (const char* name : {"watch", "guard"}) most = std::max(most, site.disk_of(name).used_bytes());
   }
-  EXPECT_LT(most, 20 * fence_quota);
+  EXPECT_LT(most, quotas * fence_quota);
   EXPECT_GT(FencedGuard::last_seen.time, site.now() - 100ms);
   site.expect_well();
 }
+
+TEST(Fence, OverdueTicksKeepStepWithAReaderThatCatchesUpSlowly) {
+  expect_ticks_to_keep_step(1000s, 1120s, 20);
+}
+
+TEST(Fence, OverdueTicksKeepStepAfterAShorterOutage) { expect_ticks_to_keep_step(300s, 360s, 12); }
 
 TEST(Fence, AShardThatUsuallyWritesMoreThanThePaceCatchesUp) {
   FencedSite site{federate("camera", "Camera", 0) +
