@@ -13,9 +13,12 @@ class IncidentFolder final : public shard::IncidentStore {
 
   storage::Log& log() override { return *log_; }
   void start_afresh() override;
+  [[nodiscard]] bool may_reopen() const override;
+  void reopen() override;
 
  private:
   void open();
+  void set_aside();
 
   ShardId shard_;
   std::filesystem::path path_;

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration first_rest = std::chrono::seconds{1};
 constexpr Duration longest_rest = std::chrono::seconds{30};
 
+}  // namespace
+
 // A failure comes from a log's threads, a replay or a module as text alone.
 bool tells_of_shortage(std::string_view reason) {
   const auto names = [&](std::string_view cause) { return reason.find(cause) != std::string_view::npos; };
@@ -19,8 +21,6 @@ bool tells_of_shortage(std::string_view reason) {
          std::ranges::any_of(std::array{ENOMEM, EMFILE, ENFILE, EAGAIN},
                              [&](int code) { return names(std::generic_category().message(code)); });
 }
-
-}  // namespace
 
 std::optional<Duration> Shortages::on_halted(ShardId shard, std::string_view reason, Duration now) {
   if (!tells_of_shortage(reason)) return std::nullopt;

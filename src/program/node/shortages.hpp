@@ -10,6 +10,8 @@
 
 namespace tw::node {
 
+bool tells_of_shortage(std::string_view reason);
+
 /// Says when to start a copy again that has halted for want of memory, descriptors or threads.
 class Shortages {
  public:

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "shard/retain/room.hpp"
 #include "storage/repairs.hpp"
 
 namespace tw::shard {
@@ -12,6 +13,7 @@ using namespace std::chrono_literals;
 constexpr std::size_t scan_bytes_per_poll = 512 * std::size_t{1024};
 constexpr std::uint64_t largest_page_bytes = 128 * std::uint64_t{1024};
 constexpr Duration between_pages = 200ms;
+constexpr Duration between_reopenings = 1s;
 /// A storm fills pages faster than a busy disk syncs them one by one.
 constexpr Index most_unsynced_pages = 16;
 constexpr Index longest_stride = Index{1} << 20U;
@@ -49,6 +51,7 @@ bool IncidentKeeper::poll(Index committed, Duration kept_for) {
   storage::Log& pages = store_->log();
   pages.poll();
   if (pages.failure()) return handle_failure(), false;
+  if (std::exchange(reopen_at_, std::nullopt)) failure_.clear();
   if (!place_.loaded && !load()) return false;
   while (!place_.unsynced.empty() && place_.unsynced.front().page <= pages.synced())
     place_.unsynced.pop_front();
@@ -69,7 +72,7 @@ bool IncidentKeeper::poll(Index committed, Duration kept_for) {
 
 // Each copy cuts its own pages, so none can be mended in place. An only copy keeps those that it can read.
 void IncidentKeeper::scrub() {
-  if (store_ != nullptr && !lenders_.empty()) store_->log().repairs()->scrub();
+  if (store_ != nullptr && !reopen_at_ && !lenders_.empty()) store_->log().repairs()->scrub();
 }
 
 void IncidentKeeper::handle_failure() {
@@ -83,9 +86,25 @@ void IncidentKeeper::handle_failure() {
   } catch (const Error& error) {
     reason = error.what();
   }
+  if (store_->may_reopen()) return await_end_of_shortage(reason);
   store_ = nullptr;
   failure_ = reason;
   observer_.warn(spec_, reason + ". Until a restart, this copy keeps incidents only for the replay window");
+}
+
+// Its unsynced pages may be gone. With no place it keeps the whole log, from which they are made again.
+void IncidentKeeper::await_end_of_shortage(const std::string& reason) {
+  const Duration now = clock_.source().monotonic();
+  if (!reopen_at_) {
+    place_ = {};
+    failure_ = reason + ". It is opened again once that has passed";
+    observer_.warn(spec_, failure_);
+  } else if (now >= *reopen_at_) {
+    store_->reopen();
+  } else {
+    return;
+  }
+  reopen_at_ = now + between_reopenings;
 }
 
 bool IncidentKeeper::load() {
@@ -146,6 +165,7 @@ void IncidentKeeper::miss(Index first, Index last) {
 
 /// It leaves the last of a disk to the logs, but records that are small beside that endanger no commit.
 bool IncidentKeeper::has_room() const {
+  if (reopen_at_) return log_.free_bytes() >= Room::reserve;
   const storage::Log& pages = store_->log();
   return !pages.disk_full() && !log_.disk_full() &&
          log_.free_bytes() >= std::min({spec_.retention.incident_quota_bytes / 4, most_bytes_left_free,

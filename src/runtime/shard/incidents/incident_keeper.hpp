@@ -36,6 +36,7 @@ class IncidentKeeper {
 
  private:
   void handle_failure();
+  void await_end_of_shortage(const std::string& reason);
   bool load();
   bool scan(Index committed);
   void keep(history::Excerpt excerpt);
@@ -75,6 +76,7 @@ class IncidentKeeper {
   };
   Place place_;
   bool overflowed_ = false;
+  std::optional<Duration> reopen_at_;  // Set while a shortage keeps the store from working.
   std::string failure_;
 };
 

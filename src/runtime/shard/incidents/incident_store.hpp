@@ -13,8 +13,12 @@ class IncidentStore {
  public:
   virtual ~IncidentStore() = default;
   virtual storage::Log& log() = 0;
-  /// Replaces a damaged log with an empty one. It may wait for the disk. After an Error there is no log.
+  /// Replaces a damaged log with an empty one. It may wait for the disk. Throws Error.
   virtual void start_afresh() = 0;
+  /// Whether the log has failed only for want of memory, descriptors or threads.
+  [[nodiscard]] virtual bool may_reopen() const { return false; }
+  /// Opens such a log again. It may wait for the disk, and the new one may have failed too.
+  virtual void reopen() {}
 };
 
 /// Small segments, so that the files stay within the quota, and next to no memory.
