@@ -62,3 +62,6 @@ A model that listed the manual's promises found these. In each the product does 
 | An heir takes over within its slack. | It begins then, if it is ready. The ticks that this costs are a known issue. |
 | The logs forget after a minute. | That is the default. |
 | Every unpinned shard has been taken over. | It needs three copies. |
+| Each saved message is handled, or is tardy. | Not one that falls due after its seat's sign-off, or before its spare begins. |
+| An edit takes effect wholly or not at all. | Spares begin in a step of their own. |
+| The bridge counts each message that it drops. | It may not see one for a member that does not exist, and may miscount a stale one. |
