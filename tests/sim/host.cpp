@@ -4,6 +4,7 @@
 #include "model/complete_readers.hpp"
 #include "model/node_map.hpp"
 #include "shard/incidents/incident_store.hpp"
+#include "shard/worker/log_options.hpp"
 
 namespace tw::sim {
 namespace {
@@ -255,10 +256,8 @@ void Host::open(ShardId shard) {
   Thread& thread = thread_for(spec);
   Copy& copy = process_->copies[shard];
   Volume& volume = volumes_.at(shard);
-  storage::LogOptions log = log_options;
+  storage::LogOptions log = shard::log_options_for(spec, log_options);
   log.wake = [this, &thread] { wake(thread, timeline_.now()); };
-  log.only_copy = spec.copies.size() == 1;
-  log.opens_damaged = !log.only_copy;
   copy.log = storage::open_log(volume.disk, copy.jobs.runner, log);
   if (probe != nullptr) copy.log = probed(std::move(copy.log), *probe, id_, shard);
 

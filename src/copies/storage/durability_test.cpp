@@ -111,7 +111,7 @@ TEST_F(Durability, ASpareThatTheFirstWriteOutranDoesNoHarmIfItsRemovalIsUndone) 
 }
 
 TEST_F(Durability, AnOnlyCopyNeverTakesItsDamagedLastWriteForATornOne) {
-  options.only_copy = true;
+  options.syncs_mark = true;
   reopen();
   commit_through(4);
   log.reset();

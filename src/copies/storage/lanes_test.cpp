@@ -38,7 +38,7 @@ TEST(Lanes, ACommitTakesOneSyncWhileTheLogIsTrimmedAndBeginsSegments) {
 /// Entries 1 to 100 are synced, and the next three are written, each with its sync under way.
 class OverlappingSyncs : public testing::Test, public LogRig {
  protected:
-  OverlappingSyncs() : LogRig(LogOptions{}) {
+  explicit OverlappingSyncs(bool syncs_mark = false) : LogRig(LogOptions{.syncs_mark = syncs_mark}) {
     commit_through(100);
     runner.hold_waits();
     while (log->last() < 103) commit_in_sync_lane(*this);
@@ -72,6 +72,24 @@ TEST_F(OverlappingSyncs, AreFewWhenTheDiskStandsStill) {
   EXPECT_LE(runner.waits(), 8U);
   settle();
   EXPECT_EQ(log->synced(), 200U);
+}
+
+struct OverlappingSyncsWithMarks : OverlappingSyncs {
+  OverlappingSyncsWithMarks() : OverlappingSyncs(true) {}
+};
+
+TEST_F(OverlappingSyncsWithMarks, CountOnlyOnceAMarkThatCoversThemIsSynced) {
+  for (int write = 0; write < 3; ++write) EXPECT_EQ(synced_after_ending(0), 100U);
+  ASSERT_EQ(runner.waits(), 1U);
+  EXPECT_EQ(synced_after_ending(0), 101U);
+  EXPECT_EQ(synced_after_ending(0), 103U);
+}
+
+TEST_F(OverlappingSyncsWithMarks, NoneCountsIfThatFails) {
+  for (int write = 0; write < 3; ++write) runner.end_wait(0);
+  disk.fail_syncs(true);
+  EXPECT_EQ(synced_after_ending(0), 100U);
+  EXPECT_TRUE(log->failure());
 }
 
 TEST(Lanes, ThreadsRunLaterJobsDuringAWaitAndFinishEverythingAtTheEnd) {
@@ -164,7 +182,7 @@ TEST(Lanes, CommitsInTheMiddleOfATrimSurviveAPowerLossAfterEveryDiskOperation) {
   for (std::uint64_t trial = 0; trial < 2000 && !HasFailure(); ++trial) {
     SCOPED_TRACE(trial);
     LogOptions options = small_log_options();
-    options.only_copy = trial / 100 % 2 == 1;
+    options.syncs_mark = trial / 100 % 2 == 1;
     LogRig rig{options};
     rig.commit_through(40);
     rig.disk.stop_after(trial % 100);

@@ -24,10 +24,19 @@ struct Era {
   [[nodiscard]] Term term_at(Index index) const { return index == base ? base_term : entries.at(index).term; }
 };
 
+LogOptions options_of(bool syncs_mark) {
+  LogOptions options = small_log_options();
+  options.syncs_mark = syncs_mark;
+  return options;
+}
+
+/// Whether syncs overlap, and whether the mark is synced.
+using Syncing = std::tuple<bool, bool>;
+
 class Trial {
  public:
-  Trial(std::uint64_t seed, bool overlaps_syncs) : random_(seed) {
-    if (overlaps_syncs) rig_.runner.hold_waits();
+  Trial(std::uint64_t seed, Syncing syncing) : random_(seed), rig_(options_of(std::get<1>(syncing))) {
+    if (std::get<0>(syncing)) rig_.runner.hold_waits();
   }
 
   /// One request by the owner, one background job, or one check.
@@ -226,8 +235,9 @@ std::uint64_t seeds(std::uint64_t usual) {
   return usual * (factor ? std::stoull(factor) : 1);
 }
 
-class LogModel : public testing::TestWithParam<bool> {};
-INSTANTIATE_TEST_SUITE_P(OverlappingSyncs, LogModel, testing::Bool(), testing::PrintToStringParamName());
+class LogModel : public testing::TestWithParam<Syncing> {};
+INSTANTIATE_TEST_SUITE_P(OverlappingSyncs, LogModel,
+                         testing::Values(Syncing{false, false}, Syncing{true, false}, Syncing{true, true}));
 
 TEST_P(LogModel, RandomOperationsAndCrashesKeepWhatWasSyncedAndBringNothingBack) {
   for (std::uint64_t seed = 0; seed < seeds(400) && !HasFailure(); ++seed) {

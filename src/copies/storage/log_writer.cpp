@@ -40,7 +40,7 @@ LogWriter::LogWriter(Disk& disk, Background& background, const LogOptions& optio
     : disk_(disk),
       background_(background),
       options_(options),
-      state_file_(disk, Access::write, options.only_copy),
+      state_file_(disk, Access::write),
       state_(state_file_.state()),
       catalog_(recover()),
       segment_(disk, state_.log_id),
@@ -302,10 +302,13 @@ bool LogWriter::write_group() {
   try {
     if (!make_room_for(bytes)) return false;
     File& file = segment_.append(writable.first(count), entries_written_);
+    const Entry& last = writable[count - 1];
+    const Tail end{segment_.file().number, last.index, last.term,
+                   segment_.used_bytes() - segment_.records_at()};
     background_.overlap([&file] { file.sync(); },
-                        [this, &group = groups_.emplace_back(Group{count})] {
+                        [this, &group = groups_.emplace_back(Group{count, end})] {
                           group.synced = true;
-                          count_synced_groups();
+                          mark_synced_groups();
                         });
   } catch (const DiskFull&) {
     on_disk_full();
@@ -318,16 +321,30 @@ bool LogWriter::write_group() {
   return true;
 }
 
-void LogWriter::count_synced_groups() {
+// Syncs of the mark take turns, since a failure would be reported to only one of them.
+void LogWriter::mark_synced_groups() {
+  const auto unsynced = std::ranges::find(groups_, false, &Group::synced);
+  const std::ptrdiff_t groups = unsynced - groups_.begin();
+  if (groups == 0 || is_syncing_mark_) return;
+  state_file_.mark(std::prev(unsynced)->tail);
+  if (!options_.syncs_mark) return count_groups(groups);
+  is_syncing_mark_ = true;
+  background_.overlap([this] { state_file_.sync_mark(); },
+                      [this, groups] {
+                        is_syncing_mark_ = false;
+                        count_groups(groups);
+                        mark_synced_groups();
+                      });
+}
+
+void LogWriter::count_groups(std::ptrdiff_t groups) {
   std::size_t count = 0;
-  for (; !groups_.empty() && groups_.front().synced; groups_.pop_front()) {
+  for (; groups > 0; --groups, groups_.pop_front()) {
     count += groups_.front().entries;
     segment_.note_synced();
   }
-  if (count == 0) return;
   const auto synced = std::span{entries_}.first(count);
   catalog_.add(segment_.file(), segment_.records_at(), synced);
-  state_file_.mark(tail());
   entries_.erase(entries_.begin(), entries_.begin() + std::ssize(synced));
   entries_written_ -= count;
   entries_done_ += count;

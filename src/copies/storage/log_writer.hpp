@@ -69,6 +69,7 @@ class LogWriter {
   /// The entries of one write.
   struct Group {
     std::size_t entries = 0;
+    Tail tail;
     bool synced = false;
   };
 
@@ -92,7 +93,8 @@ class LogWriter {
 
   [[nodiscard]] bool may_write() const;
   [[nodiscard]] bool write_group();
-  void count_synced_groups();
+  void mark_synced_groups();
+  void count_groups(std::ptrdiff_t groups);
   [[nodiscard]] std::size_t writable_entries() const;
   [[nodiscard]] bool make_room_for(std::uint64_t bytes);
   void on_disk_full();
@@ -125,6 +127,7 @@ class LogWriter {
   std::size_t entries_written_ = 0;  // The first so many of those,
   std::deque<Group> groups_;         // in these writes.
   std::uint64_t entries_done_ = 0;   // Synced, or cut before they were written.
+  bool is_syncing_mark_ = false;
   std::deque<QueuedOrder> orders_;
 
   StateFile state_file_;

@@ -24,8 +24,8 @@ struct LogOptions {
   /// log outpaces the reader.
   std::uint64_t read_ahead_bytes = std::uint64_t{1} << 20U;
   std::size_t read_ahead_windows = 16;
-  /// Nothing else has its entries, so it syncs twice to tell damage from a torn write for sure.
-  bool only_copy = false;
+  /// An entry counts as synced only after a second sync, which tells damage from a torn write for sure.
+  bool syncs_mark = false;
   /// Other copies can mend it, so damage does not keep it from opening: it shows in its `repairs`.
   bool opens_damaged = false;
   /// Unless zero, a log that was ever opened with another is refused.

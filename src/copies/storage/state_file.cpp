@@ -29,11 +29,10 @@ void StateFile::create(Disk& disk, std::uint64_t log_id) {
   write_atomically(disk, name, content);
 }
 
-StateFile::StateFile(Disk& disk, Access access, bool only_copy)
+StateFile::StateFile(Disk& disk, Access access)
     : file_(disk.open(name, access, Caching::cached)),
       block_bytes_(disk.block_bytes()),
-      slot_bytes_(round_up(min_slot_bytes, disk.block_bytes())),
-      only_copy_(only_copy) {
+      slot_bytes_(round_up(min_slot_bytes, disk.block_bytes())) {
   const std::string path = disk.describe(name);
   if (!file_) throw Damaged("{} is missing", path);
 
@@ -81,7 +80,6 @@ void StateFile::mark(const Tail& tail) {
   } catch (const DiskFull&) {
     return;  // Only on a file system that copies on write. An old mark is safe.
   }
-  if (only_copy_) mark_file_->sync();
 }
 
 // Whole blocks, or the cache would first have to read a block that may be unreadable.

@@ -43,7 +43,7 @@ void require_owner(std::uint64_t found, std::uint64_t expected, const std::strin
 /// nor damage to one copy brings back an old ballot, and the mark.
 ///
 /// The mark is the Tail after each sync. Any mark that reaches the disk is true, and it tells damage in the
-/// very last write from a torn tail. Only an only copy syncs it: others can be told what they have lost.
+/// very last write from a torn tail.
 class StateFile {
  public:
   static constexpr const char* name = "state";
@@ -51,7 +51,7 @@ class StateFile {
   static void create(Disk& disk, std::uint64_t log_id);
 
   /// Reads the file. Throws Damaged.
-  StateFile(Disk& disk, Access access, bool only_copy = false);
+  StateFile(Disk& disk, Access access);
 
   /// As found.
   [[nodiscard]] const State& state() const { return state_; }
@@ -64,6 +64,7 @@ class StateFile {
   void save(const State& state);
   /// It does not wait for a save in another thread.
   void mark(const Tail& tail);
+  void sync_mark() { mark_file_->sync(); }
 
  private:
   void write_slot(File& file, std::size_t slot, Bytes sealed) const;
@@ -72,7 +73,6 @@ class StateFile {
   std::unique_ptr<File> mark_file_;  // The same file. A failed sync is reported once to each who opened it.
   std::size_t block_bytes_;
   std::size_t slot_bytes_;
-  bool only_copy_;
   bool mark_was_readable_ = true;
   State state_;
   Tail synced_;

@@ -5,6 +5,7 @@
 #include "node/black_box.hpp"
 #include "node/logging.hpp"
 #include "os/priority.hpp"
+#include "shard/worker/log_options.hpp"
 #include "storage/sealed.hpp"
 #include "storage/unopened_log.hpp"
 
@@ -52,13 +53,12 @@ folder::OpenedLog StoredCopies::open_log(const ShardSpec& spec) const {
     constexpr int tidy_niceness = 10;
     if (lane == storage::JobLane::tidy) os::make_nicer(tidy_niceness);
   };
-  return around_.folder.open_log(spec.id,
-                                 {.only_copy = spec.copies.size() == 1,
-                                  .opens_damaged = spec.copies.size() > 1,
-                                  .wake = wake_,
-                                  .appended = std::bind_front(&black_box::FreshEntries::offer,
-                                                              &around_.black_box.fresh_entries(spec.id))},
-                                 on_thread_start);
+  return around_.folder.open_log(
+      spec.id,
+      shard::log_options_for(spec, {.wake = wake_,
+                                    .appended = std::bind_front(&black_box::FreshEntries::offer,
+                                                                &around_.black_box.fresh_entries(spec.id))}),
+      on_thread_start);
 }
 
 const StoredCopy& StoredCopies::replace(ShardId shard) {
