@@ -45,6 +45,8 @@ class Rebuilder {
   /// The entry that it wants next, if a replay is under way.
   [[nodiscard]] std::optional<Index> next() const;
   [[nodiscard]] bool has_read() const { return replayer_ && replayer_->last_term(); }
+  /// Null unless a replay is under way.
+  Replayer* replayer() { return replayer_.get(); }
   /// Some federate is broken here, and sound at the leader.
   [[nodiscard]] bool differs() const;
   /// A replay that began now would have less to read.

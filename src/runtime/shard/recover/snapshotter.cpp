@@ -1,10 +1,13 @@
 #include "shard/recover/snapshotter.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "history/room.hpp"
 #include "order/code.hpp"
 #include "order/snapshot.hpp"
+#include "shard/recover/memory_wait.hpp"
 
 namespace tw::shard {
 namespace {
@@ -184,7 +187,14 @@ void Snapshotter::write(std::uint32_t federate) {
       saved_[federate] = {member.floor, logged_, order::backlog_bytes(member)};
       return;
     } catch (const order::SaveFailed& failure) {
-      parts_.quarantine(federate, member.floor, failure.failure());
+      // A save changes nothing, and the log keeps the steps until a later round has the memory.
+      if (!lacked_memory(failure.what())) {
+        parts_.quarantine(federate, member.floor, failure.failure());
+      } else if (!std::exchange(saved_[federate].lacked_memory, true)) {
+        parts_.observer.warn(parts_.spec,
+                             fmt::format("this node lacks the memory to save {}, so the log keeps its steps",
+                                         parts_.spec.federates[federate].name));
+      }
     }
   }
   saved_[federate].backlog = 0;

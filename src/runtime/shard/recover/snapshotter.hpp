@@ -24,7 +24,8 @@ class Snapshotter {
   struct Saved {
     Tag floor;
     std::uint64_t logged = 0;
-    std::size_t backlog = 0;  // If that snapshot was in the last round.
+    std::size_t backlog = 0;     // If that snapshot was in the last round.
+    bool lacked_memory = false;  // A later one has.
   };
 
   /// In the open batch.

@@ -39,7 +39,7 @@ void Takeover::set_drained(bool drained) {
 
 void Takeover::review_reluctance() {
   consensus_.set_reluctant(drained_ || lacks_names_ || lacking_code() || rebuilder_.refusal() ||
-                           upkeep_.mender().is_stuck());
+                           upkeep_.mender().is_stuck() || memory_wait_.is_reluctant());
 }
 
 Duration Takeover::pursue_claim() {
@@ -57,12 +57,16 @@ Duration Takeover::pursue_claim() {
 bool Takeover::stand_by() {
   bool more = false;
   copy_.long_work.replay([&] { more = standby_.poll(copy_.monotonic(), copy_.is_first_home()); });
+  if (!more && rebuilder_.next() > consensus_.committed() && !memory_wait_.is_resting())
+    memory_wait_.review_replay();
+  if (copy_.log.term_at(copy_.log.last()) == consensus_.term()) memory_wait_.on_served();
   review_reluctance();
   return more;
 }
 
 Takeover::Attempt Takeover::attempt() {
   if (dropped_ && order::memory_suspect) return {};  // The next process goes on.
+  if (memory_wait_.is_resting()) return {};
   bool more = false;
   copy_.long_work.replay([&] { more = rebuilder_.prepare_to_lead(); });
   if (more || rebuilder_.failure()) return {.again = more};
@@ -70,6 +74,7 @@ Takeover::Attempt Takeover::attempt() {
     if (!roll_.lacking()) review_code(copy_.monotonic());
     return {};
   }
+  if (rebuilder_.next() > copy_.log.last()) memory_wait_.review_takeover();
   review_reluctance();
   std::optional<Rebuilder::Rebuilt> rebuilt = rebuilder_.finish();
   if (!rebuilt) return {};

@@ -2,6 +2,7 @@
 
 #include "shard/clock/clock_check.hpp"
 #include "shard/lead/leader.hpp"
+#include "shard/recover/memory_wait.hpp"
 #include "shard/recover/standby.hpp"
 #include "shard/retain/upkeep.hpp"
 
@@ -46,7 +47,8 @@ class Takeover {
 
  private:
   [[nodiscard]] std::optional<CodeId> lacking_code() const;
-  /// A copy that lacks fit code, or entries that others wait for, leaves the lead to one that has them.
+  /// A copy that lacks fit code, memory or entries that others wait for, leaves the lead to one that has
+  /// them.
   void review_reluctance();
   std::unique_ptr<Leader> make_leader(Rebuilder::Rebuilt rebuilt, const history::Claim& claim);
 
@@ -57,6 +59,7 @@ class Takeover {
   Rebuilder rebuilder_;
   Standby standby_;
   ClockCheck clock_check_;
+  MemoryWait memory_wait_{copy_, rebuilder_};
   const Leader* leader_ = nullptr;
   std::optional<order::StateLog::Obstacle> dropped_;  // Why its last leader gave up a batch, if it did.
   std::optional<CodeId> lack_told_;
