@@ -9,6 +9,6 @@ To repeat only the job would need every job to be safe against an exception at a
 
 **Test.** `test_a_copy_starts_again_once_a_shortage_has_passed` in `tests/syncs` failed before. The find's `--files` passes too.
 
-**What remains.** If the allocation that fails is the one for a federate's snapshot, that federate is quarantined (`shortage-quarantines-sound-federate`). The find now ends so in five runs of six, and never in a halt.
+**What remains.** If the allocation that fails is the one for a federate's snapshot, that federate is quarantined (`shortage-quarantines-sound-federate`). The find now ends so in five runs of six, and never in a halt. That has [since been mended](bug-shortage-quarantines-sound-federate.md).
 
 **Cost.** The worker's thread waits for the disk as it opens the log.

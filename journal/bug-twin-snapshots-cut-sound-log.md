@@ -39,3 +39,8 @@ Reading showed a second way in: a vouched disk that had counted more starts than
 - After more than 128 starts in the trial, it is set aside like a forgotten folder.
 
 **Cost.** A report grows by up to 600 bytes. A folder may need replacing by hand if an earlier copy from the same run was put back before it, and both other nodes have restarted since.
+
+## A second reading of `twin-backups-go-on-alone`
+
+The proof holds. Call the trial the real run and the real run a trial, and every disk and message is the same. In that history two sound nodes have lost the third and restart, which is just what vacancies are for.
+In the test the third node is up, so the two could halt once they hear it. But they may have gone on before that, and one tried folder in a vacant place could then stop a sound shard. The sound log stays whole, and replacing the two brings its messages back.

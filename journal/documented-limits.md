@@ -6,7 +6,7 @@ The manual admitted these, and nobody had tried them. A model did. Four stay, ea
 
 It shows on real nodes. Two confirmed a message while the third was down. With both marks zeroed and both last writes damaged, `status` was healthy and the message was gone. With the marks kept, it was not healthy.
 
-A write that was synced and then damaged leaves the same bytes as one that was torn and never confirmed. Only a second durable write, between the sync and the confirmation, can tell them apart. These options were weighed, and none was built or measured.
+A write that was synced and then damaged leaves the same bytes as one that was torn and never confirmed. Only a second durable write, between the sync and the confirmation, can tell them apart. These options were weighed, and the first has [since been built](bug-damaged-last-write-passes-for-torn.md) for shards that are not realtime.
 
 | Option | Verdict |
 |---|---|
@@ -34,3 +34,5 @@ In the simulator a follower went back to its earlier self, after it had helped t
 
 No protocol can mend that. Both survivors are in just the state of a run in which the follower was paused and nothing was committed, and there they must go on. Peers could remember what each start acknowledged, but only the dead leader heard it.
 A hypervisor's generation id could tell the node. There was no virtual machine to try that on.
+
+**A second reader** agrees, with one condition made plain: the proof assumes that the shard must go on after a short pause and a leader's death. A copy could instead recover afresh whenever its clock slips against its peers'. That would catch snapshots older than some threshold, but not the test's, which goes back by milliseconds. Every longer pause of a virtual machine would then leave the shard unable to bear its leader's death. It was not built.

@@ -20,3 +20,11 @@ A folder of n0 that was tried without n2 looks the same, and n2's log would then
 ## A backup with a claim that no other disk has
 
 In the known issue `backup-put-back-in-a-move`, one disk says that the dead node's place is vacant, the other that it was claimed, and both copies have restarted. Either may be the backup. A vouch for the sound one ends the wait, as `Vacancies.UnlessTheOtherCopyRestartsTooForEitherDiskMayThenBeTheOldOne` shows.
+
+## A second reading
+
+| Wait | Verdict |
+|---|---|
+| A crash as a copy changes hands | It is needed only while a move goes through a vacancy, so a fix is possible and remains to be built. Naming the new holder while the place is only closing would not do: the old holder is shut out from the first step, and needs both disks to return. |
+| A start in a vacancy | The wait is needed, but the reason above covers only a trial that was vouched for. Comparing entries would show that n0 has all of n2's. Yet folders of n0 and n1 that were copied in the vacancy run with no vouch, and leave just these disks. To go on would make a trial's messages real. |
+| A backup with a claim | It holds, and seed 104942 is this case. If the disk with the vacancy were the backup, the claim could have counted, and the dead node would have entries that neither has. |

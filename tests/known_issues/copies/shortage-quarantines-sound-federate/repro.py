@@ -1,5 +1,5 @@
 """The leader's host is short of memory for a while (RLIMIT_DATA, 16 MiB above its use). The other two have
-plenty.
+plenty. Each step of the handler needs 40 MB.
 
 --control: no limit. --files: it is short of descriptors instead.
 """
@@ -16,6 +16,7 @@ FILE = """[ingress.gate]
 [federate.book]
 type = "Book"
 params.ballast = 40000000
+params.copies_ballast = true
 [[connect]]
 from = "gate.out"
 to = "book.in"

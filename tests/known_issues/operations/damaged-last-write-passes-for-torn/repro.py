@@ -1,5 +1,7 @@
 """Two nodes confirm a message while the third is down. Both lose power, which drops their unsynced marks,
 and on both the last write is damaged. --control keeps the marks, so the damage is reported.
+
+The maxwait makes the shard realtime. Any other syncs its marks.
 """
 import glob
 import time
@@ -9,7 +11,7 @@ from rig import CONTROL, Cluster, build, main, write
 
 FILE = """module = "gate.so"
 ingress.moves = {}
-federate.gate.type = "Gate"
+federate.gate = { type = "Gate", maxwait = "20ms" }
 connect = [{ from = "moves", to = "gate" }]
 together = [{ federates = ["moves", "gate"] }]
 """
