@@ -152,7 +152,6 @@ class RandomFaults {
     note_recovery();
     const Holder next = other_than(group_.member(copy).holder);
     if (forgetful_.erase(copy) > 0 || retired_[copy]) group_.power_off(copy);
-    if (group_.member(copy).is_from_bench) group_.member(copy) = {.holder = group_.member(copy).holder};
     group_.swap_process(copy, away_[copy]);
     group_.member(copy).holder = next;
     backups_[copy].clear();
