@@ -14,4 +14,10 @@ A node now keeps what the top level read in the module's folder at its last star
 
 **Cost.** The data folder holds those files, up to 64 MiB each. A version whose data has changed no longer shares its imports with the present one, [unless it has to](bug-edited-data-halts-earlier-python.md).
 
-**Left.** Data that is edited without the code still reprices a backlog, which remains a known issue. So does data of a version that the node never started with, as after a live `apply` or on a new disk. Files that are read outside the folder, by a handler or by C code, and installed packages, are taken as they are now.
+**A second fix.** A version had one set of data, so an edit without new code still repriced a backlog, and so did a restart after a live `apply`, which a model testing from outside found. A node now keeps each earlier set with the time at which it ended, for applied code too. Before a step, the leader moves a federate that a `complete` one can see to the code as it was loaded with that tag's set. Python's steps are never made again by another node, so the log needs no record of it. The tests are `test_a_data_file_that_is_edited_alone` and the five after it in `python/tests/backlog_test.py`.
+
+Bad data would then fail a backlog for good, so a release after an exception gives today's. A wrapper around the instance was rejected because it cannot know of a release.
+
+**Its cost.** After such an edit the top level runs once more, on the worker's thread. If that fails, billing is quarantined until a release, where it used to go on at the new price. Format 5 gains two kinds of folder.
+
+**Left.** The times are each node's own. A new disk has no earlier data, and a node that was down dates an edit from its return (`new-disk-bills-by-todays-data`). Mending that takes the first or the last option above. Files that are read outside the folder, by a handler or by C code, and installed packages, are taken as they are now.

@@ -103,7 +103,7 @@ class SpoolTest(unittest.TestCase):
             self.assertTrue(client.stop().complete)
         cluster.wait()
         (cluster.folder / "office.py").write_text(KIND.replace("lift = 0", "scrap = 0; lift = 2") + office)
-        done = tagwarden("change", cluster.file, "--data", cluster.data)
+        done = tagwarden("change", cluster.file, "--data", cluster.data, "--apply-to-backlog=office")
         self.assertEqual(done.returncode, 0, done.stdout)
         lines = self.enterContext(cluster.start()).subscribe("office")
         self.assertEqual(publish("scrap", "90s"), 0)

@@ -616,6 +616,35 @@ class DeploymentTest(Rig):
         self.send_a_move_from_before(self.edited(*ANOTHER_FIELD, price=7), repriced=["ledger"])
         self.assertEqual(self.bills(1), [107])
 
+    def test_a_late_move_that_hits_a_fixed_bug_names_the_way_out(self):
+        self.begin(parked=False)
+        self.apply("--stop", version=2, price=7, guards=3)
+        self.ask("publish", lines=[{"port": "vehicle", "value": -2, "tag": "1ms"}])
+        self.park_and_await_the_quarantine()
+        eventually("the advice", lambda: "--apply-to-backlog" in self.call("status").stdout)
+        self.apply("--apply-to-backlog=ledger", version=2, price=7, guards=3)
+        self.ask("release", "ledger", "--timeout=1min")
+        self.assertEqual(self.bills(1), [207])
+
+    def test_a_late_move_is_not_repriced_because_the_earlier_code_fails_to_load(self):
+        (self.folder / "sound").touch()
+        self.edited("import rates", f"open('{self.folder}/sound').close()", place=".")
+        self.plan_nodes(3)
+        self.run_nodes(range(3))
+        (self.folder / "sound").unlink()
+        self.assertIn("vehicle may still send", self.apply("--stop", version=2, guards=3, code=2))
+
+    def test_code_that_once_failed_to_load_can_be_applied_again(self):
+        self.begin()
+        (self.folder / "busy").write_text("--name=node0")
+        fails = "assert open('busy').read() not in open('/proc/self/cmdline').read()"
+        command = "apply", self.edited("import rates", fails, version=2), "--trial=200ms", "--timeout=1h"
+        self.assertIn("AssertionError", self.ask(*command, code=2))
+        (self.folder / "busy").write_text("--name=nobody")
+        self.ask(*command)
+        self.move()
+        self.assertEqual(self.bills(1), [205])
+
     def test_a_parked_vehicle_needs_no_consent(self):
         self.begin()
         self.ask("apply", self.edited(*ANOTHER_FIELD, price=7), "--stop", "--timeout=1h")

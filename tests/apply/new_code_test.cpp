@@ -202,6 +202,18 @@ TEST(AppliedCode, EndsItsTrialByItselfIfApplyDies) {
   EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1)));
 }
 
+TEST(AppliedCode, ThatFailsAfterItsWithdrawalLeavesOtherTagsTheirCode) {
+  Terminal terminal;
+  terminal.set_lag("account[1]", 30s);
+  EXPECT_EQ(terminal.deploy(later_code<accounts_throw>()).kind, Kind::went_back);
+  const apply::Outcome later = terminal.deploy(later_code<1>());
+  terminal.set_lag("account[1]", {});
+  terminal.run_for(1s);
+  terminal.release_casualties();
+  EXPECT_THAT(terminal.stop_and_read_prices(),
+              ElementsAre(Pair(0s, 1), Pair(first_tick_from(later.from.value()), 1'001)));
+}
+
 bool can_be_cut(Terminal& terminal, std::uint64_t backup) {
   using Stage = protocol::CutShard::Stage;
   terminal.ask(0, protocol::CutShard{backup, Stage::prepare});

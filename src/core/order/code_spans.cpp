@@ -43,6 +43,17 @@ std::optional<Time> end_of_code_that_came_alone(const State& state, std::uint32_
   return before == spans.end() ? std::nullopt : std::optional{std::next(before)->until};
 }
 
+/// Where its code has failed and would again. Forever if the host may be to blame, or the code is withdrawn.
+Time time_of_lasting_failure(const State& state, std::uint32_t federate) {
+  const auto failure = state.quarantined.find(federate);
+  if (failure == state.quarantined.end() || may_come_from_host(failure->second)) return forever;
+  const Time time = failure->second.tag.time;
+  const auto spans = state.code_spans.find(federate);
+  if (spans == state.code_spans.end()) return time;
+  const auto span = std::ranges::upper_bound(spans->second, time, {}, &history::CodeSpan::until);
+  return span != spans->second.end() && span->is_withdrawn ? forever : time;
+}
+
 }  // namespace
 
 void set_spans(State& state, const history::CodeSpans& note) {
@@ -87,13 +98,11 @@ std::optional<history::CodeSpans> give_tags_to(State& state, std::uint32_t feder
 }
 
 void mend_spans(State& state, std::uint32_t federate) {
+  const Time failed_at = time_of_lasting_failure(state, federate);
+  if (failed_at != forever) state.failed_with_its_data.insert(federate);
   const auto found = state.code_spans.find(federate);
   if (found == state.code_spans.end()) return;
   std::vector<history::CodeSpan>& spans = found->second;
-  const auto failure = state.quarantined.find(federate);
-  const Time failed_at = failure == state.quarantined.end() || may_come_from_host(failure->second)
-                             ? forever
-                             : failure->second.tag.time;
   const auto code_of_failed_tag = [&] {
     return std::ranges::upper_bound(spans, failed_at, {}, &history::CodeSpan::until)->code;
   };
@@ -111,10 +120,24 @@ void mend_spans(State& state, std::uint32_t federate) {
   }
   drop_spans_before_last_fix(spans);
   std::erase_if(spans, std::mem_fn(&history::CodeSpan::is_withdrawn));
-  join_spans_with_same_params(state, federate, spans);
+  // The mark of a fix that was withdrawn must not pass for one at the next release.
+  spans.erase(std::ranges::unique(spans, {}, &history::CodeSpan::until).begin(), spans.end());
+  if (failed_at != forever) join_spans_with_same_params(state, federate, spans);
   if (fix_ends && code_of_failed_tag() == failed)
     std::erase_if(spans, [&](const history::CodeSpan& span) { return span.until < *fix_ends; });
   if (spans.size() == 1) state.code_spans.erase(found);
+}
+
+bool keeps_earlier_code_at_release(const State& state, std::uint32_t federate, Time time) {
+  const auto found = state.code_spans.find(federate);
+  if (found == state.code_spans.end() || state.made_by[federate] == found->second.back().code) return false;
+  const std::ranges::subrange earlier{
+      std::ranges::upper_bound(found->second.begin(), std::prev(found->second.end()), time, {},
+                               &history::CodeSpan::until),
+      std::prev(found->second.end())};
+  return !earlier.empty() && std::ranges::all_of(earlier, [&](const history::CodeSpan& span) {
+    return !span.is_withdrawn && params_begin_at(state, federate, span.until);
+  });
 }
 
 std::optional<history::CodeSpans> take_tags_from(State& state, std::uint32_t federate, CodeId code) {

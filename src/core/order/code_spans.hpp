@@ -21,6 +21,9 @@ std::optional<history::CodeSpans> give_tags_to(State& state, std::uint32_t feder
 /// params, and skips what was withdrawn. Code that came alone also replaces any that would only fail again.
 void mend_spans(State& state, std::uint32_t federate);
 
+/// Whether there is later code, which a release would not give that time since it came with other params.
+bool keeps_earlier_code_at_release(const State& state, std::uint32_t federate, Time time);
+
 /// For code that cannot take the federate over. Its tags go to the code before it, unless params came with
 /// it.
 std::optional<history::CodeSpans> take_tags_from(State& state, std::uint32_t federate, CodeId code);

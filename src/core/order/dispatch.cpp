@@ -1,5 +1,6 @@
 #include "order/dispatch.hpp"
 
+#include "order/code_spans.hpp"
 #include "order/leaving.hpp"
 #include "order/settings.hpp"
 #include "order/tenure.hpp"
@@ -169,7 +170,13 @@ bool Dispatch::serve_line() {
 }
 
 void Dispatch::quarantine(std::uint32_t federate, Tag tag, const Failure& failure) {
-  quarantine({federate, tag, failure.describe(), failure.occasion});
+  std::string reason = failure.describe();
+  if (keeps_earlier_code_at_release(state_, federate, tag.time)) {
+    reason +=
+        " (This tag belongs to earlier code and params. For the present code and params, apply the file "
+        "again with --apply-to-backlog, and then release it.)";
+  }
+  quarantine({federate, tag, std::move(reason), failure.occasion});
 }
 
 void Dispatch::quarantine(history::Quarantine note) {

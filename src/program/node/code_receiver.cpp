@@ -42,7 +42,7 @@ void CodeReceiver::take(CodeId code, ByteView file, bool only_keeps) {
   const std::filesystem::path path = offered_.path_of(folder::bundle_name(code));
   const folder::CodeBundle bundle = open_bundle(setup_.station, file);
   folder::keep_code(setup_.folder, code, bundle);
-  setup_.codes->renew_data(code);
+  setup_.codes->renew(code);
   const auto has_its_types = [&](const ShardSpec* shard) {
     return std::ranges::find_first_of(shard->types, bundle.types, {}, &abi::TypeInfo::name) !=
            shard->types.end();
