@@ -10,6 +10,8 @@ import threading
 import time
 import unittest
 
+from selenium.webdriver.support.select import Select
+
 from browser import BrowserRig
 from rig import eventually, get
 
@@ -109,6 +111,8 @@ class TlsOutageTest(Outages, BrowserRig):
 
         # It goes on growing after its list is full.
         self.click("#incidents button", blame)
+        # On a busy host it has a few tardy messages too, and those are shown first.
+        Select(self.element("#kind")).select_by_value("timeout")
         self.await_text("#records-note", "The first 200 of ")
         full = self.texts("#records-note")
         eventually("a higher count", lambda: self.texts("#records-note") != full)
