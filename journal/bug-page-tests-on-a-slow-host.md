@@ -8,6 +8,7 @@
 | `fleet_page` found "node0: stalled" in place of "silent sender", in 2 runs of 9. | The product. Stalls less than 500 ms apart join into one outage, which took in a silent vehicle's timeouts for as long as the host was busy. | Where no message was tardy, a stall explains only the timeouts next to it. | `Report.DoesNotBlameAChainOfStalls...` |
 | `fleet_page` found a second trouble, `commits`, in 2 runs of 17. | The test took one look, while a sync was slow. | It waits for exactly the expected list. | |
 | `page` found no field for the token, in 2 runs of 12. | The product. A caller without the token had 5 s, and the page's scripts are fetched without it. The server's thread has a low priority, and used up that time itself. The page then stayed blank. | Such a caller has 60 s. The oldest of them still gives way when 128 connections are open. | `test_a_node_that_stood_still_for_seconds...` |
+| `outage_page` found "3 of 3" records, in 1 run of 9. | Most likely the test. An incident with a few tardy messages opens on those, and the test meant its timeouts. | It chooses the timeouts. | |
 
 **Other races in the tests,** found by reading. None of the expected values has changed.
 
@@ -21,5 +22,7 @@
 **How it was reproduced.** Three or four copies on two cores passed 15 runs of 15, and two under the thread sanitizer passed too. What worked was to slow the test itself, by up to 0.8 s before each command to the browser, and to preload a library that holds one sync in 40 for up to 3 s or 8 s.
 
 **Wrong turns.** With syncs that slow, the tests that wait for "Healthy" under a budget of 150 ms fail, and are right to. Choosing an incident by its counts alone opened another with the same counts. Four runs failed at the moment when the shell that had started them ended, since the kernel thaws an orphaned process group.
+
+With six browsers and eighteen nodes on two cores, 60 s was not enough, since the browser gave up first. A starved server loaded its certificates anew for every call. It now does so only when their files have changed.
 
 **Cost.** An idle stranger's connection stays open for 55 s longer.

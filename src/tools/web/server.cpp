@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "storage/followed_folders.hpp"
+#include "trust/pem.hpp"
 #include "trust/web_keys.hpp"
 #include "web/background.hpp"
 
@@ -198,10 +199,15 @@ class Server::Body {
     return trust::web_identity_file(options_.keys, options_.node);
   }
 
+  [[nodiscard]] bool has_site_identity() const { return exists(storage::present_path(site_identity())); }
+
+  [[nodiscard]] std::filesystem::path own_identity() const {
+    return trust::identity_file(options_.keys, trust::node_holder(options_.node));
+  }
+
   [[nodiscard]] std::shared_ptr<SSL_CTX> load_tls() const {
-    const std::filesystem::path own = trust::identity_file(options_.keys, trust::node_holder(options_.node));
-    return exists(storage::present_path(site_identity())) ? trust::server_context(own, site_identity())
-                                                          : trust::server_context(own);
+    return has_site_identity() ? trust::server_context(own_identity(), site_identity())
+                               : trust::server_context(own_identity());
   }
 
   /// Takes up a renewed certificate, and keeps the last one while its file is broken.
@@ -210,7 +216,12 @@ class Server::Body {
     if (now < refresh_at_) return;
     refresh_at_ = now + 1s;
     try {
+      // To load them costs more than a handshake, and a starved thread would do so for each.
+      std::vector<std::string> texts{trust::read_pem(own_identity(), trust::Secrecy::secret)};
+      if (has_site_identity()) texts.push_back(trust::read_pem(site_identity(), trust::Secrecy::secret));
+      if (texts == loaded_) return;
       tls_ = load_tls();
+      loaded_ = std::move(texts);
     } catch (const std::exception& error) {
       options_.warn(error.what());
     }
@@ -251,6 +262,7 @@ class Server::Body {
   tcp::acceptor acceptor_;
   tcp::endpoint endpoint_;
   std::shared_ptr<SSL_CTX> tls_;
+  std::vector<std::string> loaded_;
   bool only_tls_;
   Gate gate_;
   std::chrono::steady_clock::time_point refresh_at_;
