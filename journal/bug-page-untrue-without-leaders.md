@@ -10,7 +10,9 @@
 | An empty table for a pattern (`search-by-pattern-finds-nothing`), and "0 a second" before the first round | It searched for text alone, and took no measure for zero. | It takes the patterns of `fleet` too, and says when nothing matches. The rate is a dash until it is measured. | `test_vehicles_that_are_switched_off...` |
 | "Kept up to date" under "does not answer" | A failed `why` counted as a fresh answer. That showed only if a question was open as the node died. | It counts as no answer. | `test_a_serving_node_that_freezes_or_dies...` now always asks one. |
 
-The four browser tests failed before. The first row's test uses the new interface, so only its script was seen to fail. That script still failed after the fix, with 94% at a load of about 100, where the lateness may be real. It passes on a quieter host, and stays a known issue until that is settled.
+The four browser tests failed before. The first row's test uses the new interface, so only its script was seen to fail. That script still failed after the fix, with 94% at a load of about 100, where the lateness may be real. It passed on a quieter host.
+
+**The rest of `kill-invents-late-brakes`.** The lateness was not real: the page had 3,709 misses while every release was on time. A leader's death shows at once, but its heir only in the next readings, 50 ms after the round's end. So a short takeover could be seen in two rounds. A round in which a leader's reading came is now never taken for one without a leader. Besides, a round that was guessed to be missed is taken back if a leader turns out to have counted its work. That alone left the wrong figure on the page for a second. The tests are `Trend.ATakeoverAcrossTheEnd...` and `Trend.WorkThatALeaderTurnsOut...`.
 
 **Cost.** An outage shows in the share on time one round later.
 

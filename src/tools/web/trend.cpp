@@ -6,6 +6,16 @@
 #include "report/spans.hpp"
 
 namespace tw::web {
+namespace {
+
+std::uint64_t owed_in(const std::map<ShardId, metrics::Counts>& shards, ShardId shard, std::uint32_t budget) {
+  const auto counts = shards.find(shard);
+  if (counts == shards.end()) return 0;
+  const auto row = std::ranges::find(counts->second.budgets, budget, &metrics::BudgetCounts::id);
+  return row == counts->second.budgets.end() ? 0 : row->owed;
+}
+
+}  // namespace
 
 void Trend::add(NodeId node, const protocol::Reading& reading, Time now) {
   Last& last = nodes_[node];
@@ -14,6 +24,7 @@ void Trend::add(NodeId node, const protocol::Reading& reading, Time now) {
     last = {.process = reading.status.process, .sent_at = last.sent_at};
 
   for (const auto& [shard, counts] : reading.counts) {
+    led_.insert(shard);
     metrics::Counts& known = shards_.try_emplace(shard, counts).first->second;
     metrics::Counts since = known;
     metrics::keep_greater(since, counts);
@@ -28,19 +39,44 @@ void Trend::add(NodeId node, const protocol::Reading& reading, Time now) {
 }
 
 void Trend::add_leaderless(ShardId shard, std::uint32_t budget, double per_second, Time now) {
+  if (led_.contains(shard)) return;
   leaderless_.insert(shard);
-  if (!leaderless_before_.contains(shard)) return;
-  const double seconds = in_seconds(std::max(now - open_.from, Duration{}));
-  metrics::row(open_.counts.budgets, budget).owed += std::llround(per_second * seconds);
+  const auto [found, is_new] =
+      gaps_.try_emplace({shard, budget}, Gap{now, per_second, owed_in(shards_, shard, budget)});
+  if (is_new) return;
+  Gap& gap = found->second;
+  const std::uint64_t guess = std::llround(per_second * in_seconds(std::max(now - open_.from, Duration{})));
+  metrics::row(open_.counts.budgets, budget).owed += guess;
+  gap.guessed += guess;
+  gap.guesses[open_.from] = guess;
+  if (gap.guesses.size() > rounds_kept) gap.guesses.erase(gap.guesses.begin());
+}
+
+/// Readings are not taken just as rounds end, so it goes by whole rounds.
+void Trend::settle(ShardId shard, std::uint32_t budget, const Gap& gap) {
+  double surplus = static_cast<double>(owed_in(shards_, shard, budget) - gap.counted + gap.guessed) -
+                   gap.per_second * in_seconds(open_.from - gap.from);
+  for (Round& round : rounds_) {
+    const auto guess = gap.guesses.find(round.from);
+    if (guess == gap.guesses.end() || 2 * surplus < static_cast<double>(guess->second)) continue;
+    std::uint64_t& owed = metrics::row(round.counts.budgets, budget).owed;
+    owed -= std::min(owed, guess->second);
+    surplus -= static_cast<double>(guess->second);
+  }
 }
 
 void Trend::end_round(Time now) {
   open_.until = now;
-  leaderless_before_ = std::exchange(leaderless_, {});
   // The first has only the readings that the next are measured from.
   if (!std::exchange(first_round_, false)) rounds_.push_back(std::move(open_));
   if (rounds_.size() > rounds_kept) rounds_.pop_front();
   open_ = {.from = now};
+  for (const auto& [key, gap] : gaps_) {
+    if (!leaderless_.contains(key.first)) settle(key.first, key.second, gap);
+  }
+  std::erase_if(gaps_, [this](const auto& gap) { return !leaderless_.contains(gap.first.first); });
+  leaderless_.clear();
+  led_.clear();
 }
 
 Trend::Round Trend::recent(Duration span) const {

@@ -24,7 +24,8 @@ class Trend {
 
   void add(NodeId node, const protocol::Reading& reading, Time now);
   /// No node counts such a shard's work. It is missed if the last round saw no leader either: a takeover may
-  /// be far shorter than a round, and the new leader counts the ticks that it makes up.
+  /// be far shorter than a round, and the new leader counts the ticks that it makes up. What a leader turns
+  /// out to have counted is taken back.
   void add_leaderless(ShardId shard, std::uint32_t budget, double per_second, Time now);
   void end_round(Time now);
 
@@ -42,10 +43,23 @@ class Trend {
     double sent_per_second = 0;
   };
 
+  /// One budget's work in a shard, since that was first seen with no leader.
+  struct Gap {
+    Time from{};
+    double per_second = 0;
+    std::uint64_t counted = 0;  // By its leaders, before the gap.
+    std::uint64_t guessed = 0;
+    std::map<Time, std::uint64_t> guesses;  // By the start of each round that is kept.
+  };
+
+  void settle(ShardId shard, std::uint32_t budget, const Gap& gap);
+
   std::vector<Last> nodes_;
   std::map<ShardId, metrics::Counts> shards_;
+  /// By this round's readings. A leader's death shows at once, but its heir only in the next round.
+  std::set<ShardId> led_;
   std::set<ShardId> leaderless_;
-  std::set<ShardId> leaderless_before_;
+  std::map<std::pair<ShardId, std::uint32_t>, Gap> gaps_;
   Round open_;
   bool first_round_ = true;
   std::deque<Round> rounds_;

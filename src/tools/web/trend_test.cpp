@@ -40,5 +40,38 @@ TEST(Trend, OnlyARoundThatBeganAndEndedWithNoLeaderIsMissed) {
   EXPECT_EQ(trend.recent(10s).counts.budgets.at(0).owed, 100);
 }
 
+TEST(Trend, ATakeoverAcrossTheEndOfARoundIsNotAWholeRound) {
+  Trend trend{1, 0s};
+  trend.add(0, reading(0, 0), 0s);
+  for (const Time now : {1s, 2s}) {
+    trend.add_leaderless(0, 0, 100, now);
+    trend.end_round(now);
+  }
+  EXPECT_TRUE(trend.recent(10s).counts.budgets.empty());
+}
+
+TEST(Trend, WorkThatALeaderTurnsOutToHaveCountedIsNotMissedAsWell) {
+  const auto missed_if_done = [](std::uint64_t done) {
+    Trend trend{1, 0s};
+    const auto led_round = [&](std::uint64_t total, Time now) {
+      trend.add(0,
+                {.status = {.process = 1}, .counts = {{0, {.budgets = {{.owed = total, .on_time = total}}}}}},
+                now);
+      trend.end_round(now);
+    };
+    led_round(1000, 1s);
+    for (const Time now : {2s, 3s, 4s}) {
+      trend.add_leaderless(0, 0, 100, now);
+      trend.end_round(now);
+    }
+    led_round(1000 + done, 5s);
+    const metrics::BudgetCounts counts = trend.recent(10s).counts.budgets.at(0);
+    return counts.owed - counts.on_time;
+  };
+  EXPECT_EQ(missed_if_done(400), 0);
+  EXPECT_EQ(missed_if_done(200), 100);
+  EXPECT_EQ(missed_if_done(20), 200);
+}
+
 }  // namespace
 }  // namespace tw::web
