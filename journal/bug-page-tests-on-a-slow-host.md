@@ -21,6 +21,8 @@
 
 **How it was reproduced.** Three or four copies on two cores passed 15 runs of 15, and two under the thread sanitizer passed too. What worked was to slow the test itself, by up to 0.8 s before each command to the browser, and to preload a library that holds one sync in 40 for up to 3 s or 8 s.
 
+**Afterwards.** With three to six copies on two or three cores, `fleet_page` passed 24 runs of 24, of which 18 had the slow syncs. `page` passed 15 of 15. `outage_page` passed 3 of 3, its first case above 8 of 8 with the slow browser, and its last 16 of 16. The page loaded 18 times of 18 beside six browsers.
+
 **Wrong turns.** With syncs that slow, the tests that wait for "Healthy" under a budget of 150 ms fail, and are right to. Choosing an incident by its counts alone opened another with the same counts. Four runs failed at the moment when the shell that had started them ended, since the kernel thaws an orphaned process group.
 
 With six browsers and eighteen nodes on two cores, 60 s was not enough, since the browser gave up first. A starved server loaded its certificates anew for every call. It now does so only when their files have changed.
