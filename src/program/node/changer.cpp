@@ -85,7 +85,7 @@ class Changer {
     server_.emplace(station_, choose_host(options, self), self.port, offered_);
   }
 
-  void run() {
+  ChangeResult run() {
     spdlog::info("it has stopped for a change, which {} combines", order_.nodes.front().name);
     if (!offered_.has(change::export_name(order_))) offer_export();
     const change::Verdict verdict = learn_verdict();
@@ -109,6 +109,7 @@ class Changer {
     std::filesystem::remove_all(pack_);
     folder::write_file(offered_.path_of(change::export_name(order_)), {});
     if (position() == 0) await_the_others();
+    return verdict.kind == change::Verdict::Kind::refused ? ChangeResult::refused : ChangeResult::made;
   }
 
  private:
@@ -270,20 +271,20 @@ class Changer {
 
 }  // namespace
 
-bool finish_pending_change(const Options& options) {
+ChangeResult finish_pending_change(const Options& options) {
   const std::filesystem::path folder = options.data / options.name;
-  if (!std::filesystem::exists(folder / folder::changing_file) || folder::is_in_use(folder)) return false;
+  if (!std::filesystem::exists(folder / folder::changing_file) || folder::is_in_use(folder))
+    return ChangeResult::not_begun;
   auto pending = folder::load<PendingChange>(folder / folder::changing_file, 0);
   if (pending.stage == PendingChange::Stage::prepared) {
     withdraw_from(pending.order, folder, options.name);
-    return false;
+    return ChangeResult::not_begun;
   }
   // It has no duty, so any signal may end it.
   sigset_t no_signals;
   ::sigemptyset(&no_signals);
   ::pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
-  Changer{options, std::move(pending)}.run();
-  return true;
+  return Changer{options, std::move(pending)}.run();
 }
 
 }  // namespace tw::node

@@ -535,8 +535,13 @@ int run(const Options& as_typed) {
   static containment::Legacy legacy{as_typed.status_fd};
   const Options options = with_absolute_paths(as_typed, legacy.first_folder_name());
   Logging logging{options.name, options.quiet};
-  if (finish_pending_change(options)) {
+  if (const ChangeResult result = finish_pending_change(options); result != ChangeResult::not_begun) {
     logging.finish();
+    if (result == ChangeResult::refused) {
+      // Its files may hold the very edit that was refused.
+      legacy.set_start(legacy.last_start());
+      legacy.restart();
+    }
     if (options.status_fd) return exit_after_change;
     legacy.note_request();
     legacy.restart();
