@@ -379,12 +379,30 @@ class PublishersTest(Crossing):
         self.start("int", FILE.replace("{}", "{ %s }" % rows) + f"federate.echo.{rows}\n")
         wait_for("the force-off", lambda: tagwarden("force-off", "gate[1]", *self.at).returncode == 0)
         self.file = self.file.replace("{ rows", '{ key = "number", rows') + 'federate.echo.key = "number"\n'
-        self.change()
+        self.change(options=["--shift-names=gate", "--shift-names=echo"])
         with self.client.publisher() as publisher:
             (sound := publisher.port("gate[1]")).sign_off(tw.Sign.PARKED)
             publisher.sign_on([sound])
         with self.assertRaisesRegex(tw.ClientError, "readmit"), self.client.publisher() as publisher:
             publisher.sign_on([publisher.port("gate[2]")])
+
+    def test_keys_give_no_name_to_a_neighbour_unasked(self):
+        rows = 'rows = [{ number = "1" }, { number = "2" }]'
+        self.start("int", FILE.replace("{}", "{ %s }" % rows) + f"federate.echo.{rows}\n")
+        self.file = self.file.replace("{ rows", '{ key = "number", rows') + 'federate.echo.key = "number"\n'
+        with self.assertRaisesRegex(AssertionError, r"gate\[1\] would become gate\[2\]"):
+            self.change(options=["--shift-names=echo"])
+
+    def test_a_refusal_at_the_stop_starts_the_earlier_plan_though_the_file_is_edited(self):
+        self.start("int", FILE + 'subscriber.books.from = "echo"\n')
+        wait_for("health", lambda: tagwarden("status", *self.at).returncode == 0)
+        self.send(1)
+        (file := self.cluster.folder / "federation.toml").write_text(FILE)
+        done = tagwarden("apply", file, "--stop", "--timeout=60s", *self.at)
+        self.assertIn("the earlier plan has started again", done.stdout)
+        self.send(2)
+        with self.cluster.connect() as client, client.subscribe(durable="books") as books:
+            self.assertEqual([each.value for each in first(books, 2)], [1, 2])
 
     def with_the_node_paused(self, send):
         """A publisher can send 16 frames to it, and what it has besides goes stale."""

@@ -17,6 +17,8 @@ inline void add_drop_options(CLI::App& command, change::Drops& drops) {
   add_names("--shift-slots", drops.slots,
             "Let these federates keep their states, which hold nothing by slot, although their slots shift; "
             "may be repeated");
+  add_names("--shift-names", drops.names,
+            "Let keys give these members' names to others. No client may still use the old names");
   add_names("--same-rows", drops.same_rows,
             "These members have no key, and their rows were edited but not moved; may be repeated");
 }

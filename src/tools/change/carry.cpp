@@ -127,6 +127,8 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   Review& review = carried.review;
   review.restores = from == From::backup;
   review.obstacles = find_edited_rows(lineage, expand(old_atlas, drops.same_rows, false));
+  std::ranges::move(find_shifted_names(lineage, expand(old_atlas, drops.names, false)),
+                    std::back_inserter(review.obstacles));
   if (review.refused()) return carried;
   review.edits = compare(lineage, Purpose::change);
   if (auto gain = review.edits.empty() ? find_gained_value(lineage, stored) : std::nullopt)

@@ -17,6 +17,9 @@ struct Drops {
   std::vector<std::string> slots;      // These keep their states although their slots shift.
   std::vector<std::string> same_rows;  // These have no key, and their rows were edited but not moved.
   std::vector<std::string> backlog;    // These may do work from before the stop with other params or code.
+  std::vector<std::string> names{};    // These may leave their names to other members.
+
+  static constexpr std::size_t format_4_fields = 5;
 };
 
 /// A backup has one copy of each shard. It is carried even to the same plan, and so is the stop of an

@@ -97,4 +97,20 @@ std::vector<std::string> find_edited_rows(const Lineage& lineage, const std::set
   return sentences;
 }
 
+std::vector<std::string> find_shifted_names(const Lineage& lineage, const std::set<std::string>& allowed) {
+  std::vector<std::string> sentences;
+  std::set<std::string_view> named;
+  for (FederateId was = 0; was < lineage.before.size(); ++was) {
+    const std::string& name = lineage.before.federate(was).name;
+    if (!lineage.renamed(was) || lineage.after.find(name) == none) continue;
+    if (allowed.contains(name) || !named.insert(bank_of(name)).second) continue;
+    sentences.push_back(fmt::format(
+        "{1} would become {2} and leave its name to another member, which its clients would then reach. "
+        "Use keys that are not numbers. Or stop the clients and subscribers of {0}, empty their spools and "
+        "brokers' queues, withdraw their certificates, and give --shift-names '{0}'",
+        bank_of(name), name, lineage.after.federate(lineage.successor(was)).name));
+  }
+  return sentences;
+}
+
 }  // namespace tw::change

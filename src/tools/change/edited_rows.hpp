@@ -19,4 +19,8 @@ bool has_edited_row(const Lineage& lineage, FederateId is);
 std::vector<std::string> find_edited_rows(const Lineage& lineage,
                                           const std::set<std::string>& same_rows = {});
 
+/// A sentence for each bank whose first keys give one member the name that another had, unless that one is
+/// `allowed` to leave it. Clients, spools, certificates and topics go by the name, and would follow it.
+std::vector<std::string> find_shifted_names(const Lineage& lineage, const std::set<std::string>& allowed);
+
 }  // namespace tw::change
