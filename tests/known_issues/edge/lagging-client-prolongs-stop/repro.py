@@ -44,7 +44,7 @@ def test(rig):
             longest, last = max(longest, time.time() - last), time.time()
             if apply.poll() is not None:
                 break
-    return longest > 20, f"the guard gave no command for {longest:.1f} s, and apply exits with {apply.poll()}"
+    return longest > 20, f"the guard gave no command for {longest:.1f} s; apply exits with {apply.poll()}"
 
 
 main(test)
