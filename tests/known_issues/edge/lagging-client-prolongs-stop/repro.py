@@ -37,10 +37,10 @@ def test(rig):
     rig.create(FILE % 1, files={"m.py": MODULE}), rig.start_all()
     rig.spawn([sys.executable, "-c", METER % ("client.now()" if CONTROL else "number")]), time.sleep(1)
     put("new.toml", FILE % 2)
-    with tw.Client(cluster="cluster.toml", timeout=90) as client, client.subscribe("guard[0].brake") as brakes:
+    with tw.Client(cluster="cluster.toml", timeout=90) as client, client.subscribe("guard[0].brake") as feed:
         apply = rig.spawn(rig.command("apply", "new.toml", "--stop", "--timeout", "30s"))
         longest, last = 0, time.time()
-        for _ in iter(lambda: brakes.next(90), None):
+        for _ in iter(lambda: feed.next(90), None):
             longest, last = max(longest, time.time() - last), time.time()
             if apply.poll() is not None:
                 break
