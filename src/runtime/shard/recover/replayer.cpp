@@ -74,6 +74,8 @@ void Replayer::feed(const storage::Entry& entry) {
         if (knows_gaps_ && entry.index >= wake_from_[snapshot.federate]) replay_(snapshot);
       },
       [&](const history::Checkpoint& checkpoint) {
+        // A gap that was logged before the first checkpoint would shut the earlier ones out.
+        if (!knows_gaps_) state_.gaps.clear();
         order::restore_tables(state_, checkpoint);
         tables_.restore(checkpoint);
         knows_gaps_ = true;
