@@ -105,15 +105,21 @@ class ApplyStopTest(unittest.TestCase):
     def await_health(self):
         wait_for("health", lambda: tagwarden("status", *self.at).returncode == 0)
 
-    def start_separate_nodes(self):
+    def make_folders(self):
         self.cluster.start("--nodes=3").close()
         self.await_health()
         tagwarden("stop", *self.at)
         self.cluster.wait()
+
+    def run_nodes(self):
         self.nodes = {}
         for number in range(3):
             self.run_node(number)
         self.await_health()
+
+    def start_separate_nodes(self):
+        self.make_folders()
+        self.run_nodes()
         self.add_one()
 
     def add_one(self):
@@ -328,9 +334,35 @@ class ApplyStopTest(unittest.TestCase):
             self.nodes[number].wait()
             self.run_node(number, self.desk / "next.toml")
             wait_for("its lead", lambda: self.cluster.python_leader(client) == leader)
-        wait_for("a disk to spare", lambda: tagwarden("status", "--copies", *self.at).returncode == 0)
+        wait_for("a disk to spare", self.has_all_copies)
         restart = tagwarden("restart", "--trial=100ms", *self.at)
         self.assertEqual(restart.returncode, 0, restart.stdout)
+        others = ", ".join(f"node{each}" for each in range(3) if each != number)
+        self.assertIn(f" on {others} is not used", restart.stdout)
+        self.assertEqual(restart.stdout.count("is not used"), 1)
+
+    def test_an_edited_address_is_not_passed_over_in_silence(self):
+        self.start_separate_nodes()
+        self.assertNotIn("address", tagwarden("apply", self.cluster.file, *self.at).stdout)
+        head, host, tail = self.at[1].read_text().rpartition("127.0.0.1")
+        self.assertTrue(host)
+        edited = self.at[1].with_name("edited.toml")
+        edited.write_text(head + "localhost" + tail)
+        applied = tagwarden("apply", self.cluster.file, "--cluster", edited)
+        self.assertRegex(applied.stdout, "node2 keeps the address 127.* To give it localhost")
+
+    def test_applied_code_reaches_a_new_disk_after_its_signers_key_is_withdrawn(self):
+        self.make_folders()
+        self.assertEqual(tagwarden("certify", "--operator=leaver", *self.at).returncode, 0)
+        self.run_nodes()
+        leaver = self.cluster.data / "keys/operator-leaver.pem"
+        self.assertEqual(self.apply(GROWN, "--identity", leaver)["result"], "in force")
+        self.assertEqual(tagwarden("certify", "--withdraw=operator-leaver", *self.at).returncode, 0)
+        self.await_health()
+        self.assertEqual(self.apply()["result"], "in force")
+        self.replace_disk(1)
+        wait_for("its copies or its end", lambda: self.nodes[1].poll() is not None or self.has_all_copies())
+        self.assertIsNone(self.nodes[1].poll())
 
     def begin_apply_and_await_preparation(self):
         self.start_separate_nodes()
@@ -361,18 +393,24 @@ class ApplyStopTest(unittest.TestCase):
         self.assertEqual(told["result"], "in force", told)
         self.assertTrue(self.add_one())
 
+    def has_all_copies(self):
+        return tagwarden("status", "--copies", *self.at).returncode == 0
+
+    def replace_disk(self, number, *source):
+        wait_for("a disk to spare", self.has_all_copies)
+        self.nodes[number].terminate()
+        self.nodes[number].wait()
+        shutil.rmtree(self.cluster.data / f"node{number}")
+        init = "init", *self.at, "--data", self.cluster.data, f"--name=node{number}", "--replace"
+        ticket = tagwarden(*init, "0" * 80).stdout.split()[-1]  # The refusal names the right one.
+        self.assertEqual(tagwarden(*init, ticket, *source).returncode, 0)
+        self.run_node(number)
+
     def test_a_disk_is_replaced_afterwards_on_a_host_with_the_earlier_files(self):
         self.start_separate_nodes()
         self.assertEqual(self.apply()["result"], "in force")
         for number, source in (1, []), (2, [f"--pack={self.cluster.data / 'node1'}"]):
-            wait_for("a disk to spare", lambda: tagwarden("status", "--copies", *self.at).returncode == 0)
-            self.nodes[number].terminate()
-            self.nodes[number].wait()
-            shutil.rmtree(self.cluster.data / f"node{number}")
-            init = "init", *self.at, "--data", self.cluster.data, f"--name=node{number}", "--replace"
-            ticket = tagwarden(*init, "0" * 80).stdout.split()[-1]  # The refusal names the right one.
-            self.assertEqual(tagwarden(*init, ticket, *source).returncode, 0)
-            self.run_node(number)
+            self.replace_disk(number, *source)
             self.await_health()
             self.assertTrue(self.add_one())
 

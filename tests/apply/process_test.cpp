@@ -2,9 +2,11 @@
 
 #include "apply/module/terminal.hpp"
 #include "apply/terminal_file.hpp"
+#include "change/order.hpp"
 #include "client/node_call.hpp"
 #include "client/operator.hpp"
 #include "clients/fixture.hpp"
+#include "folder/packed_file.hpp"
 
 namespace tw::test {
 namespace {
@@ -163,6 +165,19 @@ TEST_F(Applying, ReachesHostsByName) {
   host_ = "localhost";
   launch(1, File{}.text());
   await_health();
+  EXPECT_EQ(apply({.more = "federate.added.type = 'Meter'"}, {"--stop"}).at("result"), "in force");
+}
+
+TEST_F(Applying, WithAStopWaitsUntilTheOrderOfAnInterruptedOneHasLapsed) {
+  launch(1, File{}.text());
+  await_health();
+  change::Order order;
+  order.id = 1;
+  order.before = folder::FolderView{folder_ / "tagwarden-data/node0"}.identity();
+  order.nodes.emplace_back().name = "node0";
+  client::NodeCall call{client::Address::parse(addresses_[0]), nullptr, long_enough};
+  call.upload(trust::signed_file(nullptr, folder::pack_bytes(to_bytes(order), change::order_seed)));
+  call.ask<protocol::Taken>(protocol::PrepareChange{order.id});
   EXPECT_EQ(apply({.more = "federate.added.type = 'Meter'"}, {"--stop"}).at("result"), "in force");
 }
 

@@ -327,11 +327,15 @@ Application apply_file(const ApplyOptions& options) {
     throw Error("the federation file is refused:\n{}", config::describe(loaded.problems));
   const std::optional<std::string> limited = find_other_time_limit(stored, *loaded.federation);
   std::optional<NodeChange> nodes;
-  if (const std::string& cluster = options.connect.cluster_file(); !cluster.empty())
-    nodes.emplace(federation, coordinator, stored, *loaded.federation, config::read_cluster(cluster));
+  Cluster filed;
+  if (const std::string& cluster = options.connect.cluster_file(); !cluster.empty()) {
+    filed = config::read_cluster(cluster);
+    nodes.emplace(federation, coordinator, stored, *loaded.federation, filed);
+  }
   change::Fit fit = change::fit_of(stored, std::move(*loaded.federation));
   fmt::print(stderr, "{}{}", config::describe(loaded.problems), config::describe(fit.warnings));
   const client::Survey survey = federation.survey();
+  remark_on_other_addresses(filed, survey);
   const apply::CodeByType wanted = apply::code_of(loaded.catalog);
   const std::set<std::string> outdated = nodes_with_outdated_devices(stored, survey, wanted);
   const std::size_t of_the_federation = fit.fixed_misfits.size();
@@ -389,6 +393,10 @@ Application apply_file(const ApplyOptions& options) {
   application.obstacles = reached.ship(loaded.catalog, modules_to_ship(code, survey));
   if (!application.obstacles.empty()) return options.may_stop ? with_stop() : application;
   if (!code.empty()) reached.endorse_code_before(loaded.catalog);
+  if (application.differences.empty()) {
+    for (const std::string& objection : reached.renew_signatures(loaded.catalog))
+      remark("the code could not be signed again for " + objection);
+  }
   std::random_device random;
   const std::uint64_t author = std::uniform_int_distribution<std::uint64_t>{1}(random);
   if (!before_spares) application.outcome = spares.make(coordinator, author);

@@ -54,6 +54,18 @@ NodeList nodes_in_force(apply::Coordinator& coordinator) {
   return std::move(*list);
 }
 
+void remark_on_other_addresses(const Cluster& filed, const client::Survey& survey) {
+  for (const client::NodeState& node : survey.nodes) {
+    const NodeId id = filed.find(node.entry.name);
+    if (id == none || node.entry.retired) continue;
+    const std::string known = client::Address{node.entry.host, node.entry.port}.text();
+    const std::string wanted = client::Address{filed.nodes[id].host, filed.nodes[id].port}.text();
+    if (wanted == known) continue;
+    remark(fmt::format("{} keeps the address {}. To give it {}, start it with this cluster file",
+                       node.entry.name, known, wanted));
+  }
+}
+
 NodeChange::NodeChange(client::Operator& nodes, apply::Coordinator& coordinator, const Plan& stored,
                        const Federation& federation, const Cluster& filed)
     : nodes_(nodes),

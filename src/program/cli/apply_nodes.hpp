@@ -31,6 +31,9 @@ class NodeChange {
   apply::NodeEdit edit_;
 };
 
+/// They are no obstacle, since the operator's host may reach a node by another name or through a proxy.
+void remark_on_other_addresses(const Cluster& filed, const client::Survey& survey);
+
 /// For one that is not in force.
 std::string describe_node_outcome(const apply::Outcome& outcome);
 

@@ -8,6 +8,16 @@
 #include "module/load.hpp"
 
 namespace tw::apply {
+namespace {
+
+bool has_valid_signature(const trust::Credentials& credentials, ByteView file) try {
+  trust::open_operators_file(&credentials, file);
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+}  // namespace
 
 RunningCode running_code(const Plan& stored, const client::Survey& survey) {
   RunningCode running;
@@ -105,6 +115,29 @@ void Nodes::endorse(CodeId code) const {
   std::ignore = ship({{code, bundle}}, true);
 }
 
+Bytes Nodes::signed_bundle(const folder::CodeBundle& bundle) const {
+  return signed_file(folder::pack_bytes(to_bytes(bundle), folder::bundle_seed));
+}
+
+std::vector<std::string> Nodes::renew_signatures(const abi::Catalog& catalog) const {
+  if (!credentials_) return {};
+  std::map<CodeId, Bytes> files;
+  for (const auto& type : catalog.types) {
+    const module::Source& source = *module::source_of(*type);
+    // It names no types, since it is no deployment and must leave the code's kept data alone.
+    if (!files.contains(source.id))
+      files[source.id] = signed_bundle({survey_.federation, {}, folder::files_of(source)});
+  }
+  return call_each([&](NodeId /*node*/, client::NodeCall& call) {
+    for (const auto& [code, file] : files) {
+      const std::optional<Bytes> offered = call.download(folder::bundle_name(code));
+      if (!offered || has_valid_signature(*credentials_, *offered)) continue;
+      call.upload(file);
+      call.ask<protocol::Taken>(protocol::TakeCode{code, true});
+    }
+  });
+}
+
 std::vector<std::string> Nodes::ship(const abi::Catalog& catalog, const std::set<CodeId>& modules,
                                      bool only_keeps) const {
   std::map<CodeId, folder::CodeBundle> bundles;
@@ -121,8 +154,7 @@ std::vector<std::string> Nodes::ship(const std::map<CodeId, folder::CodeBundle>&
                                      bool only_keeps) const {
   if (bundles.empty()) return {};
   std::map<CodeId, Bytes> files;
-  for (const auto& [code, bundle] : bundles)
-    files[code] = signed_file(folder::pack_bytes(to_bytes(bundle), folder::bundle_seed));
+  for (const auto& [code, bundle] : bundles) files[code] = signed_bundle(bundle);
   return call_each([&](NodeId /*node*/, client::NodeCall& call) {
     for (const auto& [code, file] : files) {
       call.upload(file);

@@ -26,6 +26,10 @@ class Nodes {
   /// every node to have the same files, or one could have the others run code of its making.
   void endorse_code_before(const abi::Catalog& next) const;
 
+  /// Signs the catalog's modules again for each node that offers them under a certificate that is no longer
+  /// valid. Returns the objections.
+  [[nodiscard]] std::vector<std::string> renew_signatures(const abi::Catalog& catalog) const;
+
   /// Calls the first alone, so that what ends a process ends only one. Returns the objections.
   std::vector<std::string> call_each(const std::function<void(NodeId, client::NodeCall&)>& work) const;
 
@@ -37,6 +41,7 @@ class Nodes {
 
  private:
   void endorse(CodeId code) const;
+  [[nodiscard]] Bytes signed_bundle(const folder::CodeBundle& bundle) const;
   [[nodiscard]] std::vector<std::string> ship(const std::map<CodeId, folder::CodeBundle>& bundles,
                                               bool only_keeps) const;
 

@@ -59,17 +59,33 @@ void StoppedChange::tell_all(bool withdraws) const {
   });
 }
 
+std::vector<std::string> StoppedChange::prepare(const client::StopOptions& stop) const {
+  const Bytes file = nodes_.signed_file(folder::pack_bytes(to_bytes(order_), change::order_seed));
+  const auto has_other_order = [](const std::string& objection) {
+    return objection.ends_with("another apply is under way");
+  };
+  // The order of an `apply` that has died lapses by then.
+  const auto end = std::chrono::steady_clock::now() + 2 * protocol::change_lease;
+  for (bool has_told = !stop.progress;; std::this_thread::sleep_for(std::chrono::milliseconds{250})) {
+    std::vector<std::string> objections = nodes_.call_each([&](NodeId /*node*/, client::NodeCall& call) {
+      call.upload(file);
+      call.ask<protocol::Taken>(protocol::PrepareChange{order_.id});
+    });
+    if (objections.empty() || !std::ranges::all_of(objections, has_other_order) ||
+        std::chrono::steady_clock::now() > end)
+      return objections;
+    if (!std::exchange(has_told, true))
+      stop.progress("waiting for another apply, which is under way or was interrupted");
+  }
+}
+
 Outcome StoppedChange::make(client::StopOptions stop) {
   std::set<CodeId> modules;
   for (const change::Release::Module& module : order_.modules) modules.insert(module.id);
   std::vector<std::string> objections = nodes_.ship(after_.catalog, modules, true);
   if (objections.empty()) {
     nodes_.endorse_code_before(after_.catalog);
-    const Bytes file = nodes_.signed_file(folder::pack_bytes(to_bytes(order_), change::order_seed));
-    objections = nodes_.call_each([&](NodeId /*node*/, client::NodeCall& call) {
-      call.upload(file);
-      call.ask<protocol::Taken>(protocol::PrepareChange{order_.id});
-    });
+    objections = prepare(stop);
   }
   if (objections.empty()) {
     const std::jthread renewing{[this](const std::stop_token& done) {

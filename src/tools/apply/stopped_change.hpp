@@ -23,6 +23,8 @@ class StoppedChange {
   Outcome make(client::StopOptions stop);
 
  private:
+  /// Gives each node the order. Returns their objections.
+  [[nodiscard]] std::vector<std::string> prepare(const client::StopOptions& stop) const;
   void tell_all(bool withdraws) const;
   [[nodiscard]] Outcome await_verdict() const;
 

@@ -185,6 +185,7 @@ RestartResult rolling_restart(client::Operator& federation, const RestartOptions
       !is_unharmed(federation, options,
                    long_enough_to_starve(federation.survey(), options.trial, options.limit), turns, result))
     result.stopped_at = names.back();
+  for (const std::string& line : describe_unused_modules(federation.survey(), turns.taken)) say(line);
   return result;
 }
 

@@ -1,8 +1,9 @@
 #include "operate/rollout.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 namespace tw::operate {
 
@@ -43,6 +44,32 @@ void review_rollout(const client::Survey& survey, const Turns& turns, Objections
       objections.passing.push_back(fmt::format("shard {} still runs its earlier code", id));
     }
   }
+}
+
+std::vector<std::string> describe_unused_modules(const client::Survey& survey,
+                                                 const std::set<std::string>& nodes) {
+  std::map<CodeId, std::set<std::string>> unused;
+  for (const client::ShardState& shard : survey.shards) {
+    if (shard.leader() == nullptr) continue;
+    const protocol::CodeStatus& code = shard.leader()->status->code;
+    for (const client::CopyState& copy : shard.copies) {
+      const std::string& name = survey.nodes[copy.node].entry.name;
+      if (!copy.status || !nodes.contains(name)) continue;
+      for (const CodeId own : copy.status->code.own) {
+        if (std::ranges::count(code.replaced, own) > 0 && std::ranges::count(code.wanted, own) == 0)
+          unused[own].insert(name);
+      }
+    }
+  }
+  std::vector<std::string> lines;
+  lines.reserve(unused.size());
+  for (const auto& [code, names] : unused) {
+    lines.push_back(
+        fmt::format("the module {} on {} is not used, since an `apply` has replaced it or gone back from it. "
+                    "To run it, apply it",
+                    code_name(code), fmt::join(names, ", ")));
+  }
+  return lines;
 }
 
 }  // namespace tw::operate

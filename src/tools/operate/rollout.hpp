@@ -24,4 +24,9 @@ struct Turns {
 /// shard's has had its turn.
 void review_rollout(const client::Survey& survey, const Turns& turns, Objections& objections);
 
+/// A sentence for each module that some of those nodes were started with, and do not run because of an
+/// `apply`.
+std::vector<std::string> describe_unused_modules(const client::Survey& survey,
+                                                 const std::set<std::string>& nodes);
+
 }  // namespace tw::operate
