@@ -10,4 +10,4 @@ An `apply` with no edit now looks at what each node offers of the file's modules
 
 **Test:** `applied_code_reaches_a_new_disk_after_its_signers_key_is_withdrawn`, which fails without the fix.
 
-**Open:** earlier code that only a backlog needs (`renewed-keys-strand-backlog`). The operator's file no longer has it. Signing what the nodes have takes every node to agree, and the new disk cannot. A withdrawn signature is no evidence, since its key may have been stolen. No fix was built. One would have the leaders report the code of their backlogs, so that `apply` can sign it and `status --copies` can object before a disk is replaced.
+**Open:** earlier code that only a backlog or a silent vehicle needs (`renewed-keys-strand-backlog`). The finder's script has such a vehicle, so there the node now starts but still lacks that code. The operator's file no longer has it. Signing what the nodes have takes every node to agree, and the new disk cannot. A withdrawn signature is no evidence, since its key may have been stolen. No fix was built. One would have the leaders report the code of their backlogs, so that `apply` can sign it and `status --copies` can object before a disk is replaced.
