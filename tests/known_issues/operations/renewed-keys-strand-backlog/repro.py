@@ -1,5 +1,5 @@
-# Every key is renewed as security.md says (--control: not), after code was applied. Then a disk is replaced, and
-# the present file is applied again, as apply.md says. Billing is behind, and needs earlier applied code.
+# Every key is renewed (--control: not), while billing is behind and needs earlier applied code.
+# Then a disk is replaced, and the present file is applied again, as apply.md says.
 import shutil
 import time
 
