@@ -9,3 +9,5 @@
 **Tests.** `Harm.AWaitIsExcusedIfItHadBegun...` and `TallyTest.AWaitThatIsNotOverdueYet...`. The first uses the new interface, and it was the script that was seen to fail.
 
 **Not taken.** To excuse every young wait would hide real harm, since a sound ledger waits for a moment all the time. So would excusing all that lies downstream of a silent vehicle.
+
+**A regression.** A model testing the fix found that it excused a wait of a moment too, so `restart` went on after its first node had silenced a source (`restart-excuses-wait-it-caused`). The earlier wait must now have lasted over 2 s. The same test has that case.

@@ -21,3 +21,5 @@ The cycle still falls behind, for [the reason that was given](bug-nanosecond-cha
 The check allowed for the fence only in cramped seeds, but an eighth of the others have that quota too.
 
 **Fix.** In those, a ring earns time for its senders only at steps when its own shard's log is at the quota. The product is unchanged.
+
+**A regression.** A model testing the fix found that a backlog which first grew was compared with its earlier size, so `stop` gave up while it shrank (`stop-gives-up-on-shrinking-backlog`). Growth by over 64 KiB now moves the mark too. The same test has that case.

@@ -15,9 +15,8 @@ namespace {
 constexpr int slowest_headway = 100;
 /// A longer time without any gain was a wait or one slow step, and says nothing of the pace.
 constexpr Duration longest_crawl = std::chrono::milliseconds{100};
-
-}  // namespace
-namespace {
+/// A queue that grows by less may only be wavering.
+constexpr std::uint64_t least_growth_bytes = 64 << 10;
 
 using protocol::Ending;
 
@@ -187,7 +186,8 @@ void StopTally::note_headway(Record& record, const protocol::ShardStatus& status
               status.queued_bytes < record.queued_bytes;
     record.done_before = done;
     record.gained_at = status.now;
-    record.queued_bytes = nearer ? status.queued_bytes : record.queued_bytes;
+    if (nearer || status.queued_bytes > record.queued_bytes + least_growth_bytes)
+      record.queued_bytes = status.queued_bytes;
   }
   // Until then a backlog may still grow.
   if (record.done_before >= tag_->time && status.lag == Duration{}) {

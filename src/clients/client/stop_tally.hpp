@@ -81,7 +81,7 @@ class StopTally {
     bool drained = false;
     Time done_before{};              // So the wait for tag 0 is no headway.
     std::optional<Time> gained_at;   // When that last rose, by the shard's clock.
-    std::uint64_t queued_bytes = 0;  // At the last headway.
+    std::uint64_t queued_bytes = 0;  // At the last headway or growth.
     Index backlog = std::numeric_limits<Index>::max();
   };
 

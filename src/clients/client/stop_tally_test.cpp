@@ -191,6 +191,8 @@ TEST(StopTally, TagsThatCrawlAreHeadwayOnlyWhileABacklogShrinks) {
   EXPECT_TRUE(moves(10us, 800));
   EXPECT_TRUE(moves(1ms, 2000));
   EXPECT_TRUE(moves(10us, 1900));
+  EXPECT_FALSE(moves(10us, 900'000));
+  EXPECT_TRUE(moves(10us, 899'000));
 }
 
 TEST(StopTally, ProposesALaterTagIfOneIsPassed) {

@@ -201,12 +201,14 @@ void add_faults_of_new_code(const client::ShardState& before, const client::Shar
   }
 }
 
-/// Sound federates wait for a moment all the time, so it must still be for a tag from `then`.
+/// Sound federates wait for a moment all the time, so it must have been long `then`, and be for the same
+/// tags.
 bool is_earlier_wait(const protocol::Overdue& wait, Time now, const protocol::ShardStatus& then) {
   // `behind` is as old as the leader's last review.
   return now - wait.behind <= then.now + grace &&
          std::ranges::any_of(then.standing.starving, [&](const protocol::Overdue& earlier) {
-           return earlier.federate_class == wait.federate_class && earlier.source == wait.source;
+           return earlier.behind > grace && earlier.federate_class == wait.federate_class &&
+                  earlier.source == wait.source;
          });
 }
 

@@ -56,6 +56,8 @@ TEST(Harm, AWaitIsExcusedIfItHadBegunOrItsClientWasSilent) {
     return !harm_since(earlier, {{trouble}}).passing.empty();
   };
   EXPECT_TRUE(is_harm(93s, "vehicle.out"));
+  then.standing.starving = {{"ledger", Obstacle::input, 1, "ledger", 400ms, "vehicle.out"}};
+  EXPECT_TRUE(is_harm(99600ms, "vehicle.out")) << "a sound ledger waits that long";
   then.standing.starving = {{"ledger", Obstacle::input, 1, "ledger", 7s, "vehicle.out"}};
   EXPECT_FALSE(is_harm(93s, "vehicle.out"));
   EXPECT_TRUE(is_harm(93s, "gate.out"));
