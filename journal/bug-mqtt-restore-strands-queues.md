@@ -14,3 +14,6 @@ A queue that was drained into the original after the backup still counts as a ga
 
 **Tests.** `BridgeQueues.QueuesThatWereMadeSinceABackupAreDrainedAfterItsRestore` failed before. `TheBrokersListCannotMakeItEraseAnotherClientsSession` guards the names.
 `ABrokerThatNamesSessionsByTheLoginLosesNothingToASpare` waited for the second probe to break the bridge's connection. The first probe now finds the list's session, so the test demands that no connection breaks.
+
+**Open: a silent broker** (`silent-broker-after-restore-drops-backlog`), found by a model testing this fix from outside. If the broker is paused for 15 s as the bridge starts after a restore, the first 11 or 12 of 400 confirmed readings count as `repeated`. They were not saved before this fix either.
+`share_list` swallows its timeout, so the bridge's own queue passes `may_be_read` before the list is known, and is read ahead of the listed ones. No fix has been tried. One would ask `may_be_read` again after `note_broker_in_reach`, where every shard's queue would also have to wait for the list.

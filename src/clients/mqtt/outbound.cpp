@@ -196,15 +196,24 @@ class Outbound final : public Leg {
   /// One from the future shows that a clock has just stepped, so its age is not known.
   [[nodiscard]] bool is_stale(Tag tag) const { return commands() && abs(client_.age(tag)) > route_.deadline; }
 
-  /// Those whose topics may cost the connection go last, and one by one.
+  /// Those whose topics may cost the connection go last. Each trial takes a round trip out of the deadline,
+  /// so their groups double.
   void send_commands(BrokerLink& link, const std::stop_token& stop) {
     const auto strikes = [&](const Event& event) { return trials_.strikes(event.publication.topic); };
     const auto is_cleared = [&](const Event& event) { return trials_.is_cleared(event.publication.topic); };
+    const auto is_blamed = [&](const Event& event) { return trials_.is_blamed(event.publication.topic); };
     if (!std::ranges::is_sorted(burst_, {}, strikes)) std::ranges::stable_sort(burst_, {}, strikes);
     const auto suspects = std::ranges::upper_bound(burst_, 0U, {}, strikes);
     const std::span others{burst_.begin(), suspects};
     std::ranges::all_of(others, is_cleared) ? send(link, others) : try_topics(link, others, stop);
-    for (Event& command : std::span{suspects, burst_.end()}) {
+    const auto blamed = std::find_if(suspects, burst_.end(), is_blamed);
+    std::span doubted{suspects, blamed};
+    for (std::size_t size = 1; !doubted.empty(); size *= 2) {
+      const std::span group = doubted.first(std::min(size, doubted.size()));
+      try_topics(link, group, stop);
+      doubted = doubted.subspan(group.size());
+    }
+    for (Event& command : std::span{blamed, burst_.end()}) {
       if (command.fate != Fate::open) continue;
       if (!trials_.is_left_out(command.publication.topic, boot_time())) {
         try_topics(link, {&command, 1}, stop);

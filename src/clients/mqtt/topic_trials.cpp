@@ -21,6 +21,8 @@ unsigned TopicTrials::strikes(const std::string& topic) const {
   return found == suspects_.end() ? 0 : found->second.strikes;
 }
 
+bool TopicTrials::is_blamed(const std::string& topic) const { return strikes(topic) >= strikes_to_blame; }
+
 bool TopicTrials::is_left_out(const std::string& topic, Duration now) const {
   const auto found = suspects_.find(topic);
   return found != suspects_.end() && now < found->second.left_out_until;
@@ -34,9 +36,12 @@ void TopicTrials::note_pong() {
 
 std::optional<std::string> TopicTrials::note_loss(Duration now) {
   std::optional<std::string> blamed;
+  const bool was_alone = unanswered_.size() == 1;
   for (const std::string& topic : std::exchange(unanswered_, {})) {
-    cleared_.erase(topic);
+    // The broker has taken it before, so this is most likely an outage.
+    if (cleared_.erase(topic) != 0) continue;
     Suspect& suspect = suspects_[topic];
+    if (suspect.strikes > 0 && !was_alone) continue;
     if (++suspect.strikes < strikes_to_blame) continue;
     if (suspect.strikes == strikes_to_blame) blamed = topic;
     suspect.left_out_until =

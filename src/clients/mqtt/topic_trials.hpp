@@ -14,8 +14,9 @@ namespace tw::mqtt {
 class TopicTrials {
  public:
   [[nodiscard]] bool is_cleared(const std::string& topic) const;
-  /// How many connections in a row have ended after a command on it. With any, it is to be tried alone.
+  /// How many trials it has failed since it was last cleared. After the first, only those of it alone count.
   [[nodiscard]] unsigned strikes(const std::string& topic) const;
+  [[nodiscard]] bool is_blamed(const std::string& topic) const;
   [[nodiscard]] bool is_left_out(const std::string& topic, Duration now) const;
 
   void note_written(const std::string& topic) { unanswered_.insert(topic); }
