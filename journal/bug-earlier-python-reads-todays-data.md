@@ -14,10 +14,24 @@ A node now keeps what the top level read in the module's folder at its last star
 
 **Cost.** The data folder holds those files, up to 64 MiB each. A version whose data has changed no longer shares its imports with the present one, [unless it has to](bug-edited-data-halts-earlier-python.md).
 
-**A second fix.** A version had one set of data, so an edit without new code still repriced a backlog, and so did a restart after a live `apply`, which a model testing from outside found. A node now keeps each earlier set with the time at which it ended, for applied code too. Before a step, the leader moves a federate that a `complete` one can see to the code as it was loaded with that tag's set. Python's steps are never made again by another node, so the log needs no record of it. The tests are `test_a_data_file_that_is_edited_alone` and the five after it in `python/tests/backlog_test.py`.
+**Left.** Files that are read outside the folder, by a handler or by C code, and installed packages, are taken as they are now. Models testing from outside found several ways into two known issues.
 
-Bad data would then fail a backlog for good, so a release after an exception gives today's. A wrapper around the instance was rejected because it cannot know of a release.
+- Data that changes without the code reprices a backlog, since it makes no new version (`earlier-python-bills-todays-tariff`). That also causes `handler-import-reads-todays-data`, `added-or-removed-data-file-reprices` and `passing-exception-reprices-by-todays-data`.
+- A node has no data of a version that it never started with, as on a new disk (`new-disk-bills-by-todays-data`) or after a live `apply` (`restart-bills-backlog-by-todays-data`). If that version cannot read today's data, its backlog stands (`applied-code-loads-only-with-todays-data`).
 
-**Its cost.** After such an edit the top level runs once more, on the worker's thread. If that fails, billing is quarantined until a release, where it used to go on at the new price. Format 5 gains two kinds of folder.
+## A second fix, which was undone
 
-**Left.** The times are each node's own. A new disk has no earlier data, and a node that was down dates an edit from its return (`new-disk-bills-by-todays-data`). Mending that takes the first or the last option above. Files that are read outside the folder, by a handler or by C code, and installed packages, are taken as they are now.
+In 71be362d, a node kept each earlier set of data with the time at which it ended, for applied code too. Before a step, the leader moved a federate that a `complete` one can see to the code as loaded with that tag's set. A release after an exception gave today's data, since bad data would otherwise fail a backlog for good. The log recorded none of this.
+
+That passed the tests of three known issues. A model testing it from outside then found four cases that had been right before.
+
+| Find | What happened | Cause, from reading the code |
+|---|---|---|
+| `restart-brings-back-faulty-data` | After a fix, a release and a restart, the rest of the backlog was billed by the faulty data. | Only the leader's memory knew that the release had ended the earlier data. |
+| `apply-to-backlog-keeps-earlier-data` | `--apply-to-backlog` succeeded, but the backlog kept a corrected typo. | The choice of data went by time alone. |
+| `restart-bills-applied-code-by-older-data` | After a restart, applied code billed by the data from before its `apply`. | The module and a shared import had read two contents of one file, and a set holds one. |
+| `edited-data-quarantines-after-power-cut` | A federate with a timer was quarantined though no move waited. | Missed ticks counted as a backlog, whose data could not be loaded. |
+
+The first two need new records in the log, in checkpoints and across a change, so no small repair was sure. They also overrule an operator's correction silently, which is no better than the old bug. So all that concerned data files was undone, with its six tests, and the three known issues are back.
+
+**What it taught.** Which data a tag gets is a decision like which code it gets. It belongs in the log beside the spans of code, where a release, `--apply-to-backlog`, a restart and a new disk all see it. A set must also cover folder listings, absent files and files that a handler imports, which the attempt missed.

@@ -8,6 +8,6 @@ A version that is refused now shares its imports after all, if they are unchange
 
 Running the private copies regardless was rejected: `pickle` would give them objects of the present version's classes, which compare unequal to their own.
 
-**A second fix.** A shared file had today's data, so a changed price in it gave a wrong bill (`shared-python-reads-todays-tariff`). Files are now shared only if none of them has read changed data. To keep that from bringing the halt back, private copies whose code is unchanged get a `pickle` that maps their classes' names, may use `importlib.resources`, and share files that only a handler imports. `test_a_file_that_pickles_keeps_its_data_and_its_classes` and `test_a_package_keeps_its_resources` show it.
+**Cost.** The top level may run twice. A shared file has today's data, as it did before any data was kept, so a changed price in it gives a wrong bill instead of a halt. That is the known issue `shared-python-reads-todays-tariff`.
 
-**Cost.** The top level may run twice. If an imported file reads changed data, and any file is an extension or uses `sys.modules`, `runpy`, `pkgutil` or the rest of `importlib`, the backlog again waits for an operator. Nothing can tell a longer table from another price.
+A later attempt shared files only if none had read changed data, and gave private copies a `pickle` that mapped their classes' names. It brought the halt back for the rest of `importlib`, and [was undone](bug-earlier-python-reads-todays-data.md#a-second-fix-which-was-undone).

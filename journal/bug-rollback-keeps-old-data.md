@@ -8,4 +8,6 @@ A node now loads such a version again when it takes the code. `test_code_that_is
 
 **Cost.** The top level runs once more, and the first load stays in memory.
 
-A backlog that still waited at the rollback got today's data too (`rollback-with-backlog-mixes-tariffs`), until a version [kept its earlier sets](bug-earlier-python-reads-todays-data.md). `test_a_rollback_leaves_its_backlog_the_earlier_data` shows that.
+**Left.** A version has one set of data at a time. If its backlog still waits at the rollback, that gets today's data too, as it did before any data was kept. That is the known issue `rollback-with-backlog-mixes-tariffs`.
+
+Keeping several sets for a version [was tried and undone](bug-earlier-python-reads-todays-data.md#a-second-fix-which-was-undone).

@@ -109,23 +109,14 @@ extern "C" [[gnu::visibility("default")]] void tagwarden_python_catalog(const ch
   tw::python::add_types(file, copies, catalog);
 }
 
-/// `kept` is another version of the file that is `loaded`. It is `shown` the data in that folder, and `read`
-/// gets all that it has read.
+/// `kept` is another version of the file that is `loaded`.
 extern "C" [[gnu::visibility("default")]] void tagwarden_python_beside(const char* kept, const char* loaded,
-                                                                       const char* shown,
-                                                                       std::map<std::string, tw::Bytes>& read,
                                                                        tw::abi::Catalog& catalog) {
   namespace py = pybind11;
   const py::gil_scoped_acquire gil;
-  const py::dict data;
-  const py::object refusal = py::module_::import("tagwarden._hosting")
-                                 .attr("load_beside")(py::bytes{kept}, py::bytes{loaded}, py::bytes{shown},
-                                                      data, py::capsule{&catalog});
-  read.clear();
-  for (const auto& [name, content] : data) {
-    const auto text = content.cast<std::string>();
-    read[name.cast<std::string>()].assign(text.begin(), text.end());
-  }
+  const py::object refusal =
+      py::module_::import("tagwarden._hosting")
+          .attr("load_beside")(py::bytes{kept}, py::bytes{loaded}, py::capsule{&catalog});
   if (!refusal.is_none()) throw std::runtime_error(refusal.cast<std::string>());
 }
 

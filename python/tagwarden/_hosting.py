@@ -72,14 +72,12 @@ def load(file: bytes, copies: dict[bytes, bytes], catalog: object) -> str | None
     return add_types(module, public_classes(module), catalog, is_kept=bool(copies))
 
 
-def load_beside(kept: bytes, loaded: bytes, shown: bytes, read: dict[bytes, bytes],
-                catalog: object) -> str | None:
-    """The same for a kept version of a file that is loaded, with the data in the folder `shown`."""
+def load_beside(kept: bytes, loaded: bytes, catalog: object) -> str | None:
+    """The same for a kept version of a file that is loaded."""
     try:
-        version = run_version(as_path(kept), load_module(as_path(loaded)), as_path(shown))
+        version = run_version(as_path(kept), load_module(as_path(loaded)))
     except BaseException as error:
         return describe_load(error, as_path(kept))
-    read.update({os.fsencode(name): content for name, content in version.data.items()})
     # A declaration writes to its class, which the two versions may share.
     classes = [each if each.__module__.startswith(version.top_level.__name__) else
                type(each.__name__, (each,), {"type_name": vars(each).get("type_name", each.__name__)})

@@ -6,7 +6,6 @@ import contextvars
 import hashlib
 import importlib.util
 import sys
-import traceback
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -53,11 +52,8 @@ class Module:
         self.own_files: dict[str, Path] = {}  # Of those that are not installed.
         self.prefix = ""  # Of their names in `sys.modules`.
         self.data: dict[Path, bytes] = {}  # What its top level has read in its folder.
-        self.readers: dict[Path, set[str]] = {}  # For each of those, the files that were running.
 
     def note_data(self, name: Path) -> None:
-        self.readers.setdefault(name, set()).update(frame.f_code.co_filename
-                                                    for frame, _ in traceback.walk_stack(sys._getframe()))
         if name not in self.data and (content := content_of(self.file.parent / name)) is not None:
             self.data[name] = content
 

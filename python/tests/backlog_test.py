@@ -112,70 +112,13 @@ class BacklogTest(unittest.TestCase):
             self.assertEqual(applied.returncode, 0, applied.stdout)
             self.expect_totals(client, [100, 200, 700, 950])
 
-    def edit_only_the_tariff(self, more="", before="100"):
+    def test_a_corrected_data_file_can_be_applied_to_the_backlog(self):
         self.deploy_while_a_carrier_is_silent(
-            {"bill.py": MODULE.format(top="import tariff", cents="tariff.CENTS"),
-             "tariff.py": f"{TARIFF}\n{more}", "cents": before}, {"cents": "250"})
-
-    def test_a_data_file_that_is_edited_alone(self):
-        self.edit_only_the_tariff()
-        with self.cluster.start() as client, client.publisher() as publisher:
-            publisher.port("move[0]").publish(1, tag=tw.Tag(client.now()))
-        self.stop()
-        self.write({"cents": "1000"})
+            {"bill.py": MODULE.format(top=TARIFF, cents="CENTS"), "cents": "25000"}, {"cents": "250"})
         with self.cluster.start() as client:
-            self.expect_totals(client, [100, 200, 450, 1450])
-
-    def test_applied_code_keeps_the_data_of_its_backlog(self):
-        self.edit_only_the_tariff()
-        with self.cluster.start() as client, client.publisher() as publisher:
-            self.write({"bill.py": MODULE.format(top="import tariff", cents="2 * tariff.CENTS")})
-            applied = self.command("apply", self.cluster.file, "--trial=200ms")
+            applied = self.command("apply", self.cluster.file, "--apply-to-backlog=billing")
             self.assertEqual(applied.returncode, 0, applied.stdout)
-            publisher.port("move[0]").publish(1, tag=tw.Tag(client.now()))
-        self.stop()
-        self.write({"bill.py": MODULE.format(top="import tariff", cents="tariff.CENTS"), "cents": "1000"})
-        with self.cluster.start() as client:
-            self.expect_totals(client, [100, 200, 700, 2700])
-
-    def test_a_rollback_leaves_its_backlog_the_earlier_data(self):
-        earlier = {"bill.py": MODULE.format(top=TARIFF, cents="CENTS")}
-        later = {"bill.py": MODULE.format(top=TARIFF, cents="2 * CENTS")}
-        self.deploy_while_a_carrier_is_silent(earlier | {"cents": "100"}, later | {"cents": "250"})
-        with self.cluster.start() as client:
-            self.write(earlier)
-            applied = self.command("apply", self.cluster.file, "--trial=200ms")
-            self.assertEqual(applied.returncode, 0, applied.stdout)
-            self.expect_totals(client, [100, 200, 450])
-
-    def test_a_file_that_pickles_keeps_its_data_and_its_classes(self):
-        self.edit_only_the_tariff("import enum, pickle\nKind = enum.Enum('Kind', 'BOX')\n"
-                                  "assert pickle.loads(pickle.dumps(Kind.BOX)) is Kind.BOX\n"
-                                  "assert b'<' not in pickle.dumps(Kind, 0)")
-        self.write({"bill.py": MODULE.format(top="import tariff", cents="2 * tariff.CENTS")})
-        with self.cluster.start() as client:
-            self.expect_totals(client, [100, 200, 700])
-
-    def test_a_package_keeps_its_resources(self):
-        self.deploy_while_a_carrier_is_silent(
-            {"bill.py": MODULE.format(top="import prices", cents="prices.CENTS"), "prices/cents": "100",
-             "prices/__init__.py": "from importlib import resources\n"
-                                   "CENTS = int((resources.files(__package__) / 'cents').read_text())"},
-            {"prices/cents": "250"})
-        with self.cluster.start() as client:
-            self.expect_totals(client, [100, 200, 450])
-
-    def test_earlier_data_that_fails_or_cannot_be_had_waits_for_a_release(self):
-        for more, before in ("import runpy", "100"), ("CENTS = CENTS or None", "0"):
-            with self.subTest(more):
-                self.edit_only_the_tariff(more, before=before)
-                with self.cluster.start() as client:
-                    with client.publisher() as publisher:
-                        publisher.port("move[1]").advance(tw.Tag(3 * tw.ms))
-                    wait_for("the quarantine", lambda: "QUARANTINED" in self.command("status").stdout)
-                    self.command("release", "billing")
-                    self.expect_totals(client, [250, 500, 750])
-                self.stop()
+            self.expect_totals(client, [250, 500, 750])
 
     def test_versions_that_cannot_be_kept_apart_wait_for_an_operator(self):
         self.deploy_while_a_carrier_is_silent(

@@ -21,10 +21,6 @@ class CodeStore {
   virtual const abi::Catalog* find(CodeId code) = 0;
   /// This also finds Python that can run beside the own. That is not trusted to make a step again.
   virtual const abi::Catalog* find_for_new_steps(CodeId code) { return find(code); }
-  /// When this node last found that the files which that code reads as it loads had changed.
-  virtual Time data_changed_at(CodeId /*code*/) { return Time::min(); }
-  /// That code with the files of a time before then. Throws Error.
-  virtual const abi::Catalog* find_with_data_of(CodeId /*code*/, Time /*time*/) { return nullptr; }
   /// Whether it has that code's files, even if they cannot run. While it is asked, it keeps them.
   virtual bool keeps(CodeId code) { return find(code) != nullptr; }
 };

@@ -201,15 +201,12 @@ abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded
                       nullptr);
 }
 
-abi::Catalog load_python_beside(Source& kept, const Source& loaded, const fs::path& shown) {
+abi::Catalog load_python_beside(const Source& kept, const Source& loaded) {
   const Loading loading{kept.main()};
-  const auto fill = python_entry<void(const char*, const char*, const char*, Data&, abi::Catalog&)>(
-      "tagwarden_python_beside", kept.main());
+  const auto fill =
+      python_entry<void(const char*, const char*, abi::Catalog&)>("tagwarden_python_beside", kept.main());
   abi::Catalog catalog;
-  ask(kept.main(), [&] {
-    fill(fs::absolute(kept.main()).c_str(), loaded.main().c_str(), fs::absolute(shown).c_str(), kept.data,
-         catalog);
-  });
+  ask(kept.main(), [&] { fill(fs::absolute(kept.main()).c_str(), loaded.main().c_str(), catalog); });
   return with_details(std::move(catalog), nullptr, kept.main(), nullptr);
 }
 

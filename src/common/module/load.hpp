@@ -27,9 +27,8 @@ const std::vector<std::string>* meanings_of(const abi::Type& type, const std::st
 abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded);
 
 /// The types of another version of a Python module that is loaded. Throws Error, also if the two could not be
-/// kept apart. The files in the folder `shown`, if it exists, stand in for today's data. `kept.data` gets
-/// what it has read.
-abi::Catalog load_python_beside(Source& kept, const Source& loaded, const std::filesystem::path& shown);
+/// kept apart.
+abi::Catalog load_python_beside(const Source& kept, const Source& loaded);
 
 /// What `load` gave while those `files` were the same as the `kept` copy of them. Throws Error.
 abi::Catalog load_in_place_of(Files files, const Source& kept);

@@ -14,15 +14,13 @@ namespace tw::module {
 
 /// Where each file is, by its name in a folder of kept code.
 using Files = std::map<std::string, std::filesystem::path>;
-/// The contents of files, by their names in a module's folder.
-using Data = std::map<std::string, Bytes>;
 
 inline constexpr std::string_view library_name = "module.so";
 inline constexpr std::string_view python_name = "module.py";
 /// The other names start with this.
 inline constexpr std::string_view companions = "with/";
-/// In a folder of kept code, this holds a Source's `data`. Other folders of data start with it too.
-inline constexpr std::string_view data_directory = "read";
+/// In a folder of kept code, this holds a Source's `data`.
+inline constexpr std::string_view data_directory = "read/";
 /// Format 3 put it among kept Python files, to say where they came from. It is not one of them.
 inline constexpr std::string_view findings_name = "found.json";
 
@@ -38,7 +36,7 @@ struct Source {
   Files files;
   std::map<std::string, std::uint64_t> hashes;
   /// What its top level has read in its folder. That may differ by host, so it is no part of the code.
-  Data data;
+  std::map<std::string, Bytes> data;
   CodeId id = unknown_code;
   bool runs_from_copy = false;  // So its libraries are not loaded under their own names.
 };

@@ -22,6 +22,11 @@ bool is_kept(CodeId code, const fs::path& kept) {
   return fs::exists(kept) && module::read_kept(kept).id == code;
 }
 
+void write_kept_file(const fs::path& to, ByteView content) {
+  storage::make_directory(to.parent_path());
+  storage::write_atomically(*storage::open_disk(to.parent_path()), to.filename(), content);
+}
+
 void write_code(CodeId code, std::span<const CodeBundle::File> files, const fs::path& kept) {
   const fs::path draft = kept.string() + std::string{storage::draft_suffix};
   fs::remove_all(kept);
@@ -38,15 +43,18 @@ void write_code(CodeId code, std::span<const CodeBundle::File> files, const fs::
   disk->sync_names();
 }
 
-void copy(const module::Source& source, const fs::path& kept, Time now) {
+void copy(const module::Source& source, const fs::path& kept) {
   is_kept(source.id, kept) ? note_use(kept) : write_code(source.id, files_of(source), kept);
-  keep_data(kept, source.data, now, true);
+  for (const auto& [name, content] : source.data) {
+    const fs::path to = kept / module::data_directory / name;
+    if (!fs::exists(to) || module::content_of(to) != content) write_kept_file(to, content);
+  }
 }
 
 /// No step needs a module of sinks and drivers, so a node with a full disk starts without that copy.
-void copy_if_possible(const module::Source& source, const fs::path& kept, Time now) {
+void copy_if_possible(const module::Source& source, const fs::path& kept) {
   try {
-    copy(source, kept, now);
+    copy(source, kept);
   } catch (const std::exception&) {
     std::error_code ignored;
     fs::remove_all(kept.string() + std::string{storage::draft_suffix}, ignored);
@@ -65,13 +73,8 @@ void prune(const fs::path& all, const std::set<fs::path>& own) {
 
 }  // namespace
 
-Time time_in(const DataFolder& folder) {
-  return std::chrono::system_clock::now().time_since_epoch() - Duration{folder.identity().origin_ns};
-}
-
 void keep_code(const DataFolder& folder, const abi::Catalog& catalog) {
   const fs::path all = folder.path() / code_directory;
-  const Time now = time_in(folder);
   std::set<fs::path> own;
   try {
     for (const bool makes_steps : {true, false}) {
@@ -79,7 +82,7 @@ void keep_code(const DataFolder& folder, const abi::Catalog& catalog) {
         const module::Source* source = module::source_of(*type);
         if (source == nullptr || (type->info().kind == abi::Kind::federate) != makes_steps) continue;
         const auto [kept, is_new] = own.insert(all / code_name(source->id));
-        if (is_new) makes_steps ? copy(*source, *kept, now) : copy_if_possible(*source, *kept, now);
+        if (is_new) makes_steps ? copy(*source, *kept) : copy_if_possible(*source, *kept);
       }
     }
     if (!own.empty() && fs::exists(all)) prune(all, own);
@@ -91,7 +94,8 @@ void keep_code(const DataFolder& folder, const abi::Catalog& catalog) {
 void keep_code(const DataFolder& folder, CodeId code, const CodeBundle& bundle) {
   const fs::path path = storage::present_path(folder.path());
   keep_code(path, code, bundle.files);
-  if (!bundle.types.empty()) unpin_data(path / code_directory / code_name(code));
+  // Code that is brought back into use goes with today's data.
+  if (!bundle.types.empty()) fs::remove_all(path / code_directory / code_name(code) / module::data_directory);
 }
 
 void keep_code(const fs::path& folder, CodeId code, std::span<const CodeBundle::File> files) {
@@ -110,10 +114,6 @@ KeptCode::KeptCode(abi::Catalog own, Options options) : own_(std::move(own)), op
     if (source == nullptr) continue;
     ids_[type->info().name] = source->id;
     if (std::ranges::count(sources_, source) == 0) sources_.push_back(source);
-  }
-  for (const module::Source* source : sources_) {
-    if (options_.now)
-      list_earlier_data(options_.folders.front() / code_directory / code_name(source->id), source->id);
   }
 }
 
@@ -170,41 +170,6 @@ void KeptCode::renew(CodeId code) {
   python_beside_.emplace(code, std::move(catalog));
 }
 
-void KeptCode::list_earlier_data(const fs::path& kept, CodeId code) {
-  EarlierData all = earlier_data(kept);
-  const std::lock_guard lock{mutex_};
-  if (!all.empty()) earlier_data_[code] = std::move(all);
-}
-
-Time KeptCode::data_changed_at(CodeId code) {
-  const std::lock_guard lock{mutex_};
-  const auto found = earlier_data_.find(code);
-  return found == earlier_data_.end() ? Time::min() : found->second.rbegin()->first;
-}
-
-const abi::Catalog* KeptCode::find_with_data_of(CodeId code, Time time) {
-  fs::path data;
-  const auto find_loaded = [&]() -> const abi::Catalog* {
-    const std::lock_guard lock{mutex_};
-    data = earlier_data_.at(code).upper_bound(time)->second;
-    const auto found = with_earlier_data_.find(data);
-    return found == with_earlier_data_.end() ? nullptr : &found->second;
-  };
-  if (const abi::Catalog* catalog = find_loaded()) return catalog;
-  const std::lock_guard loading{loading_};
-  if (const abi::Catalog* catalog = find_loaded()) return catalog;
-  if (failures_with_earlier_data_.contains(data)) throw Error("{}", failures_with_earlier_data_[data]);
-  try {
-    const fs::path shown = storage::present_path(data);
-    module::Source source = module::read_kept(shown.parent_path());
-    abi::Catalog catalog = load_python(source, shown);
-    const std::lock_guard lock{mutex_};
-    return &with_earlier_data_.emplace(data, std::move(catalog)).first->second;
-  } catch (const std::exception& error) {
-    throw Error("{}", failures_with_earlier_data_[data] = error.what());
-  }
-}
-
 bool KeptCode::keeps(CodeId code) {
   const bool is_loaded = find(code) != nullptr;
   const std::lock_guard lock{loading_};
@@ -238,26 +203,14 @@ std::set<CodeId> KeptCode::take_missed() {
   return std::exchange(missed_, {});
 }
 
-abi::Catalog KeptCode::load_python(const fs::path& kept) {
-  module::Source source = module::read_kept(kept);
-  abi::Catalog catalog = load_python(source, kept / module::data_directory);
-  if (!options_.now) return catalog;
-  try {
-    if (!fs::exists(kept / module::data_directory)) keep_data(kept, source.data, options_.now(), false);
-  } catch (const std::exception& error) {  // A node with a full disk still runs the applied code.
-    options_.warn(fmt::format("cannot keep the data files in {}: {}", kept.string(), error.what()));
-  }
-  list_earlier_data(kept, source.id);
-  return catalog;
-}
-
 // Only its types tell which of the own modules it is a version of.
-abi::Catalog KeptCode::load_python(module::Source& source, const fs::path& shown) const {
+abi::Catalog KeptCode::load_python(const fs::path& kept) const {
+  const module::Source source = module::read_kept(kept);
   std::string failure = "this node has no Python module with its types";
   for (const module::Source* present : sources_) {
     if (!present->is_python()) continue;
     try {
-      abi::Catalog catalog = module::load_python_beside(source, *present, shown);
+      abi::Catalog catalog = module::load_python_beside(source, *present);
       const auto is_its = [&](const auto& type) { return own(type->info().name) == present->id; };
       if (std::ranges::any_of(catalog.types, is_its)) return catalog;
     } catch (const Error& error) {

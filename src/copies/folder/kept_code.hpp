@@ -7,13 +7,9 @@
 #include "base/code_store.hpp"
 #include "folder/code_bundle.hpp"
 #include "folder/data_folder.hpp"
-#include "folder/kept_data.hpp"
 #include "module/source.hpp"
 
 namespace tw::folder {
-
-/// By the host's clock, as a tag's time.
-Time time_in(const DataFolder& folder);
 
 /// Copies the modules of the catalog's federates into the folder, durably, and deletes the copies that have
 /// gone unused for longest. Call it before any of that code runs. Throws Error.
@@ -38,7 +34,6 @@ class KeptCode final : public CodeStore {
     std::function<void(const std::string&)> warn = [](const std::string&) {};
     bool takes_first_python = false;                    // As its `python`.
     std::function<void(CodeId)> fetch = [](CodeId) {};  // It may put that code in one of the folders.
-    std::function<Time()> now{};  // With it, the data that applied Python reads is kept too.
   };
 
   KeptCode(abi::Catalog own, Options options);
@@ -47,8 +42,6 @@ class KeptCode final : public CodeStore {
   [[nodiscard]] std::vector<CodeId> stood_in_for() const override { return options_.stood_in_for; }
   const abi::Catalog* find(CodeId code) override;
   const abi::Catalog* find_for_new_steps(CodeId code) override;
-  Time data_changed_at(CodeId code) override;
-  const abi::Catalog* find_with_data_of(CodeId code, Time time) override;
   bool keeps(CodeId code) override;
   /// For code that has been brought again. A load that has failed gets another try, and Python that was
   /// loaded with its earlier data gets today's. Throws Error.
@@ -63,20 +56,16 @@ class KeptCode final : public CodeStore {
 
   const abi::Catalog* look_up(const Catalogs& catalogs, CodeId code);
   const abi::Catalog* add(Catalogs& catalogs, CodeId code, abi::Catalog catalog);
-  [[nodiscard]] abi::Catalog load_python(module::Source& source, const std::filesystem::path& shown) const;
-  abi::Catalog load_python(const std::filesystem::path& kept);
-  void list_earlier_data(const std::filesystem::path& kept, CodeId code);
+  [[nodiscard]] abi::Catalog load_python(const std::filesystem::path& kept) const;
   const abi::Catalog* load(CodeId code, const std::filesystem::path& kept);
 
   abi::Catalog own_;
   Options options_;
   std::map<std::string, CodeId, std::less<>> ids_;  // By type.
   std::vector<const module::Source*> sources_;
-  std::mutex mutex_;  // For the next four. It is never held for long, since workers take it.
+  std::mutex mutex_;  // For the next two. It is never held for long, since workers take it.
   Catalogs loaded_;
   Catalogs python_beside_;
-  std::map<CodeId, EarlierData> earlier_data_;
-  std::map<std::filesystem::path, abi::Catalog> with_earlier_data_;
   std::mutex loading_;                                      // For the rest.
   std::map<CodeId, std::filesystem::path> untried_python_;  // Where `find` has come across it.
   std::set<CodeId> refused_;  // The files were right, so another try would fail too.
@@ -85,7 +74,6 @@ class KeptCode final : public CodeStore {
   std::vector<Catalogs::node_type> superseded_;  // Their types may still be in use.
   std::map<CodeId, std::chrono::steady_clock::time_point> use_noted_until_;
   std::map<CodeId, std::string> failures_;
-  std::map<std::filesystem::path, std::string> failures_with_earlier_data_;
 };
 
 }  // namespace tw::folder

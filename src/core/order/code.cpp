@@ -78,7 +78,6 @@ Facts state_facts_so_far(const State& state, std::uint32_t federate, const Facts
 void pass_on(State& state, history::NewCode& note) {
   const std::uint32_t federate = note.federate;
   const CodeId before = std::exchange(state.made_by[federate], note.code);
-  state.with_earlier_data.erase(federate);
   if (note.afresh || state.members[federate].type->logs_state) return;
   const std::uint32_t type = state.spec.federates[federate].type;
   const bool is_stood_in_for = std::ranges::count(state.codes->stood_in_for(), before) > 0;
@@ -213,8 +212,6 @@ void require_instance(State& state, std::uint32_t federate) {
 }
 
 const abi::Type& running_type(const State& state, std::uint32_t federate) {
-  if (const auto found = state.with_earlier_data.find(federate); found != state.with_earlier_data.end())
-    return *found->second;
   const MemberType& type = *state.members[federate].type;
   const CodeId code = state.made_by[federate];
   const bool is_own =

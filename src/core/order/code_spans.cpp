@@ -98,11 +98,10 @@ std::optional<history::CodeSpans> give_tags_to(State& state, std::uint32_t feder
 }
 
 void mend_spans(State& state, std::uint32_t federate) {
-  const Time failed_at = time_of_lasting_failure(state, federate);
-  if (failed_at != forever) state.failed_with_its_data.insert(federate);
   const auto found = state.code_spans.find(federate);
   if (found == state.code_spans.end()) return;
   std::vector<history::CodeSpan>& spans = found->second;
+  const Time failed_at = time_of_lasting_failure(state, federate);
   const auto code_of_failed_tag = [&] {
     return std::ranges::upper_bound(spans, failed_at, {}, &history::CodeSpan::until)->code;
   };

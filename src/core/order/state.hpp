@@ -180,9 +180,6 @@ class State {
   std::vector<bool> is_blank;        // A replay has met no state of theirs, and no Python step.
   std::vector<Facts> state_facts;    // As in a Checkpoint.
   std::set<std::uint32_t> released;  // No code has taken them up since.
-  /// A leader's federates whose instances are of their code as it was with earlier data files.
-  std::map<std::uint32_t, const abi::Type*> with_earlier_data;
-  std::set<std::uint32_t> failed_with_its_data;  // And were released, so today's may be their fix.
   std::vector<std::unique_ptr<history::OwnSettings>> own_settings;  // Null: it has the plan's.
   bool has_leeway = false;                                          // Some federate's maxwait has, or had.
 

@@ -222,8 +222,7 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
                 folder::KeptCode::Options{.folders = {folder.path()},
                                           .stood_in_for = choose_stood_in_for(options, catalog, legacy),
                                           .notes_use = true,
-                                          .warn = [](const std::string& text) { spdlog::warn("{}", text); },
-                                          .now = [this] { return folder::time_in(folder); }});
+                                          .warn = [](const std::string& text) { spdlog::warn("{}", text); }});
   if (!options.faults.empty()) faults = read_faults(options, folder.load_plan(), cluster);
   ::malloc_trim(0);  // The rest of the federation is not needed again.
 

@@ -128,7 +128,6 @@ void CodeKeeper::take(const history::AppliedCode& code, const std::optional<hist
   if (state_.codes == nullptr) return;
   state_.applied = order::find_applied(state_, code);
   refusal_.clear();
-  state_.failed_with_its_data.clear();
   // One that is in quarantine needs this at its release.
   const auto gets_other_code = [&](std::uint32_t federate) {
     const order::AppliedType* applied = order::applied_to(state_, federate);
@@ -167,7 +166,7 @@ void CodeKeeper::find_those_behind() {
     const CodeId own = order::own_code(state, federate);
     if (state.made_by[federate] != own || order::latest_code(state, federate) != own) behind_[federate];
     if (!behind_.contains(federate)) state.released.erase(federate);
-    member.may_change_code = may_change_code(federate);
+    member.may_change_code = order::drop_past_spans(state, federate) || behind_.contains(federate);
   }
 }
 
@@ -203,45 +202,8 @@ void CodeKeeper::prepare(std::uint32_t federate, Tag tag) {
     behind_[federate] = parts_.copy.monotonic() + backlog_pause;
   else if (state_.made_by[federate] == order::own_code(state_, federate))
     behind_.erase(federate);
-  take_data_of(federate, tag);
-  state_.members[federate].may_change_code = may_change_code(federate);
-}
-
-bool CodeKeeper::may_change_code(std::uint32_t federate) {
-  return order::drop_past_spans(state_, federate) || behind_.contains(federate) ||
-         state_.with_earlier_data.contains(federate) ||
-         gets_earlier_data(federate, state_.members[federate].floor.time);
-}
-
-bool CodeKeeper::gets_earlier_data(std::uint32_t federate, Time time) const {
-  return state_.members[federate].type->logs_state &&
-         time < state_.codes->data_changed_at(state_.made_by[federate]) && would_wait_for_code(federate) &&
-         !state_.failed_with_its_data.contains(federate);
-}
-
-void CodeKeeper::take_data_of(std::uint32_t federate, Tag tag) {
-  const order::Member& member = state_.members[federate];
-  if (member.quarantined || member.awaits_code) return;
-  const abi::Type* wanted = nullptr;
-  try {
-    if (gets_earlier_data(federate, tag.time))
-      wanted =
-          state_.codes->find_with_data_of(state_.made_by[federate], tag.time)->find(member.type->info->name);
-  } catch (const Error& error) {
-    return parts_.quarantine(
-        federate, tag,
-        {fmt::format("its module's data files have changed since this tag, and a release gives it today's. "
-                     "It cannot have the earlier ones: {}",
-                     error.what())});
-  }
-  const auto had = state_.with_earlier_data.find(federate);
-  if (wanted == (had == state_.with_earlier_data.end() ? nullptr : had->second)) return;
-  engine_.states().save(federate);  // Its unsaved steps could not be made again with other data.
-  if (!runs_code(member)) return;
-  state_.with_earlier_data.erase(federate);
-  if (wanted != nullptr) state_.with_earlier_data[federate] = wanted;
-  if (const auto failure = member.instance ? order::renew_instance(state_, federate) : std::nullopt)
-    parts_.quarantine(federate, tag, *failure);
+  state_.members[federate].may_change_code =
+      order::drop_past_spans(state_, federate) || behind_.contains(federate);
 }
 
 Duration CodeKeeper::poll(Duration now) {

@@ -20,7 +20,7 @@ void settle_code(order::State& state, Tables& tables, Time started, history::Wri
 
 /// Moves a leader's C++ federates from the code that the log names to this process's own. That waits until
 /// the other copies have it too, and until the federate is past any step that may have been let out and lost.
-/// Any federate goes back to earlier code for the tags that belong to that, and Python to earlier data files.
+/// Any federate goes back to earlier code for the tags that belong to that.
 class CodeKeeper {
  public:
   CodeKeeper(const LeaderParts& parts, order::State& state, order::Engine& engine,
@@ -56,9 +56,6 @@ class CodeKeeper {
   void give_tags_to(std::uint32_t federate, CodeId code, Time from);
   void give_later_tags_to_own(std::uint32_t federate);
   void prepare(std::uint32_t federate, Tag tag);
-  [[nodiscard]] bool gets_earlier_data(std::uint32_t federate, Time time) const;
-  [[nodiscard]] bool may_change_code(std::uint32_t federate);
-  void take_data_of(std::uint32_t federate, Tag tag);
   void move(std::uint32_t federate, CodeId code);
   void log_move(const order::Handover& handover);
   [[nodiscard]] bool would_wait_for_code(std::uint32_t federate) const;

@@ -1,27 +1,17 @@
-"""A tariff file is edited while a move waits. Each disk is then replaced (--control: each node restarts)."""
-import shutil
+"""A release brings new code and a new tariff file while a move waits. Each disk is then replaced.
 
-from port import SOURCE, bills, park, up
-from rig import CONTROL, main, until, write
-
-READS = "import pathlib\nPRICE = int(pathlib.Path(__file__).with_name('price.txt').read_text())\n"
+--control: each node only restarts.
+"""
+from priced import judge_bill, restart_each, ship, start_with
+from rig import CONTROL, main
 
 
 def scenario():
-    write("price.txt", "5")
-    cluster = up(READS + SOURCE.replace("self.params.price", "PRICE"))
+    cluster = start_with(5)
     cluster.publish([{"port": "gate", "value": 1}])
-    write("price.txt", "7")
-    for name in cluster.names:
-        cluster.kill(name)
-        if not CONTROL:
-            shutil.rmtree("data/" + name)
-            cluster.tw("init", "--data", "data", "--name", name, "--replace", cluster.ticket)
-        cluster.start(name)
-        until("sound copies", lambda: cluster.tw("status", "--copies", ok=None).returncode == 0)
-    park(cluster)
-    [price] = until("the bill", lambda: bills(cluster))
-    return price != 5, f"a move that was saved while the price was 5 is billed at {price}"
+    ship(cluster, 7)
+    restart_each(cluster, with_new_disk=not CONTROL)
+    return judge_bill(cluster, 5)
 
 
 main(scenario)
