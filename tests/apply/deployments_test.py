@@ -631,6 +631,8 @@ class DeploymentTest(Rig):
         self.edited("import rates", f"open('{self.folder}/sound').close()", place=".")
         self.plan_nodes(3)
         self.run_nodes(range(3))
+        # Only then is it refused before the stop. No node could start again without that file.
+        eventually("a silent vehicle", lambda: all((each.get("now_ns") or 0) > 4e9 for each in self.shards()))
         (self.folder / "sound").unlink()
         self.assertIn("vehicle may still send", self.apply("--stop", version=2, guards=3, code=2))
 
