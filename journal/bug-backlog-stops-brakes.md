@@ -1,5 +1,7 @@
 # One absent reader or waiting ledger stopped every brake of a shard
 
+**Both are open. The fix below was [undone](#why-it-was-undone), with its tests.** Only the changes to `status` and `why` stay.
+
 **Found by** a model testing under load from outside, as `absent-reader-stops-brakes`, and by one testing the fence, as `waiting-ledger-stops-remote-guard`.
 
 **How it showed.** A lidar's scans piled up for a durable subscriber, or in a ledger's shard. At the limit of that disk the lidar's whole shard stood, so no guard in it decided, not even one with other sensors.
@@ -52,3 +54,17 @@ In `Fence.*`, those that use `BrakesBesideABacklog`, and `AShardWithDeadlinesRef
 A shard with deadlines can fill a disk further: to 32 MiB and a 32nd of its store, where it left an eighth. Its other ports' messages go past the quota.
 A held source's overdue ticks are tardy for readers that went on, unless its timer has `skip`. A held federate may time out a sender that was held with it. Meanwhile every overrun in the shard is put down to `capped`.
 In protocol 5, the flag in an `Ack` for a receiver that is out of disk has a third value.
+
+## Why it was undone
+
+A model testing the fix from outside found two regressions.
+
+| Find | Cause |
+|---|---|
+| A port whose frames passed through a relay to an absent subscriber was never refused. The shard stored 238 MiB for a quota of 16. | Only the last writer was charged. No federate is held at the quota, so the relay's input never queued, and its port was spared. |
+| A shard that had reached the last room filled its disk when the reader came back, and was still jammed 24 s later. The code before the fix recovered. | Not traced. Perhaps the lidar went on before a trim had freed anything, and the full disk then committed no acknowledgement. |
+
+A jam that outlasts its cause is worse than a pause that fires the fail-safes and ends with the reader's return. Two older tests had also been given smaller disks to keep them passing, and are now as they were.
+
+Another attempt should follow a charge upstream through each output's triggers, keep the charges across a change of leader, and leave enough room for the recovery itself.
+`Fence.APortIsRefusedWhenWhatItsRelayWritesPilesUp` guards against the first find. It was not run against the undone code.

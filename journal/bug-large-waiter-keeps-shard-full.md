@@ -1,6 +1,8 @@
 # A federate that waited with much kept its neighbour's backlog from draining
 
-**Found by** a model testing the fence from outside. Closes `large-waiter-keeps-shard-full`.
+**This is open again.** The fix below and its tests rested on a pause for each federate, and were [undone with it](bug-backlog-stops-brakes.md#why-it-was-undone). No fault was found in this part.
+
+**Found by** a model testing the fence from outside, as `large-waiter-keeps-shard-full`.
 
 **How it showed.** A report waited for a client with 3 MB. A ledger beside it later lost a sender, and filled the quota. When the sender was back the ledger did not run, and all ingress stayed refused.
 

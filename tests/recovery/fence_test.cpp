@@ -54,32 +54,14 @@ struct Camera : Federate {
   }
 };
 
-/// Writes 800 KB/s.
-struct FencedLidar : Federate {
+struct FencedRelay : Federate {
   struct State {};
-  Timer tick{this, "tick", {.period = 10ms}};
-  Output<std::string> scan{this, "scan"};
-
-  void declare(Reactions<State>& react) const {
-    react.on(tick).writes(scan).run([](State&, Writer<std::string> out) { out.set(std::string(8000, 'x')); });
-  }
-};
-
-/// Decides at each tick, with or without a scan.
-struct FencedBrake : Federate {
-  struct State {};
-  Timer check{this, "check", {.period = 10ms}};
   Input<std::string> in{this, "in"};
   Output<std::string> out{this, "out"};
-  static inline Tag last_decision;
-  static inline Tag last_scan;
 
   void declare(Reactions<State>& react) const {
-    react.on(in).run([](State&, const Event<std::string>& event) { last_scan = event.tag; });
-    react.on(check).writes(out).run([](State&, Tag tag, Writer<std::string> said) {
-      last_decision = tag;
-      said.set("go");
-    });
+    react.on(in).writes(out).run(
+        [](State&, const Event<std::string>& event, Writer<std::string> next) { next.set(*event); });
   }
 };
 
@@ -95,8 +77,7 @@ std::string door(int node) { return fmt::format("[ingress.door]\ntags = \"client
 
 struct FencedSite : Relay {
   explicit FencedSite(const std::string& file)
-      : Relay{fenced_retention + file,
-              catalog_of<Counter, Join, FencedGuard, Camera, FencedLidar, FencedBrake>(), 1} {}
+      : Relay{fenced_retention + file, catalog_of<Counter, Join, FencedGuard, Camera, FencedRelay>(), 1} {}
 
   storage::SimDisk& disk_of(std::string_view name) {
     return host(home_of(name)).volumes().at(find(name).shard).disk;
@@ -293,43 +274,6 @@ TEST(Fence, AFederateThatWaitsWithLittleDoesNotHoldTheLinkThatABacklogNeeds) {
   expect_drain_beside_a_waiter(2);
 }
 
-/// A report waits for the door with over a quarter of the quota. Later, the ledger beside it loses a sender.
-struct LargeWaiter : FencedSite {
-  explicit LargeWaiter(const std::string& more = "")
-      : FencedSite{federate("meter", "Counter", 1) + federate("crane", "Counter", 2) +
-                   federate("ledger", "Join", 1) + wire("meter.chatter", "ledger.in") +
-                   wire("crane.chatter", "ledger.gate") + door(1) + federate("report", "Join", 1) +
-                   "[ingress.note]\npin = 1\n" + wire("note", "report.in") + wire("door", "report.gate") +
-                   more} {
-    run_until(500ms);
-    request(open("note", {"note"}),
-            protocol::publish_of(1, {{find("note").federate, to_bytes(std::string(300'000, 'x'))}}));
-    run_until(3s);
-    kill(2);
-    run_until(60s);
-    EXPECT_GE(status_of("ledger").stored_bytes, fence_quota);
-    start_all();
-  }
-};
-
-TEST(Fence, AFederateThatWaitsWithMuchDoesNotKeepALaterBacklogFromDraining) {
-  LargeWaiter site;
-  site.run_until(80s);
-  site.expect_below(fence_quota);
-  EXPECT_GT(site.status_of("ledger").furthest.time, 79s);
-  site.end_door();
-  site.expect_well();
-}
-
-TEST(Fence, ALaterBacklogDoesNotFeedAWaiterWithoutEnd) {
-  LargeWaiter site{federate("audit", "Join", 1, "count = 8") + wire("crane.chatter", "audit.in") +
-                   wire("door", "audit.gate")};
-  site.run_until(120s);
-  EXPECT_LT(site.status_of("ledger").stored_bytes, fence_quota * 3 / 2);
-  site.end_door();
-  site.expect_well();
-}
-
 TEST(Fence, AQuarantinedFederateDoesNotBlindAGuardBesideIt) {
   FencedSite site{federate("lidar", "Counter", 0) +
                   federate("guard", "FencedGuard", 1, "maxwait = \"20ms\"") +
@@ -357,112 +301,17 @@ TEST(Fence, BrakesStopBeforeTheDiskIsFullAndGoOnOnceTheReaderIsBack) {
     EXPECT_EQ(overrun.cause, history::OverrunCause::capped);
 }
 
-/// A lidar has a reader that takes nothing. Its brake shares the shard with a radar and that one's guard.
-struct BrakesBesideABacklog : FencedSite {
-  BrakesBesideABacklog(const std::string& reader, std::string_view cramped)
-      : FencedSite{federate("lidar", "FencedLidar", 0) +
-                   federate("brake", "FencedBrake", 0, "maxwait = \"20ms\"") +
-                   federate("radar", "Counter", 0) +
-                   federate("guard", "FencedGuard", 0, "maxwait = \"20ms\"") +
-                   wire("lidar.scan", "brake.in") + wire("radar.chatter", "guard.in") + reader},
-        disk(disk_of(cramped)) {
-    disk.set_capacity(last_reserve + 16 * fence_quota);
-    run_until(1s);
-  }
-
-  void expect_decisions_until(Time end) {
-    for (; now() < end; run_for(100ms)) {
-      ASSERT_GT(FencedBrake::last_decision.time, now() - 50ms);
-      ASSERT_GT(FencedGuard::last_seen.time, now() - 50ms);
-      ASSERT_GT(disk.free_bytes(), last_reserve / 2);
-    }
-  }
-
-  storage::SimDisk& disk;
-};
-
-const std::string absent_books = "[subscriber.books]\nfrom = \"lidar.scan\"\n";
-
-TEST(Fence, AnAbsentSubscriberHoldsBackOnlyWhatFillsTheDisk) {
-  BrakesBesideABacklog site{absent_books + "[subscriber.diary]\nfrom = \"brake.out\"\n", "brake"};
-  site.expect_decisions_until(40s);
-  EXPECT_EQ(site.status_of("lidar").hold, protocol::Hold::quota);
-  EXPECT_LT(FencedBrake::last_scan.time, 30s);
-  EXPECT_GT(site.disk.free_bytes(), last_reserve);
-}
-
-TEST(Fence, ASensorThatWasHeldBackCatchesUpBesideItsBrake) {
-  BrakesBesideABacklog site{absent_books, "brake"};
-  site.run_until(30s);
-  site.read_as_books("lidar");
-  site.expect_decisions_until(45s);
-  EXPECT_GT(FencedBrake::last_scan.time, 44s);
-  site.expect_well();
-}
-
-TEST(Fence, BrakesGoOnAfterARestartBesideASensorThatIsHeldBack) {
-  BrakesBesideABacklog site{absent_books, "brake"};
-  site.run_until(30s);
-  site.kill(0);
-  site.run_until(31s);
-  site.start_all();
-  site.run_until(35s);
-  site.expect_decisions_until(40s);
-}
-
-TEST(Fence, BrakesThatStoodAtTheLastRoomDoNotWaitForASensorThatIsStillHeldBack) {
-  BrakesBesideABacklog site{absent_books, "brake"};
-  site.run_until(40s);
-  site.disk.set_capacity(last_reserve + site.disk.used_bytes());
-  site.run_until(43s);
-  ASSERT_LT(FencedBrake::last_decision.time, 41s);
-  site.disk.set_capacity(last_reserve + 16 * fence_quota);
-  site.run_until(52s);
-  site.expect_decisions_until(55s);
-}
-
-TEST(Fence, AQuarantinedFederateHoldsBackOnlyWhatFillsTheDisk) {
-  BrakesBesideABacklog site{federate("logger", "Join", 0, "maxwait = \"20ms\"") +
-                                wire("lidar.scan", "logger.in") + wire("lidar.scan", "logger.gate"),
-                            "brake"};
-  outside.adder_throws_at = 1;
-  site.expect_decisions_until(30s);
-  EXPECT_LT(FencedBrake::last_scan.time, 20s);
-}
-
-TEST(Fence, ALedgerThatIsOutOfDiskHoldsBackOnlyWhatFillsIt) {
-  BrakesBesideABacklog site{door(0) + federate("gatekeeper", "Join", 0, "maxwait = \"20ms\"") +
-                                wire("door", "gatekeeper.in") + wire("door", "gatekeeper.gate") +
-                                federate("ledger", "Join", 1) + wire("lidar.scan", "ledger.in") +
-                                wire("door", "ledger.gate") + federate("diary", "Join", 1) +
-                                wire("brake.out", "diary.in") + wire("door", "diary.gate"),
-                            "ledger"};
-  site.expect_decisions_until(40s);
-  EXPECT_EQ(site.status_of("lidar").hold, protocol::Hold::quota);
-  EXPECT_GT(site.disk.free_bytes(), last_reserve);
-  site.end_door();
-  site.expect_decisions_until(70s);
-  site.expect_well();
-}
-
-TEST(Fence, AShardWithDeadlinesRefusesOnlyThePortsThatFillIt) {
-  FencedSite site{"[ingress.camera]\npin = 0\n[ingress.lidar]\npin = 0\n" +
-                  federate("viewer", "FencedBrake", 0, "maxwait = \"20ms\"") + wire("camera", "viewer.in") +
-                  federate("guard", "FencedGuard", 0, "maxwait = \"20ms\"") + wire("lidar", "guard.in") +
-                  "[subscriber.books]\nfrom = \"camera\"\n"};
-  const auto saved_of = [&](const std::string& port, std::size_t bytes) {
-    site.saved = 0;
-    const shard::ClientId client = site.open(port, {port});
-    for (std::uint64_t number = 1; number <= 20; ++number, site.run_for(300ms)) {
-      site.request(client, protocol::publish_of(
-                               number, {{site.find(port).federate, to_bytes(std::string(bytes, 'x'))}}));
-    }
-    return site.saved;
-  };
+TEST(Fence, APortIsRefusedWhenWhatItsRelayWritesPilesUp) {
+  FencedSite site{"[ingress.camera]\npin = 0\n" + federate("relay", "FencedRelay", 0, "maxwait = \"20ms\"") +
+                  wire("camera", "relay.in") + "[subscriber.books]\nfrom = \"relay.out\"\n"};
   site.run_until(500ms);
-  EXPECT_LT(saved_of("camera", 100'000), 14U);
-  ASSERT_GE(site.status_of("guard").stored_bytes, fence_quota);
-  EXPECT_EQ(saved_of("lidar", 1000), 20U);
+  const shard::ClientId client = site.open("camera", {"camera"});
+  for (std::uint64_t number = 1; number <= 20; ++number, site.run_for(300ms)) {
+    site.request(client, protocol::publish_of(
+                             number, {{site.find("camera").federate, to_bytes(std::string(100'000, 'x'))}}));
+  }
+  EXPECT_GT(site.saved, 0U);
+  EXPECT_LT(site.saved, 14U);
 }
 
 /// `join` stands at its fence, and so does `radar`, its sender on another node.
@@ -471,8 +320,7 @@ struct FencedJoin : FencedSite {
       : FencedSite{federate("lidar", "Counter", 0) + federate("radar", "Counter", 1) +
                    federate("join", "Join", 0, "maxwait = \"500ms\"") + wire("lidar.chatter", "join.in") +
                    wire("radar.chatter", "join.gate") + "[subscriber.books]\nfrom = \"lidar.chatter\"\n"} {
-    run_until(50s);
-    disk_of("join").set_capacity(last_reserve + disk_of("join").used_bytes());
+    disk_of("join").set_capacity(last_reserve + 3 * fence_quota);
     run_until(100s);
     EXPECT_EQ(status_of("join").hold, protocol::Hold::quota);
   }

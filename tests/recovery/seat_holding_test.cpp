@@ -32,11 +32,6 @@ timers.tick.period = "1ms"
 from = "counter.chatter")",
              .head = R"(retention = { replay_window = "200ms", quota = "1MiB" })",
              .banks = R"("counter")"}};
-  // With more room, it would take the moves, which are not what fills it.
-  for (const ShardSpec& shard : zone.plan().shards) {
-    for (const WorkerAddress copy : shard.copies)
-      zone.host(copy.node).volumes().at(shard.id).disk.set_capacity(std::uint64_t{32} << 20U);
-  }
   Zone::Caller& vehicle = zone.caller();
   const Seat seat = vehicle.take_seat("AGV-1");
   for (; zone.now() < 10s; zone.run_for(90ms)) {

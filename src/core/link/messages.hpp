@@ -44,18 +44,11 @@ struct Subscribe {
   Time closed_before = Time::min();  // Messages before this on those channels may be overtaken.
 };
 
-/// How far a full shard has gone, and so what gives way in a shard with deadlines.
-enum class Shortage : std::uint8_t {
-  quota,     // No federate.
-  disk,      // Those whose messages fill it.
-  last_room  // All that would write to it.
-};
-
 /// What a receiver that is out of room tells a sender.
 struct Full {
   Time oldest{};            // The link's readers have yet to run this tag.
   bool holds_link = false;  // They need nothing more from the sender for now, so it is to send nothing.
-  Shortage shortage = Shortage::quota;
+  bool out_of_disk = false;
   friend bool operator==(const Full&, const Full&) = default;
 };
 

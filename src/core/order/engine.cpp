@@ -1,7 +1,6 @@
 #include "order/engine.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 namespace tw::order {
 namespace {
@@ -189,10 +188,9 @@ bool Engine::is_due(std::uint32_t federate, Tag event) {
   const Member& member = state_.members[federate];
   bool held = member.quarantined || member.awaits_code || is_past_stop(event) ||
               (member.awaits_settings && event.time >= settings_hold_);
-  if (event.time > earliest_pause_ && !held && event.time > pauses_.of(federate)) [[unlikely]] {
+  if (event.time > paused_after_ && !held) [[unlikely]] {
     held = true;
-    Time& since = event.time > pauses_.after ? paused_since_ : held_back_since_;
-    since = std::min(since, std::max(now(), event.time));
+    paused_since_ = std::min(paused_since_, std::max(now(), event.time));
   }
   const Time start = held ? forever : later_by(event.time, member.lag);
   bool due = start <= horizon_;
@@ -351,38 +349,21 @@ void Engine::set_stop(Tag tag, bool requested) {
   agenda_.set();
 }
 
-bool Engine::pause(Pauses pauses) {
-  if (pauses == pauses_) return false;
-  const Pauses before = std::exchange(pauses_, std::move(pauses));
-  earliest_pause_ = pauses_.earliest();
+bool Engine::pause_after(Time time) {
+  const Time before = std::exchange(paused_after_, time);
+  if (time == before) return false;
   agenda_.set();
-  if (holds_some_back()) went_on_through_ = std::max(went_on_through_, std::min(furthest_.time, horizon_));
-  if (const Time since = std::min(paused_since_, held_back_since_); since != forever)
-    let_some_go_on(before, since);
-  if (pauses_.after <= before.after) return true;
+  if (time < before) return true;
   if (const Time since = std::exchange(paused_since_, forever); since <= now()) {
     skip_missed_ticks(now() - since);
-    take_up_backlog(std::max(before.after, went_on_through_));
+    take_up_backlog(before);
     waits_.end_pause();
   }
   return true;
 }
 
-void Engine::let_some_go_on(const Pauses& before, Time since) {
-  if (before.own.empty() && pauses_.own.empty()) return;
-  const auto goes_on = [&](std::uint32_t federate) { return pauses_.of(federate) > before.of(federate); };
-  if (std::ranges::none_of(std::views::iota(std::size_t{}, state_.members.size()), goes_on)) return;
-  held_back_since_ = forever;
-  if (since > now()) return;
-  for (const auto& [federate, position] : skipping_timers_) {
-    if (goes_on(federate)) skip_missed_ticks(federate, position, now() - since);
-  }
-  // A grace is for the whole shard, and would make those late that have gone on.
-  is_paused() ? waits_.end_pause() : waits_.note_pause();
-}
-
 std::vector<history::Hold> Engine::holds_over(Duration length) {
-  if (is_paused() || holds_some_back()) waits_.note_pause();
+  if (is_paused()) waits_.note_pause();
   return waits_.holds_over(length);
 }
 
@@ -419,21 +400,19 @@ void Engine::excuse(history::OverrunCause cause, Duration outage, Duration slept
 }
 
 void Engine::skip_missed_ticks(Duration outage) {
-  for (const auto& [federate, position] : skipping_timers_) skip_missed_ticks(federate, position, outage);
-}
-
-void Engine::skip_missed_ticks(std::uint32_t federate, std::uint16_t position, Duration outage) {
   const Time until = std::min(now(), state_.stop.value_or(Tag::never()).time);
-  Timer& timer = state_.members[federate].timers[position];
-  const bool missed =
-      timer.period > 0ns && outage > timer.period && later_by(timer.next, timer.period) <= until;
-  // A takeover can be over while the oldest tick may still meet its budget.
-  const Duration slack = state_.members[federate].latest_start;
-  if (!missed || (slack != forever && (now() - timer.next) / 2 < slack)) return;
-  note(history::Skip{federate, position, until});
-  state_.advance_timer(timer, until);
-  waits_.cancel(federate);
-  agenda_[federate] = true;
+  for (const auto& [federate, position] : skipping_timers_) {
+    Timer& timer = state_.members[federate].timers[position];
+    const bool missed =
+        timer.period > 0ns && outage > timer.period && later_by(timer.next, timer.period) <= until;
+    // A takeover can be over while the oldest tick may still meet its budget.
+    const Duration slack = state_.members[federate].latest_start;
+    if (!missed || (slack != forever && (now() - timer.next) / 2 < slack)) continue;
+    note(history::Skip{federate, position, until});
+    state_.advance_timer(timer, until);
+    waits_.cancel(federate);
+    agenda_[federate] = true;
+  }
 }
 
 void Engine::set_bearing(const history::Bearing& bearing) {

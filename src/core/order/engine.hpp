@@ -14,7 +14,6 @@
 #include "order/dispatch.hpp"
 #include "order/distinct_times.hpp"
 #include "order/expiry.hpp"
-#include "order/pauses.hpp"
 #include "order/scout.hpp"
 #include "order/spinners.hpp"
 #include "order/state_log.hpp"
@@ -132,14 +131,10 @@ class Engine {
   void excuse(history::OverrunCause cause, Duration outage, Duration slept = {});
   /// The federates that are holding a tag now, and have held it for longer than that past their maxwait.
   std::vector<history::Hold> holds_over(Duration length);
-  /// Starts no tag past those, until they are raised. Returns whether there may be new work.
-  bool pause(Pauses pauses);
-  /// The pause of the whole shard keeps a federate from a tag that is due.
+  /// Starts no tag after that time, until this is raised. Returns whether there may be new work.
+  bool pause_after(Time time);
+  /// That keeps a federate from a tag that is due.
   [[nodiscard]] bool is_paused() const { return paused_since_ <= now(); }
-  /// Or a federate's own does.
-  [[nodiscard]] bool holds_some_back() const { return held_back_since_ <= now(); }
-  /// How far the others had got when it last did so. They never wait for the tags before this.
-  [[nodiscard]] Time went_on_through() const { return went_on_through_; }
   /// Where this host's clock stands from now on. A change of the shift is logged.
   void set_bearing(const history::Bearing& bearing);
   /// How the messages that arrive from now on got here. Unset it after the last.
@@ -199,9 +194,6 @@ class Engine {
   void take_up_backlog(Time earliest);
   void set_stop(Tag tag, bool requested);
   void skip_missed_ticks(Duration outage);
-  void skip_missed_ticks(std::uint32_t federate, std::uint16_t position, Duration outage);
-  /// For the federates whose own pause is later than it was `before`.
-  void let_some_go_on(const Pauses& before, Time since);
   [[nodiscard]] bool is_past_stop(Tag tag) const { return state_.stop && tag > *state_.stop; }
   void count_activity(Tag tag) { activity_ += is_past_stop(tag) ? 0 : 1; }
 
@@ -233,11 +225,8 @@ class Engine {
   Time cycle_began_ = forever;
   DistinctTimes tags_;
   Time horizon_ = Time::min();  // After an outage, ticks are let through in order rather than all at once.
-  Time earliest_pause_ = forever;
-  Pauses pauses_;
+  Time paused_after_ = forever;
   Time paused_since_ = forever;
-  Time held_back_since_ = forever;
-  Time went_on_through_ = Time::min();
   Time settings_hold_ = forever;
   int draining_sweeps_ = 0;
   Tag furthest_{Time::min()};

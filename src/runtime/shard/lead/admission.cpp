@@ -33,7 +33,6 @@ Admission::Admission(const LeaderParts& parts, order::Engine& engine, Tables& ta
       no_room_(std::move(no_room)),
       ingress_(parts, engine, tables) {
   engine.expiry().set_intake([this](std::uint32_t port) -> std::optional<Time> {
-    // One that is spared may still be stuck behind a refused message of its session.
     if (fence_.limits_ingress() && !fence_.admits(port)) return std::nullopt;
     return limit_for_clients();
   });
@@ -132,15 +131,12 @@ Time Admission::first_tag(const protocol::Request& request) const {
 
 bool Admission::is_waited_for(ClientId client, const protocol::Publish& request) const {
   ByteView items = request.items;
-  bool all_spared = request.count > 0;
   for (std::size_t left = request.count; left > 0; --left) {
-    const std::uint32_t port = protocol::take_item(items).federate;
-    if (fence_.admits(port)) return true;
-    all_spared &= fence_.spares(port);
+    if (fence_.admits(protocol::take_item(items).federate)) return true;
   }
-  return all_spared || std::ranges::any_of(ingress_.unsaved_of(client), [&](const protocol::Unsaved& port) {
-           return port.last >= request.first_number && fence_.admits(port.federate);
-         });
+  return std::ranges::any_of(ingress_.unsaved_of(client), [&](const protocol::Unsaved& port) {
+    return port.last >= request.first_number && fence_.admits(port.federate);
+  });
 }
 
 void Admission::on_request(ClientId client, const protocol::Request& request,

@@ -55,7 +55,7 @@ void describe_applied(const history::AppliedCode& applied, const ShardSpec& shar
 
 protocol::Hold Leader::hold() const {
   using protocol::Hold;
-  if (engine_.is_paused() || engine_.holds_some_back()) return Hold::quota;
+  if (engine_.is_paused()) return Hold::quota;
   if (gate_.is_full()) return Hold::uncommitted;
   if (!may_log()) return Hold::handover;
   return is_far_behind() ? Hold::catching_up : Hold::free;

@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "link/exports.hpp"
-#include "shard/lead/fillers.hpp"
 #include "shard/lead/leader_parts.hpp"
 
 namespace tw::shard {
@@ -18,28 +17,23 @@ class Untaken {
   /// Call with each entry that is released.
   void count(ByteView batch);
   /// The most that any has left. A receiver that holds its link back is left out: it may be waiting for this
-  /// very shard, by way of another. All that is left is charged to its writers.
-  std::uint64_t most(Duration now, Fillers& writers);
-  /// All that has been counted on that channel, taken or not.
-  [[nodiscard]] std::uint64_t emitted(Channel channel) const { return emitted_[channel]; }
+  /// very shard, by way of another.
+  std::uint64_t most(Duration now);
 
  private:
   /// An entry that the reader has yet to get past, and what had been counted for it by then.
   struct Mark {
     Index index = 0;
     std::uint64_t bytes = 0;
-    std::uint64_t headers = 0;
   };
 
   std::uint64_t left_since(Mark& mark, bool passed, std::uint64_t bytes) const;
-  std::uint64_t left_on(std::span<const Channel> channels, Mark& mark, bool passed, Fillers& writers) const;
-  std::uint64_t left_by_sinks(Fillers& writers);
 
   LeaderParts parts_;
   const link::Exports& exports_;
-  std::vector<std::uint64_t> emitted_;    // By channel.
-  std::vector<std::uint64_t> for_sinks_;  // By federate.
-  std::uint64_t headers_ = 0;             // Every reader is charged these.
+  std::vector<std::uint64_t> emitted_;  // By channel.
+  std::uint64_t for_sinks_ = 0;
+  std::uint64_t headers_ = 0;  // Every reader is charged these.
   Mark sinks_;
   std::vector<Mark> links_;
   std::vector<Mark> subscribers_;

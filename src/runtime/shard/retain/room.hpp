@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "history/settings.hpp"
@@ -40,11 +39,7 @@ class Room {
 
   /// Whether something still needs entries from before the previous round.
   void set_pinned(bool pinned) { pinned_ = pinned; }
-  [[nodiscard]] bool has_backlog() const {
-    return pinned_ == true || shelf_.stored_bytes() > usual_shelved_bytes;
-  }
-  /// After a start, it takes a round to tell whether it has one.
-  [[nodiscard]] bool knows_of_backlog() const { return pinned_.has_value() || has_backlog(); }
+  [[nodiscard]] bool has_backlog() const { return pinned_ || shelf_.stored_bytes() > usual_shelved_bytes; }
 
   [[nodiscard]] std::uint64_t used() const { return log_.stored_bytes() + shelf_.stored_bytes(); }
   /// The most that it can store and still leave that much, and a share of the rest, on each disk that a
@@ -66,7 +61,7 @@ class Room {
   const storage::Log& log_;
   const CountedShelf& shelf_;
   const replication::Consensus& consensus_;
-  std::optional<bool> pinned_;
+  bool pinned_ = false;
 };
 
 }  // namespace tw::shard

@@ -89,9 +89,8 @@ Index Trimmer::kept_for_backups() {
 }
 
 void Trimmer::trim(const Round& round, Index unkept_from, Time now) {
-  if (const Index previous = std::exchange(checkpoint_, round.done.checkpoint);
-      previous != checkpoint_ && previous != 0)
-    room_.set_pinned(round.needed_from() < previous);
+  if (round.done.checkpoint != checkpoint_)
+    room_.set_pinned(round.needed_from() < std::exchange(checkpoint_, round.done.checkpoint));
   const std::optional<Index> affordable = affordable_from();
   const Index aged = std::min({window_start(now), kept_for_backups(),
                                bookmarks_ != nullptr ? bookmarks_->of(spec_.id) : log_.last() + 1});

@@ -31,13 +31,13 @@ for _ in range(18):
     time.sleep(2)
     most = max(most, stored(c.show()["shards"][0]) >> 20)
 try:
-    scans = c.run("tail", "lidar.out", "--count", "1", timeout=5).returncode == 0
+    brakes = c.run("tail", "brake.out", "--count", "1", timeout=5).returncode == 0
 except subprocess.TimeoutExpired:
-    scans = False
+    brakes = False
 end(
-    0 if scans else 1,
+    0 if brakes else 1,
     (
-        f"with a quota of 16 MiB the log reached {most} MiB on a disk of 160; the brake's lidar"
-        f" {'goes on' if scans else 'is HELD BACK'}"
+        f"with a quota of 16 MiB the log reached {most} MiB on a disk of 160; the brake"
+        f" {'decides' if brakes else 'has STOPPED deciding'}"
     ),
 )

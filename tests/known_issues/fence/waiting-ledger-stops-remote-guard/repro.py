@@ -50,6 +50,6 @@ if c.dead():
     end(2, "a node is down")
 end(
     int(last["hold"] == "quota" and last["lag_ns"] > 10e9),
-    f"the guard's lidar is {last['lag_ns'] / 1e9:.0f} s behind, hold={last['hold']};"
+    f"the guard, with a maxwait of 20 ms, is {last['lag_ns'] / 1e9:.0f} s behind, hold={last['hold']};"
     f" its own node uses {c.used(0)} of 200 MiB",
 )
