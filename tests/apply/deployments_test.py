@@ -627,13 +627,12 @@ class DeploymentTest(Rig):
         self.assertEqual(self.bills(1), [207])
 
     def test_a_late_move_is_not_repriced_because_the_earlier_code_fails_to_load(self):
-        (self.folder / "sound").touch()
-        self.edited("import rates", f"open('{self.folder}/sound').close()", place=".")
+        # It fails on the node that combines, and loads again once the change is over.
+        fails = ("import os\nassert '--name=node0' not in open('/proc/self/cmdline').read() "
+                 f"or not os.path.exists('{self.data}/node0/changing')")
+        self.edited("import rates", fails, place=".")
         self.plan_nodes(3)
         self.run_nodes(range(3))
-        # Only then is it refused before the stop. No node could start again without that file.
-        eventually("a silent vehicle", lambda: all((each.get("now_ns") or 0) > 4e9 for each in self.shards()))
-        (self.folder / "sound").unlink()
         self.assertIn("vehicle may still send", self.apply("--stop", version=2, guards=3, code=2))
 
     def test_code_that_once_failed_to_load_can_be_applied_again(self):
