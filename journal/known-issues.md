@@ -172,6 +172,32 @@ Three more tested the fixes, and made 15 finds, of which 14 were regressions. On
 
 On 6b6a361e, one of 3,700 fresh seeds over all five ranges failed. That is 611254, whose stop was slow, and it was not traced.
 
+## Testers of 09087089, and of the fixes after it
+
+| Part | Finds | What held |
+|---|---|---|
+| A checked record | 5 | 21 runs with 752,000 receipts lost and doubled none, though seven ended early. Eleven had shards with two copies. Of 1,071 single I/O errors, five went wrong, which are two of the finds. |
+| Clients and connectors | 10 | 340,000 messages over 28 changes, and 24,255 spooled moves over 29 changes and 12 restores. |
+| The operator's tools | 7 | About 90 random runs of eight operations billed rightly, with over a dozen upgrades from 0.3.0. |
+
+Their finds cover several of the remainders above: the reused port name, the bridge's seat route and denied commands, escape codes, an edited port, and a release across a tariff.
+These did not show: a vacant seat's quarantine, a spare node's `folder`, a count from a log that is set aside, and a blocked fail-safe in a Python client.
+
+Four more tested the fixes, and made 17 finds, of which ten were regressions. Three of those were repaired, and one is a known issue. The other six went when two fixes were undone: dated sets of Python's data files, and holding back only what fills a disk. Neither the repairs nor the undoing had a tester.
+
+Seed 3600051 runs out of the simulator's 300 s. Two of its federates form a cycle across shards, and gain 20 ms in each second, as in `loop-slower-than-its-tags`. Given 369 s, it passes.
+
+These were seen, and have no script.
+
+| Part | Lead |
+|---|---|
+| Changes | A `stop` that overlapped `apply --stop` once exited with 0 while four nodes ran. After a `change`, hosts that kept the old module billed old code at the new price. A node that is killed during a refused change refuses its edited file. A client that runs on despite `--shift-names` reaches its neighbour. |
+| Code | `status --copies` can pass while a replaced disk lacks a backlog's code. One backup of 0.3.0 lacked such code, and was refused. A failed load of code that only a backlog needs takes a restart. |
+| Memory | `status` is healthy while a state cannot be saved. A leader that was short of memory exited twice. |
+| The page | A broken certificate for browsers keeps it from taking up the node's own renewed one. |
+| The bridge | After changes and kills it often says that there may be a gap, with nothing lost. |
+| Text | `apply` prints control characters raw, and `history` prints U+009B. |
+
 ## What is not listed
 
 These notes of what a fix left have no script and no row in the README. Nobody has tried them on the present code, and later fixes may cover some.
