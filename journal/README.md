@@ -112,7 +112,6 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [The sequential reference](sequential-reference.md) | Is the ordering core right? |
 | [The simulator](simulator.md) | Do the parts keep the promises together, under faults? |
 | [The simulator's allowances](simulator-allowances.md) | Does it excuse only what the manual does? |
-| [Loosened tests](loosened-tests.md) | Which tests had been loosened, and which are as strict again? |
 | [The outside check](outside-check.md) | Do clients see the same, with real power losses? |
 | [The manuals](manuals.md) | Does the code use the kernel and its libraries as they are documented? |
 | [A shorter manual](shorter-manual.md) | What belongs on a user's page, and how are the runbooks tested? |
@@ -121,143 +120,85 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Field cases](field-cases.md) | Do other systems' reported faults occur here? |
 | [What the fixes cost](cost-of-the-fixes.md) | How much is the end of leases, and how much the rest? |
 | [Known issues](known-issues.md) | How does an open bug keep showing, and which were not tried? |
+| [Loosened tests](loosened-tests.md) | Which tests had been loosened, and which are as strict again? |
 | [A client that is cut from its leader](client-cut-from-leader.md) | How is it served by way of a follower? |
 | [The port](port.md) | How is its ledger checked? |
 
 ## Bugs
 
 - [A client took one node's clock for the federation's](bug-a-client-took-one-nodes-clock.md)
-- [A signed-off device's readings held up the sound devices](bug-a-commit-for-each-refusal.md)
 - [A restarted node built on a write whose sync had failed](bug-a-failed-sync-was-built-on.md)
 - [A log was trusted for its path](bug-a-log-was-trusted-for-its-path.md)
 - [A node that started alone with its clock ahead took every node along](bug-a-lone-clock-led-all.md)
 - [A node died of what was round it](bug-a-node-died-of-its-surroundings.md)
-- [A replaced host that came back still counted](bug-a-replaced-host-still-counted.md)
-- [A rollback stopped at the refusal that it was to cure](bug-a-rollback-stopped-at-the-refusal.md)
-- [A wait counted as spinning](bug-a-wait-counted-as-spinning.md)
-- [An only copy took a damaged last write for a torn one](bug-an-only-copy-took-damage-for-a-torn-write.md)
-- [A long number in an `AnyJson` was rounded](bug-anyjson-rounds-long-numbers.md)
 - [`apply` and `restart` passed over what the operator had prepared](bug-apply-and-restart-said-too-little.md)
-- [`apply` and `status` reported what was decided, and not what ran](bug-apply-reports-what-was-decided.md)
-- [`apply` waited out its timeout for what could not come](bug-apply-waits-out-its-timeout.md)
-- [Renewing the hosts destroyed the code that a backlog needed](bug-backlog-loses-its-code.md)
 - [One absent reader or waiting ledger stopped every brake of a shard](bug-backlog-stops-brakes.md)
 - [A backup held code that was then withdrawn](bug-backup-cut-in-trial.md)
-- [A backup cut its shards on both sides of an `apply`](bug-backup-straddles-an-apply.md)
-- [Giving a bank its keys moved a force-off's bar to another vehicle](bug-bar-follows-a-name.md)
-- [Legal use outgrew a log entry, and nodes aborted at every start](bug-batch-outgrows-entry.md)
-- [A full black box deleted the wrong things, or stopped for good](bug-black-box-evicted-wrongly.md)
-- [The black box kept steps that were never committed](bug-black-box-kept-uncommitted-steps.md)
-- [One device's blocked fail-safe held up the commands of the others](bug-blocked-fail-safe-holds-commands.md)
-- [The bridge aborted when its log's disk was full](bug-bridge-aborts-when-log-fails.md)
-- [The bridge was ready too soon, and kept its first password](bug-bridge-judges-its-broker-once.md)
-- [The bridge trusted its own idea of a port's progress](bug-bridge-misjudges-a-ports-progress.md)
 - [A certificate for browsers ended scraping](bug-browser-certificate-ends-scraping.md)
-- [Leaders were deposed for their own work, again and again](bug-busy-leaders-deposed.md)
 - [A loop whose messages were always in flight stood still](bug-busy-loop-never-solved.md)
-- [A change let a `complete` federate miss charges, or act on half a tag](bug-change-brings-complete-old-tags.md)
-- [A change dropped owed ticks and sessions, and listed no loss](bug-change-drops-ticks-and-sessions.md)
-- [A change or a restore forgot a tariff's common tag](bug-change-forgets-common-tags.md)
-- [A change forgot when a seat's tenure or a former spare began](bug-change-forgets-when-a-member-began.md)
 - [`change` refused restored folders that had never run](bug-change-refuses-restored-folders.md)
-- [After a clean stop, `change` delivered tardy messages a second time](bug-change-repeated-tardy-messages.md)
+- [A damaged last write passed for a torn one](bug-damaged-last-write-passes-for-torn.md)
+- [A quarantine became an outage while the files were being edited](bug-edited-files-keep-nodes-down.md)
+- [A replaced host that came back still counted](bug-a-replaced-host-still-counted.md)
+- [A rollback stopped at the refusal that it was to cure](bug-a-rollback-stopped-at-the-refusal.md)
+- [An only copy took a damaged last write for a torn one](bug-an-only-copy-took-damage-for-a-torn-write.md)
+- [One failed load barred code from a node until it restarted](bug-failed-load-bars-code.md)
+- [Failovers at the disk's limit fill every disk](bug-failovers-fill-disk-for-good.md)
+- [Clearing one fault cleared those that Python could not name](bug-flag-complement-drops-bits.md)
+- [A Python client gave up its last stop after a second](bug-full-line-loses-last-stop.md)
+- [An interrupted `apply --stop` made the next one fail](bug-interrupted-apply-blocks-the-next.md)
+- [Numeric keys moved a client to its neighbour](bug-keys-move-client-to-neighbour.md)
+- [A client with old tags holds `apply --stop` for its whole timeout](bug-lagging-client-prolongs-stop.md)
+- [A federate that waited with much kept its neighbour's backlog from draining](bug-large-waiter-keeps-shard-full.md)
+- [One denied topic cost a whole bank its commands](bug-mqtt-denied-topic.md)
+- [A restore hid the broker queues that were made since the backup](bug-mqtt-restore-strands-queues.md)
+- [A holder's name could steer the operator's terminal](bug-names-steer-the-terminal.md)
+- [A disk with under 64 MiB free kept no incident records, and nothing said so](bug-nearly-full-disk-keeps-no-incidents.md)
+- [A seat's next holder got the last holder's order](bug-next-holder-gets-last-answer.md)
+- [`history` left out an unrecorded federate's earlier steps with no remark](bug-no-lack-before-apply-stop.md)
+- [A power loss and damage brought back an old ballot](bug-old-ballot-came-back.md)
+- [Legal use outgrew a log entry, and nodes aborted at every start](bug-batch-outgrows-entry.md)
+- [The bridge aborted when its log's disk was full](bug-bridge-aborts-when-log-fails.md)
+- [Leaders were deposed for their own work, again and again](bug-busy-leaders-deposed.md)
+- [A change let a `complete` federate miss charges, or act on half a tag](bug-change-brings-complete-old-tags.md)
 - [A change applied a new tariff to moves from before the stop](bug-change-reprices-backlog.md)
+- [A change dropped owed ticks and sessions, and listed no loss](bug-change-drops-ticks-and-sessions.md)
+- [After a clean stop, `change` delivered tardy messages a second time](bug-change-repeated-tardy-messages.md)
 - [Three slips left a change with no way out, or spoiled a folder](bug-change-wedges-folders.md)
-- [A spare that a change put in use ticked early after the next change](bug-changed-spare-has-no-tenure.md)
 - [Clients with few rights, or none, could lock the operators out](bug-clients-lock-operators-out.md)
 - [A client on a slow or far line never got through](bug-clients-on-bad-lines.md)
-- [Every clock leapt to a tenure that began far ahead](bug-clocks-leap-to-a-tenure.md)
-- [An ousted publisher reopened a closed session after a change](bug-closed-session-reopened-after-change.md)
-- [`close_session()` failed for good at a change](bug-closing-failed-at-change.md)
-- [Code ran with params that came with other code](bug-code-and-params-cover-other-tags.md)
-- [Commands over `message_size_limit` counted as sent](bug-commands-over-unannounced-limit.md)
 - [A node went on committing after a module had crashed](bug-commits-after-a-crash.md)
-- [One unreadable copy at `apply --stop` billed saved moves twice](bug-counts-from-an-unreadable-copy.md)
-- [Nodes that saw a large stop through crashed](bug-crashes-in-a-large-stop.md)
-- [A client that ran through `apply --stop` read STOP as GO](bug-crossing-checks-only-shapes.md)
-- [A publisher crossed `apply --stop` with a session and terms that it no longer had](bug-crossing-publisher-keeps-old-terms.md)
 - [Damaged copies emptied themselves at a start](bug-damaged-copies-emptied-themselves.md)
-- [A damaged last write passed for a torn one](bug-damaged-last-write-passes-for-torn.md)
 - [One dead member stalled a loop that could time it out](bug-dead-member-stalled-its-loop.md)
 - [The documents contradicted each other](bug-documents-contradicted.md)
-- [In two deployments, a saved enumerator got another meaning](bug-dropped-enumerator-renamed.md)
-- [Messages that were dropped as stale left no trace](bug-dropped-readings-leave-no-trace.md)
-- [A dry run beside running nodes read outside a vector](bug-dry-run-read-past-runs.md)
-- [A durable subscriber with unread messages could never flush after `apply --stop`](bug-durable-flush-after-a-stopped-apply.md)
-- [`replay` and `incidents` misread earlier generations](bug-earlier-generations-misread.md)
-- [Earlier Python billed a backlog by today's tariff file](bug-earlier-python-reads-todays-data.md)
-- [A node that got SIGBUS as it started spun for good](bug-early-bus-error-spins.md)
-- [An edit of a budget gave a backlog the later tariff](bug-edit-drops-carried-common-tags.md)
-- [An edited enumerator passed for an inherited one](bug-edit-passes-for-inherited-enum.md)
-- [An edited data file halted the backlog of earlier Python](bug-edited-data-halts-earlier-python.md)
-- [A quarantine became an outage while the files were being edited](bug-edited-files-keep-nodes-down.md)
 - [A failover forgot that a sender had ended its stream](bug-end-of-stream-forgotten.md)
-- [A client that was ended left its devices running](bug-ended-client-leaves-device-running.md)
-- [A timeout of `forever` overflowed in a call to a leader](bug-endless-timeout-overflows.md)
-- [Two ends read one message differently](bug-ends-disagree-on-meanings.md)
-- [What a tester found in the fixes for enumerators](bug-enum-fixes-went-too-far.md)
 - [A sound fail-safe was blamed for its turns with the GIL](bug-fail-safe-blamed-for-its-turns.md)
-- [The fail-safe process could not always load the modules after its node had died](bug-fail-safe-loads-too-late.md)
-- [A command that threw put the fail-safe off](bug-failed-command-feeds-watchdog.md)
-- [`status --copies` gave a go-ahead beside a failed incident log](bug-failed-incident-log-unreported.md)
-- [One failed load barred code from a node until it restarted](bug-failed-load-bars-code.md)
 - [A failover counted up to a second of work twice](bug-failover-counts-twice.md)
 - [A failover parted a `together` group](bug-failover-parted-a-group.md)
-- [Failovers at the disk's limit fill every disk](bug-failovers-fill-disk-for-good.md)
 - [`status`, `drain` and `restart` gave a go-ahead that lost data or stopped a shard](bug-false-go-aheads.md)
-- [A tenure's first state was made again with later code or params](bug-first-state-was-made-again.md)
-- [A fix reached a backlog only if it was applied during the quarantine](bug-fix-misses-the-backlog.md)
-- [Clearing one fault cleared those that Python could not name](bug-flag-complement-drops-bits.md)
-- [`fleet` omitted a barred vehicle, and called a lost one parked](bug-fleet-absences.md)
 - [A forked child's own client could hang](bug-forked-child-deadlocks.md)
-- [A Python client gave up its last stop after a second](bug-full-line-loses-last-stop.md)
-- [A node with a full disk could not be retired](bug-full-node-never-retires.md)
-- [Two full shards kept each other full through links that carried nothing](bug-full-shards-hold-silent-links.md)
 - [Full shards deadlocked, refused the client that they waited for, or ignored the quota](bug-full-shards-jam.md)
-- [A stop, a restore or a new disk brought earlier code back](bug-generation-does-not-own-its-code.md)
+- [Two full shards kept each other full through links that carried nothing](bug-full-shards-hold-silent-links.md)
 - [`status --copies` gave a go-ahead after a running node's folder was deleted](bug-go-ahead-for-a-deleted-folder.md)
 - [The grace after a pause was renewed without end, and was too long](bug-grace-without-end.md)
 - [A guard waited for a neighbour's whole backlog](bug-guard-waits-for-backlog.md)
-- [A handled fault ended the node, and a blocked one skipped its fail-safes](bug-handled-and-blocked-faults.md)
-- [A move between versions erased a backlog's code, or started one with the other's params](bug-handover-mixes-versions.md)
 - [`status` was healthy while a drive got no command](bug-healthy-while-a-drive-got-nothing.md)
 - [`status` was healthy with a dead sensor, with 40% on time, and with a broken device](bug-healthy-while-work-was-owed.md)
 - [A leader that lacked the code could not hand over to the copy that had it](bug-heir-with-a-longer-log.md)
-- [`history` and `replay` left steps out, and said nothing](bug-history-left-steps-out.md)
 - [Hooks that compiled, and were never called](bug-hooks-never-called.md)
-- [`incidents` asked a restored federation for an earlier generation](bug-incidents-after-restore.md)
 - [`incidents` blamed the network for slow disks, and listed one kill twice](bug-incidents-named-the-wrong-cause.md)
-- [Under an init and a script, a node's crash left its devices running](bug-init-above-script-leaves-devices-running.md)
-- [An interrupted `apply --stop` made the next one fail](bug-interrupted-apply-blocks-the-next.md)
-- [Numeric keys moved a client to its neighbour](bug-keys-move-client-to-neighbour.md)
 - [Keyed banks were paired by place, so a guard heard another vehicle's lidar](bug-keys-paired-by-place.md)
-- [A client with old tags holds `apply --stop` for its whole timeout](bug-lagging-client-prolongs-stop.md)
-- [A backup with a large backlog could not be restored](bug-large-backlog-cannot-be-restored.md)
-- [Enumerators above 255 were never compared](bug-large-enumerators-unseen.md)
-- [A large `incident_quota` kept no records](bug-large-incident-quota-keeps-nothing.md)
-- [A log could not be written on sectors of over 4 KiB](bug-large-sectors-halt-log.md)
-- [A federate that waited with much kept its neighbour's backlog from draining](bug-large-waiter-keeps-shard-full.md)
-- [A reading that reached the bridge in its last second never expired](bug-last-second-of-an-expiry.md)
-- [A late move ran through parts of two releases](bug-late-move-gets-parts-of-two-releases.md)
-- [A move from before a change was billed at the change's price](bug-late-move-gets-price-of-change.md)
 - [A node that had only started late was blamed for two others' deaths](bug-late-starter-blamed.md)
 - [A rolling restart raised the alert for a leaderless shard](bug-leaderless-alert-with-a-leader.md)
 - [A module's library was not part of its code if its name began with `libtagwarden`](bug-library-named-tagwarden-not-kept.md)
 - [Links that stood or fell on a bad line](bug-links-on-bad-lines.md)
-- [Under a login shell, a container ended before its devices were stopped](bug-login-shell-ends-container.md)
 - [After a long stop, reports took memory for each second of the pause](bug-long-stop-exhausts-memory.md)
-- [Small losses in marks and exports](bug-marks-and-exports.md)
 - [A release ran the code that had crashed as it started, and not its fix](bug-mended-code-never-released.md)
 - [`merge` compared no links and no copies after a change or a trim](bug-merge-compared-nothing-after-a-change.md)
 - [`merge` called messages lost after a busy stop, and passed a deleted copy](bug-merge-misjudged-stops-and-copies.md)
-- [A module that crashed as it loaded ended its node](bug-module-crashes-as-it-loads.md)
-- [A move sent each portion again and again](bug-move-floods-its-line.md)
-- [A halted copy still counted after it had moved](bug-moved-halted-copy-ends-node.md)
-- [The bridge dropped commands that were tagged ahead](bug-mqtt-booked-command.md)
+- [`replay` and `incidents` misread earlier generations](bug-earlier-generations-misread.md)
 - [What Mosquitto had sent to a frozen bridge died with it](bug-mqtt-broker-dies-with-frozen-bridge.md)
 - [A killed Mosquitto lost all that was in flight](bug-mqtt-broker-loses-in-flight.md)
-- [The bridge and a full shard waited for each other](bug-mqtt-deadlock-at-quota.md)
-- [One denied topic cost a whole bank its commands](bug-mqtt-denied-topic.md)
 - [The bridge dropped good messages, missed a gap, and stamped expired readings](bug-mqtt-drops-and-gaps.md)
 - [A round of expired readings could be stamped as new](bug-mqtt-expired-on-its-way.md)
 - [The bridge lost messages at QoS 0 when it connected again](bug-mqtt-hangup-loses-qos0.md)
@@ -265,179 +206,119 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [The bridge lost, doubled or reordered what it held from a broken connection](bug-mqtt-held-messages-lost.md)
 - [A long backlog of equal readings lost some, doubled some, or changed its order](bug-mqtt-identifiers-wrap.md)
 - [The bridge read JSON only up to a zero byte](bug-mqtt-json-zero-byte.md)
+- [Two routes of one durable subscriber lost events](bug-mqtt-shared-durable.md)
+- [A bridge that started while one shard was down sent no command](bug-mqtt-start-waits-for-every-shard.md)
 - [An old and a new bridge sent the same commands](bug-mqtt-overlapping-bridges.md)
 - [With overlapping routes the bridge doubled messages, dropped them, or stood still](bug-mqtt-overlapping-routes.md)
 - [Resends under new identifiers are saved twice](bug-mqtt-renumbered-resends.md)
-- [A restore hid the broker queues that were made since the backup](bug-mqtt-restore-strands-queues.md)
+- [The bridge and a full shard waited for each other](bug-mqtt-deadlock-at-quota.md)
+- [The bridge dropped commands that were tagged ahead](bug-mqtt-booked-command.md)
+- [A dry run beside running nodes read outside a vector](bug-dry-run-read-past-runs.md)
+- [A bridge that another had overtaken exited](bug-overtaken-bridge-exits.md)
 - [The bridge saved messages twice](bug-mqtt-saved-twice.md)
-- [Two routes of one durable subscriber lost events](bug-mqtt-shared-durable.md)
-- [A bridge that started while one shard was down sent no command](bug-mqtt-start-waits-for-every-shard.md)
 - [Newer tagged messages overtook RabbitMQ's resends](bug-mqtt-takeover-drops-tagged-messages.md)
-- [A holder's name could steer the operator's terminal](bug-names-steer-the-terminal.md)
 - [A chain of 1 ns delays never ended](bug-nanosecond-chain.md)
-- [A disk with under 64 MiB free kept no incident records, and nothing said so](bug-nearly-full-disk-keeps-no-incidents.md)
 - [New code that crashed as it started a federate had that quarantined](bug-new-code-crashes-as-it-starts.md)
-- [A durable subscriber took a new port's messages for repeats](bug-new-messages-taken-for-repeats.md)
-- [A seat's next holder got the last holder's order](bug-next-holder-gets-last-answer.md)
-- [`history` left out an unrecorded federate's earlier steps with no remark](bug-no-lack-before-apply-stop.md)
-- [A node behind a forwarded port never started its drivers](bug-node-dials-its-public-address.md)
 - [A library's thread or a closed terminal ended a node with no fail-safe](bug-node-ends-without-fail-safes.md)
-- [A power loss and damage brought back an old ballot](bug-old-ballot-came-back.md)
+- [A handled fault ended the node, and a blocked one skipped its fail-safes](bug-handled-and-blocked-faults.md)
+- [The page's tests failed on a slow host](bug-page-tests-on-a-slow-host.md)
+- [A refusal at the stop ended every node](bug-refused-stop-ends-every-node.md)
+- [A release billed a whole backlog with much later code](bug-release-reprices-backlog.md)
+- [A release takes later code for a fix](bug-release-takes-later-code-for-a-fix.md)
+- [A renamed port stranded a spool's moves](bug-renamed-port-strands-spool.md)
+- [After the keys were renewed, a new disk could not get applied code](bug-renewed-keys-strand-new-disk.md)
+- [`replay` blamed a sound federate whose backlog spanned two stops](bug-replay-misses-earlier-gaps.md)
+- [A rerun of `publish --session --pool` signs a parked vehicle on](bug-rerun-unparks-vehicle.md)
+- [`restart` took an earlier wait for new trouble](bug-restart-blames-silent-vehicle.md)
+- [A message for a seat's port ended the bridge](bug-seat-route-ends-the-bridge.md)
+- [A short lack of descriptors ended the incident log until a restart](bug-shortage-ends-incident-log.md)
+- [A host's shortage of memory quarantined a sound federate](bug-shortage-quarantines-sound-federate.md)
+- [A signal's handler held up the fail-safe that it waited for](bug-signal-holds-up-fail-safe.md)
+- [One hang counted as two offences, and cost a sink its fail-safe](bug-one-hang-costs-the-fail-safe.md)
+- [A node that was restarting lost SIGTERM](bug-restart-loses-sigterm.md)
 - [A client of 0.1.0 loaded the new library, and booked charges twice](bug-old-client-takes-new-library.md)
-- [A sink took old commands for fresh while a clock was a few seconds off](bug-old-command-fresh-by-wrong-clock.md)
 - [A session from an earlier release was closed in part](bug-old-session-closed-in-part.md)
 - [Old steps were made again by new code, and 1,000 was billed as 2,000](bug-old-steps-made-by-new-code.md)
-- [Open: a broker that goes back to an older state counts as no gap](bug-older-broker-state.md)
 - [An older publisher took a session back, if the two were made within 250 ms](bug-older-publisher-within-the-margin.md)
 - [One broken path stopped the work between two shards](bug-one-broken-path-stops-work.md)
 - [One device's failure killed its node, or restarted it for ever](bug-one-device-takes-its-node-down.md)
 - [One device's fail-safe, a blocked driver or a throw left a device running](bug-one-fail-safe-holds-all.md)
-- [One hang counted as two offences, and cost a sink its fail-safe](bug-one-hang-costs-the-fail-safe.md)
 - [A federate with no timer was held for 2 s, and no overrun was recorded](bug-overrun-hid-in-the-socket.md)
-- [A bridge that another had overtaken exited](bug-overtaken-bridge-exits.md)
-- [`up --verify` called a sound history a violation](bug-overtaken-called-a-violation.md)
 - [`publish` exited with 2, though every line was saved](bug-own-stall-called-an-outage.md)
+- [Python code that was accepted, and never ran](bug-python-code-never-run.md)
+- [A reaction that slept passed for a paused host](bug-sleep-passed-for-a-pause.md)
+- [`up --verify` called a sound history a violation](bug-overtaken-called-a-violation.md)
+- [After any change, a spool with a narrow certificate sent nothing](bug-spool-barred-from-its-keeper.md)
+- [A start with new code priced moves from before it](bug-start-reprices-backlog.md)
 - [The page's figures misled](bug-page-figures-misled.md)
-- [The page's tests failed on a slow host](bug-page-tests-on-a-slow-host.md)
-- [The page said untrue things while a shard had no leader](bug-page-untrue-without-leaders.md)
-- [New code read the planned Params as something else](bug-params-misread.md)
-- [A leader that had been paused followed any step of its clock](bug-paused-leader-follows-its-clock.md)
 - [A subscriber's place moved past messages that its program never had](bug-place-past-unread-messages.md)
 - [A restart or a replay changed a Python federate's answers](bug-python-answers-change-on-restart.md)
-- [Python code that was accepted, and never ran](bug-python-code-never-run.md)
-- [A Python publisher could not tell that it may go on with a replay](bug-python-lacks-replay-incomplete.md)
 - [A recovery revived a maxwait that a Python federate had taken back](bug-python-maxwait-revived.md)
+- [A Python publisher could not tell that it may go on with a replay](bug-python-lacks-replay-incomplete.md)
 - [A Python dict dropped the earlier of two equal keys](bug-python-repeated-key-dropped.md)
 - [Python ran other code than the log names](bug-python-runs-other-code.md)
 - [Only the first module got the rounding that a shared file set](bug-python-second-module-loses-rounding.md)
 - [A Python state came back changed, or not at all](bug-python-shared-frozen.md)
 - [Open: a watched Python sink is opened on one thread, and used on another](bug-python-sink-opened-on-other-thread.md)
-- [The Python watchdog gave its write up at a passing error](bug-python-stop-write-not-retried.md)
 - [Python values and classes that were misread](bug-python-values-misread.md)
 - [Closing a Python watchdog during a command hung, and stopped nothing](bug-python-watchdog-close-hangs.md)
 - [A durable subscriber of a quiet output stopped its shard, with no fault](bug-quiet-durable-subscriber.md)
-- [A driver's port stayed off after `readmit`](bug-readmitted-driver.md)
 - [`incidents` did not say that the quota had taken records](bug-records-went-early-unannounced.md)
-- [A refusal at the stop ended every node](bug-refused-stop-ends-every-node.md)
 - [`release` answered before the federate had run, and freed one of a pattern](bug-release-answered-before-it-knew.md)
-- [A release billed a whole backlog with much later code](bug-release-reprices-backlog.md)
-- [A release takes later code for a fix](bug-release-takes-later-code-for-a-fix.md)
 - [A federate that had been released was quarantined again at the next failover](bug-released-federate-barred-again.md)
-- [A dead node's device ran on if a release had renamed a data file](bug-renamed-file-leaves-device-running.md)
-- [A renamed port stranded a spool's moves](bug-renamed-port-strands-spool.md)
 - [`certify --renew` gave an expired guest a key for a year, and the fix was undone](bug-renewal-revived-a-guest.md)
-- [A freeze during a wait for the decider was recorded as a recovery](bug-renewed-hold-taken-for-its-end.md)
-- [After the keys were renewed, a new disk could not get applied code](bug-renewed-keys-strand-new-disk.md)
-- [`replay` judged and counted steps that were not asked for](bug-replay-judged-other-steps.md)
-- [`replay` blamed a sound federate whose backlog spanned two stops](bug-replay-misses-earlier-gaps.md)
 - [`replay` passed code whose tardy handler differed](bug-replay-skipped-tardy-handlers.md)
 - [One dead replier voided all replies, and `set_maxwait` timed out its own tag](bug-replies-and-maxwait.md)
 - [One timeout made a reply input tardy for good](bug-reply-input-tardy-for-good.md)
-- [A rerun of `publish --session --pool` signs a parked vehicle on](bug-rerun-unparks-vehicle.md)
-- [`restart` took an earlier wait for new trouble](bug-restart-blames-silent-vehicle.md)
-- [One old fault made `restart` blind to new harm](bug-restart-excuses-new-harm.md)
-- [A restart forgets which actions were stamped](bug-restart-forgets-stamped-actions.md)
-- [A node that was restarting lost SIGTERM](bug-restart-loses-sigterm.md)
-- [`restart` passed a sink that failed, or that had missed a host](bug-restart-overlooks-sinks.md)
-- [`restart` passed a fail-safe that it had seen fail](bug-restart-passes-failed-fail-safe.md)
-- [A restore forgot a session that reconnected during the backup](bug-restore-forgets-a-reconnected-session.md)
-- [A restore brought back a host's old time limit or module](bug-restore-forgets-what-a-stop-replaced.md)
-- [One federate that could not start made `restore` refuse the backup](bug-restore-refuses-failed-start.md)
-- [A restore left out the ticks since the backup](bug-restore-skips-ticks.md)
-- [A session that was closed during a backup kept some of its counts](bug-restore-tears-closed-session.md)
-- [A roamer said that it was signed off while it held a seat](bug-roamer-forgets-seats.md)
-- [A roamer made one needless stop after its start](bug-roamer-stops-after-start.md)
-- [Python that was rolled back billed new moves by its old data](bug-rollback-keeps-old-data.md)
 - [Room was miscounted, so disks filled or a log stayed at its quota](bug-room-miscounted.md)
 - [A table of numbers, sorted and edited at once, swapped its members' states](bug-rows-sorted-and-edited.md)
-- [A handler that ran away with memory killed leader after leader](bug-runaway-memory-kills-leaders.md)
 - [Two C++ types with one short name were wired together](bug-same-name-types-wired.md)
-- [A saved message was listed as one to send again](bug-saved-message-listed-for-correction.md)
-- [Seats expired when they should not, and did not when they should](bug-seat-expiry.md)
-- [A seat outlived the right to hold it](bug-seat-outlives-its-right.md)
-- [A message for a seat's port ended the bridge](bug-seat-route-ends-the-bridge.md)
-- [A subscription to a seat missed its first messages](bug-seat-subscription-begins-late.md)
-- [One bridge's messages made a port forget another's ids](bug-second-bridge-evicts-ids.md)
-- [The VDA 5050 example dropped a vehicle's second last will](bug-second-last-will-dropped.md)
-- [A restore judged one module for a backlog, and the nodes ran another](bug-seed-names-no-code.md)
+- [Two ends read one message differently](bug-ends-disagree-on-meanings.md)
+- [New code read the planned Params as something else](bug-params-misread.md)
 - [A session was closed or taken over on some shards only](bug-session-on-some-shards-only.md)
 - [One client's sessions aborted the node, or shut all others out](bug-sessions-fill-the-shard.md)
 - [Each shard guessed whether a stop took place, and when it ended](bug-shards-guess-at-stops.md)
-- [A short lack of descriptors ended the incident log until a restart](bug-shortage-ends-incident-log.md)
-- [A passing shortage halted a copy for good](bug-shortage-halts-a-copy-for-good.md)
-- [A host's shortage of memory quarantined a sound federate](bug-shortage-quarantines-sound-federate.md)
-- [A sign-off dropped its holder's late moves, or cut off its gateway](bug-sign-off-drops-late-moves.md)
-- [A signal's handler held up the fail-safe that it waited for](bug-signal-holds-up-fail-safe.md)
-- [One message for a signed-off port ended the bridge, and each later one](bug-signed-off-port-ends-the-bridge.md)
+- [`status --copies` gave a go-ahead beside a failed incident log](bug-failed-incident-log-unreported.md)
+- [One old fault made `restart` blind to new harm](bug-restart-excuses-new-harm.md)
+- [`restart` passed a fail-safe that it had seen fail](bug-restart-passes-failed-fail-safe.md)
+- [`restart` passed a sink that failed, or that had missed a host](bug-restart-overlooks-sinks.md)
 - [A sink misread an enumerator that came after the plan](bug-sink-misreads-grown-enum.md)
+- [An edited enumerator passed for an inherited one](bug-edit-passes-for-inherited-enum.md)
+- [What a tester found in the fixes for enumerators](bug-enum-fixes-went-too-far.md)
 - [Sinks got messages again though nothing had crashed](bug-sinks-repeat-without-a-crash.md)
 - [A skipped tick kept a stop from completing](bug-skipped-tick-hung-a-stop.md)
 - [Restarting the nodes in turn erased the replay window](bug-skipping-erased-the-replay-window.md)
-- [A reaction that slept passed for a paused host](bug-sleep-passed-for-a-pause.md)
 - [A slot passed to another sender, with its balance](bug-slot-changes-owner.md)
 - [A driver that failed slowly was never a trouble](bug-slow-driver-failures.md)
 - [One name that timed out cut clients off from every node](bug-slow-name-blocks-all-nodes.md)
-- [A slow stop buried itself in calls](bug-slow-stop-buries-itself-in-calls.md)
-- [A spare ran new params with old code](bug-spare-begins-before-its-code.md)
-- [Messages to a spare were dropped with no record](bug-spare-drops-unrecorded.md)
-- [Other units or numbers stranded a spool's moves, or changed their meaning](bug-spool-across-other-units.md)
-- [After any change, a spool with a narrow certificate sent nothing](bug-spool-barred-from-its-keeper.md)
-- [A flipped bit in a spool lost or repeated moves](bug-spool-damage.md)
-- [A spool's file knew no units or enumerators](bug-spool-enumerators.md)
-- [A spool's `publish` threw, and had taken the message](bug-spool-failed-sync.md)
-- [A spool that had filled its disk never sent](bug-spool-full-disk.md)
-- [Folders that were put back as a shift began lost a spool's moves](bug-spool-rollback-as-shift-begins.md)
-- [After a second restore, a spool billed twice or refused itself](bug-spool-second-restore.md)
-- [A spool confirmed signs that it never sent](bug-spool-signs.md)
-- [After a restore, a running spool took 30 s to connect](bug-spool-slow-after-restore.md)
 - [Each member of a bank cost a restart if they crashed one after another](bug-staggered-crashes.md)
 - [A stale or repeated command passed for fresh](bug-stale-command-passes-for-fresh.md)
 - [A copy that had been behind ran a quarantined federate's broken code again](bug-stale-copy-replays-quarantined-code.md)
-- [A saved end of stream had no receipt, or a false one](bug-stale-declaration-had-no-receipt.md)
-- [Readings that were under way in a dead spot were stamped as new](bug-stale-readings-stamped-as-new.md)
 - [`up` passed on a suspension that was no longer true, or never had been](bug-stale-suspension.md)
 - [A leader whose disk had stalled counted as a current copy](bug-stalled-leader-counts-as-current.md)
-- [Copies that compared their logs waited for each other for ever](bug-stamps-evict-each-other.md)
 - [A stand-in made steps under another name, and outlasted its start](bug-stand-in-misnamed-steps.md)
-- [A start with new code priced moves from before it](bug-start-reprices-backlog.md)
 - [A state that was saved could not be loaded](bug-state-cannot-load.md)
 - [`stop_all` with no patience could stop nothing](bug-stop-all-lost.md)
-- [A stop was made behind the steps of a past tenure](bug-stop-behind-a-past-tenures-steps.md)
-- [The stop of an `apply` differed from its forecast](bug-stop-differs-from-its-forecast.md)
 - [`tail` and `stop` exited with 0 too soon](bug-stop-passes-for-finished.md)
-- [A stop swallowed a single tick](bug-stop-swallows-single-tick.md)
 - [A node exited with 1 after a stop, so systemd started the federation again](bug-stop-undone-by-service-manager.md)
 - [Two stops that waited beside a cycle](bug-stop-waits-for-a-crawl.md)
 - [A Python `on_lapse` that blocked let commands release the brake](bug-stuck-on-lapse-leaves-brake-off.md)
-- [A subscriber of an ingress port missed messages at each `apply --stop`](bug-subscriber-gap-at-a-stopped-apply.md)
+- [Nodes that saw a large stop through crashed](bug-crashes-in-a-large-stop.md)
 - [`tail` missed a stop while the node that it asked was frozen](bug-tail-misses-stop-at-frozen-node.md)
 - [An outage's tardy messages quarantined a correct federate, or aborted its nodes](bug-tardy-backlog.md)
-- [A tenure began with one version's code and another's params](bug-tenure-began-with-other-code.md)
-- [Tests that failed now and then](bug-tests-that-failed-now-and-then.md)
 - [A thawed node's page showed its old reading](bug-thawed-page-shows-old-reading.md)
 - [The port's driver called statements lost that its subscriber had yet to read](bug-the-port-called-late-statements-lost.md)
 - [The run report counted work as missing that was never owed](bug-the-report-owed-what-nobody-did.md)
 - [`2.000` was read as 2 inside a list, a record or a cycle](bug-thousands-read-as-fraction.md)
-- [A crash on a handler's own thread killed every node](bug-thread-crash-kills-every-node.md)
-- [A time that went on from the logs left an outage out of every age](bug-time-from-logs-omits-outage.md)
 - [Timers that were out of reach of a stop tick through its pause](bug-timers-out-of-reach-of-a-stop.md)
+- [A freeze during a wait for the decider was recorded as a recovery](bug-renewed-hold-taken-for-its-end.md)
 - [Rows of totals and notes became federates](bug-totals-become-federates.md)
-- [A trial passed code that had not run or was too slow, and blamed sound code](bug-trial-judges-by-the-wall-clock.md)
 - [A backup that had been tried out outvoted two sound disks](bug-tried-backup-outvotes-two-disks.md)
-- [Two folders from one trial made the sound disk give up its log](bug-twin-backups-erase-sound-log.md)
-- [Two tried snapshots made a sound log pass for an old one](bug-twin-snapshots-cut-sound-log.md)
 - [New code read saved bytes as something else](bug-units-and-enums-change-unseen.md)
 - [Messages that were never sent counted as saved, and a wrong replay passed](bug-unsent-counts-as-saved.md)
-- [Removing a connection dropped what its sender still owed](bug-unwiring-drops-a-senders-backlog.md)
-- [`up` founded an empty federation in the folder of a restore that was cut short](bug-up-after-a-cut-restore.md)
-- [A vacancy that 0.3.0 had left stale was trusted after the upgrade](bug-upgrade-keeps-stale-vacancy.md)
-- [The disk of a vacant place halted a sound copy](bug-vacant-disk-halts-a-copy.md)
-- [A booking shut every vacant seat, and delayed inputs read as absent](bug-vacant-seats-drop-bookings.md)
-- [The verdict of `apply --stop` rested on one disk](bug-verdict-rests-on-one-disk.md)
 - [`verify --stopped` passed folders whose shards end at different stops](bug-verify-passes-unequal-stops.md)
 - [`verify` took whatever it could read for all that was committed](bug-verify-took-its-folders-for-the-whole.md)
 - [A live `verify` took entries for committed that a later leader replaced](bug-verify-trusts-an-old-majority.md)
-- [A truthful vouch left a vacancy on an absent disk](bug-vouch-leaves-stale-vacancy.md)
 - [A `stop --at` that was waiting put off other stops, and turned `skip` off](bug-waiting-stop-gets-in-the-way.md)
 - [`why` advised forcing a sound vehicle off](bug-why-blames-sound-vehicle.md)
 - [`why` missed two standstills that `status` knew](bug-why-misses-two-standstills.md)
@@ -446,6 +327,126 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [Work left a shard before any disk had it](bug-work-left-before-its-commit.md)
 - [A write after `end_stream()` quarantined its federate](bug-write-after-end-quarantined.md)
 - [A host's wrong clock was acted on before its peers had judged it](bug-wrong-clock-at-start.md)
+- [A sink took old commands for fresh while a clock was a few seconds off](bug-old-command-fresh-by-wrong-clock.md)
+- [A leader that had been paused followed any step of its clock](bug-paused-leader-follows-its-clock.md)
+- [A time that went on from the logs left an outage out of every age](bug-time-from-logs-omits-outage.md)
+- [A paced backlog and the check on holds](a-paced-backlog-and-the-hold-check.md)
+- [A wait counted as spinning](bug-a-wait-counted-as-spinning.md)
+- [`apply` and `status` reported what was decided, and not what ran](bug-apply-reports-what-was-decided.md)
+- [Giving a bank its keys moved a force-off's bar to another vehicle](bug-bar-follows-a-name.md)
+- [A full black box deleted the wrong things, or stopped for good](bug-black-box-evicted-wrongly.md)
+- [The black box kept steps that were never committed](bug-black-box-kept-uncommitted-steps.md)
+- [The bridge was ready too soon, and kept its first password](bug-bridge-judges-its-broker-once.md)
+- [A change or a restore forgot a tariff's common tag](bug-change-forgets-common-tags.md)
+- [A change forgot when a seat's tenure or a former spare began](bug-change-forgets-when-a-member-began.md)
+- [Every clock leapt to a tenure that began far ahead](bug-clocks-leap-to-a-tenure.md)
+- [Code ran with params that came with other code](bug-code-and-params-cover-other-tags.md)
+- [One unreadable copy at `apply --stop` billed saved moves twice](bug-counts-from-an-unreadable-copy.md)
+- [A client that ran through `apply --stop` read STOP as GO](bug-crossing-checks-only-shapes.md)
+- [A publisher crossed `apply --stop` with a session and terms that it no longer had](bug-crossing-publisher-keeps-old-terms.md)
+- [Messages that were dropped as stale left no trace](bug-dropped-readings-leave-no-trace.md)
+- [A durable subscriber with unread messages could never flush after `apply --stop`](bug-durable-flush-after-a-stopped-apply.md)
+- [The fail-safe process could not always load the modules after its node had died](bug-fail-safe-loads-too-late.md)
+- [A command that threw put the fail-safe off](bug-failed-command-feeds-watchdog.md)
+- [`fleet` omitted a barred vehicle, and called a lost one parked](bug-fleet-absences.md)
+- [A node with a full disk could not be retired](bug-full-node-never-retires.md)
+- [A stop, a restore or a new disk brought earlier code back](bug-generation-does-not-own-its-code.md)
+- [`history` and `replay` left steps out, and said nothing](bug-history-left-steps-out.md)
+- [Under an init and a script, a node's crash left its devices running](bug-init-above-script-leaves-devices-running.md)
+- [A backup with a large backlog could not be restored](bug-large-backlog-cannot-be-restored.md)
+- [A log could not be written on sectors of over 4 KiB](bug-large-sectors-halt-log.md)
+- [A reading that reached the bridge in its last second never expired](bug-last-second-of-an-expiry.md)
+- [Small losses in marks and exports](bug-marks-and-exports.md)
+- [A module that crashed as it loaded ended its node](bug-module-crashes-as-it-loads.md)
+- [A move sent each portion again and again](bug-move-floods-its-line.md)
+- [A halted copy still counted after it had moved](bug-moved-halted-copy-ends-node.md)
+- [The Python watchdog gave its write up at a passing error](bug-python-stop-write-not-retried.md)
+- [`replay` judged and counted steps that were not asked for](bug-replay-judged-other-steps.md)
+- [A restart forgets which actions were stamped](bug-restart-forgets-stamped-actions.md)
+- [A restore forgot a session that reconnected during the backup](bug-restore-forgets-a-reconnected-session.md)
+- [A roamer said that it was signed off while it held a seat](bug-roamer-forgets-seats.md)
+- [A roamer made one needless stop after its start](bug-roamer-stops-after-start.md)
+- [A handler that ran away with memory killed leader after leader](bug-runaway-memory-kills-leaders.md)
+- [Seats expired when they should not, and did not when they should](bug-seat-expiry.md)
+- [A seat outlived the right to hold it](bug-seat-outlives-its-right.md)
+- [A subscription to a seat missed its first messages](bug-seat-subscription-begins-late.md)
+- [The VDA 5050 example dropped a vehicle's second last will](bug-second-last-will-dropped.md)
+- [A sign-off dropped its holder's late moves, or cut off its gateway](bug-sign-off-drops-late-moves.md)
+- [One message for a signed-off port ended the bridge, and each later one](bug-signed-off-port-ends-the-bridge.md)
+- [A slow stop buried itself in calls](bug-slow-stop-buries-itself-in-calls.md)
+- [A flipped bit in a spool lost or repeated moves](bug-spool-damage.md)
+- [A spool's file knew no units or enumerators](bug-spool-enumerators.md)
+- [A spool's `publish` threw, and had taken the message](bug-spool-failed-sync.md)
+- [A spool that had filled its disk never sent](bug-spool-full-disk.md)
+- [After a second restore, a spool billed twice or refused itself](bug-spool-second-restore.md)
+- [A spool confirmed signs that it never sent](bug-spool-signs.md)
+- [After a restore, a running spool took 30 s to connect](bug-spool-slow-after-restore.md)
+- [Copies that compared their logs waited for each other for ever](bug-stamps-evict-each-other.md)
+- [The stop of an `apply` differed from its forecast](bug-stop-differs-from-its-forecast.md)
+- [A subscriber of an ingress port missed messages at each `apply --stop`](bug-subscriber-gap-at-a-stopped-apply.md)
+- [A crash on a handler's own thread killed every node](bug-thread-crash-kills-every-node.md)
+- [Two folders from one trial made the sound disk give up its log](bug-twin-backups-erase-sound-log.md)
+- [Removing a connection dropped what its sender still owed](bug-unwiring-drops-a-senders-backlog.md)
+- [`up` founded an empty federation in the folder of a restore that was cut short](bug-up-after-a-cut-restore.md)
+- [The disk of a vacant place halted a sound copy](bug-vacant-disk-halts-a-copy.md)
+- [A truthful vouch left a vacancy on an absent disk](bug-vouch-leaves-stale-vacancy.md)
+- [A timeout of `forever` overflowed in a call to a leader](bug-endless-timeout-overflows.md)
+- [A stop was made behind the steps of a past tenure](bug-stop-behind-a-past-tenures-steps.md)
+- [A signed-off device's readings held up the sound devices](bug-a-commit-for-each-refusal.md)
+- [A long number in an `AnyJson` was rounded](bug-anyjson-rounds-long-numbers.md)
+- [`apply` waited out its timeout for what could not come](bug-apply-waits-out-its-timeout.md)
+- [Renewing the hosts destroyed the code that a backlog needed](bug-backlog-loses-its-code.md)
+- [A backup cut its shards on both sides of an `apply`](bug-backup-straddles-an-apply.md)
+- [One device's blocked fail-safe held up the commands of the others](bug-blocked-fail-safe-holds-commands.md)
+- [The bridge trusted its own idea of a port's progress](bug-bridge-misjudges-a-ports-progress.md)
+- [A spare that a change put in use ticked early after the next change](bug-changed-spare-has-no-tenure.md)
+- [An ousted publisher reopened a closed session after a change](bug-closed-session-reopened-after-change.md)
+- [`close_session()` failed for good at a change](bug-closing-failed-at-change.md)
+- [Commands over `message_size_limit` counted as sent](bug-commands-over-unannounced-limit.md)
+- [In two deployments, a saved enumerator got another meaning](bug-dropped-enumerator-renamed.md)
+- [Earlier Python billed a backlog by today's tariff file](bug-earlier-python-reads-todays-data.md)
+- [A node that got SIGBUS as it started spun for good](bug-early-bus-error-spins.md)
+- [An edit of a budget gave a backlog the later tariff](bug-edit-drops-carried-common-tags.md)
+- [An edited data file halted the backlog of earlier Python](bug-edited-data-halts-earlier-python.md)
+- [A client that was ended left its devices running](bug-ended-client-leaves-device-running.md)
+- [A tenure's first state was made again with later code or params](bug-first-state-was-made-again.md)
+- [A fix reached a backlog only if it was applied during the quarantine](bug-fix-misses-the-backlog.md)
+- [A move between versions erased a backlog's code, or started one with the other's params](bug-handover-mixes-versions.md)
+- [`incidents` asked a restored federation for an earlier generation](bug-incidents-after-restore.md)
+- [Enumerators above 255 were never compared](bug-large-enumerators-unseen.md)
+- [A large `incident_quota` kept no records](bug-large-incident-quota-keeps-nothing.md)
+- [A late move ran through parts of two releases](bug-late-move-gets-parts-of-two-releases.md)
+- [A move from before a change was billed at the change's price](bug-late-move-gets-price-of-change.md)
+- [Under a login shell, a container ended before its devices were stopped](bug-login-shell-ends-container.md)
+- [A durable subscriber took a new port's messages for repeats](bug-new-messages-taken-for-repeats.md)
+- [A node behind a forwarded port never started its drivers](bug-node-dials-its-public-address.md)
+- [Open: a broker that goes back to an older state counts as no gap](bug-older-broker-state.md)
+- [The page said untrue things while a shard had no leader](bug-page-untrue-without-leaders.md)
+- [A driver's port stayed off after `readmit`](bug-readmitted-driver.md)
+- [A dead node's device ran on if a release had renamed a data file](bug-renamed-file-leaves-device-running.md)
+- [A restore brought back a host's old time limit or module](bug-restore-forgets-what-a-stop-replaced.md)
+- [One federate that could not start made `restore` refuse the backup](bug-restore-refuses-failed-start.md)
+- [A restore left out the ticks since the backup](bug-restore-skips-ticks.md)
+- [A session that was closed during a backup kept some of its counts](bug-restore-tears-closed-session.md)
+- [Python that was rolled back billed new moves by its old data](bug-rollback-keeps-old-data.md)
+- [A saved message was listed as one to send again](bug-saved-message-listed-for-correction.md)
+- [One bridge's messages made a port forget another's ids](bug-second-bridge-evicts-ids.md)
+- [A restore judged one module for a backlog, and the nodes ran another](bug-seed-names-no-code.md)
+- [A passing shortage halted a copy for good](bug-shortage-halts-a-copy-for-good.md)
+- [A spare ran new params with old code](bug-spare-begins-before-its-code.md)
+- [Messages to a spare were dropped with no record](bug-spare-drops-unrecorded.md)
+- [Other units or numbers stranded a spool's moves, or changed their meaning](bug-spool-across-other-units.md)
+- [Folders that were put back as a shift began lost a spool's moves](bug-spool-rollback-as-shift-begins.md)
+- [A saved end of stream had no receipt, or a false one](bug-stale-declaration-had-no-receipt.md)
+- [Readings that were under way in a dead spot were stamped as new](bug-stale-readings-stamped-as-new.md)
+- [A stop swallowed a single tick](bug-stop-swallows-single-tick.md)
+- [A tenure began with one version's code and another's params](bug-tenure-began-with-other-code.md)
+- [Tests that failed now and then](bug-tests-that-failed-now-and-then.md)
+- [A trial passed code that had not run or was too slow, and blamed sound code](bug-trial-judges-by-the-wall-clock.md)
+- [Two tried snapshots made a sound log pass for an old one](bug-twin-snapshots-cut-sound-log.md)
+- [A vacancy that 0.3.0 had left stale was trusted after the upgrade](bug-upgrade-keeps-stale-vacancy.md)
+- [A booking shut every vacant seat, and delayed inputs read as absent](bug-vacant-seats-drop-bookings.md)
+- [The verdict of `apply --stop` rested on one disk](bug-verdict-rests-on-one-disk.md)
 - [Five documented limits, tried](documented-limits.md)
 - [What the fixes of 0.4.0 cost together](cost-of-the-second-fixes.md)
 - [The spool's record only grows](spool-ranges.md)

@@ -6,7 +6,8 @@ from rig import CONTROL, Broken, main, spawn, until, write
 
 READS = SOURCE.replace("self.params.price", "PRICE").replace(
     "import tagwarden as tw",
-    "import os\nimport tagwarden as tw\nPRICE = int(open(os.path.join(os.path.dirname(__file__), 'NAME')).read())",
+    "import os\nimport tagwarden as tw\n"
+    "PRICE = int(open(os.path.join(os.path.dirname(__file__), 'NAME')).read())",
 )
 
 
