@@ -21,3 +21,16 @@ The same ran for 6b6a361e, on a quiet host. Every run was wholly on time and inf
 | | 6b6a361e | 18.2, 18.4, 16.1 | 4.73, 4.73, 4.92 |
 
 That port has no seats. Each sign-on now logs its first states: with 4 MB each, 20 sign-ons left 626 MB on disk, against 142 MB.
+
+## With the second sync
+
+1da2a837 also syncs a mark before each commit of a shard with no deadlines. It ran in turn with b96503ba, three times, in the same two settings.
+
+| Setting | Commit | On time | Cores | p99.9 in ms |
+|---|---|---|---|---|
+| Disk, four nodes | b96503ba | 100% each | 4.47, 4.76, 4.54 | 14.2, 15.7, 16.3 |
+| | 1da2a837 | 98.59%, 100%, 100% | 5.15, 4.78, 4.84 | 58.8, 17.5, 16.7 |
+| Memory, syncs of 1 ms | b96503ba | 100% each | 4.12, 4.13, 4.30 | 10.4, 10.7, 10.6 |
+| | 1da2a837 | 100% each | 4.74, 4.32, 4.43 | 11.1, 10.5, 10.8 |
+
+The medians take about 7% more of the processors. In the run that missed deadlines, the host also withheld 1.4 s of processor time, against at most 0.4 s in the others. Whether that or the second sync caused the misses was not traced.
