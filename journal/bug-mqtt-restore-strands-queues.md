@@ -15,5 +15,17 @@ A queue that was drained into the original after the backup still counts as a ga
 **Tests.** `BridgeQueues.QueuesThatWereMadeSinceABackupAreDrainedAfterItsRestore` failed before. `TheBrokersListCannotMakeItEraseAnotherClientsSession` guards the names.
 `ABrokerThatNamesSessionsByTheLoginLosesNothingToASpare` waited for the second probe to break the bridge's connection. The first probe now finds the list's session, so the test demands that no connection breaks.
 
-**Open: a silent broker** (`silent-broker-after-restore-drops-backlog`), found by a model testing this fix from outside. If the broker is paused for 15 s as the bridge starts after a restore, the first 11 or 12 of 400 confirmed readings count as `repeated`. They were not saved before this fix either.
-`share_list` swallows its timeout, so the bridge's own queue passes `may_be_read` before the list is known, and is read ahead of the listed ones. No fix has been tried. One would ask `may_be_read` again after `note_broker_in_reach`, where every shard's queue would also have to wait for the list.
+## A silent broker made the bridge skip the list
+
+**Found by** a model testing this fix from outside (`silent-broker-after-restore-drops-backlog`). The broker was paused for 15 s as the bridge started after a restore, and the first 11 or 12 of 400 confirmed readings counted as `repeated`.
+
+**Cause.** `share_list` swallowed its timeout, so the bridge's own queue was read ahead of the listed ones. A cut of the list's connection was worse: it passed for a broker that keeps no list, and the listed queues stayed unread.
+
+**Fix.** Every queue, former or current, calls `require_list` between its first connection and its first subscription, and then asks again whether it may be read. If not, it drops that connection and waits. A failed try counts only if the broker was in reach: it had accepted the list's connection, or answers a ping on the queue's.
+The bridge goes on without a list after a refusal, or after three such tries.
+
+**Not taken.** To ask again only after subscribing would put new messages into a queue that the list may show to be half drained. To wait for good would stop every bridge whose broker refuses by hanging up, or lets it write the topic but not read it. The bridge cannot tell those from three cuts or three delays of 10 s in a row, so it treats these as a refusal too, and says so.
+
+**Cost.** With a broker that lets it write the topic but not read it, the incoming routes start after 30 s, and no longer after 10 s.
+
+**Tests.** Both `test_the_list_is_awaited_...` in `tests/mqtt/slow_broker_test.py` failed before. The finder's script now saves 400 of 400.

@@ -1,5 +1,6 @@
 """The bridge against a Mosquitto that answers at once, but is slow to deliver. MQTT puts no bound on that."""
 
+import json
 import socket
 import subprocess
 import threading
@@ -8,7 +9,7 @@ from contextlib import suppress
 
 from local_cluster import BUILD, cluster_of, first, wait_for
 
-PUBLISH = 3
+CONNECT, PUBLISH, SUBSCRIBE = 1, 3, 8
 MODULE = """
 import tagwarden as tw
 
@@ -39,10 +40,13 @@ def packets(link):
 
 
 class Front:
-    """Holds each connection's messages back for its first `delay` seconds."""
+    """Holds each connection's messages back for its first `delay` seconds.
+
+    Each of `cuts` ends one connection. It is the kind of a packet, and bytes in it.
+    """
 
     def __init__(self, listener, broker):
-        self.delay = 0
+        self.delay, self.cuts = 0, []
         in_background(self.listen, listener, broker)
 
     def listen(self, listener, broker):
@@ -53,8 +57,7 @@ class Front:
                 in_background(self.carry, near, far, 0)
                 in_background(self.carry, far, near, self.delay)
 
-    @staticmethod
-    def carry(source, sink, delay):
+    def carry(self, source, sink, delay):
         held, lock, flows = [], threading.Lock(), threading.Event()
 
         def release():
@@ -68,6 +71,9 @@ class Front:
             flows.set()
         with source, suppress(OSError):
             for packet in packets(source):
+                if self.cuts and packet[0] >> 4 == self.cuts[0][0] and self.cuts[0][1] in packet:
+                    del self.cuts[0]
+                    break
                 with lock:
                     if packet[0] >> 4 == PUBLISH and not flows.is_set():
                         held.append(packet)
@@ -120,6 +126,29 @@ class SlowBrokerTest(unittest.TestCase):
         self.send([100])
         for value in range(101):
             self.assertEqual(first(saved, 1)[0].value, value)
+
+    def expect_order_with_a_queue_that_only_the_broker_lists(self, cuts):
+        """That is how a restore leaves it. The bridge's own queue has only the later messages."""
+        saved = self.enterContext(self.client.subscribe("gate[0]"))
+        broker = ["--unix", self.broker, "-q", "1"]
+        for name, values in ("quay-in0a", range(5)), ("quay-in", range(5, 10)):
+            subprocess.run(["mosquitto_sub", *broker, "-i", name, "-c", "-t", "gates/0", "-E"], check=True)
+            self.send(values)
+        queues = json.dumps([{"name": "quay-in0a", "filters": ["gates/0"]}])
+        subprocess.run(["mosquitto_pub", *broker, "-t", "tagwarden/quay/queues", "-r", "-m", queues],
+                       check=True)
+        self.front.cuts = cuts
+        self.start_bridge("gates/0", "gate[0]")
+        self.send([10])
+        for value in range(11):
+            self.assertEqual(first(saved, 1)[0].value, value)
+        self.assertEqual(cuts, [])
+
+    def test_the_list_is_awaited_if_the_broker_was_out_of_reach(self):
+        self.expect_order_with_a_queue_that_only_the_broker_lists([(CONNECT, b"quay-list")] * 2)
+
+    def test_the_list_is_awaited_if_its_connection_breaks(self):
+        self.expect_order_with_a_queue_that_only_the_broker_lists([(SUBSCRIBE, b"quay/queues")] * 2)
 
 
 if __name__ == "__main__":

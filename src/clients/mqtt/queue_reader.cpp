@@ -49,6 +49,12 @@ std::unique_ptr<BrokerLink> QueueReader::dial(const std::stop_token& stop) const
 
 void QueueReader::connect(const std::stop_token& stop) {
   std::unique_ptr<BrokerLink> link = link_ ? std::move(link_) : dial(stop);
+  if (!has_had_turn_) {
+    // The list may name a queue with older messages. What this connection has been sent comes again.
+    inbound_.queues.require_list(*link, stop);
+    if (!inbound_.queues.may_be_read(name_)) throw Redial("{} waits until earlier queues are drained", name_);
+    has_had_turn_ = true;
+  }
   greet(*link, stop);
   if (is_same_session_ && any_tagged_) {
     link = look_ahead(*link, stop);

@@ -1,6 +1,5 @@
 #include "mqtt/queues.hpp"
 
-#include "mqtt/broker_list.hpp"
 #include "mqtt/filters.hpp"
 
 namespace tw::mqtt {
@@ -8,6 +7,8 @@ namespace {
 
 /// For a connection that only visits a queue. What it is sent comes again.
 constexpr Session visit_session{.resumes = true, .expiry = never_expires, .window = 1};
+/// Some brokers refuse the list by hanging up, or with no sign. Once, that is more likely a cut or a pause.
+constexpr unsigned tries_for_list = 3;
 
 void await_pong(BrokerLink& link) {
   for (link.ping(); !link.answered();) link.exchange(std::chrono::milliseconds{100});
@@ -108,28 +109,49 @@ std::vector<BrokerQueue> Queues::list_for_broker(const std::vector<BrokerQueue>&
 
 void Queues::share_list(const std::stop_token& stop) {
   const std::scoped_lock lock(sharing_);
-  if (at_broker_ && at_broker_ == list_for_broker(*at_broker_)) return;
+  try_list(nullptr, stop);
+}
+
+void Queues::require_list(BrokerLink& witness, const std::stop_token& stop) {
+  const std::scoped_lock lock(sharing_);
+  while (!is_list_settled_) {
+    if (stop.stop_requested()) throw BrokerLost("it did not show its list of queues before the stop");
+    try_list(&witness, stop);
+  }
+}
+
+void Queues::try_list(BrokerLink* witness, const std::stop_token& stop) {
+  if (is_list_settled_ && at_broker_ && at_broker_ == list_for_broker(*at_broker_)) return;
+  std::optional<BrokerList> broker;
   try {
-    BrokerList broker(shared_.broker, stop);
-    has_reached_broker_ = true;
-    if (!at_broker_) {
-      std::vector<BrokerQueue> listed = broker.read();
-      learn_from_broker(listed);
-      at_broker_ = std::move(listed);
-    }
-    std::vector<BrokerQueue> queues = list_for_broker(*at_broker_);
-    if (at_broker_ != queues) broker.write(queues);
-    at_broker_ = std::move(queues);
+    update_list(broker.emplace(shared_.broker, stop));
+    is_list_settled_ = true;
   } catch (const BrokerLost& lost) {
-    if (!has_reached_broker_ || stop.stop_requested() || std::exchange(has_complained_, true)) return;
+    if (stop.stop_requested()) return;
+    if (!is_list_settled_) {
+      // An outage or a wrong password says nothing about the list.
+      if (!broker && witness == nullptr) return;
+      if (!broker) await_pong(*witness);
+      const bool is_refused = dynamic_cast<const BrokerRefusal*>(&lost) != nullptr;
+      if (!is_refused && ++failed_tries_ < tries_for_list) return;
+    }
+    is_list_settled_ = true;
+    if (std::exchange(has_complained_, true)) return;
     shared_.say(
         fmt::format("the broker has no list of the bridge's queues, so a restore may leave some unread: {}",
                     lost.what()));
   }
 }
 
-void Queues::note_broker_in_reach(const std::stop_token& stop) {
-  if (!has_reached_broker_.exchange(true)) share_list(stop);
+void Queues::update_list(BrokerList& broker) {
+  if (!at_broker_) {
+    std::vector<BrokerQueue> listed = broker.read();
+    learn_from_broker(listed);
+    at_broker_ = std::move(listed);
+  }
+  std::vector<BrokerQueue> queues = list_for_broker(*at_broker_);
+  if (at_broker_ != queues) broker.write(queues);
+  at_broker_ = std::move(queues);
 }
 
 bool Queues::may_be_read(const std::string& name) {

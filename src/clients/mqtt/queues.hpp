@@ -8,6 +8,7 @@
 #include <list>
 #include <mutex>
 
+#include "mqtt/broker_list.hpp"
 #include "mqtt/leg.hpp"
 #include "mqtt/routing.hpp"
 
@@ -46,8 +47,9 @@ class Queues {
   /// Learns the broker's list, and brings it up to date. A failure is only logged, since a broker that keeps
   /// none is still of use. Throws QueueNameTaken.
   void share_list(const std::stop_token& stop);
-  /// Calls that again if it has never got through, since the broker may only just have come up.
-  void note_broker_in_reach(const std::stop_token& stop);
+  /// Tries that until it has once got through, or the broker has shown that it keeps no list. The `witness`
+  /// tells an outage from that, and its loss is thrown.
+  void require_list(BrokerLink& witness, const std::stop_token& stop);
 
   /// Whether no earlier queue may still hold messages of its topics.
   bool may_be_read(const std::string& name);
@@ -77,6 +79,8 @@ class Queues {
   };
 
   Former& former(const std::string& name);
+  void try_list(BrokerLink* witness, const std::stop_token& stop);
+  void update_list(BrokerList& broker);
   void learn_from_broker(std::vector<BrokerQueue> listed);
   std::vector<BrokerQueue> list_for_broker(const std::vector<BrokerQueue>& had);
   void report_if_lost(Former& former) const;
@@ -91,7 +95,8 @@ class Queues {
   bool is_checked_ = false;
   std::mutex sharing_;
   std::optional<std::vector<BrokerQueue>> at_broker_;
-  std::atomic<bool> has_reached_broker_ = false;
+  bool is_list_settled_ = false;  // It has been shared, or the broker keeps none.
+  unsigned failed_tries_ = 0;     // With the broker in reach.
   bool has_complained_ = false;
   std::mutex mutex_;
   std::list<Former> formers_;

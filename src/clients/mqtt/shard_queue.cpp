@@ -54,7 +54,6 @@ class ShardQueue final : public QueueReader {
     // A broker that is out of reach is called only once for each try.
     if (!has_successor() && std::exchange(was_in_reach_, false)) inbound().spare.set_up(stop);
     queues_.subscribe_own(own_shard_, [&] { connect(stop); });
-    queues_.note_broker_in_reach(stop);
     const std::jthread keeper{[&](const std::stop_token& lost) { inbound().spare.keep_up(lost); }};
     shared().has_served = true;
     ready_ = ready;
