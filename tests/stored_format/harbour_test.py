@@ -1,5 +1,6 @@
 """What a release left in the middle of its work opens whole, and each move is then billed once by its tag."""
 
+import functools
 import json
 import tarfile
 import unittest
@@ -7,9 +8,19 @@ import unittest
 from harbour import BILLED, HERE, PATIENTLY, Harbour
 
 
+def in_each_format(test):
+    @functools.wraps(test)
+    def run(self):
+        for self.format in (4, 5):
+            with self.subTest(format=self.format):
+                self.setUp()
+                test(self)
+    return run
+
+
 class HarbourTest(Harbour):
     def unpack(self, end):
-        with tarfile.open(HERE / "format-4/harbour.tar.xz") as archive:
+        with tarfile.open(HERE / f"format-{self.format}/harbour.tar.xz") as archive:
             archive.extractall(self.folder)
         self.folder /= end
         self.data = self.folder / "data"
@@ -42,18 +53,23 @@ class HarbourTest(Harbour):
         self.assertEqual(self.bills(1), ["11: K for 7 by 3"])
         self.finish()
 
+    @in_each_format
     def test_killed_folders_and_black_boxes_are_whole(self):
         self.assert_whole("killed")
 
+    @in_each_format
     def test_stopped_folders_and_black_boxes_are_whole(self):
         self.assert_whole("stopped")
 
+    @in_each_format
     def test_killed_folders_and_spools_go_on(self):
         self.assert_goes_on("killed")
 
+    @in_each_format
     def test_stopped_folders_and_spools_go_on(self):
         self.assert_goes_on("stopped")
 
+    @in_each_format
     def test_a_backup_is_restored_and_a_spool_sends_what_it_lacks(self):
         self.unpack("killed")
         self.data = self.folder / "restored"
