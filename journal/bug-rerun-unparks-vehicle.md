@@ -1,7 +1,19 @@
-# A rerun of `publish --session --pool` signs a parked vehicle on
+# A rerun of `publish --session --pool` signed a parked vehicle on
 
-**Open.** A model found it by testing the clients from outside. tests/known_issues/edge/rerun-unparks-vehicle shows it.
+**Found by** a model testing the clients from outside, as `rerun-unparks-vehicle`.
 
-**Cause.** `take_seat` is no item of a replay, but the sign-off is. So the rerun takes a new tenure, and passes over its sign-off as saved. A replay counts by port, so at another seat the same input differs.
+**How it showed.** A command sent two moves and parked. Run again, it signed the vehicle on, so billing stood. At another seat its input was refused. By the code it also took the seat from the vehicle's next session.
 
-**Options.** No fix has been tried. Refusing a seat to every session that has saved something would break the rerun after a crash, which gets its own seat back. A replay needs a way to ask for its earlier seat without beginning a tenure.
+**The cause.** `take_seat` is no item of a replay, but the sign-off is. So the rerun took a new tenure, and passed over its sign-off as saved. A replay counts by port, so at another seat the same input differed.
+
+**The fix.** A replaying session's count for a port now lists the tenures that it has signed off there. `TakeSeat` says how far the publisher has come through those of its holder and pool. If a later one is listed, the answer names that one, and nothing begins. Anything new that is sent to it is refused, as it would have been in the first run.
+
+| Option | Why not |
+|---|---|
+| Refuse a seat to every session that has saved something | The rerun after a crash needs its seat back. |
+| Ask the seat who held it last | It forgets that, and it cannot tell a session that parked from one that crashed and was taken over. |
+| Count only the sign-offs | A gateway's session has several holders, and a program may come back to one seat. |
+
+**The test** is `Seats.AReplayBeginsNoTenureThatItsSessionHasSignedOff`.
+
+**The cost.** Format 5 and protocol 5 each have one more field. A session keeps 16 bytes for each such tenure, for the latest 256 on a port. A replay of more than that, or of a sign-off that 0.3.0 saved, still takes a seat.

@@ -203,6 +203,46 @@ TEST_F(Seats, ARebootedHolderGetsItsSeatAgainAndAPastHolderReachesNothing) {
   stop_and_check();
 }
 
+TEST_F(Seats, AReplayBeginsNoTenureThatItsSessionHasSignedOff) {
+  launch(1, terminal());
+  Client client = connect();
+  std::vector<Seat> first_run;
+  // Makes a move in each tenure, and stays in the last.
+  const auto run = [&](std::size_t tenures) {
+    auto publisher = client.publisher({.session = "monday", .replays = true});
+    for (std::size_t each = 0; each < tenures; ++each) {
+      const Seat seat = publisher->take_seat("near[0]", "AGV-1");
+      if (each == first_run.size()) first_run.push_back(seat);
+      EXPECT_EQ(seat.members, first_run[each].members);
+      EXPECT_EQ(seat.since, first_run[each].since);
+      const auto moves = publisher->port<Charge>(seat.name_of("moves"));
+      publisher->publish(moves, {1}, first_run[each].first_tag);
+      if (each + 1 < tenures || tenures == 1) publisher->sign_off(moves, Sign::parked);
+    }
+    publisher->flush();
+    EXPECT_TRUE(publisher->replay_confirmed());
+  };
+  run(1);
+  await_free("near[0]", 2);
+  run(1);
+  EXPECT_EQ(pool_status("near[0]").at("free"), 2);
+
+  // Nor does it take the seat from the holder's next session.
+  Rider tuesday{client, "near[0]", "AGV-1"};
+  run(1);
+  EXPECT_EQ(tuesday.move(5).total, 5);
+  tuesday.leave();
+  await_free("near[0]", 2);
+
+  run(2);
+  kill_node(0);
+  run_node(0);
+  await_health();
+  run(2);
+  await_free("near[0]", 1);
+  stop_and_check();
+}
+
 TEST_F(Seats, ASilentHolderIsSoonNotWaitedForAndThenExpires) {
   launch(1, terminal("maxwait = \"auto\"", R"(expire_after = "1s"
 [budget.decide]

@@ -96,12 +96,13 @@ std::vector<RawPort> SessionPublisher::take_on(protocol::Ports found, const Fact
     std::vector<RawPort> ports;
     for (protocol::PortEntry& entry : found.ports) {
       const auto seated = tenures_.find(entry.name);
-      const auto tenure = seated == tenures_.end() ? std::nullopt : std::optional{seated->second};
+      const auto tenure = seated == tenures_.end() ? std::nullopt : std::optional{seated->second.since};
       const auto [known, added] = handles_.try_emplace({entry.name, tenure}, routes_.size());
       if (added) {
         routes_.push_back({&lane_of(entry.shard), entry.federate, entry.name, tenure,
                            std::make_shared<PortType>(types, entry.schema),
                            entry.ingress == protocol::Ingress::client_tags, stale_after_of(entry)});
+        if (tenure) routes_.back().given_up = seated->second.given_up;
       } else {
         routes_[known->second].type->learn(types, entry.schema);
       }
@@ -270,6 +271,8 @@ std::uint64_t SessionPublisher::add(const RawPort& port, const Outgoing& message
                          {route.federate, message.payload, message.tag, message.progress, std::nullopt,
                           relayed, sign, route.tenure},
                          stale_at);
+  if (sign && sign != Sign::on && route.given_up != nullptr)
+    *route.given_up = std::max(*route.given_up, route.tenure.value());
   if (stale_at != forever && !route.client_tags) has_perishables_ = true;
   check_replay(*route.lane);
   if (replaying_) check_turns();

@@ -89,14 +89,17 @@ Seat SessionPublisher::ask_for_seat(const std::string& pool, const std::string& 
   await_answers(lock);
   // The question would overtake a sign-off that has yet to be sent.
   wait(lock, [&, last = numbered_] { return lane.unsaved() <= last || lane.failure ? &lane : nullptr; });
-  lane.question = protocol::TakeSeat{pool, holder};
+  Time* const given_up =
+      replays_ ? &given_up_.try_emplace({pool, holder}, Time::min()).first->second : nullptr;
+  lane.question = protocol::TakeSeat{pool, holder, replays_ ? std::optional{*given_up} : std::nullopt};
   post_pump(lane);
   await_answers(lock);
   if (former_lanes_.size() != changes) throw Unavailable("the federation has just changed");
   const protocol::SeatTaken answer = lane.seat;
   if (answer.is_full) throw PoolFull(answer.refusal);
   if (!answer.seat) throw ClientError(answer.refusal);
-  for (const std::string& member : answer.seat->members) tenures_[member] = answer.seat->since.time;
+  for (const std::string& member : answer.seat->members)
+    tenures_[member] = {answer.seat->since.time, given_up};
   return *answer.seat;
 }
 

@@ -111,6 +111,11 @@ class SessionPublisher final : public Relay {
   void close_session() override;
 
  private:
+  struct Tenure {
+    Time since{};
+    Time* given_up = nullptr;  // Its holder's, in `given_up_`.
+  };
+
   struct Route {
     SessionLane* lane = nullptr;
     std::uint32_t federate = 0;
@@ -120,6 +125,7 @@ class SessionPublisher final : public Relay {
     bool client_tags = false;
     Duration stale_after = forever;
     std::shared_ptr<Enumerators> enumerators{};  // Of this generation, once they are asked for.
+    Time* given_up = nullptr;                    // As in its Tenure.
   };
 
   /// What the hub's thread promises for a new seat.
@@ -295,7 +301,9 @@ class SessionPublisher final : public Relay {
   std::vector<Route> routes_;                            // By handle.
   /// A port has a new handle in each tenure, so that nothing meant for one goes out in the next.
   std::map<std::pair<std::string, std::optional<Time>>, std::uint32_t> handles_;
-  std::map<std::string, Time> tenures_;  // The latest that it has had of each member of a seat.
+  std::map<std::string, Tenure> tenures_;  // The latest that it has had of each member of a seat.
+  /// If it replays, by pool and holder: when the last tenure that it has signed off began.
+  std::map<std::pair<std::string, std::string>, Time> given_up_;
   Silence silence_;
   LeftOut left_out_;
   std::vector<history::BrokerQueue> earlier_queues_;

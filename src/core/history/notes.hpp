@@ -253,10 +253,20 @@ struct ItemsDigest {
 /// Only format 3's MQTT bridge wrote these.
 using Bookmark = std::array<std::uint64_t, 3>;
 
+/// A tenure that a replaying session has signed off. Its replay passes over that sign-off, so it must not
+/// begin the tenure again.
+struct GivenUp {
+  std::uint64_t holder = 0;  // A hash of its name.
+  Time since{};
+  friend bool operator==(GivenUp, GivenUp) = default;
+};
+
 /// An item is a message, or a declaration of progress alone.
 struct PortCount {
   static constexpr std::size_t format_1_fields = 3;
   static constexpr std::size_t format_2_fields = 5;
+  static constexpr std::size_t format_4_fields = 6;
+  static constexpr std::size_t most_given_up = 256;
 
   std::uint32_t federate = 0;
   std::uint64_t items = 0;
@@ -264,6 +274,7 @@ struct PortCount {
   std::uint64_t messages = 0;
   std::uint64_t declarations = 0;
   std::optional<Bookmark> bookmark;
+  std::vector<GivenUp> given_up;  // The latest, in order.
 
   /// The first items, if format 1 counted them: it kept neither their kinds nor their order.
   [[nodiscard]] std::uint64_t unsorted() const { return items - messages - declarations; }
@@ -279,6 +290,10 @@ struct PortCount {
     messages += more.messages;
     declarations += more.declarations;
     if (more.bookmark) bookmark = more.bookmark;
+    for (const GivenUp& tenure : more.given_up) {
+      if (given_up.empty() || given_up.back() != tenure) given_up.push_back(tenure);
+      if (given_up.size() > most_given_up) given_up.erase(given_up.begin());
+    }
   }
 };
 

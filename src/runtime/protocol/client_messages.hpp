@@ -204,6 +204,9 @@ struct ForceOff {
 struct TakeSeat {
   std::string pool;
   std::string holder;
+  /// From a publisher that replays: when the holder's last tenure there that it has signed off began. If its
+  /// session has signed off a later one, it is told of that one, and none begins.
+  std::optional<Time> replayed_through;
 };
 
 /// The answer is a brief ShardStatus, as soon as this copy serves or is about to.

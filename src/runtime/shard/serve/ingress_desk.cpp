@@ -454,7 +454,10 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
       if (!counts_ports || item.federate >= ports_.size() || ports_[item.federate].schema == nullptr)
         continue;
       if (ports.empty() || ports.back().federate != item.federate) ports.push_back({item.federate});
-      ports.back().add(protocol::count_of(item));
+      history::PortCount count = protocol::count_of(item);
+      if (item.sign && item.mark && ports_[item.federate].tenure != nullptr) [[unlikely]]
+        count.given_up.push_back(given_up(*ports_[item.federate].tenure));
+      ports.back().add(count);
     }
   }
   if (saved.through != before.saved) record_saved(before, saved.through, std::move(ports), std::move(ids));

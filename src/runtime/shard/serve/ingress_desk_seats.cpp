@@ -33,6 +33,8 @@ void IngressDesk::sign(std::uint32_t port, tw::Sign sign, const protocol::Permit
 void IngressDesk::take_seat(ClientId client, const protocol::TakeSeat& request) {
   const Connection* connection = connection_of(client);
   if (connection == nullptr) return;
+  if (std::optional<protocol::SeatTaken> over = replayed_seat(parts_.state, request, *connection->held))
+    return reply_if_leading(client, std::move(*over));
   if (std::optional<std::string> bar = why_barred(request.holder))
     return reply_if_leading(client, protocol::SeatTaken{.refusal = std::move(*bar)});
   const std::optional<history::SharedSettings>& applied = tables_.settings.shared;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/text.hpp"
+#include "history/known_ids.hpp"
 #include "history/tenure_text.hpp"
 
 namespace tw::shard {
@@ -12,6 +13,15 @@ namespace {
 
 constexpr std::size_t signed_off_told = 32;
 constexpr std::size_t max_holder_bytes = 200;
+
+protocol::SeatTaken tell_of_seat(const order::State& state, const SeatMembers& members, Seat seat) {
+  for (const std::uint32_t member : members.all()) seat.members.push_back(state.spec.federates[member].name);
+  protocol::SeatTaken told{.seat = std::move(seat)};
+  for (const std::uint32_t port : members.ports) {
+    if (state.spec.federates[port].ingress.client_tags) told.tagged_ports.push_back(port);
+  }
+  return told;
+}
 
 }  // namespace
 
@@ -66,6 +76,31 @@ std::optional<Tag> next_tenure(const order::State& state, const SeatMembers& sea
   return past == tenure.past_holders.end() ? std::nullopt : std::optional{past->until};
 }
 
+history::GivenUp given_up(const history::Tenure& tenure) {
+  return {history::sender_of(tenure.holder), tenure.first.time};
+}
+
+std::optional<protocol::SeatTaken> replayed_seat(const order::State& state, const protocol::TakeSeat& request,
+                                                 const history::Session& session) {
+  if (!request.replayed_through) return std::nullopt;
+  const std::uint64_t holder = history::sender_of(request.holder);
+  const SeatMembers* members = nullptr;
+  history::Tenure next{.first = Tag::never()};
+  for (const history::PortCount& port : session.ports) {
+    const SeatMembers* seat = state.pools.seat_of(port.federate);
+    if (seat == nullptr || state.spec.federates[port.federate].seat.value().pool != request.pool) continue;
+    for (const history::GivenUp& tenure : port.given_up) {
+      if (tenure.holder != holder || tenure.since <= *request.replayed_through ||
+          tenure.since >= next.first.time)
+        continue;
+      members = seat;
+      next.first = Tag{tenure.since};
+    }
+  }
+  if (members == nullptr) return std::nullopt;
+  return tell_of_seat(state, *members, {request.pool, request.holder, next.first, next.floor()});
+}
+
 std::optional<protocol::SeatTaken> give_seat(order::Engine& engine, const protocol::TakeSeat& request,
                                              const order::Taker& taker, Duration replay_window) {
   const order::State& state = engine.state();
@@ -87,13 +122,9 @@ std::optional<protocol::SeatTaken> give_seat(order::Engine& engine, const protoc
         .is_full = true};
   }
   Seat seat{request.pool, request.holder, state.tenures.at(members->ports.front()).first};
-  std::vector<std::uint32_t> tagged_ports;
-  for (const std::uint32_t port : members->ports) {
+  for (const std::uint32_t port : members->ports)
     seat.first_tag = std::max(seat.first_tag, engine.next_ingress_tag(port));
-    if (state.spec.federates[port].ingress.client_tags) tagged_ports.push_back(port);
-  }
-  for (const std::uint32_t member : members->all()) seat.members.push_back(state.spec.federates[member].name);
-  return protocol::SeatTaken{.seat = std::move(seat), .tagged_ports = std::move(tagged_ports)};
+  return tell_of_seat(state, *members, std::move(seat));
 }
 
 void list_pools(const order::State& state, protocol::ShardStatus& status) {

@@ -18,6 +18,11 @@ std::optional<std::string> fault_in_holder(const order::State& state, const hist
 /// no such tenure.
 std::optional<Tag> next_tenure(const order::State& state, const SeatMembers& seat,
                                const protocol::Ticket& ticket);
+/// For a session's count of a sign-off.
+history::GivenUp given_up(const history::Tenure& tenure);
+/// The tenure that a replay has come to, if the session has signed it off already.
+std::optional<protocol::SeatTaken> replayed_seat(const order::State& state, const protocol::TakeSeat& request,
+                                                 const history::Session& session);
 /// Nothing if the holder must ask again.
 std::optional<protocol::SeatTaken> give_seat(order::Engine& engine, const protocol::TakeSeat& request,
                                              const order::Taker& taker, Duration replay_window);
