@@ -1,1 +1,1 @@
-tagwarden_library(os USES tw_base)
+tagwarden_library(os USES tw_base ${XXHASH_LIBRARY})

@@ -1,12 +1,10 @@
 #include "node/clock_record.hpp"
 
 #include <sys/timex.h>
-#include <xxhash.h>
-
-#include <fstream>
 
 #include "folder/packed_file.hpp"
 #include "node/logging.hpp"
+#include "os/boot.hpp"
 #include "os/rest.hpp"
 #include "os/system_clock.hpp"
 
@@ -19,13 +17,6 @@ constexpr Duration between_looks = 1s;
 /// The setting is stored again once it has moved by this much.
 constexpr Duration record_grain = 1s;
 
-std::string kernels_boot_id() {
-  const char* const file = "/proc/sys/kernel/random/boot_id";
-  std::string id;
-  if (!(std::ifstream{file} >> id)) throw Error("cannot read {}, which a node needs to tell ages", file);
-  return id;
-}
-
 bool is_synchronised() {
   timex query{};
   const int state = ::adjtimex(&query);
@@ -34,15 +25,8 @@ bool is_synchronised() {
 
 }  // namespace
 
-history::BootId boot_id(std::string_view node) {
-  std::string offsets;
-  std::getline(std::ifstream{"/proc/self/timens_offsets"}, offsets, '\0');
-  const std::string name = fmt::format("{} {} {}", kernels_boot_id(), node, offsets);
-  return XXH3_64bits(name.data(), name.size());
-}
-
 ClockRecord::ClockRecord(const std::filesystem::path& folder, skew::NodeClock& clock, Duration origin)
-    : file_(folder / "clock"), clock_(clock), origin_(origin), boot_(kernels_boot_id()) {
+    : file_(folder / "clock"), clock_(clock), origin_(origin), boot_(os::kernels_boot_id()) {
   if (exists(file_)) {
     try {
       last_ = folder::load<LastClock>(file_, 0);

@@ -18,10 +18,6 @@ struct LastClock {
   Duration booted_at{};  // Since the Unix epoch, by the node's time.
 };
 
-/// Names the boot clock that this process reads. Clones of a virtual machine share the kernel's id, and so do
-/// time namespaces, so the node's name and the namespace's offsets are part of it.
-history::BootId boot_id(std::string_view node);
-
 class ClockRecord {
  public:
   /// Becomes the witness of `clock`, whose times count from `origin`.

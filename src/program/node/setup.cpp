@@ -10,6 +10,7 @@
 #include "node/fit.hpp"
 #include "node/identity.hpp"
 #include "node/logging.hpp"
+#include "os/boot.hpp"
 #include "os/system_clock.hpp"
 #include "shard/clock/clock_check.hpp"
 #include "storage/sealed.hpp"
@@ -240,7 +241,7 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
   };
   station.warn = [](const std::string& text) { spdlog::warn("{}", text); };
   settle_arithmetic(station, folder, shards);
-  clock.set_host(boot_id(options.name), options.ahead);
+  clock.set_host(os::boot_clock_id(options.name), options.ahead);
   clock_record.emplace(folder.path(), clock, station.origin - options.ahead);
 }
 

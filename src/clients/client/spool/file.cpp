@@ -144,7 +144,8 @@ const spooled::Session* SpoolFile::last_to_save() const {
   return last_to_save_ ? &sessions_[*last_to_save_] : nullptr;
 }
 
-void SpoolFile::add(std::span<const Bytes> payloads, Duration made, const spooled::Meaning& meaning) {
+void SpoolFile::add(std::span<const Bytes> payloads, Duration made, std::optional<spooled::Uptime> uptime,
+                    const spooled::Meaning& meaning) {
   if (payloads.empty()) return;
   Change change{.head = head_, .keeps_reserve = true};
   change.head.wanted = Sign::on;
@@ -160,9 +161,11 @@ void SpoolFile::add(std::span<const Bytes> payloads, Duration made, const spoole
   }
   change.puts = [&] {
     if (!eras.empty()) records_.put(Shelf::notes, record_of_eras, eras);
-    for (std::int64_t each = 0; each < std::ssize(payloads); ++each)
-      records_.put(Shelf::messages, taken() + 1 + each,
-                   spooled::Message{made + Duration{each}, payloads[each]});
+    for (std::int64_t each = 0; each < std::ssize(payloads); ++each) {
+      spooled::Message message{made + Duration{each}, uptime, payloads[each]};
+      if (message.uptime) message.uptime->since_boot += Duration{each};
+      records_.put(Shelf::messages, taken() + 1 + each, message);
+    }
   };
   save(std::move(change));
   if (!eras.empty()) eras_ = std::move(eras);
@@ -248,7 +251,7 @@ SpoolFile::Due SpoolFile::due() {
                               era_of(to.messages + 1) == era && bytes < spool_batch_bytes &&
                               due.messages.size() < spool_batch_messages;) {
     std::optional<spooled::Message> found = records_.get<spooled::Message>(Shelf::messages, ++to.messages);
-    due.messages.push_back(found ? Message{to.messages, found->made, std::move(found->payload)}
+    due.messages.push_back(found ? Message{to.messages, found->made, found->uptime, std::move(found->payload)}
                                  : Message{.number = to.messages, .is_damaged = true});
     bytes += due.messages.back().payload.size();
   }
@@ -328,7 +331,9 @@ Bytes SpoolFile::discard(std::int64_t number) {
     throw ClientError(fmt::format("{} has not set a message {} aside", name_, number));
   found->fault = spooled::Fault::discarded;
   Bytes payload = records_.remains_of_message(number);
-  const auto before_payload = std::ssize(to_bytes(spooled::Message{}));
+  spooled::Message empty;
+  if (payload.size() > sizeof empty.made && payload[sizeof empty.made] == 1) empty.uptime.emplace();
+  const auto before_payload = std::ssize(to_bytes(empty));
   payload.erase(payload.begin(), payload.begin() + std::min(before_payload, std::ssize(payload)));
   save({head_, notes});
   return payload;

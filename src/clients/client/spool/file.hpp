@@ -16,6 +16,7 @@ class SpoolFile {
   struct Message {
     std::int64_t number = 0;
     Duration made{};
+    std::optional<spooled::Uptime> uptime;
     Bytes payload;
     bool is_damaged = false;
   };
@@ -54,7 +55,8 @@ class SpoolFile {
   /// The latest that has saved anything in this federation, if any has.
   [[nodiscard]] const spooled::Session* last_to_save() const;
 
-  void add(std::span<const Bytes> payloads, Duration made, const spooled::Meaning& meaning);
+  void add(std::span<const Bytes> payloads, Duration made, std::optional<spooled::Uptime> uptime,
+           const spooled::Meaning& meaning);
   void want(Sign sign);
 
   /// Throws ClientError for a federation or a type that the messages are not for.

@@ -21,7 +21,7 @@ struct HeadOfFormat1 {
 /// The row has `made`, `payload`, `checksum` and `set_aside`. A message that is left without a record is set
 /// aside if it has to be sent. Returns the size of its payload.
 std::size_t carry_content(std::int64_t number, Database::Row row, Records& fresh) {
-  const Message message{Duration{row.number(0)}, row.bytes(1)};
+  const Message message{.made = Duration{row.number(0)}, .payload = row.bytes(1)};
   const bool is_intact =
       static_cast<std::uint64_t>(row.number(2)) ==
       XXH3_64bits_withSeed(message.payload.data(), message.payload.size(), message.made.count());

@@ -2,13 +2,16 @@
 
 #include <fmt/core.h>
 
+#include "base/error.hpp"
 #include "base/random.hpp"
 #include "client/alarm.hpp"
 #include "client/spool/first_tag.hpp"
 #include "client/spool/translation.hpp"
 #include "module/conform.hpp"
+#include "os/boot.hpp"
 #include "os/system_clock.hpp"
 #include "protocol/client_messages.hpp"
+#include "tagwarden/client_age.hpp"
 
 namespace tw::client {
 namespace {
@@ -27,16 +30,32 @@ SpoolOptions checked(SpoolOptions options) {
   return options;
 }
 
+std::uint64_t this_boot() {
+  try {
+    return os::boot_clock_id("spool");
+  } catch (const Error&) {
+    return random_number();  // A sandbox hides it, so only this run's readings can be compared.
+  }
+}
+
 }  // namespace
 
+HostClocks HostClocks::real() { return {this_boot(), boot_time, os::wall_time}; }
+
 SpoolSender::SpoolSender(SpoolOptions options, const std::optional<RawSpool::Type>& type,
-                         const SpoolFile::HasMoved& has_moved)
+                         const SpoolFile::HasMoved& has_moved, HostClocks host)
     : options_(checked(std::move(options))),
+      host_(std::move(host)),
       file_(options_, type, has_moved),
       meaning_{type ? file_.notes().of_program : Facts{}, file_.notes().of_port} {}
 
 Duration SpoolSender::wall_time() const {
-  return destination_ ? destination_->identity().origin + destination_->now() : os::wall_time();
+  return destination_ ? destination_->identity().origin + destination_->now() : host_.wall_time();
+}
+
+Duration SpoolSender::time_made(const SpoolFile::Message& message) const {
+  if (!message.uptime || message.uptime->boot != host_.boot) return message.made;
+  return booted_at_ + message.uptime->since_boot;
 }
 
 std::uint64_t SpoolSender::add(std::span<const Bytes> payloads, const Facts& encoded_by) {
@@ -51,7 +70,10 @@ std::uint64_t SpoolSender::add(std::span<const Bytes> payloads, const Facts& enc
       throw ClientError(fmt::format("{} takes a {}, and this is not one", options_.port, type->name));
   }
   // The clock is read under the lock, so no progress is declared past a message that is being added.
-  file_.add(payloads, wall_time(), {encoded_by.empty() ? meaning_.declared : encoded_by, meaning_.presumed});
+  std::optional<spooled::Uptime> uptime;
+  if (!destination_) uptime = {host_.boot, host_.since_boot()};
+  file_.add(payloads, wall_time(), uptime,
+            {encoded_by.empty() ? meaning_.declared : encoded_by, meaning_.presumed});
   ++asked_;
   changed_.notify_all();
   return file_.taken();
@@ -118,6 +140,8 @@ void SpoolSender::attach(std::shared_ptr<SpoolDestination> destination) {
     file_.meet(identity.federation, identity.origin, identity.schema, identity.facts);
     if (!destination_) meaning_.presumed = identity.facts;
     destination_.swap(destination);
+    const Duration now = wall_time();
+    booted_at_ = now - host_.since_boot();
     changed_.notify_all();
   }
   destination.reset();  // Its publisher must not open a session again.
@@ -254,10 +278,10 @@ void SpoolSender::send(Shift& shift, std::vector<SpoolFile::Message> messages, T
   const bool can_correct = has_first_tag(port.schema);
   std::vector<Outgoing> items;
   for (SpoolFile::Message& message : messages) {
-    const Time made = message.made - port.origin;
+    const Time made = time_made(message) - port.origin;
     std::optional<Tag> tag;
     if (port.client_tags) {
-      // Before its first connection the spool had only this host's clock, which may have been ahead.
+      // In an earlier boot the spool may have had only this host's clock, and that may have been ahead.
       tag = std::max(Tag{std::min(made, now)}, shift.tenure.first);
       shift.tenure.first = Tag{tag->time + 1ns};
     }

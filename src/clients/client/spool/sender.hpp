@@ -14,11 +14,20 @@
 
 namespace tw::client {
 
+struct HostClocks {
+  /// The same for as long as `since_boot` counts on.
+  std::uint64_t boot = 0;
+  std::function<Duration()> since_boot;
+  std::function<Duration()> wall_time;
+
+  static HostClocks real();
+};
+
 /// A spool without its thread. One thread calls `attach`, `work`, `rest` and `fail`, and any the others.
 class SpoolSender {
  public:
   SpoolSender(SpoolOptions options, const std::optional<RawSpool::Type>& type,
-              const SpoolFile::HasMoved& has_moved = {});
+              const SpoolFile::HasMoved& has_moved = {}, HostClocks host = HostClocks::real());
 
   std::uint64_t add(std::span<const Bytes> payloads, const Facts& encoded_by = {});
   void want(Sign sign);
@@ -54,6 +63,8 @@ class SpoolSender {
 
   /// Since the Unix epoch, and by the federation's clock once there has been a connection.
   [[nodiscard]] Duration wall_time() const;
+  /// By the federation's clock, unless the host has booted since and had not yet connected then.
+  [[nodiscard]] Duration time_made(const SpoolFile::Message& message) const;
   void report(const std::string& trouble) const;
   /// Asks the federation how far it has got. The latest session is not asked if its count is given.
   void settle(const std::optional<spooled::Count>& of_latest = {});
@@ -67,6 +78,8 @@ class SpoolSender {
   void wait_until(std::unique_lock<std::mutex>& lock, Duration timeout, const std::function<bool()>& done);
 
   const SpoolOptions options_;
+  const HostClocks host_;
+  Duration booted_at_{};        // By the federation's clock, as of the last connection.
   std::optional<Shift> shift_;  // While it is signed on.
   bool has_just_settled_ = false;
   std::int64_t lost_ = 0;  // As it was last reported.

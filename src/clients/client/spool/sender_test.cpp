@@ -232,6 +232,30 @@ TEST(Spool, AClockThatWasFarAheadBeforeTheFirstConnectionLosesNothing) {
   EXPECT_GT(vehicle.terminal->ledger.billed[0].second.first_tag, 24h);
 }
 
+TEST(Spool, MovesBeforeTheFirstConnectionOfABootGetTheirTrueTimesWhateverTheHostsClockSays) {
+  for (const Duration error : {Duration{-8s}, Duration{1h}}) {
+    Vehicle vehicle;
+    Terminal& terminal = *vehicle.terminal;
+    vehicle.persist(true, [&] { vehicle.drain(); });
+    vehicle.wall_time = [&] { return terminal.known_as.origin + terminal.clock + error; };
+    vehicle.boot();
+    const Time first_made = terminal.clock += 10s;
+    vehicle.move_through(1);
+    // The clock is put right, and the program starts again, before there is a connection.
+    vehicle.wall_time = [&] { return terminal.known_as.origin + terminal.clock; };
+    vehicle.start();
+    const Time second_made = terminal.clock += 1s;
+    vehicle.move_through(2);
+    terminal.clock += 20s;
+    vehicle.spool->attach(vehicle.terminal);
+    vehicle.drain();
+    ASSERT_THAT(terminal.ledger.numbers(), ElementsAre(1, 2));
+    EXPECT_EQ(terminal.ledger.billed[0].first, Tag{first_made});
+    EXPECT_EQ(terminal.ledger.billed[0].second.first_tag, std::nullopt);
+    EXPECT_EQ(terminal.ledger.billed[1].first, Tag{second_made});
+  }
+}
+
 TEST(Spool, SaysWhatABackupLacksThatIsOlderThanItKeeps) {
   Vehicle vehicle;
   vehicle.persist(true, [&] { vehicle.move_through(1), vehicle.drain(); });

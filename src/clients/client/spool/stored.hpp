@@ -18,8 +18,15 @@ struct Place {
   friend auto operator<=>(const Place&, const Place&) = default;
 };
 
+/// A reading of the host's boot clock.
+struct Uptime {
+  std::uint64_t boot = 0;
+  Duration since_boot{};
+};
+
 struct Message {
   Duration made{};
+  std::optional<Uptime> uptime;  // Only if `made` is by the host's clock, which may be wrong.
   Bytes payload;
 };
 

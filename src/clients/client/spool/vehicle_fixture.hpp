@@ -7,6 +7,7 @@
 #include "base/scratch_directory.hpp"
 #include "client/spool/power_fixture.hpp"
 #include "client/spool/sender.hpp"
+#include "os/system_clock.hpp"
 
 namespace tw::client::spool_test {
 
@@ -150,6 +151,7 @@ struct Vehicle {
   void boot() {
     spool.reset();
     power.restore(folder);
+    ++boots;
     start();
   }
 
@@ -161,7 +163,8 @@ struct Vehicle {
                      .port = "moves",
                      .keep = keep,
                      .on_trouble = [this](const std::string& text) { troubles.push_back(text); }},
-        RawSpool::Type{schema_of<Move>(), facts});
+        RawSpool::Type{schema_of<Move>(), facts}, SpoolFile::HasMoved{},
+        HostClocks{boots, [this] { return terminal->clock + 5min; }, [this] { return wall_time(); }});
   }
 
   void reboot() {
@@ -216,6 +219,8 @@ struct Vehicle {
   std::shared_ptr<Terminal> terminal = std::make_shared<Terminal>(power);
   std::vector<std::string> troubles;
   std::unique_ptr<SpoolSender> spool;
+  std::uint64_t boots = 1;
+  std::function<Duration()> wall_time = os::wall_time;
   Duration keep = 1h;
   Facts facts;
   Ledger backup;
