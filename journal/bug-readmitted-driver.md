@@ -11,3 +11,15 @@
 **Elsewhere.** By reading, a parked port that gets a driver in a change is refused in the same way, and so is signed on too.
 
 **Cost.** If the node starts with the port off, the driver's first run is refused, and it goes on a second later.
+
+## A quiet driver lost two readings
+
+**Found by** a model testing the clients from outside (`clients-readmitted-driver-loses-readings`). A driver that published nothing while its port was off never learnt of it, so the port stayed off after `readmit`. Its next reading was refused, and the one after that made it throw. A `complete` ledger booked 1, 4, 5 and 6.
+
+**Cause.** The fix above waited for a refusal, and so paid for the sign-on with messages.
+
+**Fix.** `readmit` itself signs a driver's port on, in the shard. That also covers a node that restarts in between. Having the node watch for the readmission was the other option, but it needs a thread that polls, and leaves a gap.
+
+**Test.** `Sessions.ADriverThatWasQuietWhileItsPortWasOffLosesNothing`, which fails without the fix.
+
+**What stays.** A reading that is published while the port is off is refused, and the driver's next call throws, as `Feed` says.

@@ -166,6 +166,20 @@ TEST_F(Sessions, ADriverGoesOnOnceItsPortIsReadmitted) {
   }
 }
 
+TEST_F(Sessions, ADriverThatWasQuietWhileItsPortWasOffLosesNothing) {
+  launch(1, R"(ingress.gate = { driver = "Turnstile", pin = 0 }
+               federate.ledger.type = "Ledger"
+               connect = [{ from = "gate.out", to = "ledger" }])");
+  const auto balances = connect().subscribe<Balance>({.ports = {"ledger"}, .from_start = true});
+  write("turn-1", "");
+  expect_balances(*balances, 1, 1);
+  ASSERT_EQ(command({"force-off", "gate"}).exit_code(), 0);
+  ASSERT_EQ(command({"readmit", "gate"}).exit_code(), 0);
+  write("turn-2", "");
+  write("turn-3", "");
+  expect_balances(*balances, 2, 3);
+}
+
 TEST_F(Sessions, ADriversTagFarAheadIsRefused) {
   launch(1, R"(ingress.meter = { driver = "SlippedMeter", tags = "client", pin = 0 }
                federate.metered.type = "Ledger"

@@ -147,6 +147,15 @@ struct Till : tw::Driver<Charge> {
   }
 };
 
+/// It is quiet until the file with its next number is there.
+struct Turnstile : tw::Driver<Charge> {
+  static void run(tw::Feed<Charge>& feed) {
+    for (std::int64_t next = 1; feed.sleep(10ms);) {
+      if (std::filesystem::remove("turn-" + std::to_string(next))) feed.publish({next++});
+    }
+  }
+};
+
 /// Its second reading has the time of another zone, until it has been started again.
 struct SlippedMeter : tw::Driver<Charge> {
   static void run(tw::Feed<Charge>& feed) {
@@ -179,4 +188,5 @@ struct Valve : tw::Sink {
   void fail_safe() { say("fail-safe"); }
 };
 
-TAGWARDEN_MODULE(Ledger, Passer, Clerk, Office, Meter, Shift, Tipped, Till, SlippedMeter, Burster, Valve)
+TAGWARDEN_MODULE(Ledger, Passer, Clerk, Office, Meter, Shift, Tipped, Till, Turnstile, SlippedMeter, Burster,
+                 Valve)

@@ -146,6 +146,12 @@ void IngressDesk::readmit(ClientId client, const protocol::Readmit& request, con
   }
   std::erase_if(names, [&](const std::string& name) { return !tables_.absences.by_name().contains(name); });
   for (const std::string& name : names) note_absence({.name = name, .by = permit.holder});
+  for (const std::uint32_t federate : request.federates) {
+    // A driver cannot sign on, and a quiet one would learn of the force-off only by losing a message.
+    const FederateSpec& port = parts_.spec.federates[federate];
+    const bool has_driver = !parts_.spec.types[port.type].name.starts_with("ingress ");
+    if (has_driver) sign(federate, tw::Sign::on, permit);
+  }
   reply_if_leading(client, protocol::Readmitted{std::move(names)});
 }
 
