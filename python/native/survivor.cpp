@@ -31,9 +31,7 @@ void close_all_but(const std::vector<Survivor::Write>& writes) {
 /// Whether the line is closed or gone, or only the program could have mended the write.
 bool is_hopeless(int file, int error) {
   constexpr std::array lasting{EPIPE, EBADF, ENODEV, ENXIO, ENOTCONN, EDESTADDRREQ, EINVAL, EMSGSIZE};
-  pollfd line{.fd = file, .events = 0, .revents = 0};
-  ::poll(&line, 1, 0);
-  return (line.revents & POLLHUP) != 0 || std::ranges::count(lasting, error) > 0;
+  return has_hung_up(file) || std::ranges::count(lasting, error) > 0;
 }
 
 /// It does not allocate, since the parent had other threads.
@@ -47,7 +45,8 @@ void write_last_words(std::vector<Survivor::Write>& writes) {
       const int error = write_some(file, rest);
       if (error != 0 && is_hopeless(file, error)) rest = {};
     }
-    std::erase_if(writes, [](const auto& write) { return write.bytes.empty(); });
+    std::erase_if(writes,
+                  [](const auto& write) { return write.bytes.empty() && !has_bytes_under_way(write.file); });
     close_all_but(writes);
   }
 }

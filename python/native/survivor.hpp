@@ -27,7 +27,8 @@ class Survivor {
   /// Ends it, with nothing written. Not for a child of `fork`.
   ~Survivor();
 
-  /// Starts another process, which writes at once and keeps each line open until it has. Returns an errno.
+  /// Starts another process, which writes at once and keeps each line open until its bytes have arrived.
+  /// Returns an errno.
   static int leave_behind(std::vector<Write> writes);
 
  private:

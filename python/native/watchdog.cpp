@@ -98,8 +98,9 @@ class Supervisor {
   [[nodiscard]] int leave_unwritten_behind() const {
     std::vector<Survivor::Write> writes;
     for (std::size_t device = 0; device < devices_.size(); ++device) {
-      if (!unwritten_[device].empty())
-        writes.push_back({std::get<int>(devices_[device]), unwritten_[device]});
+      const int file = std::get<int>(devices_[device]);
+      if (!unwritten_[device].empty() || has_bytes_under_way(file))
+        writes.push_back({file, unwritten_[device]});
     }
     return writes.empty() ? 0 : Survivor::leave_behind(std::move(writes));
   }

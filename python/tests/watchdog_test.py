@@ -78,6 +78,28 @@ class EndTest(unittest.TestCase):
                 time.sleep(2)
                 self.assertEqual(device.read().split(), [b"GO", b"STOP"])
 
+    def test_a_last_write_that_tcp_still_holds_arrives_though_the_program_left_input_unread(self):
+        for code in "os.killpg(0, 9)", "os.kill(os.getpid(), 15)", "sys.exit()":
+            with self.subTest(code), socket.socket() as server, socket.socket() as wire:
+                server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+                server.bind(("127.0.0.1", 0))
+                server.listen()
+                wire.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 200_000)
+                wire.connect(server.getsockname())
+                device = self.enterContext(server.accept()[0])
+                device.settimeout(PATIENCE)
+                device.sendall(b"battery 80")
+                wire.sendall(b" " * 50_000)  # More than the device has room for, so the stop waits behind it.
+                subprocess.run([sys.executable, "-c", CONTROLLER, code], stdout=wire, timeout=PATIENCE,
+                               start_new_session=True)
+                wire.close()
+                time.sleep(0.5)
+                heard = b""
+                with suppress(ConnectionResetError):
+                    while more := device.recv(65536):
+                        heard += more
+                self.assertEqual(heard.split()[:2], [b"GO", b"STOP"])
+
     def test_a_last_write_that_can_never_succeed_keeps_no_port(self):
         with socket.socket(type=socket.SOCK_DGRAM) as wire:  # It has no peer.
             wire.bind(("127.0.0.1", 0))
