@@ -44,6 +44,10 @@ ingress.gate = {}
 federate.echo.type = "Echo"
 connect = [{ from = "gate", to = "echo" }]
 """
+SEATS = """ingress.pose.count = 2
+federate.seated = { type = "Echo", count = 2 }
+pool.near.federates = ["pose", "seated"]
+connect = [{ from = "pose.out", to = "seated" }, """
 Order = enum.IntEnum("Order", "STOP GO", start=0)
 
 
@@ -91,6 +95,22 @@ class Crossing(unittest.TestCase):
 
 def line(**fields):
     return json.dumps({"port": "gate", **fields}) + "\n"
+
+
+class SeatsTest(Crossing):
+    def test_a_publisher_outlasts_the_removal_of_a_seat_that_it_has_left(self):
+        self.start(orders("STOP GO"), FILE.replace("connect = [", SEATS))
+        with self.client.publisher() as gateway:
+            stays, left = (gateway.port(gateway.take_seat("near", name).name_of("pose")) for name in "AB")
+            left.sign_off(tw.Sign.LEFT)
+            gateway.flush()
+            self.file = self.file.replace("count = 2", "count = 1")
+            for options in ["--drop-state=pose[1]", "--drop-state=seated[1]"], []:
+                self.change(options=options)
+                stays.publish(1)
+                gateway.flush()
+            with self.assertRaisesRegex(tw.ClientError, "a change has removed its seat"):
+                left.publish(1)
 
 
 class TypesTest(Crossing):

@@ -239,6 +239,8 @@ const SessionPublisher::Route& SessionPublisher::route_of(const RawPort& port) c
   if (port.handle >= routes_.size() || routes_[port.handle].name != port.name) {
     throw ClientError("the port \"" + port.name + "\" did not come from this publisher");
   }
+  if (routes_[port.handle].is_removed)
+    throw ClientError("that tenure of " + port.name + " is over, and a change has removed its seat");
   return routes_[port.handle];
 }
 
@@ -271,6 +273,7 @@ std::uint64_t SessionPublisher::add(const RawPort& port, const Outgoing& message
                          {route.federate, message.payload, message.tag, message.progress, std::nullopt,
                           relayed, sign, route.tenure},
                          stale_at);
+  routes_[port.handle].last_number = numbered_;
   if (sign && sign != Sign::on && route.given_up != nullptr)
     *route.given_up = std::max(*route.given_up, route.tenure.value());
   if (stale_at != forever && !route.client_tags) has_perishables_ = true;

@@ -1,7 +1,23 @@
+#include <set>
+
 #include "client/session_publisher.hpp"
 #include "model/session_homes.hpp"
 
 namespace tw::client {
+namespace {
+
+bool has_port(Hub& hub, const std::string& name) {
+  try {
+    return !hub.find_ports(protocol::FindPorts{{name}}, nullptr, {}).ports.empty();
+  } catch (const Unavailable&) {
+    throw;
+  } catch (const ClientError&) {
+    if (hub.is_outdated()) throw;
+    return false;
+  }
+}
+
+}  // namespace
 
 void SessionPublisher::outlast_changes(Duration since) {
   const std::scoped_lock lock(mutex_);
@@ -49,16 +65,42 @@ bool SessionPublisher::begin_to_cross() {
 bool SessionPublisher::cross(Hub& successor) {
   const protocol::GenerationEnd change = successor.end_of(hub_->topology().generation, session_);
   if (hub_->run([&] { return close_by(change); })) return true;
-  protocol::FindPorts names;
-  for (const std::scoped_lock lock(mutex_); const Route& route : routes_)
-    names.patterns.push_back(route.name);
-  const protocol::Ports found = successor.find_ports(names, nullptr, {});
-  if (found.ports.size() != names.patterns.size()) throw ClientError(outdated_client);
+  protocol::Ports found;
+  try {
+    found = find_routes(successor);
+  } catch (const Unavailable&) {
+    throw;
+  } catch (const ClientError&) {
+    forget_removed_seats(successor);
+    found = find_routes(successor);
+  }
   return hub_->run([&] {
-    if (routes_.size() != found.ports.size()) return false;
+    if (std::ranges::count(routes_, false, &Route::is_removed) != std::ssize(found.ports)) return false;
     settle_by(change);
     move_lanes(successor, found);
     return true;
+  });
+}
+
+protocol::Ports SessionPublisher::find_routes(Hub& successor) const {
+  protocol::FindPorts names;
+  for (const std::scoped_lock lock(mutex_); const Route& route : routes_) {
+    if (!route.is_removed) names.patterns.push_back(route.name);
+  }
+  protocol::Ports found = successor.find_ports(names, nullptr, {});
+  if (found.ports.size() != names.patterns.size()) throw ClientError(outdated_client);
+  return found;
+}
+
+void SessionPublisher::forget_removed_seats(Hub& successor) {
+  std::set<std::string> names;
+  for (const std::scoped_lock lock(mutex_); const Route& route : routes_) {
+    if (route.tenure && !route.is_removed) names.insert(route.name);
+  }
+  std::erase_if(names, [&](const std::string& name) { return has_port(successor, name); });
+  hub_->run([&] {
+    const std::scoped_lock lock(mutex_);
+    for (Route& route : routes_) route.is_removed |= route.tenure && names.contains(route.name);
   });
 }
 
@@ -95,13 +137,22 @@ void SessionPublisher::settle_by(const protocol::GenerationEnd& change) {
 
 void SessionPublisher::move_lanes(Hub& successor, const protocol::Ports& found) {
   const std::scoped_lock lock(mutex_);
-  for (std::size_t handle = 0; handle < routes_.size(); ++handle) {
-    const protocol::PortEntry& port = found.ports[handle];
-    if (port.name != routes_[handle].name ||
+  std::vector<Route*> routes;
+  for (Route& route : routes_) {
+    if (!route.is_removed) {
+      routes.push_back(&route);
+    } else if (const auto oldest = route.lane->outbox.oldest(); oldest && *oldest <= route.last_number) {
+      throw ClientError(
+          fmt::format("a change has removed {}, which had not saved all that it was sent", route.name));
+    }
+  }
+  for (std::size_t each = 0; each < routes.size(); ++each) {
+    const protocol::PortEntry& port = found.ports[each];
+    if (port.name != routes[each]->name ||
         port.ingress !=
-            (routes_[handle].client_tags ? protocol::Ingress::client_tags : protocol::Ingress::stamped))
-      throw ClientError(routes_[handle].name + " has changed since this client connected");
-    routes_[handle].type->require_alike(found, port);
+            (routes[each]->client_tags ? protocol::Ingress::client_tags : protocol::Ingress::stamped))
+      throw ClientError(routes[each]->name + " has changed since this client connected");
+    routes[each]->type->require_alike(found, port);
   }
   const auto types = std::make_shared<const PortType::Found>(found, Facts{});
   hub_.move_to(successor);
@@ -118,16 +169,16 @@ void SessionPublisher::move_lanes(Hub& successor, const protocol::Ports& found) 
   awaiting_home_.clear();
   go_home();
   std::map<std::pair<const SessionLane*, std::uint32_t>, const Route*> moved;
-  for (std::size_t handle = 0; handle < routes_.size(); ++handle) {
-    Route& route = routes_[handle];
+  for (std::size_t each = 0; each < routes.size(); ++each) {
+    Route& route = *routes[each];
     moved[{route.lane, route.federate}] = &route;
-    SessionLane& lane = lane_of(found.ports[handle].shard);
-    lane.outbox.take_over_port(found.ports[handle].federate, route.lane->outbox, route.federate);
-    route.type->learn(types, found.ports[handle].schema);
+    SessionLane& lane = lane_of(found.ports[each].shard);
+    lane.outbox.take_over_port(found.ports[each].federate, route.lane->outbox, route.federate);
+    route.type->learn(types, found.ports[each].schema);
     route.enumerators.reset();
-    route.stale_after = stale_after_of(found.ports[handle]);
+    route.stale_after = stale_after_of(found.ports[each]);
     route.lane = &lane;
-    route.federate = found.ports[handle].federate;
+    route.federate = found.ports[each].federate;
   }
   for (auto& each : former) {
     SessionLane& lane = each.second;

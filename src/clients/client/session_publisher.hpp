@@ -126,6 +126,8 @@ class SessionPublisher final : public Relay {
     Duration stale_after = forever;
     std::shared_ptr<Enumerators> enumerators{};  // Of this generation, once they are asked for.
     Time* given_up = nullptr;                    // As in its Tenure.
+    std::uint64_t last_number = 0;
+    bool is_removed = false;  // A change has removed its seat, which was vacant.
   };
 
   /// What the hub's thread promises for a new seat.
@@ -222,6 +224,9 @@ class SessionPublisher final : public Relay {
   /// Returns false if it must be tried again.
   bool cross(Hub& successor);
   /// Ends a closing, and returns true, if the change has carried nothing of the session.
+  /// In the order of their handles, without those that are removed.
+  protocol::Ports find_routes(Hub& successor) const;
+  void forget_removed_seats(Hub& successor);
   bool close_by(const protocol::GenerationEnd& change);
   void settle_by(const protocol::GenerationEnd& change);
   void move_lanes(Hub& successor, const protocol::Ports& found);
