@@ -115,6 +115,21 @@ TEST_F(Spools, MovesOutlastAnOutageARebootAndAChange) {
   EXPECT_EQ(billed(), 111);
 }
 
+TEST_F(Spools, OneThatWasGivenADeadNodesAddressConnectsAgainAtTheOthers) {
+  launch(3, metered_seats);
+  Spool<Move> spool{{.file = folder_ / "spool", .port = "moves", .pool = "tally", .holder = "AGV-1"}, [this] {
+                      return Client{{addresses_[0]}, {.timeout = 3s}};
+                    }};
+  spool.publish({1});
+  spool.flush(long_enough);
+  kill_node(0);
+  EXPECT_EQ(command({"force-off", "--holder=AGV-1", "--timeout=90s"}).exit_code(), 0);
+  EXPECT_EQ(command({"readmit", "--holder=AGV-1", "--timeout=90s"}).exit_code(), 0);
+  spool.publish({10});
+  spool.flush(long_enough);
+  EXPECT_EQ(billed(), 11);
+}
+
 TEST_F(Spools, MovesFollowARenamedPortAndPoolAndFindTheWayBack) {
   const auto open_renamed = [this](const char* holder) -> Spool<Move> {
     return {{.file = folder_ / "spool", .port = "lifts", .pool = "quay", .holder = holder},

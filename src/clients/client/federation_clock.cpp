@@ -55,6 +55,13 @@ void FederationClock::take(const ClockSample& sample) {
   for (const protocol::EarlierLead& lead : sample.earlier_leads) note_earlier_lead(lead, sample.lead);
 }
 
+void FederationClock::succeed(const FederationClock& earlier) {
+  const std::scoped_lock lock(mutex_, earlier.mutex_);
+  given_ = earlier.given_;
+  for (const Fall& fall : std::exchange(falls_, earlier.falls_)) note_fall(fall);
+  earlier_times_.insert(earlier.earlier_times_.begin(), earlier.earlier_times_.end());
+}
+
 void FederationClock::note_earlier_lead(const protocol::EarlierLead& lead, Duration leaders_lead) {
   // One that is further ahead is told again once the time has leapt.
   if (lead.through > bounds_->as_of + bounds_->most + longest_wait_for_log) return;
@@ -145,7 +152,10 @@ Time FederationClock::now() {
   const Reading reading = read();
   // Of the times that it may be, only the latest makes no command look younger than it is.
   const Time now = reading.is_wrong() ? reading.latest : reading.host;
-  return given_ = now <= given_ && given_ - now < longest_standstill ? given_ + 1ns : now;
+  for (Time given = given_->load();;) {
+    const Time next = now <= given && given - now < longest_standstill ? given + 1ns : now;
+    if (given_->compare_exchange_weak(given, next)) return next;
+  }
 }
 
 ClockCheck FederationClock::check() const {

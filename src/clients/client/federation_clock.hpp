@@ -4,9 +4,11 @@
 // however the delay is divided between the two ways. The boot clock carries the bounds forward, so a step of
 // this host's wall clock shows at once.
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -37,6 +39,8 @@ class FederationClock {
   explicit FederationClock(Host host) : host_(std::move(host)) {}
 
   void take(const ClockSample& sample);
+  /// Goes on from the clock of the generation before: `now` does not fall, and old tags keep their ages.
+  void succeed(const FederationClock& earlier);
 
   /// The latest that it can be, here or at any leader that it has lately heard.
   /// With `tagged`, it goes by the time in which that tag was made, which may have fallen since. It is
@@ -95,7 +99,8 @@ class FederationClock {
   Duration lead_{};                                             // The greatest of late,
   Duration led_at_{};                                           // and when it was seen.
   std::optional<Bounds> led_;  // The latest time of the leaders that are ahead, as of the last sample of any.
-  Time given_ = Time::min();
+  /// Shared with successors, since other threads may still read this clock.
+  std::shared_ptr<std::atomic<Time>> given_ = std::make_shared<std::atomic<Time>>(Time::min());
 };
 
 }  // namespace tw::client

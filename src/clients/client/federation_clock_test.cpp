@@ -32,6 +32,21 @@ TEST_F(Clocks, AHostThatIsRightIsBelieved) {
   EXPECT_FALSE(clock_.check().wrong);
 }
 
+TEST_F(Clocks, TheNextGenerationsClockDoesNotFallAndKnowsOfEarlierFalls) {
+  host_ahead_ = -8s;
+  ping(1ms, 1ms);
+  const Time tagged = truth() - 4s;
+  federation_ahead_of_boot_ -= 3s;
+  ping(1ms, 1ms);
+  boot_ += 20s;
+  const Time given = clock_.now();
+  FederationClock next{{.wall = [this] { return truth() + host_ahead_; }, .boot = [this] { return boot_; }}};
+  next.take({boot_, boot_, truth()});
+  next.succeed(clock_);
+  EXPECT_GT(next.now(), given);
+  EXPECT_GE(next.latest(tagged), truth() + 3s);
+}
+
 TEST_F(Clocks, ADelayOnTheWayBackHidesNoAge) {
   host_ahead_ = -3s;
   ping(1ms, 3s);

@@ -213,19 +213,24 @@ protocol::Federates Hub::find_federates(const std::string& pattern) {
   return ask<protocol::Federates>(protocol::FindFederates{pattern});
 }
 
+std::shared_ptr<Hub> Hub::connect_again() {
+  std::vector<std::string> addresses = addresses_;
+  run([&] {
+    for (NodeId node = 0; node < topology().nodes.size(); ++node) {
+      const std::string address = topology().address_of(node).text();
+      if (std::ranges::count(addresses_, address) == 0) addresses.push_back(address);
+    }
+  });
+  return std::make_shared<Hub>(addresses, options_, std::stop_token{}, thread_);
+}
+
 std::shared_ptr<Hub> Hub::successor() {
   if (next_ == nullptr) {
-    std::vector<std::string> addresses = addresses_;
-    run([&] {
-      for (NodeId node = 0; node < topology().nodes.size(); ++node) {
-        const std::string address = topology().address_of(node).text();
-        if (std::ranges::count(addresses_, address) == 0) addresses.push_back(address);
-      }
-    });
-    const auto made = std::make_shared<Hub>(addresses, options_, std::stop_token{}, thread_);
+    const std::shared_ptr<Hub> made = connect_again();
     if (made->topology().federation != topology().federation ||
         made->topology().generation <= topology().generation)
       throw Unavailable("a node that has missed the change has answered first");
+    made->clock_.succeed(clock_);
     const std::scoped_lock lock{successor_mutex_};
     if (!successor_) next_ = (successor_ = made).get();
   }

@@ -83,6 +83,8 @@ class Hub {
 
   [[nodiscard]] bool is_turned_away() const { return directory_->is_turned_away(); }
   [[nodiscard]] bool is_outdated() const { return std::atomic_ref{topology().outdated}; }
+  /// A new hub on the same thread, which begins with every node that this one has learnt of.
+  std::shared_ptr<Hub> connect_again();
   /// After a change, a hub's numbers mean nothing. This gives one for the next generation, on the same
   /// thread, and waits for a node to answer if there is none yet. It lasts as long as this one.
   std::shared_ptr<Hub> successor();

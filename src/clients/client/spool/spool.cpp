@@ -20,8 +20,10 @@ class RawSpool::Running {
           client::thread_gives_up_if_turned_away = true;
           while (!stop.stop_requested()) {
             try {
-              sender.attach(client::find_destination(current_hub(connect().hub_), options, type,
-                                                     sender.former_addresses()));
+              const bool goes_by_hub = std::exchange(needs_learnt_nodes_, false);
+              hub_ = current_hub(goes_by_hub ? hub_->connect_again() : connect_afresh(connect));
+              sender.attach(client::find_destination(hub_, options, type, sender.former_addresses()));
+              needs_learnt_nodes_ = goes_by_hub;
               serve(stop);
             } catch (const std::exception& error) {
               if (!stop.stop_requested()) sender.fail(error.what(), stop);
@@ -33,12 +35,23 @@ class RawSpool::Running {
   client::SpoolSender sender;
 
  private:
+  std::shared_ptr<client::Hub> connect_afresh(const Connect& connect) {
+    try {
+      return connect().hub_;
+    } catch (const Unavailable&) {
+      needs_learnt_nodes_ = hub_ != nullptr;
+      throw;
+    }
+  }
+
   void serve(const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       if (!sender.work()) sender.rest(stop);
     }
   }
 
+  std::shared_ptr<client::Hub> hub_;  // Of the last connection.
+  bool needs_learnt_nodes_ = false;   // Those that the program names may be down for good.
   std::jthread thread_;
 };
 
