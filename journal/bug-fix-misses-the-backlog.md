@@ -11,4 +11,6 @@ A ledger was behind an `apply` of code and params, and its first code threw. If 
 
 Each tag keeps its params. So the fix must understand the earlier ones, and nothing can check that. The release is taken as the operator's word for it, since code that has thrown would only throw again. A failure for lack of time or memory may pass by itself, so there the earlier code is tried again. Only the quarantine's reason tells those apart.
 
+A release has since learnt to [try the earlier code again](bug-release-takes-later-code-for-a-fix.md) before it believes that.
+
 The first attempt took the mark of a withdrawn fix for code that came alone. `AppliedCode.ThatIsWithdrawnDuringAQuarantineIsNoFix` caught that.

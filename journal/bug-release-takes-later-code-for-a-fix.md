@@ -1,9 +1,17 @@
-# A release takes later code for a fix
+# A release took later code for a fix
 
-**Found by** a model testing the operator's tools from outside. It is open: `release-runs-later-code-with-earlier-params`.
+**Found by** a model testing the operator's tools from outside, as `release-runs-later-code-with-earlier-params`.
 
 A ledger was behind an `apply` of code and a tariff, and another of code alone. Its first code threw once, for a passing cause. The release gave the whole backlog to the last code, so one move was billed by that code at the first tariff.
 
-`mend_spans` does that on purpose: it assumes that code which has thrown would throw again, and takes any later code that came alone for its fix. `a_fix_from_before_the_quarantine_reaches_the_backlog` needs just that, from a log that looks the same.
+**Cause.** `mend_spans` assumed that code which has thrown would throw again, and took any later code that came alone for its fix. It did so where the params stayed the same too. `a_fix_from_before_the_quarantine_reaches_the_backlog` needs a takeover, from a log that looks the same.
 
-No fix was built. Only another try tells the two cases apart. So a release should first run the failed tag with its own code, and give it to later code only if it fails there again. The log would have to say that a quarantine is such a repeat, so that every copy mends the spans alike.
+**Fix.** Only another try tells the two apart. So the leader now rehearses the failed step on a copy of the state, first with the tag's own code. Later code takes over only if the own code fails again and the later code gets through. The leader logs that as a `CodeSpans` note, so nothing new is stored.
+
+**Tests.** `AppliedCode.IsNoFixForCodeThatDoesNotThrowAgain`, which also releases once too early, and `AppliedCode.IsAFixIfItAloneGetsPastTheFailure`.
+
+**Options.** Marking a repeated quarantine in the log takes two releases for a real fix. It also fails an operator who releases before the cause has passed, since the second release would then give the backlog away.
+
+**Cost.** The failed step runs once more for each code that is tried. A crash cannot be rehearsed without harm, so after one, later code takes over only where the params stay. Across a tariff the release runs the crashing code again, and the quarantine names `--apply-to-backlog`.
+
+**The limit.** A cause that still lasts at the release, and that only the earlier code trips over, is exactly what a fixed bug looks like. The later code then takes over, as the manual says.

@@ -110,6 +110,52 @@ TEST(AppliedCode, ThatIsWithdrawnDuringAQuarantineIsNoFix) {
               ElementsAre(Pair(0s, 1), Pair(testing::_, 2'001), Pair(first_tick_from(raised), 2'007)));
 }
 
+template <int Version>
+sim::Module later_accounts() {
+  return {100 + Version, catalog_of<Meter, LaterAccount<Version>, Ledger, Guard, Siren, Office>()};
+}
+
+TEST(AppliedCode, IsNoFixForCodeThatDoesNotThrowAgain) {
+  for (const auto& [python, price] : {std::pair{false, 1}, {false, 7}, {true, 1}, {true, 7}}) {
+    Terminal terminal{1, 3, {}, python};
+    terminal.set_lag("meter", 20s);
+    const Time first = terminal.deploy(later_accounts<accounts_may_throw>()).from.value();
+    const Time second =
+        terminal.deploy(later_accounts<accounts_may_throw_too>(), {.price = price}).from.value();
+    const Time third =
+        terminal.deploy(later_accounts<accounts_may_throw + 2>(), {.price = price}).from.value();
+    has_passing_trouble = true;
+    terminal.set_lag("meter", {});
+    terminal.run_for(21s);
+    terminal.release_casualties();  // Too early, and the later code fails too.
+    terminal.run_for(1s);
+    has_passing_trouble = false;
+    terminal.release_casualties();
+    EXPECT_THAT(terminal.stop_and_read_prices(),
+                ElementsAre(Pair(0s, 1), Pair(first_tick_from(first), 19'001),
+                            Pair(first_tick_from(second), 20'000 + price),
+                            Pair(first_tick_from(third), 21'000 + price)));
+  }
+}
+
+TEST(AppliedCode, IsAFixIfItAloneGetsPastTheFailure) {
+  for (const bool python : {false, true}) {
+    Terminal terminal{1, 3, {}, python};
+    terminal.set_lag("meter", 20s);
+    const Time first = terminal.deploy(later_accounts<accounts_throw>()).from.value();
+    terminal.deploy(later_accounts<accounts_may_throw>());
+    const Time raised = terminal.deploy(later_accounts<1>(), {.price = 7}).from.value();
+    terminal.deploy(later_accounts<2>(), {.price = 7});
+    has_passing_trouble = true;
+    terminal.set_lag("meter", {});
+    terminal.run_for(21s);
+    terminal.release_casualties();
+    EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1), Pair(first_tick_from(first), 2'001),
+                                                             Pair(first_tick_from(raised), 2'007)));
+    has_passing_trouble = false;
+  }
+}
+
 TEST(AppliedCode, ThatGoesBackLeavesABacklogItsTariffs) {
   Terminal terminal;
   terminal.set_lag("account[1]", 10s);

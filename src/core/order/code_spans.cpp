@@ -33,25 +33,13 @@ void join_spans_with_same_params(const State& state, std::uint32_t federate,
   });
 }
 
-/// The end of the first span after that time whose code came with no params, and not as a way back.
-std::optional<Time> end_of_code_that_came_alone(const State& state, std::uint32_t federate,
-                                                const std::vector<history::CodeSpan>& spans, Time after) {
-  const auto before = std::ranges::adjacent_find(spans, [&](const auto& earlier, const auto& span) {
-    return after < earlier.until && earlier.until < span.until && !earlier.is_withdrawn &&
-           !span.is_withdrawn && !params_begin_at(state, federate, earlier.until);
-  });
-  return before == spans.end() ? std::nullopt : std::optional{std::next(before)->until};
-}
-
-/// Where its code has failed and would again. Forever if the host may be to blame, or the code is withdrawn.
-Time time_of_lasting_failure(const State& state, std::uint32_t federate) {
+/// The failure that its code may repeat. Null if the host may be to blame, or the code is withdrawn.
+const history::Quarantine* failure_of_code(const State& state, std::uint32_t federate,
+                                           const std::vector<history::CodeSpan>& spans) {
   const auto failure = state.quarantined.find(federate);
-  if (failure == state.quarantined.end() || may_come_from_host(failure->second)) return forever;
-  const Time time = failure->second.tag.time;
-  const auto spans = state.code_spans.find(federate);
-  if (spans == state.code_spans.end()) return time;
-  const auto span = std::ranges::upper_bound(spans->second, time, {}, &history::CodeSpan::until);
-  return span != spans->second.end() && span->is_withdrawn ? forever : time;
+  if (failure == state.quarantined.end() || may_come_from_host(failure->second)) return nullptr;
+  const auto span = std::ranges::upper_bound(spans, failure->second.tag.time, {}, &history::CodeSpan::until);
+  return span != spans.end() && span->is_withdrawn ? nullptr : &failure->second;
 }
 
 }  // namespace
@@ -98,15 +86,11 @@ std::optional<history::CodeSpans> give_tags_to(State& state, std::uint32_t feder
 }
 
 void mend_spans(State& state, std::uint32_t federate) {
+  state.retries.erase(federate);
   const auto found = state.code_spans.find(federate);
   if (found == state.code_spans.end()) return;
   std::vector<history::CodeSpan>& spans = found->second;
-  const Time failed_at = time_of_lasting_failure(state, federate);
-  const auto code_of_failed_tag = [&] {
-    return std::ranges::upper_bound(spans, failed_at, {}, &history::CodeSpan::until)->code;
-  };
-  const std::optional<Time> fix_ends = end_of_code_that_came_alone(state, federate, spans, failed_at);
-  const CodeId failed = fix_ends ? code_of_failed_tag() : unknown_code;
+  const history::Quarantine* failure = failure_of_code(state, federate, spans);
   for (Time begins = history::at_once; const history::CodeSpan& span : spans) {
     if (span.is_withdrawn && params_begin_at(state, federate, span.until)) {
       // If they do not begin there, it has the withdrawn params already.
@@ -121,22 +105,42 @@ void mend_spans(State& state, std::uint32_t federate) {
   std::erase_if(spans, std::mem_fn(&history::CodeSpan::is_withdrawn));
   // The mark of a fix that was withdrawn must not pass for one at the next release.
   spans.erase(std::ranges::unique(spans, {}, &history::CodeSpan::until).begin(), spans.end());
-  if (failed_at != forever) join_spans_with_same_params(state, federate, spans);
-  if (fix_ends && code_of_failed_tag() == failed)
-    std::erase_if(spans, [&](const history::CodeSpan& span) { return span.until < *fix_ends; });
+  // A crash cannot be rehearsed, so it counts as lasting wherever the params stay.
+  if (failure != nullptr && !was_thrown_in_step(*failure))
+    join_spans_with_same_params(state, federate, spans);
+  if (failure != nullptr) state.retries[federate] = failure->tag;
   if (spans.size() == 1) state.code_spans.erase(found);
 }
 
-bool keeps_earlier_code_at_release(const State& state, std::uint32_t federate, Time time) {
+std::vector<history::CodeSpans> find_fixes(const State& state, std::uint32_t federate, Time time) {
+  const auto found = state.code_spans.find(federate);
+  if (found == state.code_spans.end()) return {};
+  const std::vector<history::CodeSpan>& spans = found->second;
+  const auto ends = &history::CodeSpan::until;
+  std::vector<history::CodeSpan> joined = spans;
+  join_spans_with_same_params(state, federate, joined);
+  std::vector<history::CodeSpans> fixes;
+  Time begins = time;
+  for (auto last = std::ranges::upper_bound(joined, time, {}, ends); last != joined.end(); ++last) {
+    // The first of a run of spans has the code that came with its params, or else the code that has failed.
+    if (last->code != std::ranges::upper_bound(spans, std::exchange(begins, last->until), {}, ends)->code)
+      fixes.push_back({federate, {last, joined.end()}});
+  }
+  return fixes;
+}
+
+bool keeps_earlier_code_at_release(const State& state, std::uint32_t federate, Time time, bool has_crashed) {
   const auto found = state.code_spans.find(federate);
   if (found == state.code_spans.end() || state.made_by[federate] == found->second.back().code) return false;
   const std::ranges::subrange earlier{
       std::ranges::upper_bound(found->second.begin(), std::prev(found->second.end()), time, {},
                                &history::CodeSpan::until),
       std::prev(found->second.end())};
-  return !earlier.empty() && std::ranges::all_of(earlier, [&](const history::CodeSpan& span) {
+  const auto ends_with_params = [&](const history::CodeSpan& span) {
     return !span.is_withdrawn && params_begin_at(state, federate, span.until);
-  });
+  };
+  return !earlier.empty() &&
+         (has_crashed ? ends_with_params(earlier.front()) : std::ranges::all_of(earlier, ends_with_params));
 }
 
 std::optional<history::CodeSpans> take_tags_from(State& state, std::uint32_t federate, CodeId code) {

@@ -17,12 +17,15 @@ CodeId latest_code(const State& state, std::uint32_t federate);
 /// Gives the federate's tags from that time on to `code`. Returns the note to log, if one is needed.
 std::optional<history::CodeSpans> give_tags_to(State& state, std::uint32_t federate, CodeId code, Time from);
 
-/// For a federate that is about to be released: it gets the later code wherever that came without other
-/// params, and skips what was withdrawn. Code that came alone also replaces any that would only fail again.
+/// For a federate that is about to be released: it gets a fix that came during the quarantine, and skips what
+/// was withdrawn. After a crash it also gets the later code wherever that came without other params.
 void mend_spans(State& state, std::uint32_t federate);
 
+/// The ways to give the tags from that time on to later code that came without params, the nearest first.
+std::vector<history::CodeSpans> find_fixes(const State& state, std::uint32_t federate, Time time);
+
 /// Whether there is later code, which a release would not give that time since it came with other params.
-bool keeps_earlier_code_at_release(const State& state, std::uint32_t federate, Time time);
+bool keeps_earlier_code_at_release(const State& state, std::uint32_t federate, Time time, bool has_crashed);
 
 /// For code that cannot take the federate over. Its tags go to the code before it, unless params came with
 /// it.

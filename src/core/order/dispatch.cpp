@@ -171,7 +171,7 @@ bool Dispatch::serve_line() {
 
 void Dispatch::quarantine(std::uint32_t federate, Tag tag, const Failure& failure) {
   std::string reason = failure.describe();
-  if (keeps_earlier_code_at_release(state_, federate, tag.time)) {
+  if (keeps_earlier_code_at_release(state_, federate, tag.time, failure.abandoned)) {
     reason +=
         " (This tag belongs to earlier code and params. For the present code and params, apply the file "
         "again with --apply-to-backlog, and then release it.)";

@@ -27,4 +27,11 @@ bool may_come_from_host(const history::Quarantine& quarantine) {
       [&](const char* words) { return quarantine.reason.find(words) != std::string::npos; });
 }
 
+bool was_thrown_in_step(const history::Quarantine& quarantine) {
+  return occasion_of(quarantine) == Occasion::other &&
+         std::ranges::none_of(
+             std::array{"it crashed", "it aborted", "it called exit"},
+             [&](const char* words) { return quarantine.reason.find(words) != std::string::npos; });
+}
+
 }  // namespace tw::order

@@ -110,6 +110,12 @@ bool has_due_params(const State& state, std::uint32_t federate, Time tag) {
   return member.has_next_params && !member.open && state.own_settings[federate]->next.front().from <= tag;
 }
 
+const Bytes& params_at(const State& state, std::uint32_t federate, Time tag) {
+  if (!has_due_params(state, federate, tag)) return state.params_of(federate);
+  const std::vector<history::NextParams>& next = state.own_settings[federate]->next;
+  return std::prev(std::ranges::upper_bound(next, tag, {}, &history::NextParams::from))->params;
+}
+
 std::optional<Failure> take_due_params(State& state, std::uint32_t federate, Time tag) {
   if (!has_due_params(state, federate, tag)) return std::nullopt;
   Member& member = state.members[federate];

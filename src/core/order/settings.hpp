@@ -28,6 +28,8 @@ void set_latest_start(Member& member, Duration planned);
 
 /// Whether new params are for the step at `tag`, which is the federate's next.
 bool has_due_params(const State& state, std::uint32_t federate, Time tag);
+/// Those that its next step, at that time, will have.
+const Bytes& params_at(const State& state, std::uint32_t federate, Time tag);
 
 /// Moves the federate on to those params, if there are any. Returns why its code failed at that, if it did.
 std::optional<Failure> take_due_params(State& state, std::uint32_t federate, Time tag);

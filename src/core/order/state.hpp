@@ -177,9 +177,10 @@ class State {
   std::map<std::uint32_t, CodeId> lacking;  // Broken for want of that code, until the log has their state.
   /// For each federate that logs its state, the last that it logged. Its instance may be a batch ahead.
   std::vector<std::optional<SavedState>> logged;
-  std::vector<bool> is_blank;        // A replay has met no state of theirs, and no Python step.
-  std::vector<Facts> state_facts;    // As in a Checkpoint.
-  std::set<std::uint32_t> released;  // No code has taken them up since.
+  std::vector<bool> is_blank;            // A replay has met no state of theirs, and no Python step.
+  std::vector<Facts> state_facts;        // As in a Checkpoint.
+  std::set<std::uint32_t> released;      // No code has taken them up since.
+  std::map<std::uint32_t, Tag> retries;  // Where released federates had failed. See rehearsal.hpp.
   std::vector<std::unique_ptr<history::OwnSettings>> own_settings;  // Null: it has the plan's.
   bool has_leeway = false;                                          // Some federate's maxwait has, or had.
 

@@ -12,6 +12,11 @@ inline constexpr int guards_crash = 15;
 inline constexpr int accounts_cannot_start = 16;
 inline constexpr int knows_only_7 = 17;  // As a price.
 inline constexpr int knows_only_8 = 18;
+inline constexpr int accounts_may_throw = 19;
+inline constexpr int accounts_may_throw_too = 20;
+
+/// For as long as this is set, the versions that may throw do.
+inline std::atomic<bool> has_passing_trouble = false;
 
 template <int Version>
 struct LaterAccount : Account {
@@ -27,6 +32,7 @@ struct LaterAccount : Account {
   void declare(Reactions<State, Params>& react) const {
     react.on(use).writes(bill).run([](State& state, const Params& params, Writer<Bill> out) {
       if (Version == accounts_throw) throw std::runtime_error("a bug in billing");
+      if (Version >= accounts_may_throw && has_passing_trouble) throw std::runtime_error("a passing trouble");
       const std::int64_t price = params.price + std::int64_t{1'000} * Version;
       out.set({price, state.total += price});
     });

@@ -3,6 +3,7 @@
 #include "order/applied_code.hpp"
 #include "order/code.hpp"
 #include "order/code_spans.hpp"
+#include "order/rehearsal.hpp"
 #include "order/snapshot.hpp"
 
 namespace tw::shard {
@@ -182,6 +183,20 @@ void CodeKeeper::give_later_tags_to_own(std::uint32_t federate) {
                has_run_since ? engine_.now() : std::min(engine_.now(), after_stop_));
 }
 
+void CodeKeeper::look_for_fix(std::uint32_t federate, Tag tag) {
+  engine_.states().save(federate);
+  if (!runs_code(state_.members[federate])) return;
+  try {
+    const order::Rehearsal rehearsal = order::rehearse(state_, federate, tag);
+    if (rehearsal.harm) parts_.quarantine(federate, tag, *rehearsal.harm);
+    if (!rehearsal.fix) return;
+    order::set_spans(state_, *rehearsal.fix);
+    parts_.note(*rehearsal.fix);
+  } catch (const order::SaveFailed& failure) {
+    parts_.quarantine(federate, tag, failure.failure());
+  }
+}
+
 void CodeKeeper::prepare(std::uint32_t federate, Tag tag) {
   if (tag.time < parts_.tables.remake.until) return;
   // The earlier code may be what failed. Otherwise the moves are spread out.
@@ -189,6 +204,10 @@ void CodeKeeper::prepare(std::uint32_t federate, Tag tag) {
       state_.released.contains(federate) || (agreed_at_first_ && state_.applied.types.empty());
   if (is_urgent && may_move(federate) && behind_.contains(federate)) give_later_tags_to_own(federate);
   state_.released.erase(federate);
+  if (order::is_retrying(state_, federate)) {
+    look_for_fix(federate, tag);
+    if (state_.members[federate].quarantined) return;
+  }
   const CodeId code = order::code_at(state_, federate, tag.time);
   if (code != state_.made_by[federate]) move(federate, code);
   if (const order::Member& member = state_.members[federate];

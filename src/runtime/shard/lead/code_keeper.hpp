@@ -55,6 +55,7 @@ class CodeKeeper {
   [[nodiscard]] bool may_move(std::uint32_t federate) const;
   void give_tags_to(std::uint32_t federate, CodeId code, Time from);
   void give_later_tags_to_own(std::uint32_t federate);
+  void look_for_fix(std::uint32_t federate, Tag tag);
   void prepare(std::uint32_t federate, Tag tag);
   void move(std::uint32_t federate, CodeId code);
   void log_move(const order::Handover& handover);
