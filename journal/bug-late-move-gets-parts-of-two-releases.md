@@ -16,5 +16,5 @@ A release moved a tax from a ledger to the next stage, and a late move paid it t
 
 **Left**, as known issues:
 
-- A live `apply` gives later stages no common tag, and a sink always runs the latest code (`live-apply-charges-backlog-twice`). A common tag there would take every guard behind a `complete` federate out of the first stage of a trial, and could hold it at that tag. Refusing new code in a sink would refuse nearly every release.
+- A sink always runs the latest code (`sink-charges-backlog-twice`). A live `apply` has [a fix of its own](bug-live-apply-charges-backlog-twice.md).
 - A late move can hit a bug that the same stop fixed, if params came too (`late-move-hits-bug-that-stop-fixed`). The fix with the earlier params would again be half of each release. The fix with its own params is a silent wrong price. So only an operator can choose, and the quarantine now names `--apply-to-backlog` (`deployments.a_late_move_that_hits_a_fixed_bug_names_the_way_out`).

@@ -76,6 +76,30 @@ complete = %s
 params.fee = %d
 """
 
+PRINTER = """
+class Printer(tw.Sink):
+    @dataclass(frozen=True)
+    class Params:
+        fee: int = 0
+
+    params: Params
+    charge = tw.Input(int)
+
+    @tw.on(charge)
+    def put(self, charge: tw.Delivery[int]) -> None:
+        pass
+
+class Guard("""
+
+PRINTING = """
+[[connect]]
+from = "ledger.charge"
+to = "printer"
+[federate.printer]
+type = "Printer"
+params.fee = %d
+"""
+
 ANOTHER_FIELD = "price: int = 0", "price: int = 0\n        fee: int = 0"
 
 FRAGILE = """
@@ -605,6 +629,42 @@ class DeploymentTest(Rig):
         self.with_invoice(complete=False, place=".")
         self.send_a_move_from_before(self.with_invoice(complete=False, price=0, fee=20, guards=3))
         self.assertEqual(self.tail(1, "invoice.bill", "--from-start"), [105])
+
+    def apply_live(self, release, *options, code=0):
+        return self.ask("apply", release, "--trial=200ms", "--timeout=1h", *options, code=code)
+
+    def begin_with(self, _files):
+        self.plan_nodes(3)
+        self.run_nodes(range(3))
+
+    def test_a_live_apply_gives_a_stage_that_is_not_complete_the_common_tag(self):
+        self.begin_with(self.with_invoice(complete=False, place="."))
+        self.apply_live(self.with_invoice(complete=False, price=0, fee=20))
+        self.move()
+        release = self.with_invoice(complete=False, version=2, price=0, fee=20)
+        books = release.with_name("books.py")
+        books.write_text(books.read_text().replace("charge + self", "charge + 1000 + self"))
+        self.apply_live(release)
+        self.move()
+        self.send_an_early_move()
+        self.assertEqual(self.tail(3, "invoice.bill", "--from-start"), [105, 120, 1220])
+
+    def test_a_later_stage_follows_a_ledger_that_gives_its_backlog_the_new_params(self):
+        self.begin_with(self.with_invoice(complete=False, place="."))
+        self.apply_live(self.with_invoice(complete=False, price=0, fee=20), "--apply-to-backlog=ledger")
+        self.send_an_early_move()
+        self.assertEqual(self.tail(1, "invoice.bill", "--from-start"), [120])
+
+    def test_a_sink_gets_params_ahead_of_its_ledger_only_with_consent(self):
+        def with_printer(fee, **files):
+            return self.edited("class Guard(", PRINTER, more=PRINTING % fee, **files)
+
+        self.begin_with(with_printer(0, place="."))
+        self.apply_live(with_printer(1))
+        self.assertIn("--apply-to-backlog 'printer'", self.apply_live(with_printer(6, price=0), code=2))
+        self.assertIn("vehicle may still send", self.apply_live(with_printer(6, price=0), "--stop", code=2))
+        self.await_copies()
+        self.apply_live(with_printer(6, price=0), "--apply-to-backlog=printer")
 
     def test_a_late_move_pays_once_if_a_fee_goes_to_a_new_stage(self):
         self.files(place=".")

@@ -376,6 +376,15 @@ Application apply_file(const ApplyOptions& options) {
   }
   std::ranges::move(find_backlogs_in_doubt(stored, survey, edit, code),
                     std::back_inserter(application.obstacles));
+  for (const FederateId id : edit.sinks_ahead_of_billing(stored, code.changing())) {
+    if (options.may_stop) return with_stop();
+    const auto [shard, sink] = stored.placements[id];
+    application.obstacles.push_back(
+        fmt::format("the sink {0} would get its new params at once, while billing before it keeps the "
+                    "earlier release for "
+                    "earlier tags. Give --stop, or accept that with --apply-to-backlog '{0}'",
+                    stored.shards[shard].federates[sink].name));
+  }
   const std::optional<Plan> before_spares = spares.settings_before_them(code.changing());
   if (auto objection = before_spares ? spares.objection_to_waiting(code.changing()) : std::nullopt) {
     if (options.may_stop) return with_stop();

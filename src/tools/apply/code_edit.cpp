@@ -1,6 +1,6 @@
 #include "apply/code_edit.hpp"
 
-#include "model/complete_readers.hpp"
+#include "apply/stages.hpp"
 #include "order/settings.hpp"
 
 namespace tw::apply {
@@ -18,9 +18,9 @@ CodeEdit::CodeEdit(const Plan& stored, const history::AppliedCode& in_force, con
     if (wanted.contains(type) && wanted.at(type) != code) differing.insert(type);
   }
 
-  const std::vector<const FederateSpec*> complete_readers = find_complete_readers(stored);
+  const std::vector<bool> takes_common_tags = find_takers_of_common_tags(stored);
   std::map<std::string, std::size_t> tried;  // Every type that can get code live has an entry.
-  std::map<std::string, std::size_t> seen_by_complete;
+  std::map<std::string, std::size_t> witnesses;
   for (const auto [shard, position] : stored.placements) {
     const FederateSpec& federate = stored.shards[shard].federates[position];
     if (!order::has_live_params(stored.shards[shard], federate)) continue;
@@ -32,9 +32,8 @@ CodeEdit::CodeEdit(const Plan& stored, const history::AppliedCode& in_force, con
     changing_.push_back(federate.id);
     CodeId& replaced = replacements_[code];
     if (earlier.contains(type)) replaced = earlier[type];
-    if (complete_readers[federate.id] == nullptr && count++ < tried_of_a_type)
-      tried_on_.push_back(federate.id);
-    if (complete_readers[federate.id] != nullptr && seen_by_complete[type]++ < tried_of_a_type)
+    if (!takes_common_tags[federate.id] && count++ < tried_of_a_type) tried_on_.push_back(federate.id);
+    if (takes_common_tags[federate.id] && witnesses[type]++ < tried_of_a_type)
       later_witnesses_.push_back(federate.id);
   }
 

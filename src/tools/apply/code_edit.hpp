@@ -29,10 +29,10 @@ class CodeEdit {
 
   [[nodiscard]] const history::AppliedCode& before() const { return before_; }
   [[nodiscard]] const history::AppliedCode& after() const { return after_; }
-  /// A few members of each type have the new code. None of them can be seen by a `complete` federate, whose
+  /// A few members of each type have the new code. None of them is a stage of billing, whose
   /// results must change at one tag.
   [[nodiscard]] history::AppliedCode trial(Duration lasts) const;
-  /// A few members of each type, of those that a `complete` federate can see.
+  /// A few members of each type, of those that get it at a common tag.
   [[nodiscard]] const std::vector<FederateId>& later_witnesses() const { return later_witnesses_; }
 
  private:

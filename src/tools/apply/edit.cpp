@@ -7,11 +7,11 @@
 #include <ranges>
 #include <set>
 
+#include "apply/stages.hpp"
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "change/params.hpp"
 #include "config/select.hpp"
-#include "model/complete_readers.hpp"
 #include "model/member_name.hpp"
 #include "order/settings.hpp"
 #include "plan/lookup.hpp"
@@ -39,7 +39,8 @@ Edit::Edit(const Plan& stored, const history::Edition& in_force, const Plan& wan
     : based_on_(in_force.version),
       last_common_tag_(in_force.last_common_tag),
       shared_(order::shared_settings_of(wanted)),
-      takes_backlog_(config::select_any(plan::federate_names(stored), backlog)) {
+      takes_backlog_(with_later_stages(stored, config::select_any(plan::federate_names(stored), backlog))),
+      takes_common_tags_(find_takers_of_common_tags(stored)) {
   shared_.code = in_force.shared.code;
   compare(wanted, based_on_ == 0 ? order::shared_settings_of(stored) : in_force.shared);
   const bool concerns_all = !differences_.empty();
@@ -47,7 +48,6 @@ Edit::Edit(const Plan& stored, const history::Edition& in_force, const Plan& wan
     for (history::NewSettings& each : order::unpack_settings(stored.shards.at(part.shard), part.packed))
       settings_[part.shard][each.federate] = std::move(each);
   }
-  const std::vector<const FederateSpec*> complete_readers = find_complete_readers(stored);
   for (const auto [shard, federate] : stored.placements) {
     const FederateSpec& planned = stored.shards[shard].federates[federate];
     const auto part = settings_.find(shard);
@@ -57,7 +57,7 @@ Edit::Edit(const Plan& stored, const history::Edition& in_force, const Plan& wan
             has_own ? part->second[federate]
                     : history::NewSettings{federate, 0, planned.maxwait, planned.params, forever,
                                            planned.latest_start},
-            wanted.shards[shard].federates[federate], complete_readers[planned.id] != nullptr,
+            wanted.shards[shard].federates[federate], takes_common_tags_[planned.id],
             takes_backlog_[planned.id]);
   }
   for (const ShardSpec& shard : stored.shards) {
@@ -73,10 +73,9 @@ Edit::Edit(const Plan& stored, const history::Edition& in_force, const Plan& wan
 }
 
 void Edit::set_code(const Plan& stored, history::AppliedCode code, const std::vector<FederateId>& changing) {
-  const std::vector<const FederateSpec*> complete_readers = find_complete_readers(stored);
   for (const FederateId id : changing) {
     const auto [shard, federate] = stored.placements[id];
-    if (!takes_backlog_[id] && complete_readers[id] != nullptr) common_[shard].push_back(federate);
+    if (!takes_backlog_[id] && takes_common_tags_[id]) common_[shard].push_back(federate);
   }
   code.for_backlog.clear();
   for (FederateId id = 0; id < takes_backlog_.size(); ++id) {
@@ -88,8 +87,8 @@ void Edit::set_code(const Plan& stored, history::AppliedCode code, const std::ve
   std::iota(shards_.begin(), shards_.end(), 0);
 }
 
-void Edit::compare(const ShardSpec& shard, history::NewSettings now, const FederateSpec& wanted, bool is_seen,
-                   bool takes_backlog) {
+void Edit::compare(const ShardSpec& shard, history::NewSettings now, const FederateSpec& wanted,
+                   bool takes_common_tags, bool takes_backlog) {
   const std::size_t earlier = differences_.size();
   const bool is_idle = shard.federates[now.federate].is_spare() && now.in_use_since == 0;
   if (is_idle && !wanted.is_spare()) {
@@ -97,14 +96,17 @@ void Edit::compare(const ShardSpec& shard, history::NewSettings now, const Feder
     now.in_use_since = based_on_ + 1;
   }
   if (now.params != wanted.params) {
-    const bool is_common =
-        is_seen && !is_idle && !takes_backlog && shard.types[wanted.type].kind == abi::Kind::federate;
+    const bool is_common = takes_common_tags && !is_idle && !takes_backlog &&
+                           shard.types[wanted.type].kind == abi::Kind::federate;
     for (auto& [setting, before, after] :
          change::params_differences(shard.types[wanted.type].params, now.params, wanted.params))
       differences_.push_back(
           {wanted.name, std::move(setting), std::move(before), std::move(after), is_common});
     // Making a sink would open it.
-    if (shard.types[wanted.type].kind == abi::Kind::federate) renewed_.push_back(wanted.id);
+    if (shard.types[wanted.type].kind == abi::Kind::federate)
+      renewed_.push_back(wanted.id);
+    else if (!takes_backlog)
+      renewed_sinks_.insert(wanted.id);
     if (is_common) common_params_[shard.id].push_back(now.federate);
     now.params = wanted.params;
     now.from = history::at_once;
@@ -151,6 +153,17 @@ void Edit::compare(const Plan& wanted, const history::SharedSettings& before) {
     note("budget." + wanted.budgets[at].name, "within", to_text(before.budgets.at(at)),
          to_text(shared_.budgets[at]));
   }
+}
+
+std::vector<FederateId> Edit::sinks_ahead_of_billing(const Plan& stored,
+                                                     const std::vector<FederateId>& with_new_code) const {
+  if (renewed_sinks_.empty()) return {};
+  std::vector<FederateId> altered = renewed_;
+  altered.insert(altered.end(), with_new_code.begin(), with_new_code.end());
+  std::erase_if(altered, [&](FederateId id) { return takes_backlog_[id] || !takes_common_tags_[id]; });
+  std::vector<FederateId> sinks = find_sinks_after(stored, std::move(altered));
+  std::erase_if(sinks, [&](FederateId id) { return !renewed_sinks_.contains(id); });
+  return sinks;
 }
 
 history::Edition Edit::edition(std::uint64_t author, Time from) const {

@@ -3,6 +3,7 @@
 // How a federation file differs from the settings in force. It does no I/O.
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,13 +33,15 @@ class Edit {
   [[nodiscard]] std::uint64_t based_on() const { return based_on_; }
   /// The federates with new params.
   [[nodiscard]] const std::vector<FederateId>& renewed() const { return renewed_; }
-  /// Those with new params or code that a `complete` federate can see, by their places in their shards. They
-  /// change at one tag.
+  /// The stages of billing with new params or code, by their places in their shards. They change at one tag.
   [[nodiscard]] const std::map<ShardId, std::vector<std::uint32_t>>& common() const { return common_; }
   /// Those that it concerns, and those whose federates an earlier edit has changed.
   [[nodiscard]] const std::vector<ShardId>& shards() const { return shards_; }
+  /// Those that would apply new params to what earlier stages still bill by their earlier params or code.
+  [[nodiscard]] std::vector<FederateId> sinks_ahead_of_billing(
+      const Plan& stored, const std::vector<FederateId>& with_new_code) const;
 
-  /// Has it bring that code too. Those of the `changing` federates that a `complete` one can see get it at
+  /// Has it bring that code too. Those of the `changing` federates that are stages of billing get it at
   /// one tag.
   void set_code(const Plan& stored, history::AppliedCode code, const std::vector<FederateId>& changing);
   /// It is the way back from the version that it is based on.
@@ -50,8 +53,8 @@ class Edit {
   [[nodiscard]] history::Edition edition(std::uint64_t author, Time from) const;
 
  private:
-  void compare(const ShardSpec& shard, history::NewSettings now, const FederateSpec& wanted, bool is_seen,
-               bool takes_backlog);
+  void compare(const ShardSpec& shard, history::NewSettings now, const FederateSpec& wanted,
+               bool takes_common_tags, bool takes_backlog);
 
   void compare(const Plan& wanted, const history::SharedSettings& before);
 
@@ -63,9 +66,11 @@ class Edit {
   std::map<ShardId, std::vector<std::uint32_t>> common_;
   std::map<ShardId, std::vector<std::uint32_t>> common_params_;
   std::vector<bool> takes_backlog_;
+  std::vector<bool> takes_common_tags_;
   bool sets_code_ = false;
   bool withdraws_ = false;
   std::vector<FederateId> renewed_;
+  std::set<FederateId> renewed_sinks_;  // But for those that `backlog` names.
   std::vector<Difference> differences_;
 };
 
