@@ -10,4 +10,10 @@ An `apply` with no edit now looks at what each node offers of the file's modules
 
 **Test:** `applied_code_reaches_a_new_disk_after_its_signers_key_is_withdrawn`, which fails without the fix.
 
-**Open:** earlier code that only a backlog or a silent vehicle needs (`renewed-keys-strand-backlog`). The finder's script has such a vehicle, so there the node now starts but still lacks that code. The operator's file no longer has it. Signing what the nodes have takes every node to agree, and the new disk cannot. A withdrawn signature is no evidence, since its key may have been stolen. No fix was built. One would have the leaders report the code of their backlogs, so that `apply` can sign it and `status --copies` can object before a disk is replaced.
+**A second fix** is for earlier code that only a backlog or a silent vehicle needs (`renewed-keys-strand-backlog`). The operator's file no longer has that, and a withdrawn signature is no evidence, since its key may have been stolen. Signing what the nodes keep took every node to agree, which the new disk cannot.
+
+An `apply` with no edit now signs any code that a copy says it lacks, if the shard's other copies keep the same files. There must be at least two, so that no one node can have code of its making signed.
+
+**Its test** is `the_code_of_a_backlog_reaches_a_new_disk_after_its_signers_key_is_withdrawn`.
+
+**Its cost.** It takes one more `apply` after the disk is replaced, which lasts 2 s longer for each module. A shard with two copies still needs `code/NAME` copied. Signing ahead of the loss would need the leaders to report their backlogs' code, which is a change of the protocol.

@@ -364,6 +364,24 @@ class ApplyStopTest(unittest.TestCase):
         wait_for("its copies or its end", lambda: self.nodes[1].poll() is not None or self.has_all_copies())
         self.assertIsNone(self.nodes[1].poll())
 
+    def test_the_code_of_a_backlog_reaches_a_new_disk_after_its_signers_key_is_withdrawn(self):
+        text = FILE % 'federate.ledger.complete = true'
+        text = text.replace("ingress.gate = {}", 'ingress.gate.tags = "client"')
+        self.cluster.file.write_text(text)
+        self.make_folders()
+        self.assertEqual(tagwarden("certify", "--operator=leaver", *self.at).returncode, 0)
+        self.run_nodes()
+        leaver = self.cluster.data / "keys/operator-leaver.pem"
+        for version in (2, 3, 4):  # The silent gate may yet need each.
+            (self.desk / "sums.py").write_text(f"{MODULE}VERSION = {version}")
+            self.assertEqual(self.apply(text, "--identity", leaver, "--trial=0s")["result"], "in force")
+        self.assertEqual(tagwarden("certify", "--withdraw=operator-leaver", *self.at).returncode, 0)
+        self.await_health()
+        self.assertEqual(self.apply(text)["result"], "in force")
+        self.replace_disk(1)
+        wait_for("its lack", lambda: "node1 LACKS THE CODE" in tagwarden("status", *self.at).stdout)
+        wait_for("its copies", lambda: self.apply(text) and self.has_all_copies())
+
     def begin_apply_and_await_preparation(self):
         self.start_separate_nodes()
         applying = self.begin_apply()

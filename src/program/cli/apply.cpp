@@ -405,6 +405,9 @@ Application apply_file(const ApplyOptions& options) {
   if (application.differences.empty()) {
     for (const std::string& objection : reached.renew_signatures(loaded.catalog))
       remark("the code could not be signed again for " + objection);
+    // A copy tells of one lack at a time.
+    for (std::set<CodeId> tried; reached.endorse_lacking_code(federation.survey(), tried);)
+      std::this_thread::sleep_for(std::chrono::seconds{2});
   }
   std::random_device random;
   const std::uint64_t author = std::uniform_int_distribution<std::uint64_t>{1}(random);

@@ -94,25 +94,46 @@ void Nodes::endorse_code_before(const abi::Catalog& next) const {
     }
   }
   for (const auto& [type, code] : code_of(next)) unsigned_code.erase(code);
-  for (const CodeId code : unsigned_code) endorse(code);
+  std::vector<NodeId> all;
+  for (NodeId node = 0; node < survey_.nodes.size(); ++node) {
+    if (!survey_.nodes[node].is_gone) all.push_back(node);
+  }
+  for (const CodeId code : unsigned_code) std::ignore = endorse(code, all);
 }
 
-void Nodes::endorse(CodeId code) const {
+bool Nodes::endorse_lacking_code(const client::Survey& survey, std::set<CodeId>& tried) const {
+  if (!credentials_) return false;
+  bool has_signed = false;
+  for (const client::ShardState& shard : survey.shards) {
+    for (const client::CopyState& copy : shard.copies) {
+      if (!copy.status || !copy.status->code.lacking) continue;
+      std::vector<NodeId> others;
+      for (const client::CopyState& other : shard.copies) {
+        if (other.node != copy.node) others.push_back(other.node);
+      }
+      if (others.size() > 1 && tried.insert(*copy.status->code.lacking).second)
+        has_signed |= endorse(*copy.status->code.lacking, others);
+    }
+  }
+  return has_signed;
+}
+
+bool Nodes::endorse(CodeId code, const std::vector<NodeId>& witnesses) const {
   std::optional<Bytes> files;
-  for (const client::NodeState& node : survey_.nodes) {
-    if (node.is_gone) continue;
+  for (const NodeId witness : witnesses) {
+    const client::NodeState& node = survey_.nodes.at(witness);
     // Without certificates there is no trust to protect.
     if (!credentials_ && (files || node.failure)) continue;
-    if (node.failure) return;
+    if (node.failure) return false;
     std::optional<Bytes> its = download(node.entry, std::string{folder::kept_code_prefix} + code_name(code));
-    if (credentials_ && (!its || (files && its != files))) return;
+    if (credentials_ && (!its || (files && its != files))) return false;
     files = std::move(its);
   }
-  if (!files) return;
+  if (!files) return false;
   const folder::CodeBundle bundle{
       survey_.federation, {}, from_bytes<std::vector<folder::CodeBundle::File>>(*files)};
   // If that fails, a node that lacks the code says so.
-  std::ignore = ship({{code, bundle}}, true);
+  return ship({{code, bundle}}, true).empty();
 }
 
 Bytes Nodes::signed_bundle(const folder::CodeBundle& bundle) const {

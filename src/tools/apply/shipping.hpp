@@ -30,6 +30,11 @@ class Nodes {
   /// valid. Returns the objections.
   [[nodiscard]] std::vector<std::string> renew_signatures(const abi::Catalog& catalog) const;
 
+  /// Signs code that a copy lacks, since a backlog may need code whose signer has been withdrawn. That takes
+  /// the shard's other copies, and at least two, to have the same files. It passes over the code in `tried`,
+  /// and adds to that. Returns whether it has signed any.
+  [[nodiscard]] bool endorse_lacking_code(const client::Survey& survey, std::set<CodeId>& tried) const;
+
   /// Calls the first alone, so that what ends a process ends only one. Returns the objections.
   std::vector<std::string> call_each(const std::function<void(NodeId, client::NodeCall&)>& work) const;
 
@@ -40,7 +45,9 @@ class Nodes {
   [[nodiscard]] std::optional<Bytes> download(const protocol::NodeEntry& node, const std::string& name) const;
 
  private:
-  void endorse(CodeId code) const;
+  /// Signs and ships the code if all those nodes keep the same files of it. Returns whether every node took
+  /// it.
+  [[nodiscard]] bool endorse(CodeId code, const std::vector<NodeId>& witnesses) const;
   [[nodiscard]] Bytes signed_bundle(const folder::CodeBundle& bundle) const;
   [[nodiscard]] std::vector<std::string> ship(const std::map<CodeId, folder::CodeBundle>& bundles,
                                               bool only_keeps) const;
