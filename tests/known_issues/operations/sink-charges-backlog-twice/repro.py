@@ -1,4 +1,4 @@
-"""A release moves a tax of 20 % from the ledger's code to a sink's (--control: after billing has caught up)."""
+"""A release moves a tax of 20 % from the ledger's code to a sink's (--control: once billing is done)."""
 import os
 
 from rig import CONTROL, Cluster, main, until, write
