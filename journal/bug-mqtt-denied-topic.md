@@ -11,9 +11,6 @@ Its commands count as `rejected`, and the bridge connects again at once. The two
 
 **Cost.** A round trip after a burst with a new topic, and one for each topic in doubt after a lost connection. Each new try of a denied topic costs the commands that fall within one reconnection. Two outages in a row can leave a sound topic out for 0.5 s.
 
-**Open: events.** A denied event still holds up its whole route, which names the topic and loses nothing (`denied-event-holds-up-its-bank`). No fix was built.
-A durable subscriber has one place, so to send the others ahead would repeat all of them, however old, at each restart. To set the denied ones aside would mean that they are never sent. It needs a saved place for each topic.
-
 **Test.** `OutgoingFaults.ATopicThatTheBrokerDeniesKeepsNoOtherMembersCommandsBack`, which failed before.
 
 ## The regression: a broker's restart cost a bank its brakes
@@ -29,3 +26,21 @@ A durable subscriber has one place, so to send the others ahead would repeat all
 **Cost.** After a cut during a trial, 200 topics take 8 round trips, once. Finding a denied topic in a large bank takes a few more bursts, each of which loses the commands behind it. One that is denied after it was allowed takes one more reconnection.
 
 **Tests.** `TopicTrials.AnOutageMakesNoSuspectOfATopicThatTheBrokerHasTaken` and `OnlyATopicThatWasTriedAloneIsLeftOut`. No test counts the groups' round trips.
+
+## A denied event held up its whole bank
+
+The same model found it (`denied-event-holds-up-its-bank`). Nothing was lost, but a machine that the rules allowed got only its first event.
+
+**Cause.** The bridge took the denial for a refused connection, and sent the same event first on the next one.
+
+**Fix.** The denial settles that event, and its topic's later ones are passed over (`DeniedTopics`). Nothing is acknowledged meanwhile, so they stay with the durable subscriber. Once a trial gets through, the bridge subscribes again. It skips what went ahead, by a hash of the topic, the id and the payload, which it also saves in a file (`SentAhead`).
+
+| Not taken | Why not |
+|---|---|
+| Send ahead with no record. | Each restart would repeat every event since the denial, however old. |
+| Keep the denied events in a file, and acknowledge. | Confirmed events would rest on one disk. |
+| Save the last tag of each topic, which needs no limit. | After a change or a restore, other events may have the same tags, and would be skipped. |
+
+**Cost.** While a topic is denied, there is a sync for each burst, a reconnection to Mosquitto each second, and up to 64 MiB of memory. After 1,048,576 events the route waits as it used to. A bridge that lacks the file repeats what went ahead. The shards keep all events since the denial, as before, but the standstill no longer draws attention to that.
+
+**Tests.** The three `DeniedEvents.*`. In one run on three nodes, about five of 20 topics were denied through a kill of the bridge, a failover, an `apply --stop`, a restart and three edits of the rules. Each topic got its 2,500 events in order, and 61 came twice in all. No test reaches the limit or the removal of the file.

@@ -1,5 +1,7 @@
 // Whatever stops or replaces a bridge, no command is sent late or twice, and no event is lost.
 
+#include <numeric>
+
 #include "mqtt/bridge_fixture.hpp"
 
 namespace tw::test {
@@ -175,6 +177,99 @@ TEST_F(OutgoingFaults, ATopicThatTheBrokerDeniesKeepsNoOtherMembersCommandsBack)
     EXPECT_LT(std::exchange(latest[heard.topic], value), value);
   }
   EXPECT_THAT(bridge.err(), testing::Not(testing::ContainsRegex("brake/[02]")));
+}
+
+class DeniedEvents : public Bridge {
+ protected:
+  static constexpr std::string_view route = "[[out]]\ndurable = 'books'\ntopic = 'books/{}'\n";
+
+  /// The broker denies the second and third of four members.
+  void start_all() {
+    launch(1,
+           "ingress.gate = {}\nfederate.ledger = { type = 'Ledger', count = 4 }\n"
+           "subscriber.books.from = 'ledger'\nconnect = [{ from = 'gate', to = 'ledger' }]\n");
+    write("acl", "topic read #\ntopic write books/0\ntopic write books/3\n");
+    start_broker("allow_anonymous true\nacl_file acl");
+    devices_ = std::make_unique<Device>(port_, "books/+");
+  }
+
+  /// Until then a hang-up may cost confirmations.
+  static json counts_after_denials(Program& bridge) {
+    for (const int member : {1, 2})
+      bridge.await_text(fmt::format("it refused a message on books/{}", member));
+    return counts_at_exit(bridge);
+  }
+
+  void allow(const std::string& filter) {
+    write("acl", read_text(folder_ / "acl") + "topic write " + filter + '\n');
+    ::kill(broker_.id(), SIGHUP);
+  }
+
+  /// Charges up to `last`. Those members get each event, in order. A broker that hangs up may lose its
+  /// confirmations, so only the count of those that are `sent` shows a needless repeat.
+  void expect_heard(std::int64_t last, const std::vector<int>& members) {
+    charge(*connect().publisher(), std::exchange(charged_, last) + 1, last);
+    std::vector<std::int64_t> all(last);
+    std::iota(all.begin(), all.end(), 1);
+    for (const int member : members) {
+      std::vector<std::int64_t> amounts;
+      devices_->listen([&](const auto& so_far) {
+        amounts.clear();
+        for (const Device::Heard& heard : so_far) {
+          if (heard.topic != fmt::format("books/{}", member)) continue;
+          const std::int64_t value = json::parse(heard.payload).at("amount");
+          if (std::ranges::count(amounts, value) == 0) amounts.push_back(value);
+        }
+        return !amounts.empty() && amounts.back() == last;
+      });
+      EXPECT_EQ(amounts, all) << member;
+    }
+  }
+
+  std::unique_ptr<Device> devices_;
+  std::int64_t charged_ = 0;
+};
+
+TEST_F(DeniedEvents, HoldUpNoOtherMemberAndComeOnceTheyAreAllowed) {
+  start_all();
+  Program& bridge = start_bridge(route);
+  expect_heard(100, {0, 3});
+  allow("books/2");
+  expect_heard(110, {0, 2, 3});
+  allow("books/1");
+  expect_heard(120, {0, 1, 2, 3});
+  expect_heard(121, {0, 1, 2, 3});
+  EXPECT_EQ(counts_at_exit(bridge)["sent"], 4 * 121);
+  fs::remove_all(folder_ / "quay-oversized");  // All is acknowledged.
+  Program& next = start_bridge(route);
+  expect_heard(122, {0, 1, 2, 3});
+  EXPECT_EQ(counts_at_exit(next)["sent"], 4);
+}
+
+TEST_F(DeniedEvents, OutlastTheBridgeWhichRepeatsNoOthers) {
+  start_all();
+  Program& first = start_bridge(route);
+  expect_heard(100, {0, 3});
+  EXPECT_EQ(counts_after_denials(first)["sent"], 2 * 100);
+  Program& second = start_bridge(route);
+  expect_heard(110, {0, 3});
+  EXPECT_EQ(counts_after_denials(second)["sent"], 2 * 10);
+  allow("#");
+  Program& third = start_bridge(route);
+  expect_heard(120, {0, 1, 2, 3});
+  EXPECT_EQ(counts_at_exit(third)["sent"], 2 * 10 + 2 * 120);
+}
+
+TEST_F(DeniedEvents, HoldUpTheRouteIfWhatGoesAheadCannotBeSaved) {
+  start_all();
+  write("quay-oversized", "");
+  Program& bridge = start_bridge(route);
+  expect_heard(1, {});
+  bridge.await_text("it refused a message on books/");
+  expect_heard(100, {});
+  bridge.await_text("all of books waits");
+  allow("#");
+  expect_heard(101, {0, 1, 2, 3});
 }
 
 TEST_F(OutgoingFaults, BookedCommandsThatAFederatePassesOnOutlastTheBridge) {

@@ -220,6 +220,10 @@ void BrokerLink::take(Answer answer) {
     verdict_ = answer.reason;
   } else if (unconfirmed_.erase(answer.packet) > 0) {
     const auto topic = topics_.extract(answer.packet);
+    if (answer.reason == Reason::not_authorized && expects_denials_) {
+      denials_.insert(answer.packet);
+      return;
+    }
     if (answer.reason != Reason::too_large) expect_accepted(answer.reason, "a message on " + topic.mapped());
     answers_[answer.packet] = answer.reason == Reason::too_large;
   }

@@ -55,6 +55,10 @@ class BrokerLink {
   /// The publications that have been settled since the last call, and whether each was refused for its size.
   /// It may be called after a BrokerLost.
   std::unordered_map<int, bool> take_answers() { return std::exchange(answers_, {}); }
+  /// From now on, a publication that the broker's rules deny is settled, and no longer thrown.
+  void expect_denials() { expects_denials_ = true; }
+  /// Those since the last call. They are not among the answers.
+  std::set<int> take_denials() { return std::exchange(denials_, {}); }
   /// Whether every publication has been written, and confirmed if it asked for that.
   [[nodiscard]] bool settled() const;
 
@@ -108,6 +112,8 @@ class BrokerLink {
   std::set<std::uint16_t> unconfirmed_;
   std::vector<std::uint16_t> unwritten_;  // At QoS 0.
   std::unordered_map<int, bool> answers_;
+  bool expects_denials_ = false;
+  std::set<int> denials_;
 };
 
 }  // namespace tw::mqtt

@@ -3,9 +3,11 @@
 #include <bit>
 
 #include "client/piecemeal.hpp"
+#include "mqtt/denied_topics.hpp"
 #include "mqtt/node_time.hpp"
 #include "mqtt/oversized.hpp"
 #include "mqtt/payload.hpp"
+#include "mqtt/sent_ahead.hpp"
 #include "mqtt/size_limit.hpp"
 #include "mqtt/topic_trials.hpp"
 #include "os/rest.hpp"
@@ -17,6 +19,8 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t most_in_burst = 256;
 constexpr std::size_t most_burst_bytes = std::size_t{1} << 20U;
+/// With no topic denied and no event met again for so long, what went ahead has been acknowledged.
+constexpr Duration time_to_forget = 10min;
 
 std::vector<client::FoundPort> sources_of(Client& client, const OutRoute& route) {
   return route.durable.empty() ? client::Piecemeal::find_ports(client, route.port)
@@ -32,6 +36,7 @@ class Outbound final : public Leg {
         client_id_(std::move(client_id)),
         fence_(fence),
         shared_(shared) {
+    if (!commands()) sent_ahead_.emplace(shared.broker.oversized_folder, route_.durable, client_.origin());
     subscribe();
     renew_targets();
   }
@@ -60,8 +65,13 @@ class Outbound final : public Leg {
     }
   }
 
+  /// A stop may have cut the last burst short.
+  void finish() override {
+    if (!denied_.empty() || denied_.is_trying()) save_sent_ahead();
+  }
+
  private:
-  enum class Fate : std::uint8_t { open, oversized, done };
+  enum class Fate : std::uint8_t { open, oversized, denied, done };
 
   struct Target {
     std::string topic;
@@ -97,7 +107,11 @@ class Outbound final : public Leg {
   void run_once(const std::stop_token& stop, const std::function<void()>& ready) {
     const std::shared_ptr<BridgeFence::Hold> hold = fence_ != nullptr ? fence_->take(stop) : nullptr;
     BrokerLink link(shared_.broker, client_id_);
-    if (!commands()) link.require_confirmations();
+    if (!commands()) {
+      link.require_confirmations();
+      link.expect_denials();
+      needed_at_ = boot_time();
+    }
     shared_.has_served = true;
     if (commands()) {
       size_limit_.begin(link, stop);
@@ -114,18 +128,59 @@ class Outbound final : public Leg {
     for (Event& event : burst_) send(link, {&event, 1});
     while (!stop.stop_requested()) {
       say_if_ready();
-      if (burst_.empty()) gather(100ms);
+      if (burst_.empty()) commands() ? gather(100ms) : gather_events(link);
       if (hold) hold->throw_if_lost();
       if (commands() && !burst_.empty() && !clear_the_way(link, hold.get(), stop)) break;
       commands() ? send_commands(link, stop) : send(link, burst_);
       for (Event& event : burst_) {
-        if (event.fate == Fate::oversized && !pass_over(event, link, stop)) return subscription_->flush();
+        if (event.fate != Fate::oversized) continue;
+        if (!pass_over(event, link, stop)) return subscription_->flush();
         event.fate = Fate::done;
       }
-      if (!commands() && !burst_.empty()) subscription_->acknowledge();
+      if (!commands()) note_events_sent();
       burst_.clear();
     }
     subscription_->flush();
+  }
+
+  void gather_events(BrokerLink& link) {
+    if (auto trial = denied_.begin_trial(boot_time())) {
+      burst_.push_back({std::move(trial->message), std::move(trial->publication)});
+    } else if (denied_.empty() || can_go_ahead_) {
+      gather(100ms);
+    } else {
+      link.exchange(100ms);
+    }
+  }
+
+  /// The subscriber has one place, which must stay before every event that was denied.
+  void note_events_sent() {
+    if (denied_.empty() && !denied_.is_trying()) {
+      if (std::exchange(has_read_, false)) subscription_->acknowledge();
+      if (boot_time() > needed_at_ + time_to_forget) sent_ahead_->clear();
+      return;
+    }
+    needed_at_ = boot_time();
+    if (burst_.empty()) return;
+    save_sent_ahead();
+    if (const auto topic = denied_.end_trial(boot_time())) {
+      shared_.say(fmt::format("the broker takes {} now, so the events that have waited are sent", *topic));
+      burst_.clear();
+      subscribe();
+    }
+  }
+
+  void save_sent_ahead() {
+    for (const Event& event : burst_) {
+      if (event.fate == Fate::done) sent_ahead_->add(event.message, event.publication.topic);
+    }
+    try {
+      sent_ahead_->save();
+      can_go_ahead_ = true;
+    } catch (const Error& error) {
+      if (std::exchange(can_go_ahead_, false))
+        shared_.say(fmt::format("all of {} waits for its denied topics: {}", route_.durable, error.what()));
+    }
   }
 
   /// A broker that is paused or cut off would pass commands on whenever it came back. Returns false if it was
@@ -243,8 +298,10 @@ class Outbound final : public Leg {
   void hand_over(BrokerLink& link, std::span<Event> events) {
     for (Event& event : events) {
       if (event.fate != Fate::open) continue;
-      // Judged last of all, since making the burst's payloads takes time.
-      if (is_stale(event.message.tag)) {
+      if (denied_.contains(event.publication.topic)) {
+        event.fate = Fate::denied;
+      } else if (is_stale(event.message.tag)) {
+        // Judged last of all, since making the burst's payloads takes time.
         ++shared_.counts.stale;
         event.fate = Fate::done;
       } else if (event.number = link.publish(event.publication); !event.number) {
@@ -268,7 +325,9 @@ class Outbound final : public Leg {
 
   void take_answers(BrokerLink& link, std::span<Event> events) {
     const std::unordered_map<int, bool> answers = link.take_answers();
+    const std::set<int> denials = link.take_denials();
     for (Event& event : events) {
+      if (event.number && denials.contains(*event.number)) note_denial(event);
       const auto answer = event.number ? answers.find(*event.number) : answers.end();
       event.number.reset();
       if (answer == answers.end()) continue;
@@ -276,6 +335,16 @@ class Outbound final : public Leg {
       event.fate = just_refused_ ? Fate::oversized : Fate::done;
       if (!just_refused_) ++shared_.counts.sent;
     }
+  }
+
+  void note_denial(Event& event) {
+    event.fate = Fate::denied;
+    just_refused_ = true;
+    if (!denied_.add(event.message, event.publication)) return;
+    shared_.say(
+        fmt::format("the events of one topic wait until the broker's rules allow it, and {} keeps all "
+                    "later ones: it refused a message on {}",
+                    route_.durable, event.publication.topic));
   }
 
   /// It would be refused for ever, and hold up all the others. Returns false if it was stopped first.
@@ -310,6 +379,9 @@ class Outbound final : public Leg {
     } else {
       subscription_ = client_.subscribe_raw({.durable = route_.durable});
       first_place_ = subscription_->cursor();
+      denied_ = {};  // Their events come again.
+      has_read_ = false;
+      needed_at_ = boot_time();
     }
   }
 
@@ -354,7 +426,13 @@ class Outbound final : public Leg {
         continue;
       }
       renew_targets();
+      has_read_ = true;
       for (const Target& target : targets_[message->source->index]) {
+        if (denied_.contains(target.topic)) continue;
+        if (sent_ahead_ && sent_ahead_->contains(*message, target.topic)) {
+          needed_at_ = boot_time();
+          continue;
+        }
         burst_.push_back({*message, publication_of(*message, target)});
         bytes += burst_.back().publication.payload.size();
       }
@@ -398,6 +476,11 @@ class Outbound final : public Leg {
   std::map<std::string, std::shared_ptr<Enumerators>> enumerators_;  // By source.
   std::vector<std::vector<Target>> targets_;                         // By source.
   std::optional<std::uint32_t> targets_generation_;
+  DeniedTopics denied_;
+  std::optional<SentAhead> sent_ahead_;  // For events.
+  Duration needed_at_{};                 // When that last had a use.
+  bool can_go_ahead_ = true;
+  bool has_read_ = false;     // Since the last acknowledgement.
   std::vector<Event> burst_;  // Read, and not yet known to be at the broker.
 };
 

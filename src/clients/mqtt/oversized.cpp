@@ -7,7 +7,6 @@
 #include <nlohmann/json.hpp>
 
 #include "mqtt/payload.hpp"
-#include "storage/disk.hpp"
 
 namespace tw::mqtt {
 namespace {
@@ -47,17 +46,23 @@ std::string dropped_line(const std::string& topic, ByteView payload, const std::
   return line.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
-void add_to_dropped(const std::filesystem::path& folder, const std::string& lines) {
+std::unique_ptr<storage::File> open_to_add(const std::filesystem::path& folder, const std::string& name) {
   using storage::Access, storage::Caching;
   storage::make_directory(folder);
   const std::unique_ptr<storage::Disk> disk = storage::open_disk(folder);
-  std::unique_ptr<storage::File> file = disk->open(dropped_file, Access::write, Caching::cached);
+  std::unique_ptr<storage::File> file = disk->open(name, Access::write, Caching::cached);
   if (!file) {
-    file = disk->open(dropped_file, Access::create, Caching::cached);
+    file = disk->open(name, Access::create, Caching::cached);
     disk->sync_names();
   }
+  return file;
+}
+
+void add_to_dropped(const std::filesystem::path& folder, const std::string& lines) {
+  const std::unique_ptr<storage::File> file = open_to_add(folder, dropped_file);
   const std::uint64_t size = file->size();
-  if (size > most_dropped_bytes) throw Error("{} has over 1 GiB; move it away", disk->describe(dropped_file));
+  if (size > most_dropped_bytes)
+    throw Error("{} has over 1 GiB; move it away", (folder / dropped_file).string());
   file->write(size, Bytes{lines.begin(), lines.end()});
   file->sync();
 }

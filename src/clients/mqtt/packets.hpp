@@ -21,6 +21,7 @@ enum class Reason : std::uint8_t {
   granted_at_most_once = 0x00,
   no_subscription = 0x11,
   failed = 0x80,
+  not_authorized = 0x87,
   unavailable = 0x88,
   busy = 0x89,
   too_large = 0x95,
