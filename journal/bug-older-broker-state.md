@@ -8,3 +8,14 @@ The messages were only ever in the broker's memory, so no bridge can save them. 
 |---|---|
 | A numbered marker in the session, whose number the shard keeps | It would pass the script, if it were renewed as the bridge exits. But it misses a save after that exit, and the exit would wait for a shard that is down. To see other crashes it must be renewed all the time, and each cut renewal is a false gap. |
 | `$SYS/broker/uptime` | It shows every restart, though most lose nothing, and sites often deny the topic. |
+
+## Why no bridge can know
+
+Take two histories. In both, the bridge stops, and the broker then saves.
+
+1. A device sends nine messages, which the broker confirms. The broker is killed, and starts again.
+2. No device sends anything. The broker is killed, and starts again.
+
+The broker starts from the same file in both. The bridge was away, so it and the shards have stored the same too. All that the next bridge can ask of either has the same answer, but only the first history has a gap. So a bridge either misses that gap, or counts one that is none. A marker cannot help, since any marker was written before the save. Only the device knows, and the manual tells it to send again.
+
+Both were run on Mosquitto 2.0.11, with the known issue's script and its save moved behind the bridge's exit. The nine messages left `mosquitto.db` the same, byte for byte, and the bridge saved and printed the same in both runs. So the marker would show only a crash that goes back to before the bridge's exit, as in the script, and would save no message.

@@ -13,3 +13,5 @@
 **Cost.** The first try reads the kept files from memory, and imports `ctypes` and `sqlite3`. Files that C code opens by itself are still today's.
 
 **What the fix broke.** A model that tested it found `stopped-device-is-tried-with-old-key`: after a key file was rotated by name, the last try made 99 logins with the old key, and said that the stopped drive might be running. After a first try that returned, the last now makes one attempt, and the device counts as stopped in any case. `test_a_key_that_has_been_withdrawn...` failed before. One login with the old key is left, since nothing tells a rotated key from a fallback on the wrong device.
+
+**Why that login stays.** Take a module that reads the last of `device-*.txt`, and a release that replaces `device-1.txt` with `device-2.txt`. If the file holds a key, the first try has stopped the device. If it holds an address, the first try has stopped another device, and only the last try reaches the one that runs. The fail-safe process sees the same listing, the same read and the same return in both. To spare the login would leave that device running.
