@@ -115,6 +115,17 @@ TEST_F(Spools, MovesOutlastAnOutageARebootAndAChange) {
   EXPECT_EQ(billed(), 111);
 }
 
+TEST_F(Spools, OneStaysInUseAfterItsProgramHasCopiedItsFile) {
+  launch(1, metered_seats);
+  Spool<Move> spool = open_spool();
+  spool.publish({1});
+  spool.flush(long_enough);
+  std::filesystem::copy_file(folder_ / "spool", folder_ / "for-support");
+  Program& second = publish_spooled("{\"amount\": 10}\n");
+  EXPECT_EQ(second.exit_code(), 1);
+  EXPECT_THAT(second.err(), HasSubstr("in use"));
+}
+
 TEST_F(Spools, OneThatWasGivenADeadNodesAddressConnectsAgainAtTheOthers) {
   launch(3, metered_seats);
   Spool<Move> spool{{.file = folder_ / "spool", .port = "moves", .pool = "tally", .holder = "AGV-1"}, [this] {

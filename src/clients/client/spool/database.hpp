@@ -65,9 +65,11 @@ class Database {
   void read_pages(const std::function<void(ByteView)>& read);
 
  private:
+  void claim();
   void check(int result) const;
 
   std::filesystem::path file_;
+  std::shared_ptr<void> claim_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;
   std::map<std::string, std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>, std::less<>> statements_;
 };
