@@ -351,6 +351,18 @@ class ApplyStopTest(unittest.TestCase):
         applied = tagwarden("apply", self.cluster.file, "--cluster", edited)
         self.assertRegex(applied.stdout, "node2 keeps the address 127.* To give it localhost")
 
+    def test_a_node_is_found_at_a_new_address_that_the_other_hosts_files_lack(self):
+        self.start_separate_nodes()
+        self.nodes[2].terminate()
+        self.nodes[2].wait(PATIENCE)
+        head, _, tail = self.at[1].read_text().rpartition("127.0.0.1")
+        self.at = "--cluster", self.at[1].with_name("moved.toml")
+        self.at[1].write_text(head + "127.0.0.2" + tail)
+        self.run_node(2)
+        self.await_health()
+        self.assertEqual(self.apply()["result"], "in force")
+        self.assertTrue(self.add_one())
+
     def test_applied_code_reaches_a_new_disk_after_its_signers_key_is_withdrawn(self):
         self.make_folders()
         self.assertEqual(tagwarden("certify", "--operator=leaver", *self.at).returncode, 0)

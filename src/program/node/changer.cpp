@@ -71,9 +71,10 @@ class Changer {
  public:
   Changer(const Options& options, PendingChange pending) : options_(options), pending_(std::move(pending)) {
     const Cluster filed = config::read_cluster(options.cluster);
-    for (protocol::NodeEntry& node : order_.nodes) {
+    for (const protocol::NodeEntry& node : order_.nodes) {
       const auto today = std::ranges::find(filed.nodes, node.name, &NodeSpec::name);
-      if (today != filed.nodes.end()) node = {node.name, today->host, today->port};
+      addresses_[node.name] = {
+          node, today == filed.nodes.end() ? node : protocol::NodeEntry{node.name, today->host, today->port}};
     }
     station_.nodes.set(NodeMap{filed});
     station_.node = find_node(filed, options.name);
@@ -142,8 +143,9 @@ class Changer {
     const protocol::Download size{change::export_name(order_), std::numeric_limits<std::uint64_t>::max()};
     for (const protocol::NodeEntry& node : Nodes{order_.nodes}.subspan(1)) {
       try {
+        const protocol::NodeEntry& at = addresses_.at(node.name).first;
         client::NodeCall call{
-            {node.host, node.port}, station_.credentials, end - std::chrono::steady_clock::now()};
+            {at.host, at.port}, station_.credentials, end - std::chrono::steady_clock::now()};
         while (std::chrono::steady_clock::now() < end && call.ask<protocol::FilePiece>(size).file_size != 0)
           std::this_thread::sleep_for(between_downloads);
       } catch (const ClientError& error) {
@@ -176,8 +178,9 @@ class Changer {
     for (std::size_t turn = 0;; turn = (turn + 1) % nodes.size()) {
       const protocol::NodeEntry& node = nodes[turn];
       if (node.name == options_.name) continue;
+      auto& [at, otherwise] = addresses_.at(node.name);
       try {
-        client::NodeCall call{{node.host, node.port}, station_.credentials, patience_with_download};
+        client::NodeCall call{{at.host, at.port}, station_.credentials, patience_with_download};
         for (const auto end = now() + turn_of_the_combiner; now() < end;
              std::this_thread::sleep_for(between_downloads)) {
           if (std::optional<Bytes> file = call.download(name)) return std::move(*file);
@@ -185,6 +188,7 @@ class Changer {
           if (turn > 0) break;  // The first is the first to have it.
         }
       } catch (const ClientError& error) {
+        std::swap(at, otherwise);
         if (now() - std::ranges::max(heard_at) > patience)
           throw Error("{} is out of reach: {}", node.name, error.what());
         if (now() - heard_at[turn] > patience_with_download && warned_of.insert(turn).second)
@@ -259,6 +263,9 @@ class Changer {
     change::install(pack_, folder_, options_.name);
   }
 
+  /// Each node's as the order has it, and as this host's file does. The file may be from before a node moved,
+  /// or the node may have moved since the order. The one to try next comes first.
+  mutable std::map<std::string, std::pair<protocol::NodeEntry, protocol::NodeEntry>> addresses_;
   const Options& options_;
   PendingChange pending_;
   change::Order& order_ = pending_.order;
