@@ -16,6 +16,7 @@
 #include <thread>
 
 #include "tagwarden/client_age.hpp"
+#include "tagwarden/client_line.hpp"
 
 namespace tw::detail {
 
@@ -147,7 +148,10 @@ class DutyAtSignal {
       }
       bool all_done = true;
       for (const auto& is_done : list.duties) all_done = is_done() && all_done;
-      if ((all_done && list.signal != 0) || boot_time() > give_up) end_by(signal);
+      if ((all_done && list.signal != 0) || boot_time() > give_up) {
+        await_lines();
+        end_by(signal);
+      }
       lock.unlock();
       std::this_thread::sleep_for(std::chrono::milliseconds{1});
     }

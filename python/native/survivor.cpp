@@ -37,11 +37,10 @@ bool is_hopeless(int file, int error) {
 /// It does not allocate, since the parent had other threads.
 void write_last_words(std::vector<Survivor::Write>& writes) {
   constexpr int ms_between_tries = 5;
-  // A number that blocks is no longer the line, which was closed.
-  std::erase_if(writes, [](const auto& write) { return (::fcntl(write.file, F_GETFL) & O_NONBLOCK) == 0; });
+  std::erase_if(writes, [](const auto& write) { return !may_be_line(write.file); });
   for (bool is_first = true; !writes.empty(); is_first = false) {
     if (!is_first) ::poll(nullptr, 0, ms_between_tries);
-    for (auto& [file, rest] : writes) {
+    for (auto& [file, rest, patience] : writes) {
       const int error = write_some(file, rest);
       if (error != 0 && is_hopeless(file, error)) rest = {};
     }
@@ -49,6 +48,15 @@ void write_last_words(std::vector<Survivor::Write>& writes) {
                   [](const auto& write) { return write.bytes.empty() && !has_bytes_under_way(write.file); });
     close_all_but(writes);
   }
+}
+
+/// As by Ctrl-Z or a debugger. The file is the program's /proc/PID/stat.
+bool is_suspended(int status) {
+  std::array<char, 64> start{};
+  const ssize_t size = ::pread(status, start.data(), start.size(), 0);
+  const std::string_view text{start.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))};
+  const std::size_t name_end = text.rfind(") ");
+  return name_end != std::string_view::npos && text.substr(name_end + 2).find_first_of("Tt") == 0;
 }
 
 /// The child hears no signals. With none for its end either, the program's own `wait` does not see it.
@@ -98,10 +106,34 @@ Survivor::Pulse::Pulse() {
   held.wait();
 }
 
-Survivor::Survivor(std::vector<Write> writes) {
+int Survivor::Pulse::await_end(Duration patience) const {
+  timespec now{};
+  ::clock_gettime(CLOCK_MONOTONIC, &now);
+  const auto [seconds, rest] = std::lldiv(now.tv_nsec + patience.count(), std::nano::den);
+  const timespec until{.tv_sec = now.tv_sec + seconds, .tv_nsec = rest};
+  return ::pthread_mutex_clocklock(lock_.get(), CLOCK_MONOTONIC, &until);
+}
+
+Survivor::Survivor(std::vector<Write> writes) : status_(std::fopen("/proc/self/stat", "re"), std::fclose) {
+  constexpr Duration between_looks = std::chrono::milliseconds{10};
   std::ranges::sort(writes, {}, &Write::file);
+  std::vector<Write> owed = writes;  // In this suspension.
+  const int status = status_ ? ::fileno(status_.get()) : -1;
   child_ = start_child(CLONE_FILES, [&] {
-    if (pulse_.await_end()) write_last_words(writes);
+    Duration running_at = boot_time();
+    int end = 0;
+    while ((end = pulse_.await_end(between_looks)) == ETIMEDOUT) {
+      if (!is_suspended(status)) {
+        running_at = boot_time();
+        std::ranges::copy(writes, owed.begin());
+        continue;
+      }
+      for (Write& write : owed) {
+        if (boot_time() - running_at > write.patience && may_be_line(write.file))
+          write_some(write.file, write.bytes);
+      }
+    }
+    if (end == EOWNERDEAD) write_last_words(writes);
     return 0;
   });
   if (child_ < 0) throw std::system_error(-child_, std::generic_category());

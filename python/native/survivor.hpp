@@ -3,21 +3,26 @@
 #include <pthread.h>
 #include <sys/types.h>
 
+#include <cstdio>
 #include <future>
 #include <memory>
 #include <string_view>
 #include <thread>
 #include <vector>
 
+#include "tagwarden/client_age.hpp"
+
 namespace tw::python {
 
-/// A child process that writes some bytes once this one has died or run another program, however that came.
-/// It shares the table of descriptors, so it keeps no line open, and follows one that is replaced.
+/// A child process that writes some bytes once this one has died or run another program, however that came,
+/// and while it is suspended. It shares the table of descriptors, so it keeps no line open, and follows one
+/// that is replaced.
 class Survivor {
  public:
   struct Write {
     int file = -1;
     std::string_view bytes;
+    Duration patience = forever;  // With a program that is suspended.
   };
 
   /// Throws std::system_error if the system refuses such a child.
@@ -40,8 +45,8 @@ class Survivor {
     Pulse& operator=(const Pulse&) = delete;
     ~Pulse() { over_.set_value(); }
 
-    /// Returns whether the thread died.
-    [[nodiscard]] bool await_end() const { return ::pthread_mutex_lock(lock_.get()) == EOWNERDEAD; }
+    /// Returns EOWNERDEAD if the thread died, and ETIMEDOUT if it lasts.
+    [[nodiscard]] int await_end(Duration patience) const;
 
    private:
     std::shared_ptr<pthread_mutex_t> lock_;
@@ -50,6 +55,7 @@ class Survivor {
     std::jthread holder_;
   };
 
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> status_;
   Pulse pulse_;
   pid_t child_ = -1;
 };

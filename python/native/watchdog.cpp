@@ -77,8 +77,8 @@ class Supervisor {
     std::string owed = std::exchange(unwritten_[device], {});
     if (!owed.empty() && !owed.ends_with(bytes)) owed += bytes;  // Half a write would garble this one.
     std::string_view rest = owed.empty() ? bytes : owed;
-    int error = write_some(file, rest);
-    const auto line = error == 0 ? std::nullopt : identity_of_line(file);
+    int error = rest.empty() || may_be_line(file) ? write_some(file, rest) : EBADF;
+    const auto line = error == 0 || error == EBADF ? std::nullopt : identity_of_line(file);
     if (has_on_lapse) ++(*open_calls_)[device];
     tell(device, error);
     while (line && error != 0 && error != EPIPE) {
@@ -108,7 +108,7 @@ class Supervisor {
   void start_survivor() {
     std::vector<Survivor::Write> writes;
     for (const auto& [period, deadline, file, bytes, has_on_lapse] : devices_) {
-      if (file >= 0) writes.push_back({file, bytes});
+      if (file >= 0) writes.push_back({file, bytes, later_by(period, deadline)});
     }
     try {
       if (!writes.empty()) survivor_ = std::make_unique<Survivor>(std::move(writes));

@@ -1,12 +1,15 @@
+import os
 import re
+import signal
+import socket
 import time
 import unittest
 
 import tagwarden as tw
-from local_cluster import cluster_of, wait_for
+from local_cluster import PATIENCE, cluster_of, wait_for
 
 MODULE = """
-import ctypes, os, threading, time
+import ctypes, os, socket, threading, time
 import tagwarden as tw
 
 HERE = os.path.dirname(__file__)
@@ -76,6 +79,17 @@ class Brake(Judge):
     def fail_safe(self):
         print("engaged", flush=True)
 
+class Cable(Judge):
+    def open(self):
+        with open(HERE + "/port") as port:
+            self.line = socket.create_connection(("127.0.0.1", int(port.read())))
+        self.line.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)  # What it sends waits for 200 ms.
+        print("plugged in", flush=True)
+
+    def fail_safe(self):
+        self.line.recv(1, socket.MSG_PEEK)
+        self.line.sendall(b"STOP")
+
 class Valve(Judge):
     def fail_safe(self):
         print(__import__("importlib").import_module("driver").WORD, flush=True)
@@ -99,9 +113,10 @@ federate.drive = { pin = 0, deadline = "%s", %s }
 
 
 class SinkTest(unittest.TestCase):
-    def start(self, settings, deadline="500ms"):
+    def start(self, settings, deadline="500ms", port=0):
         self.cluster = self.enterContext(cluster_of(FEDERATION % (deadline, settings)))
         (self.cluster.folder / "drive.py").write_text(MODULE)
+        (self.cluster.folder / "port").write_text(str(port))
         self.client = self.enterContext(self.cluster.start())
 
     def await_log(self, text):
@@ -127,6 +142,17 @@ class SinkTest(unittest.TestCase):
         self.start('type = "Hog", command_period = "1s", time_limit = "1s"')
         self.await_log("stopped after the hog")
         self.assertNotIn("failed", self.cluster.log.read_text())
+
+    def test_a_node_that_exits_keeps_a_line_until_its_stop_has_arrived(self):
+        server = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        server.settimeout(PATIENCE)
+        self.start('type = "Cable", command_period = "1h"', port=server.getsockname()[1])
+        device = self.enterContext(server.accept()[0])
+        device.settimeout(PATIENCE)
+        device.sendall(b"battery 80")
+        self.await_log("plugged in")
+        os.kill(self.cluster.nodes()["node0"], signal.SIGTERM)
+        self.assertEqual(device.recv(4), b"STOP")
 
     def test_a_node_that_is_killed_has_its_device_stopped(self):
         self.start('type = "Brake", command_period = "1h"')

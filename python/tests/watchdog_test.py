@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 import unittest
@@ -60,6 +61,26 @@ class EndTest(unittest.TestCase):
         self.assertEqual(self.end_by("os.killpg(0, 9)"), (-9, ["GO", "STOP"]))
         self.assertEqual(self.end_by("os._exit(3)"), (3, ["GO", "STOP"]))
         self.assertEqual(self.end_by("os.execlp('true', 'true')"), (0, ["GO", "STOP"]))
+
+    def test_the_write_is_made_while_the_program_is_suspended(self):
+        program = CONTROLLER.replace("10**13", "10**8")
+        device, wire = map(self.enterContext, socket.socketpair())
+        device.settimeout(PATIENCE)
+        code = "os.write(1, b'PAUSE '); os.kill(os.getpid(), signal.SIGSTOP)"
+        controller = self.enterContext(subprocess.Popen([sys.executable, "-c", program, code], stdout=wire))
+        self.addCleanup(controller.kill)
+        heard = b""
+        while b"STOP" not in heard.partition(b"PAUSE")[2]:
+            heard += device.recv(99)
+
+    def test_no_write_goes_to_a_file_that_has_got_a_closed_lines_number(self):
+        device, wire = map(self.enterContext, socket.socketpair())
+        wire.setblocking(False)
+        file = self.enterContext(tempfile.TemporaryFile())
+        with self.assertLogs("tagwarden"), tw.Watchdog(
+                tw.Device(period=HOUR, deadline=HOUR, write=(wire.fileno(), b"STOP"))):
+            os.dup2(file.fileno(), wire.fileno())
+        self.assertEqual(os.fstat(file.fileno()).st_size, 0)
 
     def end_with_full_line(self, code):
         """Returns the device's end of the line, and the program's."""

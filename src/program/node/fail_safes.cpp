@@ -8,6 +8,7 @@
 #include "node/side_trap.hpp"
 #include "os/priority.hpp"
 #include "os/rest.hpp"
+#include "tagwarden/client_line.hpp"
 
 namespace tw::node {
 namespace {
@@ -153,6 +154,7 @@ FailSafes::FailSafes(const Setup& setup, bool realtime, containment::Containment
 
 FailSafes::~FailSafes() {
   stop_devices(forever);
+  await_lines();
   usher_ = {};
   more_.reset();
   openers_.clear();
@@ -317,6 +319,10 @@ bool FailSafes::stop_devices(Duration patience) {
   }
   return std::ranges::all_of(banks_,
                              [&](Bank& bank) { return !bank.watchdog || bank.watchdog->stop_all(patience); });
+}
+
+void FailSafes::await_lines() const {
+  if (!watched_.empty()) detail::await_lines();
 }
 
 void FailSafes::discharge() { stop_devices(hurried_stop); }

@@ -44,6 +44,8 @@ class FailSafes : containment::LastDuty {
   /// Fires every fail-safe, unless it has before, and no command is fresh from now on. Returns whether all
   /// have ended within `patience`.
   bool stop_devices(Duration patience);
+  /// Gives the last stops some time to arrive, before their sockets are closed.
+  void await_lines() const;
   /// Returns whether no `open` is under way within `patience`. Destroying this would wait for it.
   bool stop_opening(Duration patience);
 

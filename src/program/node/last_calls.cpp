@@ -16,6 +16,7 @@
 #include "order/user_code.hpp"
 #include "os/forks.hpp"
 #include "tagwarden/client_age.hpp"
+#include "tagwarden/client_line.hpp"
 
 namespace tw::node {
 namespace {
@@ -45,6 +46,8 @@ void stop_device(const DeviceList::Device& device, DeviceState& state, const abi
            const auto sink = order::instantiate({.federates = {device.spec}}, 0, *catalog.find(device.type));
            ++state.last_calls;
            sink->fail_safe();
+           // Waiting for every acknowledgement would hold up the next device.
+           detail::await_lines(detail::would_lose_bytes_if_closed);
          })) {
     if (state.seems_stopped) return state.set_stopped();  // The earlier files may have a withdrawn key.
     if (boot_time() > give_up) {

@@ -467,6 +467,7 @@ void Node::quit() {
 
 void Node::exit_without(const std::string& what, int code) {
   fail_safes_.stop_devices(time_to_retire);
+  fail_safes_.await_lines();
   spdlog::error("it exits without {}", what);
   const bool printed = finish_printing();
   logging_.finish();
