@@ -126,8 +126,7 @@ extern "C" [[gnu::visibility("default")]] void tagwarden_python_forget() {
   pybind11::module_::import("tagwarden._modules").attr("forget_modules")();
 }
 
-/// The path and content of each file that a loaded one was run from, by the name to keep it under. Its own
-/// name is empty.
+/// The path and content of each file that a loaded one was run from, by the name to keep it under.
 extern "C" [[gnu::visibility("default")]] void tagwarden_python_files(
     const char* file, std::map<std::string, std::pair<std::string, std::string>>& files) {
   namespace py = pybind11;

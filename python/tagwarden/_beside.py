@@ -2,7 +2,7 @@
 
 If its other files and its data are the loaded ones, the two share those files. Otherwise it runs its own
 copies under private names. Only an import statement can be led to those, so a version that may reach them
-otherwise is refused, unless only its data differs: then it shares them after all.
+otherwise is refused. It shares them after all if only data differs, and none of them has read that.
 """
 
 import ast
@@ -12,65 +12,100 @@ from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import ModuleType
 
-from ._contexts import run_top_level
-from ._data_files import content_of, leading_reads
-from ._import_hook import private_names
+from ._data_files import DataView, content_of
+from ._import_hook import private_names, private_pickles
 from ._modules import Module, names_imported
+from ._private_pickle import pickle_for
 from ._sources import OUTSIDE, Loader, file_of, found, normal, read
 from .errors import DeclarationError
 
 IMPORTERS = {"importlib", "pickle", "pkgutil", "runpy"}
+READERS = {"metadata", "resources"}  # Parts of `importlib`.
+RESOURCES = "get_resource_reader"
 
 
-def may_import_by_value(source: bytes) -> bool:
+def may_import_by_value(source: bytes, has_same_code: bool) -> bool:
+    """The usual ways to read data do no harm where only data differs."""
     names = set(names_imported(source, ""))
-    return bool(names & {*IMPORTERS, "sys.modules"}) or any(
-        ast.unparse(node) in ("sys.modules", "__import__")
-        for node in ast.walk(ast.parse(source)) if isinstance(node, (ast.Attribute, ast.Name)))
+    used = {ast.unparse(node) for node in ast.walk(ast.parse(source))
+            if isinstance(node, (ast.Attribute, ast.Name))}
+    if has_same_code:
+        names.discard("pickle")
+        parts = {name.split(".")[1] for name in names | used if name.startswith("importlib.")}
+        if parts and parts <= READERS:
+            names.discard("importlib")
+    return bool(names & {*IMPORTERS, "sys.modules"} or used & {"sys.modules", "__import__"})
 
 
 class Version(Module):
     def __init__(self, kept: Path, present: Module, must_share: bool = False) -> None:
-        super().__init__(kept)
         self.home = present.file.parent
+        super().__init__(kept, DataView(present.file, kept.parent, has_hosts_data=True))
+        self.present = present
         self.folder = kept.with_name("with")
         self.top_level = ModuleType(f"<{kept.parent.name}>")
-        self.top_level.__file__ = str(present.file)
-        data = kept.with_name("read")
-        self.changed_data = {file.relative_to(data): file for file in data.rglob("*") if file.is_file()
-                             and content_of(self.home / file.relative_to(data)) != file.read_bytes()}
-        self.unrun = {file for file in self.folder.rglob("*") if file.is_file()}
+        self.files = {file for file in self.folder.rglob("*") if file.is_file()}
+        self.unrun: set[Path] = set()
         shared = {self.folder / name: read(file) for name, file in present.kept_files().items()}
-        self.can_share = all(shared.get(file) == read(file) for file in self.unrun)
-        if self.can_share and (must_share or not self.changed_data):
-            self.names, self.own_files, self.unrun = present.names, present.own_files, set()
+        self.can_share = all(shared.get(file) == read(file) for file in self.files)
+        own = self.view.own
+        has_other_data = self.view.changed if own is None else own != present.view.own_data()
+        if self.can_share and (must_share or not has_other_data):
+            self.names, self.own_files = present.names, present.own_files
         else:
             self.prefix = f"{self.top_level.__name__}."
 
+    def shown_file(self) -> Path:
+        return self.present.file
+
     def run(self) -> None:
         root, path = self.top_level.__name__, list(sys.path)
-        for name in [each for each in list(sys.modules) if each.startswith(root)]:
-            del sys.modules[name]
-        sys.modules[root] = self.top_level
+
+        def start_afresh() -> None:
+            for name in [each for each in list(sys.modules) if each.startswith(root)]:
+                del sys.modules[name]
+            sys.path[:] = path
+            if self.prefix:
+                self.unrun, self.own_files = set(self.files), {}
+
+        start_afresh()
         private_names.pop(root, None)
         if self.prefix:
             for file in self.file, *self.unrun:
-                if file.suffix != ".py" or may_import_by_value(read(file)):
+                if file.suffix != ".py" or may_import_by_value(read(file), self.can_share):
                     raise DeclarationError(f"it cannot run beside other files, since {file.name} is an "
                                            "extension or may import files without an import statement")
-            self.top_level.__path__ = []
             private_names[root] = self.is_private
-        loader = self.top_level.__loader__ = Loader(root, str(self.file))
+            private_pickles[root] = pickle_for(self.prefix, self.is_private)
         sys.meta_path.insert(0, self)
         try:
-            with leading_reads(self.home, self.changed_data.get):
-                self.imported = self.context.run(run_top_level, lambda: loader.exec_module(self.top_level))
+            self.view.run(self.run_file, start_afresh)
         finally:
             sys.meta_path.remove(self)
             sys.path[:] = path
+        if self.can_share and not any(map(self.needs_a_copy, self.unrun)):
+            self.unrun.clear()  # A handler that imports one gets the shared file.
         if self.unrun:
             raise DeclarationError("it cannot run beside other files, since no top level imports "
                                    + min(self.unrun).name)
+        self.require_own_data()
+
+    def needs_a_copy(self, file: Path) -> bool:
+        return any(self.prefix + name in sys.modules
+                   for name in (*file.relative_to(self.folder).parent.parts, *names_imported(read(file), "")))
+
+    def require_own_data(self) -> None:
+        """What it has not read itself, it has from something that ran for the present version."""
+        seen = self.present.view.own_data() | self.view.own_data()
+        for name, content in (self.view.own or {}).items():
+            if seen.get(name, content_of(self.home / name) if self.prefix else None) != content:
+                raise DeclarationError(f"it cannot run beside other data, since it does not read {name} anew")
+
+    def would_share_other_data(self) -> bool:
+        files, own = set(self.present.own_files.values()), self.view.own
+        return own is not None and any(
+            own.get(look.path.relative_to(self.home)) != look.content for look in self.present.view.looks
+            if look.content is not None and look.callers & files and self.view.may_be_own(look.path))
 
     def folders(self) -> list[str]:
         """What stands for `sys.path` among the kept files."""
@@ -93,6 +128,8 @@ class Version(Module):
             self.own_files[plain] = file
             spec.loader = Loader(name, str(file))
             spec.origin = str(found.get(plain, self.home / file.relative_to(self.folder)))
+            # A package's data lies beside the present file, and not beside the kept copy.
+            setattr(spec.loader, RESOURCES, getattr(Loader(name, spec.origin), RESOURCES))
         return spec
 
 
@@ -100,8 +137,8 @@ def run_version(kept: Path, present: Module) -> Version:
     version = Version(kept, present)
     try:
         version.run()
-    except DeclarationError:
-        if not (version.prefix and version.can_share):
+    except Exception:  # A file may also fail because it runs a second time.
+        if not (version.prefix and version.can_share) or version.would_share_other_data():
             raise
         version = Version(kept, present, must_share=True)
         version.run()

@@ -14,6 +14,7 @@ from . import _contexts, _import_hook, _sources
 from ._beside import run_version
 from ._constants import constants_for
 from ._core import Cause, Declaration, Role
+from ._data_files import HOSTS_DATA, OWN_DATA, OWN_DATA_MARK
 from ._facts import PARAMS, facts_of
 from ._modules import Module, load_module
 from ._plain import MUST_RUN, is_plain
@@ -49,24 +50,28 @@ def as_path(file: bytes) -> Path:
 
 
 def files_run(file: bytes) -> list[tuple[bytes, bytes, bytes]]:
-    """The name to keep it under, the path and the content of each that a loaded file is made of.
-
-    Its own name is empty. Those of the data that its top level has read start with a slash.
-    """
+    """The name to keep it under, the path and the content of each that a loaded file is made of."""
     module = load_module(as_path(file))
-    return [(b"", file, module.source), *((os.fsencode(name), os.fsencode(path), _sources.read(path))
-                                          for name, path in module.kept_files().items()),
-            *((b"/" + os.fsencode(name), b"", content) for name, content in module.data.items())]
+    view = module.view
+    files: list[tuple[Path | str, Path | str, bytes]] = [("module.py", os.fsdecode(file), module.source)]
+    files += [("with" / name, path, _sources.read(path)) for name, path in module.kept_files().items()]
+    own = {}
+    if view.has_sought_data() and not any(issubclass(each, Sink) for each in public_classes(module)):
+        own = view.own_data()
+        files.append((OWN_DATA_MARK, "", b""))
+    files += [((OWN_DATA if name in own else HOSTS_DATA) / name, view.home / name, content)
+              for name, content in view.all_data().items()]
+    return [(os.fsencode(name), os.fsencode(path), content) for name, path, content in files]
 
 
 def load(file: bytes, copies: dict[bytes, bytes], catalog: object) -> str | None:
     """Adds the file's public classes to the catalog, or says why not. Only kept code has `copies`."""
     path = as_path(file)
     _sources.copies.update({as_path(each): as_path(copy) for each, copy in copies.items()})
-    if copies:
-        _sources.kept_folders.append(as_path(copies[file]).with_name("with"))
+    if kept := as_path(copies[file]).parent if copies else None:
+        _sources.kept_folders.append(kept / "with")
     try:
-        module = load_module(path)
+        module = load_module(path, kept)
     except BaseException as error:
         return describe_load(error, path)
     return add_types(module, public_classes(module), catalog, is_kept=bool(copies))

@@ -28,6 +28,7 @@ setters: dict[object, frozenset[str]] = {}
 """For each import that has succeeded, the files that it leads to which set anything in a context."""
 private_names: dict[str, Callable[[str], bool]] = {}
 """For each version that has its own copies of files, whether a name means one of those. See `_beside`."""
+private_pickles: dict[str, ModuleType] = {}
 
 
 def importing(run: Callable[[], ModuleType], name: str, package: str | None,
@@ -62,6 +63,8 @@ def run_import(name: str, globals: Any = None, locals: Any = None, fromlist: Seq
                level: int = 0) -> ModuleType:
     if private_names and not level and isinstance(globals, dict):
         root, first = str(globals.get("__name__")).partition(".")[0], name.partition(".")[0]
+        if name == "pickle" and root in private_names:
+            return private_pickles[root]
         if root in private_names and private_names[root](first):
             module = run_import(f"{root}.{name}", fromlist=fromlist)
             return module if fromlist else sys.modules[f"{root}.{first}"]

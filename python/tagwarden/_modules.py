@@ -13,7 +13,7 @@ from types import ModuleType
 
 from . import _sources
 from ._contexts import modules_named, run_top_level
-from ._data_files import content_of, leading_reads
+from ._data_files import DataView
 from ._import_hook import watch_imports
 from ._sources import (GIVEN_PATH, OUTSIDE, Loader, entry_of, finder, is_own, normal, read, refuse_namesakes,
                        resolve)
@@ -41,8 +41,9 @@ def file_taken_for(name: str) -> Path | None:
 
 
 class Module:
-    def __init__(self, file: Path) -> None:
+    def __init__(self, file: Path, view: DataView) -> None:
         self.file = file
+        self.view = view
         self.source = read(file)
         # Alike on every host and in a replay, since a class's name can reach a message.
         self.top_level = ModuleType(f"<{hashlib.sha256(self.source).hexdigest()[:16]}>")
@@ -51,25 +52,29 @@ class Module:
         self.names: set[str] = set()  # All that it or its own files may import.
         self.own_files: dict[str, Path] = {}  # Of those that are not installed.
         self.prefix = ""  # Of their names in `sys.modules`.
-        self.data: dict[Path, bytes] = {}  # What its top level has read in its folder.
 
-    def note_data(self, name: Path) -> None:
-        if name not in self.data and (content := content_of(self.file.parent / name)) is not None:
-            self.data[name] = content
+    def run_file(self) -> None:
+        root = self.top_level.__name__
+        sys.modules[root] = self.top_level = ModuleType(root)
+        self.top_level.__file__ = str(self.shown_file())
+        loader = self.top_level.__loader__ = Loader(root, str(self.file))
+        if self.prefix:
+            self.top_level.__path__ = []
+        self.context = contextvars.Context()
+        self.imported = self.context.run(run_top_level, lambda: loader.exec_module(self.top_level))
+
+    def shown_file(self) -> Path:
+        return self.file
 
     def run(self) -> None:
         home, before = self.file.parent, Counter(sys.path)
         sys.path[:] = [str(home), *sys.path, *map(str, sorted(home.glob(f"{OUTSIDE}/*")))]
         _sources.paths[self.file] = []
-        sys.modules[self.top_level.__name__] = self.top_level
-        self.top_level.__file__ = str(self.file)
-        loader = self.top_level.__loader__ = Loader(self.top_level.__name__, str(self.file))
         watch_imports()
         found_before = set(_sources.found)
         finder().is_loading = True
         try:
-            with leading_reads(home, self.note_data):
-                self.imported = self.context.run(run_top_level, lambda: loader.exec_module(self.top_level))
+            self.view.run(self.run_file, lambda: forget_files(_sources.found.keys() - found_before))
         finally:
             finder().is_loading = False
             added = Counter(sys.path) - before
@@ -78,6 +83,10 @@ class Module:
             # Even if it has failed, since a namesake may be why.
             for module in *loaded.values(), self:
                 module.check_names()
+        # A file that an earlier module imported has not run again.
+        files = set(self.own_files.values())
+        self.view.looks[:0] = dict.fromkeys(look for module in loaded.values() for look in module.view.looks
+                                            if look.top_levels & files)
 
     def read_own_files(self, sought: Iterable[str]) -> None:
         """Also those that only a handler imports, so that it gets them as they are now."""
@@ -117,22 +126,27 @@ class Module:
 loaded: dict[Path, Module] = {}
 
 
-def load_module(file: Path) -> Module:
+def load_module(file: Path, kept: Path | None = None) -> Module:
+    """`kept` is the folder of the copy that runs in its place."""
     if (file := normal(file)) not in loaded:
-        module = Module(file)
+        module = Module(file, DataView(file, kept))
         module.run()
         loaded[file] = module
     return loaded[file]
 
 
-def forget_modules() -> None:
-    """So that other versions of them can run as if alone."""
-    for name, file in list(_sources.found.items()):
-        if is_own(name, file):
+def forget_files(names: Iterable[str]) -> None:
+    for name in names:
+        if is_own(name, _sources.found[name]):
             del _sources.found[name]
             sys.modules.pop(name, None)
             package, _, part = name.rpartition(".")
             getattr(sys.modules.get(package), "__dict__", {}).pop(part, None)  # A namespace package stays.
+
+
+def forget_modules() -> None:
+    """So that other versions of them can run as if alone."""
+    forget_files(list(_sources.found))
     sys.path[:] = GIVEN_PATH
     loaded.clear()
     _sources.contents.clear()

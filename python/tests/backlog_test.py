@@ -1,5 +1,6 @@
 """Work from before a start with other code is done by the code of its time."""
 
+import shutil
 import unittest
 
 import tagwarden as tw
@@ -30,6 +31,15 @@ class Billing(tw.Federate):
         self.total.set(self.state)
 """
 TARIFF = "import pathlib\nCENTS = int(pathlib.Path(__file__).with_name('cents').read_text().split()[0])"
+HERE = "import os, pathlib\nHERE = pathlib.Path(__file__).resolve().parent\n"
+SINK = """
+class Printer(tw.Sink):
+    line = tw.Input(int)
+
+    @tw.on(line)
+    def show(self, line):
+        pass
+"""
 
 
 class BacklogTest(unittest.TestCase):
@@ -81,6 +91,76 @@ class BacklogTest(unittest.TestCase):
         with self.cluster.start() as client:
             self.expect_totals(client, [100, 200, 450])
 
+    def expect_each_tariff(self, before, after):
+        self.deploy_while_a_carrier_is_silent(before, after)
+        with self.cluster.start() as client:
+            self.expect_totals(client, [100, 200, 450])
+        self.stop()
+
+    def test_an_edited_data_file(self):
+        self.expect_each_tariff({"bill.py": MODULE.format(top=TARIFF, cents="CENTS"), "cents": "100"},
+                                {"cents": "250"})
+        replayed = tagwarden("replay", self.cluster.data)
+        self.assertEqual(replayed.returncode, 0, replayed.stdout)
+
+    def test_a_data_file_that_is_added_to_a_folder(self):
+        top = HERE + "CENTS = int((HERE / 't' / max(os.listdir(HERE / 't'))).read_text())"
+        self.expect_each_tariff({"bill.py": MODULE.format(top=top, cents="CENTS"), "t/1": "7", "t/2": "100"},
+                                {"t/3": "9", "t/4": "250"})
+
+    def test_the_first_data_file_of_a_module(self):
+        top = HERE + "CENTS = int((HERE / 'cents').read_text()) if (HERE / 'cents').exists() else 100"
+        self.expect_each_tariff({"bill.py": MODULE.format(top=top, cents="CENTS")}, {"cents": "250"})
+
+    def test_a_folder_of_data_that_is_removed(self):
+        top = HERE + "CENTS = 250 - sum(int(each.read_text()) for each in HERE.glob('off/*'))"
+        self.deploy_while_a_carrier_is_silent(
+            {"bill.py": MODULE.format(top=top, cents="CENTS"), "off/1": "100", "off/2": "50"}, {})
+        shutil.rmtree(self.cluster.folder / "off")
+        with self.cluster.start() as client:
+            self.expect_totals(client, [100, 200, 450])
+
+    def test_data_that_an_imported_file_reads_in_the_usual_ways(self):
+        pickled = "import pickle\nclass Rate: pass\nassert type(pickle.loads(pickle.dumps(Rate()))) is Rate"
+        resource = ("from importlib import resources\n"
+                    "CENTS = int((resources.files(__name__) / 'cents').read_text())")
+        for reader in f"{TARIFF}\n{pickled}", resource:
+            with self.subTest(reader):
+                self.expect_each_tariff({"bill.py": MODULE.format(top="import tariff", cents="tariff.CENTS"),
+                                         "tariff/__init__.py": reader, "tariff/cents": "100"},
+                                        {"tariff/cents": "250"})
+
+    def test_files_that_cannot_be_kept_apart_are_shared_if_they_read_no_data(self):
+        self.expect_each_tariff({"bill.py": MODULE.format(top=f"import other\n{TARIFF}", cents="CENTS"),
+                                 "other.py": "import runpy", "cents": "100"}, {"cents": "250"})
+
+    def test_if_they_do_the_backlog_waits_for_an_operator(self):
+        self.deploy_while_a_carrier_is_silent(
+            {"bill.py": MODULE.format(top=f"import tariff\n{TARIFF}", cents="tariff.CENTS"),
+             "tariff.py": f"{TARIFF}\nimport runpy", "cents": "100"}, {"cents": "250"})
+        with self.cluster.start() as client, client.publisher() as publisher:
+            publisher.port("move[1]").advance(tw.Tag(3 * tw.ms))
+        wait_for("the refusal", lambda: "LACKS THE CODE" in self.command("status").stdout)
+        self.stop()
+        self.write({"cents": "100"})
+        with self.cluster.start() as client:
+            self.expect_totals(client, [100, 200, 300])
+
+    def test_code_that_is_applied_again_leaves_its_backlog_the_data_that_it_had(self):
+        earlier = {"bill.py": MODULE.format(top=TARIFF, cents="CENTS")}
+        later = {"bill.py": MODULE.format(top=TARIFF, cents="2 * CENTS")}
+        self.deploy_while_a_carrier_is_silent(earlier | {"cents": "100"}, later | {"cents": "250"})
+        with self.cluster.start() as client:
+            self.write(earlier)
+            applied = self.command("apply", self.cluster.file, "--trial=1s")
+            self.assertEqual(applied.returncode, 0, applied.stdout)
+            self.expect_totals(client, [100, 200, 450])
+
+    def test_what_a_module_with_a_sink_reads_stays_on_its_host(self):
+        self.expect_each_tariff({"bill.py": MODULE.format(top=TARIFF, cents="CENTS") + SINK, "cents": "100"},
+                                {"bill.py": MODULE.format(top=TARIFF, cents="+CENTS") + SINK, "cents": "250"})
+        self.assertEqual({each.parent.name for each in self.cluster.data.glob("*/code/*/*/cents")}, {"read"})
+
     def test_a_longer_table_does_not_halt_files_that_cannot_be_kept_apart(self):
         for more in "import pickle", "def later():\n    import other":
             with self.subTest(more):
@@ -101,9 +181,9 @@ class BacklogTest(unittest.TestCase):
         with self.cluster.start() as client:
             self.expect_totals(client, [100, 200, 700])
 
-    def test_code_that_is_applied_again_reads_todays_data(self):
-        earlier = {"bill.py": MODULE.format(top=TARIFF, cents="CENTS")}
-        later = {"bill.py": MODULE.format(top=TARIFF, cents="2 * CENTS")}
+    def test_code_that_is_applied_again_reads_todays_data(self, more=""):
+        earlier = {"bill.py": MODULE.format(top=TARIFF, cents="CENTS") + more}
+        later = {"bill.py": MODULE.format(top=TARIFF, cents="2 * CENTS") + more}
         self.deploy_while_a_carrier_is_silent(earlier | {"cents": "100"}, later | {"cents": "250"})
         with self.cluster.start() as client:
             self.expect_totals(client, [100, 200, 700])
@@ -111,6 +191,9 @@ class BacklogTest(unittest.TestCase):
             applied = self.command("apply", self.cluster.file, "--trial=1s")
             self.assertEqual(applied.returncode, 0, applied.stdout)
             self.expect_totals(client, [100, 200, 700, 950])
+
+    def test_so_does_code_with_a_sink(self):
+        self.test_code_that_is_applied_again_reads_todays_data(SINK)
 
     def test_a_corrected_data_file_can_be_applied_to_the_backlog(self):
         self.deploy_while_a_carrier_is_silent(

@@ -81,19 +81,16 @@ Source python_source(const fs::path& path) {
   const fs::path file = fs::absolute(path);
   Contents run;
   ask(path, [&] { list(file.c_str(), run); });
-  const auto kept_as = [](const std::string& name) {
-    return name.empty() ? std::string{python_name} : std::string{companions} + name;
-  };
   Files files;
   for (const auto& [name, each] : run) {
-    if (!name.starts_with('/')) files[kept_as(name)] = each.first;
+    if (!name.starts_with(data_directory)) files[name] = each.first;
   }
   Source source{std::move(files)};
   for (const auto& [name, each] : run) {
     Bytes content(each.second.begin(), each.second.end());
-    if (name.starts_with('/')) {
-      source.data[name.substr(1)] = std::move(content);
-    } else if (source.read(kept_as(name)) != content) {
+    if (name.starts_with(data_directory)) {
+      source.data[name.substr(data_directory.size())] = std::move(content);
+    } else if (source.read(name) != content) {
       throw Error("the module {} changed while it was being loaded: try again", path.string());
     }
   }
@@ -217,7 +214,9 @@ abi::Catalog load_in_place_of(Files files, const Source& kept) {
   source->runs_from_copy = true;
   if (kept.is_python()) {
     std::map<std::string, std::string> copies;
-    for (const auto& [name, path] : source->files) copies[path] = kept.files.at(name);
+    for (const auto& [name, path] : source->files) {
+      if (!is_own_data(name)) copies[path] = kept.files.at(name);
+    }
     return with_details(python_types(source->main(), copies), nullptr, kept.main(), source);
   }
   void* const library = open_beside(kept, {});

@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.hpp"
+#include "base/replaced_code.hpp"
 #include "module/elf_image.hpp"
 #include "tagwarden/codec.hpp"
 
@@ -19,6 +20,8 @@ namespace {
 namespace fs = std::filesystem;
 
 std::uint64_t hash_of(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+Bytes content_if_any(const fs::path& path) { return path.empty() ? Bytes{} : content_of(path); }
 
 const char* path_of(void* handle) {
   const link_map* map = nullptr;
@@ -40,15 +43,22 @@ Bytes content_of(const fs::path& path) {
 
 Source::Source(Files all) : files(std::move(all)) {
   Bytes summary;
+  Bytes without_data;
   for (const auto& [name, path] : files) {
+    const std::uint64_t hash = hashes[name] = hash_of(content_if_any(path));
     encode(summary, name);
-    encode(summary, hashes[name] = hash_of(content_of(path)));
+    encode(summary, hash);
+    if (is_own_data(name)) continue;
+    encode(without_data, name);
+    encode(without_data, hash);
   }
-  id = std::max<CodeId>(hash_of(summary), unknown_code + 1);
+  id_without_data = std::max<CodeId>(hash_of(without_data), unknown_code + 1);
+  id = std::max<CodeId>((id_without_data & program_bits) | (hash_of(summary) & ~program_bits),
+                        unknown_code + 1);
 }
 
 Bytes Source::read(const std::string& name) const {
-  Bytes bytes = content_of(files.at(name));
+  Bytes bytes = content_if_any(files.at(name));
   if (hash_of(bytes) != hashes.at(name))
     throw Error("{} changed while it was being loaded: try again", files.at(name).string());
   return bytes;
@@ -66,6 +76,7 @@ Source read_kept(const fs::path& folder) {
 }
 
 bool has_same_files(const Source& kept, const Source& present) {
+  if (kept.has_own_data()) return false;
   // By their places among the kept files. Several folders outside the module's may share one.
   std::multimap<std::string, fs::path> folders{{std::string{companions}, present.main().parent_path()}};
   if (std::ifstream findings{kept.main().parent_path() / findings_name}) {

@@ -17,8 +17,12 @@ using Files = std::map<std::string, std::filesystem::path>;
 
 inline constexpr std::string_view library_name = "module.so";
 inline constexpr std::string_view python_name = "module.py";
-/// The other names start with this.
+/// The names of its libraries or imports start with this.
 inline constexpr std::string_view companions = "with/";
+/// And those of the data files that are part of a Python module's code, with this.
+inline constexpr std::string_view own_data = "own-data/";
+/// An empty file, with no path where the module lies. It says that the module has no other data than those.
+inline constexpr std::string_view own_data_mark = "own-data.kept";
 /// In a folder of kept code, this holds a Source's `data`.
 inline constexpr std::string_view data_directory = "read/";
 /// Format 3 put it among kept Python files, to say where they came from. It is not one of them.
@@ -29,17 +33,22 @@ struct Source {
   explicit Source(Files all);
 
   [[nodiscard]] bool is_python() const { return files.contains(std::string{python_name}); }
+  [[nodiscard]] bool has_own_data() const { return files.contains(std::string{own_data_mark}); }
+  [[nodiscard]] bool is_named(CodeId code) const { return code == id || code == id_without_data; }
   [[nodiscard]] const std::filesystem::path& main() const { return files.begin()->second; }
   /// The content of one of its files. Throws Error if that has changed since.
   [[nodiscard]] Bytes read(const std::string& name) const;
 
   Files files;
   std::map<std::string, std::uint64_t> hashes;
-  /// What its top level has read in its folder. That may differ by host, so it is no part of the code.
+  /// What else its top level has read in its folder. That may differ by host, so it is no part of the code.
   std::map<std::string, Bytes> data;
   CodeId id = unknown_code;
-  bool runs_from_copy = false;  // So its libraries are not loaded under their own names.
+  CodeId id_without_data = unknown_code;  // Its name up to format 4.
+  bool runs_from_copy = false;            // So its libraries are not loaded under their own names.
 };
+
+inline bool is_own_data(std::string_view name) { return name.starts_with(own_data) || name == own_data_mark; }
 
 /// Throws Error.
 Bytes content_of(const std::filesystem::path& path);

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <ranges>
+
 #include "folder/files.hpp"
 #include "module/load.hpp"
 #include "storage/followed_folders.hpp"
@@ -43,8 +45,20 @@ void write_code(CodeId code, std::span<const CodeBundle::File> files, const fs::
   disk->sync_names();
 }
 
+/// A backlog from before an upgrade has the same program under another name, and nothing says what it read.
+void lend_data_to_earlier_name(const module::Source& source, const fs::path& all) {
+  const fs::path earlier = all / code_name(source.id_without_data);
+  if (!fs::exists(earlier) || fs::exists(earlier / module::data_directory)) return;
+  for (const std::string& name : std::views::keys(source.files)) {
+    if (name.starts_with(module::own_data))
+      write_kept_file(earlier / module::data_directory / name.substr(module::own_data.size()),
+                      source.read(name));
+  }
+}
+
 void copy(const module::Source& source, const fs::path& kept) {
   is_kept(source.id, kept) ? note_use(kept) : write_code(source.id, files_of(source), kept);
+  if (source.has_own_data()) lend_data_to_earlier_name(module::read_kept(kept), kept.parent_path());
   for (const auto& [name, content] : source.data) {
     const fs::path to = kept / module::data_directory / name;
     if (!fs::exists(to) || module::content_of(to) != content) write_kept_file(to, content);

@@ -1,5 +1,7 @@
 #include "order/applied_code.hpp"
 
+#include "base/replaced_code.hpp"
+
 namespace tw::order {
 
 Applied find_applied(const State& state, const history::AppliedCode& code) {
@@ -7,7 +9,8 @@ Applied find_applied(const State& state, const history::AppliedCode& code) {
   if (state.codes == nullptr || code.replaced.empty()) return applied;
   const auto find = [&](const std::vector<history::TypeCode>& types, const abi::TypeInfo& planned) {
     const auto entry = std::ranges::find(types, planned.name, &history::TypeCode::type);
-    if (entry == types.end() || std::ranges::count(code.replaced, state.codes->own(planned.name)) == 0)
+    if (entry == types.end() ||
+        !is_replaced(state.codes->own(planned.name), code.replaced, std::span{&entry->code, 1}))
       return AppliedType{};
     const abi::Catalog* catalog = state.codes->find_for_new_steps(entry->code);
     const abi::Type* type = catalog == nullptr ? nullptr : catalog->find(planned.name);

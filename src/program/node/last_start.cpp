@@ -19,8 +19,7 @@ std::optional<abi::Catalog> load_if_unchanged(const module::Files& files, CodeId
   }
 }
 
-abi::Catalog load_copy(module::Files files, CodeId id, const std::filesystem::path& folder) {
-  const std::filesystem::path copy = folder / folder::code_directory / code_name(id);
+abi::Catalog load_copy(module::Files files, CodeId id, const std::filesystem::path& copy) {
   const module::Source kept = module::read_kept(copy);
   if (kept.id != id) throw Error("the files in {} are damaged, or not all there", copy.string());
   return module::load_in_place_of(std::move(files), kept);
@@ -49,9 +48,13 @@ abi::Catalog load_again(std::span<const LastStart::Module> modules, const std::f
   for (const LastStart::Module& each : modules) {
     module::Files files;
     for (const LastStart::File& file : each.files) files[file.name] = file.path;
-    std::optional<abi::Catalog> catalog = load_if_unchanged(files, each.id);
+    const std::filesystem::path copy = folder / folder::code_directory / code_name(each.id);
+    std::optional<abi::Catalog> catalog;
+    // Even if all its own data is unchanged, it may find more.
+    if (std::error_code unreadable; !std::filesystem::exists(copy / module::own_data_mark, unreadable))
+      catalog = load_if_unchanged(files, each.id);
     try {
-      if (!catalog) catalog = load_copy(std::move(files), each.id, folder);
+      if (!catalog) catalog = load_copy(std::move(files), each.id, copy);
     } catch (const std::exception& error) {
       if (!leave_out) throw;
       leave_out(error);

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/replaced_code.hpp"
 #include "change/compare.hpp"
 #include "change/crossing.hpp"
 #include "model/complete_readers.hpp"
@@ -16,6 +17,11 @@ CodeId code_of_type(const abi::Catalog& code, const abi::TypeInfo& type) {
   const abi::Type* found = code.find(type.name);
   const module::Source* source = found == nullptr ? nullptr : module::source_of(*found);
   return source == nullptr ? unknown_code : source->id;
+}
+
+bool is_other_code(const abi::Catalog& code, const abi::TypeInfo& type, CodeId earlier) {
+  if (code_of_type(code, type) == unknown_code) return earlier != unknown_code;
+  return !module::source_of(*code.find(type.name))->is_named(earlier);
 }
 
 CodeId latest_code_of(const history::Snapshot& saved) {
@@ -250,7 +256,8 @@ class LateWork {
     const bool has_other_code =
         is_sink
             ? !compare(crossing_.before.type(was), type).empty()
-            : next != unknown_code && latest_code_of(crossing_.still.snapshot(crossing_.before, was)) != next;
+            : next != unknown_code &&
+                  is_other_code(code_, type, latest_code_of(crossing_.still.snapshot(crossing_.before, was)));
     LateStage stage{.is_altered = has_other_params || has_other_code};
     const bool outruns_params =
         has_other_params && !is_seen_[is] && may_go_on_without_late_work(after_.federate(is), type);
@@ -313,7 +320,7 @@ void carry_common_tags(const Crossing& crossing, const abi::Catalog& code,
     const history::Snapshot& saved = crossing.still.snapshot(crossing.before, was);
     history::Snapshot& heir = crossing.heir(is);
     const CodeId next = code_of_type(code, type);
-    if (latest_code_of(saved) == next) {
+    if (!is_other_code(code, type, latest_code_of(saved))) {
       heir.code_spans = saved.code_spans;
     } else if (code_alone != nullptr) {
       heir.code_spans = spans_with(next, crossing.still.stop.time + Duration{1}, saved, [&](CodeId earlier) {
@@ -358,7 +365,7 @@ void guard_applied_code(const Crossing& crossing, const abi::Catalog& code,
   for (FederateId was = 0; was < crossing.before.size(); ++was) {
     const abi::TypeInfo& type = crossing.before.type(was);
     const CodeId given = type.kind == abi::Kind::federate ? code_of_type(code, type) : unknown_code;
-    if (!replaced.contains(given) || !in_force.insert(given).second) continue;
+    if (!is_replaced(given, replaced, in_force) || !in_force.insert(given).second) continue;
     crossing.review.obstacles.push_back(
         fmt::format("the module of {} is the code {}, which an `apply` has replaced. Give the applied "
                     "module, which {}. To go "

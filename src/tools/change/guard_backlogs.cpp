@@ -54,9 +54,9 @@ std::string alteration_of(const Crossing& crossing, const abi::Catalog& code, Fe
   if (crossing.heir(is).state_version == never_ran) return {};  // Neither code can start it.
   const module::Source* source = module::source_of(*code.find(type.name));
   const history::Snapshot& saved = crossing.still.snapshot(crossing.before, was);
-  const auto is_same = [&](const history::CodeSpan& span) { return span.code == source->id; };
+  const auto is_same = [&](const history::CodeSpan& span) { return source->is_named(span.code); };
   if (source == nullptr || !crossing.heir(is).code_spans.empty() ||
-      (source->id == saved.code && std::ranges::all_of(saved.code_spans, is_same)))
+      (source->is_named(saved.code) && std::ranges::all_of(saved.code_spans, is_same)))
     return {};
   return saved.code == unknown_code ? "code that is not known to be the same"
                                     : "other code than " + code_name(saved.code);

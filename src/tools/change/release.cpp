@@ -1,5 +1,8 @@
 #include "change/release.hpp"
 
+#include <ranges>
+
+#include "base/replaced_code.hpp"
 #include "base/scratch_directory.hpp"
 #include "folder/kept_code.hpp"
 #include "module/load.hpp"
@@ -12,6 +15,10 @@ bool has_module(const std::vector<KeptModule>& modules, CodeId code) {
 }
 
 }  // namespace
+
+bool Release::replaces(CodeId code) const {
+  return is_replaced(code, replaced, std::views::transform(modules, &Module::id)) && !brings(code);
+}
 
 std::vector<Release::Module> modules_in(const abi::Catalog& catalog, const std::filesystem::path& file) {
   const std::filesystem::path home = std::filesystem::absolute(file).parent_path();

@@ -27,9 +27,7 @@ struct Release {
   static constexpr std::size_t format_4_fields = 3;
 
   [[nodiscard]] bool brings(CodeId code) const { return std::ranges::count(modules, code, &Module::id) > 0; }
-  [[nodiscard]] bool replaces(CodeId code) const {
-    return std::ranges::count(replaced, code) > 0 && !brings(code);
-  }
+  [[nodiscard]] bool replaces(CodeId code) const;
   [[nodiscard]] bool replaces_anything() const {
     return !replaced.empty() || !replaced_time_limits.empty() || host_files == HostFiles::unseen;
   }

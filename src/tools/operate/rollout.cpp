@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "base/replaced_code.hpp"
+
 namespace tw::operate {
 
 void review_rollout(const client::Survey& survey, const Turns& turns, Objections& objections) {
@@ -24,7 +26,7 @@ void review_rollout(const client::Survey& survey, const Turns& turns, Objections
     if (leader == nullptr || copies_on(turns.taken) == 0 || copies_on(turns.to_come) > 0) continue;
     const protocol::CodeStatus& code = leader->status->code;
     const auto unreplaced = [&](std::vector<CodeId> own) {
-      std::erase_if(own, [&](CodeId each) { return std::ranges::count(code.replaced, each) > 0; });
+      std::erase_if(own, [&](CodeId each) { return is_replaced(each, code.replaced, code.wanted); });
       return own;
     };
     const auto other = std::ranges::find_if(shard.copies, [&](const client::CopyState& copy) {
@@ -56,7 +58,7 @@ std::vector<std::string> describe_unused_modules(const client::Survey& survey,
       const std::string& name = survey.nodes[copy.node].entry.name;
       if (!copy.status || !nodes.contains(name)) continue;
       for (const CodeId own : copy.status->code.own) {
-        if (std::ranges::count(code.replaced, own) > 0 && std::ranges::count(code.wanted, own) == 0)
+        if (is_replaced(own, code.replaced, code.wanted) && std::ranges::count(code.wanted, own) == 0)
           unused[own].insert(name);
       }
     }

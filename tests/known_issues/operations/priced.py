@@ -1,37 +1,26 @@
-"""Releases of a ledger that reads its price from a data file."""
-import shutil
-import time
-
+"""A ledger that reads its price from a data file."""
 from port import SOURCE, bills, park, up
 from rig import until, write
 
 READS = "import pathlib\nPRICE = int(pathlib.Path(__file__).with_name('price.txt').read_text())\n"
-MODULE = READS + SOURCE.replace("self.params.price", "PRICE")
+SINK = """
+class Printer(tw.Sink):
+    line = tw.Input(int)
+
+    @tw.on(line)
+    def show(self, line):
+        pass
+"""
 
 
-def start_with(price):
-    write("price.txt", str(price))
-    return up(MODULE)
-
-
-def ship(cluster, price):
-    write("price.txt", str(price))
-    write("ledger.py", f"{MODULE}\nRELEASE = {price}\n")
-    cluster.tw("apply", "fed.toml", "--trial", "100ms")
-    time.sleep(2)
-
-
-def restart_each(cluster, with_new_disk=False):
+def edit_the_price_while_a_move_waits(top, price, more=""):
+    write("price.txt", "5")
+    cluster = up(top + SOURCE.replace("self.params.price", price) + more)
+    cluster.publish([{"port": "gate", "value": 1}])
+    write("price.txt", "7")
     for name in cluster.names:
         cluster.kill(name)
-        if with_new_disk:
-            shutil.rmtree("data/" + name)
-            cluster.tw("init", "--data", "data", "--name", name, "--replace", cluster.ticket)
         cluster.start(name)
-        until("sound copies", lambda: cluster.tw("status", "--copies", ok=None).returncode == 0)
-
-
-def judge_bill(cluster, right):
     park(cluster)
-    [price] = until("the bill", lambda: bills(cluster))
-    return price != right, f"a move that was saved while the price was {right} is billed at {price}"
+    [billed] = until("the bill", lambda: bills(cluster))
+    return billed != 5, f"a move that was saved while the price was 5 is billed at {billed}"

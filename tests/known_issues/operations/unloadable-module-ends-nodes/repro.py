@@ -1,10 +1,11 @@
-"""A data file that the running code read is removed before `apply --stop` (--control: it is left there)."""
+"""A data file that a module with a sink read is removed before `apply --stop` (--control: it stays)."""
 import os
 
 from port import FILE, SOURCE, up
+from priced import SINK
 from rig import CONTROL, Broken, main, spawn, until, write
 
-READS = SOURCE.replace("self.params.price", "PRICE").replace(
+READS = (SOURCE + SINK).replace("self.params.price", "PRICE").replace(
     "import tagwarden as tw",
     "import os\nimport tagwarden as tw\n"
     "PRICE = int(open(os.path.join(os.path.dirname(__file__), 'NAME')).read())",
