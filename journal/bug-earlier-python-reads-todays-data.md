@@ -35,3 +35,23 @@ That passed the tests of three known issues. A model testing it from outside the
 The first two need new records in the log, in checkpoints and across a change, so no small repair was sure. They also overrule an operator's correction silently, which is no better than the old bug. So all that concerned data files was undone, with its six tests, and the three known issues are back.
 
 **What it taught.** Which data a tag gets is a decision like which code it gets. It belongs in the log beside the spans of code, where a release, `--apply-to-backlog`, a restart and a new disk all see it. A set must also cover folder listings, absent files and files that a handler imports, which the attempt missed.
+
+## The third fix: data is code
+
+What a module with no sink reads as it loads now counts in its name, and is stored and sent with its files. So the log's spans of code say which data a tag gets, and nothing new is logged. The first table's objections, that hosts differ and that files hold secrets, are about sinks: a federate must give the same results on every host. A module with a sink therefore stays as it was.
+
+That closes `earlier-python-bills-todays-tariff`, `shared-python-reads-todays-tariff`, `rollback-with-backlog-mixes-tariffs`, `new-disk-bills-by-todays-data`, `restart-bills-backlog-by-todays-data`, `added-or-removed-data-file-reprices` and `applied-code-loads-only-with-todays-data`. The scripts of the four finds above pass. So does `passing-exception-reprices-by-todays-data`, which became a matter of which code a release gives a backlog.
+
+| Question | Answer, and what was turned down |
+|---|---|
+| What does earlier code see in a listing? | Today's files and its own. If it reads any other, it runs again with that one hidden. Hashing listings would let a stray file part the hosts. Hiding all other files would hide flags, and databases that C code opens. |
+| What if it had found no file at all? | An empty mark in its code says that it looked. Otherwise it could not be told from code of 0.3.0, which needs today's files. |
+| What if a host's data is edited beside a module that `apply` has replaced? | With a wholly new name that would be new code, and the old program would silently return. So data changes only half of the name, and `is_replaced` compares the other half. |
+| What if imports must be shared? | Only if they have not read the data that differs. Otherwise the backlog waits with `LACKS THE CODE`. The undone attempt's `pickle` for private copies is back, so that this is rare. |
+| What of a backlog from 0.3.0? | A change or restore takes its name for the same code, and the first start keeps the present data for it. |
+
+**Tests.** Eight new ones in `python/tests/backlog_test.py`, from `test_an_edited_data_file` on, and the first two in `tests/apply/data_files_test.py` failed before. The others there guard the rule for replaced modules. The upgrade, a restore and a change were tried by script against release 0.3.0, and have no test.
+
+**Cost.** An edit of such a file is a deployment. Earlier code runs beside the new, a replaced disk may lack it, and a change or restore with a backlog asks for consent. The files must be the same on each host, and they reach backups and black boxes. A top level may run once more for each added file.
+
+**Left.** A module with a sink has all the old faults (`module-with-sink-bills-by-todays-data`), since nothing tells its tariff from its key. Counting both would send one host's keys and addresses to the others, and refusing such modules would stop programs that bill nothing. What a handler reads or imports is not known when the code is named (`handler-reads-todays-data`).

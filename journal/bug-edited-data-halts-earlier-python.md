@@ -8,6 +8,6 @@ A version that is refused now shares its imports after all, if they are unchange
 
 Running the private copies regardless was rejected: `pickle` would give them objects of the present version's classes, which compare unequal to their own.
 
-**Cost.** The top level may run twice. A shared file has today's data, as it did before any data was kept, so a changed price in it gives a wrong bill instead of a halt. That is the known issue `shared-python-reads-todays-tariff`.
+**Cost.** The top level may run twice. A shared file has today's data, as it did before any data was kept, so a changed price in it gives a wrong bill instead of a halt. That was `shared-python-reads-todays-tariff`, and [remains only for a module with a sink](bug-earlier-python-reads-todays-data.md#the-third-fix-data-is-code).
 
 A later attempt shared files only if none had read changed data, and gave private copies a `pickle` that mapped their classes' names. It brought the halt back for the rest of `importlib`, and [was undone](bug-earlier-python-reads-todays-data.md#a-second-fix-which-was-undone).

@@ -8,6 +8,6 @@ A node now loads such a version again when it takes the code. `test_code_that_is
 
 **Cost.** The top level runs once more, and the first load stays in memory.
 
-**Left.** A version has one set of data at a time. If its backlog still waits at the rollback, that gets today's data too, as it did before any data was kept. That is the known issue `rollback-with-backlog-mixes-tariffs`.
+**Left.** A version has one set of data at a time. If its backlog still waits at the rollback, that gets today's data too, as it did before any data was kept. That was `rollback-with-backlog-mixes-tariffs`, and [remains only for a module with a sink](bug-earlier-python-reads-todays-data.md#the-third-fix-data-is-code).
 
 Keeping several sets for a version [was tried and undone](bug-earlier-python-reads-todays-data.md#a-second-fix-which-was-undone).
