@@ -1,6 +1,7 @@
 // New code through `apply`, in the simulator.
 
 #include "apply/simulated.hpp"
+#include "model/stop_plan.hpp"
 
 namespace tw::terminal {
 namespace {
@@ -237,6 +238,70 @@ TEST(AppliedCode, ComesWithItsParamsToEachOfManyGuards) {
   ASSERT_EQ(terminal.deploy(later_code<1>(), with_margin(5)).kind, Kind::in_force);
   EXPECT_THAT(terminal.margins_of("many[0]"), ElementsAre(100, 1'005));
   EXPECT_THAT(terminal.margins_of("many[1099]"), ElementsAre(100, 1'005));
+}
+
+/// It has no `complete` reader, and waits for its meter.
+File with_toll(int price) {
+  return {.more = fmt::format("federate.gate.type = 'Meter'\n"
+                              "federate.toll = {{ type = 'Account', params.price = {} }}",
+                              price),
+          .more_connections = "{ from = 'gate', to = 'toll' }, "};
+}
+
+std::vector<std::int64_t> toll_prices(Terminal& terminal) {
+  std::vector<std::int64_t> prices;
+  for (const auto& [tag, bill] : terminal.output_of<Bill>("toll")) {
+    if (prices.empty() || prices.back() != bill.price) prices.push_back(bill.price);
+  }
+  return prices;
+}
+
+TEST(AppliedCode, GetsTheBacklogWithParamsThatComeLaterAndAtOnce) {
+  for (const bool python : {false, true}) {
+    Terminal terminal{1, 3, with_toll(1), python};
+    terminal.set_lag("gate", 10s);
+    ASSERT_EQ(terminal.deploy(later_code<1>(), with_toll(1)).kind, Kind::in_force);
+    ASSERT_EQ(terminal.apply(with_toll(7)).kind, Kind::in_force);
+    terminal.set_lag("gate", {});
+    terminal.run_for(11s);
+    EXPECT_THAT(toll_prices(terminal), ElementsAre(1, 1'007));
+  }
+}
+
+TEST(AppliedCode, ThatGetsNoFurtherThanItsFirstStageLeavesNoTagsToABacklog) {
+  for (const bool python : {false, true}) {
+    Terminal terminal{1, 3, with_toll(1), python};
+    terminal.set_lag("gate", 40s);
+    terminal.die_before<protocol::HoldForSettings>();
+    EXPECT_THROW(terminal.deploy(later_code<1>(), with_toll(1)), ApplyDied);
+    terminal.run_for(25s);
+    terminal.set_lag("gate", {});
+    terminal.run_for(16s);
+    EXPECT_THAT(toll_prices(terminal), ElementsAre(1));
+  }
+}
+
+TEST(AppliedCode, IsNotTriedWhileBillingIsOutOfReachAndSaysSoIfItWas) {
+  for (const bool is_lost_later : {false, true}) {
+    Terminal terminal{1, 1, {}};
+    const auto node_of = [&](ShardId shard) { return terminal.plan().shards[shard].copies[0].node; };
+    const std::set needed{node_of(decider_among(terminal.plan().shards)),
+                          node_of(terminal.find("guard[0]").shard)};
+    NodeId lost = none;
+    for (const char* name : {"account[0]", "account[1]", "account[2]"}) {
+      if (const NodeId node = node_of(terminal.find(name).shard); !needed.contains(node)) lost = node;
+    }
+    ASSERT_NE(lost, none);
+    if (!is_lost_later) terminal.lose_power(lost);
+    terminal.before_asking = [&, is_up = is_lost_later](const protocol::Request& request) mutable {
+      if (std::holds_alternative<protocol::DecideSettings>(request) && std::exchange(is_up, false))
+        terminal.lose_power(lost);
+    };
+    EXPECT_EQ(terminal.deploy(later_code<1>()).kind, is_lost_later ? Kind::went_back : Kind::unavailable);
+    terminal.run_for(1s);
+    EXPECT_EQ(terminal.margins_of("guard[0]"),
+              (is_lost_later ? std::vector{100, 1'100, 100} : std::vector{100}));
+  }
 }
 
 TEST(AppliedCode, EndsItsTrialByItselfIfApplyDies) {

@@ -85,6 +85,15 @@ std::optional<history::CodeSpans> give_tags_to(State& state, std::uint32_t feder
   return note;
 }
 
+history::CodeSpans replace_latest_code(State& state, std::uint32_t federate, CodeId code) {
+  const auto found = state.code_spans.find(federate);
+  history::CodeSpans note{federate, {{}}};
+  if (found != state.code_spans.end()) note.spans = found->second;
+  note.spans.back().code = code;
+  set_spans(state, note);
+  return note;
+}
+
 void mend_spans(State& state, std::uint32_t federate) {
   state.retries.erase(federate);
   const auto found = state.code_spans.find(federate);

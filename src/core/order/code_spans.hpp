@@ -17,6 +17,9 @@ CodeId latest_code(const State& state, std::uint32_t federate);
 /// Gives the federate's tags from that time on to `code`. Returns the note to log, if one is needed.
 std::optional<history::CodeSpans> give_tags_to(State& state, std::uint32_t federate, CodeId code, Time from);
 
+/// Gives the tags of the federate's latest code to `code` instead. Returns the note to log.
+history::CodeSpans replace_latest_code(State& state, std::uint32_t federate, CodeId code);
+
 /// For a federate that is about to be released: it gets a fix that came during the quarantine, and skips what
 /// was withdrawn. After a crash it also gets the later code wherever that came without other params.
 void mend_spans(State& state, std::uint32_t federate);

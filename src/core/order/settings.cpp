@@ -110,6 +110,11 @@ bool has_due_params(const State& state, std::uint32_t federate, Time tag) {
   return member.has_next_params && !member.open && state.own_settings[federate]->next.front().from <= tag;
 }
 
+const Bytes& latest_params(const State& state, std::uint32_t federate) {
+  const history::OwnSettings* own = state.own_settings[federate].get();
+  return own != nullptr && !own->next.empty() ? own->next.back().params : state.params_of(federate);
+}
+
 const Bytes& params_at(const State& state, std::uint32_t federate, Time tag) {
   if (!has_due_params(state, federate, tag)) return state.params_of(federate);
   const std::vector<history::NextParams>& next = state.own_settings[federate]->next;

@@ -28,6 +28,7 @@ void set_latest_start(Member& member, Duration planned);
 
 /// Whether new params are for the step at `tag`, which is the federate's next.
 bool has_due_params(const State& state, std::uint32_t federate, Time tag);
+const Bytes& latest_params(const State& state, std::uint32_t federate);
 /// Those that its next step, at that time, will have.
 const Bytes& params_at(const State& state, std::uint32_t federate, Time tag);
 

@@ -85,6 +85,10 @@ void print_application_json(const Application& application) {
   fmt::print("{}\n", json_line(result));
 }
 
+const char* why_back(const apply::Outcome& outcome) {
+  return outcome.did_harm ? "did harm" : "could not go beyond its first members";
+}
+
 std::string closing_line(const Application& application) {
   using Kind = apply::Outcome::Kind;
   const apply::Outcome& outcome = application.outcome;
@@ -110,12 +114,12 @@ std::string closing_line(const Application& application) {
       return fmt::format("It is not known whether this was decided: {}. Apply the file again",
                          outcome.reason);
     case Kind::went_back:
-      return fmt::format(
-          "The new code did harm, so the earlier code and settings are back{}, as version {}: {}",
-          outcome.behind.empty()
-              ? ""
-              : fmt::format(" in all but shard {}, which will follow", fmt::join(outcome.behind, ", ")),
-          outcome.version, outcome.reason);
+      return fmt::format("The new code {}, so the earlier code and settings are back{}, as version {}: {}",
+                         why_back(outcome),
+                         outcome.behind.empty() ? ""
+                                                : fmt::format(" in all but shard {}, which will follow",
+                                                              fmt::join(outcome.behind, ", ")),
+                         outcome.version, outcome.reason);
     case Kind::not_running:
       return fmt::format(
           "Version {} is decided, but not every federate runs its code: {}. Apply a module that can "
@@ -250,8 +254,8 @@ void check_code(client::Operator& federation, apply::Outcome& outcome) {
   const std::optional<std::string> refusal = apply::await_code(federation);
   if (!refusal) return;
   outcome.kind = apply::Outcome::Kind::not_running;
-  outcome.reason = went_back ? fmt::format("the new code did harm ({}) and was withdrawn, yet {}",
-                                           outcome.reason, *refusal)
+  outcome.reason = went_back ? fmt::format("the new code {} ({}) and was withdrawn, yet {}",
+                                           why_back(outcome), outcome.reason, *refusal)
                              : *refusal;
 }
 

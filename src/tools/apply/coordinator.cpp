@@ -96,19 +96,23 @@ Outcome Coordinator::decide(const Edit& edit, std::uint64_t author) {
   return failed;
 }
 
+std::optional<Outcome> Coordinator::find_absent_holder(const Edit& edit) {
+  std::vector<ShardId> holders;
+  for (const auto& [shard, federates] : edit.common()) holders.push_back(shard);
+  const std::vector<ShardId> away = await(holders, edit.based_on());
+  if (away.empty()) return std::nullopt;
+  return Outcome{
+      Kind::unavailable,
+      fmt::format("shard {} must agree to a common tag, and has no leader within reach of this host and "
+                  "of shard {}",
+                  away.front(), decider_),
+      edit.based_on()};
+}
+
 Outcome Coordinator::apply(const Edit& edit, std::uint64_t author) {
   Outcome outcome{.version = edit.based_on()};
   if (edit.changes_anything()) {
-    std::vector<ShardId> holders;
-    for (const auto& [shard, federates] : edit.common()) holders.push_back(shard);
-    if (const std::vector<ShardId> away = await(holders, edit.based_on()); !away.empty()) {
-      return {
-          Kind::unavailable,
-          fmt::format("shard {} must agree to a common tag, and has no leader within reach of this host and "
-                      "of shard {}",
-                      away.front(), decider_),
-          edit.based_on()};
-    }
+    if (std::optional<Outcome> refusal = find_absent_holder(edit)) return *refusal;
     outcome = decide(edit, author);
     if (outcome.kind != Kind::in_force) return outcome;
     claim_ = {};

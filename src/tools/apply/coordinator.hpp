@@ -15,7 +15,7 @@ struct Outcome {
     refused,      // Another `apply` came first.
     unavailable,  // It has not begun.
     unknown,      // The decider fell silent as it was asked to decide.
-    went_back,    // New code did harm, and the earlier code and settings are in force again.
+    went_back,    // New code was tried, and the earlier code and settings are in force again.
     not_running,  // It is decided, but some federate keeps other code.
   };
 
@@ -24,6 +24,7 @@ struct Outcome {
   std::uint64_t version = 0;
   std::optional<Time> from;  // The common tag, if it has one.
   std::vector<ShardId> behind;
+  bool did_harm = true;  // If it went back. Otherwise it could not go on from its first stage.
 };
 
 class Coordinator {
@@ -45,6 +46,8 @@ class Coordinator {
   }
   /// None if it is out of reach.
   std::optional<protocol::Reply> ask_decider(const protocol::Request& request);
+  /// Gives the outcome `unavailable` if a shard that must agree to the edit's common tag is out of reach.
+  std::optional<Outcome> find_absent_holder(const Edit& edit);
 
  private:
   /// Returns the shards that are not yet at that version.

@@ -19,6 +19,7 @@ class Steps {
   Outcome run() {
     const history::AppliedCode trial = make_trial();
     if (!trial.tried_on.empty()) {
+      if (std::optional<Outcome> refusal = find_absent_holder()) return *refusal;
       const auto try_it = [&] { return decide(earlier_, trial); };
       if (Outcome tried = try_it(); !is_decided(tried)) return tried;
       if (auto harm = watch_.watch(fmt::format("{} members", trial.tried_on.size()), trial.tried_on, try_it))
@@ -28,7 +29,7 @@ class Steps {
     watched.trial_lasts = trial.trial_lasts;
     Outcome outcome = decide(deployment_.wanted, watched, {.changing = code_.changing()});
     if (outcome.kind == Outcome::Kind::unavailable && !trial.tried_on.empty())
-      outcome.version = decide(earlier_, code_.before()).version;
+      return end_first_stage(outcome.reason);
     if (!is_decided(outcome)) return outcome;
     // Only backups wait for this stage to end, and none can be made while a shard is out of reach.
     const auto tell = [&](const history::AppliedCode& code) {
@@ -60,6 +61,26 @@ class Steps {
       if (params != earlier) trial.tried_params.push_back({id, params, earlier});
     }
     return trial;
+  }
+
+  /// So that no member runs code which could not go on to the others.
+  std::optional<Outcome> find_absent_holder() {
+    Edit edit{deployment_.stored, edition_, deployment_.wanted};
+    edit.set_code(deployment_.stored, code_.after(), code_.changing());
+    return coordinator_.find_absent_holder(edit);
+  }
+
+  /// Some members have run the code, so it cannot be said that nothing has changed.
+  Outcome end_first_stage(const std::string& reason) {
+    Outcome outcome = decide(earlier_, code_.before());
+    if (!is_decided(outcome))
+      return {Outcome::Kind::unknown,
+              fmt::format("a few members have the new code until its trial lapses, and {}", reason),
+              version_};
+    outcome.kind = Outcome::Kind::went_back;
+    outcome.reason = reason;
+    outcome.did_harm = false;
+    return outcome;
   }
 
   Outcome give_backlog(std::optional<Time> common_tag) {

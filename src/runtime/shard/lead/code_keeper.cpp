@@ -127,7 +127,7 @@ bool CodeKeeper::can_take(const history::AppliedCode& code) {
 void CodeKeeper::take(const history::AppliedCode& code, const std::optional<history::SettingsHold>& hold,
                       const std::set<std::uint32_t>& renewed) {
   if (state_.codes == nullptr) return;
-  state_.applied = order::find_applied(state_, code);
+  take_back_trial(std::exchange(state_.applied, order::find_applied(state_, code)));
   refusal_.clear();
   // One that is in quarantine needs this at its release.
   const auto gets_other_code = [&](std::uint32_t federate) {
@@ -153,6 +153,24 @@ void CodeKeeper::take(const history::AppliedCode& code, const std::optional<hist
   }
   for (const auto& [federate, its] : std::exchange(awaited_, {})) engine_.set_awaits_code(federate, false);
   find_those_behind();
+}
+
+// Nothing needs code that has not passed its trial, so a member that is behind never runs it.
+void CodeKeeper::take_back_trial(const order::Applied& before) {
+  for (const auto& [federate, tried] : before.tried) {
+    const CodeId own = order::own_code(state_, federate);
+    if (tried.type != nullptr && tried.code != own && order::latest_code(state_, federate) == tried.code &&
+        state_.members[federate].type->kind == abi::Kind::federate)
+      parts_.note(order::replace_latest_code(state_, federate, own));
+  }
+}
+
+void CodeKeeper::give_backlog_to_latest(std::uint32_t federate) {
+  if (state_.codes == nullptr || state_.members[federate].type->kind != abi::Kind::federate) return;
+  // One that is busy with a backlog may have no span of the applied code yet.
+  const bool is_due = behind_.contains(federate) && order::applied_to(state_, federate) != nullptr;
+  give_tags_to(federate, is_due ? order::own_code(state_, federate) : order::latest_code(state_, federate),
+               history::at_once);
 }
 
 bool CodeKeeper::may_move(std::uint32_t federate) const {

@@ -48,8 +48,11 @@ class CodeKeeper {
   /// new settings at once, and so get it at once too.
   void take(const history::AppliedCode& code, const std::optional<history::SettingsHold>& hold,
             const std::set<std::uint32_t>& renewed);
+  /// For a federate that gets other params at once. They were written for the latest code, and no earlier.
+  void give_backlog_to_latest(std::uint32_t federate);
 
  private:
+  void take_back_trial(const order::Applied& before);
   void find_those_behind();
   /// `apply` has brought its code to every node that it could reach, and the others fetch it.
   [[nodiscard]] bool may_move(std::uint32_t federate) const;

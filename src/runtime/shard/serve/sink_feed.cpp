@@ -6,6 +6,7 @@
 #include "base/overloaded.hpp"
 #include "base/prefetch.hpp"
 #include "order/code.hpp"
+#include "order/settings.hpp"
 #include "order/user_code.hpp"
 
 namespace tw::shard {
@@ -46,9 +47,7 @@ SinkFeed::~SinkFeed() {
 }
 
 std::pair<const abi::Type*, Bytes> SinkFeed::latest_for(std::uint32_t sink) const {
-  const history::OwnSettings* own = state_.own_settings[sink].get();
-  return {&order::own_type(state_, sink),
-          own != nullptr && !own->next.empty() ? own->next.back().params : state_.params_of(sink)};
+  return {&order::own_type(state_, sink), order::latest_params(state_, sink)};
 }
 
 void SinkFeed::close_outdated() {

@@ -180,8 +180,11 @@ Duration SettingsKeeper::poll(Duration now) {
         wake_();
         return now + 1ms;
       }
+      const bool has_other_params =
+          left.back().params != order::latest_params(parts_.state, left.back().federate);
       engine_.adopt(left.back());
       if (left.back().from != history::at_once) continue;
+      if (has_other_params) code_.give_backlog_to_latest(left.back().federate);
       renewed_.insert(left.back().federate);
       if (incoming_->shared.code != code_in_force()) engine_.set_awaits_code(left.back().federate, true);
     }
