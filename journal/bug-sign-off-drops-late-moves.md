@@ -17,9 +17,9 @@ A model testing the ordering from outside found both (order5-sign-off-drops-hold
 | Let the last step wait for its seat without limit | It was built first, and loses nothing. The simulator showed in 1 seed of 901 that it breaks P3. A zone that relies on a seat's maxwait would then stand for as long as a quarantine. |
 | **Wait only within the maxwait, and for work that can run** | Chosen. |
 
-**What remains.** A sender in the seat may be in quarantine, or wait for longer than its reader's maxwait. The reader then makes its last step by a timeout, and what comes later is recorded as tardy with no handler, as for a sender outside the seat. To mend that too, a federate would have to keep its state and make steps after its last tag.
+**What that left.** A sender in the seat may be in quarantine, or wait for longer than its reader's maxwait. The reader then makes its last step by a timeout, and what came later was recorded as tardy with no handler.
 
-A second look at that remainder (`last-step-misses-moves-of-slow-stage`) weighed these against the code, and built none.
+A model testing the fleet from outside showed that as `last-step-misses-moves-of-slow-stage`. These options were weighed against the code.
 
 | Option | Why not |
 |---|---|
@@ -27,9 +27,16 @@ A second look at that remainder (`last-step-misses-moves-of-slow-stage`) weighed
 | Move the reader's last tag on at each timeout | The same, for as long as a quarantine lasts. |
 | Cut the slow stage's wait short | It would act on less than its file promises. |
 | Wait without limit where the reader has one sender and no timer | That harms no zone, and would mend the repro. But a stage that reads `presence`, as one with a result does, would lose moves as before. |
-| Let the reader linger after its last step, for tardy messages of its own seat alone | This is the one to try. It needs a state with no ticks, in which bookings are kept and outputs follow the clock, in the engine, snapshots, `verify`, a change and a seat's subscriptions. |
+| Let the reader linger after its last step, for tardy messages of its own seat alone | It needs a state with no ticks, in which bookings are kept and outputs follow the clock, in the engine, snapshots, `verify`, a change and a seat's subscriptions. |
+| **Vacate as before, and give the seat a second, short tenure** | Chosen. A vacant federate already keeps its state and its bookings, and its outputs follow the clock. |
 
-**The tests** are `SeatEnding.*` in tests/recovery, and `check_last_steps` in the simulator.
+**The second fix** is the *epilogue*. A federate that is past its last step holds the tardy messages of its seat's other federates, if it has a handler for them. Once all have made their last steps, they get a `Tenure` of one microsecond at the seat's first free tag. It keeps their states, has no ticks, and reads nothing from outside. The first fix then stamps the handlers' actions, and later stages take the corrections in order. A change keeps the states of a seat that is not done.
+
+The same hold covers a message that comes between a timeout at the last tag and the last step, as with `absent_after`. Its handler ran, and the last step dropped the action.
+
+`verify` and the simulator now accept a handler after the last step, but only in an epilogue and for a sender in the seat. The simulator fails a run in which such a message misses its handler. None of 2,000 ordinary fleet seeds reached an epilogue. A scratch build with larger seats, handlers on every input and a lag on some stages took hundreds of messages in epilogues. It ran without the check of true time, which knows nothing of that lag.
+
+**The tests** are `SeatEnding.*` in tests/recovery, `Epilogues.*` in tests/change, and `check_last_steps` and `check_late_for_past_holders` in the simulator.
 
 | Elsewhere | Result |
 |---|---|
@@ -37,3 +44,5 @@ A second look at that remainder (`last-step-misses-moves-of-slow-stage`) weighed
 | A quarantine after a timeout, with a sound handler | No sign-off is refused any longer. |
 
 **The cost.** A sign-off after a timeout may be a microsecond later. A last step behind a long backlog of its seat can be recorded as an overrun.
+
+A held message is recorded as tardy only in its epilogue, which a quarantine puts off. What `presence` passed on at the last step still lacks it, so the correction needs an output of its own. An epilogue drops earlier bookings for the seat, on record, as any tenure does. A change may need consent to lose the state of a seat that is not done. Format 5 has one more field.

@@ -19,6 +19,23 @@ void release(Zone& zone, const std::string& federate) {
   zone.run_for(2s);
 }
 
+/// The tally books one move, and makes its last step while the filter holds 20 more.
+Seat leave_moves_in_quarantine(Zone& zone, Zone::Caller& vehicle) {
+  Seat seat = vehicle.take_seat("AGV-1");
+  vehicle.move(seat, seat.first_tag.time);
+  vehicle.send();
+  zone.run_for(1s);
+  Filter::throws = true;
+  for (int move = 0; move < 20; ++move) vehicle.move(seat, zone.now() + move * 1us);
+  vehicle.sign_off(seat);
+  vehicle.send();
+  zone.run_for(2s);
+  EXPECT_EQ(Tally::bills.at("AGV-1").moves, 1);
+  return seat;
+}
+
+std::size_t corrections(Zone& zone) { return zone.records<history::Stamp>(zone.shard()).size(); }
+
 TEST(SeatEnding, MovesThatAreTardyOnlyAfterTheSignOffAreBookedBeforeTheLastStep) {
   for (const bool is_forced : {false, true}) {
     Zone zone;
@@ -68,6 +85,60 @@ TEST(SeatEnding, TheLastStepKeepsItsMaxwaitThoughItsSenderIsInQuarantine) {
   EXPECT_TRUE(Tally::bills.contains("AGV-1"));
   release(zone, seat.name_of("filter"));
   EXPECT_EQ(zone.records<history::Tardy>(zone.shard()).size(), 20U);
+  zone.expect_sound();
+}
+
+TEST(SeatEnding, MovesThatComeAfterTheLastStepAreCorrectedWithTheirHoldersState) {
+  for (const bool fails_over : {false, true}) {
+    Zone zone{{.seats = 1}};
+    const Seat seat = leave_moves_in_quarantine(zone, zone.caller());
+    if (fails_over) zone.fail_over();
+    EXPECT_TRUE(zone.caller().ask_for_seat("AGV-2").is_full);
+    release(zone, seat.name_of("filter"));
+    EXPECT_EQ(Tally::corrected_moves, 21);
+    EXPECT_EQ(corrections(zone), 20U);
+    EXPECT_EQ(Tally::bills.at("AGV-1").startups, 1);
+
+    Zone::Caller& next = zone.caller();
+    next.sign_off(next.take_seat("AGV-2"));
+    next.send();
+    zone.run_for(1s);
+    EXPECT_EQ(Tally::bills.at("AGV-2").moves, 0);
+    zone.expect_sound();
+  }
+}
+
+TEST(SeatEnding, AnEpilogueOutlastsAQuarantineAndAFailover) {
+  Zone zone{{.seats = 1}};
+  const Seat seat = leave_moves_in_quarantine(zone, zone.caller());
+  Filter::throws = false;
+  Tally::throws = true;
+  ASSERT_TRUE(zone.ask(zone.shard(), protocol::Release{zone.find(seat.name_of("filter")).federate}));
+  zone.run_for(2s);
+  zone.fail_over();
+  EXPECT_TRUE(zone.caller().ask_for_seat("AGV-2").is_full);
+  release(zone, seat.name_of("tally"));
+  EXPECT_EQ(Tally::corrected_moves, 21);
+  EXPECT_EQ(corrections(zone), 20U);
+  EXPECT_TRUE(zone.caller().ask_for_seat("AGV-2").seat);
+  zone.expect_sound();
+}
+
+TEST(SeatEnding, ACorrectionGoesThroughALaterStageOfTheSeat) {
+  Zone zone{{.seats = 1,
+             .pool = R"([federate.picture]
+                        type = "Picture"
+                        count = 1
+                        [[connect]]
+                        from = "tally.corrected"
+                        to = "picture.moves")",
+             .banks = R"("picture")"}};
+  const Seat seat = leave_moves_in_quarantine(zone, zone.caller());
+  release(zone, seat.name_of("filter"));
+  std::uint32_t taken = 0;
+  for (const history::Step& step : zone.records<history::Step>(zone.shard()))
+    taken += step.federate == zone.find("picture[0]").federate ? step.consumed : 0;
+  EXPECT_EQ(taken, 20U);
   zone.expect_sound();
 }
 

@@ -44,6 +44,7 @@ struct Tally : Federate {
 
   static inline bool throws = false;
   static inline std::map<std::string, Bill> bills;  // By holder, as of its last step.
+  static inline int corrected_moves = 0;            // As of the latest correction.
 
   void declare(Reactions<State>& react) const {
     react.on(tick).run([](State& /*state*/) {});
@@ -55,7 +56,7 @@ struct Tally : Federate {
       again.set(*got);
     });
     react.on(late).writes(corrected).run([](State& state, const Event<int>& got, Writer<int> out) {
-      state.moves += *got;
+      corrected_moves = state.moves += *got;
       out.set(*got);
     });
     react.on(presence).run([](State& state, const Event<Presence>& told) {
@@ -169,6 +170,7 @@ class Zone : public sim::Cluster {
                      layout.copies) {
     Filter::throws = Tally::throws = false;
     Tally::bills.clear();
+    Tally::corrected_moves = 0;
     options.snapshot_interval = 500ms;
     start_all();
     run_until(1s);
@@ -200,7 +202,6 @@ class Zone : public sim::Cluster {
     for (const audit::Violation& violation : verify(true).violations.first) ADD_FAILURE() << violation.text;
   }
 
- private:
   static std::string file_of(const Layout& layout) {
     return fmt::format(R"({3}
 [ingress.fees]
@@ -241,6 +242,7 @@ federates = ["moves", "horn", "filter", "tally", {4}]
                        layout.seats, layout.pool, layout.fees, layout.head, layout.banks);
   }
 
+ private:
   std::list<Caller> callers_;
 };
 

@@ -21,8 +21,14 @@ using TenuresOfAll = std::map<std::uint32_t, std::map<Tag, history::Tenure>>;
 TenuresOfAll tenures_in(const History& history) {
   TenuresOfAll all;
   for (const Written& written : history.entries) {
-    history::scan_batch(*written.entry.payload,
-                        [&](const history::Tenure& tenure) { all[tenure.federate][tenure.first] = tenure; });
+    history::scan_batch(*written.entry.payload, [&](const history::Tenure& tenure) {
+      auto& own = all[tenure.federate];
+      if (!tenure.is_epilogue) {
+        own[tenure.first] = tenure;
+      } else if (!own.empty() && own.rbegin()->second.holder == tenure.holder) {
+        own.rbegin()->second.last = tenure.last;
+      }
+    });
   }
   return all;
 }
@@ -260,6 +266,8 @@ void check_late_for_past_holders(World& world, const ShardSpec& shard, const His
   std::map<std::uint32_t, Tag> vacated;
   std::set<std::tuple<std::uint32_t, std::uint32_t, Tag>> unreported;  // By federate, input and tag.
   bool was_past_holders = false;                                       // The last tardy message.
+  const Pools pools{shard};
+  std::set<std::uint32_t> in_epilogue;
   const auto send = [&](Channel channel, Tag sent) {
     for (const auto& [federate, last] : vacated) {
       const std::vector<InputSpec>& inputs = shard.federates[federate].inputs;
@@ -270,18 +278,38 @@ void check_late_for_past_holders(World& world, const ShardSpec& shard, const His
     }
   };
   const Overloaded visit{
-      [&](const history::Tenure& tenure) { signed_off[tenure.federate] = tenure.last; },
+      [&](const history::Tenure& tenure) {
+        signed_off[tenure.federate] = tenure.last;
+        if (tenure.is_epilogue) in_epilogue.insert(tenure.federate);
+      },
       [&](const history::Step& step) {
         const abi::TypeInfo& type = shard.types[shard.federates[step.federate].type];
         if (step.tag == signed_off[step.federate] &&
-            step.second_phase == std::ranges::any_of(type.inputs, &abi::PortInfo::reply))
+            step.second_phase == std::ranges::any_of(type.inputs, &abi::PortInfo::reply)) {
           vacated[step.federate] = step.tag;
+          in_epilogue.erase(step.federate);
+        }
       },
       [&](const history::Emit& emit) { send(emit.channel, emit.tag); },
       [&](const history::Arrive& arrive) { send(arrive.channel, arrive.tag); },
       [&](const history::Tardy& tardy) {
         was_past_holders = unreported.erase({tardy.federate, tardy.input, tardy.intended}) > 0;
-        if (was_past_holders) world.count("fleet: messages too late for a past holder");
+        if (!was_past_holders) return;
+        world.count("fleet: messages too late for a past holder");
+        const FederateSpec& reader = shard.federates[tardy.federate];
+        const InputSpec& input = reader.inputs[tardy.input];
+        if (input.channel >= shard.own_channels() ||
+            !pools.is_seat_mate(shard.writer_of(input.channel), tardy.federate))
+          return;
+        if (in_epilogue.contains(tardy.federate)) {
+          was_past_holders = false;
+          world.count("fleet: messages taken in an epilogue");
+        } else if (std::ranges::any_of(shard.types[reader.type].reactions,
+                                       [&](const abi::ReactionInfo& reaction) {
+                                         return (reaction.tardy_inputs & abi::bit(input.port)) != 0;
+                                       })) {
+          world.outcome.fail("seats", "{} had no epilogue for a message of its seat", reader.name);
+        }
       },
       [&](const history::Stamp& stamp) {
         if (was_past_holders)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "model/shard_spec.hpp"
@@ -31,6 +32,11 @@ class Pools {
   /// Null unless the federate is in a seat.
   [[nodiscard]] const SeatMembers* seat_of(std::uint32_t federate) const {
     return federate < seat_of_.size() ? seat_of_[federate] : nullptr;
+  }
+  /// Whether the sender is in the reader's seat, and is no port.
+  [[nodiscard]] bool is_seat_mate(std::uint32_t sender, std::uint32_t reader) const {
+    const SeatMembers* seat = seat_of(reader);
+    return seat != nullptr && std::ranges::count(seat->federates, sender) > 0;
   }
   /// See `long_silence`. `progress_of` gives a port's.
   [[nodiscard]] bool is_long_silent(const ShardSpec& shard, std::uint32_t sender, Time event,

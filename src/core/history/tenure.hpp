@@ -34,6 +34,9 @@ struct Tenure {
   Index taken_from = 0;                  // Of a seat's port: where its holder's subscriptions begin.
   std::uint64_t taken_by = 0;            // And which of the session's publishers took it then.
   bool reads_delayed = false;            // Of a seat's federate: see `first_sent`.
+  /// Of a seat's federate: a short one after the holder's, for its corrections. It keeps the state, has no
+  /// ticks, reads only the seat's federates, and has its last tag from the start.
+  bool is_epilogue = false;
 
   static constexpr std::size_t format_4_fields = 9;
 

@@ -1,7 +1,6 @@
 #include "order/dispatch.hpp"
 
 #include "order/code_spans.hpp"
-#include "order/leaving.hpp"
 #include "order/settings.hpp"
 #include "order/tenure.hpp"
 
@@ -88,7 +87,7 @@ void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
 void Dispatch::route_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload) {
   Member& member = state_.members[federate];
   if (member.latecomers.empty() && state_.pace.has_room(member) && may_deliver() &&
-      deliver_tardy(federate, input, tag, payload))
+      !needs_epilogue(state_, federate, input) && deliver_tardy(federate, input, tag, payload))
     return;
   member.latecomers.add(member.position_of(input), {tag, recorder_.passage(), payload}, state_.shelf);
   cover_last_stamp(member);
@@ -96,10 +95,11 @@ void Dispatch::route_tardy(std::uint32_t federate, const Input& input, Tag tag, 
 
 bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload) {
   Member& member = state_.members[federate];
-  const bool has_reader = !member.is_past_holders(tag);
-  const Tag delivered = has_reader ? closing_event(member.closed_until(input)) : member.vacated_at;
+  const bool is_read = has_reader(state_, federate, input, tag);
+  const Tag delivered =
+      member.is_past_holders(tag) ? member.vacated_at : closing_event(member.closed_until(input));
   const abi::TardyEvent event{input.port, input.slot, tag, delivered, payload};
-  if (has_reader && !run_handler(federate, event)) return false;
+  if (is_read && !run_handler(federate, event)) return false;
   const std::size_t logged = recorder_.batch().size();
   const auto position = member.position_of(input);
   const Duration wait = std::min(member.maxwait, input.absent_after);
@@ -107,7 +107,7 @@ bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, Tag tag
                        std::min(member.patience(), input.absent_after) - wait,
                        state_.maxwait_of(federate).leeway);
   if (member.type->kind == abi::Kind::sink) recorder_.timed().effect(federate, position, true, tag, payload);
-  if (has_reader) stamp_actions(federate);
+  if (is_read) stamp_actions(federate);
   unclaimed_bytes_ += recorder_.batch().size() - logged;
   return true;
 }

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "order/frontiers.hpp"
+#include "order/leaving.hpp"
 #include "order/recorder.hpp"
 #include "order/stepper.hpp"
 
@@ -28,7 +29,7 @@ class Dispatch {
   /// Tardy messages wait for it, and it has room for their actions.
   [[nodiscard]] bool may_take_tardy(std::uint32_t federate) const {
     const Member& member = state_.members[federate];
-    return !member.latecomers.empty() && state_.pace.has_room(member);
+    return !member.latecomers.empty() && state_.pace.has_room(member) && !awaits_epilogue(state_, federate);
   }
   /// The federate has no step to make, so it gets in line for a portion if it may take one.
   void offer_tardy(std::uint32_t federate);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "order/code.hpp"
+#include "order/leaving.hpp"
 #include "order/settings.hpp"
 
 namespace tw::order {
@@ -60,9 +61,9 @@ void EffectCheck::operator()(const history::Tardy& tardy) {
   finish_handler();
   Member* member = rerun(tardy.federate);
   if (member == nullptr || !member->latecomers.holds(tardy.input)) return;
-  if (member->is_past_holders(tardy.intended)) return;
-  if (!member->instance) require_instance(state_, tardy.federate);
   const Input& input = member->inputs[tardy.input];
+  if (!has_reader(state_, tardy.federate, input, tardy.intended)) return;
+  if (!member->instance) require_instance(state_, tardy.federate);
   const auto& message = member->latecomers.front(tardy.input);
   const abi::TardyEvent event{input.port, input.slot, tardy.intended, tardy.delivered, message.payload};
   auto failure = take_due_params(state_, tardy.federate, history::at_once);

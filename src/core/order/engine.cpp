@@ -181,6 +181,9 @@ bool Engine::visit(std::uint32_t federate, bool goes_on) {
     dispatch_.offer_tardy(federate);
   }
   frontiers_.refresh(member);
+  if (member.vacant) [[unlikely]] {
+    if (const SeatMembers* seat = state_.pools.seat_of(federate)) seating_.begin_epilogue_if_due(*seat);
+  }
   return runs;
 }
 

@@ -60,7 +60,7 @@ void Frontiers::follow_ceiling() {
         unprompted = earlier(unprompted, member.closed_until(input).next());
     }
   }
-  if (triggers.tardy_inputs != 0 && !member.latecomers.empty()) [[unlikely]]
+  if (triggers.tardy_inputs != 0 && !member.latecomers.empty() && !member.vacant) [[unlikely]]
     unprompted = earlier(unprompted, member.first_stamp());
   return {later(floor, unprompted), later(floor, earlier(unprompted, prompted))};
 }

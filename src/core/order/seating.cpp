@@ -20,6 +20,18 @@ Tag first_tag_for(const State& state, std::span<const SeatMembers> pool, std::st
   return without_microstep(first);
 }
 
+bool is_at_rest(const State& state, const SeatMembers& seat) {
+  const auto is_ready = [&](std::uint32_t member) {
+    return state.members[member].vacant && !state.members[member].quarantined;
+  };
+  return is_ready(seat.ports.front()) && std::ranges::all_of(seat.federates, is_ready);
+}
+
+bool holds_corrections(const State& state, const SeatMembers& seat) {
+  return std::ranges::any_of(seat.federates,
+                             [&](std::uint32_t each) { return awaits_epilogue(state, each); });
+}
+
 }  // namespace
 
 const SeatMembers* seat_held_by(const State& state, std::span<const SeatMembers> pool,
@@ -32,10 +44,7 @@ const SeatMembers* seat_held_by(const State& state, std::span<const SeatMembers>
 }
 
 bool is_free(const State& state, const SeatMembers& seat) {
-  const auto is_ready = [&](std::uint32_t member) {
-    return state.members[member].vacant && !state.members[member].quarantined;
-  };
-  return is_ready(seat.ports.front()) && std::ranges::all_of(seat.federates, is_ready);
+  return is_at_rest(state, seat) && !holds_corrections(state, seat);
 }
 
 Seating::Seating(State& state, Recorder& recorder, Agenda& agenda, Vacancies& vacancies, Dispatch& dispatch,
@@ -170,6 +179,27 @@ void Seating::sign_off(const SeatMembers& seat, Sign why, const std::string& for
     if (why == Sign::forced && is_awaited && without_microstep(unheard) < last)
       ports_.tell(port, unheard, {Sign::unheard, tenure.holder});
     ports_.announce(tenure);
+  }
+}
+
+void Seating::begin_epilogue_if_due(const SeatMembers& seat) {
+  if (seat.ports.empty() || !holds_corrections(state_, seat) || !is_at_rest(state_, seat)) return;
+  // The actions that a last step has dropped must not be saved after this.
+  for (const std::uint32_t federate : seat.federates) states_.save(federate);
+  if (!is_at_rest(state_, seat)) return;
+  Tag first = first_free_tag(seat);
+  for (const std::uint32_t federate : seat.federates)
+    first = std::max(first, without_microstep(vacancies_.first_unread(federate)));
+  for (const std::uint32_t federate : seat.federates) {
+    vacancies_.end(federate, first);
+    history::Tenure tenure = state_.tenures.at(federate);
+    tenure.last_before = std::exchange(tenure.last, Tag{first.time + room_for_last_stamps});
+    tenure.first = first;
+    tenure.reads_delayed = tenure.is_epilogue = true;
+    recorder_.note(tenure);
+    for (const history::Dropped& dropped : begin_or_end(state_, tenure, recorder_.logged_time()))
+      recorder_.note(dropped);
+    agenda_[federate] = true;
   }
 }
 

@@ -39,6 +39,8 @@ class Seating {
   void put_in_use(std::vector<std::uint32_t> spares);
   /// Does nothing to a seat that is signed off.
   void sign_off(const SeatMembers& seat, Sign why, const std::string& forced_by = {});
+  /// Begins the seat's epilogue, if it needs one and is ready for it. See leaving.hpp.
+  void begin_epilogue_if_due(const SeatMembers& seat);
 
  private:
   /// The first tag that no member has started, closed or promised away.

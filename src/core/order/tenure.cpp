@@ -15,10 +15,17 @@ Delay delay_of(const State& state, std::uint32_t federate, const Input& input) {
   return connection_of(state, federate, input).delay;
 }
 
+bool is_closed_for_epilogue(const State& state, std::uint32_t federate, const Input& input) {
+  return state.members[federate].is_leaving() && state.tenures.at(federate).is_epilogue &&
+         !state.pools.is_seat_mate(state.channels[input.channel].writer, federate);
+}
+
 history::SeatInbox inbox_of(const State& state, std::uint32_t federate, const Input& input) {
   const Member& member = state.members[federate];
   if (member.vacant) return history::SeatInbox::while_vacant(member.vacated_at, member.floor, state.ceiling);
-  return history::SeatInbox{member.vacated_at, member.first_sent, member.first_tag}.of_input(
+  const Tag first =
+      is_closed_for_epilogue(state, federate, input) ? member.last_tag.next() : member.first_tag;
+  return history::SeatInbox{member.vacated_at, member.first_sent, first}.of_input(
       connection_of(state, federate, input).brings_answers());
 }
 
@@ -66,9 +73,14 @@ std::vector<history::Dropped> open_inputs(State& state, const history::Tenure& t
   member.vacant = false;
   member.first_tag = tenure.first;
   member.first_sent = tenure.first_sent();
+  if (member.type->kind != abi::Kind::ingress) member.last_tag = tenure.last;
   std::vector<history::Dropped> dropped;
   for (Input& input : member.inputs) {
     sift(state, tenure.federate, input, &dropped);
+    if (is_closed_for_epilogue(state, tenure.federate, input)) {
+      input.known = Tag::never();
+      continue;
+    }
     const Tag unsent =
         std::max(inbox_of(state, tenure.federate, input).first_sent, state.channels[input.channel].frontier);
     input.known = std::max(tenure.first, delay_of(state, tenure.federate, input).apply(unsent));
@@ -125,6 +137,10 @@ std::vector<history::Dropped> begin_or_end(State& state, const history::Tenure& 
   } else {
     member.last_tag = tenure.last;
     member.signed_off_at = now;
+    if (tenure.is_epilogue) {
+      member.floor = tenure.first;
+      return open_inputs(state, tenure);
+    }
   }
   return {};
 }
@@ -139,7 +155,6 @@ void restore_tenure(State& state, const history::Snapshot& snapshot) {
   }
   member.vacated_at = tenure.last_before;
   open_inputs(state, tenure);
-  if (member.type->kind != abi::Kind::ingress) member.last_tag = tenure.last;
 }
 
 std::vector<history::Dropped> vacate(State& state, std::uint32_t federate) {

@@ -219,7 +219,7 @@ void ShardCheck::on(const history::Tenure& tenure) {
   if (!judged(tenure.federate)) return;
   tenure_.on(tenure);
   if (scene_.wiring.kind(tenure.federate) == abi::Kind::ingress) return;
-  if (tenure.is_on()) sift(tenure.federate);
+  if (tenure.is_on() || tenure.is_epilogue) sift(tenure.federate);
   order_.on(tenure);
   hold_.on(tenure);
   content_.on(tenure);

@@ -27,7 +27,11 @@ void TenureCheck::on(const history::Tenure& tenure) {
   // A port's presence, which comes first, has taken its floor just past the tag.
   const Tag slack_for_presence =
       is_port(federate) ? (tenure.is_on() ? tenure.first : tenure.last).next() : Tag{};
-  if (!tenure.is_on()) {
+  if (tenure.is_epilogue) {
+    if (tenure.holder != member.tenure.holder) flag(tenure.last, "in the epilogue of another holder");
+    member.signed_off_at = scene_.clock;
+  }
+  if (!tenure.is_on() && !tenure.is_epilogue) {
     if (!goes_on) flag(tenure.last, "though it had not signed on");
     if (std::max(tenure.last, slack_for_presence) < member.floor)
       flag(tenure.last, "before its last message or step");
@@ -109,6 +113,9 @@ void TenureCheck::compare_drops() {
 
 void TenureCheck::on_handled(const history::Tardy& verdict) {
   if (!is_seated(verdict.federate) || verdict.intended > members_[verdict.federate].vacated_at) return;
+  const Member& member = members_[verdict.federate];
+  if (!member.vacant && member.tenure.is_epilogue && is_from_seat_mate(verdict.federate, verdict.input))
+    return;
   scene_.flag(Promise::content, "{} handled a past holder's tardy message for {}",
               scene_.name(verdict.federate), to_text(verdict.intended));
 }
@@ -119,7 +126,9 @@ void TenureCheck::end_entry(std::span<const std::uint8_t> known) {
     const SeatMembers* seat = pools_.seat_of(federate);
     for (const std::uint32_t other : seat->all()) {
       const history::Tenure& its = members_[other].tenure;
+      // Ports have no part in an epilogue.
       if (known[other] == 0 ||
+          (own.is_epilogue && is_port(other) && own.holder == its.holder && !its.is_on()) ||
           std::tie(own.first, own.last, own.holder) == std::tie(its.first, its.last, its.holder))
         continue;
       scene_.flag(Promise::content, "{} and {} are in one seat, but not in one tenure", scene_.name(federate),

@@ -36,10 +36,12 @@ class TenureCheck {
     const bool has_tenure = is_seated(to.federate) || member.tenure.first > Tag{};
     if (!has_tenure || due <= member.vacated_at) return true;
     if (member.vacant) return sent > member.vacated_at && due >= std::max(member.floor, Tag{ceiling_});
-    if (sent < member.tenure.first && member.vacated_at >= Tag{} &&
+    const bool is_closed = member.tenure.is_epilogue && !is_from_seat_mate(to.federate, to.input);
+    const Tag first = is_closed ? member.tenure.last.next() : member.tenure.first;
+    if (sent < first && member.vacated_at >= Tag{} &&
         scene_.wiring.federate(to.federate).inputs[to.input].brings_answers())
       return false;
-    return sent >= member.tenure.first_sent() && due >= member.tenure.first;
+    return sent >= member.tenure.first_sent() && due >= first;
   }
   /// One that has none must come before the next tenure.
   void pass_by(const Receiver& to, Tag sent);
@@ -87,6 +89,11 @@ class TenureCheck {
 
   [[nodiscard]] bool is_port(std::uint32_t federate) const {
     return scene_.wiring.kind(federate) == abi::Kind::ingress;
+  }
+
+  [[nodiscard]] bool is_from_seat_mate(std::uint32_t federate, std::uint32_t input) const {
+    const Channel channel = scene_.wiring.federate(federate).inputs[input].channel;
+    return pools_.is_seat_mate(scene_.wiring.route(channel).writer, federate);
   }
 
   Scene& scene_;

@@ -2,6 +2,7 @@
 
 #include "change/crossing.hpp"
 #include "change/owed_ticks.hpp"
+#include "model/pools.hpp"
 #include "order/snapshot.hpp"
 #include "protocol/client_messages.hpp"
 #include "tagwarden/codec.hpp"
@@ -40,11 +41,38 @@ std::vector<bool> ports_with_sessions(const Crossing& crossing) {
   return found;
 }
 
+/// For each federate as it was, whether it is vacant, and no epilogue can need its last holder's state.
+std::vector<bool> find_done_seats(const Crossing& crossing) {
+  std::vector<bool> done(crossing.before.size());
+  for (const ShardSpec& shard : crossing.before.plan().shards) {
+    const Pools pools{shard};
+    const SavedShard& saved = crossing.still.shards[shard.id];
+    const auto is_vacant = [&](std::uint32_t federate) { return saved.federates[federate].is_vacant(); };
+    const auto holds_tardy = [&](std::uint32_t federate) {
+      const history::Snapshot& own = saved.federates[federate];
+      return std::ranges::any_of(own.inputs, [&](const history::InputSnapshot& input) {
+        const Channel channel = shard.federates[federate].inputs[input.input].channel;
+        return !input.queue.empty() && input.queue.front().tag <= own.tenure.value().last &&
+               channel < shard.own_channels() && pools.is_seat_mate(shard.writer_of(channel), federate);
+      });
+    };
+    for (std::uint32_t federate = 0; federate < shard.federates.size(); ++federate) {
+      const SeatMembers* seat = pools.seat_of(federate);
+      done[shard.federates[federate].id] =
+          is_vacant(federate) && (seat == nullptr || (std::ranges::all_of(seat->federates, is_vacant) &&
+                                                      std::ranges::none_of(seat->federates, holds_tardy)));
+    }
+  }
+  return done;
+}
+
 /// Lists what goes with a federate that is removed or starts afresh, unless a new one would be no different.
 class Forfeits {
  public:
   explicit Forfeits(const Crossing& crossing)
-      : crossing_(crossing), sessions_(ports_with_sessions(crossing)) {}
+      : crossing_(crossing), sessions_(ports_with_sessions(crossing)), done_(find_done_seats(crossing)) {}
+
+  [[nodiscard]] bool is_done(FederateId was) const { return done_[was]; }
 
   void add(FederateId was, std::string reason) const {
     const FederateSpec& spec = crossing_.before.federate(was);
@@ -52,7 +80,7 @@ class Forfeits {
     const SavedShard& shard = crossing_.still.shards[place.shard];
     const history::Snapshot& saved = shard.federates[place.federate];
     const Tag stop = crossing_.still.stop;
-    if (!sessions_[was] && spec.seat && saved.is_vacant()) return;
+    if (!sessions_[was] && spec.seat && done_[was]) return;
     if (sessions_[was]) {
       reason += ", and without its sessions' counts a publisher that replays would save its messages again";
     } else if (saved.ended) {
@@ -71,6 +99,7 @@ class Forfeits {
  private:
   const Crossing& crossing_;
   std::vector<bool> sessions_;
+  std::vector<bool> done_;
 };
 
 /// One federate that is there before and after.
@@ -108,7 +137,8 @@ class Survivor {
           first_tick_after(stop, spec_.timers[timer], is_idle ? stop : heir_.tenure->first.time);
     }
     // Its last holder's state is of no more use.
-    if ((spec_.seat || old_spec_.seat) && saved_.is_vacant() && type_.kind != abi::Kind::ingress) return;
+    if ((spec_.seat || old_spec_.seat) && forfeits.is_done(old_spec_.id) && type_.kind != abi::Kind::ingress)
+      return;
     if (old_type_.kind == abi::Kind::ingress && type_.kind == abi::Kind::ingress) return carry_port();
     const Unreadable* unreadable = note_on(old_shard_.unreadable, old_position_);
     std::optional<std::string> objection = objection_to_state(unreadable);
