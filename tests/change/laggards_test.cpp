@@ -355,6 +355,27 @@ TEST_F(Laggards, ASpareThatAChangePutInUseCountsItsSingleTickFromThen) {
   EXPECT_THAT(state_of<Meter>("meter[b]").fines, ElementsAre(9s));
 }
 
+TEST_F(Laggards, AForecastNamesTheClientsThatMustGetPastTheStop) {
+  const auto file = [](int cents) {
+    return truck + "[ingress.crane]\ntags = 'client'\n" + account("books", "complete = true", "crane") +
+           fmt::format("[federate.ledger]\ntype = 'Tariff'\ncomplete = true\nparams.cents = {}\n", cents) +
+           wire("truck", "ledger");
+  };
+  const std::string guest = "[ingress.guest]\ntags = 'client'\n" + wire("guest", "ledger");
+  start(file(100));
+  const change::Atlas atlas{cluster_->plan()};
+  const auto needed_for = [&](const std::string& next) {
+    std::vector<change::SavedShard> copies = read_copies(*cluster_, code_);
+    for (change::SavedShard& copy : copies) copy.tables.stop = change::no_stop_yet;
+    return change::carry(cluster_->plan(), std::move(copies), plan(next, code_), code_, {}, shelf_)
+        .review.needed_ports;
+  };
+  const std::set<FederateId> needed = needed_for(file(250) + guest);
+  EXPECT_TRUE(needed.contains(atlas.find("truck")));
+  EXPECT_FALSE(needed.contains(atlas.find("crane")));
+  EXPECT_THAT(needed_for(file(250)), IsEmpty());
+}
+
 /// A vehicle signs on at about 2 s, and a stop follows soon.
 class Overstays : public Laggards {
  protected:

@@ -3,6 +3,7 @@
 // A large cluster on one port of loopback, for tests.
 
 #include <netinet/tcp.h>
+#include <atomic>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
@@ -40,6 +41,10 @@ class Crowd {
   void freeze_shards(std::function<void()> asked) {
     boost::asio::post(io_, [this, asked = std::move(asked)] { asked_in_vain_ = asked; });
   }
+
+  static constexpr FederateId late_port = 7;
+  /// It is short of the stop for so many requests.
+  void keep_a_port_late(std::size_t looks) { late_looks_ = looks; }
 
   /// Each shard has three copies, and a call to one takes that long. Call it before the first request.
   void slow_down_calls(Duration each) {
@@ -125,6 +130,9 @@ class Crowd {
       shard.at_rest = shard.drained = false;
       return random_() % 2 == 0 ? protocol::Reply{protocol::NotLeader{}} : shard;
     }
+    if (shard.stop == shard.furthest && late_looks_ > 0 && !shard.decided_stop.has_taken_place) --late_looks_;
+    shard.awaits_client = late_looks_ > 0;
+    shard.late_ports.assign(shard.awaits_client ? 1 : 0, late_port);
     const auto* stop = std::get_if<protocol::StopAt>(&request);
     if (stop != nullptr && stop->tag >= shard.furthest) shard.stop = stop->tag;
     if (shard.decided_stop.number != 0) shard.decided_stop.tag = shard.stop;
@@ -158,6 +166,7 @@ class Crowd {
   std::uint32_t upheaval_;
   std::mt19937 random_{1};
   Duration call_takes_{};
+  std::atomic<std::size_t> late_looks_ = 0;
   std::size_t exits_ = 0;
   std::size_t calls_to_shards_ = 0;
   std::shared_ptr<const void> open_calls_ = std::make_shared<char>();

@@ -188,7 +188,10 @@ class Coordinator {
       for (ShardId shard = 0; shard < shards_.size(); ++shard) {
         if (!shards_[shard].has_leader()) tally_->lost(shard);
       }
-      if (now - begun_at_ >= options_.limit_for_laggards) tally_->await_only_shards();
+      if (const Duration waited = now - begun_at_;
+          waited >= options_.limit_for_laggards &&
+          (waited >= options_.limit_for_needed || !tally_->is_any_late(options_.needed_ports)))
+        tally_->await_only_shards();
       if (!hurry_ && (now - moved_at_ >= options_.timeout || now - begun_at_ >= options_.limit ||
                       options_.give_up.stop_requested())) {
         hurry_ = {now, obstacles()};

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -25,6 +26,9 @@ struct StopOptions {
   Duration limit = forever;
   /// After this long it no longer waits for silent clients or for federates in quarantine.
   Duration limit_for_laggards = forever;
+  /// But it waits this long while one of these ports is short of the stop.
+  Duration limit_for_needed{};
+  std::set<FederateId> needed_ports;
   /// Whether the nodes exit even if the stop cannot take place, instead of its being called off.
   bool as_outage = false;
   bool exit_nodes = true;

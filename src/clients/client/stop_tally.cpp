@@ -100,7 +100,8 @@ protocol::Request StopTally::ask(ShardId shard) {
     has_proposed_ = true;
     return protocol::StopAt{*tag_, at_once_ || hurried_, decided_.number};
   }
-  if (at_rest_ < shards_.size() || asked.confirmed_in == round_) return protocol::GetStatus{.stopping = true};
+  if (at_rest_ < shards_.size() || asked.confirmed_in == round_)
+    return protocol::GetStatus{.stopping = true, .gives_up_on_clients = awaits_only_shards_};
   asked.confirming_in = round_;
   return protocol::ConfirmStatus{};
 }
@@ -127,6 +128,13 @@ void StopTally::hurry() {
 bool StopTally::has_yet_to_agree(ShardId shard) const {
   if (shard == decider_) return !decided_.tag || decided_.tag != tag_;
   return shards_[shard].must_agree && !shards_[shard].agreed;
+}
+
+bool StopTally::is_any_late(const std::set<FederateId>& ports) const {
+  return std::ranges::any_of(shards_, [&](const Shard& shard) {
+    return std::ranges::any_of(shard.status.late_ports,
+                               [&](FederateId port) { return ports.contains(port); });
+  });
 }
 
 bool StopTally::all_have_agreed() const {

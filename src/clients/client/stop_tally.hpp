@@ -15,6 +15,7 @@
 
 #include <limits>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -45,10 +46,12 @@ class StopTally {
   /// there.
   void hurry();
   /// The stop is to take place as soon as all that can run has run, whoever still waits for a client or a
-  /// release.
+  /// release. Shards then take no more tags from before it.
   void await_only_shards() { awaits_only_shards_ = true; }
   /// Until then it waits for each client's progress too, even if no work does.
   void await_clients() { awaits_clients_ = true; }
+  /// Whether one of those ports was short of the stop at the last look.
+  [[nodiscard]] bool is_any_late(const std::set<FederateId>& ports) const;
   /// The stop cannot take place until it has.
   [[nodiscard]] bool has_yet_to_agree(ShardId shard) const;
   /// The decider is in reach, and so is each shard that has yet to agree.

@@ -98,6 +98,17 @@ TEST(StopTally, ForAChangeItAwaitsAClientThatNoWorkWaitsFor) {
   EXPECT_TRUE(has_found_all_drained(tally));
 }
 
+TEST(StopTally, TellsABusyShardOnceItHasGivenUpOnClients) {
+  const Tag tag{5s};
+  StopTally tally(all_tick(1), 0, tag, 100ms);
+  ShardStatus busy = drained_at(tag, 1);
+  busy.at_rest = busy.drained = false;
+  tally.connected(0, busy);
+  EXPECT_FALSE(std::get<protocol::GetStatus>(tally.ask(0)).gives_up_on_clients);
+  tally.await_only_shards();
+  EXPECT_TRUE(std::get<protocol::GetStatus>(tally.ask(0)).gives_up_on_clients);
+}
+
 TEST(StopTally, ASecondLookMustBeginAfterEveryFirst) {
   const Tag tag{5s};
   StopTally tally(all_tick(2), 0, tag, 100ms);

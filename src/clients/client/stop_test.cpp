@@ -25,6 +25,20 @@ TEST(Stop, DoesNotCallEveryCopyOfAThousandShardsBecauseItsCallsAreSlow) {
   EXPECT_LT(crowd.calls_to_shards(), 2000U);
 }
 
+TEST(Stop, ForAChangeItWaitsLongerOnlyForAPortThatTheChangeNeeds) {
+  for (const bool is_needed : {true, false}) {
+    Crowd crowd{1, 1'000'000'000};
+    crowd.keep_a_port_late(is_needed ? 50 : 1'000'000);
+    stop_federation({crowd.address()}, {.timeout = 1h,
+                                        .limit_for_laggards = 0s,
+                                        .limit_for_needed = 1h,
+                                        .needed_ports = {Crowd::late_port + (is_needed ? 0 : 1)},
+                                        .for_change = true});
+    crowd.halt();
+    EXPECT_EQ(crowd.shards().front().awaits_client, !is_needed);
+  }
+}
+
 void expect_a_stop_with_few_calls(Duration each_call) {
   constexpr std::uint32_t shards = 200;
   Crowd crowd{shards, 1'000'000};

@@ -148,6 +148,8 @@ struct GetStatus {
   bool brief = false;  // Leaves out what costs a pass over the federates.
   /// The asker is seeing a stop through. A decider that does not hear so for a few seconds calls it off.
   bool stopping = false;
+  /// It waits for clients no longer. Until that stop is over, the leader turns away tags from before it.
+  bool gives_up_on_clients = false;
 };
 
 /// Asks the shard to run no further than `tag`. The answer is a ShardStatus, once that is committed; its
@@ -453,8 +455,9 @@ struct ShardStatus {
   bool drained = false;
   bool at_rest = false;        // The same, but it may have events that wait without limit for an input.
   bool awaits_client = false;  // The progress of a port that a client tags is short of the stop.
-  std::uint64_t activity = 0;  // During a stop it changes with every step, but not with the leader.
-  std::vector<Wait> waits;     // The oldest few.
+  std::vector<FederateId> late_ports;  // Each such port.
+  std::uint64_t activity = 0;          // During a stop it changes with every step, but not with the leader.
+  std::vector<Wait> waits;             // The oldest few.
   std::vector<history::Quarantine> quarantined;
   std::vector<std::uint32_t> failing_sinks;  // Those whose last delivery threw, in order.
   Duration lag{};                            // How long its oldest event has been due.

@@ -47,9 +47,11 @@ change::Review StoppedChange::foresee() {
   if (review.refused()) return review;
   std::erase_if(exports, [](const change::Export& each) { return each.folder.node.empty(); });
   order_.before = exports.front().identity;
-  return change::combine(std::move(exports), after_, {},
-                         {.drops = order_.drops, .dry_run = true, .applied = order_.modules})
-      .review;
+  review = change::combine(std::move(exports), after_, {},
+                           {.drops = order_.drops, .dry_run = true, .applied = order_.modules})
+               .review;
+  needed_ports_ = review.needed_ports;
+  return review;
 }
 
 void StoppedChange::tell_all(bool withdraws) const {
@@ -98,6 +100,8 @@ Outcome StoppedChange::make(client::StopOptions stop) {
     stop.for_change = true;
     stop.limit = stop.timeout;  // The brakes are on meanwhile.
     stop.limit_for_laggards = std::chrono::seconds{2};
+    stop.limit_for_needed = std::chrono::seconds{10};  // Without them the stop would be in vain.
+    stop.needed_ports = needed_ports_;
     const client::StopResult stopped = client::stop_federation(addresses, stop);
     if (stopped.ending == protocol::Ending::called_off)
       objections = {fmt::format("the stop was called off: {}", fmt::join(stopped.obstacles, "; "))};

@@ -32,6 +32,7 @@ class StoppedChange {
   const Nodes& nodes_;
   const config::Prepared& after_;
   change::Order order_;
+  std::set<FederateId> needed_ports_;  // As foreseen.
 };
 
 }  // namespace tw::apply

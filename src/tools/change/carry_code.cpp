@@ -51,22 +51,29 @@ std::vector<history::CodeSpan> spans_with(CodeId next, Time from, const history:
   return spans;
 }
 
-/// The ports whose clients may yet send tags from before the stop.
-std::vector<FederateId> find_late_ports(const Crossing& crossing) {
+std::vector<FederateId> find_tagging_ports(const Crossing& crossing) {
   std::vector<FederateId> ports;
   for (FederateId is = 0; is < crossing.after.size(); ++is) {
     const history::Snapshot& heir = crossing.heir(is);
-    if (crossing.after.federate(is).ingress.client_tags && !heir.ended && !heir.is_vacant() &&
-        heir.floor <= crossing.still.left_through(crossing.lineage.predecessor(is)))
+    if (crossing.after.federate(is).ingress.client_tags && !heir.ended && !heir.is_vacant())
       ports.push_back(is);
   }
   return ports;
 }
 
+/// The ports whose clients may yet send tags from before the stop.
+std::vector<FederateId> find_late_ports(const Crossing& crossing) {
+  std::vector<FederateId> ports = find_tagging_ports(crossing);
+  std::erase_if(ports, [&](FederateId is) {
+    return crossing.heir(is).floor > crossing.still.left_through(crossing.lineage.predecessor(is));
+  });
+  return ports;
+}
+
 /// For each federate after the change, whether it is downstream of a client that is behind the stop,
 /// and a `complete` federate can see it.
-std::vector<bool> find_readers_of_late_clients(const Crossing& crossing) {
-  std::vector<bool> readers = crossing.after.descendants(find_late_ports(crossing));
+std::vector<bool> find_readers_of_late_clients(const Crossing& crossing, std::vector<FederateId> late_ports) {
+  std::vector<bool> readers = crossing.after.descendants(std::move(late_ports));
   const std::vector<const FederateSpec*> complete_readers = find_complete_readers(crossing.after.plan());
   for (FederateId is = 0; is < readers.size(); ++is)
     readers[is] = readers[is] && complete_readers[is] != nullptr;
@@ -179,8 +186,12 @@ bool may_go_on_without_late_work(const FederateSpec& spec, const abi::TypeInfo& 
 class LateWork {
  public:
   LateWork(const Crossing& crossing, const abi::Catalog& code, const std::set<std::string>& backlogs,
-           const EarlierCode& earlier)
-      : crossing_(crossing), code_(code), backlogs_(backlogs), earlier_(earlier) {
+           const EarlierCode& earlier, std::vector<FederateId> late_ports)
+      : crossing_(crossing),
+        code_(code),
+        backlogs_(backlogs),
+        earlier_(earlier),
+        late_ports_(std::move(late_ports)) {
     for (FederateId is = 0; is < stages_.size(); ++is) {
       if (is_stage(is)) stages_[is] = judge(is);
     }
@@ -205,7 +216,7 @@ class LateWork {
 
   void refuse_other_tariffs() const {
     std::vector<bool> reached(stages_.size());
-    for (const FederateId port : find_late_ports(crossing_)) {
+    for (const FederateId port : late_ports_) {
       for (std::vector<FederateId> pending{port}; !pending.empty();) {
         const FederateId is = pending.back();
         pending.pop_back();
@@ -215,6 +226,27 @@ class LateWork {
         if (is_repriced_unasked(is)) refuse(port, is);
       }
     }
+  }
+
+  /// The late ports, as they were, for each of which that would refuse the change.
+  [[nodiscard]] std::set<FederateId> find_ports_in_the_way() const {
+    std::vector<bool> leads_there(stages_.size());
+    std::vector<FederateId> pending;
+    for (FederateId is = 0; is < stages_.size(); ++is) {
+      if (is_seen_[is] && is_repriced_unasked(is)) pending.push_back(is);
+    }
+    while (!pending.empty()) {
+      const FederateId is = pending.back();
+      pending.pop_back();
+      if (leads_there[is]) continue;
+      leads_there[is] = true;
+      std::ranges::copy(senders(is), std::back_inserter(pending));
+    }
+    std::set<FederateId> ports;
+    for (const FederateId port : late_ports_) {
+      if (leads_there[port]) ports.insert(crossing_.lineage.predecessor(port));
+    }
+    return ports;
   }
 
  private:
@@ -294,7 +326,9 @@ class LateWork {
   const abi::Catalog& code_;
   const std::set<std::string>& backlogs_;
   const EarlierCode& earlier_;
-  std::vector<bool> is_seen_ = find_readers_of_late_clients(crossing_);  // By a `complete` federate.
+  std::vector<FederateId> late_ports_;
+  std::vector<bool> is_seen_ =
+      find_readers_of_late_clients(crossing_, late_ports_);  // By a `complete` federate.
   std::vector<bool> is_reached_ = with_later_stages(after_, is_seen_);
   std::vector<LateStage> stages_ = std::vector<LateStage>(after_.size());
 };
@@ -303,7 +337,13 @@ class LateWork {
 
 void keep_tariffs_of_late_work(const Crossing& crossing, const abi::Catalog& code,
                                const std::set<std::string>& backlogs, const EarlierCode& earlier) {
-  LateWork late{crossing, code, backlogs, earlier};
+  if (!crossing.still.is_stuck.empty()) {
+    // Any client may turn out to be behind the stop. No earlier code is loaded for that mere chance.
+    const EarlierCode hoped_for{.runs_beside_the_new = [](CodeId) { return true; }};
+    crossing.review.needed_ports =
+        LateWork{crossing, code, backlogs, hoped_for, find_tagging_ports(crossing)}.find_ports_in_the_way();
+  }
+  LateWork late{crossing, code, backlogs, earlier, find_late_ports(crossing)};
   // The other guards may have said the same of that client or federate.
   if (crossing.review.obstacles.empty()) late.refuse_other_tariffs();
   late.keep_tariffs();
@@ -346,7 +386,7 @@ void name_code_of_earlier_work(const Crossing& crossing, const abi::Catalog& cod
       has_work[shard.federates[each.federate].id] = true;
   }
   const std::vector<bool> may_get_late_work =
-      with_later_stages(crossing.after, find_readers_of_late_clients(crossing));
+      with_later_stages(crossing.after, find_readers_of_late_clients(crossing, find_late_ports(crossing)));
   for (FederateId is = 0; is < crossing.after.size(); ++is) {
     const abi::TypeInfo& type = crossing.after.type(is);
     if (type.kind == abi::Kind::federate && (has_work[is] || may_get_late_work[is]))

@@ -3,6 +3,7 @@
 // What a change does, for a person or a program to read before it is made.
 
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -51,6 +52,8 @@ struct Review {
   bool made = false;
   bool restores = false;  // A backup, whose tag is the stop.
   bool running = false;   // A dry run found the nodes at work, so there is no stop.
+  /// Then: the ports, as they were, for which it will be refused unless they get past the stop.
+  std::set<FederateId> needed_ports;
 
   [[nodiscard]] bool refused() const;
   /// Each reason for that.

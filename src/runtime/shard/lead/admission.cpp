@@ -167,6 +167,9 @@ void Admission::serve(ClientId client, const protocol::Request& request, const p
       Overloaded{[&](const protocol::OpenSession& open) { ingress_.open(client, open, permit); },
                  [&](const protocol::Publish& publish) {
                    const std::optional<Tag>& stop = parts_.state.stop;
+                   if (closed_stop_ != stop) closed_stop_.reset();
+                   if (closed_stop_ && engine_.now() > stop->time && first_tag(request) <= stop->time)
+                     return ingress_.turn_away(client, "tags from before the stop wait until it is over");
                    if (std::exchange(counted_stop_, stop) != stop) taken_past_stop_ = 0;
                    if (stop && first_tag(request) > stop->time) taken_past_stop_ += publish.items.size();
                    const bool fenced = fence_.limits_ingress() && !is_waited_for(client, publish);

@@ -36,6 +36,8 @@ class Admission {
   /// It holds a SessionRequest.
   void on_request(ClientId client, const protocol::Request& request, const protocol::Permit& permit);
   void forget(ClientId client);
+  /// For as long as the present stop stands. A client that works off a backlog would keep it from its rest.
+  void turn_away_late_tags() { closed_stop_ = parts_.state.stop; }
   [[nodiscard]] const IngressDesk& ingress() const { return ingress_; }
 
   /// Frames wait that the shard now needs.
@@ -79,6 +81,7 @@ class Admission {
   WaitingFrames requests_;
   /// One copy for all of a client's requests that wait.
   boost::unordered_flat_map<ClientId, std::weak_ptr<const protocol::Permit>> permits_;
+  std::optional<Tag> closed_stop_;
   std::optional<Tag> counted_stop_;
   std::size_t taken_past_stop_ = 0;  // Bytes, past that stop.
   mutable Tag checked_stop_;

@@ -65,7 +65,10 @@ class Leader {
 
   /// Call four times a second.
   void review();
-  void attend_stop() { stops_.attend(); }
+  void attend_stop(bool gives_up_on_clients) {
+    stops_.attend();
+    if (gives_up_on_clients) admission_.turn_away_late_tags();
+  }
   void on_stop_question(WorkerAddress from, const StopQuestion& question);
   void on_stop_answer(const StopAnswer& answer);
 

@@ -28,7 +28,8 @@ void ClientRouter::on_frame(ClientId client, ByteView frame, const protocol::Per
   if (auto objection = permit.objection_to(request, copy_.spec))
     return send(protocol::Refused{.reason = std::move(*objection)});
   if (const auto* asked = std::get_if<protocol::GetStatus>(&request)) {
-    if (asked->stopping && permit.operates && leader != nullptr) leader->attend_stop();
+    if (asked->stopping && permit.operates && leader != nullptr)
+      leader->attend_stop(asked->gives_up_on_clients);
     return send(permit.censor(status_(asked->brief || !permit.operates)));
   }
   if (std::holds_alternative<protocol::AwaitTakeover>(request)) {

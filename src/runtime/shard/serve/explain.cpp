@@ -172,8 +172,9 @@ bool take_census(const LeaderParts& parts, protocol::ShardStatus& status) {
     if (state.stop) {
       const Tag floor = std::min(member.floor, state.stop->next());
       boost::hash_combine(status.activity, std::tuple{floor.time.count(), floor.microstep, member.open});
-      status.awaits_client |= parts.spec.federates[federate].ingress.client_tags && !member.ended &&
-                              !member.vacant && floor <= *state.stop;
+      const FederateSpec& spec = parts.spec.federates[federate];
+      if (spec.ingress.client_tags && !member.ended && !member.vacant && floor <= *state.stop)
+        status.late_ports.push_back(spec.id);
     }
     const Tag event = member.next_event();
     if (event.time > status.now || (state.stop && event > *state.stop)) continue;
@@ -192,6 +193,7 @@ bool take_census(const LeaderParts& parts, protocol::ShardStatus& status) {
     if (furthest_behind != nullptr && !member.quarantined)
       held.push_back({event, federate, furthest_behind->channel});
   }
+  status.awaits_client = !status.late_ports.empty();
   status.waiting = held.size();
   keep_least(held, waits_told, [](const Held& wait) { return std::pair{wait.event, wait.federate}; });
   for (const auto& [event, federate, channel] : held) {
