@@ -34,7 +34,7 @@ A model testing the fleet from outside showed that as `last-step-misses-moves-of
 
 The same hold covers a message that comes between a timeout at the last tag and the last step, as with `absent_after`. Its handler ran, and the last step dropped the action.
 
-`verify` and the simulator now accept a handler after the last step, but only in an epilogue and for a sender in the seat. The simulator fails a run in which such a message misses its handler. None of 2,000 ordinary fleet seeds reached an epilogue. A scratch build with larger seats, handlers on every input and a lag on some stages took hundreds of messages in epilogues. It ran without the check of true time, which knows nothing of that lag.
+`verify` and the simulator now accept a handler after the last step, but only in an epilogue and for a sender in the seat. The simulator fails a run in which such a message misses its handler. None of 2,000 ordinary fleet seeds reached an epilogue. A scratch build with larger seats, handlers on every input and a lag on some stages passed 5,000 seeds, and took 2,816 messages in epilogues. It ran without the check of true time, which knows nothing of that lag.
 
 **The tests** are `SeatEnding.*` in tests/recovery, `Epilogues.*` in tests/change, and `check_last_steps` and `check_late_for_past_holders` in the simulator.
 
