@@ -30,6 +30,9 @@ math(EXPR last_fleet "5000000 + ${seeds} / 3")
 add_test(NAME simulation.fleet COMMAND tagwarden-sim --seeds 5000000..${last_fleet} --jobs ${cores})
 set_tests_properties(simulation.seeds simulation.cramped simulation.fleet simulation.lost_nodes simulation.node_edits
                      PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
+# Its disks give a busy log in small pieces, and a copy must move all the same.
+add_test(NAME simulation.move_of_busy_log COMMAND tagwarden-sim --seeds 2007700050 --jobs 1)
+set_tests_properties(simulation.move_of_busy_log PROPERTIES TIMEOUT 1800)
 
 # Recovery then contradicts what was let out, and each witness must notice.
 if(NOT TAGWARDEN_SANITIZE)

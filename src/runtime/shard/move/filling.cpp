@@ -93,18 +93,20 @@ bool Filler::is_heard() const { return copy_.monotonic() - asked_at_ < 3 * fill_
 bool Filler::feed(Index committed) {
   storage::Log& log = copy_.log;
   if (!wanted_after_ || *wanted_after_ > committed) return false;
-  Index last = std::max(*wanted_after_, log.first() - 1);
-  FillPortion portion{*wanted_after_, replication::position_at(log, last)};
-  const std::uint64_t grown = std::min(copy_.counters.logged_bytes - logged_bytes_, most_growth_in_a_portion);
-  std::uint64_t bytes = 0;
-  for (; last < committed && bytes < fill_portion_bytes + grown; ++last) {
-    const std::optional<storage::Entry> entry = log.read(last + 1);
-    if (!entry) break;
-    portion.entries.push_back({entry->term, entry->needed_from, entry->thin, *entry->payload});
-    bytes += entry->payload->size();
+  if (!gathered_ || gathered_->portion.asked_after != *wanted_after_ || gathered_->last + 1 < log.first()) {
+    const Index start = std::max(*wanted_after_, log.first() - 1);
+    gathered_ = {{*wanted_after_, replication::position_at(log, start)}, start};
   }
+  const std::uint64_t grown = std::min(copy_.counters.logged_bytes - logged_bytes_, most_growth_in_a_portion);
+  for (; gathered_->last < committed && gathered_->bytes < fill_portion_bytes + grown; ++gathered_->last) {
+    const std::optional<storage::Entry> entry = log.read(gathered_->last + 1);
+    // It is on its way from the disk. A round trip for each read would never catch up with a busy log.
+    if (!entry) return false;
+    gathered_->portion.entries.push_back({entry->term, entry->needed_from, entry->thin, *entry->payload});
+    gathered_->bytes += entry->payload->size();
+  }
+  auto [portion, last, bytes] = std::exchange(gathered_, std::nullopt).value();
   portion.is_all = last == committed;
-  if (portion.entries.empty() && !portion.is_all) return false;  // They are on their way from the disk.
   portion.first_kept = log.first();
   if (bytes >= fill_portion_bytes) send_move(copy_.network, home_, copy_.spec.id, FillNotice{bytes});
   if (last > *wanted_after_) {

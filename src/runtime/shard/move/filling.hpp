@@ -58,10 +58,18 @@ class Filler {
     Duration patience{};
   };
 
+  /// The next portion, as far as the disk has given it.
+  struct Gathered {
+    FillPortion portion;
+    Index last = 0;
+    std::uint64_t bytes = 0;
+  };
+
   const CopyContext& copy_;
   replication::CopyId filled_;
   WorkerAddress home_;
   std::optional<Index> wanted_after_;
+  std::optional<Gathered> gathered_;
   std::optional<Sent> sent_;
   std::optional<Duration> round_trip_;  // The least that a portion has taken.
   Index goal_ = 0;                      // What was committed at `goal_set_at_`.
