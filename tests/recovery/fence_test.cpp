@@ -76,8 +76,9 @@ std::string federate(std::string_view name, std::string_view type, int node, std
 std::string door(int node) { return fmt::format("[ingress.door]\ntags = \"client\"\npin = {}\n", node); }
 
 struct FencedSite : Relay {
-  explicit FencedSite(const std::string& file)
-      : Relay{fenced_retention + file, catalog_of<Counter, Join, FencedGuard, Camera, FencedRelay>(), 1} {}
+  explicit FencedSite(const std::string& file, std::uint32_t copies = 1)
+      : Relay{fenced_retention + file, catalog_of<Counter, Join, FencedGuard, Camera, FencedRelay>(),
+              copies} {}
 
   storage::SimDisk& disk_of(std::string_view name) {
     return host(home_of(name)).volumes().at(find(name).shard).disk;
@@ -299,6 +300,57 @@ TEST(Fence, BrakesStopBeforeTheDiskIsFullAndGoOnOnceTheReaderIsBack) {
   site.expect_well();
   for (const auto& overrun : site.records<history::Overrun>(0))
     EXPECT_EQ(overrun.cause, history::OverrunCause::capped);
+}
+
+/// A source for an absent subscriber is held at the limit of its disks, and its leader is killed again and
+/// again.
+void expect_failovers_to_leave_room(std::uint32_t copies, std::string_view guard) {
+  FencedSite site{"[federate.lidar]\ntype = \"Counter\"\ntimers.tick.period = \"1ms\"\n" +
+                      fmt::format("[federate.brake]\ntype = \"FencedGuard\"\n{}\n", guard) +
+                      wire("lidar.chatter", "brake.in") +
+                      "[subscriber.books]\nfrom = \"lidar.chatter\"\n"
+                      "[[together]]\nfederates = [\"lidar\", \"brake\"]\n",
+                  copies};
+  site.run_until(3s);
+  for (const WorkerAddress& copy : site.plan().shards[0].copies)
+    site.host(copy.node).volumes().at(0).disk.set_capacity(last_reserve);
+  site.run_until(8s);
+  const protocol::ShardStatus held = site.status_of("brake");
+  ASSERT_EQ(held.hold, protocol::Hold::quota);
+  for (int round = 0; round < 4; ++round) {
+    site.kill(site.leader_of(0).value());
+    site.run_for(1s);
+    site.start_all();
+    site.run_for(4s);
+  }
+  site.run_for(10s);  // The lead goes home.
+  EXPECT_EQ(site.status_of("brake").furthest.time, held.furthest.time);
+  site.read_as_books("lidar");
+  site.expect_well();
+}
+
+TEST(Fence, FailoversAtTheLimitOfADiskUseNoMoreOfIt) {
+  expect_failovers_to_leave_room(3, "maxwait = \"20ms\"");
+}
+
+TEST(Fence, NorDoRestartsOfAnOnlyCopy) { expect_failovers_to_leave_room(1, "maxwait = \"20ms\""); }
+
+TEST(Fence, NorDoFailoversOfABulkShard) { expect_failovers_to_leave_room(3, ""); }
+
+TEST(Fence, ANewLeaderWithLittleDiskDrainsBesideAReaderThatIsOwedLittle) {
+  FencedSite site{federate("feed", "Counter", 0) + door(0) + federate("ledger", "Join", 0) +
+                  federate("nightly", "Counter", 0, "timers.tick.period = \"1h\"") +
+                  wire("feed.chatter", "ledger.in") + wire("door", "ledger.gate") +
+                  "[subscriber.books]\nfrom = \"nightly.count\"\n"};
+  site.run_until(15s);
+  ASSERT_GE(site.status_of("ledger").stored_bytes, fence_quota);
+  site.disk_of("ledger").set_capacity(last_reserve);
+  site.kill(0);
+  site.start_all();
+  site.run_until(17s);
+  site.end_door();
+  site.run_until(20s);
+  EXPECT_GT(site.status_of("ledger").furthest.time, 10s);
 }
 
 TEST(Fence, APortIsRefusedWhenWhatItsRelayWritesPilesUp) {

@@ -18,6 +18,7 @@ constexpr std::uint64_t pace_bytes = std::uint64_t{8} << 20U;
 /// up.
 constexpr Duration least_pace = between_reviews * 3 / 2;
 constexpr std::uint64_t most_untaken_bytes = std::uint64_t{16} << 20U;
+constexpr std::uint64_t looked_back_bytes = 4 * most_untaken_bytes;
 constexpr std::uint64_t untaken_share = 64;
 /// Waiting inputs that are less than this share of what is stored are not what fills the shard.
 constexpr std::uint64_t backlog_share = 64;
@@ -103,7 +104,7 @@ Duration Fence::due_at(Duration now) const {
 }
 
 bool Fence::review(Duration now) {
-  reviewed_at_ = now;
+  const bool is_first = std::exchange(reviewed_at_, now) == Duration::min();
   reviewed_activity_ = engine_.activity();
   const Time reached = std::min(position_, front_of_ticks(parts_));
   paced_from_ = std::min(paced_from_, reached);
@@ -120,8 +121,11 @@ bool Fence::review(Duration now) {
   // A store shrinks again once its receiver has taken the messages, but they then wait there.
   has_piled_up_ = room_.used() >= pace_bytes || (has_piled_up_ && reached < engine_.now() - between_reviews);
   if (room_.at_quota() || keeps_step_) {
-    if (!untaken_) untaken_.emplace(parts_, links_.exports());
-    const bool stands = untaken_->most(now) > std::min(most_untaken_bytes, room_.used() / untaken_share);
+    // If each new leader counted afresh, enough failovers would use up the last of a disk.
+    if (!untaken_)
+      untaken_.emplace(parts_, links_.exports(), is_first && is_out_of_disk() ? looked_back_bytes : 0);
+    const bool stands = untaken_->looks_back() ||
+                        untaken_->most(now) > std::min(most_untaken_bytes, room_.used() / untaken_share);
     const Time oldest = std::min(start_of_backlog(parts_, room_.used()), oldest_in(Receivers::all, now));
     if (!stands) awaited_ = oldest;
     // A small store is not what fills a disk, and is not worth a slower return to the deadlines.

@@ -26,6 +26,9 @@ class Fence {
     if (untaken_) untaken_->count(batch);
   }
 
+  /// Spare work. Returns whether there was any.
+  bool look_back(Duration now) { return untaken_ && untaken_->look_back(now); }
+
   /// When `review` is next wanted. Ask after each slice of work.
   [[nodiscard]] Duration due_at(Duration now) const;
   /// Moves the fence, and tells senders. Returns whether there may be new work.

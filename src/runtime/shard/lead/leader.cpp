@@ -62,6 +62,7 @@ Leader::Leader(const LeaderContext& context, std::unique_ptr<Replayer> replayed,
       requests_(parts_, state_, admission_, subscriptions_, stops_, settings_, backups_, tables_.nodes),
       runner_(parts_, engine_, cycle_, clock_log_, admission_, stops_),
       sealer_(parts_, engine_, gate_, cycle_, subscriptions_, admission_.pacer()) {
+  context.trimmer.start_from(round);
   gate_.after_commit([this, started = copy_.clock.started()] {
     engine_.listen_from(std::max(runner_.read_clock(), started + time_to_connect));
     runner_.wake();
@@ -101,6 +102,7 @@ bool Leader::catch_up(Time heard) {
   const bool may_surge = engine_.holds_surge() && links_.exports().surge_paused_until() <= copy_.monotonic();
   const bool ran = may_log() && runner_.run_overdue(heard, may_surge);
   if (!serving() || failure_) return ran;
+  if (fence_.look_back(copy_.monotonic())) return true;
   const bool delivered = !sinks_closed_ && sinks_.catch_up(copy_.monotonic());
   return links_.catch_up(copy_.monotonic()) || delivered || ran;
 }

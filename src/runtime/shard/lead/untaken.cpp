@@ -10,18 +10,48 @@ namespace {
 // Entries with no step are left out, since a shard that stands logs those all the same.
 constexpr std::uint64_t bytes_per_message = 16;
 constexpr std::uint64_t bytes_per_entry = 72;
+constexpr std::uint64_t portion_bytes = std::uint64_t{64} << 10U;
+
+Index last_uncounted(const LeaderParts& parts, std::uint64_t earlier_bytes) {
+  if (earlier_bytes == 0) return parts.gate.released();
+  const Index from =
+      std::max({parts.log.start_of_newest(earlier_bytes), parts.gate.needed_from(), parts.log.first()});
+  return std::min(from - 1, parts.gate.released());
+}
 
 }  // namespace
 
-Untaken::Untaken(const LeaderParts& parts, const link::Exports& exports)
+Untaken::Untaken(const LeaderParts& parts, const link::Exports& exports, std::uint64_t earlier_bytes)
     : parts_(parts),
       exports_(exports),
+      counted_(last_uncounted(parts, earlier_bytes)),
+      looks_back_(counted_ < parts.gate.released()),
       emitted_(parts.spec.own_channels()),
-      sinks_{parts.gate.released()},
+      sinks_{counted_},
       links_(parts.spec.outbound.size(), sinks_),
       subscribers_(parts.spec.subscribers.size(), sinks_) {}
 
+// Headers are not charged, since most of them may be from before the shard was full.
+bool Untaken::look_back(Duration now) {
+  if (!looks_back_) return false;
+  counted_ = std::max(counted_, parts_.log.first() - 1);
+  std::uint64_t bytes = 0;
+  for (; counted_ < parts_.gate.released() && bytes < portion_bytes; ++counted_) {
+    const std::optional<storage::Entry> entry = parts_.log.read(counted_ + 1);
+    if (!entry) break;
+    count_messages(*entry->payload);
+    bytes += bytes_per_entry + entry->payload->size();
+  }
+  most(now);  // Each reader's mark follows as far as the reader has got.
+  looks_back_ = counted_ < parts_.gate.released();
+  return bytes > 0;
+}
+
 void Untaken::count(ByteView batch) {
+  if (!looks_back_ && count_messages(batch)) headers_ += bytes_per_entry;
+}
+
+bool Untaken::count_messages(ByteView batch) {
   bool stepped = false;
   history::scan_batch(batch, Overloaded{[&](const history::Step&) { stepped = true; },
                                         [&](const history::Emit& emit) {
@@ -30,11 +60,11 @@ void Untaken::count(ByteView batch) {
                                         [&](const history::Effect& effect) {
                                           for_sinks_ += bytes_per_message + effect.payload.size();
                                         }});
-  if (stepped) headers_ += bytes_per_entry;
+  return stepped;
 }
 
 std::uint64_t Untaken::left_since(Mark& mark, bool passed, std::uint64_t bytes) const {
-  if (passed) mark = {parts_.gate.released(), bytes + headers_};
+  if (passed) mark = {looks_back_ ? counted_ : parts_.gate.released(), bytes + headers_};
   return bytes + headers_ - mark.bytes;
 }
 

@@ -17,6 +17,13 @@ std::optional<Note> read_note(storage::Log& log, Index index) {
   return found;
 }
 
+std::optional<Index> round_named_by(storage::Log& log, Index index) {
+  const std::optional<storage::Entry> entry = log.read(index);
+  if (!entry) return std::nullopt;
+  ByteView batch = *entry->payload;
+  return history::take_header(batch).round;
+}
+
 }  // namespace
 
 Index Round::replay_from() const {
@@ -35,13 +42,11 @@ Index Round::needed_from() const {
 const Round* RoundFinder::as_of(storage::Log& log, Index last) {
   if (last < log.first()) return last == 0 ? &(found_ = {}) : nullptr;
   if (last != looked_at_ || log.term_at(last) != looked_at_term_) {
-    const std::optional<storage::Entry> entry = log.read(last);
-    if (!entry) return nullptr;
-    ByteView batch = *entry->payload;
-    const Index index = history::take_header(batch).round;
-    if (index != sought_.index) sought_ = {.index = index};
+    const std::optional<Index> index = round_named_by(log, last);
+    if (!index) return nullptr;
+    if (*index != sought_.index) sought_ = {.index = *index};
     looked_at_ = last;
-    looked_at_term_ = entry->term;
+    looked_at_term_ = log.term_at(last);
   }
   if (sought_.index == found_.index) return &found_;
   if (sought_.index == 0) return &(found_ = {});
@@ -53,6 +58,7 @@ const Round* RoundFinder::as_of(storage::Log& log, Index last) {
   const auto checkpoint = read_note<history::Checkpoint>(log, sought_.done.checkpoint);
   if (!checkpoint) return nullptr;
   sought_.checkpoint = *checkpoint;
+  sought_.previous = round_named_by(log, sought_.done.checkpoint).value_or(0);
   return &(found_ = sought_);
 }
 

@@ -14,6 +14,7 @@ struct Round {
   Index index = 0;  // Of the entry that ends it. Zero stands for the state before the first entry.
   history::RoundDone done;
   history::Checkpoint checkpoint;
+  Index previous = 0;  // The index of the round before it.
 
   [[nodiscard]] Index replay_from() const;
   [[nodiscard]] Index needed_from() const;

@@ -88,8 +88,15 @@ Index Trimmer::kept_for_backups() {
   return first;
 }
 
+void Trimmer::start_from(const Round& round) {
+  if (checkpoint_ != 0) return;
+  checkpoint_ = round.done.checkpoint;
+  room_.set_pinned(round.needed_from() < std::min(round.previous, checkpoint_));
+}
+
 void Trimmer::trim(const Round& round, Index unkept_from, Time now) {
-  if (round.done.checkpoint != checkpoint_)
+  start_from(round);
+  if (round.done.checkpoint > checkpoint_)
     room_.set_pinned(round.needed_from() < std::exchange(checkpoint_, round.done.checkpoint));
   const std::optional<Index> affordable = affordable_from();
   const Index aged = std::min({window_start(now), kept_for_backups(),

@@ -18,6 +18,8 @@ class Trimmer {
   Trimmer(const ShardSpec& spec, storage::Log& log, Room& room, const history::Bookmarks* bookmarks = nullptr)
       : spec_(spec), log_(log), room_(room), bookmarks_(bookmarks) {}
 
+  /// A process that has seen no round yet learns from this one whether the log holds a backlog.
+  void start_from(const Round& round);
   /// Entries from `unkept_from` on have incidents that are not kept elsewhere yet.
   void trim(const Round& round, Index unkept_from, Time now);
   /// As protocol::KeepLog says. Like the replay window, those entries give way before the quota is reached.
