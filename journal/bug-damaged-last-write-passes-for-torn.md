@@ -23,3 +23,30 @@ The manual allows syncs of 3 ms. So this would cost deadlines every day, to repo
 **Cost.** A commit in a bulk, slow or Python shard takes two syncs, or up to three if it waits for the mark before. Those shards make up to twice as many syncs, also on a disk that they share with the brakes. That was not measured on a real disk.
 
 **What remains.** Realtime shards with several copies are as before, and the known issue's test now uses one.
+
+## Second attempt: realtime shards, on a quiet host
+
+Setting `syncs_mark` for every shard in `log_options_for` closes the hole: `LastWrite` then passes with a realtime shard too, as did 734 neighbouring tests. It was measured on 32 cores that ran nothing else, with the whole port for 8 s.
+Each cell has the range without the second sync, and then with it. A third pass over the first five rows met 2,059 s of steal, and failed with and without it, so it is left out. One of 40 s is left out of the last three rows.
+
+| Four nodes, unless stated | Runs | Brakes on time, % | Informed, % | Median lag, ms | `yard` on time, % |
+|---|---|---|---|---|---|
+| Syncs of 1 ms | 2 | 100 in both | 100 in both | 6.2-7.2 became 9 | 100 in both |
+| Syncs of 2 ms | 2 | 100 in both | 100 in both | 8.5-9.1 became 14 | 100 in both |
+| Syncs of 3 ms | 2 | 100 in both | 100 became **89.85** | 11 became 21 | 100 became **65-67** |
+| Syncs of 5 ms | 2 | 100 became **86-89** | 99.99 became 88-89 | 15 became 36.5 | 100 became 0 |
+| One real disk | 5 | 100 became **90.8-100** | 100 became 86.5-100 | 7.0-8.6 became 9.2-18 | 100 became 76-100 |
+| Syncs of 3 ms, and a `hop` of 7 ms | 2 | 100 in both | 100 became 99.94-99.97 | 9.5-10 became 21 | 84-100 became 0 |
+| Eight nodes, 1 ms, one killed | 2 | 100 became 99.98-100 | 99.98 became 99.90-99.94 | 5.5 became 7.6 | 100 in both |
+| Eight nodes, 1 ms, 750 vehicles | 2 | 100 in both | 99.9-100 became 100 | 11.5 became 12.5 | 100 in both |
+
+On the real disk, brakes were late in two runs of five with the second sync, and in none without it. Only one of those five met the port's target.
+
+| Tried or weighed | Verdict |
+|---|---|
+| Let the marks' syncs overlap, so that a commit never takes three | Built. With syncs of 3 ms, 91% were informed. On the real disk, 95% and 27% were on time. |
+| Sync a note of the coming write beside it | A plain power loss under load would leave the same doubt on every disk, and halt the shard. |
+| Write each group twice, with one sync | Both would be the last write, which is what the disk damages. |
+| Wait for marks only while the third copy is behind | The two damaged disks could still go on without the third after the power loss. |
+
+It was not kept. The second sync would make brakes late or blind on disks that the manual allows, and it would only report the loss, since both disks have lost the entry either way.

@@ -1,8 +1,9 @@
-"""A shard is held at the disk's limit. Then its leader is killed and started again, three times.
+"""A shard is held at the limit of its followers' disks. Its leader, which has room, restarts six times.
 
 --control: nothing is killed.
 """
 # Needs root.
+import subprocess
 import time
 
 from rig import CONTROL, Cluster, connect, end, isolate
@@ -29,25 +30,17 @@ federates = ["radar", "mapper", "guard"]
     + connect(("radar.out", "guard.in"), ("radar.out", "mapper.in")),
     disk="160M",
 )
+subprocess.run(["mount", "-o", "remount,size=1G", c.folder(0)], check=True)
 c.start()
 c.ready()
-c.wait_until(lambda s: s["shards"][0].get("lag_ns", 0) > 10e9, 40)
-for _ in range(3):
-    leader = int(c.show()["shards"][0]["leader"][1])
-    if not CONTROL:
-        c.kill(leader)
-        time.sleep(1)
-        c.start(leader)
-    time.sleep(4)
-c.show()
-full = [c.used(i) for i in range(3)]
-c.spawn("tail", "--durable", "books", "--follow")
+if not c.wait_until(lambda s: s["shards"][0].get("lag_ns", 0) > 5e9, 60):
+    end(3, "the shard was never held")
+held = c.used(1)
 for _ in range(6):
-    time.sleep(5)
-    last = c.show()["shards"][0]
-print(c.run("status").stdout)
-end(
-    int(max(full) >= 159),
-    f"after the failovers the disks use {full} of 160 MiB;"
-    f" 30 s after the reader's return: leader {last['leader']}, lag {last.get('lag_ns', 0) / 1e9:.0f} s",
-)
+    if not CONTROL:
+        c.kill(0)
+        time.sleep(1)
+        c.start(0)
+    time.sleep(4)
+    c.show()
+end(int(c.used(1) > held + 20), f"a follower's disk went from {held} to {c.used(1)} of 160 MiB")
