@@ -18,6 +18,6 @@ Nearly every connected vehicle is a little behind a stop, so the stop of an `app
 
 A model testing from outside found two more ways in: a release that deletes a data file of the earlier code, and one failed read as the change tries that code. Both are now refused in the same way (`deployments.a_late_move_is_not_repriced_because_the_earlier_code_fails_to_load`). The first could run on the nodes, but a change does not get their kept data.
 
-**Left.** This fix adds refusals at the stop, and a model testing it found two costs, which are known issues. A client that promises progress only every 5 s has the change refused after the stop (`slow-promises-stop-in-vain`). If the earlier code cannot load at all, its plan cannot start again (`unloadable-module-ends-nodes`). The fix stays, since a silent wrong bill is worse. Giving kept code its copy of a deleted data file was tried first, which did not help and was undone.
+**Left.** This fix adds refusals at the stop, and a model testing it found two costs. A client that promises progress only every 5 s has the change refused after the stop (`slow-promises-stop-in-vain`). If the earlier code cannot load at all, its plan could not start again, which is [now fixed](bug-unloadable-module-ends-nodes.md) for a missing data file. The fix stays, since a silent wrong bill is worse. Giving kept code its copy of a deleted data file was tried first, which did not help and was undone.
 
 That test once got no verdict. It deletes a file that the running module needs, and applied before the vehicle had been silent for 3 s, so the refusal could come only at the stop, after which no node can load the module. It now waits for that silence, and asserts the same.

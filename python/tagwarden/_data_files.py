@@ -69,10 +69,16 @@ class DataView:
         self._written: set[Path] = set()
         self._hidden: set[Path] = set()
         self._thread: int | None = None
-        self._copies = dict(self.changed)
-        for name, file in self.changed.items():
+        self._copies: dict[Path, Path] = {}
+        self._show(self.changed)
+        spare = files_in(kept / HOSTS_DATA) if kept and not has_hosts_data and self.own is None else {}
+        self._gone = {name: file for name, file in spare.items() if not os.path.lexists(home / name)}
+
+    def _show(self, copies: dict[Path, Path]) -> None:
+        for name, file in copies.items():
+            self._copies[name] = file
             self._copies |= {folder: its for folder, its in zip(name.parents, file.parents)
-                             if not (home / folder).is_dir()}
+                             if not (self.home / folder).is_dir()}
 
     def may_be_own(self, path: Path) -> bool:
         """Python files count only if they are imported, since every traceback reads some."""
@@ -98,6 +104,7 @@ class DataView:
         """Kept code that reads a file which is none of its own runs again, with that file hidden.
 
         Hiding all others at once would also hide those that it only lists, asks about or gives to C code.
+        Kept code that fails while its host lacks files that it once read runs again too, with copies of them.
         """
         while True:
             self.looks = []
@@ -105,6 +112,12 @@ class DataView:
                 with self._standing_in():
                     top_level()
             except (Exception, SystemExit):
+                if self._gone:
+                    self._show(self._gone)
+                    self.changed |= self._gone
+                    self._gone = {}
+                    undo()
+                    continue
                 if not self._strangers():
                     raise
             if not (strangers := self._strangers()):

@@ -695,6 +695,18 @@ class DeploymentTest(Rig):
         self.run_nodes(range(3))
         self.assertIn("vehicle may still send", self.apply("--stop", version=2, guards=3, code=2))
 
+    def test_the_earlier_plan_starts_again_though_a_file_that_it_read_is_gone(self):
+        reads = "import os\nopen(os.path.join(os.path.dirname(__file__), 'old.txt')).read()"
+        (self.folder / "old.txt").write_text("5")
+        self.begin_with(self.edited("import rates", reads, place="."))
+        (self.folder / "old.txt").unlink()
+        self.files(version=2, guards=3, place=".")
+        self.ask("publish", lines=[{"port": "vehicle", "value": 0, "tag": "1ms"}])  # So it is not foreseen.
+        self.assertIn("ledger", self.apply("--stop", version=2, guards=3, code=2))
+        self.await_copies()
+        self.park()
+        self.assertEqual(self.bills(1), [105])
+
     def test_code_that_once_failed_to_load_can_be_applied_again(self):
         self.begin()
         (self.folder / "busy").write_text("--name=node0")
