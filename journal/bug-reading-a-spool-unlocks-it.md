@@ -4,11 +4,11 @@
 
 **Cause.** SQLite's lock belongs to the process, which loses it on closing any descriptor of the file.
 
-**Fix.** The spool also takes a lock that belongs to one opening of the file, on a byte that SQLite does not use. It maps that opening, marks the mapping as not for children, and closes the descriptor.
+**Fix.** The spool also takes a lock that belongs to one opening of the file, on a byte that SQLite does not use. A child of `fork` closes that descriptor, or one that outlived a crash would keep the next run out.
 
 | Option | Why not |
 |---|---|
-| A lock of the same kind on a file beside it | A zip of the folder reads that too. |
-| `flock`, with its descriptor kept | A child of `fork` that outlives a crash would keep the next run out. |
+| A lock like SQLite's on a file beside it | A zip of the folder reads that too. |
+| Keep the opening alive by a mapping that children do not get | It was the first fix. On overlayfs a mapping keeps only the file underneath, so the lock ended at once (`tedge-spool-lock-is-void-on-overlayfs`, by a model testing the fix). |
 
 **Test.** `Spools.OneStaysInUseAfterItsProgramHasCopiedItsFile`.

@@ -1,9 +1,7 @@
 #include "client/spool/database.hpp"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <sqlite3.h>
-#include <sys/mman.h>
 
 #include <array>
 
@@ -34,26 +32,8 @@ Database::Database(std::filesystem::path file) : file_(std::move(file)), connect
   if (sqlite3_db_readonly(opened, "main") == 1) throw ClientError(file_.string() + " cannot be written");
 }
 
-// SQLite's lock is lost when the program closes any descriptor of the file, as after copying it. This one
-// belongs to an opening that only a mapping keeps, so no child of `fork` holds it either.
-void Database::claim() {
-  const auto no_fork = hold_off_forks();
-  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> opened{std::fopen(file_.c_str(), "r+e"), std::fclose};
-  struct flock byte {
-    .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = off_t{1} << 50U, .l_len = 1
-  };
-  if (opened && ::fcntl(::fileno(opened.get()), F_OFD_SETLK, &byte) == 0) {
-    void* const mapping = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, ::fileno(opened.get()), 0);
-    if (mapping != MAP_FAILED) claim_.reset(mapping, [](void* mapped) { ::munmap(mapped, 1); });
-    if (claim_ && ::madvise(mapping, 1, MADV_DONTFORK) == 0) return;
-  }
-  if (errno == EAGAIN) check(SQLITE_BUSY);
-  throw ClientError(
-      fmt::format("{} cannot be locked: {}", file_.string(), std::generic_category().message(errno)));
-}
-
 void Database::lock() {
-  claim();
+  if (!claim_.take(file_)) check(SQLITE_BUSY);
   run("PRAGMA locking_mode = EXCLUSIVE");
   run(fmt::format("PRAGMA page_size = {}", page_bytes));
   // No write-ahead log: damage in one passes for its end, and would drop later commits without a word. The

@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "client/spool/file_claim.hpp"
 #include "tagwarden/bytes.hpp"
 #include "tagwarden/client_error.hpp"
 
@@ -65,11 +66,10 @@ class Database {
   void read_pages(const std::function<void(ByteView)>& read);
 
  private:
-  void claim();
   void check(int result) const;
 
   std::filesystem::path file_;
-  std::shared_ptr<void> claim_;
+  FileClaim claim_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;
   std::map<std::string, std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>, std::less<>> statements_;
 };
