@@ -6,4 +6,7 @@
 
 **Fix.** Neither can be known to be the newer. It tries the order's address first, and the two by turns after a failure.
 
+**The first fix was half of one.** A model testing it showed that the next generation dialled the old address for good (`tedge-moved-node-is-forgotten-after-change`). The new plan had the new address, so the node saw nothing to state, and the other hosts' files won over the plan.
+The first test had shown just that with an old file at the operator, and was wrongly changed to give the operator the new one. It has the old file again. A new folder now takes over each stated address that its plan agrees with, and the former ones with it.
+
 **Test.** `test_a_node_is_found_at_a_new_address_that_the_other_hosts_files_lack` in python/tests/apply_stop_test.py.

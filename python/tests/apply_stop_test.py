@@ -356,12 +356,14 @@ class ApplyStopTest(unittest.TestCase):
         self.nodes[2].terminate()
         self.nodes[2].wait(PATIENCE)
         head, _, tail = self.at[1].read_text().rpartition("127.0.0.1")
-        self.at = "--cluster", self.at[1].with_name("moved.toml")
+        stale, self.at = self.at, ("--cluster", self.at[1].with_name("moved.toml"))
         self.at[1].write_text(head + "127.0.0.2" + tail)
         self.run_node(2)
+        self.at = stale
         self.await_health()
         self.assertEqual(self.apply()["result"], "in force")
         self.assertTrue(self.add_one())
+        self.await_health()
 
     def test_applied_code_reaches_a_new_disk_after_its_signers_key_is_withdrawn(self):
         self.make_folders()

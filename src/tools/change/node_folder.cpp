@@ -40,10 +40,27 @@ void copy_file(const fs::path& from, const fs::path& to, const char* name) {
   folder::write_file(to / name, folder::read_file(from / name));
 }
 
+/// Of the nodes that have moved, since other hosts' files may still have their former addresses.
+std::vector<StatedAddress> carry_addresses(const folder::FolderView& before, const Cluster& after) {
+  const KnownNodes known = before.load_nodes();
+  if (known.addresses.empty()) return {};
+  const Cluster earlier = with_nodes(before.load_plan().cluster, known.list);
+  std::vector<StatedAddress> carried;
+  for (NodeId node = 0; node < after.nodes.size(); ++node) {
+    const NodeSpec& next = after.nodes[node];
+    const StatedAddress* stated = known.address_of(earlier.find(next.name));
+    if (stated == nullptr || stated->address.host != next.host || stated->address.port != next.port) continue;
+    carried.emplace_back(*stated).node = node;
+  }
+  return carried;
+}
+
 /// Makes the whole of the new folder in a place of its own. The last file says that it is whole.
-void stage(const fs::path& pack, const Manifest& manifest, const std::string& node, const fs::path& staging) {
+void stage(const fs::path& pack, const Manifest& manifest, const std::string& node, const fs::path& staging,
+           const std::optional<folder::DataFolder>& before) {
   remove_durably(staging);
-  const folder::Kit kit = folder::read_kit(pack, node);
+  folder::Kit kit = folder::read_kit(pack, node);
+  if (before) kit.known.addresses = carry_addresses(*before, kit.part.cluster);
   storage::make_directory(staging);
   folder::DataFolder::create_replacement(staging, kit, manifest.after);
   const folder::FolderView staged{staging};
@@ -241,7 +258,7 @@ Installed install(const fs::path& pack, const fs::path& folder, const std::strin
     if (moved_in)
       throw Error("{} holds logs that are not this change's. Finish the change that put them there",
                   folder.string());
-    stage(pack, manifest, node, staging);
+    stage(pack, manifest, node, staging, held);
   }
   if (labelled && !folder::is_data_folder(earlier)) archive(folder, earlier);
   if (labelled && fs::exists(pack / folder::end_file)) copy_file(pack, earlier, folder::end_file);
