@@ -5,6 +5,7 @@
 **Cause.** The watchdog's threads stop with the process, and its child waited only for the process's end.
 
 **Fix.** The child looks at the program's state every 10 ms. Once that has been suspended for a device's period and deadline, the lapse is certain, and it makes the write. It may thus be up to that long late.
+It repeats the write for as long as the suspension lasts. With a single write, a model showed that a program which ran for 3 ms between two looks left GO as the last word in 8 of 12 tries (`tedge-brief-resume-leaves-device-running`).
 
 | Option | Why not |
 |---|---|

@@ -18,10 +18,15 @@ namespace tw::python {
 using tw::detail::has_bytes_under_way;
 using tw::detail::has_hung_up;
 
-/// A number that blocks is no longer the line, which was closed.
-inline bool may_be_line(int file) {
+inline bool is_non_blocking(int file) {
   const int flags = ::fcntl(file, F_GETFL);
   return flags >= 0 && (flags & O_NONBLOCK) != 0;
+}
+
+/// Then the line was closed, and the program has opened something else under its number.
+inline bool is_ordinary_file(int file) {
+  struct stat status {};
+  return ::fstat(file, &status) == 0 && S_ISREG(status.st_mode) && !is_non_blocking(file);
 }
 
 inline std::optional<std::pair<dev_t, ino_t>> identity_of_line(int file) {

@@ -37,7 +37,8 @@ bool is_hopeless(int file, int error) {
 /// It does not allocate, since the parent had other threads.
 void write_last_words(std::vector<Survivor::Write>& writes) {
   constexpr int ms_between_tries = 5;
-  std::erase_if(writes, [](const auto& write) { return !may_be_line(write.file); });
+  // A number that blocks is no longer the line, which was closed.
+  std::erase_if(writes, [](const auto& write) { return !is_non_blocking(write.file); });
   for (bool is_first = true; !writes.empty(); is_first = false) {
     if (!is_first) ::poll(nullptr, 0, ms_between_tries);
     for (auto& [file, rest, patience] : writes) {
@@ -117,20 +118,21 @@ int Survivor::Pulse::await_end(Duration patience) const {
 Survivor::Survivor(std::vector<Write> writes) : status_(std::fopen("/proc/self/stat", "re"), std::fclose) {
   constexpr Duration between_looks = std::chrono::milliseconds{10};
   std::ranges::sort(writes, {}, &Write::file);
-  std::vector<Write> owed = writes;  // In this suspension.
+  std::vector<Write> owed = writes;
+  std::vector<Duration> quiet_since(writes.size(), boot_time());
   const int status = status_ ? ::fileno(status_.get()) : -1;
   child_ = start_child(CLONE_FILES, [&] {
-    Duration running_at = boot_time();
     int end = 0;
     while ((end = pulse_.await_end(between_looks)) == ETIMEDOUT) {
-      if (!is_suspended(status)) {
-        running_at = boot_time();
-        std::ranges::copy(writes, owed.begin());
-        continue;
-      }
-      for (Write& write : owed) {
-        if (boot_time() - running_at > write.patience && may_be_line(write.file))
-          write_some(write.file, write.bytes);
+      const bool runs = !is_suspended(status);
+      for (std::size_t each = 0; each < owed.size(); ++each) {
+        auto& [file, rest, patience] = owed[each];
+        if (!runs && boot_time() - quiet_since[each] > patience && is_non_blocking(file))
+          write_some(file, rest);
+        // It is repeated, since the program may have run and commanded between two looks.
+        if (!runs && !rest.empty()) continue;
+        rest = writes[each].bytes;
+        quiet_since[each] = boot_time();
       }
     }
     if (end == EOWNERDEAD) write_last_words(writes);

@@ -77,7 +77,7 @@ class Supervisor {
     std::string owed = std::exchange(unwritten_[device], {});
     if (!owed.empty() && !owed.ends_with(bytes)) owed += bytes;  // Half a write would garble this one.
     std::string_view rest = owed.empty() ? bytes : owed;
-    int error = rest.empty() || may_be_line(file) ? write_some(file, rest) : EBADF;
+    int error = is_ordinary_file(file) ? EBADF : write_some(file, rest);
     const auto line = error == 0 || error == EBADF ? std::nullopt : identity_of_line(file);
     if (has_on_lapse) ++(*open_calls_)[device];
     tell(device, error);

@@ -70,7 +70,7 @@ class EndTest(unittest.TestCase):
         controller = self.enterContext(subprocess.Popen([sys.executable, "-c", program, code], stdout=wire))
         self.addCleanup(controller.kill)
         heard = b""
-        while b"STOP" not in heard.partition(b"PAUSE")[2]:
+        while heard.partition(b"PAUSE")[2].count(b"STOP") < 3:
             heard += device.recv(99)
 
     def test_no_write_goes_to_a_file_that_has_got_a_closed_lines_number(self):
@@ -81,6 +81,14 @@ class EndTest(unittest.TestCase):
                 tw.Device(period=HOUR, deadline=HOUR, write=(wire.fileno(), b"STOP"))):
             os.dup2(file.fileno(), wire.fileno())
         self.assertEqual(os.fstat(file.fileno()).st_size, 0)
+
+    def test_the_write_is_made_though_the_program_has_set_its_line_to_block(self):
+        device, wire = map(self.enterContext, socket.socketpair())
+        wire.setblocking(False)
+        device.settimeout(PATIENCE)
+        with tw.Watchdog(tw.Device(period=HOUR, deadline=HOUR, write=(wire.fileno(), b"STOP"))):
+            wire.setblocking(True)
+        self.assertEqual(device.recv(4), b"STOP")
 
     def end_with_full_line(self, code):
         """Returns the device's end of the line, and the program's."""
