@@ -260,6 +260,7 @@ TEST(AppliedCode, GetsTheBacklogWithParamsThatComeLaterAndAtOnce) {
   for (const bool python : {false, true}) {
     Terminal terminal{1, 3, with_toll(1), python};
     terminal.set_lag("gate", 10s);
+    terminal.run_for(1s);
     ASSERT_EQ(terminal.deploy(later_code<1>(), with_toll(1)).kind, Kind::in_force);
     ASSERT_EQ(terminal.apply(with_toll(7)).kind, Kind::in_force);
     terminal.set_lag("gate", {});
