@@ -157,6 +157,7 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   guard_complete_federates(crossing);
   const std::set<std::string> backlogs = expand(old_atlas, drops.backlog, false);
   carry_common_tags(crossing, code, backlogs, is_code_alone ? &earlier : nullptr);
+  if (from == From::backup) finish_release(crossing, code, backlogs, earlier);
   guard_backlogs(crossing, code, backlogs, earlier);
   keep_tariffs_of_late_work(crossing, code, backlogs, earlier);
   name_code_of_earlier_work(crossing, code);

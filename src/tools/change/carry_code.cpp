@@ -148,6 +148,12 @@ struct Tariffs {
   std::vector<history::CodeSpan> spans;
 };
 
+void give(history::Snapshot& heir, Tariffs tariffs) {
+  if (!tariffs.spans.empty()) heir.code = tariffs.spans.back().code;
+  heir.code_spans = std::move(tariffs.spans);
+  if (!tariffs.settings.next.empty()) heir.settings = std::move(tariffs.settings);
+}
+
 /// Nothing if the earlier ones cannot run any more.
 std::optional<Tariffs> find_tariffs(const Crossing& crossing, FederateId was, FederateId is, CodeId next,
                                     const EarlierCode& earlier) {
@@ -206,11 +212,7 @@ class LateWork {
   void keep_tariffs() {
     for (FederateId is = 0; is < stages_.size(); ++is) {
       std::optional<Tariffs>& tariffs = stages_[is].tariffs;
-      if (stages_[is].gets_the_new || !tariffs) continue;
-      history::Snapshot& heir = crossing_.heir(is);
-      if (!tariffs->spans.empty()) heir.code = tariffs->spans.back().code;
-      heir.code_spans = std::move(tariffs->spans);
-      if (!tariffs->settings.next.empty()) heir.settings = std::move(tariffs->settings);
+      if (!stages_[is].gets_the_new && tariffs) give(crossing_.heir(is), std::move(*tariffs));
     }
   }
 
@@ -376,6 +378,32 @@ void carry_common_tags(const Crossing& crossing, const abi::Catalog& code,
     if (saved.settings->next.back().params == spec.params &&
         !contradiction_in_ports(crossing.before.facts(was), crossing.after.facts(is)))
       heir.settings = {spec.maxwait, saved.settings->params, saved.settings->next, spec.latest_start};
+  }
+}
+
+void finish_release(const Crossing& crossing, const abi::Catalog& code, const std::set<std::string>& backlogs,
+                    const EarlierCode& earlier) {
+  const std::vector<bool> has_work = find_backlogs(crossing);
+  std::set<CodeId> in_force;
+  std::vector<FederateId> others;
+  for (FederateId is = 0; is < crossing.after.size(); ++is) {
+    const FederateId was = crossing.lineage.predecessor(is);
+    const abi::TypeInfo& type = crossing.after.type(is);
+    if (was == none || !has_work[is] || type.kind != abi::Kind::federate ||
+        crossing.heir(is).state_version == never_ran || code_of_type(code, type) == unknown_code)
+      continue;
+    if (!is_other_code(code, type, latest_code_of(crossing.still.snapshot(crossing.before, was)))) {
+      in_force.insert(code_of_type(code, type));
+    } else if (keeps_params(crossing, was, is) && !backlogs.contains(crossing.before.federate(was).name)) {
+      others.push_back(is);
+    }
+  }
+  for (const FederateId is : others) {
+    const CodeId next = code_of_type(code, crossing.after.type(is));
+    if (!in_force.contains(next)) continue;
+    std::optional<Tariffs> tariffs =
+        find_tariffs(crossing, crossing.lineage.predecessor(is), is, next, earlier);
+    if (tariffs) give(crossing.heir(is), std::move(*tariffs));
   }
 }
 

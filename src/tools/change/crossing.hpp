@@ -60,6 +60,10 @@ void guard_complete_federates(const Crossing& crossing);
 /// If the change brings `code_alone`, all tags up to the stop keep their code too, where that can still run.
 void carry_common_tags(const Crossing& crossing, const abi::Catalog& code,
                        const std::set<std::string>& backlogs, const EarlierCode* code_alone);
+/// Amid a rolling restart, backlogs belong to several versions of a module, and only one can be given. If it
+/// is among them, the other backlogs keep their code up to the stop, where that can still run.
+void finish_release(const Crossing& crossing, const abi::Catalog& code, const std::set<std::string>& backlogs,
+                    const EarlierCode& earlier);
 /// A client may yet send tags from before the stop. Where a `complete` federate can see those, new params and
 /// code begin after the stop, in later stages too. It is an obstacle if the earlier ones cannot run any more.
 void keep_tariffs_of_late_work(const Crossing& crossing, const abi::Catalog& code,
