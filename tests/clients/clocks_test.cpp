@@ -60,6 +60,19 @@ TEST_F(WrongClock, MakesNoOldCommandFreshAndNoFreshOneStale) {
   }
 }
 
+TEST_F(WrongClock, IsNotBorneOutByTheNodeThatSharesIt) {
+  launch(3);
+  kill_node(0);
+  command({"node", "books.toml", "--name=node0", "--no-realtime", "--fault=at=0s,node=0,skew=120s"})
+      .await_text("ready on");
+  set_clock(120s);
+  await("a new client that knows the time, once the node has met its peers", [&] {
+    const Client client{{addresses_[0]}, {.timeout = long_enough}};
+    const Time now = client.now();
+    return now < std::chrono::system_clock::now() - client.origin() - 60s;
+  });
+}
+
 TEST_F(WrongClock, MayStepWhileTheClientRuns) {
   launch(1);
   Client client = connect();

@@ -25,6 +25,12 @@ history::Offset time_of(const Sighting& peer, Duration now) {
   return {peer.wall.value + peer.correction - slewed / 2, peer.wall.bound + slewed / 2};
 }
 
+/// Between two middle clocks any time will do, so one host of two cannot drag the other along.
+Duration middle_nearest(Duration setting, std::vector<Duration>& votes) {
+  std::ranges::sort(votes);
+  return std::clamp(setting, votes[(votes.size() - 1) / 2], votes[votes.size() / 2]);
+}
+
 bool is_behind(const PeerOffset& peer) { return peer.offset.value < Duration{}; }
 
 bool is_in_company(const std::map<NodeId, Sighting>& peers, Duration now) {
@@ -119,12 +125,30 @@ std::optional<Dissent> NodeClock::dissent(Duration now, Duration wall) {
   return dissent;
 }
 
+Duration NodeClock::lead_over_peers(Duration now, Duration setting) {
+  const std::scoped_lock lock{mutex_};
+  std::map<NodeId, Sighting> latest;
+  for (const auto& [node, peer] : refused_) {
+    if (peer.heard_at >= now - refusal_stands) latest[node] = peer;
+  }
+  for (const auto& [node, peer] : peers_) {
+    if (latest.contains(node) ? peer.heard_at > latest[node].heard_at : peer.heard_at >= now - stale)
+      latest[node] = peer;
+  }
+  votes_.assign(1, setting);
+  for (const auto& [node, peer] : latest) {
+    const history::Offset time = time_of(peer, now);
+    votes_.push_back(std::clamp(setting, time.value - time.bound, time.value + time.bound));
+  }
+  const Duration lead = setting - middle_nearest(setting, votes_);
+  return abs(lead) > tolerance_ ? lead : Duration{};
+}
+
 void NodeClock::start(Duration now, Duration setting) {
   setting_ = first_setting_ = setting;
   started_ = now;
 }
 
-// Between two middle clocks any time will do, so one host of two cannot drag the other along.
 Duration NodeClock::goal(Duration wall) {
   const Duration setting = setting_;
   if (abs(wall - setting) <= tolerance_) return wall;
@@ -132,8 +156,7 @@ Duration NodeClock::goal(Duration wall) {
   for (const auto& [node, peer] : peers_)
     votes_.push_back(
         std::clamp(setting, peer.wall.value - peer.wall.bound, peer.wall.value + peer.wall.bound));
-  std::ranges::sort(votes_);
-  const Duration median = std::clamp(setting, votes_[(votes_.size() - 1) / 2], votes_[votes_.size() / 2]);
+  const Duration median = middle_nearest(setting, votes_);
   return std::clamp(median, std::min(setting, wall), std::max(setting, wall));
 }
 

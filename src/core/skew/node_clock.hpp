@@ -70,6 +70,9 @@ class NodeClock {
   void hear_of_far_clock(const Sighting& refused);
   /// Nothing if another thread is using the clock.
   [[nodiscard]] std::optional<Dissent> dissent(Duration now, Duration wall);
+  /// How far a time with this `setting` is certainly ahead of the middle one among it and the peers', refused
+  /// ones included. It is zero within the declared skew.
+  [[nodiscard]] Duration lead_over_peers(Duration now, Duration setting);
 
   /// Call often, and as soon as the wall clock has stepped. `leads` says that the caller turns time into
   /// tags. Returns the correction. It never waits for another thread.

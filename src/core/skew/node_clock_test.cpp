@@ -96,6 +96,24 @@ TEST_F(WithPeers, ItIsOutvotedByMostOfThemIfTheyRefuseItsClockAlike) {
   EXPECT_EQ(clock.dissent(3s, 0s).value().peers.size(), 1U);
 }
 
+TEST_F(WithPeers, ItKnowsItsLeadOverTheMiddleOfThem) {
+  clock.hear_of_far_clock({1, {-2min, 1ms}, 0s, 1s});
+  EXPECT_EQ(clock.lead_over_peers(1s, 0s), 0s) << "one peer's word is no better than its own";
+  clock.hear_of_far_clock({2, {-2min, 1ms}, 0s, 1s});
+  EXPECT_EQ(clock.lead_over_peers(1s, 0s), 2min - 1ms);
+  EXPECT_EQ(clock.lead_over_peers(1s, -2min), 0s) << "its own clock has been set";
+  see(1, 2s, 0s, 2s);
+  EXPECT_EQ(clock.lead_over_peers(2s, 0s), 0s);
+  see(2, 3s, 0s, 2s);
+  EXPECT_EQ(clock.lead_over_peers(2s, 0s), -2s);
+  EXPECT_EQ(clock.lead_over_peers(1min, 0s), 0s) << "nobody has been heard of late";
+}
+
+TEST_F(WithPeers, ItHasNoLeadOverThoseWhoseClocksAloneAreBehind) {
+  for (const NodeId peer : {1U, 2U}) clock.hear_of_far_clock({peer, {-1h, 1ms}, 1h, 1s});
+  EXPECT_EQ(clock.lead_over_peers(1s, 0s), 0s);
+}
+
 TEST_F(WithPeers, TheyGetASecondToSpeakUpBeforeItGoesOnFromALog) {
   EXPECT_FALSE(clock.is_trusted(-3s, 900ms, 1min));
   EXPECT_TRUE(clock.is_trusted(-3s, 1s, 1min));

@@ -28,7 +28,11 @@ class ClientTable {
  public:
   using Id = std::uint64_t;
 
-  ClientTable(EventLoop& loop, const Station& station) : loop_(loop), station_(station) {}
+  /// The time in a Welcome. To find that of the peers may wait for another thread, which no worker should.
+  enum class Tells : std::uint8_t { own_time, time_of_peers };
+
+  ClientTable(EventLoop& loop, const Station& station, Tells tells = Tells::time_of_peers)
+      : loop_(loop), station_(station), tells_(tells) {}
   ~ClientTable();
   ClientTable(const ClientTable&) = delete;
   ClientTable& operator=(const ClientTable&) = delete;
@@ -50,6 +54,7 @@ class ClientTable {
  private:
   EventLoop& loop_;
   const Station& station_;
+  Tells tells_;
   Id last_id_ = 0;
   std::unordered_map<Id, std::shared_ptr<Connection>> connections_;
   Rations rations_;

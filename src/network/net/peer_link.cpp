@@ -212,12 +212,12 @@ std::optional<std::string> PeerLink::objection_to(ByteView reply) const {
   // It read its clock between our two readings, however long the exchange took.
   const Duration limit = most_clock_error + station_.nodes.get()->cluster().max_skew;
   const Time now = station_.now();
-  const Time wall = std::clamp(welcome.now, -forever / 2, forever / 2) -
-                    std::clamp(welcome.correction, -forever / 4, forever / 4);
+  const Duration correction = std::clamp(welcome.correction, -forever / 4, forever / 4);
+  const Time wall = std::clamp(welcome.now, -forever / 2, forever / 2) - correction;
   if (wall > now + limit || wall < greeted_at_ - limit) {
     const double apart = in_seconds(wall) - in_seconds(now);
     const Duration bound = std::chrono::abs(now - greeted_at_) / 2;
-    station_.met_far_clock(peer_.node, wall + bound, bound);
+    station_.met_far_clock(peer_.node, wall + bound, bound, correction);
     return fmt::format("its clock is {:.0f} s {} this host's, and {} is the most allowed; set both clocks",
                        std::abs(apart), apart > 0 ? "ahead of" : "behind", to_text(limit));
   }

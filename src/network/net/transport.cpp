@@ -11,7 +11,7 @@ Transport::Transport(EventLoop& loop, const Station& station, std::uint32_t work
       self_{station.node, worker},
       receiver_(receiver),
       flow_of_(flow_of),
-      clients_(loop, station),
+      clients_(loop, station, ClientTable::Tells::own_time),
       detours_(station, receiver, links_, std::bind_front(&Transport::link_to, this), flow_of) {}
 
 void Transport::add_neighbour(Transport& neighbour) {

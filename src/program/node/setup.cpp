@@ -231,9 +231,14 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
   // Before any worker starts, since one may have no peer of its own.
   for (const ShardSpec& shard : shards)
     clock.declare(shard.max_skew, !shard::clock_witnesses(shard, station.node).empty());
-  station.met_far_clock = [this](NodeId peer, Time wall, Duration bound) {
+  station.met_far_clock = [this](NodeId peer, Time wall, Duration bound, Duration correction) {
     const Duration now = os::read_clock(CLOCK_MONOTONIC);
-    clock.hear_of_far_clock({.node = peer, .wall = {wall - now, bound}, .heard_at = now});
+    clock.hear_of_far_clock(
+        {.node = peer, .wall = {wall - now, bound}, .correction = correction, .heard_at = now});
+  };
+  station.lead_over_peers = [this] {
+    const Duration now = os::read_clock(CLOCK_MONOTONIC);
+    return clock.lead_over_peers(now, this->now() - now);
   };
   station.now = [this, ahead = options.ahead] {
     const Time now = os::wall_time() - station.origin + ahead;
