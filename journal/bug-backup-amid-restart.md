@@ -17,4 +17,4 @@
 
 **Left.** `change` on folders that were stopped amid a restart still refuses both modules. The folders are whole, so start all nodes with one module, and stop again.
 
-**Test.** `DeploymentTest.test_a_backup_amid_a_rolling_restart_keeps_the_code_of_each_backlog`.
+**Test.** `amid_restart.a_restore_keeps_the_code_of_each_backlog`.
