@@ -86,6 +86,18 @@ bool starts_afresh(const order::State& state, std::uint32_t federate) {
   return member.instance && !holds_a_state(*member.instance);
 }
 
+/// Its sign-on has made a state for a tag after the stop, and so for the code and params of the change.
+bool begins_after(const order::State& state, const history::Snapshot& saved, Tag stop) {
+  const SeatMembers* seat = state.pools.seat_of(saved.federate);
+  if (seat == nullptr || saved.is_vacant() || saved.floor > saved.tenure.value().first) return false;
+  const Tag first = state.tenures.at(seat->all().front()).first;
+  // The tags before a common tag keep what they have.
+  const bool awaits_common_tag =
+      (saved.settings && !saved.settings->next.empty()) ||
+      (saved.code_spans.size() > 1 && saved.code_spans[saved.code_spans.size() - 2].until > first.time);
+  return first > stop && !awaits_common_tag;
+}
+
 void read_federates(const ShardSpec& spec, storage::LogReader& log, const shard::Round& round, Shelf& shelf,
                     SavedShard& saved) {
   const abi::Catalog catalog = stand_ins(spec.types);
@@ -104,6 +116,9 @@ void read_federates(const ShardSpec& spec, storage::LogReader& log, const shard:
       saved.unreadable.push_back({federate, "it has taken steps since its last snapshot"});
     } else if (state.is_blank[federate] || starts_afresh(state, federate)) {
       snapshot.state_version = never_ran;
+    } else if (state.stop && begins_after(state, snapshot, *state.stop)) {
+      snapshot.state_version = never_ran;
+      snapshot.state.clear();
     }
   }
   if (!saved.tables.overtaken.empty()) {
