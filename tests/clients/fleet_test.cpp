@@ -109,6 +109,18 @@ TEST_F(Fleet, AForceOffThatSucceedsBarsAHolderWhoIsBetweenSeats) {
   expect_bar();
 }
 
+TEST_F(Fleet, AForceOffDoesNotReportOneThatAReadmissionHasEnded) {
+  launch(3, zones_apart);
+  connect().publisher()->take_seat("near[0]", "AGV-1");
+  const auto force_off = [&] { return output_of({"force-off", "--holder=AGV-1", "--json"}); };
+  const std::vector<json> forced = force_off();
+  ASSERT_EQ(forced.size(), 1U);
+  EXPECT_EQ(force_off(), forced);
+  ASSERT_EQ(command({"readmit", "--holder=AGV-1"}).exit_code(), 0);
+  EXPECT_THAT(force_off(), testing::IsEmpty());
+  EXPECT_EQ(vehicle("AGV-1").at("state"), "forced_off");
+}
+
 TEST_F(Fleet, ListsAHolderWhoIsBarredAfterItHasSignedOff) {
   launch(3, zones_apart);
   Client client = connect();

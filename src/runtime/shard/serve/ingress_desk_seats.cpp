@@ -93,6 +93,13 @@ void IngressDesk::force_off(ClientId client, const protocol::ForceOff& request,
   }
   std::set ports(request.federates.begin(), request.federates.end());
   const auto absent = tables_.absences.by_name().find(request.holder);
+  const bool is_barred = tables_.absences.bar_on(request.holder) != nullptr;
+  const auto is_latest = [&](const std::vector<SeatMembers>& pool, const history::Tenure& tenure) {
+    return std::ranges::none_of(pool, [&](const SeatMembers& seat) {
+      const history::Tenure& other = parts_.state.tenures.at(seat.ports.front());
+      return other.holder == tenure.holder && other.first > tenure.first;
+    });
+  };
   bool knows_holder = absent != tables_.absences.by_name().end();
   std::string last_pool = knows_holder ? absent->second.pool : "";  // The roll call lists it there.
   for (const auto& [name, pool] : parts_.state.pools.by_name()) {
@@ -102,7 +109,7 @@ void IngressDesk::force_off(ClientId client, const protocol::ForceOff& request,
       knows_holder = true;
       if (last_pool.empty()) last_pool = name;
       // One that it has been forced off already is listed again, for an operator whose answer was lost.
-      if (tenure.is_on() || tenure.sign == tw::Sign::forced)
+      if (tenure.is_on() || (tenure.sign == tw::Sign::forced && is_barred && is_latest(pool, tenure)))
         ports.insert(seat.ports.begin(), seat.ports.end());
     }
   }
