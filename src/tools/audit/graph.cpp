@@ -58,4 +58,22 @@ std::vector<bool> need_the_whole_picture(const Graph& graph) {
   return marked;
 }
 
+std::vector<bool> may_wait_for_clients(const Graph& graph) {
+  std::vector<std::vector<FederateId>> receivers(graph.size());
+  std::vector<FederateId> unvisited;
+  for (FederateId id = 0; id < graph.size(); ++id) {
+    if (graph.federate(id).ingress.client_tags) unvisited.push_back(id);
+    for (const Source& source : graph.sources(id)) receivers[source.sender].push_back(id);
+  }
+  std::vector<bool> marked(graph.size());
+  while (!unvisited.empty()) {
+    const FederateId id = unvisited.back();
+    unvisited.pop_back();
+    if (marked[id]) continue;
+    marked[id] = true;
+    unvisited.insert(unvisited.end(), receivers[id].begin(), receivers[id].end());
+  }
+  return marked;
+}
+
 }  // namespace tw::audit

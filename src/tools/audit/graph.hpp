@@ -40,6 +40,9 @@ class Graph {
 /// Marks the `complete` federates and their ancestors.
 std::vector<bool> need_the_whole_picture(const Graph& graph);
 
+/// Marks the ports whose clients choose the tags, and their descendants.
+std::vector<bool> may_wait_for_clients(const Graph& graph);
+
 /// The sender's channel for each of an inbound link's imports.
 const std::vector<Channel>& exports(const Plan& plan, ShardId from, ShardId to);
 

@@ -307,6 +307,7 @@ void ShardCheck::on(const history::Checkpoint& checkpoint) {
   if (tables_known_) return;
   if (checkpoint.inbound.size() != inbound_.size())
     throw DecodeError("a checkpoint has the wrong number of links");
+  on(checkpoint.stops);
   order_.restore(checkpoint);
   tenure_.restore(checkpoint);
   for (Arrivals& in : inbound_) in.set_lacking({});
@@ -347,7 +348,7 @@ void ShardCheck::finish(bool stop_completed, Findings& findings) {
     if (state_known_[federate] == 0) continue;
     if (tenure_.is_vacant(federate))
       delivery_.drop_if(federate, [](const Receiver& /*to*/, Tag /*sent*/) { return true; });
-    if (stop_completed && order_.stop() && !quarantined_[federate]) {
+    if (stop_completed && order_.stop() && must_finish(federate)) {
       order_.expect_done(federate, *order_.stop());
       delivery_.expect_done(federate, *order_.stop());
       if (!order_.may_be_full(federate)) delivery_.expect_verdicts(federate);
@@ -376,7 +377,7 @@ void ShardCheck::expect(Channel import, Tag sent, bool stop_completed, Findings&
     if (!tenure_.reaches(to, sent)) continue;
     const Tag tag = to.delay.apply(sent);
     const bool overtaken = order_.passed(to, tag) && !tardy_.closed(to, tag);
-    const bool stranded = stop_completed && order_.stop() >= tag && !quarantined_[to.federate];
+    const bool stranded = stop_completed && order_.stop() >= tag && must_finish(to.federate);
     if (state_known_[to.federate] == 0 || !(overtaken || stranded)) continue;
     scene_.flag(Promise::delivery, "the message for {} at {} never arrived", scene_.name(to), to_text(tag));
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "audit/arrivals.hpp"
@@ -24,7 +25,11 @@ class ShardCheck {
              const std::vector<LinkCheck*>& outbound, std::vector<bool> never_times_out);
 
   void feed(const storage::Entry& entry);
-  /// With `stop_completed`, everything through the stop tag must be done.
+  /// Whether this shard decides stops, and says that what the last one left waits only for clients.
+  [[nodiscard]] bool stop_awaits_clients() const { return stop_awaits_clients_; }
+  /// Its work through the stop tag may be pending.
+  void excuse(std::uint32_t federate) { excused_.insert(federate); }
+  /// With `stop_completed`, everything else through the stop tag must be done.
   void finish(bool stop_completed, Findings& findings);
 
   /// `sent` is the last message on an import. Flags it if it is still on its way and can only be lost.
@@ -68,6 +73,9 @@ class ShardCheck {
   void on(const history::Progress& progress);
   void on(const history::Skip& skip);
   void on(const history::StopAt& stop);
+  void on(const history::Stops& stops) {
+    stop_awaits_clients_ = stops.has_taken_place() && stops.awaits_clients;
+  }
   void on(const history::Gap& gap);
   void on(const history::Quarantine& quarantine);
   void on(const history::Release& release);
@@ -81,6 +89,9 @@ class ShardCheck {
   /// Lets go of what waits at a seat's federate, and can have no reader any longer.
   void sift(std::uint32_t federate);
   void compare(const history::Snapshot& snapshot);
+  [[nodiscard]] bool must_finish(std::uint32_t federate) const {
+    return !quarantined_[federate] && !excused_.contains(federate);
+  }
   void finish_hold(std::uint32_t federate);
   void deliver(const Receiver& to, Delivery message, bool overtaken);
   bool judged(std::uint32_t federate);
@@ -98,6 +109,8 @@ class ShardCheck {
   std::vector<bool> never_times_out_;
   std::vector<bool> quarantined_;
   std::vector<std::uint8_t> state_known_;  // For each federate.
+  std::set<std::uint32_t> excused_;
+  bool stop_awaits_clients_ = false;
   bool tables_known_ = true;
   bool overtaken_arrive_ = false;
   Undecided undecided_;

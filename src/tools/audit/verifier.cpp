@@ -32,7 +32,15 @@ LinkCheck* Verifier::link(ShardId from, ShardId to) {
 
 void Verifier::feed(ShardId shard, const storage::Entry& entry) { shards_[shard]->feed(entry); }
 
+void Verifier::excuse_waits_for_clients() {
+  const std::vector<bool> marked = may_wait_for_clients(Graph{plan_});
+  for (FederateId id = 0; id < marked.size(); ++id) {
+    if (marked[id]) shards_[plan_.placements[id].shard]->excuse(plan_.placements[id].federate);
+  }
+}
+
 Findings Verifier::finish(bool stop_completed) {
+  if (std::ranges::any_of(shards_, &ShardCheck::stop_awaits_clients)) excuse_waits_for_clients();
   Findings findings;
   findings.shards.resize(shards_.size());
   for (const auto& shard : shards_) shard->finish(stop_completed, findings);

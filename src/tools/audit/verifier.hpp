@@ -31,13 +31,14 @@ class Verifier {
   }
 
   /// `stop_completed`: the run ended in a stop that every shard finished, so nothing through its tag may
-  /// wait.
+  /// wait, but for what the log says that it left waiting for clients.
   Findings finish(bool stop_completed);
   /// In its place, for a shard whose neighbours' histories are elsewhere: all but the check of its links.
   Findings finish_alone(ShardId shard, bool stop_completed);
 
  private:
   LinkCheck* link(ShardId from, ShardId to);
+  void excuse_waits_for_clients();
   void finish_link(const ShardSpec& receiver, const InboundLinkSpec& inbound, bool stop_completed,
                    Findings& findings);
 
