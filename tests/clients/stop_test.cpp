@@ -3,7 +3,8 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <future>
 
-#include "client/canvass.hpp"
+#include "client/exit_calls.hpp"
+#include "client/node_call.hpp"
 #include "client/stop.hpp"
 #include "clients/fixture.hpp"
 
@@ -121,6 +122,44 @@ TEST_F(Stops, ACallThatFailsWithoutARefusalDoesNotShowThatANodeHasEnded) {
   io.stop();
   serving.wait();
   EXPECT_THAT(stop.err(), HasSubstr("node2 may still be running"));
+}
+
+TEST_F(Stops, WhatWaitsForASilentClientIsPendingForVerify) {
+  launch(1, R"(ingress.gate = {}
+               ingress.silent.tags = "client"
+               federate.office = { type = "Office", complete = true }
+               connect = [{ from = "gate.out", to = "office.charges" },
+                          { from = "silent.out", to = "office.charges" }])");
+  const auto publisher = connect().publisher();
+  publisher->publish(publisher->port<Charge>("gate"), {1});
+  publisher->flush();
+  ASSERT_EQ(output_of({"stop", "--json", "--timeout=5s"}).at(0).at("result"), "stopped");
+  Program& verify = start({"verify", "tagwarden-data", "--stopped"});
+  EXPECT_EQ(verify.exit_code(), 0) << verify.out();
+  EXPECT_THAT(verify.out(), HasSubstr("1 still pending"));
+}
+
+TEST_F(Stops, ANodeThatStartsAgainForAChangeTellsNoOtherStopThatItExits) {
+  launch(1, one_shard);
+  const protocol::StopOutcome outcome{halt().stop.value(), protocol::Ending::suspended};
+  client::NodeCall call{client::Address::parse(addresses_[0]), nullptr, long_enough};
+  call.ask<protocol::Exiting>(protocol::Exit{outcome, true});
+  EXPECT_THROW(call.ask<protocol::Exiting>(protocol::Exit{outcome}), ClientError);
+  kill_node(0);
+}
+
+TEST_F(Stops, ANodeThatIsBetweenTwoProcessesHasNotEnded) {
+  using boost::asio::ip::tcp;
+  launch(3, one_shard);
+  kill_node(2);
+  client::Hub hub{addresses_, {.timeout = long_enough}};
+  const std::vector calls{
+      client::make_errand(2, protocol::DirectoryPurpose{}, protocol::Question{protocol::Exit{}})};
+  auto remaining = std::async(std::launch::async, [&] { return call_to_exit(hub, calls, {2}, true); });
+  std::this_thread::sleep_for(200ms);
+  boost::asio::io_context io;
+  const tcp::acceptor next_process{io, {boost::asio::ip::address_v4::loopback(), ports_[2].number()}};
+  EXPECT_THAT(remaining.get(), testing::ElementsAre(2));
 }
 
 }  // namespace

@@ -3,11 +3,10 @@
 #include <fmt/core.h>
 
 #include <set>
-#include <thread>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
-#include "client/canvass.hpp"
+#include "client/exit_calls.hpp"
 #include "client/stop_tally.hpp"
 #include "client/turnstile.hpp"
 #include "model/stop_plan.hpp"
@@ -18,12 +17,6 @@ namespace {
 using namespace std::chrono_literals;
 using protocol::Ending;
 
-constexpr Duration exit_wait = 2s;
-constexpr Duration exit_wait_per_node = 2ms;
-/// A node leaves a stuck worker or driver behind before this.
-constexpr Duration longest_exit = 20s;
-constexpr int most_exit_calls = 4;
-constexpr Duration between_exit_calls = 250ms;
 constexpr Duration holding_interval = 500ms;
 // Once it waits no longer for the shards to drain:
 constexpr Duration agreement_wait = 6s;  // That takes a few commits.
@@ -292,31 +285,6 @@ class Coordinator {
   Alarm alarm_;
 };
 
-/// No other failure of a call says anything of the process.
-bool has_ended(const Errand& errand) {
-  const boost::system::error_code refused = boost::asio::error::connection_refused;
-  return errand.closed && (errand.answer || errand.failure == refused.message());
-}
-
-/// Returns the calls after which a process may still be running there.
-std::vector<Errand> call_to_exit(Hub& hub, std::vector<Errand> calls, bool awaits) {
-  const Duration wait = exit_wait + exit_wait_per_node * calls.size();
-  std::vector<Errand> remaining;
-  // One that another coordinator has told may hang up without a word, and is then called again.
-  for (int calls_left = awaits ? most_exit_calls : 1; calls_left-- > 0 && !calls.empty();) {
-    std::vector<Errand> errands = calls;
-    canvass(hub, errands, wait, awaits ? longest_exit : Duration{});
-    std::vector<Errand> again;
-    for (std::size_t i = 0; i < errands.size(); ++i) {
-      if (awaits && !has_ended(errands[i]))
-        (errands[i].closed && calls_left > 0 ? again : remaining).push_back(std::move(calls[i]));
-    }
-    calls = std::move(again);
-    if (!calls.empty()) std::this_thread::sleep_for(between_exit_calls);
-  }
-  return remaining;
-}
-
 bool has_shards(const Topology& topology, NodeId node) {
   return std::ranges::any_of(topology.shards, [node](const protocol::ShardEntry& shard) {
     return std::ranges::count(shard.copies, node) > 0;
@@ -377,8 +345,9 @@ void tell_nodes_to_exit(Hub& hub, const Addresses& found, const StopOptions& opt
     call.address = address;
     call.is_for_any = true;
   }
-  for (const Errand& call : call_to_exit(hub, std::move(calls), options.await_exit))
-    remaining.insert(call.node);
+  std::set<NodeId> running;
+  for (const auto& [node, address] : found) running.insert(node);
+  remaining.merge(call_to_exit(hub, std::move(calls), running, options.await_exit));
   for (const NodeId node : remaining) result.remaining.push_back(nodes[node].name);
 }
 

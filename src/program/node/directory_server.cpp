@@ -80,9 +80,12 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, cons
       throw Error("that needs an operator's certificate");
     if (const auto* exit = std::get_if<protocol::Exit>(&question)) {
       if (!exit->for_change) changes_.give_up();
-      if (changes_.begin() || exit->for_change) {
-        // To clients it is an outage, after which they carry on.
-        clients_.send(client, to_bytes(protocol::Answer{protocol::Exiting{exit->outcome}}));
+      starts_again_ = changes_.begin() || exit->for_change || starts_again_;
+      if (starts_again_) {
+        // To clients it is an outage, after which they carry on. No other stop may take it for an exit.
+        answer = exit->for_change ? protocol::Answer{protocol::Exiting{exit->outcome}}
+                                  : protocol::Unknown{"it starts again, for a change"};
+        clients_.send(client, to_bytes(answer));
         return on_exit_(exit->outcome, true);
       }
       clients_.hold_until_exit(client);

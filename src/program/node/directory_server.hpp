@@ -68,6 +68,7 @@ class DirectoryServer {
   std::shared_ptr<const shard::Claims> claims_;  // Those that it has been given.
   std::atomic<bool> has_all_names_ = false;
   std::optional<Permits> permits_;
+  bool starts_again_ = false;  // It has been told to exit for a change.
   bool quitting_ = false;
   std::jthread thread_;
 };
