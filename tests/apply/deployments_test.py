@@ -794,8 +794,30 @@ class DeploymentTest(Rig):
         self.files(version=2, place=".")
         self.restore(self.files())
         self.move()
+        self.apply(version=2)
+        self.move()
         self.park()
-        self.assertEqual(self.bills(2), [105, 205])
+        self.assertEqual(self.bills(3), [105, 105, 205])
+
+    def test_a_restore_undoes_a_release_that_the_hosts_have(self):
+        self.begin()
+        self.ask("backup", "now.backup", "--timeout=1min")
+        self.apply(version=2, price=7, place=".")
+        for node in self.nodes:
+            self.kill(node)
+        self.install_backup(self.files(), self.nodes)
+        self.move()
+        self.assertEqual(self.bills(1), [105])
+        self.stop()
+        self.run_nodes(self.nodes)
+        self.move()
+        self.assertEqual(self.bills(2), [105, 105])
+
+    def test_restored_nodes_start_with_files_from_before_a_stop(self):
+        self.begin()
+        self.apply("--stop", guards=3)
+        self.restore(self.files(guards=3))
+        self.assertEqual(self.tail(1, "guard[2].out"), [1])
 
     def test_a_restore_refuses_a_backlog_whose_code_is_lost(self):
         self.begin(parked=False)

@@ -53,7 +53,6 @@ backup::Head copy_generation(client::Operator& federation, backup::Writer& file,
                              Duration patience) {
   protocol::StoredPlan plan = federation.fetch_plan();
   backup::Head head{node::parse_ticket(plan.ticket), std::move(plan.file), federation.fetch_nodes().list};
-  head.tells_what_was_replaced = true;
   if (const std::optional<Bytes> packed = federation.download(folder::release_file)) {
     const auto release = folder::unpack<change::Release>(*packed, 0, "a node's release");
     head.replaced = release.all_that_it_replaces();

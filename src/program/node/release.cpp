@@ -42,7 +42,8 @@ std::optional<Code> load_unless_replaced(change::Release& release, const std::fi
   if (newer == hosts.end()) return std::nullopt;
   if (has_older) {
     throw Error(
-        "the module with the code {} is new, but another is from before an `apply`. Give this host all the "
+        "the module with the code {} is new, but another is from before an `apply` or a restore. Give this "
+        "host all the "
         "present modules",
         code_name(*newer));
   }
@@ -84,8 +85,7 @@ abi::Catalog load_release(std::span<const change::Release::Module> modules,
     const std::filesystem::path copy = folder / folder::code_directory / code_name(each.id);
     if (!std::filesystem::exists(copy)) {
       throw Error(
-          "its files are from before an `apply`, and it lacks the code that replaced them. Give this host "
-          "the "
+          "an `apply` or a restore has replaced its files, and it lacks that code. Give this host the "
           "present files, or copy {} from another node",
           copy.string());
     }

@@ -102,7 +102,8 @@ Code load_files_or_release(const Options& options, Setup& setup) {
   if (auto code = load_unless_replaced(*setup.release, setup.folder.path(), setup.shards, of_host))
     return std::move(*code);
   spdlog::info(
-      "its files are from before an `apply`, so it runs the modules that this generation began with");
+      "an `apply` or a restore has replaced its files, so it runs the modules that this generation began "
+      "with");
   return {
       load_release(setup.release->modules, setup.folder.path(), home_of_code(options), setup.runs_python)};
 }

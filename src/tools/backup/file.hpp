@@ -19,7 +19,6 @@ struct Head {
   std::vector<protocol::ShardCut> cuts;          // By shard.
   std::vector<CodeId> replaced{};                // As in a node's change::Release.
   std::vector<Duration> replaced_time_limits{};  // Likewise.
-  bool tells_what_was_replaced = false;          // Format 4 did not.
 
   static constexpr std::size_t format_4_fields = 4;
 

@@ -112,8 +112,7 @@ Restored restore(const fs::path& file, const fs::path& data, const fs::path& pac
                        .replaced = head.replaced,
                        .replaced_time_limits = head.replaced_time_limits};
   for (const CodeId code : codes) saved.code.push_back({code, folder::kept_files(modules.path(), code)});
-  const bool may_hide_a_stop = !head.tells_what_was_replaced && head.identity.generation > 0;
-  return {head, change::restore({std::move(saved), replay, may_hide_a_stop}, data, pack, options)};
+  return {head, change::restore({std::move(saved), replay}, data, pack, options)};
 }
 
 }  // namespace tw::backup

@@ -141,8 +141,7 @@ void complete(CarriedWithCode& carried, const abi::Catalog& catalog, const Optio
 
 CarriedWithCode carry_exports(const Plan& before, std::vector<Export>& exports, const config::Prepared& after,
                               const std::vector<WrappedPieces>& records, const Options& options,
-                              From from = From::stop,
-                              Release::HostFiles host_files = Release::HostFiles::known) {
+                              From from = From::stop) {
   options.progress(carrying(before, after.plan));
   std::vector<KeptModule> modules = take_code(exports);
   std::map<CodeId, bool> tried;
@@ -162,11 +161,13 @@ CarriedWithCode carry_exports(const Plan& before, std::vector<Export>& exports, 
   CarriedWithCode carried{carry(before, std::move(copies), after.plan, after.catalog, options.drops,
                                 *storage::open_shelf(fs::temp_directory_path()), carried_pieces, from,
                                 earlier)};
-  carried.code = {{.generation = exports.front().identity.generation + 1,
-                   .replaced = {earlier.replaced.begin(), earlier.replaced.end()},
-                   .host_files = host_files,
-                   .replaced_time_limits = replaced_time_limits(exports, after.plan)},
-                  std::move(modules)};
+  carried.code = {
+      {.generation = exports.front().identity.generation + 1,
+       .replaced = {earlier.replaced.begin(), earlier.replaced.end()},
+       // Hosts may have files from any time before or after a backup.
+       .host_files = from == From::backup ? Release::HostFiles::unseen : Release::HostFiles::known,
+       .replaced_time_limits = replaced_time_limits(exports, after.plan)},
+      std::move(modules)};
   complete(carried, after.catalog, options);
   carried.review.running = running;
   carried.review.stop = std::max(carried.review.stop, Tag{});
@@ -426,9 +427,7 @@ Combined restore(Backup backup, const fs::path& data, const fs::path& pack, cons
   // Its records begin here, so no earlier generation has left any behind.
   const std::vector<WrappedPieces> records(after.plan.shards.size(),
                                            {history::wrap({.carried_from = 0}, 1, {})});
-  CarriedWithCode carried =
-      carry_exports(before, exports, after, records, options, From::backup,
-                    backup.may_hide_a_stop ? Release::HostFiles::unseen : Release::HostFiles::known);
+  CarriedWithCode carried = carry_exports(before, exports, after, records, options, From::backup);
   // Tags keep their origin. With another id, no node, cursor or spool takes it for the original.
   const folder::Identity& original = exports.front().identity;
   folder::Identity fresh = folder::new_identity(original.plan_fingerprint, original.origin_ns);

@@ -52,7 +52,6 @@ Combined combine(std::vector<Export> exports, const config::Prepared& after,
 struct Backup {
   Export saved;  // Without its shards.
   std::function<std::vector<SavedShard>(const Plan& before, const abi::Catalog& code)> read_shards;
-  bool may_hide_a_stop = false;  // It cannot tell whether an `apply --stop` has replaced the hosts' modules.
 };
 
 /// Makes a new federation that goes on from there. With a `pack` it writes that, for `install`, and otherwise
