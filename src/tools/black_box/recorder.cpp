@@ -44,8 +44,9 @@ const Members& Recorder::chosen_in(ShardId shard) {
 Recorder::Follower& Recorder::follower_of(ShardId shard) {
   if (const auto known = followers_.find(shard); known != followers_.end()) return known->second;
   const fs::path directory = shard_path(generation_path(box_of(node_, spec_), node_.identity()), shard);
-  const Index recorded = last_recorded(directory, block_seed(node_.identity(), shard)).value_or(Label{}).last;
-  return followers_[shard] = {.read = recorded};
+  const std::optional<Label> last = last_recorded(directory, block_seed(node_.identity(), shard));
+  return followers_[shard] =
+             last ? Follower{.read = last->last, .recorded_until = last->sealed.to} : Follower{};
 }
 
 bool Recorder::poll(const std::vector<const ShardSpec*>& held, Duration now) {
@@ -60,6 +61,10 @@ bool Recorder::poll(const std::vector<const ShardSpec*>& held, Duration now) {
       Follower& follower = follower_of(shard->id);
       if (is_certain_) write_committed(shard->id, follower, false, now);
       more |= follow(*shard, follower, now);
+      if (follower.has_other_history && is_certain_) {
+        more = true;
+        return set_box_aside(follower.recorded_until.value(), now);
+      }
     }
     if (!store_ || now < expire_at_) return;
     expire_at_ = now + between_tries;
@@ -136,6 +141,8 @@ bool Recorder::open_log(const ShardSpec& shard, Follower& follower) {
 bool Recorder::read_some(ShardId shard, Follower& follower, Duration now) {
   storage::LogReader& log = *follower.log;
   if (follower.read >= log.last()) log.refresh();
+  compare_with_box(follower);
+  if (follower.has_other_history) return false;
   // The log can no longer tell whether those were taken back.
   if (follower.read < log.first()) drop_uncommitted(follower);
   if (follower.read + 1 < log.first()) {
@@ -162,6 +169,31 @@ bool Recorder::read_some(ShardId shard, Follower& follower, Duration now) {
   }
   follower.caught_up_at = now;
   return follower.has_block_to_write();
+}
+
+// A log that is only behind, as on a new disk, fills up with entries that were sealed no later.
+void Recorder::compare_with_box(Follower& follower) const {
+  if (!follower.recorded_until) return;
+  storage::LogReader& log = *follower.log;
+  const Index index = std::min(follower.read, log.last());
+  follower.has_other_history =
+      index >= log.first() &&
+      WallTime{node_.identity().origin_ns} + header_of(*entry_at(log, index).payload).sealed >
+          *follower.recorded_until;
+  if (!follower.has_other_history && index == follower.read) follower.recorded_until.reset();
+}
+
+// Two histories have the same indices, so no reader could tell them apart in one box.
+void Recorder::set_box_aside(WallTime recorded_until, Duration now) {
+  followers_.clear();
+  store_.reset();
+  const fs::path box = box_of(node_, spec_);
+  const fs::path aside = box.parent_path() / fmt::format("abandoned-{}", recorded_until.count());
+  storage::make_directory(aside);
+  fs::rename(box, aside / box.filename());
+  storage::open_disk(aside)->sync_names();
+  fail(fmt::format("begins anew, since the logs have gone back. Its earlier record is in {}", aside.string()),
+       now + loss_shown_for);
 }
 
 void Recorder::drop_uncommitted(Follower& follower) const {

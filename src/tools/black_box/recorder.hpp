@@ -32,6 +32,9 @@ class Recorder {
     std::deque<Block> unwritten;
     Index read = 0;
     Index committed = 0;
+    /// When the box's last entry was sealed, until the log is known to have that entry.
+    std::optional<WallTime> recorded_until;
+    bool has_other_history = false;
     std::optional<Duration> caught_up_at;
     Duration retry_at{};
 
@@ -45,6 +48,8 @@ class Recorder {
   bool follow(const ShardSpec& shard, Follower& follower, Duration now);
   bool open_log(const ShardSpec& shard, Follower& follower);
   bool read_some(ShardId shard, Follower& follower, Duration now);
+  void compare_with_box(Follower& follower) const;
+  void set_box_aside(WallTime recorded_until, Duration now);
   void drop_uncommitted(Follower& follower) const;
   /// The last block may still grow, unless `follower` is to read no further.
   void write_committed(ShardId shard, Follower& follower, bool ends, Duration now);
