@@ -113,6 +113,12 @@ class Guard(tw.Federate):
 
     state: State"""
 
+HELD_AS_IT_COMBINES = """
+import glob, os, rates
+while os.path.exists("%s") and glob.glob("%s/*/offered/change-*-export"):
+    time.sleep(0.05)
+"""
+
 BOOKS = """
 import time
 from dataclasses import dataclass
@@ -575,6 +581,71 @@ class DeploymentTest(Rig):
         shutil.copytree(earlier, self.data / "node0" / "code" / earlier.name)
         self.await_copies()
 
+    def start_with_new_code_beside_a_backlog(self, nodes=3):
+        self.begin(nodes, parked=False)
+        self.move()
+        [earlier] = {kept.name for kept in self.data.glob("node*/code/*")}
+        self.files(version=2, place=".")
+        self.stop_as_outage()
+        self.run_nodes(range(nodes))
+        self.move()
+        return earlier
+
+    def test_the_code_of_a_backlog_outlasts_every_node(self):
+        self.start_with_new_code_beside_a_backlog()
+        first, nodes = self.cluster.read_text(), self.nodes
+        self.write_cluster(6)
+        later = "[[node]]" + self.cluster.read_text().split("[[node]]", 4)[4]
+        self.cluster.write_text(first + later)
+        self.nodes = nodes
+        self.tagwarden("certify", "--cluster", self.cluster)
+        for node in 3, 4, 5:
+            self.run_node(node)
+        for cluster in first + later, later:
+            self.cluster.write_text(cluster)
+            edit = self.start(TAGWARDEN, "apply", "federation.toml", "--timeout=1min",
+                              "--cluster", self.cluster)
+
+            def has_ended():
+                for node in 3, 4, 5:
+                    if "Restart the node" in self.nodes[node].log.read_text():  # To load Python.
+                        self.kill(node)
+                        self.run_node(node)
+                return edit.poll() is not None
+
+            eventually("the moves", has_ended)
+            self.assertEqual(edit.returncode, 0, edit.log.read_text())
+        for node in 0, 1, 2:
+            self.nodes[node].wait(90)
+        self.await_copies()
+        self.park()
+        self.assertEqual(self.bills(2), [105, 205])
+
+    def test_the_only_node_with_the_code_of_a_backlog_is_not_retired(self):
+        earlier = self.start_with_new_code_beside_a_backlog(nodes=4)
+        keeper = next(node for node in range(4) if (self.data / f"node{node}/code" / earlier).exists())
+        for node in set(range(4)) - {keeper}:
+            shutil.rmtree(self.data / f"node{node}/code" / earlier, ignore_errors=True)
+        nodes = self.cluster.read_text().split("[[node]]")
+        self.cluster.write_text("[[node]]".join(nodes[:keeper + 1] + nodes[keeper + 2:]))
+        self.assertIn(f"{earlier}, which would leave with node{keeper}", self.apply(version=2, code=2))
+
+    def test_a_node_that_is_killed_in_a_refused_change_starts_the_earlier_plan(self):
+        self.begin()
+        (hold := self.folder / "hold").touch()
+        file = self.edited("import rates", HELD_AS_IT_COMBINES % (hold, self.data), guards=3, place=".")
+        self.start(TAGWARDEN, "apply", file, "--stop", "--timeout=1min", "--cluster", self.cluster)
+        combiner = int(eventually("the stop", lambda: re.search(r"which node(.) combines",
+                                                                self.nodes[0].log.read_text()))[1])
+        killed = (combiner + 1) % 3
+        eventually("its export", lambda: list(self.data.glob(f"node{killed}/offered/change-*-export")))
+        self.kill(killed)
+        hold.unlink()
+        eventually("the refusal", lambda: "earlier plan starts again" in self.nodes[combiner].log.read_text())
+        self.run_nodes([killed])
+        self.move()
+        self.assertEqual(self.bills(1), [105])
+
     def test_a_backup_does_without_code_that_only_unread_bills_name(self):
         self.begin()
         self.move()
@@ -823,11 +894,15 @@ class DeploymentTest(Rig):
         self.begin(parked=False)
         self.move()
         earlier = list(self.data.glob("node*/code/*"))
+        self.ask("backup", "now.backup", "--timeout=1min")
+        whole = (self.folder / "now.backup").read_bytes()
         self.apply(version=2)
         for kept in earlier:
             shutil.rmtree(kept)
-        self.ask("backup", "now.backup", "--timeout=1min")
-        restore = "restore", "now.backup", self.files(version=2), "--dry-run"
+        self.await_copies()
+        self.ask("backup", "now.backup", "--timeout=1min", code=2)
+        self.assertEqual((self.folder / "now.backup").read_bytes(), whole)
+        restore = "restore", "now.backup.incomplete", self.files(version=2), "--dry-run"
         self.assertIn("which this backup lacks", self.ask(*restore, code=2))
         self.ask(*restore, "--apply-to-backlog=ledger")
 

@@ -403,6 +403,8 @@ Application apply_file(const ApplyOptions& options) {
     application.obstacles = claim_enumerators(stored, loaded.catalog, coordinator);
   if (!application.obstacles.empty() || options.dry_run) return application;
   const apply::Nodes reached{survey, options.connect.identity(), options.connect.timeout()};
+  if (edits_nodes) application.obstacles = reached.hand_on_code_of_backlogs(filed);
+  if (!application.obstacles.empty()) return application;
   application.obstacles = reached.ship(loaded.catalog, modules_to_ship(code, survey));
   if (!application.obstacles.empty()) return options.may_stop ? with_stop() : application;
   if (!code.empty()) reached.endorse_code_before(loaded.catalog);

@@ -1,5 +1,6 @@
 #include <fmt/chrono.h>
 
+#include "apply/shipping.hpp"
 #include "backup/restore.hpp"
 #include "backup/take.hpp"
 #include "base/printable.hpp"
@@ -49,8 +50,13 @@ std::string extent_of_backup(const backup::Head& head) {
                      to_text(head.whole_until()), utc_of_backup(head), to_text(head.tag()));
 }
 
-backup::Head copy_generation(client::Operator& federation, backup::Writer& file, std::uint64_t rate,
-                             Duration patience) {
+struct Copied {
+  backup::Head head;
+  std::set<CodeId> lost_code;  // Of backlogs.
+};
+
+Copied copy_generation(client::Operator& federation, backup::Writer& file, std::uint64_t rate,
+                       Duration patience) {
   protocol::StoredPlan plan = federation.fetch_plan();
   backup::Head head{node::parse_ticket(plan.ticket), std::move(plan.file), federation.fetch_nodes().list};
   if (const std::optional<Bytes> packed = federation.download(folder::release_file)) {
@@ -58,9 +64,12 @@ backup::Head copy_generation(client::Operator& federation, backup::Writer& file,
     head.replaced = release.all_that_it_replaces();
     head.replaced_time_limits = release.replaced_time_limits;
   }
+  std::set<CodeId> lost_code;
   const auto fetch_code = [&](CodeId code) {
     const std::optional<Bytes> files =
         federation.download(std::string{folder::kept_code_prefix} + code_name(code));
+    lost_code.erase(code);
+    if (!files) lost_code.insert(code);
     return files ? from_bytes<std::vector<folder::CodeBundle::File>>(*files)
                  : std::vector<folder::CodeBundle::File>{};
   };
@@ -74,10 +83,14 @@ backup::Head copy_generation(client::Operator& federation, backup::Writer& file,
                                          .progress = remark,
                                          .is_outdated = [&] { return federation.is_outdated(); }}))
     throw Unavailable("no backup was made: " + *trouble);
-  return head;
+  if (!lost_code.empty()) {
+    const std::set<CodeId> needed = apply::code_of_backlogs(federation.survey());
+    std::erase_if(lost_code, [&](CodeId code) { return !needed.contains(code); });
+  }
+  return {std::move(head), std::move(lost_code)};
 }
 
-backup::Head copy_federation(const ConnectOptions& connect, backup::Writer& file, std::uint64_t rate) {
+Copied copy_federation(const ConnectOptions& connect, backup::Writer& file, std::uint64_t rate) {
   while (true) {
     client::Operator federation = connect.as_operator();
     try {
@@ -94,7 +107,15 @@ void take_backup(const BackupOptions& options) {
   const std::uint64_t rate = parse_size(options.rate);
   if (rate < least_rate) throw Error("--rate must be 1kB or more");
   backup::Writer file{options.file};
-  const backup::Head head = copy_federation(options.connect, file, rate);
+  const auto [head, lost_code] = copy_federation(options.connect, file, rate);
+  if (!lost_code.empty()) {
+    const std::string suffix = ".incomplete";
+    file.finish(suffix);
+    throw Unavailable(fmt::format(
+        "no whole backup was made: no node within reach keeps the code {0}, which a backlog needs. Copy "
+        "code/{0} to a node's folder. All else is in {1}{2}, which `restore` takes with --apply-to-backlog",
+        code_name(*lost_code.begin()), options.file.string(), suffix));
+  }
   const std::uint64_t bytes = file.finish();
   nlohmann::ordered_json json{{"file", options.file.string()}, {"bytes", bytes}};
   json.update(describe_backup(head));

@@ -393,6 +393,7 @@ struct CodeStatus {
   /// A copy runs the same, whichever of these it was started with. None if the shard has a driver or a
   /// device.
   std::vector<CodeId> replaced;
+  std::vector<CodeId> of_backlogs{};  // The earlier code that every copy must keep.
 };
 
 /// What the shard that decides stops has committed.

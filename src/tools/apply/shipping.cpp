@@ -17,6 +17,8 @@ bool has_valid_signature(const trust::Credentials& credentials, ByteView file) t
   return false;
 }
 
+std::string kept_name(CodeId code) { return std::string{folder::kept_code_prefix} + code_name(code); }
+
 }  // namespace
 
 RunningCode running_code(const Plan& stored, const client::Survey& survey) {
@@ -39,6 +41,17 @@ RunningCode running_code(const Plan& stored, const client::Survey& survey) {
 CodeByType code_of(const abi::Catalog& catalog) {
   CodeByType codes;
   for (const auto& type : catalog.types) codes[type->info().name] = module::source_of(*type)->id;
+  return codes;
+}
+
+std::set<CodeId> code_of_backlogs(const client::Survey& survey) {
+  std::set<CodeId> codes;
+  for (const client::ShardState& shard : survey.shards) {
+    for (const client::CopyState& copy : shard.copies) {
+      if (copy.status)
+        codes.insert(copy.status->code.of_backlogs.begin(), copy.status->code.of_backlogs.end());
+    }
+  }
   return codes;
 }
 
@@ -118,6 +131,26 @@ bool Nodes::endorse_lacking_code(const client::Survey& survey, std::set<CodeId>&
   return has_signed;
 }
 
+std::vector<std::string> Nodes::hand_on_code_of_backlogs(const Cluster& staying) const {
+  const auto stays = [&](NodeId node) { return staying.find(survey_.nodes[node].entry.name) != none; };
+  std::vector<std::string> obstacles;
+  for (const CodeId code : code_of_backlogs(survey_)) {
+    std::vector<NodeId> keepers;
+    for (NodeId id = 0; id < survey_.nodes.size(); ++id) {
+      const client::NodeState& node = survey_.nodes[id];
+      if (!node.failure && !node.is_gone && download(node.entry, kept_name(code))) keepers.push_back(id);
+    }
+    const bool is_signed = (keepers.size() > 1 || !credentials_) && endorse(code, keepers);
+    if (is_signed || keepers.empty() || std::ranges::any_of(keepers, stays)) continue;
+    obstacles.push_back(
+        fmt::format("a backlog needs the code {0}, which would leave with {1}. First copy code/{0} from its "
+                    "folder to those "
+                    "of the nodes that stay",
+                    code_name(code), survey_.nodes[keepers.front()].entry.name));
+  }
+  return obstacles;
+}
+
 bool Nodes::endorse(CodeId code, const std::vector<NodeId>& witnesses) const {
   std::optional<Bytes> files;
   for (const NodeId witness : witnesses) {
@@ -125,7 +158,7 @@ bool Nodes::endorse(CodeId code, const std::vector<NodeId>& witnesses) const {
     // Without certificates there is no trust to protect.
     if (!credentials_ && (files || node.failure)) continue;
     if (node.failure) return false;
-    std::optional<Bytes> its = download(node.entry, std::string{folder::kept_code_prefix} + code_name(code));
+    std::optional<Bytes> its = download(node.entry, kept_name(code));
     if (credentials_ && (!its || (files && its != files))) return false;
     files = std::move(its);
   }

@@ -11,6 +11,8 @@ namespace tw::apply {
 
 RunningCode running_code(const Plan& stored, const client::Survey& survey);
 CodeByType code_of(const abi::Catalog& catalog);
+/// The earlier code that work which is yet to be done belongs to.
+std::set<CodeId> code_of_backlogs(const client::Survey& survey);
 
 /// The nodes that have answered a survey.
 class Nodes {
@@ -34,6 +36,11 @@ class Nodes {
   /// the shard's other copies, and at least two, to have the same files. It passes over the code in `tried`,
   /// and adds to that. Returns whether it has signed any.
   [[nodiscard]] bool endorse_lacking_code(const client::Survey& survey, std::set<CodeId>& tried) const;
+
+  /// Signs the code of backlogs before copies move, since no node fetches code that only a start has brought.
+  /// That takes all nodes that keep it, and at least two, to have the same files. Returns an obstacle for
+  /// each code that would leave with the nodes which `staying` lacks.
+  [[nodiscard]] std::vector<std::string> hand_on_code_of_backlogs(const Cluster& staying) const;
 
   /// Calls the first alone, so that what ends a process ends only one. Returns the objections.
   std::vector<std::string> call_each(const std::function<void(NodeId, client::NodeCall&)>& work) const;

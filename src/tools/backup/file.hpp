@@ -56,8 +56,8 @@ class Writer {
   /// Drops whatever has been written.
   void begin(const Head& head);
   void add(const Record& record);
-  /// Returns the file's size.
-  std::uint64_t finish();
+  /// Returns the file's size. With a `suffix` to its name, it leaves an earlier backup in place.
+  std::uint64_t finish(const std::string& suffix = {});
 
  private:
   void write(ByteView bytes);

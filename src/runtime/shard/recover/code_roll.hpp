@@ -39,6 +39,8 @@ class CodeRoll {
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
   /// What the last leader needed, and this node does not have.
   [[nodiscard]] std::optional<CodeId> lacking() const { return lacking_; }
+  /// The earlier code that the last leader's backlogs need.
+  [[nodiscard]] const std::vector<CodeId>& of_backlogs() const { return of_backlogs_; }
   /// Code of a backlog that this node does not keep. It can lead until that work comes up.
   [[nodiscard]] std::optional<CodeId> unkept() const { return unkept_; }
 

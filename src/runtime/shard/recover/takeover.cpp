@@ -122,6 +122,7 @@ void Takeover::review_code(Duration now) {
 
 void Takeover::describe(protocol::ShardStatus& status) const {
   status.code = {roll_.started_with(), lacking_code()};
+  status.code.of_backlogs = roll_.of_backlogs();
   status.code.refusal = rebuilder_.refusal().value_or(roll_.refusal());
   if (lacks_names_) {
     status.role = "recovering";
