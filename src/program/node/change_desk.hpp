@@ -15,6 +15,9 @@ struct PendingChange {
   change::Order order;
   Stage stage = Stage::prepared;
   std::vector<CodeId> replaced;  // As in a Release.
+  Bytes last_start{};            // A LastStart, for the earlier plan to start again with after a kill.
+
+  static constexpr std::size_t format_4_fields = 3;
 };
 
 /// Tells the other nodes that this one takes no part, and forgets the change. Throws Error.
@@ -24,8 +27,9 @@ void withdraw_from(const change::Order& order, const std::filesystem::path& fold
 class ChangeDesk {
  public:
   /// The first two outlive this.
-  ChangeDesk(const folder::DataFolder& folder, const net::Station& station, std::vector<CodeId> replaced)
-      : folder_(folder), station_(station), replaced_(std::move(replaced)) {}
+  ChangeDesk(const folder::DataFolder& folder, const net::Station& station, std::vector<CodeId> replaced,
+             Bytes start)
+      : folder_(folder), station_(station), replaced_(std::move(replaced)), start_(std::move(start)) {}
 
   void foresee() const;
   void prepare(const protocol::PrepareChange& asked, ByteView signed_order);
@@ -48,6 +52,7 @@ class ChangeDesk {
   const folder::DataFolder& folder_;
   const net::Station& station_;
   std::vector<CodeId> replaced_;
+  Bytes start_;
   std::mutex mutex_;
   std::optional<PendingChange> pending_;
   std::chrono::steady_clock::time_point until_;

@@ -276,9 +276,19 @@ class Changer {
   std::optional<FileServer> server_;
 };
 
+/// For a process that an operator has started, who may have given the node another address.
+Bytes start_before(const PendingChange& pending, const Options& options) {
+  if (pending.last_start.empty()) return {};  // The change was begun in format 4.
+  auto start = from_bytes<LastStart>(pending.last_start);
+  const Cluster filed = config::read_cluster(options.cluster);
+  if (const NodeId self = start.cluster.find(options.name); self != none)
+    NodeAddress::of(filed.nodes[find_node(filed, options.name)]).give_to(start.cluster.nodes[self]);
+  return to_bytes(start);
+}
+
 }  // namespace
 
-ChangeResult finish_pending_change(const Options& options) {
+ChangeResult finish_pending_change(const Options& options, containment::Legacy& legacy) {
   const std::filesystem::path folder = options.data / options.name;
   if (!std::filesystem::exists(folder / folder::changing_file) || folder::is_in_use(folder))
     return ChangeResult::not_begun;
@@ -291,7 +301,10 @@ ChangeResult finish_pending_change(const Options& options) {
   sigset_t no_signals;
   ::sigemptyset(&no_signals);
   ::pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
-  return Changer{options, std::move(pending)}.run();
+  const Bytes before = legacy.last_start().empty() ? start_before(pending, options) : legacy.last_start();
+  const ChangeResult result = Changer{options, std::move(pending)}.run();
+  if (result == ChangeResult::refused) legacy.set_start(before);
+  return result;
 }
 
 }  // namespace tw::node

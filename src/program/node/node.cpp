@@ -117,7 +117,7 @@ class Node final : Overseer {
                      }};
   Monitor monitor_{setup_, workers_, controls_, holdings_};
   CodeReceiver code_receiver_{setup_};
-  ChangeDesk changes_{setup_.folder, setup_.station, setup_.modules_so_far()};
+  ChangeDesk changes_{setup_.folder, setup_.station, setup_.modules_so_far(), to_bytes(setup_.this_start())};
   DirectoryServer directory_;
   std::optional<Drivers> drivers_;
   std::optional<Meter> meter_;
@@ -536,13 +536,9 @@ int run(const Options& as_typed) {
   static containment::Legacy legacy{as_typed.status_fd};
   const Options options = with_absolute_paths(as_typed, legacy.first_folder_name());
   Logging logging{options.name, options.quiet};
-  if (const ChangeResult result = finish_pending_change(options); result != ChangeResult::not_begun) {
+  if (const ChangeResult result = finish_pending_change(options, legacy); result != ChangeResult::not_begun) {
     logging.finish();
-    if (result == ChangeResult::refused) {
-      // Its files may hold the very edit that was refused.
-      legacy.set_start(legacy.last_start());
-      legacy.restart();
-    }
+    if (result == ChangeResult::refused) legacy.restart();
     if (options.status_fd) return exit_after_change;
     legacy.note_request();
     legacy.restart();

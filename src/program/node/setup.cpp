@@ -218,7 +218,7 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
   std::erase_if(spares, [this](const ShardSpec& spare) { return !can_run(*this, spare, catalog); });
   for (ShardSpec& shard : shards) set_time_limits(shard, time_limits);
   for (ShardSpec& spare : spares) set_time_limits(spare, time_limits);
-  legacy.set_start(to_bytes(LastStart{filed, modules_of(catalog), time_limits}));
+  legacy.set_start(to_bytes(this_start()));
   last_start.reset();
   codes.emplace(catalog,
                 folder::KeptCode::Options{.folders = {folder.path()},
@@ -264,6 +264,8 @@ std::vector<CodeId> Setup::modules_so_far() const {
   for (const LastStart::Module& module : modules_of(catalog)) all.push_back(module.id);
   return all;
 }
+
+LastStart Setup::this_start() const { return {filed, modules_of(catalog), time_limits}; }
 
 bool Setup::is_to_hold(const std::function<bool(const ShardSpec&)>& is_such) const {
   const std::shared_ptr<const NodeMap> nodes = station.nodes.get();

@@ -29,6 +29,7 @@ struct Setup {
   [[nodiscard]] std::vector<const ShardSpec*> possible_shards() const;
   /// The modules that this process and those before a release were started with.
   [[nodiscard]] std::vector<CodeId> modules_so_far() const;
+  [[nodiscard]] LastStart this_start() const;
   /// It has a copy of such a shard at its start, or is the home of one.
   [[nodiscard]] bool is_to_hold(const std::function<bool(const ShardSpec&)>& is_such) const;
   /// With the addresses of the cluster file, where those still hold. Throws Error.
