@@ -10,4 +10,16 @@
 
 **Test.** `test_a_refusal_at_the_stop_starts_the_earlier_plan_though_the_file_is_edited` in python/tests/crossing_test.py.
 
-**Cost.** None is known. A node that is killed during the change, and started anew with the edited file, still refuses it, as any start by hand does. `apply` still does not foresee the refusal that a halted copy causes.
+**Cost.** None is known. `apply` still does not foresee the refusal that a halted copy causes.
+
+## A node that was killed meanwhile
+
+**Found by** a model testing the operator's tools from outside. A node was killed once it had stopped for the change. Started again, it learned of the refusal and then refused its edited file, so no shard was led.
+
+**Cause.** What it had been started with was handed down only in memory.
+
+**Fix.** The folder's file `changing` has that too. The node's own address is taken from today's cluster file, since an operator has started it.
+
+**Test.** `test_a_node_that_is_killed_in_a_refused_change_starts_the_earlier_plan` in tests/apply/deployments_test.py.
+
+**Cost.** One more field in format 5. Once a node has finished with the change, a start by hand refuses the edited file, as always.
