@@ -16,6 +16,10 @@ New params for a sink are no longer live if billing before it changes too. They 
 
 **Cost.** Later stages miss the first stage of a trial, get params about a second later, and need their shard within reach. Params that fail there need `--apply-to-backlog`.
 
+**A regression**, found by a model testing this from outside (`released-ledger-loses-moved-tax`). The fix for a quarantined ledger gets its whole backlog, and the next stage now kept its earlier params for that. So a tax that the same file moved there was never charged. `apply` now refuses such a file until the operator says which is meant (`deployments.a_fix_with_params_for_a_later_stage_needs_a_word_on_the_backlog`).
+
+It is still lost if the release came before the quarantine, or moves the tax into the stage's code (`earlier-fix-loses-moved-tax`). The first needs the ledger's log to say that its code came with another shard's params, which is a new stored field and was not built. The common tag stays, since the double charge needed no bug in the ledger.
+
 **Open:** a charge that moves into a sink's code (`sink-charges-backlog-twice`). No fix was built, since both rules that a node could follow are wrong for some release:
 
 - Earlier code for earlier tags would deliver a backlog by the code that the release is meant to mend, or to a destination that it has retired. A sink that throws is tried again without end, so it would never get its fix. Falling back on the new code after a throw would reprice at each network error.

@@ -10,6 +10,8 @@ A ledger was behind an `apply` of code and a tariff, and another of code alone. 
 
 **Tests.** `AppliedCode.IsNoFixForCodeThatDoesNotThrowAgain`, which also releases once too early, and `AppliedCode.IsAFixIfItAloneGetsPastTheFailure`.
 
+A model testing this from outside found that only the last code with the same params was tried, and then got all their tags (`release-skips-the-fix`). Each code is now tried in turn, and later ones keep their own tags. `AppliedCode.ThatFollowsAFixKeepsToItsOwnTags` shows it.
+
 **Options.** Marking a repeated quarantine in the log takes two releases for a real fix. It also fails an operator who releases before the cause has passed, since the second release would then give the backlog away.
 
 **Cost.** The failed step runs once more for each code that is tried. A crash cannot be rehearsed without harm, so after one, later code takes over only where the params stay. Across a tariff the release runs the crashing code again, and the quarantine names `--apply-to-backlog`.

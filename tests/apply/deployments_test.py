@@ -726,6 +726,16 @@ class DeploymentTest(Rig):
         self.send_an_early_move()
         self.assertEqual(self.tail(1, "invoice.bill", "--from-start"), [120])
 
+    def test_a_fix_with_params_for_a_later_stage_needs_a_word_on_the_backlog(self):
+        self.begin_with(self.with_invoice(complete=False, place="."))
+        self.move(-2)
+        self.park_and_await_the_quarantine()
+        release = self.with_invoice(complete=False, version=2, fee=20)
+        self.assertIn("--apply-to-backlog 'invoice'", self.apply_live(release, code=2))
+        self.apply_live(release, "--apply-to-backlog=ledger", "--apply-to-backlog=invoice")
+        self.ask("release", "ledger", "--timeout=1min")
+        self.assertEqual(self.tail(1, "invoice.bill", "--from-start"), [225])
+
     def test_a_sink_gets_params_ahead_of_its_ledger_only_with_consent(self):
         def with_printer(fee, **files):
             return self.edited("class Guard(", PRINTER, more=PRINTING % fee, **files)

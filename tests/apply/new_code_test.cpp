@@ -157,6 +157,19 @@ TEST(AppliedCode, IsAFixIfItAloneGetsPastTheFailure) {
   }
 }
 
+TEST(AppliedCode, ThatFollowsAFixKeepsToItsOwnTags) {
+  Terminal terminal;
+  terminal.set_lag("meter", 20s);
+  const Time first = terminal.deploy(later_accounts<accounts_throw>()).from.value();
+  terminal.deploy(later_accounts<1>());
+  const Time last = terminal.deploy(later_accounts<2>()).from.value();
+  terminal.set_lag("meter", {});
+  terminal.run_for(21s);
+  terminal.release_casualties();
+  EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1), Pair(first_tick_from(first), 1'001),
+                                                           Pair(first_tick_from(last), 2'001)));
+}
+
 TEST(AppliedCode, ThatGoesBackLeavesABacklogItsTariffs) {
   Terminal terminal;
   terminal.set_lag("account[1]", 10s);

@@ -125,15 +125,12 @@ std::vector<history::CodeSpans> find_fixes(const State& state, std::uint32_t fed
   const auto found = state.code_spans.find(federate);
   if (found == state.code_spans.end()) return {};
   const std::vector<history::CodeSpan>& spans = found->second;
-  const auto ends = &history::CodeSpan::until;
-  std::vector<history::CodeSpan> joined = spans;
-  join_spans_with_same_params(state, federate, joined);
   std::vector<history::CodeSpans> fixes;
-  Time begins = time;
-  for (auto last = std::ranges::upper_bound(joined, time, {}, ends); last != joined.end(); ++last) {
-    // The first of a run of spans has the code that came with its params, or else the code that has failed.
-    if (last->code != std::ranges::upper_bound(spans, std::exchange(begins, last->until), {}, ends)->code)
-      fixes.push_back({federate, {last, joined.end()}});
+  auto earlier = std::ranges::upper_bound(spans, time, {}, &history::CodeSpan::until);
+  for (; earlier != spans.end() && std::next(earlier) != spans.end(); ++earlier) {
+    const auto span = std::next(earlier);
+    if (span->code != earlier->code && !params_begin_at(state, federate, earlier->until))
+      fixes.push_back({federate, {span, spans.end()}});
   }
   return fixes;
 }

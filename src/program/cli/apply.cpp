@@ -247,6 +247,33 @@ std::vector<std::string> find_backlogs_in_doubt(const Plan& stored, const client
   return obstacles;
 }
 
+/// A fix gets the whole backlog, and a later stage keeps its earlier params for that. A charge that the file
+/// moves between them would be lost.
+std::optional<std::string> find_fix_ahead_of_its_stages(const Plan& stored, const client::Survey& survey,
+                                                        const apply::Edit& edit,
+                                                        const apply::CodeEdit& code) {
+  std::vector<FederateId> mended;
+  for (const ShardSpec& shard : stored.shards) {
+    const client::CopyState* leader = survey.shards[shard.id].leader();
+    if (leader == nullptr) continue;
+    for (const history::Quarantine& each : leader->status->quarantined) {
+      const FederateId id = shard.federates[each.federate].id;
+      if (std::ranges::binary_search(code.changing(), id)) mended.push_back(id);
+    }
+  }
+  const std::optional<std::pair<FederateId, FederateId>> found = edit.find_stage_behind(stored, mended);
+  if (!found) return std::nullopt;
+  const auto name = [&](FederateId id) {
+    return stored.shards[stored.placements[id].shard].federates[stored.placements[id].federate].name;
+  };
+  return fmt::format(
+      "{0} is in quarantine, so its backlog would get the new code, but not the new params of {1}. For that "
+      "backlog to keep the params, apply a fix alone first. For it to get both, give --apply-to-backlog "
+      "'{0}' "
+      "--apply-to-backlog '{1}'",
+      name(found->first), name(found->second));
+}
+
 /// A version that is decided is not yet code that runs.
 void check_code(client::Operator& federation, apply::Outcome& outcome) {
   const bool went_back = outcome.kind == apply::Outcome::Kind::went_back;
@@ -380,6 +407,9 @@ Application apply_file(const ApplyOptions& options) {
   }
   std::ranges::move(find_backlogs_in_doubt(stored, survey, edit, code),
                     std::back_inserter(application.obstacles));
+  if (auto doubt = application.obstacles.empty() ? find_fix_ahead_of_its_stages(stored, survey, edit, code)
+                                                 : std::nullopt)
+    application.obstacles.push_back(std::move(*doubt));
   for (const FederateId id : edit.sinks_ahead_of_billing(stored, code.changing())) {
     if (options.may_stop) return with_stop();
     const auto [shard, sink] = stored.placements[id];

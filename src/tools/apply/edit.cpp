@@ -166,6 +166,23 @@ std::vector<FederateId> Edit::sinks_ahead_of_billing(const Plan& stored,
   return sinks;
 }
 
+std::optional<std::pair<FederateId, FederateId>> Edit::find_stage_behind(
+    const Plan& stored, const std::vector<FederateId>& senders) const {
+  if (senders.empty() || common_params_.empty()) return std::nullopt;
+  const change::Atlas atlas{stored};
+  for (const FederateId sender : senders) {
+    if (takes_backlog_[sender]) continue;
+    const std::vector<bool> is_after = atlas.descendants(atlas.receivers(sender));
+    for (const auto& [shard, federates] : common_params_) {
+      for (const std::uint32_t federate : federates) {
+        if (const FederateId id = stored.shards[shard].federates[federate].id; is_after[id])
+          return std::pair{sender, id};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 history::Edition Edit::edition(std::uint64_t author, Time from) const {
   history::Edition edition{based_on_ + 1, author, {}, shared_, common_.empty() ? last_common_tag_ : from};
   if (sets_code_) edition.shared.code.from = from;

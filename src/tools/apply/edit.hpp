@@ -40,6 +40,10 @@ class Edit {
   /// Those that would apply new params to what earlier stages still bill by their earlier params or code.
   [[nodiscard]] std::vector<FederateId> sinks_ahead_of_billing(
       const Plan& stored, const std::vector<FederateId>& with_new_code) const;
+  /// One of the `senders` that `backlog` does not name, and a federate after it with new params at a common
+  /// tag.
+  [[nodiscard]] std::optional<std::pair<FederateId, FederateId>> find_stage_behind(
+      const Plan& stored, const std::vector<FederateId>& senders) const;
 
   /// Has it bring that code too. Those of the `changing` federates that are stages of billing get it at
   /// one tag.
