@@ -198,6 +198,29 @@ These were seen, and have no script.
 | The bridge | After changes and kills it often says that there may be a gap, with nothing lost. |
 | Text | `apply` prints control characters raw, and `history` prints U+009B. |
 
+## Testers of fb9344f6, and of the fixes after it
+
+| Part | Finds | What held |
+|---|---|---|
+| A checked record | 5: four wrong bills, and `stop` beside a change | 46 runs with 1.17 million receipts, 200 power cuts that really dropped writes, 220 partitions, 44 changes and 17 restores. No confirmed message was lost, doubled or contradicted. Seven of those runs failed through the harness's own mistakes. |
+| Clients and connectors | 11: two losses, three devices that ran on, and three wrong answers | 18 runs with 3.9 million deliveries and over 100 changes had no gap. |
+| The runbooks, from the packages | 9, and eight wrong or missing sentences | All ten runbooks billed rightly beside a silent vehicle, and so did 116 random runs, 20 of them upgrades from 0.3.0. |
+
+Of 20,000 fresh seeds over the five ranges, five failed, for [one cause](bug-move-never-catches-up.md). None was a failure of safety.
+
+Of the notes below, those on a client's clock, `status --copies` and a `stop` beside a change showed, and have bugs' files now. An async `__call__`, `tail` at a frozen node and a node's folder that is gone at a kill did not show.
+
+**Leads with no script**, each seen once or twice unless it says otherwise:
+
+- Overlapping bridges left 350 ms with no command in one of five handovers. Twice a bridge sent some hundred events again with no crash, after it "gives its queues other names".
+- One newly allowed topic among 298 denied ones still waited after 40 s.
+- After `force-off --holder` with a shard down, `fleet` says forced off, yet the vehicle takes a seat.
+- When `apply` gives a node a Python shard that it has not loaded, only that node's log says that it needs a restart.
+- When `stop` wins a race with `apply --stop`, `apply` waits for two minutes. A second `apply --stop` said "Nothing was changed" while the first was making the change.
+- `restart` beside a silent vehicle had not returned after a minute.
+- A suspended Python program whose main thread has exited gets no stop written.
+- One tick ran 18 ms past its maxwait with no overrun on record, which may be the harness.
+
 ## What is not listed
 
 These notes of what a fix left have no script and no row in the README. Nobody has tried them on the present code, and later fixes may cover some.

@@ -63,7 +63,7 @@ class Crossing(unittest.TestCase):
         self.client = self.enterContext(self.cluster.start(f"--nodes={nodes}", "--threads=1"))
         self.at = "--cluster", self.cluster.data / "cluster.toml"
 
-    def change(self, order=None, options=()):
+    def change(self, order=None, options=(), waits_for_seats=False):
         """It adds a federate, so it takes a stop."""
         wait_for("health", lambda: tagwarden("status", *self.at).returncode == 0)
         self.file += f'federate.added{len(self.file)}.type = "Idle"\n'
@@ -71,7 +71,10 @@ class Crossing(unittest.TestCase):
         (desk := self.cluster.folder / "desk").mkdir(exist_ok=True)
         (desk / "next.toml").write_text(self.file)
         (desk / "echo.py").write_text(MODULE.format(self.order))
-        done = tagwarden("apply", desk / "next.toml", "--stop", "--timeout=60s", *options, *self.at)
+        words = "apply", desk / "next.toml", "--stop", "--timeout=60s", *options, *self.at
+        if waits_for_seats:  # One is vacant only after its last step.
+            wait_for("a vacant seat", lambda: tagwarden(*words, "--dry-run").returncode == 0)
+        done = tagwarden(*words)
         self.assertEqual(done.returncode, 0, done.stdout)
 
     def send(self, *values, port="gate"):
@@ -106,7 +109,7 @@ class SeatsTest(Crossing):
             gateway.flush()
             self.file = self.file.replace("count = 2", "count = 1")
             for options in ["--drop-state=pose[1]", "--drop-state=seated[1]"], []:
-                self.change(options=options)
+                self.change(options=options, waits_for_seats=True)
                 stays.publish(1)
                 gateway.flush()
             with self.assertRaisesRegex(tw.ClientError, "a change has removed its seat"):
