@@ -447,6 +447,26 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [A vacancy that 0.3.0 had left stale was trusted after the upgrade](bug-upgrade-keeps-stale-vacancy.md)
 - [A booking shut every vacant seat, and delayed inputs read as absent](bug-vacant-seats-drop-bookings.md)
 - [The verdict of `apply --stop` rested on one disk](bug-verdict-rests-on-one-disk.md)
+- [A backlog ran the earlier code with later params](bug-backlog-runs-old-code-with-new-params.md)
+- [A backup from the middle of a rolling restart could not be restored without repricing](bug-backup-amid-restart.md)
+- [A client's time fell at a change](bug-client-time-falls-at-a-change.md)
+- [`force-off` of a parked vehicle reports one from an earlier shift](bug-force-off-reports-earlier-one.md)
+- [Removing a vacant seat ended every publisher that had sat in it](bug-former-seat-ends-publisher.md)
+- [A last stop was thrown away with its TCP line](bug-last-stop-dies-with-tcp-line.md)
+- [A live apply charged a backlog twice](bug-live-apply-charges-backlog-twice.md)
+- [A move of a busy log never caught up](bug-move-never-catches-up.md)
+- [`apply --stop` dialled a node's old address](bug-moved-node-strands-apply-stop.md)
+- [A program that read its spool's file lost the lock, and then moves](bug-reading-a-spool-unlocks-it.md)
+- [A seat that is taken during a stop starts from the old tariff](bug-seat-taken-in-stop-keeps-old-tariff.md)
+- [A client that promised seldom made `apply --stop` stop in vain](bug-slow-promises-stop-in-vain.md)
+- [A running spool forgot the nodes that it had learnt of](bug-spool-forgets-other-nodes.md)
+- [A spool dated moves by a wrong clock](bug-spool-trusts-wrong-clock.md)
+- [`stop` beside `apply --stop` exits with 0, and the federation runs on](bug-stop-beside-apply-exits-0.md)
+- [A watchdog wrote its stop into another file](bug-stop-goes-into-another-file.md)
+- [A suspended Python client's device ran on](bug-suspended-client-leaves-device-running.md)
+- [After `apply` said `unavailable`, a backlog ran its code](bug-unavailable-apply-bills-by-its-code.md)
+- [After a refusal at the stop, no node could load the earlier module](bug-unloadable-module-ends-nodes.md)
+- [`verify --stopped` calls a message lost that waits for a silent client](bug-verify-blames-wait-for-client.md)
 - [Five documented limits, tried](documented-limits.md)
 - [What the fixes of 0.4.0 cost together](cost-of-the-second-fixes.md)
 - [The spool's record only grows](spool-ranges.md)
