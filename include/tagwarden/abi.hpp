@@ -147,7 +147,7 @@ struct Delivery {
   std::uint16_t port = 0;
   std::uint32_t slot = 0;
   Tag tag;
-  Duration lag{};      // Local time less the tag's.
+  Duration lag{};      // Local time less the tag's, or more if the message is really older.
   bool stale = false;  // The sink has a deadline, and `lag` is past it.
   bool tardy = false;  // It came after the sink had closed its tag.
   ByteView payload;
