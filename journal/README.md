@@ -467,6 +467,9 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [After `apply` said `unavailable`, a backlog ran its code](bug-unavailable-apply-bills-by-its-code.md)
 - [After a refusal at the stop, no node could load the earlier module](bug-unloadable-module-ends-nodes.md)
 - [`verify --stopped` calls a message lost that waits for a silent client](bug-verify-blames-wait-for-client.md)
+- [A black box left steps out after the folders were put back](bug-black-box-skipped-steps-after-going-back.md)
+- [A restore ran whatever files the hosts had](bug-restore-ran-hosts-files.md)
+- [Retired nodes took a backlog's code with them](bug-retired-nodes-took-backlogs-code.md)
 - [Five documented limits, tried](documented-limits.md)
 - [What the fixes of 0.4.0 cost together](cost-of-the-second-fixes.md)
 - [The spool's record only grows](spool-ranges.md)
