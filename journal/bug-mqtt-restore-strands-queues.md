@@ -29,3 +29,17 @@ The bridge goes on without a list after a refusal, or after three such tries.
 **Cost.** With a broker that lets it write the topic but not read it, the incoming routes start after 30 s, and no longer after 10 s.
 
 **Tests.** Both `test_the_list_is_awaited_...` in `tests/mqtt/slow_broker_test.py` failed before. The finder's script now saves 400 of 400.
+
+## The regression: the wait for the list let an expired reading in
+
+**Found by** a model testing that fix from outside (`list-wait-saves-expired-reading`). The broker let the bridge write the list but not read it, and the keepalive was 10 s. A reading with an expiry of 3 s was stamped as new after 34 s.
+
+**Cause.** The queue's first connection lay unread during `require_list`. Mosquitto had sent it a message in its last second, and so with no expiry, and then hung up for the keepalive. The bridge saves what it has read from a broken connection, since the broker may have lost it.
+
+**Fix.** If that wait took a second or more, the bridge drops the connection unread and dials again, so the broker judges every message anew. A connection that made a new session is kept. It has no messages, and only it shows that the broker had forgotten the queue.
+
+**Not taken.** Pings during the wait would keep the connection, but the message would be just as old.
+
+**Cost.** One more connection after such a wait. Messages at QoS 0 that came during it are dropped, as they are while the bridge is away.
+
+**Test.** `test_what_expires_during_the_wait_for_the_list_is_not_saved` in `tests/mqtt/slow_broker_test.py`.

@@ -4,6 +4,7 @@ import json
 import socket
 import subprocess
 import threading
+import time
 import unittest
 from contextlib import suppress
 
@@ -40,13 +41,13 @@ def packets(link):
 
 
 class Front:
-    """Holds each connection's messages back for its first `delay` seconds.
+    """Holds each connection's messages back for its first `delay` seconds, if its client id contains `slow`.
 
     Each of `cuts` ends one connection. It is the kind of a packet, and bytes in it.
     """
 
     def __init__(self, listener, broker):
-        self.delay, self.cuts = 0, []
+        self.delay, self.slow, self.cuts = 0, b"", []
         in_background(self.listen, listener, broker)
 
     def listen(self, listener, broker):
@@ -54,8 +55,9 @@ class Front:
             while near := listener.accept()[0]:
                 far = socket.socket(socket.AF_UNIX)
                 far.connect(broker)
+                is_slow = not self.slow or self.slow in near.recv(256, socket.MSG_PEEK)
                 in_background(self.carry, near, far, 0)
-                in_background(self.carry, far, near, self.delay)
+                in_background(self.carry, far, near, self.delay if is_slow else 0)
 
     def carry(self, source, sink, delay):
         held, lock, flows = [], threading.Lock(), threading.Event()
@@ -149,6 +151,22 @@ class SlowBrokerTest(unittest.TestCase):
 
     def test_the_list_is_awaited_if_its_connection_breaks(self):
         self.expect_order_with_a_queue_that_only_the_broker_lists([(SUBSCRIBE, b"quay/queues")] * 2)
+
+    def test_what_expires_during_the_wait_for_the_list_is_not_saved(self):
+        saved = self.enterContext(self.client.subscribe("gate[0]"))
+        bridge = self.start_bridge("gates/0", "gate[0]")
+        bridge.terminate()
+        self.assertEqual(bridge.wait(), 0)
+        # One of them is sent in its last second, and so with no expiry.
+        for seconds in "123":
+            subprocess.run(["mosquitto_pub", "--unix", self.broker, "-q", "1", "-t", "gates/0", "-m", "1",
+                            "-V", "5", "-D", "publish", "message-expiry-interval", seconds], check=True)
+        time.sleep(1)
+        self.front.delay, self.front.slow = 6, b"quay-list"
+        self.front.cuts = [(CONNECT, b"quay-list"), (SUBSCRIBE, b"quay/session")]
+        self.start_bridge("gates/0", "gate[0]")
+        self.send([2])
+        self.assertEqual(first(saved, 1)[0].value, 2)
 
 
 if __name__ == "__main__":
