@@ -19,3 +19,7 @@ Take two histories. In both, the bridge stops, and the broker then saves.
 The broker starts from the same file in both. The bridge was away, so it and the shards have stored the same too. All that the next bridge can ask of either has the same answer, but only the first history has a gap. So a bridge either misses that gap, or counts one that is none. A marker cannot help, since any marker was written before the save. Only the device knows, and the manual tells it to send again.
 
 Both were run on Mosquitto 2.0.11, with the known issue's script and its save moved behind the bridge's exit. The nine messages left `mosquitto.db` the same, byte for byte, and the bridge saved and printed the same in both runs. So the marker would show only a crash that goes back to before the bridge's exit, as in the script, and would save no message.
+
+## What this does not show
+
+A second model read the argument. It holds for exact detection, but it does not show that no cautious warning is possible. The bridge could say that there may be a gap, as it does for a queue that it misses, and the promise allows that. The known issue's own script saves before the bridge's exit, so a marker could detect that case. Neither was built, so the issue is open and not proved unfixable.
