@@ -44,3 +44,26 @@ The same model found it (`denied-event-holds-up-its-bank`). Nothing was lost, bu
 **Cost.** While a topic is denied, there is a sync for each burst, a reconnection to Mosquitto each second, and up to 64 MiB of memory. After 1,048,576 events the route waits as it used to. A bridge that lacks the file repeats what went ahead. The shards keep all events since the denial, as before, but the standstill no longer draws attention to that.
 
 **Tests.** The three `DeniedEvents.*`. In one run on three nodes, about five of 20 topics were denied through a kill of the bridge, a failover, an `apply --stop`, a restart and three edits of the rules. Each topic got its 2,500 events in order, and 61 came twice in all. No test reaches the limit or the removal of the file.
+
+## The regression: allowing a topic stopped the route while a shard was down
+
+**Found by** a model testing that fix from outside (`allowing-a-topic-stalls-route`). One of three nodes was down as the rules were mended, and no member got another event until it was back. Nothing was lost.
+
+**Cause.** To read again, the bridge made a new durable subscription, which waited for every shard. The same wait was older at the bridge's start, where one shard that was down held up the events of the others.
+
+**Fix.** Events use the subscription that commands use, which begins on each shard by itself. A shard that has not begun is sent no acknowledgement, and the record of what went ahead is kept until all have begun.
+The bridge no longer knows its first place at once. So it ends when two subscriptions in a row have failed from the same places, which is one try later than before.
+
+**Test.** `DeniedEvents.ComeThoughAnotherShardIsDown` covers both the mended rules and the start. No test waits the ten minutes of the record.
+
+## A denied event that a change had dropped was tried for ever
+
+The same model found it (`dropped-denied-event-is-tried-for-ever`). After `apply --stop --drop-messages` had removed the denied member, the bridge tried its own copy of the event each second, and never acknowledged again.
+
+**Cause.** Only a new subscription forgot the denied topics, and a change carries the old one on.
+
+**Fix.** If a topic is denied, and the subscription has crossed a change, the bridge subscribes again. What is still kept is denied anew.
+
+**Cost.** Each topic that is still denied is named again, and costs one more reconnection.
+
+**Test.** `DeniedEvents.AreForgottenOnceAChangeHasDroppedThem`.

@@ -183,11 +183,16 @@ class DeniedEvents : public Bridge {
  protected:
   static constexpr std::string_view route = "[[out]]\ndurable = 'books'\ntopic = 'books/{}'\n";
 
-  /// The broker denies the second and third of four members.
-  void start_all() {
-    launch(1,
-           "ingress.gate = {}\nfederate.ledger = { type = 'Ledger', count = 4 }\n"
-           "subscriber.books.from = 'ledger'\nconnect = [{ from = 'gate', to = 'ledger' }]\n");
+  static std::string bank(int members) {
+    return fmt::format(
+        "ingress.gate = {{}}\nfederate.ledger = {{ type = 'Ledger', count = {} }}\n"
+        "subscriber.books.from = 'ledger'\nconnect = [{{ from = 'gate', to = 'ledger' }}]\n",
+        members);
+  }
+
+  /// The broker denies the second and third members.
+  void start_all(int nodes = 1, const std::string& federation = bank(4)) {
+    launch(nodes, federation);
     write("acl", "topic read #\ntopic write books/0\ntopic write books/3\n");
     start_broker("allow_anonymous true\nacl_file acl");
     devices_ = std::make_unique<Device>(port_, "books/+");
@@ -270,6 +275,47 @@ TEST_F(DeniedEvents, HoldUpTheRouteIfWhatGoesAheadCannotBeSaved) {
   bridge.await_text("all of books waits");
   allow("#");
   expect_heard(101, {0, 1, 2, 3});
+}
+
+TEST_F(DeniedEvents, ComeThoughAnotherShardIsDown) {
+  start_all(3, fmt::format("subscriber.books.from = 'ledger'\n{}", two_pinned_ledgers));
+  Program& first = start_bridge(route);
+  const auto publisher = connect().publisher();
+  const auto gate = publisher->port<Charge>("gate[1]");
+  const auto await_amount = [&](std::int64_t value) {
+    devices_->listen([&](const auto& so_far) {
+      return !so_far.empty() && json::parse(so_far.back().payload).at("amount") == value;
+    });
+  };
+  for (const std::int64_t value : {1, 2}) publisher->publish(gate, {value});
+  publisher->flush();
+  first.await_text("it refused a message on books/1");
+  kill_node(0);
+  allow("#");
+  await_amount(2);
+  crash(first);
+  try_bridge(route);
+  publisher->publish(gate, {3});
+  publisher->flush();
+  await_amount(3);
+}
+
+TEST_F(DeniedEvents, AreForgottenOnceAChangeHasDroppedThem) {
+  start_all(1, bank(2));
+  Program& bridge = start_bridge(route);
+  expect_heard(10, {0});
+  bridge.await_text("it refused a message on books/1");
+  write("next.toml", fmt::format("module = \"{}\"\n{}", module_, bank(1)));
+  Program& apply = command({"apply", "next.toml", "--stop", "--timeout=90s", "--drop-state", "ledger[1]",
+                            "--drop-messages", "books"});
+  ASSERT_EQ(apply.exit_code(), 0) << apply.out() << apply.err();
+  expect_heard(11, {0});
+  expect_heard(12, {0});
+  counts_at_exit(bridge);
+  fs::remove_all(folder_ / "quay-oversized");  // All is acknowledged.
+  Program& next = start_bridge(route);
+  expect_heard(13, {0});
+  EXPECT_EQ(counts_at_exit(next)["sent"], 1);
 }
 
 TEST_F(OutgoingFaults, BookedCommandsThatAFederatePassesOnOutlastTheBridge) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/enumerators.hpp"
 #include "client/relay.hpp"
 #include "tagwarden/client.hpp"
@@ -9,10 +11,15 @@ namespace tw::client {
 /// A subscription that begins on each shard by itself, so that one which is down holds up no other.
 class PiecemealSubscription : public Subscription {
  public:
+  /// By generation and shard.
+  using Places = std::map<std::pair<std::uint32_t, ShardId>, history::Cursor>;
+
   /// Whether it has begun on every shard. Throws ClientError if one has refused to begin.
   [[nodiscard]] virtual bool has_begun() const = 0;
   /// It rises once the subscription has found that a change leaves its types as they were.
   [[nodiscard]] virtual std::uint32_t generation() const = 0;
+  /// Where the shards have had it begin, so far.
+  [[nodiscard]] virtual Places first_places() const = 0;
 };
 
 /// An output or an ingress port, as the directory knows it. It has no handle.
@@ -35,7 +42,7 @@ class Piecemeal {
   static bool is_outdated(const Client& client);
 
   /// Returns once it has begun on any shard.
-  static std::unique_ptr<PiecemealSubscription> subscribe(Client& client, const std::string& pattern);
+  static std::unique_ptr<PiecemealSubscription> subscribe(Client& client, const SubscriptionOptions& options);
   static std::unique_ptr<Relay> relay(Client& client, ShardId shard, PublisherOptions options);
 
   // These wait for no shard.

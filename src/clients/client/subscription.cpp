@@ -98,6 +98,11 @@ class ShardSubscription final : public PiecemealSubscription {
     return generation_;
   }
 
+  [[nodiscard]] Places first_places() const override {
+    const std::unique_lock lock = enter();
+    return first_places_;
+  }
+
   [[nodiscard]] const std::vector<Source>& sources() const override {
     const std::unique_lock lock = enter();
     return sources_.all();
@@ -144,6 +149,7 @@ class ShardSubscription final : public PiecemealSubscription {
     }
     unacknowledged_sources_.clear();
     for (ShardFeed& lane : lanes_) {
+      if (!lane.begun && former_lanes_.empty()) continue;  // It has no place yet.
       lane.to_acknowledge = std::max(lane.to_acknowledge, std::optional{taken_[index_of(lane)]});
       acknowledge_repeats(lane);
     }
@@ -525,6 +531,7 @@ class ShardSubscription final : public PiecemealSubscription {
 
   void on_subscribed(ShardFeed& lane, Cursor cursor) {
     if (!lane.received) lane.received = taken_[index_of(lane)] = cursor;
+    first_places_.try_emplace({lane.generation, lane.shard}, cursor);
     lane.begun = true;
     lane.lost_at.reset();
     temporary_refusal_.clear();
@@ -651,6 +658,7 @@ class ShardSubscription final : public PiecemealSubscription {
   std::list<std::vector<ShardFeed>> former_lanes_;  // A caller may still be waiting for one.
   std::vector<SourceMarks> marks_;                  // By source.
   std::vector<std::uint32_t> unacknowledged_sources_;
+  Places first_places_;
   bool is_crossing_ = false;
   std::jthread crossing_;
 };
@@ -683,8 +691,9 @@ std::unique_ptr<Subscription> make_subscription(const std::shared_ptr<Hub>& hub,
   return subscription;
 }
 
-std::unique_ptr<PiecemealSubscription> Piecemeal::subscribe(Client& client, const std::string& pattern) {
-  auto subscription = start(client.hub_, {.ports = {pattern}}, nullptr, {});
+std::unique_ptr<PiecemealSubscription> Piecemeal::subscribe(Client& client,
+                                                            const SubscriptionOptions& options) {
+  auto subscription = start(client.hub_, options, nullptr, {});
   subscription->wait_until_any_has_begun();
   return subscription;
 }

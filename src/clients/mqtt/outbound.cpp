@@ -89,7 +89,7 @@ class Outbound final : public Leg {
   /// A change may give a durable subscriber more sources, and its enums other names. Routes of commands are
   /// laid out again instead.
   void renew_targets() {
-    const std::uint32_t generation = commands() ? 0 : piecemeal().generation();
+    const std::uint32_t generation = commands() ? 0 : subscription_->generation();
     if (targets_generation_ == generation) return;
     for (client::FoundPort& found : sources_of(client_, route_))
       enumerators_[found.port.name] = std::move(found.enumerators);
@@ -144,6 +144,8 @@ class Outbound final : public Leg {
   }
 
   void gather_events(BrokerLink& link) {
+    // A change may have dropped the events that wait.
+    if (!denied_.empty() && subscription_->generation() != first_generation_) subscribe();
     if (auto trial = denied_.begin_trial(boot_time())) {
       burst_.push_back({std::move(trial->message), std::move(trial->publication)});
     } else if (denied_.empty() || can_go_ahead_) {
@@ -157,6 +159,7 @@ class Outbound final : public Leg {
   void note_events_sent() {
     if (denied_.empty() && !denied_.is_trying()) {
       if (std::exchange(has_read_, false)) subscription_->acknowledge();
+      if (!has_begun()) needed_at_ = boot_time();  // A shard that is down has yet to repeat its events.
       if (boot_time() > needed_at_ + time_to_forget) sent_ahead_->clear();
       return;
     }
@@ -374,23 +377,19 @@ class Outbound final : public Leg {
   void subscribe() {
     targets_generation_.reset();
     if (commands()) {
-      subscription_ = client::Piecemeal::subscribe(client_, route_.port);
+      subscription_ = client::Piecemeal::subscribe(client_, {.ports = {route_.port}});
       not_before_ = client_.now();
     } else {
-      subscription_ = client_.subscribe_raw({.durable = route_.durable});
-      first_place_ = subscription_->cursor();
+      subscription_ = client::Piecemeal::subscribe(client_, {.durable = route_.durable});
+      first_generation_ = subscription_->generation();
       denied_ = {};  // Their events come again.
       has_read_ = false;
       needed_at_ = boot_time();
     }
   }
 
-  client::PiecemealSubscription& piecemeal() {
-    return dynamic_cast<client::PiecemealSubscription&>(*subscription_);
-  }
-
   /// Throws a shard's refusal.
-  bool has_begun() { return piecemeal().has_begun(); }
+  bool has_begun() { return subscription_->has_begun(); }
 
   std::optional<Received> next(Duration wait) {
     try {
@@ -398,16 +397,16 @@ class Outbound final : public Leg {
     } catch (const Unavailable&) {
       throw;
     } catch (const ClientError& error) {
+      has_begun();  // A new subscription would be refused too.
       if (!commands()) {
         // Another bridge may have acknowledged past this one's place, which is then not kept.
-        const std::string earlier = first_place_;
+        const auto places = subscription_->first_places();
+        if (std::exchange(failed_from_, places) == places) throw;
         burst_.clear();  // None of it was acknowledged.
         subscribe();
-        if (first_place_ == earlier) throw;
         shared_.say(fmt::format("{} goes on after its last acknowledged event", route_.durable));
         return std::nullopt;
       }
-      has_begun();  // A new subscription would be refused too.
       shared_.say(fmt::format("{} goes on with the next command: {}", route_.port, error.what()));
       subscribe();
       return std::nullopt;
@@ -465,8 +464,9 @@ class Outbound final : public Leg {
   const std::string client_id_;
   BridgeFence* const fence_;
   const Shared& shared_;
-  std::unique_ptr<Subscription> subscription_;
-  std::string first_place_;  // Of a durable subscription.
+  std::unique_ptr<client::PiecemealSubscription> subscription_;
+  std::uint32_t first_generation_ = 0;                                // Of a durable subscription.
+  std::optional<client::PiecemealSubscription::Places> failed_from_;  // Where the last that failed had begun.
   Time not_before_ = Time::min();
   std::uint64_t oversized_commands_ = 0;
   SizeLimit size_limit_{shared_.broker};
