@@ -55,3 +55,26 @@ That closes `earlier-python-bills-todays-tariff`, `shared-python-reads-todays-ta
 **Cost.** An edit of such a file is a deployment. Earlier code runs beside the new, a replaced disk may lack it, and a change or restore with a backlog asks for consent. The files must be the same on each host, and they reach backups and black boxes. A top level may run once more for each added file.
 
 **Left.** A module with a sink has all the old faults (`module-with-sink-bills-by-todays-data`), since nothing tells its tariff from its key. Counting both would send one host's keys and addresses to the others, and refusing such modules would stop programs that bill nothing. What a handler reads or imports is not known when the code is named (`handler-reads-todays-data`).
+
+## What the third fix broke
+
+A model testing it from outside found five regressions, four of them silent wrong bills, and several holes. They were mended by their causes, and nothing that is stored has changed.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After an `apply` from another folder, nodes hid a file that the module reads by its full path, and billed 5 for 105. | That path lay outside the folder where the code was named, so the file passed for one that came later. | Before it hides a file, the top level runs once with a second slash before each `__file__`. Only files that are read by paths with that slash are hidden. |
+| A new customer's folder halted a backlog, and ended nodes in an `apply --stop`. | Its file was hidden, but the folder was still listed. | If the top level then fails or misses its own files, the folder is hidden too. Hiding it at once would also hide folders that had been empty. |
+| A sink got the operator's settings, or a ledger the host's tariff, whichever was loaded second. | Both shared one run of the file that reads them. | That file runs again for a module that should see other data (`_sharing.py`). The module whose handlers import it keeps its place in `sys.modules`. If both do, the load is refused, and with it the stop. |
+| Earlier code wrote its cache over the host's. | Only reads were led elsewhere. | A file that it seeks and then overwrites or replaces goes to memory. |
+| New moves got the earlier tariff through a shared file. | The earlier top level had handed it over, and only reading was checked. | With other data, versions share files only if the module uses them nowhere but in reactions. Otherwise the backlog waits. |
+| An edit repriced a backlog from 0.3.0. | `has_same_files` ignored the data that had been lent to it. | It compares that too. |
+| A tariff in a tar file repriced a backlog. | `tarfile` keeps the `open` that it first finds, which belonged to the first view. | Each stand-in asks the view of the moment. |
+| `replay` could not load code that lists its folder. | That folder does not exist in a replay. | The kept data stands for it. |
+
+Recording which outside files a load had read was turned down for the first row. The operator's machine may lack them, and the name of the code would depend on the host.
+
+**Tests.** In `python/tests/backlog_test.py`, those of an added folder, a cache, handed data, a kept `open` and a replay. The last five in `tests/apply/data_files_test.py`, and `src/common/module/source_test.cpp`.
+
+**Cost.** A top level runs once more whenever files are to be hidden. A backlog waits in more cases in which files cannot be kept apart. A file that is added, and reached by a fixed path, reprices a backlog as it did in 0.3.0 (`file-added-at-fixed-path-reprices`).
+
+**Left.** Both versions share installed packages and the environment, so a tariff that a top level puts there is the one of whichever ran last (`package-keeps-earlier-tariff`). That was always so after an edit of code, and is now so after one of data. Refusing every top level that calls a package would halt nearly all backlogs. A top level that cannot run twice halts its backlog (`edited-data-runs-top-level-twice`), and ends the nodes in an `apply --stop`, which loads the host's module before the kept one (`stop-loads-module-twice`, as in 0.3.0). A module that gets a tariff from another's cache never reads the file (`cached-helper-keeps-old-tariff`). Counting all that a shared function has read for others would make keys part of its code. No fix was built for these four.

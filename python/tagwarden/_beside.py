@@ -2,7 +2,7 @@
 
 If its other files and its data are the loaded ones, the two share those files. Otherwise it runs its own
 copies under private names. Only an import statement can be led to those, so a version that may reach them
-otherwise is refused. It shares them after all if only data differs, and none of them has read that.
+otherwise is refused. It shares them after all if only data differs, and none of them can have got that.
 """
 
 import ast
@@ -37,6 +37,21 @@ def may_import_by_value(source: bytes, has_same_code: bool) -> bool:
     return bool(names & {*IMPORTERS, "sys.modules"} or used & {"sys.modules", "__import__"})
 
 
+def may_hand_over_data(source: bytes, files: set[str]) -> bool:
+    """Whether it uses anything from those files, other than in a reaction."""
+    tree, bound = ast.parse(source), set()
+    for node in ast.walk(tree):
+        if isinstance(node, ast.Import):
+            bound |= {each.asname or each.name.partition(".")[0] for each in node.names if each.name in files}
+        elif isinstance(node, ast.ImportFrom) and files & set(names_imported(ast.unparse(node).encode(), "")):
+            bound |= {each.asname or each.name for each in node.names}
+        elif isinstance(node, ast.FunctionDef) and any(
+                isinstance(each, ast.Call) and ast.unparse(each.func).rpartition(".")[2] == "on"
+                for each in node.decorator_list):
+            node.body = []
+    return "*" in bound or any(isinstance(node, ast.Name) and node.id in bound for node in ast.walk(tree))
+
+
 class Version(Module):
     def __init__(self, kept: Path, present: Module, must_share: bool = False) -> None:
         self.home = present.file.parent
@@ -50,7 +65,7 @@ class Version(Module):
         self.can_share = all(shared.get(file) == read(file) for file in self.files)
         own = self.view.own
         has_other_data = self.view.changed if own is None else own != present.view.own_data()
-        if self.can_share and (must_share or not has_other_data):
+        if self.can_share and not present.set_aside and (must_share or not has_other_data):
             self.names, self.own_files = present.names, present.own_files
         else:
             self.prefix = f"{self.top_level.__name__}."
@@ -103,6 +118,11 @@ class Version(Module):
 
     def would_share_other_data(self) -> bool:
         files, own = set(self.present.own_files.values()), self.view.own
+        if self.present.set_aside:
+            return True
+        if own not in (None, self.present.view.own_data()) and may_hand_over_data(
+                self.source, set(self.present.own_files)):
+            return True
         return own is not None and any(
             own.get(look.path.relative_to(self.home)) != look.content for look in self.present.view.looks
             if look.content is not None and look.callers & files and self.view.may_be_own(look.path))

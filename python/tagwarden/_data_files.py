@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from . import _sources
-from ._files_at_start import GoneEntry, Listing, path_of
+from ._files_at_start import GoneEntry, Listing, lstat_now, path_of
 
 LARGEST = 64 << 20
 HOSTS_DATA, OWN_DATA, OWN_DATA_MARK = "read", "own-data", "own-data.kept"  # As in source.hpp.
@@ -46,6 +46,27 @@ class Look:
     content: bytes | None  # If it has read it.
     callers: frozenset[Path]  # The files whose code was running.
     top_levels: frozenset[Path]  # Those of them that were being imported.
+    is_traced: bool  # See `_sources.traced`.
+
+
+views: dict[int, "DataView"] = {}
+"""By the thread that runs its top level."""
+
+
+def through_view(method: Callable[..., Any], now: Any, /, *arguments: Any, **options: Any) -> Any:
+    """It asks the view of the moment, since `tarfile` and others keep the `open` that they first find."""
+    if (thread := threading.get_ident()) not in views:
+        return now(*arguments, **options)
+    view = views[thread]
+
+    def without_view(*arguments: Any, **options: Any) -> Any:
+        del views[thread]
+        try:
+            return now(*arguments, **options)
+        finally:
+            views[thread] = view
+
+    return method(view, without_view, *arguments, **options)
 
 
 class DataView:
@@ -68,6 +89,8 @@ class DataView:
         self.looks: list[Look] = []
         self._written: set[Path] = set()
         self._hidden: set[Path] = set()
+        self._hosts: set[Path] = set()  # Not its own, and not sought beside it either.
+        self._scratch: dict[Path, str] = {}
         self._thread: int | None = None
         self._copies: dict[Path, Path] = {}
         self._show(self.changed)
@@ -100,17 +123,17 @@ class DataView:
         """Even if it found none, since a file that comes later is then no part of this code."""
         return any(self.may_be_own(look.path) for look in self.looks)
 
-    def run(self, top_level: Callable[[], None], undo: Callable[[], None]) -> None:
+    def run(self, top_level: Callable[[], None], undo: Callable[[], None],
+            alone: Callable[[], None] | None = None) -> None:
         """Kept code that reads a file which is none of its own runs again, with that file hidden.
 
         Hiding all others at once would also hide those that it only lists, asks about or gives to C code.
         Kept code that fails while its host lacks files that it once read runs again too, with copies of them.
+        `alone` runs it as if no other module had imported anything.
         """
         while True:
-            self.looks = []
             try:
-                with self._standing_in():
-                    top_level()
+                self._run_once(top_level)
             except (Exception, SystemExit):
                 if self._gone:
                     self._show(self._gone)
@@ -118,33 +141,87 @@ class DataView:
                     self._gone = {}
                     undo()
                     continue
-                if not self._strangers():
+                if not (self._strangers() or self._strange_folders()):
                     raise
-            if not (strangers := self._strangers()):
-                return
-            self._hidden |= strangers
+            else:
+                lacks_own = (self.own or {}).keys() - self.own_data().keys()
+                if not (self._strangers() or lacks_own and self._strange_folders()):
+                    return
+            if strangers := self._strangers():
+                undo()
+                self._hosts |= strangers & self._read_by_fixed_paths(alone or top_level)
+                self._hidden |= strangers - self._hosts
+            else:
+                self._hidden |= self._strange_folders()
             undo()
 
+    def differs_from(self, look: Look, is_sure_to_look: bool) -> bool:
+        """Whether this view would show another content than a top level has got."""
+        if self.own is not None and self.may_be_own(look.path):
+            name = look.path.relative_to(self.home)
+            if name in self.own:
+                return self.own[name] != look.content
+            return is_sure_to_look and name not in self._hosts
+        return content_of(look.path) != look.content
+
+    def has_read_or_missed(self, look: Look) -> bool:
+        if not self.may_be_own(look.path):
+            return False
+        return look.content is not None or look.path.relative_to(self.home) in self._hidden
+
+    def _run_once(self, top_level: Callable[[], None]) -> None:
+        self.looks, self._scratch = [], {}
+        with self._standing_in():
+            top_level()
+
     def _strangers(self) -> set[Path]:
-        return set() if self.own is None else self.own_data().keys() - self.own.keys() - self._hidden
+        if self.own is None:
+            return set()
+        return self.own_data().keys() - self.own.keys() - self._hidden - self._hosts
+
+    def _strange_folders(self) -> set[Path]:
+        """For each hidden file, the nearest folder that a listing has led to, if that has no own file."""
+        seen = {look.path.relative_to(self.home) for look in self.looks}
+        needed = {folder for name in (*(self.own or ()), *self._hosts) for folder in name.parents}
+        nearest = (next((folder for folder in name.parents[:-1] if folder.parent in seen
+                         and folder not in needed and folder not in self._hidden), None)
+                   for name in self._hidden)
+        return set(filter(None, nearest))
+
+    def _read_by_fixed_paths(self, top_level: Callable[[], None]) -> set[Path]:
+        """Such a path may have led out of the folder where the code was named, so that it never counted."""
+        _sources.tracers.add(threading.get_ident())
+        try:
+            with suppress(Exception, SystemExit):
+                self._run_once(top_level)
+        finally:
+            _sources.tracers.remove(threading.get_ident())
+        return {look.path.relative_to(self.home) for look in self.looks
+                if look.content is not None and not look.is_traced}
 
     @contextmanager
     def _standing_in(self) -> Iterator[None]:
         methods: list[tuple[Any, str, Callable[..., Any]]] = [
             (builtins, "open", self._open), (io, "open", self._open), (os, "scandir", self._scan),
-            (os, "listdir", self._names), *((os, name, self._find) for name in ("stat", "lstat", "access"))]
+            (os, "listdir", self._names), *((os, name, self._find) for name in ("stat", "lstat", "access")),
+            (os, "rename", self._move), (os, "replace", self._move)]
+        if threading.get_ident() in _sources.tracers:
+            methods.append((os.path, "realpath", self._resolve))
         stand_ins = []
         for module, name, method in methods:
             now = getattr(module, name)
-            stand_ins.append((module, name, stand_in := functools.wraps(now)(functools.partial(method, now))))
+            stand_in = functools.wraps(now)(functools.partial(through_view, getattr(method, "__func__"), now))
+            stand_ins.append((module, name, stand_in))
             setattr(module, name, stand_in)
             for supported in os.supports_fd, os.supports_dir_fd, os.supports_follow_symlinks:
                 if now in supported:  # `shutil` asks as it is imported.
                     supported.add(stand_in)
         self._thread = threading.get_ident()
+        views[self._thread] = self
         try:
             yield
         finally:
+            del views[threading.get_ident()]
             self._thread = None  # The top level may have kept a stand-in.
             for module, name, stand_in in stand_ins:
                 if getattr(module, name) is stand_in:
@@ -156,7 +233,7 @@ class DataView:
             return None
         self._thread = None  # This looks at files too.
         try:
-            return self._note_path(self._unresolved(path), reads)
+            return self._note_path(self._unresolved(path), reads, os.fsdecode(file).startswith("//"))
         finally:
             self._thread = threading.get_ident()
 
@@ -168,7 +245,7 @@ class DataView:
                 return plain
         return path
 
-    def _note_path(self, path: Path, reads: bool) -> Path | None:
+    def _note_path(self, path: Path, reads: bool, is_traced: bool) -> Path | None:
         if not path.is_relative_to(self.home):
             return None
         codes = [frame.f_code for frame, _ in traceback.walk_stack(sys._getframe())]
@@ -177,25 +254,60 @@ class DataView:
         name = path.relative_to(self.home)
         content = content_of(self._shown(name, path)) if reads else None
         callers = [(file_named(code.co_filename), code.co_name) for code in codes]
-        self.looks.append(Look(path, content, frozenset(each for each, _ in callers),
-                               frozenset(each for each, function in callers if function == "<module>")))
+        top_levels = frozenset(each for each, function in callers if function == "<module>")
+        self.looks.append(Look(path, content, frozenset(each for each, _ in callers), top_levels, is_traced))
         return name
 
     def _shown(self, name: Path | None, file: Any) -> Any:
         if name is None:
             return file
+        if name in self._scratch:
+            return Path(self._scratch[name])
         return self._own_folder / name if name in self._hidden else self._copies.get(name, file)
 
     def _open(self, now: Any, /, file: Any, mode: str = "r", *more: Any, **options: Any) -> Any:
         if set(mode) <= set("rbt") and "opener" not in options:
             file = self._shown(self._note(file, reads=True), file)
         elif self._thread == threading.get_ident() and (path := path_of(file)):
-            self._written |= {path, *(self.home / path.relative_to(folder) for folder in self._resolved
-                                      if path.is_relative_to(folder))}
+            self._written |= (paths := self._spellings(path))
+            if "w" in mode and (scratch := self._scratch_for(paths)):
+                file = scratch
         return now(file, mode, *more, **options)
 
+    def _spellings(self, path: Path) -> set[Path]:
+        return {path, *(self.home / path.relative_to(folder) for folder in self._resolved
+                        if path.is_relative_to(folder))}
+
+    def _scratch_for(self, paths: set[Path]) -> str | None:
+        """A file that it has sought and then writes is a cache, and the host's must not get earlier data."""
+        sought = paths & {look.path for look in self.looks}
+        if self.own is None or not (self.changed or self._hidden) or not sought:
+            return None
+        try:
+            lstat_now(path := min(sought))
+        except OSError:  # A handler or C code may need it.
+            return None
+        name = path.relative_to(self.home)
+        self._scratch[name] = f"/proc/self/fd/{os.memfd_create('scratch')}"
+        return self._scratch[name]
+
+    def _move(self, now: Any, /, src: Any, dst: Any, **options: Any) -> None:
+        path = path_of(dst) if self._thread == threading.get_ident() and not options else None
+        if not (path and os.path.isfile(src) and (scratch := self._scratch_for(self._spellings(path)))):
+            now(src, dst, **options)
+            return
+        self._written |= self._spellings(path) | self._spellings(_sources.normal(os.fsdecode(src)))
+        Path(scratch).write_bytes(Path(os.fsdecode(src)).read_bytes())
+        with suppress(FileNotFoundError):  # It may be scratch too.
+            os.remove(src)
+
+    def _resolve(self, now: Any, /, path: Any, **options: Any) -> Any:
+        real = now(path, **options)
+        return _sources.traced(real) if isinstance(real, str) and os.fspath(path).startswith("//") else real
+
     def _find(self, now: Any, /, path: Any, *more: Any, **options: Any) -> Any:
-        if options.get("dir_fd") is None and path_of(path) not in (self.home, *self._resolved):
+        is_home = path_of(path) in (self.home, *self._resolved) and Path() not in self._copies
+        if options.get("dir_fd") is None and not is_home:  # In a replay, even that may not exist.
             path = self._shown(self._note(path), path)
         return now(path, *more, **options)
 

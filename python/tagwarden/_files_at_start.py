@@ -32,9 +32,14 @@ def read_copies(source: str) -> dict[Path, bytes]:
     return files
 
 
+def normal(path: str | Path) -> Path:
+    """`abspath` keeps two slashes at the start."""
+    return Path("/" + os.path.abspath(path).lstrip("/"))
+
+
 def path_of(file: Any) -> Path | None:
     with suppress(TypeError, OSError):
-        return Path(os.path.abspath(os.fsdecode(file)))
+        return normal(os.fsdecode(file))
     return None
 
 

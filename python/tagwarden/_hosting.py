@@ -16,9 +16,10 @@ from ._constants import constants_for
 from ._core import Cause, Declaration, Role
 from ._data_files import HOSTS_DATA, OWN_DATA, OWN_DATA_MARK
 from ._facts import PARAMS, facts_of
-from ._modules import Module, load_module
+from ._modules import Module
 from ._plain import MUST_RUN, is_plain
 from ._shapes import codec_of, hints_of
+from ._sharing import load_module
 from .errors import DeclarationError
 from .federate import Federate
 from .ports import Member, Timer, TypedMember

@@ -51,6 +51,7 @@ class Module:
         self.imported: frozenset[str] = frozenset()  # While its top level ran.
         self.names: set[str] = set()  # All that it or its own files may import.
         self.own_files: dict[str, Path] = {}  # Of those that are not installed.
+        self.set_aside: set[Path] = set()  # Those that an import now takes from another module's run.
         self.prefix = ""  # Of their names in `sys.modules`.
 
     def run_file(self) -> None:
@@ -63,6 +64,18 @@ class Module:
         self.context = contextvars.Context()
         self.imported = self.context.run(run_top_level, lambda: loader.exec_module(self.top_level))
 
+    def run_alone(self) -> None:
+        shared = {name: sys.modules.pop(name) for name, file in list(_sources.found.items())
+                  if name in sys.modules and file.suffix == ".py" and is_own(name, file)}
+        try:
+            self.run_file()
+        finally:
+            sys.modules.update(shared)
+            for name, module in shared.items():
+                package, _, part = name.rpartition(".")
+                if package in sys.modules and package not in shared:  # A namespace package.
+                    setattr(sys.modules[package], part, module)
+
     def shown_file(self) -> Path:
         return self.file
 
@@ -74,7 +87,8 @@ class Module:
         found_before = set(_sources.found)
         finder().is_loading = True
         try:
-            self.view.run(self.run_file, lambda: forget_files(_sources.found.keys() - found_before))
+            self.view.run(self.run_file, lambda: forget_files(_sources.found.keys() - found_before),
+                          self.run_alone)
         finally:
             finder().is_loading = False
             added = Counter(sys.path) - before
@@ -86,7 +100,7 @@ class Module:
         # A file that an earlier module imported has not run again.
         files = set(self.own_files.values())
         self.view.looks[:0] = dict.fromkeys(look for module in loaded.values() for look in module.view.looks
-                                            if look.top_levels & files)
+                                            if look.top_levels & files - module.set_aside)
 
     def read_own_files(self, sought: Iterable[str]) -> None:
         """Also those that only a handler imports, so that it gets them as they are now."""
@@ -124,15 +138,6 @@ class Module:
 
 
 loaded: dict[Path, Module] = {}
-
-
-def load_module(file: Path, kept: Path | None = None) -> Module:
-    """`kept` is the folder of the copy that runs in its place."""
-    if (file := normal(file)) not in loaded:
-        module = Module(file, DataView(file, kept))
-        module.run()
-        loaded[file] = module
-    return loaded[file]
 
 
 def forget_files(names: Iterable[str]) -> None:

@@ -4,12 +4,14 @@ import functools
 import importlib.util
 import os
 import sys
+import threading
 import time
 from collections.abc import Callable, Sequence
 from contextvars import ContextVar
 from importlib.machinery import ExtensionFileLoader, ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
 from types import CodeType, ModuleType
+from typing import Any
 
 from . import _files_at_start
 from .errors import DeclarationError, ReactionError
@@ -32,6 +34,9 @@ paths: dict[Path, list[str]] = {}
 found: dict[str, Path] = {}
 """The file that an import of each name last led to."""
 is_stopping_device = ContextVar("is_stopping_device", default=False)
+tracers: set[int] = set()
+"""The threads whose top level runs only to show which paths it makes from `__file__`."""
+normal = _files_at_start.normal
 
 
 def call_fail_safe(fail_safe: Callable[[], object]) -> object:
@@ -50,8 +55,9 @@ def read(file: Path) -> bytes:
     return contents[file]
 
 
-def normal(path: str | Path) -> Path:
-    return Path(os.path.abspath(path))
+def traced(path: str) -> str:
+    """A second slash leads to the same file, and shows in every path that is made from this one."""
+    return "/" + path if threading.get_ident() in tracers and not path.startswith("//") else path
 
 
 def file_of(spec: ModuleSpec | None) -> Path | None:
@@ -128,8 +134,13 @@ class Loader(SourceFileLoader):
     """It reads no bytecode, which may be of another version with the same size and time."""
 
     def get_code(self, fullname: str) -> CodeType:
+        if threading.get_ident() in tracers and fullname in sys.modules:  # It is about to run.
+            sys.modules[fullname].__file__ = traced(str(sys.modules[fullname].__file__))
         code: CodeType = compile(read(normal(self.path)), self.path, "exec", dont_inherit=True)
         return code
+
+    def get_resource_reader(self, name: Any = None) -> Any:
+        return getattr(SourceFileLoader(self.name, traced(self.path)), "get_resource_reader")(name)
 
 
 class Finder:

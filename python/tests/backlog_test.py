@@ -45,7 +45,7 @@ class Printer(tw.Sink):
 class BacklogTest(unittest.TestCase):
     def write(self, files):
         for name, text in files.items():
-            (self.cluster.folder / name).parent.mkdir(exist_ok=True)
+            (self.cluster.folder / name).parent.mkdir(parents=True, exist_ok=True)
             (self.cluster.folder / name).write_text(text)
 
     def command(self, *words):
@@ -108,6 +108,38 @@ class BacklogTest(unittest.TestCase):
         self.expect_each_tariff({"bill.py": MODULE.format(top=top, cents="CENTS"), "t/1": "7", "t/2": "100"},
                                 {"t/3": "9", "t/4": "250"})
 
+    def test_a_folder_of_data_that_is_added(self):
+        for read in "int(file.read_text())", "int(file.read_text()) if file.exists() else 0":
+            top = HERE + f"file = max((HERE / 't').iterdir()) / 'cents'\nCENTS = {read}"
+            with self.subTest(read):
+                self.expect_each_tariff(
+                    {"bill.py": MODULE.format(top=top, cents="CENTS"), "t/1/cents": "100"},
+                    {"t/2/cents": "9", "t/3/cents": "250"})
+
+    def test_an_added_file_that_an_import_finds(self):
+        resource = "from importlib import resources\nHERE = resources.files(__name__)\n"
+        for place in HERE, resource:
+            reader = place + "CENTS = int(max((HERE / 't').iterdir()).read_text())"
+            with self.subTest(place):
+                self.expect_each_tariff({"bill.py": MODULE.format(top="import tariff", cents="tariff.CENTS"),
+                                         "tariff/__init__.py": reader, "tariff/t/1": "100"},
+                                        {"tariff/t/2": "250"})
+
+    def test_earlier_code_leaves_the_cache_of_its_host_alone(self):
+        for save in "CACHE.write_text(CENTS)", "(x := HERE / 'x').write_text(CENTS); x.replace(CACHE)":
+            top = HERE + ("CACHE = HERE / 'cache'\nif not CACHE.exists():\n"
+                          "    CENTS = (HERE / 'cents').read_text()\n"
+                          f"    if (HERE / 'caching').exists(): {save}\n"
+                          "else:\n    CENTS = CACHE.read_text()")
+            with self.subTest(save):
+                self.deploy_while_a_carrier_is_silent(
+                    {"bill.py": MODULE.format(top=top, cents="int(CENTS)"), "cents": "100"}, {"cents": "250"})
+                self.write({"cache": "250", "caching": ""})
+                with self.cluster.start() as client:
+                    self.expect_totals(client, [100, 200, 450])
+                self.stop()
+                self.assertEqual((self.cluster.folder / "cache").read_text(), "250")
+
     def test_the_first_data_file_of_a_module(self):
         top = HERE + "CENTS = int((HERE / 'cents').read_text()) if (HERE / 'cents').exists() else 100"
         self.expect_each_tariff({"bill.py": MODULE.format(top=top, cents="CENTS")}, {"cents": "250"})
@@ -134,10 +166,10 @@ class BacklogTest(unittest.TestCase):
         self.expect_each_tariff({"bill.py": MODULE.format(top=f"import other\n{TARIFF}", cents="CENTS"),
                                  "other.py": "import runpy", "cents": "100"}, {"cents": "250"})
 
-    def test_if_they_do_the_backlog_waits_for_an_operator(self):
+    def test_if_they_do_the_backlog_waits_for_an_operator(self, top="", tariff=TARIFF):
         self.deploy_while_a_carrier_is_silent(
-            {"bill.py": MODULE.format(top=f"import tariff\n{TARIFF}", cents="tariff.CENTS"),
-             "tariff.py": f"{TARIFF}\nimport runpy", "cents": "100"}, {"cents": "250"})
+            {"bill.py": MODULE.format(top=f"import tariff\n{TARIFF}\n{top}", cents="tariff.CENTS"),
+             "tariff.py": f"{tariff}\nimport runpy", "cents": "100"}, {"cents": "250"})
         with self.cluster.start() as client, client.publisher() as publisher:
             publisher.port("move[1]").advance(tw.Tag(3 * tw.ms))
         wait_for("the refusal", lambda: "LACKS THE CODE" in self.command("status").stdout)
@@ -145,6 +177,22 @@ class BacklogTest(unittest.TestCase):
         self.write({"cents": "100"})
         with self.cluster.start() as client:
             self.expect_totals(client, [100, 200, 300])
+
+    def test_and_so_it_does_if_they_are_handed_data(self):
+        self.test_if_they_do_the_backlog_waits_for_an_operator(top="tariff.CENTS = CENTS", tariff="")
+
+    def test_data_that_is_read_by_a_package_which_keeps_open(self):
+        top = HERE + "import sys\nCENTS = int(vars(sys).setdefault('kept', open)(HERE / 'cents').read())"
+        self.expect_each_tariff({"bill.py": MODULE.format(top=top, cents="CENTS"), "cents": "100"},
+                                {"cents": "250"})
+
+    def test_a_replay_finds_data_by_a_pattern(self):
+        top = HERE + "CENTS = int(max(HERE.glob('cents*')).read_text())"
+        self.expect_each_tariff({"bill.py": MODULE.format(top=top, cents="CENTS"), "cents": "100"},
+                                {"cents": "250"})
+        replayed = tagwarden("replay", self.cluster.data)
+        self.assertEqual(replayed.returncode, 0, replayed.stdout)
+        self.assertNotIn("Traceback", replayed.stdout)
 
     def test_code_that_is_applied_again_leaves_its_backlog_the_data_that_it_had(self):
         earlier = {"bill.py": MODULE.format(top=TARIFF, cents="CENTS")}

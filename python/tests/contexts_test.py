@@ -53,7 +53,7 @@ print(sorted((each.name, str(value)) for each, value in contextvars.copy_context
 """
 LOAD = """
 import sys, pathlib
-from tagwarden._modules import load_module
+from tagwarden._sharing import load_module
 for module in [load_module(pathlib.Path(name)) for name in sys.argv[2:]]:
     module.context.run(exec, sys.argv[1], {})
 """

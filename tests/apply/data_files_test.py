@@ -3,10 +3,29 @@
 import unittest
 
 import deployments_test as deployments
+from rig import eventually
+
+SINKS = """
+import os
+import tagwarden as tw
+{top}
+
+class Printer(tw.Sink):
+    charge = tw.Input(int)
+
+    @tw.on(charge)
+    def put(self, charge):
+        {late}
+        with open("{out}.draft", "w") as file:
+            file.write(str(rates.PRICE))
+        os.rename("{out}.draft", "{out}")
+"""
 
 
 class DataFileTest(deployments.DeploymentTest):
     """A bill is 100 times the version of the code, and the price in a file beside it."""
+
+    more_rates = ""
 
     def files(self, version=1, price=5, place="new", **more):
         file = super().files(version=version, place=place, **more)
@@ -14,7 +33,8 @@ class DataFileTest(deployments.DeploymentTest):
         source = books.read_text().replace("class Brake", "class _Brake")
         books.write_text(source.replace("self.params.price", "rates.PRICE"))
         file.with_name("rates.py").write_text(
-            "import pathlib\nPRICE = int(max(pathlib.Path(__file__).parent.glob('*.price')).read_text())")
+            "import pathlib\nPRICE = int(max(pathlib.Path(__file__).parent.glob('*.price')).read_text())"
+            + self.more_rates)
         file.with_name("1.price").write_text(str(price))
         return file
 
@@ -67,6 +87,48 @@ class DataFileTest(deployments.DeploymentTest):
         self.ask("restart")
         self.move()
         self.assertEqual(self.bills(1), [209])
+
+    def test_an_apply_from_another_folder_hides_no_file_that_is_read_by_its_full_path(self):
+        (site := self.folder / "site.ini").write_text("20")
+        self.more_rates = f"\nif (site := pathlib.Path('{site}')).exists(): PRICE += int(site.read_text())"
+        self.begin()
+        self.apply(version=2)
+        self.move()
+        self.assertEqual(self.bills(1), [225])
+
+    def share_rates(self, modules, top="import rates", late="", late_in_books="", code=0):
+        """A stop brings the price 7. The sink is on hosts that have 5, and prints what it finds."""
+        def files(**options):
+            file = self.files(more=deployments.PRINTING.replace("params.fee = %d", ""), **options)
+            file.write_text(file.read_text().replace('"books.py"', str(modules)))
+            file.with_name("sinks.py").write_text(SINKS.format(top=top, late=late, out=printed))
+            books = file.with_name("books.py")
+            books.write_text(books.read_text().replace("time.sleep(max(move, 0))", late_in_books))
+            return file
+
+        printed = self.folder / "printed"
+        files(place=".")
+        self.plan_nodes(3)
+        self.run_nodes(range(3))
+        self.park()
+        self.ask("apply", files(price=7, guards=3), "--stop", "--timeout=1h", code=code)
+        self.await_copies()
+        self.move()
+        self.assertEqual(self.bills(1), [105 if code else 107])
+        eventually("the delivery", printed.exists)
+        self.assertEqual(printed.read_text(), "5")
+
+    def test_a_sink_keeps_its_hosts_data_in_a_file_that_it_shares(self):
+        self.share_rates(["books.py", "sinks.py"], late_in_books="import rates")
+
+    def test_and_does_not_keep_applied_data_from_a_later_module(self):
+        self.share_rates(["sinks.py", "books.py"], late_in_books="import rates")
+
+    def test_also_if_only_its_handler_imports_that_file(self):
+        self.share_rates(["sinks.py", "books.py"], top="", late="import rates")
+
+    def test_the_stop_is_refused_if_the_handlers_of_both_import_it(self):
+        self.share_rates(["books.py", "sinks.py"], late="import rates", late_in_books="import rates", code=2)
 
 
 if __name__ == "__main__":

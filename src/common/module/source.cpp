@@ -29,6 +29,18 @@ const char* path_of(void* handle) {
   return map->l_name;
 }
 
+/// Code from before an upgrade has no data of its own, but is lent what the first start read.
+bool has_same_data(const Source& kept, const Source& present) {
+  const fs::path lent = kept.main().parent_path() / data_directory;
+  if (!fs::exists(lent)) return true;
+  return std::ranges::all_of(fs::recursive_directory_iterator{lent}, [&](const fs::directory_entry& entry) {
+    if (!entry.is_regular_file()) return true;
+    const auto own =
+        present.hashes.find(std::string{own_data} + entry.path().lexically_relative(lent).string());
+    return own != present.hashes.end() && own->second == hash_of(content_of(entry.path()));
+  });
+}
+
 }  // namespace
 
 Bytes content_of(const fs::path& path) {
@@ -76,7 +88,7 @@ Source read_kept(const fs::path& folder) {
 }
 
 bool has_same_files(const Source& kept, const Source& present) {
-  if (kept.has_own_data()) return false;
+  if (kept.has_own_data() || (present.has_own_data() && !has_same_data(kept, present))) return false;
   // By their places among the kept files. Several folders outside the module's may share one.
   std::multimap<std::string, fs::path> folders{{std::string{companions}, present.main().parent_path()}};
   if (std::ifstream findings{kept.main().parent_path() / findings_name}) {
