@@ -61,8 +61,10 @@ class DataFileTest(deployments.DeploymentTest):
         self.files(price=7, place=".")
         self.restore(self.files())
         self.move()
+        self.apply(price=7, place=".")
+        self.move()
         self.park()
-        self.assertEqual(self.bills(2), [105, 107])
+        self.assertEqual(self.bills(3), [105, 105, 107])
 
     def test_other_data_on_a_host_does_not_bring_back_a_replaced_program(self):
         self.begin()
