@@ -17,6 +17,6 @@
 
 **Cost.** A client whose clock is wrong starts up to 2 s later if a node is silent. While one of its leaders is ahead, all its ages are too large by that much, which can engage a fail-safe.
 
-**Left.** A client on the same wrong host as the node that it first reaches has the wrong time until it hears a leader, if that node has heard fewer than two peers of late: it has just started, is cut off, or has no more. A tag that was made by a clock that is ahead, in a shard that the client does not talk to, still looks younger by that lead.
+**Left.** A client on the same wrong host as the node that it first reaches has the wrong time until it hears a leader, if that node has heard fewer than two peers of late: it has just started, is cut off, or has no more. That is a [known issue](../tests/known_issues/edge/client-shares-lone-nodes-wrong-clock). A tag that was made by a clock that is ahead, in a shard that the client does not talk to, still looks younger by that lead.
 
 **Tests.** `WrongClock.IsNotBorneOutByTheNodeThatSharesIt`, `WithPeers.ItKnowsItsLead...`, `WithPeers.ItHasNoLead...`, `NodeClocks.ANewClientDoesNot...` and `Clocks.ALeaderThatIsAhead...`.

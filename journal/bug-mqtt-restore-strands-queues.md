@@ -24,7 +24,7 @@ A queue that was drained into the original after the backup still counts as a ga
 **Fix.** Every queue, former or current, calls `require_list` between its first connection and its first subscription, and then asks again whether it may be read. If not, it drops that connection and waits. A failed try counts only if the broker was in reach: it had accepted the list's connection, or answers a ping on the queue's.
 The bridge goes on without a list after a refusal, or after three such tries.
 
-**Not taken.** To ask again only after subscribing would put new messages into a queue that the list may show to be half drained. To wait for good would stop every bridge whose broker refuses by hanging up, or lets it write the topic but not read it. The bridge cannot tell those from three cuts or three delays of 10 s in a row, so it treats these as a refusal too, and says so.
+**Not taken.** To ask again only after subscribing would put new messages into a queue that the list may show to be half drained. To wait for good would stop every bridge whose broker refuses by hanging up, or lets it write the topic but not read it. The bridge cannot tell those from three cuts or three delays of 10 s in a row, so it treats these as a refusal too, and says so. That is a [known issue](../tests/known_issues/edge/three-cuts-strand-brokers-queue).
 
 **Cost.** With a broker that lets it write the topic but not read it, the incoming routes start after 30 s, and no longer after 10 s.
 

@@ -191,7 +191,7 @@ These were seen, and have no script.
 
 | Part | Lead |
 |---|---|
-| Changes | A `stop` that overlapped `apply --stop` once exited with 0 while four nodes ran. After a `change`, hosts that kept the old module billed old code at the new price. A node that is killed during a refused change refuses its edited file. A client that runs on despite `--shift-names` reaches its neighbour. |
+| Changes | A `stop` that overlapped `apply --stop` once exited with 0 while four nodes ran. After a `change`, hosts that kept the old module billed old code at the new price. A client that runs on despite `--shift-names` reaches its neighbour. |
 | Code | `status --copies` can pass while a replaced disk lacks a backlog's code. One backup of 0.3.0 lacked such code, and was refused. A failed load of code that only a backlog needs takes a restart. |
 | Memory | `status` is healthy while a state cannot be saved. A leader that was short of memory exited twice. |
 | The page | A broken certificate for browsers keeps it from taking up the node's own renewed one. |
@@ -220,6 +220,21 @@ Of the notes below, those on a client's clock, `status --copies` and a `stop` be
 - `restart` beside a silent vehicle had not returned after a minute.
 - A suspended Python program whose main thread has exited gets no stop written.
 - One tick ran 18 ms past its maxwait with no overrun on record, which may be the harness.
+
+### What those fixes left
+
+A model that wrote none of them tried six cases that stood only in the journal. Each showed in every run, each control passed, and all are known issues now. No fix was tried, for lack of time.
+
+| Case | What was seen |
+|---|---|
+| [Three cuts of the list's connection](../tests/known_issues/edge/three-cuts-strand-brokers-queue) | Ten of 20 confirmed readings were not saved. After two cuts, all were. |
+| [A wrong clock, and one peer paused](../tests/known_issues/edge/client-shares-lone-nodes-wrong-clock) | The first tag was 2 min ahead, and the second reading was refused. |
+| [A `change` straight after a restore](../tests/known_issues/operations/change-after-restore-runs-hosts-code) | A move was billed 205 for 105. |
+| [A cause that lasts at the release](../tests/known_issues/operations/lasting-trouble-passes-for-fixed-bug) | A move was billed 305 for 105. |
+| [A `change` amid a restart](../tests/known_issues/operations/change-amid-restart-refuses-both-modules) | Both modules were refused. |
+| [Lost code of a federate that would not wait](../tests/known_issues/operations/backup-lacks-code-that-restore-needs) | `backup` exited with 0, and `restore` with 2. |
+
+**A lead, seen once.** Two of three nodes were killed, and one came back with its clock 2 min ahead, 6 s before the other. A shard then had no leader when a client gave up on it, and each of the two waited to hear from the other, or to be vouched for. It was not traced, and may be the documented wait after two nodes fail.
 
 ## What is not listed
 

@@ -28,3 +28,18 @@ These have not been put back or run.
 | `Up.NothingIsTrimmedAhead...`, and the black box's stops | They wait 90 s for a stop, for the same reason. |
 | The simulator's thaws, rings and unwitnessed logs | Nobody has planted bugs to see those checks fail, or bounded the halts that are excused. |
 | `RandomFaults` of replication | A tried backup is wiped if recovery stalls after a move. |
+
+## Tests that were changed after fb9344f6
+
+A model that wrote none of them read every edit to an existing test or fixture up to 874d8cd5, except for the simulator's rider. It put no old condition back.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `a_restored_backlog_keeps_its_code_on_hosts_with_a_later_module` | Not by the manual of its time, by which a host's module that no `apply` had replaced was new code. But a restore cannot tell that module from one that [came with another price](bug-restore-ran-hosts-files.md), so the rule had to change. The changelog says so. | Yes. It still demands the old code for the backlog, and has three exact bills for two. It no longer has a start bring new code over a restored backlog. By hand, a restart after a restore did that rightly. |
+| `data_files.a_restored_backlog_keeps_its_data` | It expected the host's price after a restore, by that same old rule. | Yes. The backlog's bill is as before, and the host's price must begin exactly at its `apply`. |
+| `a_restore_refuses_a_backlog_whose_code_is_lost` | Yes. It demanded exit code 0 for a backup that lacked code which a backup promises to hold. | It is stricter. Both checks of `restore` remain, and the earlier file must be untouched. |
+| The known issue `failovers-fill-disk-for-good` | No. Its case, with disks of one size, is fixed. | It now shows what remains, at a lower threshold. Three `Fence` tests have the old case, but only in the simulator. |
+| `priced.py` of the known issues | No. Its helpers went with the fixed issues that used them. | The new helper demands the exact price too. |
+| The spool's `Vehicle` | No. | Yes. It now supplies the host's clocks, and no assertion changed. |
+| The fixtures `Crowd`, `Front`, `FencedSite`, `Zone`, `LaterAccount` and `books.cpp`, and those of Python's backlog, crossing, sink and data file tests | No. | Yes. They gained options and types, whose defaults leave the old tests as they were. `contexts_test.py` follows a function that moved. |
+| `folders_test.cpp` and `harbour_test.py` | No. | They are stricter, since they open format 5 too. |
