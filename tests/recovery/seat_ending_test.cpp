@@ -124,6 +124,53 @@ TEST(SeatEnding, AnEpilogueOutlastsAQuarantineAndAFailover) {
   zone.expect_sound();
 }
 
+TEST(SeatEnding, AnEpilogueKeepsWhatIsBookedForTheNextHolder) {
+  for (const bool fails_over : {false, true}) {
+    Zone zone{{.seats = 1, .fees = R"(after = "30s")"}};
+    Zone::Caller& office = zone.caller("fees");
+    office.book(1, zone.now());  // Before the first holder's last step, so it is dropped.
+    office.send();
+    const Seat seat = leave_moves_in_quarantine(zone, zone.caller());
+    const Time booked = zone.now();
+    office.book(20, booked);
+    office.send();
+    release(zone, seat.name_of("filter"));
+    ASSERT_EQ(corrections(zone), 20U);
+    office.book(300, booked + 1ms);  // It is from before the epilogue too, but comes after it.
+    office.send();
+    if (fails_over) zone.fail_over();
+
+    Zone::Caller& next = zone.caller();
+    const Seat again = next.take_seat("AGV-2");
+    if (fails_over) zone.fail_over();
+    zone.run_until(booked + 31s);
+    next.advance(again, zone.now());
+    next.sign_off(again);
+    next.send();
+    zone.run_for(1s);
+    EXPECT_EQ(Tally::bills.at("AGV-2").fees, 320);
+    zone.expect_sound();
+  }
+}
+
+TEST(SeatEnding, WhatWasDueInTheVacancyBeforeAnEpilogueIsNotTardy) {
+  for (const bool is_taken_again : {false, true}) {
+    Zone zone{{.seats = 1}};
+    const Seat seat = leave_moves_in_quarantine(zone, zone.caller());
+    const Time vacant = zone.now();
+    release(zone, seat.name_of("filter"));
+    if (is_taken_again) zone.caller().take_seat("AGV-2");
+    const std::size_t tardy = zone.records<history::Tardy>(zone.shard()).size();
+    Zone::Caller& office = zone.caller("fees");
+    office.book(1, vacant);
+    office.send();
+    zone.run_for(1s);
+    ASSERT_EQ(office.saved, 1U);
+    EXPECT_EQ(zone.records<history::Tardy>(zone.shard()).size(), tardy);
+    zone.expect_sound();
+  }
+}
+
 TEST(SeatEnding, ACorrectionGoesThroughALaterStageOfTheSeat) {
   Zone zone{{.seats = 1,
              .pool = R"([federate.picture]

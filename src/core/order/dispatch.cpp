@@ -59,7 +59,7 @@ void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
     const Tag due = reader.delay.apply(tag);
     if (due < reader.input->known && passes_by(state_, reader, tag)) [[unlikely]] {
       const Member& member = state_.members[reader.federate];
-      if (is_earlier_holders(member, tag, due))
+      if (is_earlier_holders(state_, reader.federate, *reader.input, tag, due))
         recorder_.note(history::Dropped{reader.federate, member.position_of(*reader.input), member.vacated_at,
                                         1, due, due});
       continue;

@@ -113,12 +113,14 @@ void Seating::sign_on(const SeatMembers& seat, history::Tenure tenure, Duration 
   for (const std::uint32_t member : seat.all()) vacancies_.end(member, tenure.first);
   // The federates go first, since they may read the ports' presence.
   const history::Tenure& before = state_.tenures.at(seat.ports.front());
-  for (const std::uint32_t federate : seat.federates)
+  for (const std::uint32_t federate : seat.federates) {
+    const history::Tenure& ended = state_.tenures.at(federate);
     start({.federate = federate,
            .first = tenure.first,
            .holder = tenure.holder,
-           .last_before = state_.members[federate].vacated_at,
+           .last_before = ended.is_epilogue ? ended.last_before : state_.members[federate].vacated_at,
            .reads_delayed = true});
+  }
   tenure.past_holders = before.past_holders;
   std::erase_if(tenure.past_holders, [&](const history::PastHolder& past) {
     return later_by(past.until.time, replay_window) < recorder_.now();

@@ -20,9 +20,20 @@ bool is_closed_for_epilogue(const State& state, std::uint32_t federate, const In
          !state.pools.is_seat_mate(state.channels[input.channel].writer, federate);
 }
 
+/// An epilogue reads nothing from outside its seat, so for such an input the vacancy began before it.
+Tag vacated_at(const State& state, std::uint32_t federate, const Input& input) {
+  const Member& member = state.members[federate];
+  if (!member.vacant) return member.vacated_at;
+  const history::Tenure& tenure = state.tenures.at(federate);
+  return tenure.is_epilogue && !state.pools.is_seat_mate(state.channels[input.channel].writer, federate)
+             ? tenure.last_before
+             : member.vacated_at;
+}
+
 history::SeatInbox inbox_of(const State& state, std::uint32_t federate, const Input& input) {
   const Member& member = state.members[federate];
-  if (member.vacant) return history::SeatInbox::while_vacant(member.vacated_at, member.floor, state.ceiling);
+  if (member.vacant)
+    return history::SeatInbox::while_vacant(vacated_at(state, federate, input), member.floor, state.ceiling);
   const Tag first =
       is_closed_for_epilogue(state, federate, input) ? member.last_tag.next() : member.first_tag;
   return history::SeatInbox{member.vacated_at, member.first_sent, first}.of_input(
@@ -63,7 +74,7 @@ void sift(State& state, std::uint32_t federate, Input& input,
     }
     if (member.vacant) member.floor = inbox.floor_past(sent, member.floor);
     count_if_spare(state, federate, due);
-    if (dropped != nullptr && is_earlier_holders(member, sent, due))
+    if (dropped != nullptr && is_earlier_holders(state, federate, input, sent, due))
       add_drop(*dropped, state, federate, member.position_of(input), due);
   }
 }
@@ -126,7 +137,10 @@ void set_up_seats(State& state) {
 
 std::vector<history::Dropped> begin_or_end(State& state, const history::Tenure& tenure, Time now) {
   Member& member = state.members.at(tenure.federate);
-  state.tenures[tenure.federate] = tenure;
+  history::Tenure& latest = state.tenures[tenure.federate];
+  // By now the seat's federates have dropped all that they sent each other in the epilogue.
+  if (latest.is_epilogue && tenure.is_on()) member.vacated_at = tenure.last_before;
+  latest = tenure;
   if (member.type->kind == abi::Kind::ingress) {
     member.vacant = !tenure.is_on();
     member.floor = std::max(member.floor, tenure.floor());
@@ -170,7 +184,7 @@ std::vector<history::Dropped> vacate(State& state, std::uint32_t federate) {
   for (const auto& [due, action] : member.actions) count(none, due);
   member.drop_actions_through(Tag::never());
   for (Input& input : member.inputs) {
-    const Tag last_of_holder = delay_of(state, federate, input).apply(member.vacated_at);
+    const Tag last_of_holder = delay_of(state, federate, input).apply(vacated_at(state, federate, input));
     for (; !input.queue.empty() && input.queue.next_tag() <= last_of_holder; input.queue.pop())
       count(member.position_of(input), input.queue.next_tag());
     input.known = Tag::never();
@@ -195,8 +209,9 @@ bool passes_by(State& state, const Reader& reader, Tag sent) {
   return passes;
 }
 
-bool is_earlier_holders(const Member& member, Tag sent, Tag due) {
-  return sent <= member.vacated_at ||
+bool is_earlier_holders(const State& state, std::uint32_t federate, const Input& input, Tag sent, Tag due) {
+  const Member& member = state.members[federate];
+  return sent <= vacated_at(state, federate, input) ||
          (!member.vacant && sent >= member.first_sent && due >= member.first_tag);
 }
 

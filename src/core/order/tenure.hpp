@@ -28,7 +28,7 @@ std::vector<history::Dropped> vacate(State& state, std::uint32_t federate);
 bool passes_by(State& state, const Reader& reader, Tag sent);
 
 /// For one that passes by: whether it may have been meant for an earlier holder, and so needs a record.
-bool is_earlier_holders(const Member& member, Tag sent, Tag due);
+bool is_earlier_holders(const State& state, std::uint32_t federate, const Input& input, Tag sent, Tag due);
 
 /// No tenure begins before it, so vacant federates let go of what is due by then.
 void set_ceiling(State& state, Time ceiling);

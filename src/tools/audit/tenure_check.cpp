@@ -43,6 +43,7 @@ void TenureCheck::on(const history::Tenure& tenure) {
   } else if (std::max(tenure.first, slack_for_presence) < member.floor || tenure.first.time < ceiling_) {
     flag(tenure.first, "where it had promised to be silent, or had let a message pass");
   }
+  if (member.tenure.is_epilogue && tenure.is_on()) member.vacated_at = member.tenure.last_before;
   member.tenure = tenure;
   member.vacant = is_port(federate) && !tenure.is_on();
   if (is_port(federate)) member.floor = std::max(member.floor, tenure.floor());
@@ -84,7 +85,7 @@ void TenureCheck::drop_message(const Receiver& to, Tag due) {
   const Member& member = members_[to.federate];
   const bool is_answer =
       !member.vacant && due >= std::max(member.tenure.first, to.delay.apply(member.tenure.first_sent()));
-  if (is_answer || due <= to.delay.apply(member.vacated_at)) ++drops_[{to.federate, to.input}].made;
+  if (is_answer || due <= to.delay.apply(vacated_at(to))) ++drops_[{to.federate, to.input}].made;
 }
 
 void TenureCheck::drop_actions(std::uint32_t federate, std::size_t at_least) {

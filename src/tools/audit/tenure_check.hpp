@@ -34,8 +34,8 @@ class TenureCheck {
     const Tag due = to.delay.apply(sent);
     // After a change a former spare has no seat, but keeps its first tag.
     const bool has_tenure = is_seated(to.federate) || member.tenure.first > Tag{};
-    if (!has_tenure || due <= member.vacated_at) return true;
-    if (member.vacant) return sent > member.vacated_at && due >= std::max(member.floor, Tag{ceiling_});
+    if (!has_tenure || due <= vacated_at(to)) return true;
+    if (member.vacant) return sent > vacated_at(to) && due >= std::max(member.floor, Tag{ceiling_});
     const bool is_closed = member.tenure.is_epilogue && !is_from_seat_mate(to.federate, to.input);
     const Tag first = is_closed ? member.tenure.last.next() : member.tenure.first;
     if (sent < first && member.vacated_at >= Tag{} &&
@@ -94,6 +94,13 @@ class TenureCheck {
   [[nodiscard]] bool is_from_seat_mate(std::uint32_t federate, std::uint32_t input) const {
     const Channel channel = scene_.wiring.federate(federate).inputs[input].channel;
     return pools_.is_seat_mate(scene_.wiring.route(channel).writer, federate);
+  }
+
+  /// An epilogue does not count for what comes from outside its seat.
+  [[nodiscard]] Tag vacated_at(const Receiver& to) const {
+    const Member& member = members_[to.federate];
+    return member.tenure.is_epilogue && !is_from_seat_mate(to.federate, to.input) ? member.tenure.last_before
+                                                                                  : member.vacated_at;
   }
 
   Scene& scene_;

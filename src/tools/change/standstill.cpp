@@ -217,8 +217,10 @@ bool passes_by(history::Snapshot& seated, const FederateSpec& spec, std::uint32_
                Tag due) {
   const history::Tenure& tenure = seated.tenure.value();
   const Tag sent = spec.inputs[input].delay.sent_at(due);
+  // Only what was booked from outside the seat outlasts an epilogue.
+  const Tag vacated_at = tenure.is_epilogue && due > tenure.last ? tenure.last_before : tenure.last;
   const history::SeatInbox inbox =
-      seated.is_vacant() ? history::SeatInbox::while_vacant(tenure.last, seated.floor, ceiling)
+      seated.is_vacant() ? history::SeatInbox::while_vacant(vacated_at, seated.floor, ceiling)
                          : history::SeatInbox{tenure.last_before, tenure.first_sent(), tenure.first}.of_input(
                                spec.inputs[input].brings_answers());
   if (!inbox.passes_by(sent, due)) return false;
