@@ -374,6 +374,9 @@ TEST_F(Laggards, AForecastNamesTheClientsThatMustGetPastTheStop) {
   EXPECT_TRUE(needed.contains(atlas.find("truck")));
   EXPECT_FALSE(needed.contains(atlas.find("crane")));
   EXPECT_THAT(needed_for(file(250)), IsEmpty());
+  EXPECT_THAT(needed_for(file(100) + account("audit", "complete = true", "crane")),
+              ElementsAre(atlas.find("crane")));
+  EXPECT_THAT(needed_for(file(100) + wire("crane", "ledger")), ElementsAre(atlas.find("crane")));
 }
 
 /// A vehicle signs on at about 2 s, and a stop follows soon.

@@ -342,8 +342,8 @@ void keep_tariffs_of_late_work(const Crossing& crossing, const abi::Catalog& cod
   if (!crossing.still.is_stuck.empty()) {
     // Any client may turn out to be behind the stop. No earlier code is loaded for that mere chance.
     const EarlierCode hoped_for{.runs_beside_the_new = [](CodeId) { return true; }};
-    crossing.review.needed_ports =
-        LateWork{crossing, code, backlogs, hoped_for, find_tagging_ports(crossing)}.find_ports_in_the_way();
+    crossing.review.needed_ports.merge(
+        LateWork{crossing, code, backlogs, hoped_for, find_tagging_ports(crossing)}.find_ports_in_the_way());
   }
   LateWork late{crossing, code, backlogs, earlier, find_late_ports(crossing)};
   // The other guards may have said the same of that client or federate.

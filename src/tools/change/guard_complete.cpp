@@ -21,6 +21,7 @@ Tag earliest_cause(const Crossing& crossing, FederateId id) {
 struct Standing {
   bool unchanged = false;  // It always waited, and still sends only where it may have before.
   Tag passed;              // It must be brought no tag before this.
+  bool is_new = false;     // To waiting, at least.
 };
 
 std::vector<Standing> standings(const Crossing& crossing) {
@@ -42,7 +43,7 @@ std::vector<Standing> standings(const Crossing& crossing) {
         (was_spare && crossing.still.snapshot(crossing.before, was).is_vacant())) {
       // It lacks what others sent before the stop, or may have timed them out.
       all.push_back(
-          {false, std::max({heir.floor, crossing.still.stop.next(), crossing.still.overdue.next()})});
+          {false, std::max({heir.floor, crossing.still.stop.next(), crossing.still.overdue.next()}), true});
     } else {
       all.push_back({is_same_type(crossing.before.type(was), crossing.after.type(is)) &&
                          heir.ended == crossing.still.snapshot(crossing.before, was).ended,
@@ -82,6 +83,38 @@ void list_missing_starts(const Crossing& crossing, const std::vector<bool>& guar
   }
 }
 
+bool is_new_or_shorter(const Crossing& crossing, FederateId is, std::size_t input) {
+  const std::uint32_t match = crossing.lineage.old_inputs(is)[input];
+  return match == none ||
+         crossing.after.sources(is)[input].delay.apply({}) <
+             crossing.before.sources(crossing.lineage.predecessor(is))[match].delay.apply({});
+}
+
+/// For a forecast, in which any client may turn out to be behind the stop. These are the ports from which a
+/// new way leads to a federate that need not have waited for them.
+void list_needed_ports(const Crossing& crossing, const std::vector<bool>& guarded) {
+  const Atlas& after = crossing.after;
+  const std::vector<Standing> standing = standings(crossing);
+  std::vector<FederateId> unvisited;
+  for (FederateId is = 0; is < after.size(); ++is) {
+    for (std::size_t input = 0; guarded[is] && input < after.sources(is).size(); ++input) {
+      const FederateId sender = after.sources(is)[input].sender;
+      if (standing[is].is_new || !standing[sender].unchanged || is_new_or_shorter(crossing, is, input))
+        unvisited.push_back(sender);
+    }
+  }
+  for (std::vector<bool> seen(after.size()); !unvisited.empty();) {
+    const FederateId id = unvisited.back();
+    unvisited.pop_back();
+    if (!guarded[id] || seen[id]) continue;
+    seen[id] = true;
+    const FederateId was = crossing.lineage.predecessor(id);
+    if (was != none && after.type(id).kind == abi::Kind::ingress && after.federate(id).ingress.client_tags)
+      crossing.review.needed_ports.insert(was);
+    for (const audit::Source& source : after.sources(id)) unvisited.push_back(source.sender);
+  }
+}
+
 }  // namespace
 
 // A federate that always waits has not passed what may yet come by a way on which nothing has changed. It
@@ -90,6 +123,7 @@ void guard_complete_federates(const Crossing& crossing) {
   const Atlas& after = crossing.after;
   const std::vector<bool> guarded = audit::need_the_whole_picture(after);
   list_missing_starts(crossing, guarded);
+  if (!crossing.still.is_stuck.empty()) list_needed_ports(crossing, guarded);
   std::vector<std::pair<Tag, FederateId>> laggards;
   for (FederateId id = 0; id < after.size(); ++id) {
     const Tag cause = earliest_cause(crossing, id);
@@ -104,12 +138,10 @@ void guard_complete_federates(const Crossing& crossing) {
   std::vector<std::vector<FederateId>> new_receivers(after.size());
   for (FederateId is = 0; is < after.size(); ++is) {
     if (!guarded[is]) continue;
-    const FederateId was = crossing.lineage.predecessor(is);
-    const std::vector<std::uint32_t>& matches = crossing.lineage.old_inputs(is);
-    for (std::size_t input = 0; input < matches.size(); ++input) {
+    for (std::size_t input = 0; input < crossing.lineage.old_inputs(is).size(); ++input) {
       const audit::Source& source = after.sources(is)[input];
-      if (matches[input] == none || !standing[is].unchanged || !standing[source.sender].unchanged ||
-          source.delay.apply({}) < crossing.before.sources(was)[matches[input]].delay.apply({}))
+      if (!standing[is].unchanged || !standing[source.sender].unchanged ||
+          is_new_or_shorter(crossing, is, input))
         new_receivers[source.sender].push_back(is);
     }
   }
