@@ -34,3 +34,8 @@ With three restarts, the find's script no longer always filled the disks. With s
 A takeover of a shard that is out of disk reads up to 64 MiB before it runs anything.
 After such a takeover, the shard also stands for an absent reader's messages from before it was full, if they are over a 64th of its store.
 A full shard whose disks have room still goes a little further past its quota at each failover.
+
+## Beside a sink that is away
+
+A model testing the fix from outside found `failovers-fill-disk-beside-away-sink`, which is open. A sink is away, and its shard and its sender's are held on three equal disks. Each restart of the sink's leader adds 2 to 5 MiB, until the disks are full and the shard has no leader. The code before the fix stood for good after 8 restarts.
+The cause has not been traced, and no fix has been tried. It may be the remainder above, or imports that each new leader takes in. The disks stay level if all three nodes are killed each time.

@@ -17,3 +17,5 @@
 **The test** is `Seats.AReplayBeginsNoTenureThatItsSessionHasSignedOff`.
 
 **The cost.** Format 5 and protocol 5 each have one more field. A session keeps 16 bytes for each such tenure, for the latest 256 on a port. A replay of more than that, or of a sign-off that 0.3.0 saved, still takes a seat.
+
+**What remains.** A model testing this fix from outside found `rerun-after-force-off-holds-seat`, which the code before it has too. The list has only the tenures that the session signed off itself. After a force-off or an expiry the rerun gets the seat that has been vacant longest, and a replay counts by port, so its input differs. It fails, and leaves that seat signed on. No fix has been tried. Giving it the old seat is not enough, since another holder may have that by then. A replay would have to count by pool and holder, which changes what is stored.

@@ -45,4 +45,10 @@ The same hold covers a message that comes between a timeout at the last tag and 
 
 **The cost.** A sign-off after a timeout may be a microsecond later. A last step behind a long backlog of its seat can be recorded as an overrun.
 
-A held message is recorded as tardy only in its epilogue, which a quarantine puts off. What `presence` passed on at the last step still lacks it, so the correction needs an output of its own. An epilogue drops earlier bookings for the seat, on record, as any tenure does. A change may need consent to lose the state of a seat that is not done. Format 5 has one more field.
+A held message is recorded as tardy only in its epilogue, which a quarantine puts off. What `presence` passed on at the last step still lacks it, so the correction needs an output of its own. A change may need consent to lose the state of a seat that is not done. Format 5 has one more field.
+
+**Two regressions of the epilogue.** A model testing it from outside found `epilogue-drops-next-holders-booking` and `epilogue-makes-false-tardy`. A job that was booked for a vacant seat was dropped by the epilogue, which had been put down as a cost, though the manual promises that job. And a message that was due in the vacancy before an epilogue was recorded as tardy, even at a `complete` federate.
+
+Both came from counting the epilogue as a tenure for inputs that it does not read. For those, the vacancy now begins at the tag that the epilogue has as its `last_before`, and the next tenure takes that tag over. The seat's own messages have all been dropped by then. `verify` and a change go by the same rule, and no field is added. The tests are `SeatEnding.AnEpilogueKeepsWhatIsBookedForTheNextHolder` and `SeatEnding.WhatWasDueInTheVacancyBeforeAnEpilogueIsNotTardy`.
+
+**What remains** is `second-epilogue-drops-booking`. A quarantine in an epilogue can make a later stage need a second one, whose `last_before` is the end of the first. What was booked before that is dropped, and by the code what was due before it counts as tardy. A second epilogue needs both tags, and a `Tenure` has room for one. The seat's port has the other, but its snapshot may be from another tenure than the federate's. One more stored field would mend it, and has not been tried.

@@ -16,3 +16,5 @@
 **The tests** are `Laggards.AForecastNamesTheClientsThatMustGetPastTheStop` and `Stop.ForAChangeItWaitsLongerOnlyForAPortThatTheChangeNeeds`.
 
 **The cost.** Such a stop lasts until the client's next promise. If the client fell silent in the last 3 s, it lasts 10 s instead of 2 s, or `--timeout` if that is less, and the change is still refused. A client that has been silent for longer has it refused before any stop, as before. Protocol 5 has one more field.
+
+**A regression.** A model testing this fix from outside found `stop-gives-up-on-needed-client`. A change added a `complete` reader of a port whose client was catching up. The stop turned that client away after 2 s, and the change was refused. Only the guard of tariffs had named the ports that it needs. The guard of `complete` federates now names those from which a new connection, a shorter delay or an edited type leads to such a federate. It errs towards waiting, so a late client can hold such a stop for 10 s though the change would have been made without it. The first test above covers this.
