@@ -295,6 +295,22 @@ TEST(AppliedCode, ThatGetsNoFurtherThanItsFirstStageLeavesNoTagsToABacklog) {
   }
 }
 
+TEST(AppliedCode, ThatWasTriedWithParamsGivesABacklogItsEarlierCodeBack) {
+  for (const bool python : {false, true}) {
+    Terminal terminal{1, 3, with_toll(1), python};
+    terminal.set_lag("gate", 60s);
+    terminal.run_for(1s);
+    ASSERT_EQ(terminal.deploy(later_code<1>(), with_toll(1)).kind, Kind::in_force);
+    ASSERT_EQ(terminal.deploy(later_code<guards_throw>(), with_toll(7)).kind, Kind::went_back);
+    const std::size_t billed = terminal.output_of<Bill>("toll").size();
+    terminal.set_lag("gate", {});
+    terminal.run_for(61s);
+    const auto [tag, first_of_backlog] = terminal.output_of<Bill>("toll").at(billed + 1);
+    EXPECT_EQ(first_of_backlog.price, 1);
+    EXPECT_THAT(toll_prices(terminal), ElementsAre(1, 1'001));
+  }
+}
+
 TEST(AppliedCode, IsNotTriedWhileBillingIsOutOfReachAndSaysSoIfItWas) {
   for (const bool is_lost_later : {false, true}) {
     Terminal terminal{1, 1, {}};

@@ -147,6 +147,10 @@ void CodeKeeper::take(const history::AppliedCode& code, const std::optional<hist
   }
   for (std::uint32_t federate = 0; federate < state_.members.size(); ++federate) {
     const order::Member& member = state_.members[federate];
+    if (const auto spans = state_.code_spans.find(federate);
+        spans != state_.code_spans.end() && spans->second.size() > 1 && renewed.contains(federate) &&
+        state_.applied.tried.contains(federate) && gets_other_code(federate))
+      before_trial_[federate] = {federate, spans->second};
     if ((renewed.contains(federate) && gets_other_code(federate)) ||
         (member.type->kind == abi::Kind::federate && std::ranges::binary_search(code.for_backlog, member.id)))
       give_tags_to(federate, order::own_code(state_, federate), history::at_once);
@@ -159,14 +163,20 @@ void CodeKeeper::take(const history::AppliedCode& code, const std::optional<hist
 void CodeKeeper::take_back_trial(const order::Applied& before) {
   for (const auto& [federate, tried] : before.tried) {
     const CodeId own = order::own_code(state_, federate);
-    if (tried.type != nullptr && tried.code != own && order::latest_code(state_, federate) == tried.code &&
-        state_.members[federate].type->kind == abi::Kind::federate)
-      parts_.note(order::replace_latest_code(state_, federate, own));
+    if (tried.type == nullptr || tried.code == own || order::latest_code(state_, federate) != tried.code ||
+        state_.members[federate].type->kind != abi::Kind::federate)
+      continue;
+    if (const auto earlier = before_trial_.find(federate); earlier != before_trial_.end())
+      order::set_spans(state_, earlier->second);
+    parts_.note(order::replace_latest_code(state_, federate, own));
   }
+  std::erase_if(before_trial_,
+                [this](const auto& each) { return !state_.applied.tried.contains(each.first); });
 }
 
 void CodeKeeper::give_backlog_to_latest(std::uint32_t federate) {
   if (state_.codes == nullptr || state_.members[federate].type->kind != abi::Kind::federate) return;
+  before_trial_.erase(federate);
   // One that is busy with a backlog may have no span of the applied code yet.
   const bool is_due = behind_.contains(federate) && order::applied_to(state_, federate) != nullptr;
   give_tags_to(federate, is_due ? order::own_code(state_, federate) : order::latest_code(state_, federate),

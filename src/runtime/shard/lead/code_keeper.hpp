@@ -73,6 +73,7 @@ class CodeKeeper {
   const CodeRoll& roll_;
   std::map<std::uint32_t, Duration> behind_;  // Those with other code than the own, and when they may move.
   std::map<std::uint32_t, CodeId> awaited_;
+  std::map<std::uint32_t, history::CodeSpans> before_trial_;  // Of backlogs that a trial has taken.
   Time after_stop_;
   bool agreed_;
   bool agreed_at_first_ = agreed_;
