@@ -894,6 +894,14 @@ class DeploymentTest(Rig):
         self.move()
         self.assertEqual(self.bills(2), [105, 105])
 
+    def test_a_restart_names_the_hosts_module_that_a_restore_has_replaced(self):
+        self.begin()
+        self.files(version=2, place=".")
+        self.restore(self.files())
+        self.assertIn("is not used, since a restore", self.call("restart").stderr)
+        self.apply(version=2)
+        self.assertNotIn("is not used", self.call("restart").stderr)
+
     def test_restored_nodes_start_with_files_from_before_a_stop(self):
         self.begin()
         self.apply("--stop", guards=3)

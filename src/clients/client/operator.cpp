@@ -224,6 +224,15 @@ std::optional<Bytes> Operator::download(const std::string& name) {
   return std::nullopt;
 }
 
+std::optional<Bytes> Operator::download(const protocol::NodeEntry& node, const std::string& name) {
+  const auto credentials = hub_->run([&] { return hub_->topology().credentials; });
+  try {
+    return NodeCall{{node.host, node.port}, credentials, hub_->options().timeout}.download(name);
+  } catch (const ClientError&) {
+    return std::nullopt;
+  }
+}
+
 std::map<ShardId, protocol::Reply> Operator::ask_leaders(const std::map<ShardId, protocol::Request>& requests,
                                                          Duration patience) {
   const std::vector<protocol::ShardEntry> shards = hub_->run([&] { return hub_->topology().shards; });

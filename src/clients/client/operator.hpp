@@ -50,6 +50,8 @@ class Operator {
   KnownNodes fetch_nodes();
   /// From the first node within reach that offers it.
   std::optional<Bytes> download(const std::string& name);
+  /// From that node alone. None if it is out of reach.
+  std::optional<Bytes> download(const protocol::NodeEntry& node, const std::string& name);
   /// Sends each shard's request to the copy that is likeliest to lead it, all side by side. Only leaders'
   /// replies are returned. For the other shards, the next call tries another copy. Leaders stay connected,
   /// since a handshake costs far more than a request.

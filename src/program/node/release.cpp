@@ -6,8 +6,21 @@
 #include "node/code_receiver.hpp"
 #include "node/identity.hpp"
 #include "node/logging.hpp"
+#include "node/offered_files.hpp"
+#include "protocol/unused_modules.hpp"
 
 namespace tw::node {
+
+void offer_unused_modules(const std::filesystem::path& folder, const std::vector<CodeId>& modules) {
+  try {
+    if (modules.empty())
+      std::filesystem::remove(folder / folder::offered_directory / protocol::unused_modules_file);
+    else
+      folder::write_file(OfferedFiles{folder}.path_of(protocol::unused_modules_file), to_bytes(modules));
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("`restart` may not learn which modules of this host are unused: {}", error.what());
+  }
+}
 
 std::optional<Code> load_unless_replaced(change::Release& release, const std::filesystem::path& folder,
                                          std::span<const ShardSpec> shards,
@@ -39,7 +52,11 @@ std::optional<Code> load_unless_replaced(change::Release& release, const std::fi
   if (!refusal.empty()) spdlog::info("{}", refusal);
   const auto newer = std::ranges::find_if(
       hosts, [&](CodeId each) { return !release.replaces(each) && !release.brings(each); });
-  if (newer == hosts.end()) return std::nullopt;
+  if (newer == hosts.end()) {
+    std::erase_if(hosts, [&](CodeId each) { return release.brings(each); });
+    offer_unused_modules(folder, hosts);
+    return std::nullopt;
+  }
   if (has_older) {
     throw Error(
         "the module with the code {} is new, but another is from before an `apply` or a restore. Give this "

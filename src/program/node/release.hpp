@@ -7,6 +7,9 @@
 
 namespace tw::node {
 
+/// Lets `restart` name the host's modules that the release runs in place of.
+void offer_unused_modules(const std::filesystem::path& folder, const std::vector<CodeId>& modules);
+
 /// Chooses between the host's files, which `load_files` gives, and the release. Returns nothing for the
 /// release. Throws Error if the host has newer code that cannot run.
 std::optional<Code> load_unless_replaced(change::Release& release, const std::filesystem::path& folder,

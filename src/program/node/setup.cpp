@@ -98,6 +98,7 @@ Code load_files(const Options& options, const Setup& setup) {
 
 Code load_files_or_release(const Options& options, Setup& setup) {
   const auto of_host = [&] { return load_files(options, setup); };
+  offer_unused_modules(setup.folder.path(), {});
   if (!setup.release) return of_host();
   if (auto code = load_unless_replaced(*setup.release, setup.folder.path(), setup.shards, of_host))
     return std::move(*code);

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "operate/text.hpp"
+#include "protocol/unused_modules.hpp"
 
 namespace tw::operate {
 namespace {
@@ -185,7 +186,14 @@ RestartResult rolling_restart(client::Operator& federation, const RestartOptions
       !is_unharmed(federation, options,
                    long_enough_to_starve(federation.survey(), options.trial, options.limit), turns, result))
     result.stopped_at = names.back();
-  for (const std::string& line : describe_unused_modules(federation.survey(), turns.taken)) say(line);
+  const client::Survey survey = federation.survey();
+  std::map<std::string, std::vector<CodeId>> passed_over;
+  for (const client::NodeState& node : survey.nodes) {
+    if (node.failure || !turns.taken.contains(node.entry.name)) continue;
+    if (const std::optional<Bytes> file = federation.download(node.entry, protocol::unused_modules_file))
+      passed_over[node.entry.name] = from_bytes<std::vector<CodeId>>(*file);
+  }
+  for (const std::string& line : describe_unused_modules(survey, turns.taken, passed_over)) say(line);
   return result;
 }
 

@@ -48,15 +48,20 @@ void review_rollout(const client::Survey& survey, const Turns& turns, Objections
   }
 }
 
-std::vector<std::string> describe_unused_modules(const client::Survey& survey,
-                                                 const std::set<std::string>& nodes) {
+std::vector<std::string> describe_unused_modules(
+    const client::Survey& survey, const std::set<std::string>& nodes,
+    const std::map<std::string, std::vector<CodeId>>& passed_over) {
   std::map<CodeId, std::set<std::string>> unused;
+  std::set<CodeId> applied;
+  bool has_devices = false;
   for (const client::ShardState& shard : survey.shards) {
     if (shard.leader() == nullptr) continue;
     const protocol::CodeStatus& code = shard.leader()->status->code;
+    applied.insert(code.wanted.begin(), code.wanted.end());
+    has_devices |= code.replaced.empty();
     for (const client::CopyState& copy : shard.copies) {
       const std::string& name = survey.nodes[copy.node].entry.name;
-      if (!copy.status || !nodes.contains(name)) continue;
+      if (!copy.status || !nodes.contains(name) || passed_over.contains(name)) continue;
       for (const CodeId own : copy.status->code.own) {
         if (is_replaced(own, code.replaced, code.wanted) && std::ranges::count(code.wanted, own) == 0)
           unused[own].insert(name);
@@ -70,6 +75,20 @@ std::vector<std::string> describe_unused_modules(const client::Survey& survey,
         fmt::format("the module {} on {} is not used, since an `apply` has replaced it or gone back from it. "
                     "To run it, apply it",
                     code_name(code), fmt::join(names, ", ")));
+  }
+  std::map<CodeId, std::set<std::string>> hosts;
+  for (const auto& [name, codes] : passed_over) {
+    for (const CodeId code : codes) hosts[code].insert(name);
+  }
+  for (const auto& [code, names] : hosts) {
+    if (applied.contains(code) && !has_devices) continue;
+    lines.push_back(fmt::format(
+        "the module {} on {} is not used{}, since a restore or an `apply` has replaced it. {}",
+        code_name(code), fmt::join(names, ", "),
+        applied.contains(code) ? " by any driver or sink with a command_period" : "",
+        applied.contains(code)
+            ? "To run it there too, use `apply --stop`"
+            : "To run it, apply it, with --stop if it has a driver or a sink with a command_period"));
   }
   return lines;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "client/survey.hpp"
@@ -25,8 +26,9 @@ struct Turns {
 void review_rollout(const client::Survey& survey, const Turns& turns, Objections& objections);
 
 /// A sentence for each module that some of those nodes were started with, and do not run because of an
-/// `apply`.
-std::vector<std::string> describe_unused_modules(const client::Survey& survey,
-                                                 const std::set<std::string>& nodes);
+/// `apply` or a restore. `passed_over` has, by node, its host's modules that it has not even started with.
+std::vector<std::string> describe_unused_modules(
+    const client::Survey& survey, const std::set<std::string>& nodes,
+    const std::map<std::string, std::vector<CodeId>>& passed_over);
 
 }  // namespace tw::operate
