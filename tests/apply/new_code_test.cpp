@@ -298,15 +298,16 @@ TEST(AppliedCode, ThatGetsNoFurtherThanItsFirstStageLeavesNoTagsToABacklog) {
 TEST(AppliedCode, ThatWasTriedWithParamsGivesABacklogItsEarlierCodeBack) {
   for (const bool python : {false, true}) {
     Terminal terminal{1, 3, with_toll(1), python};
-    terminal.set_lag("gate", 60s);
+    terminal.set_lag("gate", 20s);
     terminal.run_for(1s);
     ASSERT_EQ(terminal.deploy(later_code<1>(), with_toll(1)).kind, Kind::in_force);
     ASSERT_EQ(terminal.deploy(later_code<guards_throw>(), with_toll(7)).kind, Kind::went_back);
-    const std::size_t billed = terminal.output_of<Bill>("toll").size();
+    const Time billed = terminal.output_of<Bill>("toll").rbegin()->first;
     terminal.set_lag("gate", {});
-    terminal.run_for(61s);
-    const auto [tag, first_of_backlog] = terminal.output_of<Bill>("toll").at(billed + 1);
-    EXPECT_EQ(first_of_backlog.price, 1);
+    terminal.run_for(21s);
+    const auto bills = terminal.output_of<Bill>("toll");
+    ASSERT_GT(bills.rbegin()->first, billed);
+    EXPECT_EQ(bills.upper_bound(billed)->second.price, 1);
     EXPECT_THAT(toll_prices(terminal), ElementsAre(1, 1'001));
   }
 }
