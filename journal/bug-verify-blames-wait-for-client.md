@@ -13,3 +13,5 @@
 **Cost.** After such a stop, the descendants of clients that were not silent are excused too.
 
 **Not chosen.** To ignore `--stopped` after such a stop would give up the check of every other federate.
+
+**Left.** A model testing from outside found that folders which lack the deciding shard still get the false report (`verify-of-one-folder-blames-wait`), since only that log says how the stop ended. No fix was built. Excusing those federates whenever that log is absent would hide real losses after other stops.
