@@ -34,3 +34,16 @@ That port has no seats. Each sign-on now logs its first states: with 4 MB each, 
 | | 1da2a837 | 100% each | 4.74, 4.32, 4.43 | 11.1, 10.5, 10.8 |
 
 The medians take about 7% more of the processors. In the run that missed deadlines, the host also withheld 1.4 s of processor time, against at most 0.4 s in the others. Whether that or the second sync caused the misses was not traced.
+
+## With the fixes of clients, seats and data files
+
+6a1fc01e ran in turn with b96503ba, three times, in the same two settings, on a quiet host. Every run was wholly on time for the brakes.
+
+| Setting | Commit | Cores | p99.9 in ms |
+|---|---|---|---|
+| Disk, four nodes | b96503ba | 4.66, 4.56, 4.72 | 16.0, 16.8, 17.1 |
+| | 6a1fc01e | 4.74, 4.81, 4.65 | 24.1, 22.2, 14.3 |
+| Memory, syncs of 1 ms | b96503ba | 4.07, 4.01, 4.23 | 10.3, 10.2, 10.5 |
+| | 6a1fc01e | 4.32, 4.38, 4.58 | 10.6, 10.7, 10.8 |
+
+The medians take 2% more of the processors on the disk, and 8% more in memory, much as 1da2a837 did. In its first run on the disk, 6a1fc01e's yard was 99.989% on time. In b96503ba's first, the brakes were 99.978% informed.

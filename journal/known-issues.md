@@ -206,6 +206,8 @@ These were seen, and have no script.
 | Clients and connectors | 11: two losses, three devices that ran on, and three wrong answers | 18 runs with 3.9 million deliveries and over 100 changes had no gap. |
 | The runbooks, from the packages | 9, and eight wrong or missing sentences | All ten runbooks billed rightly beside a silent vehicle, and so did 116 random runs, 20 of them upgrades from 0.3.0. |
 
+Four more models tested the fixes, and made 29 finds, 16 of them wholly or partly regressions. Each bug's file says which were repaired, and the README lists the rest.
+
 Of 20,000 fresh seeds over the five ranges, five failed, for [one cause](bug-move-never-catches-up.md). None was a failure of safety.
 
 Of the notes below, those on a client's clock, `status --copies` and a `stop` beside a change showed, and have bugs' files now. An async `__call__`, `tail` at a frozen node and a node's folder that is gone at a kill did not show.
@@ -219,6 +221,8 @@ Of the notes below, those on a client's clock, `status --copies` and a `stop` be
 - When `stop` wins a race with `apply --stop`, `apply` waits for two minutes. A second `apply --stop` said "Nothing was changed" while the first was making the change.
 - `restart` beside a silent vehicle had not returned after a minute.
 - A suspended Python program whose main thread has exited gets no stop written.
+- A seat's stage that calls `end_stream()` at the sign-off books none of its late moves. By reading, a correction in an epilogue gets no reply from outside the seat.
+- By reading, the simulator's `check_fresh_starts` counts an epilogue as a tenure. No ordinary seed reaches one.
 - One tick ran 18 ms past its maxwait with no overrun on record, which may be the harness.
 
 ### What those fixes left
