@@ -208,6 +208,9 @@ These were seen, and have no script.
 
 Four more models tested the fixes, and made 29 finds, 16 of them wholly or partly regressions. Each bug's file says which were repaired, and the README lists the rest.
 
+A model that wrote none of the code then checked a record on 6a1fc01e, before the last repairs: 17 runs with 421,000 receipts, 71 power cuts of nodes, 206 vouches, 11 changes and 6 restores. No confirmed message was lost, doubled or contradicted.
+It found [one bug](bug-downed-shard-runs-withdrawn-code.md). It left out the bridge, Python, fail-safes and the black box.
+
 Of 20,000 fresh seeds over the five ranges, five failed, for [one cause](bug-move-never-catches-up.md). None was a failure of safety.
 
 Of the notes below, those on a client's clock, `status --copies` and a `stop` beside a change showed, and have bugs' files now. An async `__call__`, `tail` at a frozen node and a node's folder that is gone at a kill did not show.
@@ -223,7 +226,9 @@ Of the notes below, those on a client's clock, `status --copies` and a `stop` be
 - A suspended Python program whose main thread has exited gets no stop written.
 - A seat's stage that calls `end_stream()` at the sign-off books none of its late moves. By reading, a correction in an epilogue gets no reply from outside the seat.
 - By reading, the simulator's `check_fresh_starts` counts an epilogue as a tenure. No ordinary seed reaches one.
-- One tick ran 18 ms past its maxwait with no overrun on record, which may be the harness.
+- With another node left drained, a retirement had not ended after 100 s, and `apply` named no obstacle.
+- `test_a_node_that_has_just_frozen...` in python/tests/apply_stop_test.py once saw `apply --stop` succeed beside a node that it had stopped by a signal. Its output was not kept.
+- Four ticks ran 16 to 26 ms past their maxwait with no overrun on record, which may be the harness.
 
 ### What those fixes left
 
