@@ -47,3 +47,6 @@ The medians take about 7% more of the processors. In the run that missed deadlin
 | | 6a1fc01e | 4.32, 4.38, 4.58 | 10.6, 10.7, 10.8 |
 
 The medians take 2% more of the processors on the disk, and 8% more in memory, much as 1da2a837 did. In its first run on the disk, 6a1fc01e's yard was 99.989% on time. In b96503ba's first, the brakes were 99.978% informed.
+
+`./dev port --nodes 4 --for 30s --verify` also ran three times in turn. All six runs had no violation and an exact ledger. The brakes were 100%, 99.36% and 100% on time with b96503ba, and 100%, 92.51% and 100% with c25bbc22.
+The two late runs came one after the other, and the host withheld more processor time from them than from the rest. Whether the code made the second worse was not traced.

@@ -212,6 +212,7 @@ A model that wrote none of the code then checked a record on 6a1fc01e, before th
 It found [one bug](bug-downed-shard-runs-withdrawn-code.md). It left out the bridge, Python, fail-safes and the black box.
 
 Of 20,000 fresh seeds over the five ranges, five failed, for [one cause](bug-move-never-catches-up.md). None was a failure of safety.
+Fresh seeds on c25bbc22 gave [two more failures](bug-two-untraced-seeds.md), which are open.
 
 Of the notes below, those on a client's clock, `status --copies` and a `stop` beside a change showed, and have bugs' files now. An async `__call__`, `tail` at a frozen node and a node's folder that is gone at a kill did not show.
 
