@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Tagwarden VERSION 0.4.0 LANGUAGES C CXX)
+project(Tagwarden VERSION 0.5.0 LANGUAGES C CXX)
 
 option(TAGWARDEN_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
 option(TAGWARDEN_PYTHON "Build the Python package" ${PROJECT_IS_TOP_LEVEL})

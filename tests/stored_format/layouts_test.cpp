@@ -21,8 +21,8 @@
 namespace tw {
 namespace {
 
-constexpr std::array<std::size_t, format_version> notes_in_format{27, 30, 33, 48,
-                                                                  std::variant_size_v<history::Note>};
+constexpr std::array<std::size_t, format_version> notes_in_format{27, 30, 33,
+                                                                  48, 49, std::variant_size_v<history::Note>};
 
 class Layouts {
  public:

@@ -8,7 +8,7 @@
 namespace tw {
 
 /// Of everything that is written. Every earlier one is read. docs/formats.md says what a change to it takes.
-inline constexpr std::uint32_t format_version = 5;
+inline constexpr std::uint32_t format_version = 6;
 
 /// Throws Error, naming the file, unless this Tagwarden reads that version.
 inline void require_format(std::uint32_t version, std::string_view file) {

@@ -35,6 +35,11 @@ concept GrownSinceFormatFour = requires {
 };
 
 template <class T>
+concept GrownSinceFormatFive = requires {
+  T::format_5_fields;
+};
+
+template <class T>
 constexpr std::size_t stored_fields(std::uint32_t format) {
   if constexpr (GrownSinceFormatOne<T>) {
     if (format == 1) return T::format_1_fields;
@@ -47,6 +52,9 @@ constexpr std::size_t stored_fields(std::uint32_t format) {
   }
   if constexpr (GrownSinceFormatFour<T>) {
     if (format <= 4) return T::format_4_fields;
+  }
+  if constexpr (GrownSinceFormatFive<T>) {
+    if (format <= 5) return T::format_5_fields;
   }
   return boost::pfr::tuple_size_v<T>;
 }
@@ -63,14 +71,15 @@ template <class T>
 constexpr std::uint32_t format_of() {
   if constexpr (detail::is_a<T, std::vector> || detail::is_a<T, std::optional> || detail::is_array<T>) {
     return format_of<typename T::value_type>();
-  } else if constexpr (GrownSinceFormatFour<T>) {
-    return 5;
+  } else if constexpr (GrownSinceFormatFive<T>) {
+    return 6;
   } else if constexpr (std::is_aggregate_v<T>) {
     return []<std::size_t... Field>(std::index_sequence<Field...>) {
-      constexpr std::uint32_t own = GrownSinceFormatThree<T> ? 4
-                                    : GrownSinceFormatTwo<T> ? 3
-                                    : GrownSinceFormatOne<T> ? 2
-                                                             : 1;
+      constexpr std::uint32_t own = GrownSinceFormatFour<T>    ? 5
+                                    : GrownSinceFormatThree<T> ? 4
+                                    : GrownSinceFormatTwo<T>   ? 3
+                                    : GrownSinceFormatOne<T>   ? 2
+                                                               : 1;
       return std::max({own, format_of<boost::pfr::tuple_element_t<Field, T>>()...});
     }
     (std::make_index_sequence<boost::pfr::tuple_size_v<T>>{});

@@ -59,6 +59,13 @@ struct Parcel {
   static constexpr std::size_t format_3_fields = 1;
 };
 
+struct Crate {
+  std::vector<Seal> seals;
+  std::uint8_t second = 2;
+  static constexpr std::size_t format_5_fields = 1;
+};
+
+static_assert(format_of<Crate>() == 6 && stored_fields<Crate>(5) == 1 && stored_fields<Crate>(6) == 2);
 static_assert(format_of<Parcel>() == 5 && stored_fields<Seal>(4) == 1 && stored_fields<Seal>(5) == 2);
 static_assert(format_of<Box>() == 3 && format_of<GrownTwice>() == 3);
 static_assert(format_of<WholeThen>() == 1 && format_of<Whole>() == 2);

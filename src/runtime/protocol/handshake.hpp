@@ -18,7 +18,7 @@
 namespace tw::protocol {
 
 inline constexpr std::array<char, 8> magic = {'t', 'a', 'g', 'w', 'a', 'r', 'd', 'n'};
-inline constexpr std::uint32_t version = 5;
+inline constexpr std::uint32_t version = 6;
 
 inline constexpr std::size_t max_handshake_bytes = 8192;
 /// The largest frame that a node takes from a client, and from one whose certificate is not an operator's.
