@@ -1,28 +1,37 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
-#include <vector>
 
 #include "base/code_id.hpp"
 #include "tagwarden/abi.hpp"
 
 namespace tw {
 
-/// The code that a process was started with, which is its own, and what its node has kept from earlier
-/// starts. Any thread may call it.
+/// The modules that a process can run. It chooses none: a shard's log does. Any thread may call it, and on a
+/// node no call waits for a peer or a child process.
 class CodeStore {
  public:
+  struct Found {
+    const abi::Catalog* catalog = nullptr;  // It lasts as long as the store.
+    bool is_loading = false;  // Its files are here. With neither, they are missing or do not load.
+  };
+
   virtual ~CodeStore() = default;
-  /// Of the own module with that type.
-  [[nodiscard]] virtual CodeId own(std::string_view type) const = 0;
-  /// The code that an operator lets the own code stand in for.
-  [[nodiscard]] virtual std::vector<CodeId> stood_in_for() const = 0;
-  /// Null if it has no such code. The first call for one loads it, and the result lasts as long as the store.
-  virtual const abi::Catalog* find(CodeId code) = 0;
-  /// This also finds Python that can run beside the own. That is not trusted to make a step again.
-  virtual const abi::Catalog* find_for_new_steps(CodeId code) { return find(code); }
-  /// Whether it has that code's files, even if they cannot run. While it is asked, it keeps them.
-  virtual bool keeps(CodeId code) { return find(code) != nullptr; }
+
+  /// What a federate of that type is bound to, if its log names no module for it.
+  [[nodiscard]] virtual CodeId first(std::string_view type) const = 0;
+  /// What the node has opened the devices and drivers of that type with.
+  [[nodiscard]] virtual CodeId device(std::string_view type) const { return first(type); }
+  /// The first call for a module begins to load it. Callers ask again until it is ready.
+  virtual Found find(CodeId module) = 0;
+  /// What an operator has given to make that module's logged steps again. It makes no new ones.
+  virtual Found stand_in_for(CodeId /*module*/) { return {}; }
+  /// None if it lacks the module's files.
+  virtual std::optional<CodeDigest> digest_of(CodeId /*module*/) { return std::nullopt; }
+  /// A log names the module. If its files are missing, they are fetched from any peer whose copy has that
+  /// digest. It is not loaded. Repeating this costs little.
+  virtual void expect(const CodeDigest& /*module*/) {}
 };
 
 }  // namespace tw

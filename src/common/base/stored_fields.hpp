@@ -71,7 +71,7 @@ template <class T>
 constexpr std::uint32_t format_of() {
   if constexpr (detail::is_a<T, std::vector> || detail::is_a<T, std::optional> || detail::is_array<T>) {
     return format_of<typename T::value_type>();
-  } else if constexpr (GrownSinceFormatFive<T>) {
+  } else if constexpr (GrownSinceFormatFive<T> || requires { T::reshaped_in_format_6; }) {
     return 6;
   } else if constexpr (std::is_aggregate_v<T>) {
     return []<std::size_t... Field>(std::index_sequence<Field...>) {

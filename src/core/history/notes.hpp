@@ -37,6 +37,7 @@ inline constexpr Duration lasting_hold = std::chrono::milliseconds{100};
 struct Resume {
   static constexpr std::size_t format_2_fields = 3;
   static constexpr std::size_t format_3_fields = 4;
+  static constexpr std::size_t format_5_fields = 5;  // So its id shows where a log's schedules begin.
 
   NodeId node = 0;
   Term term = 0;
@@ -196,7 +197,7 @@ struct StopRequest {
   std::uint32_t federate = 0;
 };
 
-/// What a federate's code was doing when it failed. That decides which code a release runs.
+/// What a federate's code was doing when it failed.
 enum class Occasion : std::uint8_t { other, start, load, save };
 
 /// The federate runs no more until it is released. Its inputs are kept.
@@ -385,15 +386,6 @@ struct OpenTag {
   static constexpr std::size_t format_2_fields = 5;
 };
 
-/// This code makes a federate's steps from the end of the span before it.
-struct CodeSpan {
-  CodeId code = unknown_code;
-  Time until = forever;
-  bool is_withdrawn = false;  // It ends because `apply` went back.
-
-  static constexpr std::size_t format_4_fields = 2;
-};
-
 /// One federate, whole, as it stands at this place in the log.
 struct Snapshot {
   std::uint32_t federate = 0;
@@ -404,14 +396,13 @@ struct Snapshot {
   std::vector<Time> next_ticks;
   std::vector<ScheduledAction> actions;
   std::vector<InputSnapshot> inputs;
-  std::uint32_t state_version = 0;
+  std::uint32_t state_version = 0;  // `none` if it has never started.
   Bytes state;
-  std::uint32_t spun = 0;      // Of its allowance for microsteps at the time of `floor`.
-  CodeId code = unknown_code;  // It makes the steps that follow.
-  std::optional<Beat> beat;    // If it has a budget.
+  std::uint32_t spun = 0;  // Of its allowance for microsteps at the time of `floor`.
+  Schedule schedule;
+  std::optional<Beat> beat;  // If it has a budget.
   std::optional<Tenure> tenure;
   std::optional<OwnSettings> settings;
-  std::vector<CodeSpan> code_spans;
   std::optional<Missed> missed;
 
   [[nodiscard]] bool is_signed_off() const { return tenure && !tenure->is_on(); }
@@ -424,10 +415,7 @@ struct Snapshot {
     });
   }
 
-  static constexpr std::size_t format_1_fields = 10;
-  static constexpr std::size_t format_2_fields = 12;
-  static constexpr std::size_t format_3_fields = 13;
-  static constexpr std::size_t format_4_fields = 16;
+  static constexpr bool reshaped_in_format_6 = true;
 };
 
 /// Further messages for the first Snapshot of a generation, since no entry could hold a large backlog. They
@@ -493,7 +481,7 @@ struct Checkpoint {
   SinkPlaces sink_places;
   std::vector<Lead> leads;         // Only in format 3.
   std::vector<TypeFacts> claims;   // Those of each Claim so far, in order.
-  std::vector<Facts> state_facts;  // For each type, as in its last NewCode that had any. Or empty.
+  std::vector<Facts> state_facts;  // For each type, as in its last Switch that had any. Or empty.
   std::vector<SavedId> known_ids;
   std::vector<Anchor> anchors;           // By link, and then by number.
   std::vector<AnchorMark> anchor_marks;  // For the channels that feed sinks.
@@ -503,10 +491,13 @@ struct Checkpoint {
   Edition edition;
   std::vector<Absence> absences;
   NodeList nodes;
+  std::vector<CodeDigest> digests;  // Each so far in this generation.
+  std::vector<CodeId> modules;      // Those that the schedules name. Sorted.
 
   static constexpr std::size_t format_1_fields = 13;
   static constexpr std::size_t format_2_fields = 16;
   static constexpr std::size_t format_3_fields = 22;
+  static constexpr std::size_t format_5_fields = 33;
 };
 
 /// A federate that the round could not snapshot, and the entry with its last snapshot (0: it has none).
@@ -530,23 +521,10 @@ struct SinksDone {
   static constexpr std::size_t format_3_fields = 2;
 };
 
-/// This code makes the federate's steps from here on. It loads the state that the code before it saves.
-struct NewCode {
-  std::uint32_t federate = 0;
-  CodeId code = unknown_code;
-  bool afresh = false;  // There is no state yet, so it starts with its own initial one.
-  /// If any: what the states of this Python type mean from here on, since no earlier code can be asked.
-  Facts state_facts;
-
-  static constexpr std::size_t format_3_fields = 3;
-};
-
-/// Which code the federate's tags belong to, however late it runs them. It replaces the record before it, and
-/// a Release ends it. Each move that follows from it has its own NewCode.
-struct CodeSpans {
-  std::uint32_t federate = 0;
-  std::vector<CodeSpan> spans;  // The last has no end. None: all belong to the code that it has.
-};
+namespace old {
+struct NewCode {};
+struct CodeSpans {};
+}  // namespace old
 
 /// Makes some bytes from earlier ones.
 struct Delta {
@@ -557,7 +535,7 @@ struct Delta {
 };
 
 /// What a federate's steps so far have left, so that no recovery has to make them again. One follows a Python
-/// federate's steps in the same entry, and one comes before a NewCode that moves a running C++ federate.
+/// federate's steps in the same entry, and one comes before a Switch of a running C++ federate.
 struct Saved {
   std::uint32_t federate = 0;
   bool whole = false;  // Otherwise `state` and `actions` add to the federate's last Saved or Snapshot.
@@ -604,12 +582,13 @@ struct Dropped {
   Tag last;
 };
 
-/// A note is stored under its position here.
-using Note = std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress,
-                          Ceiling, Skip, StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session,
-                          SubscriberPosition, Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage,
-                          Stall, Overtaken, Lease, Holding, NewCode, Remake, Stops, FarFrontier, Lead, Saved,
-                          Anchor, Claim, Tenure, NewSettings, ShardSettings, Edition, Move, Dropped,
-                          CodeSpans, Absence, Involved, Published, NodeList, Timeouts, Queued>;
+/// A note is stored under its position here. A CodeDigest comes before the first Rebind to its module.
+using Note =
+    std::variant<Resume, Timeout, Tardy, Stamp, Overrun, MaxwaitChange, EndOfStream, Progress, Ceiling, Skip,
+                 StopAt, Gap, StopRequest, Quarantine, Release, LinkPosition, Session, SubscriberPosition,
+                 Snapshot, Checkpoint, RoundDone, SinksDone, Bearing, Passage, Stall, Overtaken, Lease,
+                 Holding, old::NewCode, Remake, Stops, FarFrontier, Lead, Saved, Anchor, Claim, Tenure,
+                 NewSettings, ShardSettings, Edition, Move, Dropped, old::CodeSpans, Absence, Involved,
+                 Published, NodeList, Timeouts, Queued, Rebind, Switch, CodeDigest>;
 
 }  // namespace tw::history

@@ -5,6 +5,7 @@
 
 #include <limits>
 
+#include "base/code_id.hpp"
 #include "base/stored_fields.hpp"
 #include "history/scribe.hpp"
 #include "tagwarden/time.hpp"
@@ -26,6 +27,8 @@ void put_packed(Scribe& out, const T& value) {
   } else if constexpr (detail::is_a<T, std::vector>) {
     out.number(value.size());
     for (const auto& item : value) put_packed(out, item);
+  } else if constexpr (std::is_same_v<T, decltype(CodeDigest::sha256)>) {
+    out.bytes(value);
   } else if constexpr (detail::is_a<T, std::optional>) {
     put_packed(out, value.has_value());
     if (value) put_packed(out, *value);
@@ -56,6 +59,8 @@ void take_packed(ByteView& in, T& value, std::uint32_t format = format_version) 
     value.clear();
     for (std::uint64_t left = take_varint(in); left > 0; --left)
       take_packed(in, value.emplace_back(), format);
+  } else if constexpr (std::is_same_v<T, decltype(CodeDigest::sha256)>) {
+    std::ranges::copy(take(in, value.size()), value.begin());
   } else if constexpr (detail::is_a<T, std::optional>) {
     bool present = false;
     take_packed(in, present);

@@ -8,37 +8,42 @@
 
 #include "base/code_id.hpp"
 #include "base/ids.hpp"
+#include "history/schedule.hpp"
 #include "model/federation.hpp"
 #include "model/timing.hpp"
 #include "tagwarden/bytes.hpp"
 
 namespace tw::history {
 
-/// The `from` of params that hold from a federate's next tag, whichever that is.
-inline constexpr Time at_once = Time::min();
+/// What one version of the settings does to a federate's schedule. Its shard logs that as a Rebind, but for
+/// the tags that the federate has passed.
+struct Stretch {
+  std::uint64_t version = 0;
+  Time from = at_once;
+  Time until = forever;  // A trial has an end.
+  /// None gives a trial's tags back to the binding that follows them. An edition from before format 6 names
+  /// no module, which stands for the type's in SharedSettings, or else the federate's last.
+  std::optional<Binding> binding;
+};
 
-/// A federate has this maxwait from here on, and these params for its tags at or after `from`. Logging one
-/// again changes nothing.
+/// A federate has this maxwait from here on. Logging one again changes nothing.
 struct NewSettings {
+  static constexpr bool reshaped_in_format_6 = true;
+
   std::uint32_t federate = 0;
   std::uint64_t version = 0;  // The last that changed any of this.
   Maxwait maxwait;
-  Bytes params;
-  Time from = at_once;
   Duration latest_start{};         // As in its FederateSpec. It follows the budgets and maxwaits after it.
   std::uint64_t in_use_since = 0;  // The version that has put a spare in use.
-};
-
-struct NextParams {
-  Time from{};
-  Bytes params;
+  /// Only in an Edition, oldest first. A shard takes those of the versions that it has not had.
+  std::vector<Stretch> stretches;
 };
 
 /// What a federate has in place of the plan's settings.
 struct OwnSettings {
+  static constexpr bool reshaped_in_format_6 = true;
+
   Maxwait maxwait;
-  Bytes params;
-  std::vector<NextParams> next;  // Earliest first. One that is behind may have several ahead of it.
   Duration latest_start{};
 };
 
@@ -51,59 +56,30 @@ struct Proposal {
 
 /// These federates start no tag at or after `from`, until the shard knows how the proposal ended.
 struct SettingsHold {
+  static constexpr bool reshaped_in_format_6 = true;
+
   Proposal proposal;
   Time from{};
   std::vector<std::uint32_t> federates;
-  bool withdraws = false;  // The proposal takes their last code and params back.
-
-  static constexpr std::size_t format_4_fields = 3;
 };
 
-struct TypeCode {
-  std::string type;
-  CodeId code = unknown_code;
-  friend bool operator==(const TypeCode&, const TypeCode&) = default;
-};
-
-/// New code is tried with the params that it came with.
-struct TriedParams {
-  FederateId federate = 0;
-  Bytes params;
-  Bytes earlier;  // For when the trial is over.
-  friend bool operator==(const TriedParams&, const TriedParams&) = default;
-};
-
-/// The code that `apply` has brought. Leaders move their federates to it, each with a record of its own.
-struct AppliedCode {
-  std::vector<TypeCode> types;
-  /// What the nodes had been started with. One that is started with any other module runs that.
-  std::vector<CodeId> replaced;
-  Time from = at_once;                  // The tag that was proposed with it.
-  std::vector<FederateId> for_backlog;  // These do all the work that they have left with it. Sorted.
-  std::vector<TypeCode> tried;          // In place of `types`, in the federates of `tried_on`.
-  std::vector<FederateId> tried_on;     // Sorted.
-  Duration trial_lasts{};               // After `from`. So a trial ends even if its `apply` has died.
-  std::vector<TriedParams> tried_params{};
-  friend bool operator==(const AppliedCode&, const AppliedCode&) = default;
-
-  static constexpr std::size_t format_4_fields = 7;
-
-  void end_trial() {
-    tried_on.clear();
-    tried_params.clear();
-  }
-};
+using tw::TypeCode;
 
 /// What is the same for every shard. No replay of a step depends on it.
 struct SharedSettings {
+  static constexpr bool reshaped_in_format_6 = true;
+
   Duration replay_window{};
   std::uint64_t quota_bytes = 0;
   std::vector<Duration> budgets;        // As in Plan::budgets.
   std::vector<Duration> planned_waits;  // As in Legend::ancestries. They follow from the maxwaits.
   Duration least_window = forever;
-  AppliedCode code;
   Duration incidents{};
   BlackBoxSpec black_box{};
+  /// The latest confirmed module of each type, devices too. A type that is not here has its first.
+  std::vector<TypeCode> modules;
+  std::vector<CodeDigest> digests;  // Of those, and of each that a Stretch names.
+  Time trial_until = at_once;       // When the last trial ends.
 };
 
 /// How far a shard has got. It replaces the record before it.
@@ -114,6 +90,8 @@ struct ShardSettings {
 };
 
 struct EditionPart {
+  static constexpr bool reshaped_in_format_6 = true;
+
   ShardId shard = 0;
   Bytes packed;  // Its NewSettings. See order/settings.hpp.
 };

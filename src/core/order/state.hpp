@@ -166,8 +166,7 @@ class State {
   std::map<std::uint32_t, history::Quarantine> quarantined;
   std::map<std::uint32_t, history::Quarantine> broken;
   CodeStore* const codes;
-  std::vector<CodeId> made_by;  // The code that makes each federate's next step.
-  std::map<std::uint32_t, std::vector<history::CodeSpan>> code_spans;  // See code_spans.hpp.
+  std::vector<history::Schedule> schedules;
   Applied applied;
   /// Their code cannot save or load their state, so only the own code can get it out of their logged steps.
   std::set<std::uint32_t> written_off;

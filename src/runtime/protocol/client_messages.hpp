@@ -12,6 +12,7 @@
 #include "protocol/backup.hpp"
 #include "protocol/explanation.hpp"
 #include "protocol/fleet.hpp"
+#include "protocol/mend.hpp"
 #include "protocol/settings.hpp"
 #include "protocol/standing.hpp"
 #include "skew/clock_watch.hpp"
@@ -183,7 +184,7 @@ struct ConcludeStop {
 /// GetStatus, it cannot come from a leader that has been deposed and does not know it yet.
 struct ConfirmStatus {};
 
-/// Lets a quarantined federate run again. The answer is a ShardStatus.
+/// Lets a quarantined federate try again, with the same code. The answer is a ShardStatus.
 struct Release {
   std::uint32_t federate = 0;
 };
@@ -231,7 +232,7 @@ using Request = std::variant<OpenSession, Publish, CloseSession, Subscribe, Ackn
                              Release, GetProgress, Explain, ConfirmStatus, ConcludeStop, GetEpoch, ListShards,
                              ForceOff, GetSettings, ProposeSettings, HoldForSettings, DecideSettings,
                              TakeSeat, AwaitServing, GetFleet, TellClock, Readmit, EditNodes, PassOn,
-                             CutShard, KeepLog, ReadLog, Resend, AwaitTakeover, FindSeats>;
+                             CutShard, KeepLog, ReadLog, Resend, AwaitTakeover, FindSeats, Mend>;
 
 /// This copy does not lead, or no longer does. Connect again, to `leader` if it is known.
 struct NotLeader {
@@ -382,18 +383,23 @@ struct Backlog {
 };
 
 struct CodeStatus {
-  std::vector<CodeId> own;  // What the copy's process was started with. Empty if the copy can never lead.
-  std::optional<CodeId> lacking;  // It cannot lead without this.
-  // From a leader:
-  std::vector<CodeId> running;          // In the federates that are not in quarantine.
-  std::string refusal;                  // Why its own code could not take one of them over.
-  std::optional<std::uint32_t> moving;  // A federate that a replay would still need earlier code for.
-  std::vector<CodeId> wanted;   // For each of the shard's types: its own, or what `apply` has brought.
-  std::vector<CodeId> applied;  // Any node can fetch these from another.
-  /// A copy runs the same, whichever of these it was started with. None if the shard has a driver or a
-  /// device.
-  std::vector<CodeId> replaced;
-  std::vector<CodeId> of_backlogs{};  // The earlier code that every copy must keep.
+  struct InForce {
+    CodeId module = unknown_code;
+    std::uint32_t federates = 0;
+  };
+  struct Waiting {
+    std::uint32_t federate = 0;
+    CodeId module = unknown_code;
+  };
+
+  std::optional<CodeId> lacking;  // The shard needs it, so this copy leaves the lead to one that has it.
+  // These are from a leader, unless the status is brief.
+  std::vector<InForce> in_force;  // What federates have now, and sinks would be given a new message in.
+  std::vector<CodeId> scheduled;  // All that any schedule names. Sorted.
+  std::vector<Waiting> waiting;   // Their next step or message belongs to a module that is missing.
+  std::vector<std::uint32_t> mended;
+  std::vector<history::TypeCode> confirmed;  // As in SharedSettings.
+  std::vector<history::TypeCode> devices;    // From any copy: what its node has opened the shard's with.
 };
 
 /// What the shard that decides stops has committed.
@@ -501,6 +507,6 @@ struct PortProgress {
 using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,
                            Acknowledged, ShardStatus, PortProgress, Explanation, Epoch, ShardsListed, Tenures,
                            SettingsInForce, Proposed, Decided, SeatTaken, Fleet, Readmitted, NodeList,
-                           ShardCut, LogPiece, SeatsFound, Refusals>;
+                           ShardCut, LogPiece, SeatsFound, Refusals, Mended>;
 
 }  // namespace tw::protocol

@@ -53,6 +53,8 @@ struct FederateStatus {
   std::optional<history::Tenure> signed_off;
   std::string holder;  // Of its seat, unless that is vacant.
   std::optional<history::Quarantine> quarantine;
+  history::Schedule schedule;
+  std::optional<CodeId> lacking;  // It waits for this module.
   Duration maxwait{};
   Duration lag{};  // A rehearsed fault.
   Tag floor;       // The first tag that it could still start.

@@ -11,6 +11,12 @@ namespace tw::protocol {
 struct GetSettings {
   std::uint64_t wanted = 0;
   bool with_edition = false;
+  bool with_bindings = false;
+};
+
+struct MendedFederate {
+  std::uint32_t federate = 0;
+  history::Binding last;
 };
 
 struct SettingsInForce {
@@ -18,6 +24,10 @@ struct SettingsInForce {
   history::Edition edition;        // Only the decider has one.
   std::vector<TypeFacts> claims;   // They come with the edition.
   bool spares_have_begun = false;  // Every clock has passed the first tags of those that are in use.
+  // These three come with the bindings.
+  std::vector<CodeId> modules;  // Of each federate's last span. Unknown for devices and ports.
+  std::vector<MendedFederate> mended;
+  std::vector<TypeFacts> state_facts;  // Of its types' latest modules, and names that earlier ones had.
 };
 
 /// For the decider. The answer is Proposed, or Decided if this author's version is. It is refused while

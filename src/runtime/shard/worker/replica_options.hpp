@@ -9,7 +9,6 @@
 
 namespace tw::shard {
 
-class Claimant;
 class IncidentStore;
 class Lodging;
 
@@ -39,13 +38,10 @@ struct ReplicaOptions {
   IncidentStore* incidents = nullptr;
   /// It outlives the worker. What a checker has yet to read is kept as if it were in the replay window.
   const history::Bookmarks* bookmarks = nullptr;
-  /// It outlives the worker. With none, the log does not say which code ran, and the catalog stands in for
-  /// any.
+  /// It outlives the worker. The worker's catalog then serves only for devices. With none, the log names no
+  /// module, and that catalog runs everything.
   CodeStore* codes = nullptr;
-  /// It outlives the worker. With none, the code has no names but the plan's.
-  Claimant* claimant = nullptr;
-  /// Whether a federate is `complete`, or feeds one that is. It may be slow.
-  std::function<bool(FederateId)> feeds_complete = [](FederateId) { return false; };
+};
 };
 
 }  // namespace tw::shard
