@@ -75,7 +75,8 @@ abi::Catalog python_types(const fs::path& path, const std::map<std::string, std:
   return catalog;
 }
 
-Source python_source(const fs::path& path) {
+Source python_source(const Declared& module) {
+  const fs::path& path = module.main;
   using Contents = std::map<std::string, std::pair<std::string, std::string>>;
   const auto list = python_entry<void(const char*, Contents&)>("tagwarden_python_files", path);
   const fs::path file = fs::absolute(path);
@@ -85,6 +86,8 @@ Source python_source(const fs::path& path) {
   for (const auto& [name, each] : run) {
     if (!name.starts_with(data_directory)) files[name] = each.first;
   }
+  for (const std::string& name : module.files)
+    files.emplace(std::string{companions} + name, file.parent_path() / name);
   Source source{std::move(files)};
   for (const auto& [name, each] : run) {
     Bytes content(each.second.begin(), each.second.end());
@@ -153,7 +156,8 @@ abi::Catalog with_details(abi::Catalog catalog, void* library, const fs::path& p
 
 }  // namespace
 
-abi::Catalog load(const fs::path& path) {
+abi::Catalog load(const Declared& module) {
+  const fs::path& path = module.main;
   const Loading loading{path};
   std::error_code missing;
   const auto written = fs::last_write_time(path, missing);
@@ -162,7 +166,7 @@ abi::Catalog load(const fs::path& path) {
   void* library = nullptr;
   if (is_python(path)) {
     catalog = python_types(path);
-    source = std::make_shared<const Source>(python_source(path));
+    source = std::make_shared<const Source>(python_source(module));
   } else {
     library = open_library(path);
     catalog = library_types(library, path);
@@ -198,6 +202,21 @@ abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded
                       nullptr);
 }
 
+abi::Catalog load_kept(const Source& kept) {
+  abi::Catalog catalog = load_kept(kept, {});
+  const auto source = std::make_shared<Source>(kept);
+  source->runs_from_copy = true;
+  for (std::shared_ptr<const abi::Type>& type : catalog.types) {
+    const auto& loaded = dynamic_cast<const LoadedType&>(*type);
+    type = std::make_shared<LoadedType>(type, source, loaded.meanings(), loaded.facts());
+  }
+  return catalog;
+}
+
+abi::Catalog load_for_devices(const Source& kept) { return load_kept(kept); }
+
+bool is_ready(const abi::Type& /*type*/) { return true; }
+
 abi::Catalog load_python_beside(const Source& kept, const Source& loaded) {
   const Loading loading{kept.main()};
   const auto fill =
@@ -225,13 +244,14 @@ abi::Catalog load_in_place_of(Files files, const Source& kept) {
 
 void forget_python() { python_entry<void()>("tagwarden_python_forget", "a module")(); }
 
-abi::Catalog load_all(std::span<const std::filesystem::path> paths) {
+abi::Catalog load_all(std::span<const Declared> modules) {
   abi::Catalog all;
-  for (const std::filesystem::path& path : paths) {
-    const abi::Catalog catalog = load(path);
+  for (const Declared& module : modules) {
+    const abi::Catalog catalog = load(module);
     for (const auto& type : catalog.types) {
       if (all.find(type->info().name) != nullptr)
-        throw Error("{} has a type {}, and so has an earlier module", path.string(), type->info().name);
+        throw Error("{} has a type {}, and so has an earlier module", module.main.string(),
+                    type->info().name);
       all.types.push_back(type);
     }
     if (catalog.interpreter != nullptr) all.interpreter = catalog.interpreter;

@@ -1,39 +1,46 @@
 #pragma once
 
+// Every load runs the module's own code, and for Python waits for a new process. So no worker may call one.
+// The types last as long as anything refers to them, whatever happens to a C++ module's files.
+
 #include <filesystem>
 
+#include "module/declared.hpp"
 #include "module/source.hpp"
 #include "tagwarden/abi.hpp"
 
 namespace tw::module {
 
-inline bool is_python(const std::filesystem::path& path) { return path.extension() == ".py"; }
-
-/// The types of the shared module or Python file at `path`, which stays loaded until the process ends,
-/// whatever happens to the file. Throws Error.
-abi::Catalog load(const std::filesystem::path& path);
+/// The types of a module in its author's folder. Python that reads an undeclared file is refused. Throws
+/// Error.
+abi::Catalog load(const Declared& module);
+inline abi::Catalog load(const std::filesystem::path& main) { return load(Declared{main}); }
 
 /// The types of them all, whose names must differ.
-abi::Catalog load_all(std::span<const std::filesystem::path> paths);
+abi::Catalog load_all(std::span<const Declared> modules);
 
-/// What `load` made that type from. Null for any other type.
+/// The types of a module in a folder of kept code, which must stay there. Any number of modules and versions
+/// may be loaded at once. Python runs in child processes. Throws Error.
+abi::Catalog load_kept(const Source& kept);
+
+/// The same for a node's devices, whose Python runs in this process. The catalog then has an interpreter.
+abi::Catalog load_for_devices(const Source& kept);
+
+/// Whether a call of that type would not have to wait for a process to start. If it would, one is started.
+/// It never waits. A call that is made too early is only slow.
+bool is_ready(const abi::Type& type);
+
+/// What that type was loaded from. Null if it was not loaded here.
 const Source* source_of(const abi::Type& type);
 
-/// See PortMeanings. Null unless `load` made that type from a C++ module that gives them.
+/// See PortMeanings. Null unless that type is from a C++ module that gives them.
 const std::vector<std::string>* meanings_of(const abi::Type& type, const std::string& port);
 
-/// The types of an earlier version of the modules that are `loaded`, with which it shares nothing that
-/// differs. One in Python must be the only Python that the process loads. Throws Error.
+// The rest serves nodes that take code from their hosts, and goes with that.
+
 abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded);
-
-/// The types of another version of a Python module that is loaded. Throws Error, also if the two could not be
-/// kept apart.
 abi::Catalog load_python_beside(const Source& kept, const Source& loaded);
-
-/// What `load` gave while those `files` were the same as the `kept` copy of them. Throws Error.
 abi::Catalog load_in_place_of(Files files, const Source& kept);
-
-/// The Python modules that were loaded so far will not be used, and other versions may take their place.
 void forget_python();
 
 }  // namespace tw::module

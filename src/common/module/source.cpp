@@ -58,6 +58,7 @@ Source::Source(Files all) : files(std::move(all)) {
   Bytes without_data;
   for (const auto& [name, path] : files) {
     const std::uint64_t hash = hashes[name] = hash_of(content_if_any(path));
+    if (name.starts_with(given_directory)) continue;
     encode(summary, name);
     encode(summary, hash);
     if (is_own_data(name)) continue;
@@ -85,6 +86,20 @@ Source read_kept(const fs::path& folder) {
       files[name] = entry.path();
   }
   return Source{std::move(files)};
+}
+
+Files files_to_give(const Source& kept, const Declared& declared) {
+  Files lacking;
+  for (const std::string& name : declared.files) {
+    const auto has_it = [&](std::string_view place) {
+      return kept.files.contains(std::string{place} + name);
+    };
+    if (std::ranges::any_of(std::array{companions, own_data, given_directory}, has_it)) continue;
+    const fs::path as_read = kept.main().parent_path() / data_directory / name;
+    lacking[std::string{given_directory} + name] =
+        fs::exists(as_read) ? as_read : declared.main.parent_path() / name;
+  }
+  return lacking;
 }
 
 bool has_same_files(const Source& kept, const Source& present) {

@@ -1,13 +1,14 @@
 #pragma once
 
-// What a module is made of: its file, and the libraries or Python files that it brings along. What the system
-// has installed is no part of it.
+// What a module is made of: its main file, and its own libraries or declared files. What the system has
+// installed is no part of it.
 
 #include <filesystem>
 #include <map>
 #include <string>
 
 #include "base/code_id.hpp"
+#include "module/declared.hpp"
 #include "tagwarden/bytes.hpp"
 
 namespace tw::module {
@@ -17,9 +18,12 @@ using Files = std::map<std::string, std::filesystem::path>;
 
 inline constexpr std::string_view library_name = "module.so";
 inline constexpr std::string_view python_name = "module.py";
-/// The names of its libraries or imports start with this.
+/// The names of its libraries or declared files start with this.
 inline constexpr std::string_view companions = "with/";
-/// And those of the data files that are part of a Python module's code, with this.
+/// Declared files that a Python module from before format 6 was given later. They travel with it, but are no
+/// part of its name.
+inline constexpr std::string_view given_directory = "given/";
+/// Format 5 kept here the data files that a Python module's top level had read.
 inline constexpr std::string_view own_data = "own-data/";
 /// An empty file, with no path where the module lies. It says that the module has no other data than those.
 inline constexpr std::string_view own_data_mark = "own-data.kept";
@@ -55,6 +59,10 @@ Bytes content_of(const std::filesystem::path& path);
 
 /// Of a folder in which a source's files were put under their names. Throws Error.
 Source read_kept(const std::filesystem::path& folder);
+
+/// The `given_directory` files that a Python module from before format 6 still needs, to have all that is
+/// `declared` today. Where its node has kept what the module read, the file is that copy.
+Files files_to_give(const Source& kept, const Declared& declared);
 
 /// Whether each file of that kept Python module is the same as where the `present` one would find it.
 bool has_same_files(const Source& kept, const Source& present);

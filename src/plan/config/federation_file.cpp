@@ -1,10 +1,10 @@
 #include <functional>
 
-#include "base/installation.hpp"
 #include "base/text.hpp"
 #include "config/draft.hpp"
 #include "config/limits.hpp"
 #include "config/load.hpp"
+#include "config/modules.hpp"
 #include "config/read_file.hpp"
 #include "config/select.hpp"
 #include "module/load.hpp"
@@ -14,21 +14,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-fs::path find_module(const std::string& name, const fs::path& folder) {
-  const std::array candidates{folder / name, installation() / "lib" / name};
-  for (const fs::path& candidate : candidates) {
-    std::error_code ignored;
-    if (fs::is_regular_file(candidate, ignored)) return fs::canonical(candidate);
-  }
-  throw Error("there is no file {}, nor {}", candidates[0].string(), candidates[1].string());
-}
-
-abi::Catalog load_modules(const Value& names, const fs::path& folder, const abi::Catalog* python_types) {
-  std::vector<fs::path> files;
-  for (const std::string& name : as_texts(names)) {
-    if (python_types == nullptr || !module::is_python(name)) files.push_back(find_module(name, folder));
-  }
-  abi::Catalog catalog = module::load_all(files);
+abi::Catalog load_modules(std::vector<module::Declared> modules, const abi::Catalog* python_types) {
+  if (python_types != nullptr)
+    std::erase_if(modules, [](const module::Declared& each) { return module::is_python(each.main); });
+  abi::Catalog catalog = module::load_all(modules);
   if (python_types != nullptr) std::ranges::copy(python_types->types, std::back_inserter(catalog.types));
   return catalog;
 }
@@ -95,8 +84,8 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
   if (!document) return {.problems = problems.list()};
 
   const Section root{*document, problems};
-  root.allow({"module", "name", "params", "retention", "federate", "ingress", "connect", "subscriber",
-              "budget", "together", "apart", "pool", "black_box"});
+  root.allow({"module", "files", "name", "params", "retention", "federate", "ingress", "connect",
+              "subscriber", "budget", "together", "apart", "pool", "black_box"});
   LoadedFederation loaded;
   Draft draft{loaded.catalog, cluster, problems, {file.parent_path(), *document, problems}, stored, purpose};
   Federation& federation = draft.federation;
@@ -105,10 +94,9 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
   if (catalog != nullptr) {
     loaded.catalog = *catalog;
   } else {
-    const auto types = root.require(
-        "module", [&](const Value& names) { return load_modules(names, file.parent_path(), python_types); });
-    if (!types) return {.problems = problems.list()};
-    loaded.catalog = *types;
+    const auto modules = read_modules(root, file.parent_path());
+    if (!modules || !root.attempt("module", [&] { loaded.catalog = load_modules(*modules, python_types); }))
+      return {.problems = problems.list()};
   }
 
   if (declare_banks(draft, root)) {

@@ -11,6 +11,7 @@
 #include "model/cluster.hpp"
 #include "model/federation.hpp"
 #include "model/plan.hpp"
+#include "module/declared.hpp"
 
 namespace tw::config {
 
@@ -41,6 +42,10 @@ LoadedFederation load_federation(const std::filesystem::path& file, const Cluste
 LoadedFederation parse_federation(std::string_view text, const abi::Catalog& catalog, const Cluster& cluster,
                                   const std::filesystem::path& file = "federation.toml",
                                   const Plan* stored = nullptr);
+
+/// For options such as --module. A federation file stands for its modules with their `files`, and any other
+/// path for a module without files. It loads none of them. Throws Error.
+std::vector<module::Declared> declared_modules(std::span<const std::filesystem::path> paths);
 
 LoadedCluster load_cluster(const std::filesystem::path& file);
 LoadedCluster parse_cluster(std::string_view text, const std::filesystem::path& file = "cluster.toml");

@@ -8,6 +8,7 @@
 #include "change/stand_in.hpp"
 #include "cli/black_boxes.hpp"
 #include "cli/stored_options.hpp"
+#include "config/load.hpp"
 #include "config/select.hpp"
 #include "folder/archive.hpp"
 #include "folder/kept_code.hpp"
@@ -293,7 +294,7 @@ void PastOptions::add_to(CLI::App& command) {
 
 replay::Outcome look_back(const PastOptions& options, const Look& look) {
   if (options.span.to < options.span.from) throw Error("--to is before --from");
-  const abi::Catalog modules = module::load_all(options.modules);
+  const abi::Catalog modules = module::load_all(config::declared_modules(options.modules));
   os::keep_c_locale();
   std::vector<black_box::Source> sources =
       options.folders.empty() ? black_boxes_of(options.connect) : black_boxes_in(options.folders);

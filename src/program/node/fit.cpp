@@ -57,7 +57,7 @@ void require_fit(const abi::Catalog& catalog, std::span<const ShardSpec> shards,
 
 abi::Catalog load_fitting_module(std::span<const std::filesystem::path> files,
                                  std::span<const ShardSpec> shards) {
-  abi::Catalog catalog = module::load_all(files);
+  abi::Catalog catalog = module::load_all(config::declared_modules(files));
   require_fit(catalog, shards, files.size() == 1 ? files[0].string() : "the modules' code");
   return catalog;
 }

@@ -8,6 +8,7 @@
 #include "base/scratch_directory.hpp"
 #include "change/named_code.hpp"
 #include "change/node_folder.hpp"
+#include "config/load.hpp"
 #include "folder/kept_names.hpp"
 #include "module/load.hpp"
 
@@ -74,7 +75,7 @@ std::vector<Export> read_folders(const std::vector<folder::FolderView>& folders,
     [&]() noexcept {  // NOLINT(bugprone-exception-escape): nothing may unwind into the parent's frames.
       Answer answer;
       try {
-        abi::Catalog old = module::load_all(old_modules);
+        abi::Catalog old = module::load_all(config::declared_modules(old_modules));
         answer.exports = read_all(
             folders, old, [&] { return old; }, running);
       } catch (const std::exception& error) {
