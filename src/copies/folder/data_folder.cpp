@@ -98,8 +98,8 @@ void check_unused(const fs::path& path) {
   for (const std::string& name : names) {
     // An attempt that was cut short is simply repeated; but a log that has been opened may hold anything.
     std::error_code error;
-    const bool has_run = fs::is_directory(path / name, error) && !fs::is_empty(path / name) &&
-                         !fs::exists(path / name / unstarted_file);
+    const bool has_run = name != code_directory && fs::is_directory(path / name, error) &&
+                         !fs::is_empty(path / name) && !fs::exists(path / name / unstarted_file);
     if (!ours || has_run) {
       throw Error("{} is not empty: it holds {}. A node's data folder needs a directory of its own",
                   path.string(), name);
@@ -161,6 +161,7 @@ void DataFolder::make(const fs::path& path, const Kit& kit, const Identity& iden
     fs::remove_all(directory);
     if (origin == Origin::created) create_unstarted_log(directory);
   }
+  if (kit.modules) store_modules(path, *kit.modules);
   write_file(path / plan_file, *kit.whole);
   store(path / node_plan_file, part, seed_of(identity, part.node));
   if (kit.known.list.version > 0 || !kit.known.addresses.empty())

@@ -23,6 +23,8 @@ inline constexpr const char* drained_file = "drained";
 inline constexpr const char* superseded_file = "superseded";
 inline constexpr const char* facts_file = "facts";  // Only format 3 wrote it.
 inline constexpr const char* claims_file = "claims";
+inline constexpr const char* module_list_file = "modules";
+inline constexpr const char* packed_modules_file = "first-modules";  // Only in a pack.
 inline constexpr const char* code_directory = "code";
 inline constexpr const char* offered_directory = "offered";  // What other nodes may download.
 // In the directory of a log that the federation was created with, before and after it is first opened.

@@ -29,22 +29,6 @@ void write_kept_file(const fs::path& to, ByteView content) {
   storage::write_atomically(*storage::open_disk(to.parent_path()), to.filename(), content);
 }
 
-void write_code(CodeId code, std::span<const CodeBundle::File> files, const fs::path& kept) {
-  const fs::path draft = kept.string() + std::string{storage::draft_suffix};
-  fs::remove_all(kept);
-  fs::remove_all(draft);
-  storage::make_directory(draft);
-  for (const auto& [name, content] : files) {
-    if (fs::path{name}.is_absolute() || std::ranges::count(fs::path{name}, "..") > 0)
-      throw Error("a module has no file named {}", name);
-    write_kept_file(draft / name, content);
-  }
-  if (!is_kept(code, draft)) throw Error("those files are not the code {}", code_name(code));
-  const std::unique_ptr<storage::Disk> disk = storage::open_disk(kept.parent_path());
-  disk->rename(draft.filename(), kept.filename());
-  disk->sync_names();
-}
-
 /// A backlog from before an upgrade has the same program under another name, and nothing says what it read.
 void lend_data_to_earlier_name(const module::Source& source, const fs::path& all) {
   const fs::path earlier = all / code_name(source.id_without_data);
@@ -57,7 +41,8 @@ void lend_data_to_earlier_name(const module::Source& source, const fs::path& all
 }
 
 void copy(const module::Source& source, const fs::path& kept) {
-  is_kept(source.id, kept) ? note_use(kept) : write_code(source.id, files_of(source), kept);
+  is_kept(source.id, kept) ? note_use(kept)
+                           : store_module(kept.parent_path().parent_path(), {source.id, files_of(source)});
   if (source.has_own_data()) lend_data_to_earlier_name(module::read_kept(kept), kept.parent_path());
   for (const auto& [name, content] : source.data) {
     const fs::path to = kept / module::data_directory / name;
@@ -114,7 +99,7 @@ void keep_code(const DataFolder& folder, CodeId code, const CodeBundle& bundle) 
 
 void keep_code(const fs::path& folder, CodeId code, std::span<const CodeBundle::File> files) {
   const fs::path kept = folder / code_directory / code_name(code);
-  is_kept(code, kept) ? note_use(kept) : write_code(code, files, kept);
+  is_kept(code, kept) ? note_use(kept) : store_module(folder, {code, {files.begin(), files.end()}});
 }
 
 std::vector<CodeBundle::File> kept_files(const fs::path& folder, CodeId code) {

@@ -70,7 +70,7 @@ std::vector<ShardSpec> spare_shards(const Plan& plan, NodeId node) {
 }
 
 // A node runs the plan's names without asking, so no folder may be made with others.
-std::uint64_t fingerprint(const Plan& plan) {
+std::uint64_t fingerprint(const Plan& plan, const ModuleList& modules) {
   std::uint64_t sum = fingerprint_without_names(plan);
   for (const ShardSpec& shard : plan.shards) {
     for (const Facts& facts : shard.facts) {
@@ -79,12 +79,17 @@ std::uint64_t fingerprint(const Plan& plan) {
       }
     }
   }
+  for (const TypeCode& first : modules.first) sum = storage::checksum(to_bytes(first), sum);
   return sum;
 }
 
-Packer::Packer(const Plan& plan, std::uint64_t stored_fingerprint)
+Packer::Packer(const Plan& plan, const Modules& modules)
+    : Packer(plan, fingerprint(plan, modules.list), modules) {}
+
+Packer::Packer(const Plan& plan, std::uint64_t stored_fingerprint, Modules modules)
     : plan_(plan),
       fingerprint_(stored_fingerprint),
+      modules_(modules.list.first.empty() ? nullptr : std::make_shared<const Modules>(std::move(modules))),
       whole_(std::make_shared<const Bytes>(pack_bytes(to_bytes(plan), fingerprint_))),
       legend_(make_legend(plan)),
       shards_of_(plan.cluster.nodes.size()) {
@@ -95,8 +100,10 @@ Packer::Packer(const Plan& plan, std::uint64_t stored_fingerprint)
 
 Kit Packer::kit_for(NodeId node, const KnownNodes& known) const {
   if (node >= shards_of_.size() + known.list.added.size()) throw Error("the plan has no node {}", node);
-  Kit kit{
-      {plan_.name, fingerprint_, node, plan_.cluster, {}, legend_, plan_.plain_math, stops_}, whole_, known};
+  Kit kit{{plan_.name, fingerprint_, node, plan_.cluster, {}, legend_, plan_.plain_math, stops_},
+          whole_,
+          known,
+          modules_};
   kit.part.spares = spare_shards(plan_, node);
   if (node >= shards_of_.size()) return kit;
   for (const ShardId shard : shards_of_[node]) kit.part.shards.push_back(plan_.shards[shard]);
@@ -106,6 +113,7 @@ Kit Packer::kit_for(NodeId node, const KnownNodes& known) const {
 void Packer::write(const fs::path& pack) const {
   storage::make_directory(pack);
   write_file(pack / plan_file, *whole_);
+  if (modules_) store(pack / packed_modules_file, *modules_, fingerprint_);
   for (NodeId node = 0; node < shards_of_.size(); ++node)
     store(part_file(pack, plan_.cluster.nodes[node].name), kit_for(node).part, 0);
 }
@@ -119,6 +127,9 @@ Kit read_kit(const fs::path& pack, const std::string& node_name) {
   if (!storage::unseal_body(*kit.whole, kit.part.plan_fingerprint, (pack / plan_file).string()))
     throw Error("{} is damaged, or is not the plan that {} was cut from", (pack / plan_file).string(),
                 file.string());
+  if (fs::exists(pack / packed_modules_file))
+    kit.modules =
+        std::make_shared<const Modules>(load<Modules>(pack / packed_modules_file, kit.part.plan_fingerprint));
   return kit;
 }
 

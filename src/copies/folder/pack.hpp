@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "folder/modules.hpp"
 #include "model/known_nodes.hpp"
 #include "model/legend.hpp"
 #include "model/stop_plan.hpp"
@@ -37,6 +38,7 @@ struct Kit {
   NodePlan part;
   SharedBytes whole;  // The file of the whole plan, which a node reads only when a client asks for a name.
   KnownNodes known{};
+  std::shared_ptr<const Modules> modules{};  // Null in a pack of format 5 or earlier.
 
   [[nodiscard]] std::string node_name() const {
     return with_nodes(part.cluster, known.list).nodes.at(part.node).name;
@@ -44,25 +46,27 @@ struct Kit {
 };
 
 /// Covers all of the plan but what may change: hosts, ports, time limits, the marks of rows and the places in
-/// its files.
-std::uint64_t fingerprint(const Plan& plan);
+/// its files. It covers the first modules too, so that all folders of a generation have the same.
+std::uint64_t fingerprint(const Plan& plan, const ModuleList& modules = {});
 /// It leaves out the units and enumerators of ports too.
 std::uint64_t fingerprint_without_names(const Plan& plan);
 
 class Packer {
  public:
   /// `plan` outlives this.
-  explicit Packer(const Plan& plan) : Packer(plan, fingerprint(plan)) {}
+  explicit Packer(const Plan& plan, const Modules& modules = {});
   /// A stored plan keeps the fingerprint that it was given, which a later format would not arrive at.
-  Packer(const Plan& plan, std::uint64_t stored_fingerprint);
+  Packer(const Plan& plan, std::uint64_t stored_fingerprint, Modules modules = {});
 
+  [[nodiscard]] std::uint64_t plan_fingerprint() const { return fingerprint_; }
   [[nodiscard]] Kit kit_for(NodeId node, const KnownNodes& known = {}) const;
-  /// Writes the whole plan, and a part for each node, into a folder that is created if need be.
+  /// Writes the whole plan, the modules and a part for each node, into a folder that is created if need be.
   void write(const std::filesystem::path& pack) const;
 
  private:
   const Plan& plan_;
   std::uint64_t fingerprint_;
+  std::shared_ptr<const Modules> modules_;
   SharedBytes whole_;
   Legend legend_;
   StopPlan stops_ = plan_stops(plan_);

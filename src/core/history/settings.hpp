@@ -59,11 +59,7 @@ struct SettingsHold {
   static constexpr std::size_t format_4_fields = 3;
 };
 
-struct TypeCode {
-  std::string type;
-  CodeId code = unknown_code;
-  friend bool operator==(const TypeCode&, const TypeCode&) = default;
-};
+using tw::TypeCode;
 
 /// New code is tried with the params that it came with.
 struct TriedParams {

@@ -247,6 +247,7 @@ class Changer {
       add(change::seed_file(shard.id));
       add(change::pieces_file(shard.id));
     }
+    if (std::filesystem::exists(pack_ / folder::packed_modules_file)) add(folder::packed_modules_file);
     add(change::packed_code_file);
     add(change::manifest_file);
     return part;
