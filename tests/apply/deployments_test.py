@@ -370,6 +370,16 @@ class DeploymentTest(Rig):
         self.park()
         self.assertEqual(self.bills(1), [105])
 
+    def test_a_stop_lists_what_it_really_dropped(self):
+        self.begin(more='[subscriber.books]\nfrom = "gate.out"\n')
+        self.ask("publish", "gate", lines=[0] * 500)
+        change = json.loads(self.apply("--stop", "--drop-messages=books", "--json"))["change"]
+        self.assertEqual([(loss["name"], loss["messages"]) for loss in change["losses"]], [("books", 500)])
+        self.assertTrue(change["made"])
+        self.assertGreater(change["stop"]["time_ns"], 0)
+        self.assertIn("the change drops 500 messages for books",
+                      "".join(node.log.read_text() for node in self.nodes.values()))
+
     def test_a_backlog_is_foreseen(self):
         self.begin(parked=False)
         self.move()

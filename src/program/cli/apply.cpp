@@ -1,3 +1,5 @@
+#include "cli/apply.hpp"
+
 #include <fmt/format.h>
 
 #include <random>
@@ -13,7 +15,6 @@
 #include "change/misfits.hpp"
 #include "change/successor.hpp"
 #include "cli/apply_nodes.hpp"
-#include "cli/connect.hpp"
 #include "cli/drop_options.hpp"
 #include "cli/running_leaders.hpp"
 #include "config/load.hpp"
@@ -26,23 +27,13 @@
 namespace tw::cli {
 namespace {
 
-struct ApplyOptions {
-  ConnectOptions connect;
-  std::string file;
-  change::Drops drops;
-  bool may_stop = false;
-  Duration trial = std::chrono::seconds{2};
-  bool dry_run = false;
-  bool json = false;
-};
-
 /// What the file asks for, and what came of it.
 struct Application {
   std::vector<apply::Difference> differences;
   std::vector<std::string> obstacles;  // If there are any, nothing was tried.
   apply::Outcome outcome;
   bool dry_run = false;
-  std::optional<change::Review> review;  // Of a change that takes a stop, as it was foreseen.
+  std::optional<change::Review> review;  // Of a change that takes a stop. Until it is made, as foreseen.
   std::string of_nodes{};                // What came of the cluster file, unless all its copies have moved.
   bool has_put_spares_in_use = false;
 
@@ -334,7 +325,8 @@ Application apply_with_stop(const ApplyOptions& options, const Plan& stored, con
   application.obstacles = application.review->refusals();
   if (!application.obstacles.empty() || options.dry_run) return application;
   application.outcome = change.make(
-      {.timeout = options.connect.timeout(), .progress = remark, .identity = options.connect.identity()});
+      {.timeout = options.connect.timeout(), .progress = remark, .identity = options.connect.identity()},
+      *application.review);
   apply::Outcome::Kind& kind = application.outcome.kind;
   if (kind != apply::Outcome::Kind::in_force && kind != apply::Outcome::Kind::refused) return application;
   if (!comes_up(options.connect) && kind == apply::Outcome::Kind::in_force)
@@ -471,6 +463,12 @@ Application apply_file(const ApplyOptions& options) {
 
 }  // namespace
 
+bool apply_and_print(const ApplyOptions& options) {
+  const Application application = apply_file(options);
+  options.json ? print_application_json(application) : print_application(options.file, application);
+  return application.succeeded();
+}
+
 void add_apply(CLI::App& app) {
   const auto options = std::make_shared<ApplyOptions>();
   CLI::App& command = *app.add_subcommand(
@@ -500,9 +498,7 @@ void add_apply(CLI::App& app) {
       "the "
       "edit is refused or went back, or part of the federation is out of reach.");
   set_client_callback(command, [options] {
-    const Application application = apply_file(*options);
-    options->json ? print_application_json(application) : print_application(options->file, application);
-    if (!application.succeeded()) throw CLI::RuntimeError(exit_unavailable);
+    if (!apply_and_print(*options)) throw CLI::RuntimeError(exit_unavailable);
   });
 }
 

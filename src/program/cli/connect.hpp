@@ -23,6 +23,11 @@ inline constexpr int exit_unavailable = 2;
 
 class ConnectOptions {
  public:
+  ConnectOptions() = default;
+  /// For a command that calls another.
+  ConnectOptions(std::vector<std::string> addresses, std::string identity, std::string timeout)
+      : connect_(std::move(addresses)), identity_(std::move(identity)), timeout_(std::move(timeout)) {}
+
   void add_to(CLI::App& command, const std::string& default_timeout, const std::string& timeout_help);
 
   [[nodiscard]] std::vector<std::string> addresses() const;

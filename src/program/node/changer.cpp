@@ -229,6 +229,9 @@ class Changer {
     for (std::size_t node = 0; node < order_.nodes.size(); ++node)
       folder::store(offered_.path_of(change::part_name(order_, node)), part_for(order_.nodes[node].name),
                     order_.id);
+    folder::store(offered_.path_of(change::result_name(order_)),
+                  change::Result{review.stop, review.edits, review.losses, review.kept}, order_.id);
+    for (const std::string& loss : review.allowed_losses()) spdlog::warn("the change drops {}", loss);
     end.stop = review.stop;
     end.next_starts = starts;
     return {change::Verdict::Kind::made, {}, std::move(end)};

@@ -81,7 +81,7 @@ std::vector<std::string> StoppedChange::prepare(const client::StopOptions& stop)
   }
 }
 
-Outcome StoppedChange::make(client::StopOptions stop) {
+Outcome StoppedChange::make(client::StopOptions stop, change::Review& review) {
   std::set<CodeId> modules;
   for (const change::Release::Module& module : order_.modules) modules.insert(module.id);
   std::vector<std::string> objections = nodes_.ship(after_.catalog, modules, true);
@@ -106,20 +106,30 @@ Outcome StoppedChange::make(client::StopOptions stop) {
     if (stopped.ending == protocol::Ending::called_off)
       objections = {fmt::format("the stop was called off: {}", fmt::join(stopped.obstacles, "; "))};
   }
-  if (objections.empty()) return await_verdict();
+  if (objections.empty()) return await_verdict(review);
   tell_all(true);
   return {Outcome::Kind::unavailable, objections.front()};
 }
 
-Outcome StoppedChange::await_verdict() const {
+Outcome StoppedChange::await_verdict(change::Review& review) const {
   const auto end = std::chrono::steady_clock::now() + std::chrono::minutes{2};
   for (; std::chrono::steady_clock::now() < end; std::this_thread::sleep_for(std::chrono::milliseconds{50})) {
     const std::optional<Bytes> file = nodes_.download(order_.nodes.front(), change::verdict_name(order_));
     if (!file) continue;
     const auto verdict = folder::unpack<change::Verdict>(*file, order_.id, "the verdict");
-    if (verdict.kind != change::Verdict::Kind::refused) return {};
-    return {Outcome::Kind::refused,
-            fmt::format("the earlier plan has started again, since {}", verdict.obstacles.at(0))};
+    if (verdict.kind == change::Verdict::Kind::refused)
+      return {Outcome::Kind::refused,
+              fmt::format("the earlier plan has started again, since {}", verdict.obstacles.at(0))};
+    const std::optional<Bytes> made = nodes_.download(order_.nodes.front(), change::result_name(order_));
+    if (!made) continue;  // The node is starting again.
+    auto [stop, edits, losses, kept] = folder::unpack<change::Result>(*made, order_.id, "the result");
+    review = {.stop = stop,
+              .generation = review.generation,
+              .edits = std::move(edits),
+              .losses = std::move(losses),
+              .kept = kept,
+              .made = true};
+    return {};
   }
   return {Outcome::Kind::unknown,
           fmt::format("{} has given no verdict, and the other nodes wait for it", order_.nodes.front().name)};

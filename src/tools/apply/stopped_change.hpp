@@ -19,14 +19,15 @@ class StoppedChange {
 
   /// Changes nothing. A node that is out of reach is among the obstacles.
   change::Review foresee();
-  /// After that has passed. Returns once the nodes have a verdict.
-  Outcome make(client::StopOptions stop);
+  /// After that has passed. Returns once the nodes have a verdict. If they have made the change, `review`
+  /// then tells what it really kept and dropped.
+  Outcome make(client::StopOptions stop, change::Review& review);
 
  private:
   /// Gives each node the order. Returns their objections.
   [[nodiscard]] std::vector<std::string> prepare(const client::StopOptions& stop) const;
   void tell_all(bool withdraws) const;
-  [[nodiscard]] Outcome await_verdict() const;
+  [[nodiscard]] Outcome await_verdict(change::Review& review) const;
 
   const client::Survey& survey_;
   const Nodes& nodes_;

@@ -26,6 +26,14 @@ struct Verdict {
   protocol::GenerationEnd for_clients;
 };
 
+/// What a change that was made has really kept and dropped, as in its Review.
+struct Result {
+  Tag stop;
+  std::vector<Edit> edits;
+  std::vector<Loss> losses;
+  Kept kept;
+};
+
 /// The files of a change's pack that one node needs, with the manifest last.
 struct PackPart {
   struct File {
@@ -43,6 +51,7 @@ inline constexpr const char* offered_prefix = "change-";
 inline constexpr const char* foreseen_name = "change-foreseen";
 inline std::string export_name(const Order& order) { return fmt::format("change-{:x}-export", order.id); }
 inline std::string verdict_name(const Order& order) { return fmt::format("change-{:x}-verdict", order.id); }
+inline std::string result_name(const Order& order) { return fmt::format("change-{:x}-result", order.id); }
 inline std::string part_name(const Order& order, std::size_t node) {
   return fmt::format("change-{:x}-part-{}", order.id, node);
 }

@@ -47,13 +47,15 @@ std::vector<std::string> Review::refusals() const {
   return all;
 }
 
+std::vector<std::string> Review::allowed_losses() const { return describe_losses(*this, true); }
+
 std::string to_text(const Review& review) {
   std::string text;
   std::map<std::string, std::vector<std::string>> kinds;
   for (const Edit& edit : review.edits)
     kinds[edit.kind].push_back(edit.detail.empty() ? edit.name : edit.name + ": " + edit.detail);
   for (const auto& [kind, lines] : kinds) add_section(text, kind, lines);
-  add_section(text, "dropped, as asked", describe_losses(review, true));
+  add_section(text, "dropped, as asked", review.allowed_losses());
   add_section(text, "would be lost, unless asked for by name", describe_losses(review, false));
   add_section(text, "in the way", review.obstacles);
   add_section(text, review.restores ? "wrong with the backup" : "not stopped cleanly", review.unclean);

@@ -58,6 +58,7 @@ struct Review {
   [[nodiscard]] bool refused() const;
   /// Each reason for that.
   [[nodiscard]] std::vector<std::string> refusals() const;
+  [[nodiscard]] std::vector<std::string> allowed_losses() const;
 };
 
 /// Long lists are cut short in the text, and whole in the JSON.
