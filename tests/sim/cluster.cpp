@@ -120,6 +120,22 @@ void Cluster::start(NodeId node) {
   tell_peers(node, &shard::Worker::on_peer_connected);
 }
 
+void Cluster::ship(const Module& module) {
+  for (NodeId node = 0; node < hosts_.size(); ++node) {
+    if (host(node).running()) ship(module, node);
+  }
+}
+
+std::optional<abi::Catalog> Cluster::fetch(NodeId node, CodeId module) {
+  for (NodeId peer = 0; peer < hosts_.size(); ++peer) {
+    const Host& lender = host(peer);
+    if (lender.running() && !lender.paused() && fabric.reaches(node, peer) && fabric.reaches(peer, node) &&
+        lender.modules.kept.contains(module))
+      return lender.modules.kept.at(module);
+  }
+  return std::nullopt;
+}
+
 void Cluster::start_all() {
   for (NodeId node = 0; node < hosts_.size(); ++node) {
     if (!host(node).running()) start(node);

@@ -87,6 +87,9 @@ class Cluster : private Surroundings {
   void use_packets();
   void isolate(NodeId node);
   void heal();
+  /// Puts it on the disk of each host that runs.
+  void ship(const Module& module);
+  void ship(const Module& module, NodeId node) { host(node).modules.kept.emplace(module.id, module.catalog); }
   void set_lag(std::string_view federate, Duration lag);
 
   /// The node that most lately began to serve the shard, if it still believes that it does.
@@ -155,6 +158,7 @@ class Cluster : private Surroundings {
   void send(WorkerAddress from, WorkerAddress to, Bytes frame) override;
   void send(shard::ClientId to, Bytes frame) override;
   shard::Observer& observer(NodeId node) override;
+  std::optional<abi::Catalog> fetch(NodeId node, CodeId module) override;
   void tell_peers(NodeId node, void (shard::Worker::*event)(WorkerAddress));
   void on_decided(NodeId node, const NodeList& list);
   void gossip();

@@ -1,7 +1,6 @@
 #include "sim/host.hpp"
 
 #include "base/error.hpp"
-#include "model/complete_readers.hpp"
 #include "model/node_map.hpp"
 #include "shard/incidents/incident_store.hpp"
 #include "shard/worker/log_options.hpp"
@@ -167,7 +166,7 @@ struct Host::Process {
 };
 
 Host::Host(NodeId id, const Plan& plan, const abi::Catalog& catalog, Timeline& timeline, Surroundings& around)
-    : module{1, catalog}, id_(id), plan_(plan), timeline_(timeline), around_(around) {
+    : modules{{{first_module, catalog}}}, id_(id), plan_(plan), timeline_(timeline), around_(around) {
   for (const ShardSpec& shard : plan.shards) {
     if (std::ranges::count(shard.copies, id, &WorkerAddress::node) > 0) {
       storage::create_log(volumes_[shard.id].disk, timeline_.number());
@@ -180,12 +179,11 @@ Host::~Host() = default;
 void Host::start(const shard::ReplicaOptions& options) {
   invariant(!running(), "a simulated host was started twice");
   node_clock_.emplace().set_host((boots_ << 32U) + id_, {});
-  kept_code.emplace(module.id, module.catalog);
-  process_ = std::make_unique<Process>(Code{module, kept_code, stands_in_for});
+  process_ = std::make_unique<Process>(
+      Code{modules, timeline_, [this](CodeId module) { return around_.fetch(id_, module); }});
   options_ = options;
   options_.stop_plan = plan_stops(plan_);
-  options_.feeds_complete = [this](FederateId id) { return find_complete_readers(plan_)[id] != nullptr; };
-  if (module.id != unknown_code) options_.codes = &process_->code;
+  if (logs_code) options_.codes = &process_->code;
   if (nodes_->cluster().nodes.size() > shard::RelayTree::roots) {
     constexpr std::uint32_t relay = shard::RelayTree::relaying_worker;
     process_->threads.try_emplace(relay, *this, relay, process_->code.catalog());
@@ -330,7 +328,7 @@ void Host::resume() {
 }
 
 void Host::wipe() {
-  kept_code.clear();
+  modules.wipe();
   for (const auto& [shard, volume] : volumes_) wipe(shard);
 }
 

@@ -21,6 +21,8 @@ class Surroundings {
   virtual void send(WorkerAddress from, WorkerAddress to, Bytes frame) = 0;
   virtual void send(shard::ClientId to, Bytes frame) = 0;
   virtual shard::Observer& observer(NodeId node) = 0;
+  /// From any peer that the node can reach.
+  virtual std::optional<abi::Catalog> fetch(NodeId node, CodeId module) = 0;
 };
 
 /// A copy's disk, with what the data folder would know about it.
@@ -88,11 +90,9 @@ class Host {
   /// For a federate's code to call: the thread that runs it takes that long over it.
   static void spend(Duration time);
 
-  /// For its next start. With `unknown_code` it runs as 0.1.0 did, and logs nothing about code.
-  Module module;
+  Modules modules;
+  bool logs_code = true;      // Otherwise it runs its first module as 0.1.0 did, from its next start.
   bool takes_copies = false;  // Otherwise none moves.
-  Code::Kept kept_code;
-  std::vector<CodeId> stands_in_for;
   storage::SimShelf shelf;
   LogProbe* probe = nullptr;
   Duration clock_offset{};             // Of its wall clock.

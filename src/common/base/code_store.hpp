@@ -15,6 +15,8 @@ class CodeStore {
   struct Found {
     const abi::Catalog* catalog = nullptr;  // It lasts as long as the store.
     bool is_loading = false;  // Its files are here. With neither, they are missing or do not load.
+
+    [[nodiscard]] bool is_missing() const { return catalog == nullptr && !is_loading; }
   };
 
   virtual ~CodeStore() = default;

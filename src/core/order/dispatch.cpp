@@ -1,7 +1,6 @@
 #include "order/dispatch.hpp"
 
-#include "order/code_spans.hpp"
-#include "order/settings.hpp"
+#include "order/binding.hpp"
 #include "order/tenure.hpp"
 
 namespace tw::order {
@@ -26,11 +25,12 @@ Tag past_actions(const Member& member, Tag earliest) {
 
 }  // namespace
 
-Dispatch::Dispatch(State& state, Recorder& recorder, Agenda& agenda, Frontiers& frontiers)
+Dispatch::Dispatch(State& state, Recorder& recorder, Agenda& agenda, Frontiers& frontiers, Prepare prepare)
     : state_(state),
       recorder_(recorder),
       agenda_(agenda),
       frontiers_(frontiers),
+      prepare_(std::move(prepare)),
       in_line_(state.members.size()),
       handlers_(state) {
   for (Member& member : state.members) {
@@ -86,7 +86,10 @@ void Dispatch::route(Channel channel, Tag tag, ByteView payload) {
 
 void Dispatch::route_tardy(std::uint32_t federate, const Input& input, Tag tag, ByteView payload) {
   Member& member = state_.members[federate];
-  if (member.latecomers.empty() && state_.pace.has_room(member) && may_deliver() &&
+  // A switch cannot be logged among the sender's messages.
+  const bool must_switch =
+      member.may_switch && !is_ready_for(state_, federate, next_time(state_, federate, recorder_.now()));
+  if (member.latecomers.empty() && state_.pace.has_room(member) && may_deliver() && !must_switch &&
       !needs_epilogue(state_, federate, input) && deliver_tardy(federate, input, tag, payload))
     return;
   member.latecomers.add(member.position_of(input), {tag, recorder_.passage(), payload}, state_.shelf);
@@ -113,9 +116,8 @@ bool Dispatch::deliver_tardy(std::uint32_t federate, const Input& input, Tag tag
 }
 
 bool Dispatch::run_handler(std::uint32_t federate, const abi::TardyEvent& event) {
-  auto failure = take_due_params(state_, federate, history::at_once);
   const Duration began = stopwatch_();
-  if (!failure) failure = state_.attempt(federate, [&] { handlers_.handle_tardy(federate, event); });
+  const auto failure = state_.attempt(federate, [&] { handlers_.handle_tardy(federate, event); });
   spent_in_sweep_ += stopwatch_() - began;
   if (state_.voids(federate, failure)) return false;
   if (failure) quarantine(federate, event.intended, {"its tardy handler failed: " + failure->reason});
@@ -155,6 +157,8 @@ bool Dispatch::serve_line() {
     Member& member = state_.members[federate];
     in_line_[federate] = false;
     agenda_[federate] = true;
+    if (member.may_switch && may_take_tardy(federate))
+      prepare_(federate, Tag{next_time(state_, federate, recorder_.now())});
     while (may_take_tardy(federate) && goes_on()) {
       const std::uint32_t input = member.latecomers.next_input();
       const Latecomers::Waiting message = member.latecomers.front(input);
@@ -170,13 +174,7 @@ bool Dispatch::serve_line() {
 }
 
 void Dispatch::quarantine(std::uint32_t federate, Tag tag, const Failure& failure) {
-  std::string reason = failure.describe();
-  if (keeps_earlier_code_at_release(state_, federate, tag.time, failure.abandoned)) {
-    reason +=
-        " (This tag belongs to earlier code and params. For the present code and params, apply the file "
-        "again with --apply-to-backlog, and then release it.)";
-  }
-  quarantine({federate, tag, std::move(reason), failure.occasion});
+  quarantine({federate, tag, failure.describe(), failure.occasion});
 }
 
 void Dispatch::quarantine(history::Quarantine note) {

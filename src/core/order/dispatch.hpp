@@ -17,7 +17,11 @@ namespace tw::order {
 /// portions when it has nothing else to do.
 class Dispatch {
  public:
-  Dispatch(State& state, Recorder& recorder, Agenda& agenda, Frontiers& frontiers);
+  /// Gives a federate the binding of that tag, or else has it wait or quarantines it. A tardy handler runs in
+  /// that of the next step, so code whose span is over runs no more.
+  using Prepare = std::function<void(std::uint32_t federate, Tag tag)>;
+
+  Dispatch(State& state, Recorder& recorder, Agenda& agenda, Frontiers& frontiers, Prepare prepare);
 
   /// Until it has one, handlers seem to take no time.
   void set_stopwatch(std::function<Duration()> stopwatch) { stopwatch_ = std::move(stopwatch); }
@@ -64,6 +68,7 @@ class Dispatch {
   Recorder& recorder_;
   Agenda& agenda_;
   Frontiers& frontiers_;
+  Prepare prepare_;
   std::uint64_t subscribed_messages_ = 0;
   std::deque<std::uint32_t> line_;
   Agenda in_line_;

@@ -4,9 +4,8 @@
 
 #include <algorithm>
 
-#include "order/code.hpp"
+#include "order/binding.hpp"
 #include "order/leaving.hpp"
-#include "order/settings.hpp"
 
 namespace tw::order {
 
@@ -63,12 +62,10 @@ void EffectCheck::operator()(const history::Tardy& tardy) {
   if (member == nullptr || !member->latecomers.holds(tardy.input)) return;
   const Input& input = member->inputs[tardy.input];
   if (!has_reader(state_, tardy.federate, input, tardy.intended)) return;
-  if (!member->instance) require_instance(state_, tardy.federate);
+  require_instance(state_, tardy.federate);
   const auto& message = member->latecomers.front(tardy.input);
   const abi::TardyEvent event{input.port, input.slot, tardy.intended, tardy.delivered, message.payload};
-  auto failure = take_due_params(state_, tardy.federate, history::at_once);
-  if (!failure)
-    failure = state_.attempt(tardy.federate, [&] { handlers_.handle_tardy(tardy.federate, event); });
+  const auto failure = state_.attempt(tardy.federate, [&] { handlers_.handle_tardy(tardy.federate, event); });
   if (failure) return differs(tardy.federate, tardy.intended, "its tardy handler failed: " + failure->reason);
   tardy_ = tardy;
   stamps_ = 0;

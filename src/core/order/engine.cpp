@@ -28,10 +28,12 @@ Engine::Engine(State& state, history::Writer& batch, Time now)
       wakes_(state.members.size()),
       frontiers_(state, agenda_, urgency_),
       waits_(state, recorder_, agenda_, wakes_, frontiers_),
-      dispatch_(state, recorder_, agenda_, frontiers_),
+      dispatch_(state, recorder_, agenda_, frontiers_,
+                [this](std::uint32_t federate, Tag tag) { binder_.prepare(federate, tag); }),
       stepper_(state),
       spinners_(state.members.size()),
       scout_(state, agenda_, wakes_, waits_.deadlines()) {
+  binder_.take_over();
   for (const auto& [federate, failure] : state.broken) {
     const Member& member = state.members[federate];
     if (member.quarantined) continue;
@@ -205,11 +207,7 @@ bool Engine::is_due(std::uint32_t federate, Tag event) {
 
 void Engine::step(std::uint32_t federate, Tag tag, bool goes_on) {
   Member& member = state_.members[federate];
-  if (member.may_change_code) [[unlikely]] {
-    prepare_(federate, tag);
-    if (member.quarantined || member.awaits_code) return;
-  }
-  if (member.has_next_params && !take_params(federate, tag)) [[unlikely]]
+  if (member.may_switch && !binder_.prepare(federate, tag)) [[unlikely]]
     return;
   const std::uint32_t consumed = stepper_.gather(federate, tag);
   const auto failure = state_.attempt(federate, [&] {

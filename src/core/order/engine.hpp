@@ -11,6 +11,7 @@
 #include <string>
 
 #include "order/backlog_front.hpp"
+#include "order/binder.hpp"
 #include "order/dispatch.hpp"
 #include "order/distinct_times.hpp"
 #include "order/expiry.hpp"
@@ -80,6 +81,8 @@ class Engine {
   void hear_frontier(Channel channel, Tag frontier);
   Frontiers& frontiers() { return frontiers_; }
   StateLog& states() { return states_; }
+  Binder& binder() { return binder_; }
+  [[nodiscard]] const Binder& binder() const { return binder_; }
   /// Whether the open batch can take more steps or snapshots.
   [[nodiscard]] bool has_room() const { return recorder_.has_room(); }
   /// It passed on its one message, or gave it to a sink, without logging the payload again.
@@ -153,17 +156,6 @@ class Engine {
   void hold_for_settings(const history::SettingsHold& hold);
   void end_hold(const history::SettingsHold& hold);
 
-  void set_awaits_code(std::uint32_t federate, bool awaits) {
-    state_.members[federate].awaits_code = awaits;
-    agenda_[federate] = true;
-  }
-
-  /// `prepare` is called for a federate that `may_change_code`, also before it signs on. It may quarantine
-  /// it, or have it await code.
-  void before_each_step(std::function<void(std::uint32_t federate, Tag tag)> prepare) {
-    prepare_ = std::move(prepare);
-  }
-
   /// Adds a record that is not the core's own.
   template <class Note>
   void note(const Note& note) {
@@ -184,10 +176,8 @@ class Engine {
   /// Whether the clock and any stop let the federate start `event`. If not, it is woken when the clock does.
   bool is_due(std::uint32_t federate, Tag event);
   void step(std::uint32_t federate, Tag tag, bool goes_on);
-  /// Gives it the params for that tag. Returns whether it can make the step.
-  /// See Seating::Prepare.
-  bool prepare_to_begin(std::uint32_t federate, Tag first);
-  bool take_params(std::uint32_t federate, Tag tag);
+  /// See Seating::MayBegin.
+  bool may_begin(std::uint32_t federate, Tag first);
   void count_round(std::uint32_t federate, Tag tag);
   void record_effects(std::uint32_t federate, Tag tag, Duration old_maxwait, bool had_ended);
   /// What was kept from running until now is let through in order from `earliest`, as after a takeover.
@@ -209,13 +199,20 @@ class Engine {
   IngressPorts ports_{state_, recorder_, agenda_, wakes_, frontiers_, dispatch_};
   Stepper stepper_;
   StateLog states_{state_, recorder_, dispatch_};
-  Seating seating_{state_,    recorder_, agenda_, frontiers_.vacancies(),
-                   dispatch_, ports_,    states_, std::bind_front(&Engine::prepare_to_begin, this)};
+  Binder binder_{state_, recorder_, agenda_, dispatch_, states_};
+  Seating seating_{state_,
+                   recorder_,
+                   agenda_,
+                   frontiers_.vacancies(),
+                   dispatch_,
+                   ports_,
+                   states_,
+                   binder_,
+                   std::bind_front(&Engine::may_begin, this)};
   Expiry expiry_{state_, seating_, recorder_.now()};
   Spinners spinners_;
   Scout scout_;
   BacklogFront backlog_front_;
-  std::function<void(std::uint32_t, Tag)> prepare_;
   std::size_t cursor_ = Agenda::npos;  // The federate visited last in this sweep.
   bool stays_ = false;                 // It has another tag due, and time left for it.
   Time sweep_began_{};

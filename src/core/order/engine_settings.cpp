@@ -29,21 +29,10 @@ void Engine::end_hold(const history::SettingsHold& hold) {
   }
 }
 
-bool Engine::prepare_to_begin(std::uint32_t federate, Tag first) {
+bool Engine::may_begin(std::uint32_t federate, Tag first) {
   const Member& member = state_.members[federate];
-  const auto may_run = [&member] { return !member.quarantined && !member.awaits_code; };
-  if (member.may_change_code && may_run()) prepare_(federate, first);
-  return may_run() && !(member.awaits_settings && first.time >= settings_hold_);
-}
-
-bool Engine::take_params(std::uint32_t federate, Tag tag) {
-  if (!has_due_params(state_, federate, tag.time)) return true;
-  states_.save(federate);
-  if (state_.members[federate].quarantined) return false;
-  const std::optional<Failure> failure = take_due_params(state_, federate, tag.time);
-  if (state_.voids(federate, failure)) return false;
-  if (failure) quarantine(federate, tag, *failure);
-  return !failure;
+  return !member.quarantined && !(member.awaits_settings && first.time >= settings_hold_) &&
+         binder_.can_begin(federate, first);
 }
 
 }  // namespace tw::order

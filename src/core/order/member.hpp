@@ -102,7 +102,7 @@ struct Output {
 /// What all federates of one type share.
 struct MemberType {
   const abi::TypeInfo* info = nullptr;
-  const abi::Type* code = nullptr;  // Null for an ingress port.
+  const abi::Type* code = nullptr;  // The catalog's, if it runs any of them. See State.
   abi::Kind kind = abi::Kind::federate;
   bool logs_state = false;  // With its steps, as a Python federate does. See state_log.hpp.
   bool has_actions = false;
@@ -140,10 +140,9 @@ struct alignas(cache_line_bytes) Member {
   bool reads_seats = false;      // See Vacancies.
   bool open = false;             // It is between the two phases of `open_tag`.
   bool gives_results = false;    // It is a sink, or has a budget.
-  bool has_next_params = false;  // In its OwnSettings.
   bool awaits_settings = false;  // It is in the shard's SettingsHold.
-  bool may_change_code = false;  // Before its next step.
-  bool awaits_code = false;      // Its next tag belongs to code that this node cannot run.
+  bool may_switch = false;       // It has no instance, or its schedule has another binding.
+  bool awaits_code = false;      // Its next tag belongs to a module that is not at hand.
   FederateId id = 0;
   std::uint32_t spun = 0;  // How much of the allowance for microsteps it has used at the time of `floor`.
   std::multimap<Tag, Action> actions;
@@ -169,6 +168,7 @@ struct alignas(cache_line_bytes) Member {
   Tag last_tag = Tag::never();  // From its sign-off until it has made a step there.
   Time signed_off_at{};
   history::Missed missed;
+  const abi::Type* code = nullptr;  // Of its instance.
 
   /// See leaving.hpp.
   [[nodiscard]] bool is_leaving() const { return seated && last_tag != Tag::never(); }

@@ -4,8 +4,6 @@
 
 #include "base/error.hpp"
 #include "base/python_hooks.hpp"
-#include "order/code.hpp"
-#include "order/code_spans.hpp"
 #include "order/delta.hpp"
 #include "order/settings.hpp"
 #include "order/snapshot.hpp"
@@ -53,20 +51,15 @@ void Replay::operator()(const history::Step& step) {
   scout_.before_step();
   expect_no_more_emits();
   Member* member = awake(step.federate);
-  if (!state_.released.empty()) [[unlikely]]
-    state_.released.erase(step.federate);
   if (member == nullptr) return;
   if (member->type->kind == abi::Kind::ingress) {
     member->floor = step.tag.next();
     return;
   }
   if (member->type->logs_state && pass_over(step)) [[unlikely]]
-    return take_params(step);
-  if (!member->instance && member->type->kind == abi::Kind::federate && member->health == Health::sound)
-      [[unlikely]]
+    return;
+  if (!member->instance && member->type->kind == abi::Kind::federate) [[unlikely]]
     require_instance(state_, step.federate);
-  if (member->has_next_params) [[unlikely]]
-    take_params(step);
   compared_ = step;
   next_write_ = 0;
   const bool expected = member->open == step.second_phase && member->next_event() == step.tag;
@@ -86,17 +79,12 @@ void Replay::operator()(const history::Step& step) {
   if (member->health != Health::sound) compared_.federate = none;
 }
 
-void Replay::take_params(const history::Step& step) {
-  if (const auto failure = take_due_params(state_, step.federate, step.tag.time))
-    state_.mark_broken(step.federate, step.tag, *failure);
-}
-
 bool Replay::pass_over(const history::Step& step) {
   Member& member = state_.members[step.federate];
-  if (purpose_ == Purpose::check) python_codes_.insert(state_.made_by[step.federate]);
+  if (purpose_ == Purpose::check) python_codes_.insert(state_.schedules[step.federate].current.module);
   // Formats 1 to 3 logged no states with the steps.
   if (batch_ == 0 || saved_in_[step.federate] != batch_) {
-    if (!member.instance && member.health == Health::sound) require_instance(state_, step.federate);
+    require_instance(state_, step.federate);
     state_.logged[step.federate].reset();
     state_.is_blank[step.federate] = false;
     return false;
@@ -223,16 +211,15 @@ void Replay::operator()(const history::Skip& skip) {
     state_.advance_timer(item(member->timers, skip.timer), skip.until);
 }
 
-void Replay::operator()(const history::NewCode& note) {
-  expect_no_more_emits();
-  if (awake(note.federate) != nullptr) follow(state_, note);
-  state_.released.erase(note.federate);
-  if (!note.state_facts.empty())
-    state_.state_facts[state_.spec.federates[note.federate].type] = note.state_facts;
+void Replay::operator()(const history::Rebind& note) {
+  if (awake(note.federate) != nullptr) state_.schedules[note.federate].apply(note);
 }
 
-void Replay::operator()(const history::CodeSpans& note) {
-  if (awake(note.federate) != nullptr) set_spans(state_, note);
+void Replay::operator()(const history::Switch& note) {
+  expect_no_more_emits();
+  if (awake(note.federate) != nullptr) follow(state_, note);
+  if (!note.state_facts.empty())
+    state_.state_facts[state_.spec.federates[note.federate].type] = note.state_facts;
 }
 
 void Replay::operator()(const history::NewSettings& settings) {
@@ -246,6 +233,8 @@ void Replay::operator()(const history::Snapshot& snapshot) {
   state_.is_blank[snapshot.federate] = false;
   if (member == nullptr) return restore(state_, snapshot);
   agree_with(state_, snapshot);
+  state_.schedules[snapshot.federate] = snapshot.schedule;
+  if (member->type->kind != abi::Kind::federate || snapshot.state_version == none) return;
   if (!member->type->logs_state)
     return compare_state(snapshot.federate, snapshot.state, snapshot.state_version);
   reach({.federate = snapshot.federate,
@@ -268,10 +257,9 @@ void Replay::operator()(const history::Saved& saved) {
   if (member == nullptr || (member->health == Health::broken && !saved.whole)) return;
   const std::optional<SavedState>& before = state_.logged[saved.federate];
   // A check makes a tenure's first state again, as it does a step.
-  if (purpose_ == Purpose::check && member->type->logs_state && member->health == Health::sound &&
-      member->seated && member->floor == member->first_tag && !member->instance &&
-      has_code_of(state_, saved.federate)) {
-    python_codes_.insert(state_.made_by[saved.federate]);
+  if (purpose_ == Purpose::check && member->seated && member->floor == member->first_tag && !before &&
+      !member->instance && has_code_of(state_, saved.federate)) {
+    if (member->type->logs_state) python_codes_.insert(state_.schedules[saved.federate].current.module);
     require_instance(state_, saved.federate);
   }
   Bytes bytes = apply_delta(before && !saved.whole ? ByteView{before->bytes} : ByteView{}, saved.state);
@@ -300,17 +288,13 @@ void Replay::reach(const history::Saved& saved, SavedState state) {
     for (const history::ScheduledAction& action : saved.actions)
       member.schedule(action.tag, {action.action, {}, action.payload, action.by});
   }
-  if (member.type->logs_state) {
-    state_.logged[saved.federate] = std::move(state);
-  } else if (!member.instance) {
-    state_.parked[saved.federate] = {std::move(state)};  // Until the NewCode that follows.
-  }
+  if (member.type->logs_state || !member.instance) state_.logged[saved.federate] = std::move(state);
 }
 
 void Replay::compare_state(std::uint32_t federate, const Bytes& saved, std::uint32_t version) {
   const Member& member = state_.members[federate];
   if (member.health != Health::sound || !member.instance) return;
-  if (version != member.type->code->info().state_version) return;
+  if (version != running_type(state_, federate).info().state_version) return;
   bool same = false;
   const auto failure = state_.attempt(federate, [&] { same = is_in_state(member, saved); });
   if (failure) return state_.mark_broken(federate, member.floor, *failure);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "history/batch.hpp"
-#include "order/code_spans.hpp"
+#include "order/binding.hpp"
 #include "order/scout.hpp"
 #include "order/stepper.hpp"
 
@@ -59,8 +59,9 @@ class Replay {
   void operator()(const history::Snapshot& snapshot);
   void operator()(const history::Queued& queued);
   void operator()(const history::Saved& saved);
-  void operator()(const history::NewCode& note);
-  void operator()(const history::CodeSpans& note);
+  void operator()(const history::Rebind& note);
+  void operator()(const history::Switch& note);
+  void operator()(const CodeDigest& digest) { learn(state_, digest); }
   void operator()(const history::NewSettings& settings);
   void operator()(const history::Anchor& anchor) { state_.anchors.add(anchor); }
   void operator()(const history::Lead& lead) { state_.anchors.add(lead); }
@@ -71,11 +72,7 @@ class Replay {
     if (channel_at(far.channel).writer == none) state_.logged_frontier(far.channel) = far.tag;
   }
   void operator()(const history::Quarantine& note) { state_.quarantine(note); }
-  void operator()(const history::Release& release) {
-    mend_spans(state_, release.federate);
-    state_.release(release.federate);
-    state_.released.insert(release.federate);
-  }
+  void operator()(const history::Release& release) { state_.release(release.federate); }
 
   /// Of the last step.
   [[nodiscard]] const abi::Effects& effects() const { return stepper_.effects(); }
@@ -90,7 +87,6 @@ class Replay {
   ChannelState& channel_at(Channel channel);
   /// For a federate that logs its state. Returns false if its code has to make the step.
   bool pass_over(const history::Step& step);
-  void take_params(const history::Step& step);
   /// The log says that the federate is now in that state.
   void reach(const history::Saved& saved, SavedState state);
   void compare_state(std::uint32_t federate, const Bytes& saved, std::uint32_t version);

@@ -1,6 +1,5 @@
 #include "order/seating.hpp"
 
-#include "order/first_state.hpp"
 #include "order/leaving.hpp"
 #include "order/tenure.hpp"
 
@@ -48,7 +47,7 @@ bool is_free(const State& state, const SeatMembers& seat) {
 }
 
 Seating::Seating(State& state, Recorder& recorder, Agenda& agenda, Vacancies& vacancies, Dispatch& dispatch,
-                 IngressPorts& ports, StateLog& states, Prepare prepare)
+                 IngressPorts& ports, StateLog& states, Binder& binder, MayBegin may_begin)
     : state_(state),
       recorder_(recorder),
       agenda_(agenda),
@@ -56,7 +55,8 @@ Seating::Seating(State& state, Recorder& recorder, Agenda& agenda, Vacancies& va
       dispatch_(dispatch),
       ports_(ports),
       states_(states),
-      prepare_(std::move(prepare)) {}
+      binder_(binder),
+      may_begin_(std::move(may_begin)) {}
 
 Tag Seating::first_free_tag(const SeatMembers& seat) const {
   Tag tag;
@@ -96,7 +96,7 @@ std::optional<const SeatMembers*> Seating::take(std::span<const SeatMembers> poo
   for (const std::uint32_t member : best->all())
     first = std::max(first, without_microstep(vacancies_.first_unread(member)));
   for (const std::uint32_t federate : best->federates) {
-    if (!prepare_(federate, first)) return std::nullopt;
+    if (!may_begin_(federate, first)) return std::nullopt;
   }
   sign_on(*best,
           {.first = first,
@@ -138,7 +138,6 @@ void Seating::put_in_use(std::vector<std::uint32_t> spares) {
   Tag first = std::max({first_free_tag({{}, spares}), Tag{state_.ceiling}, Tag{recorder_.now()}});
   for (const std::uint32_t federate : spares)
     first = std::max(first, without_microstep(vacancies_.first_unread(federate)));
-  for (const std::uint32_t federate : spares) prepare_(federate, first);
   for (const std::uint32_t federate : spares) vacancies_.end(federate, first);
   for (const std::uint32_t federate : spares)
     start({.federate = federate, .first = first, .reads_delayed = true});
@@ -146,16 +145,13 @@ void Seating::put_in_use(std::vector<std::uint32_t> spares) {
 
 void Seating::start(const history::Tenure& tenure) {
   const std::uint32_t federate = tenure.federate;
-  const Member& member = state_.members[federate];
   states_.save(federate);
   states_.start_over(federate);
   recorder_.note(tenure);
   for (const history::Dropped& dropped : begin_or_end(state_, tenure, recorder_.logged_time()))
     recorder_.note(dropped);
   agenda_[federate] = true;
-  make_first_state(state_, recorder_, federate);
-  if (const auto failed = state_.broken.find(federate); failed != state_.broken.end() && !member.quarantined)
-    dispatch_.quarantine(failed->second);
+  binder_.begin(federate);
 }
 
 void Seating::sign_off(const SeatMembers& seat, Sign why, const std::string& forced_by) {

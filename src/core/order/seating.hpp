@@ -4,8 +4,8 @@
 
 #include <functional>
 
+#include "order/binder.hpp"
 #include "order/ingress_ports.hpp"
-#include "order/state_log.hpp"
 
 namespace tw::order {
 
@@ -24,14 +24,14 @@ struct Taker {
 
 class Seating {
  public:
-  /// Gives a federate the code of that tag. False if it cannot have that tag's code and params just now.
-  using Prepare = std::function<bool(std::uint32_t federate, Tag tag)>;
+  /// Whether a federate can have that tag's binding just now.
+  using MayBegin = std::function<bool(std::uint32_t federate, Tag tag)>;
 
   Seating(State& state, Recorder& recorder, Agenda& agenda, Vacancies& vacancies, Dispatch& dispatch,
-          IngressPorts& ports, StateLog& states, Prepare prepare);
+          IngressPorts& ports, StateLog& states, Binder& binder, MayBegin may_begin);
 
   /// The holder's seat, which it is given if it has none. From now on only that session may publish to it.
-  /// Null if the pool is full, and nothing if the holder must ask again, since the seat cannot be prepared.
+  /// Null if the pool is full, and nothing if the holder must ask again, since the seat cannot begin yet.
   /// The seat remembers who has held it within `replay_window`.
   std::optional<const SeatMembers*> take(std::span<const SeatMembers> pool, const std::string& holder,
                                          const Taker& taker, Duration replay_window);
@@ -55,7 +55,8 @@ class Seating {
   Dispatch& dispatch_;
   IngressPorts& ports_;
   StateLog& states_;
-  Prepare prepare_;
+  Binder& binder_;
+  MayBegin may_begin_;
 };
 
 }  // namespace tw::order

@@ -1,8 +1,9 @@
 #include "order/settings.hpp"
 
+#include <ranges>
+
 #include "base/error.hpp"
 #include "model/legend.hpp"
-#include "order/code.hpp"
 #include "order/delta.hpp"
 #include "tagwarden/codec.hpp"
 
@@ -25,14 +26,10 @@ std::vector<history::NewSettings> unpack_settings(const ShardSpec& shard, ByteVi
     const FederateSpec& planned = shard.federates[each.federate];
     if (!may_replace_live(planned.maxwait, each.maxwait) ||
         (each.in_use_since != 0 && (!planned.seat || planned.is_in_pool())) ||
-        (!has_live_params(shard, planned) && each.params != planned.params))
+        (!has_schedule(shard, planned) && !each.stretches.empty()))
       throw DecodeError(fmt::format("{} cannot take such a setting while it runs", planned.name));
   }
   return settings;
-}
-
-bool has_live_params(const ShardSpec& shard, const FederateSpec& federate) {
-  return shard.types[federate.type].kind != abi::Kind::ingress && federate.command_period == Duration{};
 }
 
 bool may_replace_live(const Maxwait& planned, const Maxwait& wanted) {
@@ -64,7 +61,13 @@ void take_edition(Plan& plan, const history::Edition& edition) {
       if (std::optional<SeatSpec>& seat = shard.federates[settings.federate].seat;
           seat && settings.in_use_since != 0)
         seat->is_spare = false;
-      shard.federates[settings.federate].params = std::move(settings.params);
+      const auto is_confirmed = [](const history::Stretch& each) {
+        return each.until == forever && each.binding;
+      };
+      auto stretches = std::views::reverse(settings.stretches);
+      if (const auto last = std::ranges::find_if(stretches, is_confirmed);
+          last != stretches.end() && last->binding->params)
+        shard.federates[settings.federate].params = std::move(*last->binding->params);
     }
   }
   for (ShardSpec& shard : plan.shards) {
@@ -83,7 +86,7 @@ void adopt(State& state, const history::NewSettings& note) {
   std::unique_ptr<history::OwnSettings>& own = state.own_settings[note.federate];
   if (!own) {
     const FederateSpec& planned = state.spec.federates[note.federate];
-    own = std::make_unique<history::OwnSettings>(history::OwnSettings{planned.maxwait, planned.params});
+    own = std::make_unique<history::OwnSettings>(history::OwnSettings{planned.maxwait});
   }
   member.maxwait = note.maxwait.in_place_of(own->maxwait, member.maxwait);
   if (std::optional<Duration>& chosen = member.open_tag.maxwait)
@@ -91,45 +94,12 @@ void adopt(State& state, const history::NewSettings& note) {
   own->maxwait = note.maxwait;
   set_latest_start(member, own->latest_start = note.latest_start);
   state.has_leeway |= note.maxwait.leeway > Duration{};
-
-  std::erase_if(own->next, [&](const history::NextParams& next) { return next.from >= note.from; });
-  if (note.params != (own->next.empty() ? own->params : own->next.back().params))
-    own->next.push_back({note.from, note.params});
-  member.has_next_params = !own->next.empty();
 }
 
 void set_latest_start(Member& member, Duration planned) {
   member.latest_start = planned;
   for (const Input& input : member.inputs)
     member.latest_start = std::min(member.latest_start, input.absent_after);
-}
-
-bool has_due_params(const State& state, std::uint32_t federate, Time tag) {
-  const Member& member = state.members[federate];
-  // Both phases of a tag have the same params.
-  return member.has_next_params && !member.open && state.own_settings[federate]->next.front().from <= tag;
-}
-
-const Bytes& latest_params(const State& state, std::uint32_t federate) {
-  const history::OwnSettings* own = state.own_settings[federate].get();
-  return own != nullptr && !own->next.empty() ? own->next.back().params : state.params_of(federate);
-}
-
-const Bytes& params_at(const State& state, std::uint32_t federate, Time tag) {
-  if (!has_due_params(state, federate, tag)) return state.params_of(federate);
-  const std::vector<history::NextParams>& next = state.own_settings[federate]->next;
-  return std::prev(std::ranges::upper_bound(next, tag, {}, &history::NextParams::from))->params;
-}
-
-std::optional<Failure> take_due_params(State& state, std::uint32_t federate, Time tag) {
-  if (!has_due_params(state, federate, tag)) return std::nullopt;
-  Member& member = state.members[federate];
-  history::OwnSettings& own = *state.own_settings[federate];
-  const auto later = std::ranges::upper_bound(own.next, tag, {}, &history::NextParams::from);
-  own.params = std::move(std::prev(later)->params);
-  own.next.erase(own.next.begin(), later);
-  member.has_next_params = !own.next.empty();
-  return member.instance && member.health == Health::sound ? renew_instance(state, federate) : std::nullopt;
 }
 
 }  // namespace tw::order

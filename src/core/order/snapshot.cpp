@@ -1,8 +1,6 @@
 #include "order/snapshot.hpp"
 
 #include "base/error.hpp"
-#include "order/code.hpp"
-#include "order/code_spans.hpp"
 #include "order/delta.hpp"
 #include "order/settings.hpp"
 #include "order/tenure.hpp"
@@ -36,9 +34,18 @@ void save_into(Bytes& bytes, State& state, std::uint32_t federate) {
 }  // namespace
 
 SavedState save_instance(State& state, std::uint32_t federate) {
-  SavedState saved{.version = state.members[federate].type->code->info().state_version};
+  SavedState saved{.version = running_type(state, federate).info().state_version};
   save_into(saved.bytes, state, federate);
   return saved;
+}
+
+std::optional<Failure> note_state(State& state, std::uint32_t federate) {
+  try {
+    if (!state.logged[federate]) state.logged[federate] = save_instance(state, federate);
+    return std::nullopt;
+  } catch (const SaveFailed& failure) {
+    return failure.failure();
+  }
 }
 
 history::Saved saved_since(const State& state, std::uint32_t federate, const SavedState& saved,
@@ -76,12 +83,11 @@ history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::S
                              .next_ticks = std::move(spent.next_ticks),
                              .state = std::move(spent.state),
                              .spun = member.spun,
-                             .code = state.made_by[federate]};
+                             .schedule = state.schedules[federate]};
   if (state.spec.federates[federate].budget != none) snapshot.beat = member.beat;
   if (const auto found = state.tenures.find(federate); found != state.tenures.end())
     snapshot.tenure = found->second;
   if (const auto& own = state.own_settings[federate]) snapshot.settings = *own;
-  if (drop_past_spans(state, federate)) snapshot.code_spans = state.code_spans[federate];
   if (member.missed.count > 0) snapshot.missed = member.missed;
   if (member.open) snapshot.open_tag = member.open_tag;
   for (const Timer& timer : member.timers) snapshot.next_ticks.push_back(timer.next);
@@ -102,8 +108,10 @@ history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::S
     snapshot.state_version = logged->version;
     snapshot.state = logged->bytes;
   } else if (member.instance) {
-    snapshot.state_version = member.type->code->info().state_version;
+    snapshot.state_version = running_type(state, federate).info().state_version;
     save_into(snapshot.state, state, federate);
+  } else if (member.type->kind == abi::Kind::federate) {
+    snapshot.state_version = none;
   }
   return snapshot;
 }
@@ -138,7 +146,6 @@ void restore(State& state, const history::Snapshot& snapshot) {
   if (const auto& own = snapshot.settings) {
     state.own_settings[snapshot.federate] = std::make_unique<history::OwnSettings>(*own);
     state.has_leeway |= own->maxwait.leeway > Duration{};
-    member.has_next_params = !own->next.empty();
     set_latest_start(member, own->latest_start);
   }
   member.open = snapshot.open_tag.has_value();
@@ -158,11 +165,10 @@ void restore(State& state, const history::Snapshot& snapshot) {
     restore_queue(state, snapshot.federate, saved.input, saved.queue);
   }
   if (member.vacant) sift_kept(state, snapshot.federate);
-  set_spans(state, {snapshot.federate, snapshot.code_spans});
-  // A change gives no version to a federate that has never been able to start.
-  const bool has_state = snapshot.state_version != none;
-  take_up(state, snapshot.federate, snapshot.code,
-          has_state ? std::optional{SavedState{snapshot.state, snapshot.state_version}} : std::nullopt);
+  state.schedules[snapshot.federate] = snapshot.schedule;
+  forget_state(state, snapshot.federate);
+  if (member.type->kind == abi::Kind::federate && snapshot.state_version != none)
+    state.logged[snapshot.federate] = {snapshot.state, snapshot.state_version};
 }
 
 void save_tables(const State& state, history::Checkpoint& checkpoint) {
@@ -172,8 +178,9 @@ void save_tables(const State& state, history::Checkpoint& checkpoint) {
   checkpoint.stop_made = state.stop_made;
   checkpoint.stop_requested = state.stop_requested;
   checkpoint.gaps = state.gaps;
-  if (state.spec.runs_python() || !std::ranges::all_of(state.state_facts, &Facts::empty))
-    checkpoint.state_facts = state.state_facts;
+  checkpoint.digests = state.digests;
+  checkpoint.modules = scheduled_modules(state);
+  if (!std::ranges::all_of(state.state_facts, &Facts::empty)) checkpoint.state_facts = state.state_facts;
   for (const ChannelState& channel : std::span{state.channels}.subspan(state.first_import()))
     checkpoint.frontiers.push_back(channel.frontier);
   for (const auto& [federate, note] : state.quarantined) checkpoint.quarantined.push_back(note);
@@ -187,6 +194,7 @@ void restore_tables(State& state, const history::Checkpoint& checkpoint) {
   state.anchors.restore(checkpoint);
   for (const history::Gap& gap : checkpoint.gaps) state.add_gap(gap);
   set_ceiling(state, checkpoint.ceiling);
+  for (const CodeDigest& digest : checkpoint.digests) learn(state, digest);
   state.state_facts = checkpoint.state_facts;
   state.state_facts.resize(state.spec.types.size());
   if (checkpoint.frontiers.size() == state.logged_frontiers.size())

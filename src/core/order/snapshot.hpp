@@ -18,6 +18,9 @@ struct SaveFailed : std::runtime_error {
 /// The federate has an instance. Throws SaveFailed.
 SavedState save_instance(State& state, std::uint32_t federate);
 
+/// Saves the instance in `State::logged`, unless that has a state. Returns why that failed, if it did.
+std::optional<Failure> note_state(State& state, std::uint32_t federate);
+
 /// For a federate whose state is now `saved`, and was `before` when it had not yet scheduled those `actions`.
 history::Saved saved_since(const State& state, std::uint32_t federate, const SavedState& saved,
                            ByteView before, std::vector<history::ScheduledAction> actions);
@@ -27,7 +30,7 @@ history::Saved saved_whole(const State& state, std::uint32_t federate, const Sav
 /// earlier snapshot may be given for its memory.
 history::Snapshot take_snapshot(State& state, std::uint32_t federate, history::Snapshot spent = {});
 
-/// Wakes a dormant federate. If its code refuses the state, it is marked broken.
+/// Wakes a dormant federate. It has no instance yet.
 void restore(State& state, const history::Snapshot& snapshot);
 void restore_queue(State& state, std::uint32_t federate, std::uint32_t position,
                    const std::vector<history::QueuedMessage>& messages);

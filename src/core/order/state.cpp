@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "order/code.hpp"
 #include "order/settings.hpp"
 #include "order/tenure.hpp"
 #include "tagwarden/codec.hpp"
@@ -20,7 +19,7 @@ Bytes interface_of(const abi::TypeInfo& type) {
   return to_bytes(interface);
 }
 
-MemberType describe(const abi::TypeInfo& info, const abi::Catalog& catalog) {
+MemberType describe(const abi::TypeInfo& info) {
   MemberType type{.info = &info,
                   .kind = info.kind,
                   .logs_state = info.python && info.kind == abi::Kind::federate,
@@ -29,13 +28,27 @@ MemberType describe(const abi::TypeInfo& info, const abi::Catalog& catalog) {
                   .reply_inputs = reply_inputs(info),
                   .outputs = output_triggers(info)};
   for (const abi::ReactionInfo& reaction : info.reactions) type.handled_tardy |= reaction.tardy_inputs;
-  if (info.kind == abi::Kind::ingress) return type;
-  type.code = catalog.find(info.name);
-  if (type.code == nullptr) throw Error("the module has no type {}", info.name);
-  if (!same_interface(type.code->info(), info)) {
-    throw Error("the ports, timers or reactions of type {} differ from those it was planned with", info.name);
-  }
   return type;
+}
+
+std::vector<MemberType> describe_all(const ShardSpec& spec, const abi::Catalog& catalog,
+                                     const CodeStore* codes) {
+  std::vector<MemberType> types;
+  types.reserve(spec.types.size());
+  for (const abi::TypeInfo& info : spec.types) types.push_back(describe(info));
+  for (const FederateSpec& federate : spec.federates) {
+    MemberType& type = types[federate.type];
+    if (type.code != nullptr || type.kind == abi::Kind::ingress ||
+        (codes != nullptr && has_schedule(spec, federate)))
+      continue;
+    type.code = catalog.find(type.info->name);
+    if (type.code == nullptr) throw Error("the module has no type {}", type.info->name);
+    if (!same_interface(type.code->info(), *type.info)) {
+      throw Error("the ports, timers or reactions of type {} differ from those it was planned with",
+                  type.info->name);
+    }
+  }
+  return types;
 }
 
 std::size_t count_inputs(const ShardSpec& shard) {
@@ -56,8 +69,8 @@ bool same_interface(const abi::TypeInfo& one, const abi::TypeInfo& other) {
   return interface_of(one) == interface_of(other);
 }
 
-void check_types(const ShardSpec& spec, const abi::Catalog& catalog) {
-  for (const abi::TypeInfo& info : spec.types) describe(info, catalog);
+void check_types(const ShardSpec& spec, const abi::Catalog& catalog, const CodeStore* codes) {
+  describe_all(spec, catalog, codes);
 }
 
 State::State(const ShardSpec& shard, const abi::Catalog& catalog, Shelf& backlog_shelf, const Barred& barred,
@@ -66,14 +79,12 @@ State::State(const ShardSpec& shard, const abi::Catalog& catalog, Shelf& backlog
       shelf(backlog_shelf, count_inputs(shard)),
       channels(shard.all_channels()),
       codes(store),
-      made_by(shard.federates.size(), unknown_code),
+      schedules(shard.federates.size()),
       logged(shard.federates.size()),
       is_blank(shard.federates.size(), true),
       state_facts(shard.types.size()),
-      own_settings(shard.federates.size()) {
-  types_.reserve(spec.types.size());
-  for (const abi::TypeInfo& info : spec.types) types_.push_back(describe(info, catalog));
-
+      own_settings(shard.federates.size()),
+      types_(describe_all(shard, catalog, store)) {
   // Members point into these, so they must not move.
   std::size_t timers = 0;
   std::size_t outputs = 0;

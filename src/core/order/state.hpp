@@ -44,25 +44,6 @@ struct SavedState {
   std::uint32_t version = 0;
 };
 
-/// A federate with no instance, since the code that the log names is not at hand or could not take it up.
-/// That does no harm until it has a step to make.
-struct Parked {
-  std::optional<SavedState> state;  // None: the initial one.
-  std::optional<Failure> failure;   // None: the code is not at hand.
-};
-
-struct AppliedType {
-  CodeId code = unknown_code;
-  const abi::Type* type = nullptr;
-};
-
-/// What takes the place of the code that the process was started with. See applied_code.hpp.
-struct Applied {
-  std::vector<AppliedType> types;              // As in the shard's spec, or empty.
-  std::map<std::uint32_t, AppliedType> tried;  // By federate.
-  std::optional<CodeId> lacking;
-};
-
 /// How fast a backlog of tardy messages goes to a handler.
 struct TardyPace {
   /// They wait while the handler's pending actions are at this.
@@ -71,23 +52,23 @@ struct TardyPace {
   ActionLoad portion{256, std::size_t{1} << 20U};
 
   [[nodiscard]] bool has_room(const Member& member) const {
-    return !member.quarantined && member.stamped_actions.is_under(most_stamped);
+    return !member.quarantined && !member.awaits_code && member.stamped_actions.is_under(most_stamped);
   }
 };
 
 /// Whether the two agree in all on which the plan and the stored messages depend.
 bool same_interface(const abi::TypeInfo& one, const abi::TypeInfo& other);
 
-/// Throws Error if the catalog's types are not those that the shard was planned with.
-void check_types(const ShardSpec& spec, const abi::Catalog& catalog);
+/// Throws Error if the types that the shard takes from the catalog are not those that it was planned with.
+void check_types(const ShardSpec& spec, const abi::Catalog& catalog, const CodeStore* codes = nullptr);
 
 /// A shard's federates and their queues. The engine moves it forward live; a replay moves it the same way
 /// from the log.
 class State {
  public:
   /// The state before the first entry. Throws Error if the catalog's types do not fit the spec.
-  /// `shelf` and `codes` outlive it. With `codes`, a federate gets its instance once the log has told which
-  /// code to make it from (see code.hpp). With none, the catalog stands in for whatever code ran.
+  /// `shelf` and `codes` outlive it. With `codes`, the catalog serves only for devices, and the log names the
+  /// other modules (see binding.hpp). With none, the catalog stands in for them all.
   State(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& shelf, const Barred& barred = {},
         CodeStore* codes = nullptr);
   ~State();
@@ -104,7 +85,7 @@ class State {
   std::optional<Failure> attempt(std::uint32_t federate, std::unique_ptr<abi::Instance>& instance,
                                  Call&& call) {
     std::optional<Failure> failure = order::attempt(members[federate].id, instance, call);
-    if (failure && failure->interrupted && interrupted != nullptr && !calls.is_trial) [[unlikely]]
+    if (failure && failure->interrupted && interrupted != nullptr) [[unlikely]]
       interrupted->emplace(federate, *failure);
     return failure;
   }
@@ -119,12 +100,9 @@ class State {
     return members[federate].quarantined = true;
   }
 
-  // What the plan or the last `apply` gives a federate.
+  /// What the plan or the last `apply` gives a federate.
   [[nodiscard]] const Maxwait& maxwait_of(std::uint32_t federate) const {
     return own_settings[federate] ? own_settings[federate]->maxwait : spec.federates[federate].maxwait;
-  }
-  [[nodiscard]] const Bytes& params_of(std::uint32_t federate) const {
-    return own_settings[federate] ? own_settings[federate]->params : spec.federates[federate].params;
   }
 
   /// Moves a timer to its first tick at or after `until` that is in no gap.
@@ -167,19 +145,16 @@ class State {
   std::map<std::uint32_t, history::Quarantine> broken;
   CodeStore* const codes;
   std::vector<history::Schedule> schedules;
-  Applied applied;
-  /// Their code cannot save or load their state, so only the own code can get it out of their logged steps.
-  std::set<std::uint32_t> written_off;
-  /// Their code has failed to start them, so it is tried again only for a step that no other code may make.
-  std::set<std::uint32_t> put_off;
-  std::map<std::uint32_t, Parked> parked;
+  std::vector<CodeDigest> digests;  // As in a Checkpoint.
+  /// What `find_type` has found for a planned type. Null if that does not fit.
+  std::map<std::pair<const abi::Catalog*, const abi::TypeInfo*>, const abi::Type*> found_types;
+  std::set<std::uint32_t> stood_in;         // Their instances are a stand-in's.
   std::map<std::uint32_t, CodeId> lacking;  // Broken for want of that code, until the log has their state.
   /// For each federate that logs its state, the last that it logged. Its instance may be a batch ahead.
+  /// For any other, its state while it has no instance. With neither, it has yet to start.
   std::vector<std::optional<SavedState>> logged;
-  std::vector<bool> is_blank;            // A replay has met no state of theirs, and no Python step.
-  std::vector<Facts> state_facts;        // As in a Checkpoint.
-  std::set<std::uint32_t> released;      // No code has taken them up since.
-  std::map<std::uint32_t, Tag> retries;  // Where released federates had failed. See rehearsal.hpp.
+  std::vector<bool> is_blank;      // A replay has met no state of theirs, and no Python step.
+  std::vector<Facts> state_facts;  // As in a Checkpoint.
   std::vector<std::unique_ptr<history::OwnSettings>> own_settings;  // Null: it has the plan's.
   bool has_leeway = false;                                          // Some federate's maxwait has, or had.
 

@@ -1,6 +1,6 @@
 #include "order/state_log.hpp"
 
-#include "order/code.hpp"
+#include "order/binding.hpp"
 #include "order/snapshot.hpp"
 
 namespace tw::order {
@@ -67,11 +67,7 @@ void StateLog::save(std::uint32_t federate) {
 std::optional<SavedState> StateLog::state_before_failure(std::uint32_t federate, ByteView turns) {
   Member& member = state_.members[federate];
   destroy(member.id, member.instance);
-  auto failure = state_.attempt(federate, [&] {
-    member.instance =
-        instantiate(state_.spec, federate, running_type(state_, federate), state_.params_of(federate));
-    if (const auto& logged = state_.logged[federate]) member.instance->load(logged->bytes, logged->version);
-  });
+  auto failure = start_instance(state_, federate, *member.code, state_.schedules[federate].current);
   while (!failure && !turns.empty())
     failure = state_.attempt(federate, [&] { KeptTurns::repeat_next(turns, *member.instance); });
   return failure ? std::nullopt : std::optional{save_instance(state_, federate)};

@@ -17,7 +17,6 @@ class StateLog {
     size,     // The states have outgrown one entry.
   };
 
-  /// Each such federate has an instance, or is quarantined or broken.
   StateLog(State& state, Recorder& recorder, Dispatch& dispatch);
 
   /// For a step that has succeeded, before it is finished.

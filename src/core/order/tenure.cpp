@@ -1,8 +1,7 @@
 #include "order/tenure.hpp"
 
 #include "history/seat_inbox.hpp"
-#include "order/code.hpp"
-#include "order/settings.hpp"
+#include "order/binding.hpp"
 
 namespace tw::order {
 namespace {
@@ -118,10 +117,7 @@ void start_afresh(State& state, const history::Tenure& tenure) {
         timer.period == Duration{} ? later_by(first.time, timer.offset) : timer.offset;
     state.advance_timer(member.timers[place], first.time);
   }
-  // Its initial state comes from the params of that tag, and the last holder's need not move to them.
-  if (member.health == Health::sound) destroy(member.id, member.instance);
-  take_due_params(state, federate, first.time);
-  follow(state, {.federate = federate, .code = state.made_by[federate], .afresh = true});
+  forget_state(state, federate);
 }
 
 }  // namespace

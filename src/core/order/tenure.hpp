@@ -12,7 +12,7 @@ namespace tw::order {
 /// Every seat starts vacant.
 void set_up_seats(State& state);
 
-/// A federate that signs on starts afresh. It then has an instance only if a replay would give it one.
+/// A federate that signs on starts afresh. It then has no instance.
 /// In an epilogue it goes on as it was.
 /// Returns the answers that would have been due in its tenure, and may be an earlier holder's.
 std::vector<history::Dropped> begin_or_end(State& state, const history::Tenure& tenure, Time now);

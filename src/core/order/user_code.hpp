@@ -46,8 +46,6 @@ struct Calls {
   const char* why_abandoned = nullptr;
   femode_t float_mode{};  // As it was before the first call.
   Occasion occasion = Occasion::other;
-  /// The call is new code's first try at a federate that can do without. A failure is then that code's.
-  bool is_trial = false;
 
   static FederateId federate_of(std::uint64_t call) { return static_cast<FederateId>(call); }
 };
@@ -123,7 +121,7 @@ std::optional<Failure> attempt(FederateId federate, std::unique_ptr<abi::Instanc
 
 std::unique_ptr<abi::Instance> instantiate(const ShardSpec& shard, std::uint32_t federate,
                                            const abi::Type& type, const Bytes& params);
-/// With the plan's params, which are all that a sink or a driver ever has.
+/// With the plan's params, which are all that a device ever has.
 inline std::unique_ptr<abi::Instance> instantiate(const ShardSpec& shard, std::uint32_t federate,
                                                   const abi::Type& type) {
   return instantiate(shard, federate, type, shard.federates[federate].params);

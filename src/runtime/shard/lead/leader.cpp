@@ -7,16 +7,14 @@ namespace {
 
 /// For a process that has just started to get its links and clients.
 constexpr Duration time_to_connect = std::chrono::milliseconds{500};
+constexpr Duration between_looks_for_modules = std::chrono::milliseconds{20};
 
 /// Opens the first batch before the engine, which may write as it starts.
-history::Writer& first_batch(CommitGate& gate, const LeaderContext& context, Replayer& replayed,
-                             const history::Claim& claim, Time now) {
+history::Writer& first_batch(CommitGate& gate, const LeaderContext& context, Time now) {
   const CopyContext& copy = context.copy;
   gate.batch().clock(now);
   gate.batch().note(history::Resume{copy.self.node, context.consensus.term(), copy.clock.started(), true,
                                     context.consensus.cause()});
-  if (copy.decides_stops()) log_claim(claim, replayed.tables(), gate, copy.options.claimant);
-  settle_code(replayed.state(), replayed.tables(), copy.clock.started(), gate.batch());
   return gate.batch();
 }
 
@@ -31,17 +29,14 @@ void warn_of_spares(const LeaderParts& parts, std::span<const std::uint32_t> spa
 
 }  // namespace
 
-Leader::Leader(const LeaderContext& context, std::unique_ptr<Replayer> replayed, const Round& round,
-               const history::Claim& claim)
+Leader::Leader(const LeaderContext& context, std::unique_ptr<Replayer> replayed, const Round& round)
     : context_(context),
       replayed_(std::move(replayed)),
       epoch_(copy_.log.last() + 1),
       gate_(context.consensus, copy_.log.last(), round),
-      engine_(state_, first_batch(gate_, context, *replayed_, claim, copy_.clock.local()),
-              copy_.clock.local()),
+      engine_(state_, first_batch(gate_, context, copy_.clock.local()), copy_.clock.local()),
       parts_(copy_, tables_, engine_, gate_),
       lease_bound_(parts_, engine_, tables_.lease, tables_.remake),
-      code_keeper_(parts_, state_, engine_, tables_.moved_at, lease_bound_, context.roll),
       clock_log_(parts_, engine_, state_.anchors, copy_.clock, replayed_->last_sealed()),
       hold_watch_(engine_),
       links_(parts_, engine_, tables_, context.consensus.term(), epoch_, clock_log_,
@@ -50,16 +45,16 @@ Leader::Leader(const LeaderContext& context, std::unique_ptr<Replayer> replayed,
       admission_(parts_, engine_, tables_, links_, fence_, [this] { return no_room(); }),
       subscriptions_(parts_, state_, tables_, context.trimmer),
       sinks_(parts_, state_, tables_, clock_log_),
-      snapshotter_(parts_, state_, tables_, engine_.states(), gate_),
+      snapshotter_(parts_, state_, tables_, engine_, gate_, round),
       stops_(parts_, engine_, tables_.stops, replayed_->last_sealed() == Time::min()),
-      settings_(parts_, engine_, code_keeper_, tables_, epoch_,
+      settings_(parts_, engine_, sinks_, tables_, epoch_,
                 [this] {
                   cycle_.forget_slack();
-                  sinks_.close_outdated();
                   runner_.wake();
                 }),
       backups_(parts_, links_, context.trimmer, settings_, epoch_),
-      requests_(parts_, state_, admission_, subscriptions_, stops_, settings_, backups_, tables_.nodes),
+      requests_(parts_, state_, admission_, subscriptions_, stops_, settings_, backups_, mends_,
+                tables_.nodes),
       runner_(parts_, engine_, cycle_, clock_log_, admission_, stops_),
       sealer_(parts_, engine_, gate_, cycle_, subscriptions_, admission_.pacer()) {
   context.trimmer.start_from(round);
@@ -93,9 +88,23 @@ void Leader::work(Time heard) {
   snapshot_at_ = may_log() ? snapshotter_.poll(engine_.reached_stop() || stops_.is_overdue(),
                                                fence_.is_full(), copy_.monotonic())
                            : forever;
-  if (may_log()) snapshot_at_ = std::min(snapshot_at_, code_keeper_.poll(copy_.monotonic()));
+  if (may_log()) snapshot_at_ = std::min(snapshot_at_, look_for_modules(copy_.monotonic()));
   if (may_log()) snapshot_at_ = std::min(snapshot_at_, settings_.poll(copy_.monotonic()));
   seal();
+}
+
+Duration Leader::look_for_modules(Duration now) {
+  if (engine_.binder().waiting().empty()) [[likely]]
+    return forever;
+  if (now < look_for_modules_at_) return look_for_modules_at_;
+  if (engine_.binder().look_for_modules()) runner_.wake();
+  return look_for_modules_at_ = now + between_looks_for_modules;
+}
+
+std::vector<CodeId> Leader::needed_modules() const {
+  std::vector<CodeId> modules = order::scheduled_modules(state_);
+  if (const std::optional<CodeId> awaited = settings_.awaited_module()) modules.push_back(*awaited);
+  return modules;
 }
 
 bool Leader::catch_up(Time heard) {
@@ -191,13 +200,10 @@ void Leader::on_request(ClientId client, const protocol::Request& request, const
   requests_.serve(client, request, permit, std::move(answer));
 }
 
-void Leader::on_claim(WorkerAddress from, ShardId its_shard, const ClaimRequest& request) {
-  if (!copy_.decides_stops()) throw DecodeError("that shard keeps no claims");
-  if (serving() && may_log()) answer_claim(copy_, tables_, gate_, from, its_shard, request);
-}
-
 void Leader::review() {
   settings_.review();
+  sinks_.close_outdated();
+  snapshotter_.review_modules();
   warn_of_spares(parts_, std::exchange(state_.spares_that_miss, {}));
   if (backups_.review()) runner_.wake();
   if (stops_.review()) runner_.wake();

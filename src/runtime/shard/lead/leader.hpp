@@ -2,12 +2,11 @@
 
 #include <memory>
 
-#include "shard/lead/code_keeper.hpp"
 #include "shard/lead/hold_watch.hpp"
+#include "shard/lead/lease_bound.hpp"
 #include "shard/lead/recent_commits.hpp"
 #include "shard/lead/runner.hpp"
 #include "shard/lead/sealer.hpp"
-#include "shard/names/claims.hpp"
 #include "shard/recover/replayer.hpp"
 #include "shard/recover/snapshotter.hpp"
 #include "shard/serve/requests.hpp"
@@ -21,16 +20,14 @@ struct LeaderContext {
   replication::Consensus& consensus;
   const Room& room;
   Trimmer& trimmer;
-  const CodeRoll& roll;
 };
 
 /// A shard at work, for as long as this copy leads it. It takes its parts through each turn: run, seal, and
 /// let out what is committed. When it is deposed it is thrown away whole, with all that it had not committed.
 class Leader {
  public:
-  /// `replayed` has been fed the whole log. The `claim` goes into its first batch.
-  Leader(const LeaderContext& context, std::unique_ptr<Replayer> replayed, const Round& round,
-         const history::Claim& claim);
+  /// `replayed` has been fed the whole log.
+  Leader(const LeaderContext& context, std::unique_ptr<Replayer> replayed, const Round& round);
 
   /// Its first batch is committed, so it knows that it leads.
   [[nodiscard]] bool serving() const { return gate_.released() >= epoch_; }
@@ -41,7 +38,6 @@ class Leader {
   void on_recalled(WorkerAddress from, Recalled answer) {
     subscriptions_.on_recalled(from, std::move(answer), copy_.monotonic());
   }
-  void on_claim(WorkerAddress from, ShardId its_shard, const ClaimRequest& request);
   SettingsKeeper& settings() { return settings_; }
   [[nodiscard]] std::vector<ShardId> unheard_shards() const { return links_.unheard(copy_.monotonic()); }
   void on_reconnect(WorkerAddress peer) { links_.reconnected(peer, copy_.monotonic()); }
@@ -77,7 +73,7 @@ class Leader {
   /// Gives sinks nothing more, and proposes how far they have got, so that the next leader repeats nothing.
   void close_sinks();
   [[nodiscard]] bool has_wound_down() const { return winding_down_ && has_left(); }
-  /// A federate was released, and its state can only come from a fresh replay.
+  /// A federate was released or mended, which takes a fresh replay.
   [[nodiscard]] bool wants_replay() const {
     return requests_.has_released() && !gate_.has_unsealed() && has_left();
   }
@@ -85,9 +81,8 @@ class Leader {
   [[nodiscard]] std::optional<order::StateLog::Obstacle> dropped() const { return sealer_.dropped(); }
   [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
 
-  [[nodiscard]] std::vector<CodeId> needed_code() const { return code_keeper_.running(true); }
-  [[nodiscard]] std::vector<CodeId> code_of_backlogs() const { return code_keeper_.of_backlogs(); }
-  [[nodiscard]] std::optional<CodeId> awaited_code() const { return code_keeper_.awaited(); }
+  /// Those that the schedules name, or that new settings wait for.
+  [[nodiscard]] std::vector<CodeId> needed_modules() const;
   // These two are in leader_status.cpp. `brief` leaves out what costs a pass over the federates.
   void describe(protocol::ShardStatus& status, bool brief) const;
   [[nodiscard]] std::optional<protocol::FederateStatus> explain(const protocol::Explain& asked);
@@ -103,8 +98,13 @@ class Leader {
   void prepare_for_input();
   void seal();
   /// Returns when to call it again.
+  Duration look_for_modules(Duration now);
+  /// Returns when to call it again.
   Duration serve_readers(Duration now);
   [[nodiscard]] protocol::Hold hold() const;
+  /// The module that the federate waits for, unless that is only loading.
+  [[nodiscard]] std::optional<CodeId> lacking_for(std::uint32_t federate) const;
+  void describe_code(protocol::CodeStatus& code) const;
   void describe_rest(protocol::ShardStatus& status) const;
 
   LeaderContext context_;
@@ -119,7 +119,6 @@ class Leader {
   order::Engine engine_;
   LeaderParts parts_;
   LeaseBound lease_bound_;
-  CodeKeeper code_keeper_;
   ClockLog clock_log_;
   HoldWatch hold_watch_;
   Links links_;
@@ -131,12 +130,14 @@ class Leader {
   StopKeeper stops_;
   SettingsKeeper settings_;
   BackupDesk backups_;
+  MendDesk mends_{parts_, engine_.binder(), sinks_};
   Requests requests_;
   Cycle cycle_{state_};
   Runner runner_;
   Sealer sealer_;
 
-  Duration snapshot_at_ = forever;  // Or the next move to new code or settings.
+  Duration snapshot_at_ = forever;  // Or the next look at modules or settings.
+  Duration look_for_modules_at_ = Duration::min();
   bool winding_down_ = false;
   bool sinks_closed_ = false;  // Also during a handover, which may fail.
   std::optional<std::string> failure_;

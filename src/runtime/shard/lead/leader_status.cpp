@@ -1,6 +1,5 @@
 // What a leader says about itself.
 
-#include "order/settings.hpp"
 #include "shard/lead/leader.hpp"
 #include "shard/serve/explain.hpp"
 #include "shard/serve/owed_work.hpp"
@@ -38,19 +37,6 @@ std::vector<protocol::Backlog> longest_backlogs(const LeaderParts& parts, const 
   return all;
 }
 
-void describe_applied(const history::AppliedCode& applied, const ShardSpec& shard,
-                      protocol::CodeStatus& code) {
-  for (const history::TypeCode& type : applied.types) {
-    if (std::ranges::count(code.applied, type.code) == 0) code.applied.push_back(type.code);
-  }
-  const auto keeps_own_code = [&](const FederateSpec& federate) {
-    return !order::has_live_params(shard, federate) && federate.type < code.wanted.size() &&
-           code.wanted[federate.type] != unknown_code;
-  };
-  if (!applied.replaced.empty() && std::ranges::none_of(shard.federates, keeps_own_code))
-    code.replaced = applied.replaced;
-}
-
 }  // namespace
 
 protocol::Hold Leader::hold() const {
@@ -73,11 +59,6 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   status.uncommitted_bytes = gate_.uncommitted_bytes();
   status.hold = hold();
   status.bound = tables_.lease.bound;
-  status.code.running = code_keeper_.running(false);
-  if (!code_keeper_.refusal().empty()) status.code.refusal = code_keeper_.refusal();
-  status.code.wanted = code_keeper_.wanted();
-  if (const auto& shared = tables_.settings.shared) describe_applied(shared->code, copy_.spec, status.code);
-  status.code.moving = code_keeper_.moving();
   status.backlogs = longest_backlogs(parts_, links_, sealer_.last_active());
   status.window_cut = context_.trimmer.window_cut();
   for (const InboundLinkSpec& link : copy_.spec.inbound) {
@@ -93,9 +74,36 @@ void Leader::describe(protocol::ShardStatus& status, bool brief) const {
   if (brief) return;
   status.commit_p99 = recent_commits_.p99();
   status.hop = copy_.spec.hop;
+  describe_code(status.code);
   describe_rest(status);
   status.fleet = RollCall{parts_, admission_.ingress(), subscriptions_}.summary();
   review_owed_work(parts_, sinks_, tables_.totals, status);
+}
+
+void Leader::describe_code(protocol::CodeStatus& code) const {
+  std::map<CodeId, std::uint32_t> in_force;
+  for (std::uint32_t federate = 0; federate < state_.members.size(); ++federate) {
+    if (!order::has_schedule(copy_.spec, copy_.spec.federates[federate])) continue;
+    const history::Schedule& schedule = state_.schedules[federate];
+    const bool is_sink = state_.members[federate].type->kind == abi::Kind::sink;
+    ++in_force[(is_sink ? schedule.at(engine_.now()) : schedule.current).module];
+    if (schedule.is_mended) code.mended.push_back(federate);
+    if (const std::optional<CodeId> module = lacking_for(federate))
+      code.waiting.push_back({federate, *module});
+  }
+  for (const auto& [module, federates] : in_force) code.in_force.push_back({module, federates});
+  code.scheduled = order::scheduled_modules(state_);
+  if (tables_.settings.shared) code.confirmed = tables_.settings.shared->modules;
+}
+
+std::optional<CodeId> Leader::lacking_for(std::uint32_t federate) const {
+  const auto& waiting = engine_.binder().waiting();
+  const auto wait = waiting.find(federate);
+  const std::optional<Time> tag = wait != waiting.end() ? wait->second.tag : sinks_.stuck_at(federate);
+  if (!tag || state_.codes == nullptr || !order::has_schedule(copy_.spec, copy_.spec.federates[federate]))
+    return std::nullopt;
+  const CodeId module = order::binding_at(state_, federate, *tag).module;
+  return state_.codes->find(module).is_missing() ? std::optional{module} : std::nullopt;
 }
 
 void Leader::describe_rest(protocol::ShardStatus& status) const {
@@ -114,6 +122,8 @@ std::optional<protocol::FederateStatus> Leader::explain(const protocol::Explain&
   if (status && !asked.debt) {
     status->failing_since = sinks_.stuck_at(asked.federate).value_or(forever);
     status->command_due = command_due(state_, asked.federate);
+    status->schedule = state_.schedules[asked.federate];
+    status->lacking = lacking_for(asked.federate);
   }
   return status;
 }

@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "order/code.hpp"
 #include "order/engine.hpp"
 
 namespace tw::shard {
@@ -12,19 +11,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration most_work = 500ms;
 constexpr Duration longest = 3s;  // The disk or the host may be slow.
-
-/// Otherwise a leader might run other code.
-bool runs_own_code(const order::State& state) {
-  for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
-    const order::Member& member = state.members[federate];
-    if (member.type->kind != abi::Kind::federate || member.quarantined || state.broken.contains(federate))
-      continue;
-    if (!member.instance) return false;
-    if (order::keeps_logged_code(state, federate)) return false;
-    if (!member.type->logs_state && state.made_by[federate] != order::own_code(state, federate)) return false;
-  }
-  return true;
-}
 
 }  // namespace
 
@@ -37,7 +23,7 @@ void look_ahead(Rebuilder& rebuilder, storage::Log& log, Clock& clock, Time now,
   std::unique_ptr<Replayer> replayed;
   while (!replayed) {
     log.poll();
-    if (!has_time() || log.failure() || rebuilder.failure() || rebuilder.refusal()) return;
+    if (!has_time() || log.failure() || rebuilder.failure()) return;
     if (rebuilder.prepare_to_lead()) continue;
     if (std::optional<Rebuilder::Rebuilt> rebuilt = rebuilder.finish()) {
       replayed = std::move(rebuilt->replayer);
@@ -46,7 +32,6 @@ void look_ahead(Rebuilder& rebuilder, storage::Log& log, Clock& clock, Time now,
     }
   }
   order::State& state = replayed->state();
-  if (!runs_own_code(state)) return;
   state.is_throwaway = true;
   history::Writer unread;
   order::Engine engine{state, unread, now};

@@ -2,8 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "order/code.hpp"
-#include "shard/lead/code_keeper.hpp"
+#include "order/binding.hpp"
 
 namespace tw::shard {
 namespace {
@@ -12,8 +11,6 @@ using namespace std::chrono_literals;
 
 /// A portion of replay ends here, if its time is not up first.
 constexpr std::size_t portion_bytes = 128 * std::size_t{1024};
-/// After a refusal, whose cause may be outside the code.
-constexpr Duration between_loads = 1s;
 
 }  // namespace
 
@@ -27,7 +24,10 @@ bool Rebuilder::replay_through(Index last, Duration portion) {
     if (round != nullptr && round->index != replayer_->round()) abandon();
   }
   try {
-    return (replayer_ || begin()) && replay_portion(last, portion);
+    if ((replayer_ || begin()) && replay_portion(last, portion)) return true;
+    // Short of the end, the log may yet quarantine a federate, or give it another binding.
+    if (next() > log_.last() && !lacking_code()) start_portion(warmed_, portion, false);
+    return false;
   } catch (const std::exception& error) {
     failure_ =
         fmt::format("entry {} of its log cannot be replayed: {}", next().value_or(log_.last()), error.what());
@@ -38,32 +38,22 @@ bool Rebuilder::replay_through(Index last, Duration portion) {
 
 bool Rebuilder::prepare_to_lead() {
   if (replay_through(log_.last())) return true;
-  return next() > log_.last() && !lacking_code() && load_portion(loaded_, false);
+  return next() > log_.last() && !lacking_code() && start_portion(loaded_, portion_time, true);
 }
 
-bool Rebuilder::try_own_code() { return wants_trial_ && has_read() && load_portion(tried_, true); }
-
-bool Rebuilder::load_portion(std::uint32_t& next, bool only_of_other_code) {
+bool Rebuilder::start_portion(std::uint32_t& next, Duration portion, bool with_python) {
   order::State& state = replayer_->state();
-  if (!spec_.runs_python()) next = static_cast<std::uint32_t>(state.members.size());
   const Duration began = clock_.monotonic();
-  if (began < next_load_at_) return false;
+  awaits_load_ = false;
   for (; next < state.members.size(); ++next) {
-    if (clock_.monotonic() - began >= portion_time) return true;
-    if (only_of_other_code && !order::runs_with_other_code(state, next)) continue;
-    const std::optional<std::string> failure = order::load_logged_state(state, next);
-    if (!failure) continue;
-    const std::string refusal = fmt::format(
-        "this node cannot lead, since its code {} cannot take {} over: {}. Start it with the code {} again, "
-        "or with mended code",
-        code_name(order::own_code(state, next)), spec_.federates[next].name, *failure,
-        code_name(state.made_by[next]));
-    if (!std::exchange(refusal_, refusal)) observer_.warn(spec_, refusal);
-    next_load_at_ = clock_.monotonic() + between_loads;
-    break;
+    const order::Member& member = state.members[next];
+    if (member.type->kind != abi::Kind::federate ||
+        (member.type->logs_state ? !with_python : member.instance != nullptr))
+      continue;
+    if (clock_.monotonic() - began >= portion) return true;
+    awaits_load_ = !order::warm_up(state, next);
+    if (awaits_load_) break;
   }
-  if (next == state.members.size()) refusal_.reset();
-  wants_trial_ = false;
   return false;
 }
 
@@ -83,15 +73,31 @@ bool Rebuilder::is_overtaken() {
 }
 
 std::optional<CodeId> Rebuilder::lacking_code() const {
-  return replayer_ ? shard::lacking_code(replayer_->state(), replayer_->tables(), next() > log_.last())
-                   : std::nullopt;
+  if (!replayer_ || codes_ == nullptr) return std::nullopt;
+  const order::State& state = replayer_->state();
+  // One that is in quarantine needs no code until its release.
+  for (const auto& [federate, code] : state.lacking) {
+    if (!state.members[federate].quarantined) return code;
+  }
+  // Format 1 named no code, so only an operator can say that the first modules made what a lease has lost.
+  const history::Lease& lease = replayer_->tables().lease;
+  if (!lease.in_force() || next() <= log_.last() || codes_->stand_in_for(unknown_code).catalog != nullptr)
+    return std::nullopt;
+  for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
+    const order::Member& member = state.members[federate];
+    if (member.type->kind == abi::Kind::federate && !member.quarantined && member.floor.time < lease.until &&
+        state.schedules[federate].current.module == unknown_code)
+      return unknown_code;
+  }
+  return std::nullopt;
 }
 
 void Rebuilder::look_for_code() {
   const std::optional<CodeId> code = lacking_code();
   if (!code) return;
-  const bool is_applied = code == replayer_->state().applied.lacking;
-  if ((is_applied ? codes_->find_for_new_steps(*code) : codes_->find(*code)) != nullptr) abandon();
+  const CodeStore::Found found = order::find_for_replay(*codes_, *code).first;
+  awaits_load_ = found.is_loading;
+  if (found.catalog != nullptr) abandon();
 }
 
 std::optional<Rebuilder::Rebuilt> Rebuilder::finish() {
@@ -131,10 +137,8 @@ bool Rebuilder::begin() {
   honour_releases_before(*round);
   replayer_ = std::make_unique<Replayer>(spec_, catalog_, shelf_, *round, barred_, codes_);
   replayer_->state().interrupted = &interrupted_;
-  std::erase_if(distrusted_, [&](const auto& each) { return each.first != round->index; });
-  for (const auto& [since, note] : distrusted_) order::distrust_code(replayer_->state(), note);
   begun_at_ = log_.last();
-  loaded_ = 0;
+  loaded_ = warmed_ = 0;
   return true;
 }
 
@@ -152,23 +156,12 @@ bool Rebuilder::replay_portion(Index last, Duration portion) {
     loaded_ = 0;
     bytes += entry->payload->size();
     note_quarantines(entry->index);
-    if (honour_releases(entry->index) || distrust_earlier_code()) {
+    if (honour_releases(entry->index)) {
       abandon();
       return true;
     }
   }
   return false;
-}
-
-bool Rebuilder::distrust_earlier_code() {
-  order::State& state = replayer_->state();
-  const std::size_t before = distrusted_.size();
-  for (const auto& [federate, note] : state.quarantined) {
-    if (codes_ != nullptr && state.made_by[federate] != order::own_code(state, federate) &&
-        order::distrust_code(state, note))
-      distrusted_.emplace(replayer_->round(), note);
-  }
-  return distrusted_.size() > before;
 }
 
 void Rebuilder::note_quarantines(Index index) {

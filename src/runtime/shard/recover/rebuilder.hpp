@@ -33,15 +33,8 @@ class Rebuilder {
 
   /// Returns whether it stopped only to let other work run.
   bool replay_through(Index last, Duration portion = portion_time);
-  /// The same for the whole log. It then has the own code load the states that were logged with steps.
+  /// The same for the whole log. It then starts the federates.
   bool prepare_to_lead();
-  /// Whether the own code has yet to be tried on such states. A follower does that once, so that a rolling
-  /// restart finds bad code while other nodes still have the good.
-  [[nodiscard]] bool wants_trial() const { return wants_trial_; }
-  /// Tries it on those that other code runs with, as far as the replay has got. Returns as `replay_through`.
-  bool try_own_code();
-  /// Why the own code cannot take over a federate, and this copy therefore cannot lead.
-  [[nodiscard]] const std::optional<std::string>& refusal() const { return refusal_; }
   /// The entry that it wants next, if a replay is under way.
   [[nodiscard]] std::optional<Index> next() const;
   [[nodiscard]] bool has_read() const { return replayer_ && replayer_->last_term(); }
@@ -53,6 +46,8 @@ class Rebuilder {
   bool is_overtaken();
   /// Code that this copy does not have, and could not lead without as the replay stands.
   [[nodiscard]] std::optional<CodeId> lacking_code() const;
+  /// It cannot get further until a module has loaded.
+  [[nodiscard]] bool awaits_load() const { return replayer_ && awaits_load_; }
   /// Starts again if that code has been brought meanwhile.
   void look_for_code();
   /// Hands the state over, if `prepare_to_lead` has got through.
@@ -72,8 +67,8 @@ class Rebuilder {
   [[nodiscard]] bool fits_log() const;
   bool begin();
   bool replay_portion(Index last, Duration portion);
-  /// Goes on from the federate `next`.
-  bool load_portion(std::uint32_t& next, bool only_of_other_code);
+  /// Goes on from the federate `next`. Returns as `replay_through`.
+  bool start_portion(std::uint32_t& next, Duration portion, bool with_python);
   void date_bar(std::uint32_t federate, order::BarDate date);
   void lift_bar(std::uint32_t federate);
   void note_quarantines(Index index);
@@ -81,8 +76,6 @@ class Rebuilder {
   void honour_releases_before(const Round& round);
   /// Returns whether the entry just replayed gives a broken federate another chance.
   bool honour_releases(Index index);
-  /// Returns whether it has shown that a federate's earlier code cannot start it, or give up its state.
-  bool distrust_earlier_code();
 
   const ShardSpec& spec_;
   const abi::Catalog& catalog_;
@@ -96,14 +89,11 @@ class Rebuilder {
   Index begun_at_ = 0;  // The end of the log at that time.
   order::Barred barred_;
   order::Barred interrupted_;
-  std::multimap<Index, history::Quarantine> distrusted_;  // By the round after which the log says so.
   std::map<std::uint32_t, order::BarDate> barred_at_;
   std::optional<std::string> failure_;
   std::uint32_t loaded_ = 0;  // The federates before this one are ready to run, as the replay stands.
-  std::uint32_t tried_ = 0;
-  bool wants_trial_ = codes_ != nullptr && spec_.runs_python() && !spec_.pinned;
-  std::optional<std::string> refusal_;
-  Duration next_load_at_ = Duration::min();
+  std::uint32_t warmed_ = 0;  // Those before this one have been started once, so a takeover has less to do.
+  bool awaits_load_ = false;
 };
 
 }  // namespace tw::shard

@@ -3,8 +3,6 @@
 #include <limits>
 
 #include "base/overloaded.hpp"
-#include "order/applied_code.hpp"
-#include "order/code.hpp"
 #include "order/snapshot.hpp"
 
 namespace tw::shard {
@@ -33,7 +31,6 @@ Replayer::Replayer(const ShardSpec& spec, const abi::Catalog& catalog, Shelf& sh
   for (std::size_t federate = 0; federate < wake_from_.size(); ++federate) {
     if (wake_from_[federate] > 0) state_.members[federate].health = order::Health::dormant;
   }
-  for (const history::Quarantine& note : round.checkpoint.quarantined) order::distrust_code(state_, note);
   // Stragglers start before the checkpoint, and their timers must already know the gaps.
   for (const history::Gap& gap : round.checkpoint.gaps) state_.add_gap(gap);
 }
@@ -79,7 +76,6 @@ void Replayer::feed(const storage::Entry& entry) {
         order::restore_tables(state_, checkpoint);
         tables_.restore(checkpoint);
         knows_gaps_ = true;
-        if (!check_) order::follow_applied(state_, tables_.settings);
       },
       [&](const history::LinkPosition& position) { tables_.inbound.at(position.link) = position; },
       [&](const history::Arrive& arrive) {
@@ -94,21 +90,12 @@ void Replayer::feed(const storage::Entry& entry) {
       [&](const history::SubscriberPosition& position) { tables_.apply(position); },
       [&](const history::Absence& absence) { tables_.absences.apply(absence); },
       [&](const history::Claim& claim) { tables_.apply(claim); },
-      [&](const history::ShardSettings& settings) {
-        tables_.settings = settings;
-        if (!check_) order::follow_applied(state_, settings);
-      },
+      [&](const history::ShardSettings& settings) { tables_.settings = settings; },
       [&](const history::Edition& edition) { tables_.edition = edition; },
       [&](const NodeList& nodes) { tables_.nodes = nodes; },
       [&](const history::Lease& lease) { tables_.lease = lease; },
       [&](const history::Remake& remake) { tables_.remake = remake; },
       [&](const history::Stops& stops) { tables_.stops = stops; },
-      [&](const history::NewCode& move) {
-        const bool ran = state_.members.at(move.federate).instance || state_.lacking.contains(move.federate);
-        if (ran && state_.made_by[move.federate] != unknown_code)
-          tables_.moved_at[move.federate] = entry.index;
-        replay_(move);
-      },
       [&](const history::SinksDone& done) {
         tables_.sinks_done = done.index;
         tables_.totals.apply(done.totals);

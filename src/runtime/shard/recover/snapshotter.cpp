@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "history/room.hpp"
-#include "order/code.hpp"
 #include "order/snapshot.hpp"
 #include "shard/recover/memory_wait.hpp"
 
@@ -35,28 +34,36 @@ constexpr Duration longest_hurried_interval = 1s;
 /// Snapshots ride in the batches that other work causes, unless there is none for this long.
 constexpr Duration patience = 20ms;
 
-/// A replay that starts before such a quarantine would run the code that failed, also once it is mended.
-bool lacks_warning(const history::Checkpoint& last, const order::State& state) {
-  return state.quarantined.size() > last.quarantined.size() &&
-         std::ranges::any_of(state.quarantined, [&](const auto& each) {
-           return order::blames_state(each.second) &&
-                  !std::ranges::binary_search(last.quarantined, each.first, {},
-                                              &history::Quarantine::federate);
-         });
+/// The last entry whose messages the sink had all been given.
+Index delivered_through(const history::Checkpoint& checkpoint, std::uint32_t sink) {
+  const history::SinkPlaces& places = checkpoint.sink_places;
+  const auto behind = std::ranges::find(places.behind, sink, &history::SinkPlace::sink);
+  return std::max(checkpoint.sinks_done,
+                  behind == places.behind.end() ? places.through : behind->cursor.index - 1);
+}
+
+/// Unlike a federate, a sink gets a tardy message in the binding of its own tag.
+Time next_delivery(const order::State& state, const order::Member& sink) {
+  Time next = sink.latecomers.empty() ? sink.next_event().time : history::at_once;
+  for (const order::Input& input : sink.inputs)
+    next = std::min(next, input.overtaken ? history::at_once : state.channels[input.channel].frontier.time);
+  return next;
 }
 
 }  // namespace
 
-Snapshotter::Snapshotter(const LeaderParts& parts, order::State& state, Tables& tables,
-                         order::StateLog& states, CommitGate& gate)
+Snapshotter::Snapshotter(const LeaderParts& parts, order::State& state, Tables& tables, order::Engine& engine,
+                         CommitGate& gate, const Round& last)
     : parts_(parts),
       state_(state),
       tables_(tables),
-      states_(states),
+      states_(engine.states()),
+      binder_(engine.binder()),
       gate_(gate),
       interval_(parts.copy.options.snapshot_interval),
       started_at_(parts.copy.monotonic()) {
   for (const order::Member& member : parts.state.members) saved_.push_back({member.floor});
+  round_.checkpoint.modules = last.checkpoint.modules;
 }
 
 bool Snapshotter::has_room() const { return gate_.batch().size() < history::batch_bytes_for_work; }
@@ -101,14 +108,13 @@ Duration Snapshotter::next_round_for_room_at() const {
 }
 
 Duration Snapshotter::next_round_at() const {
-  if (lacks_warning(round_.checkpoint, state_)) return started_at_;
   const std::uint64_t logged_since = logged_ - logged_before_round_;
   // Only a new round can let go of what has been run or acknowledged since the last.
   if (short_of_room() && logged_since >= std::max(quick_replay_bytes, logged_per_saved_byte * round_bytes_))
     return started_at_;
   if (short_of_room() && next_round_is_small()) return next_round_for_room_at();
   if (logged_since < logged_per_saved_byte * round_bytes_ || covers_everything())
-    return started_at_ + longest_interval;
+    return started_at_ + (has_other_modules_ ? interval_ : longest_interval);
   const ShardSpec& spec = parts_.spec;
   const bool fails_over_quickly = spec.realtime && !spec.pinned && spec.copies.size() > 1;
   const std::size_t most_replay =
@@ -165,6 +171,7 @@ void Snapshotter::begin(Duration now) {
   started_at_ = now;
   activity_at_start_ = parts_.engine.activity();
   written_ = 0;
+  has_other_modules_ = false;
   logged_before_round_ = logged_;
   round_ = {.done = {.checkpoint = gate_.open_index()}};
   order::save_tables(state_, round_.checkpoint);
@@ -175,10 +182,21 @@ void Snapshotter::begin(Duration now) {
   round_bytes_ = gate_.batch().size() - start;
 }
 
+void Snapshotter::drop_delivered_spans(std::uint32_t sink) {
+  const Past now{next_delivery(state_, state_.members[sink]), gate_.open_index()};
+  Past& past = past_.try_emplace(sink, now).first->second;
+  if (past.entry > delivered_through(round_.checkpoint, sink)) return;
+  binder_.drop_spans(sink, std::exchange(past, now).before);
+  if (state_.schedules[sink].spans.empty()) past_.erase(sink);
+}
+
 void Snapshotter::write(std::uint32_t federate) {
   const order::Member& member = state_.members[federate];
   Index& last_snapshot = tables_.last_snapshots[federate];
   states_.save(federate);
+  if (member.may_switch) binder_.tidy(federate);
+  if (member.type->kind == abi::Kind::sink && !state_.schedules[federate].spans.empty())
+    drop_delivered_spans(federate);
   if (member.health == order::Health::sound && is_worth_saving(federate)) {
     try {
       snapshot_ = order::take_snapshot(state_, federate, std::move(snapshot_));
@@ -211,8 +229,6 @@ void Snapshotter::finish() {
     // Copies learn of the round from the header of a later batch, so make sure that there is one.
     parts_.after_fresh_commit([this] {
       covered_activity_ = activity_at_start_;
-      std::erase_if(tables_.moved_at,
-                    [this](const auto& moved) { return moved.second < tables_.last_snapshots[moved.first]; });
       stage_ = Stage::idle;
     });
   });

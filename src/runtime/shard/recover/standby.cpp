@@ -41,15 +41,14 @@ bool Standby::poll(Duration now, bool is_first_home) {
     review_warmth(now);
     return false;
   }
-  if (!watches && (is_too_early || !(may_have_to_lead || rebuilder_.wants_trial()))) {
+  if (!watches && (is_too_early || !may_have_to_lead)) {
     rebuilder_.abandon();
     consensus_.set_ready_to_lead(!is_first_home || (has_heir() && !hurried_));
     warm_until_ = Duration::min();
     consensus_.set_cold(true);
     return false;
   }
-  const bool more = rebuilder_.replay_through(consensus_.committed()) ||
-                    (!consensus_.is_catching_up() && consensus_.leader() && rebuilder_.try_own_code());
+  const bool more = rebuilder_.replay_through(consensus_.committed());
   const std::optional<Index> next = rebuilder_.next();
   consensus_.set_ready_to_lead((next && *next + ready_within > consensus_.committed()) ||
                                consensus_.is_successor());

@@ -58,8 +58,6 @@ struct Tables {
   history::Edition edition;
   NodeList nodes;
   std::vector<Index> last_snapshots;  // For each federate; 0 if it has none.
-  /// The entries in which federates left earlier code, until a committed round has saved them since.
-  std::map<std::uint32_t, Index> moved_at;
 };
 
 }  // namespace tw::shard

@@ -6,8 +6,20 @@ namespace tw::shard {
 namespace {
 
 std::string describe_lack(CodeId code) {
-  return fmt::format("it cannot lead without the code {}, which the shard's steps need. {}", code_name(code),
+  return fmt::format("it lacks the code {}, which the shard's steps need. {}", code_name(code),
                      how_to_supply(code, "this node"));
+}
+
+std::vector<TypeCode> modules_of_devices(const ShardSpec& shard, const CodeStore& codes) {
+  std::vector<TypeCode> devices;
+  std::vector<bool> is_listed(shard.types.size());
+  for (const FederateSpec& federate : shard.federates) {
+    if (order::has_schedule(shard, federate) || is_listed[federate.type]) continue;
+    is_listed[federate.type] = true;
+    const std::string& type = shard.types[federate.type].name;
+    if (const CodeId module = codes.device(type); module != unknown_code) devices.push_back({type, module});
+  }
+  return devices;
 }
 
 }  // namespace
@@ -17,19 +29,11 @@ Takeover::Takeover(const CopyContext& copy, replication::Consensus& consensus, c
     : copy_(copy),
       consensus_(consensus),
       upkeep_(upkeep),
-      roll_(copy.spec, copy.self, copy.options.codes, copy.network),
       rebuilder_(copy.spec, catalog, copy.options.codes, upkeep.shelf(), copy.log, copy.clock.source(),
                  copy.observer),
       standby_(copy.planned, copy.log, consensus, rebuilder_, copy.monotonic()),
-      clock_check_(copy.spec, copy.self.node, copy.log, copy.clock, copy.network) {}
-
-void Takeover::on_code_report(WorkerAddress from, CodeReport report) {
-  roll_.on_report(from, std::move(report), copy_.monotonic());
-  review_reluctance();
-}
-
-void Takeover::on_claims(ByteView message) {
-  if (is_claiming_) copy_.options.claimant->learn(from_bytes<Claims>(message));
+      clock_check_(copy.spec, copy.self.node, copy.log, copy.clock, copy.network) {
+  if (copy.options.codes != nullptr) devices_ = modules_of_devices(copy.spec, *copy.options.codes);
 }
 
 void Takeover::set_drained(bool drained) {
@@ -38,20 +42,8 @@ void Takeover::set_drained(bool drained) {
 }
 
 void Takeover::review_reluctance() {
-  consensus_.set_reluctant(drained_ || lacks_names_ || lacking_code() || rebuilder_.refusal() ||
-                           upkeep_.mender().is_stuck() || memory_wait_.is_reluctant());
-}
-
-Duration Takeover::pursue_claim() {
-  if (!is_claiming_) return forever;
-  Claimant& claimant = *copy_.options.claimant;
-  is_claiming_ = !claimant.is_settled();
-  // The shard with the table cannot wait for itself, so its copies are judged as they take over.
-  lacks_names_ = copy_.decides_stops() ? !claimant.objections().empty() : !claimant.may_run(copy_.spec);
-  review_reluctance();
-  if (!is_claiming_) return forever;
-  return send_claim(claimant, copy_.spec.id, copy_.options.stop_plan.decider, copy_.stop_line,
-                    copy_.monotonic());
+  consensus_.set_reluctant(drained_ || lacking_ || upkeep_.mender().is_stuck() ||
+                           memory_wait_.is_reluctant());
 }
 
 bool Takeover::stand_by() {
@@ -71,28 +63,23 @@ Takeover::Attempt Takeover::attempt() {
   copy_.long_work.replay([&] { more = rebuilder_.prepare_to_lead(); });
   if (more || rebuilder_.failure()) return {.again = more};
   if (rebuilder_.lacking_code()) {
-    if (!roll_.lacking()) review_code(copy_.monotonic());
+    review_modules();
     return {};
   }
   if (rebuilder_.next() > copy_.log.last()) memory_wait_.review_takeover();
   review_reluctance();
   std::optional<Rebuilder::Rebuilt> rebuilt = rebuilder_.finish();
   if (!rebuilt) return {};
-  std::optional<history::Claim> claim{std::in_place};
-  if (is_claiming_ && copy_.decides_stops())
-    claim = copy_.options.claimant->judge(rebuilt->replayer->tables().claims);
-  return {claim ? make_leader(std::move(*rebuilt), *claim) : nullptr, true};
+  return {make_leader(std::move(*rebuilt)), true};
 }
 
-std::unique_ptr<Leader> Takeover::make_leader(Rebuilder::Rebuilt rebuilt, const history::Claim& claim) {
+std::unique_ptr<Leader> Takeover::make_leader(Rebuilder::Rebuilt rebuilt) {
   clock_check_.keep_up_with(rebuilt.replayer->state());
-  auto leader =
-      std::make_unique<Leader>(LeaderContext{copy_, consensus_, upkeep_.room(), upkeep_.trimmer(), roll_},
-                               std::move(rebuilt.replayer), rebuilt.round, claim);
+  auto leader = std::make_unique<Leader>(LeaderContext{copy_, consensus_, upkeep_.room(), upkeep_.trimmer()},
+                                         std::move(rebuilt.replayer), rebuilt.round);
   leader_ = leader.get();
   if (std::exchange(dropped_, std::nullopt) == order::StateLog::Obstacle::size)
     leader->save_each_step_for(std::chrono::seconds{10});
-  review_code(copy_.monotonic());
   return leader;
 }
 
@@ -101,39 +88,27 @@ void Takeover::on_step_down() {
   consensus_.set_ready_to_lead(false);
 }
 
-std::optional<CodeId> Takeover::lacking_code() const {
-  if (leader_ != nullptr) return leader_->awaited_code();
-  return roll_.lacking() ? roll_.lacking() : rebuilder_.lacking_code();
-}
-
-void Takeover::review_code(Duration now) {
-  const std::optional<CodeId> wanted = rebuilder_.lacking_code();
+void Takeover::review_modules() {
+  CodeStore* codes = copy_.options.codes;
+  if (codes == nullptr || (copy_.spec.pinned && copy_.self != copy_.spec.copies.front())) return;
   rebuilder_.look_for_code();
-  if (leader_ != nullptr) {
-    roll_.poll(leader_->needed_code(), now, leader_->code_of_backlogs());
-  } else {
-    roll_.poll(wanted && consensus_.leading() ? std::optional{std::vector{*wanted}} : std::nullopt, now);
+  std::optional<CodeId> lacking = rebuilder_.awaits_load() ? std::nullopt : rebuilder_.lacking_code();
+  for (const CodeId module : leader_ != nullptr ? leader_->needed_modules() : upkeep_.modules()) {
+    if (codes->find(module).is_missing() && !lacking) lacking = module;
   }
-  review_reluctance();
-  const std::optional<CodeId> lacking = lacking_code();
-  if (std::exchange(lack_told_, lacking) != lacking && lacking)
+  if (std::exchange(lacking_, lacking) != lacking && lacking)
     copy_.observer.warn(copy_.spec, describe_lack(*lacking));
+  review_reluctance();
 }
 
 void Takeover::describe(protocol::ShardStatus& status) const {
-  status.code = {roll_.started_with(), lacking_code()};
-  status.code.of_backlogs = roll_.of_backlogs();
-  status.code.refusal = rebuilder_.refusal().value_or(roll_.refusal());
-  if (lacks_names_) {
-    status.role = "recovering";
-    status.detail = fmt::format("it cannot lead until shard {} has recorded its code's new enumerators",
-                                copy_.options.stop_plan.decider);
-  } else if (status.code.lacking) {
-    status.detail = describe_lack(*status.code.lacking);
+  status.code.lacking = lacking_;
+  status.code.devices = devices_;
+  if (lacking_) {
+    status.detail = describe_lack(*lacking_);
   } else if (awaits_clock()) {
     status.detail = "its clock is far ahead of its log, and no peer bears that out";
   }
-  if (!status.code.lacking) status.code.lacking = roll_.unkept();
 }
 
 }  // namespace tw::shard

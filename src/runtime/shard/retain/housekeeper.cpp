@@ -19,8 +19,14 @@ void Housekeeper::take(const history::ShardSettings& settings) {
   if (settings.version <= settings_version_ || !settings.shared) return;
   settings_version_ = settings.version;
   incidents_kept_for_ = settings.shared->incidents;
+  expect(settings.shared->digests);
   room_.set_limits(*settings.shared);
   observer_.settings_changed(spec_, *settings.shared);
+}
+
+void Housekeeper::expect(std::span<const CodeDigest> digests) {
+  if (codes_ == nullptr) return;
+  for (const CodeDigest& digest : digests) codes_->expect(digest);
 }
 
 void Housekeeper::trim(const IncidentKeeper& incidents, Rebuilder& rebuilder) {
@@ -29,6 +35,8 @@ void Housekeeper::trim(const IncidentKeeper& incidents, Rebuilder& rebuilder) {
   has_recent_round_ |= trim_as_of_ >= std::min(last_at_start_, log_.last());
   trim_as_of_.reset();
   take(round->checkpoint.settings);
+  modules_ = round->checkpoint.modules;
+  expect(round->checkpoint.digests);
   // Starting again from newer snapshots is quicker than replaying up to them.
   if (const std::optional<Index> next = rebuilder.next(); next && *next < round->replay_from())
     rebuilder.abandon();

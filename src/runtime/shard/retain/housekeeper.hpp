@@ -12,10 +12,11 @@ namespace tw::shard {
 class Housekeeper {
  public:
   Housekeeper(const ShardSpec& spec, storage::Log& log, Room& room, const history::Bookmarks* bookmarks,
-              HostClock& clock, Observer& observer)
+              CodeStore* codes, HostClock& clock, Observer& observer)
       : spec_(spec),
         log_(log),
         room_(room),
+        codes_(codes),
         clock_(clock),
         observer_(observer),
         trimmer_(spec, log, room, bookmarks) {}
@@ -29,15 +30,20 @@ class Housekeeper {
   Trimmer& trimmer() { return trimmer_; }
   /// A leader knows its settings at once. A follower finds them in the next round.
   void take(const history::ShardSettings& settings);
+  /// As in the checkpoint of the last trim.
+  [[nodiscard]] const std::vector<CodeId>& modules() const { return modules_; }
   /// None expires before a recent round has told whether `apply` has changed this.
   [[nodiscard]] Duration incidents_kept_for() const {
     return has_recent_round_ ? incidents_kept_for_ : forever;
   }
 
  private:
+  void expect(std::span<const CodeDigest> digests);
+
   const ShardSpec& spec_;
   storage::Log& log_;
   Room& room_;
+  CodeStore* codes_;
   HostClock& clock_;
   Observer& observer_;
   Trimmer trimmer_;
@@ -45,6 +51,7 @@ class Housekeeper {
   Duration due_at_ = Duration::min();
   std::optional<Index> trim_as_of_;
   Index needed_from_ = 0;
+  std::vector<CodeId> modules_;
   bool knows_settings_ = false;
   Duration incidents_kept_for_ = spec_.retention.incidents;
   Index last_at_start_ = log_.last();

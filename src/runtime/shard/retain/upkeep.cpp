@@ -9,7 +9,8 @@ Upkeep::Upkeep(const CopyContext& copy, replication::Consensus& consensus, Shelf
       consensus_(consensus),
       shelf_(shelf),
       room_(copy.spec.retention, copy.log, shelf_, consensus),
-      housekeeper_(copy.spec, copy.log, room_, copy.options.bookmarks, copy.clock, copy.observer),
+      housekeeper_(copy.spec, copy.log, room_, copy.options.bookmarks, copy.options.codes, copy.clock,
+                   copy.observer),
       mender_(copy.spec, copy.self, copy.log, copy.network, copy.observer),
       incidents_(copy.spec, copy.self, copy.options.incidents, copy.log, copy.clock, copy.network,
                  copy.observer) {}

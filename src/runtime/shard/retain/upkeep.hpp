@@ -43,6 +43,7 @@ class Upkeep {
 
   Shelf& shelf() { return shelf_; }
   [[nodiscard]] const Room& room() const { return room_; }
+  [[nodiscard]] const std::vector<CodeId>& modules() const { return housekeeper_.modules(); }
   Trimmer& trimmer() { return housekeeper_.trimmer(); }
   [[nodiscard]] const Mender& mender() const { return mender_; }
   void describe(protocol::ShardStatus& status) const;

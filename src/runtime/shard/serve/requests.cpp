@@ -51,6 +51,7 @@ void Requests::serve(ClientId client, const protocol::Request& request, const pr
             stops_.attend();
             parts_.after_fresh_commit(std::move(answer));
           },
+          [&](const protocol::Mend& asked) { parts_.reply_after_commit(client, mend(asked)); },
           [&](const protocol::Release& asked) {
             if (release(asked.federate)) return parts_.after_commit(std::move(answer));
             parts_.reply_after_commit(client,
@@ -63,6 +64,15 @@ bool Requests::release(std::uint32_t federate) {
   if (state_.quarantined.erase(federate) == 0) return false;
   parts_.note(history::Release{federate});
   return has_released_ = true;
+}
+
+protocol::Reply Requests::mend(const protocol::Mend& asked) {
+  const std::variant<protocol::Mended, protocol::Refused> outcome = mends_.mend(asked);
+  const auto* mended = std::get_if<protocol::Mended>(&outcome);
+  if (mended == nullptr) return std::get<protocol::Refused>(outcome);
+  for (const protocol::Mended::Replaced& span : mended->spans) release(span.rebind.federate);
+  has_released_ = !mended->spans.empty();
+  return *mended;
 }
 
 void Requests::forget(ClientId client) {

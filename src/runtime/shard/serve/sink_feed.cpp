@@ -5,8 +5,7 @@
 #include "base/error.hpp"
 #include "base/overloaded.hpp"
 #include "base/prefetch.hpp"
-#include "order/code.hpp"
-#include "order/settings.hpp"
+#include "order/binding.hpp"
 #include "order/user_code.hpp"
 
 namespace tw::shard {
@@ -16,6 +15,7 @@ constexpr std::size_t bytes_per_poll = std::size_t{1} << 20U;
 /// A sink that has taken this long in one call gets its other messages later.
 constexpr Duration time_per_sink = std::chrono::milliseconds{1};
 constexpr Duration retry_delay = std::chrono::milliseconds{100};
+constexpr Duration wait_for_load = std::chrono::milliseconds{10};
 /// For a batch that is logged anyway, before places and totals get one of their own.
 constexpr Duration wait_for_batch = std::chrono::milliseconds{250};
 
@@ -29,6 +29,7 @@ SinkFeed::SinkFeed(const LeaderParts& parts, order::State& state, Tables& tables
       clock_log_(clock_log),
       sinks_(parts.spec.federates.size()),
       shares_(sinks_.size()),
+      opened_with_(sinks_.size()),
       next_(std::max(tables.sinks_done, tables.sink_places.through) + 1) {
   for (const history::SinkPlace& place : tables.sink_places.behind) {
     const history::Cursor cursor = std::max(place.cursor, {tables.sinks_done + 1});
@@ -46,13 +47,11 @@ SinkFeed::~SinkFeed() {
     order::destroy(parts_.spec.federates[sink].id, sinks_[sink]);
 }
 
-std::pair<const abi::Type*, Bytes> SinkFeed::latest_for(std::uint32_t sink) const {
-  return {&order::own_type(state_, sink), order::latest_params(state_, sink)};
-}
-
 void SinkFeed::close_outdated() {
-  for (const auto& [sink, with] : opened_with_) {
-    if (with != latest_for(sink)) order::destroy(parts_.spec.federates[sink].id, sinks_[sink]);
+  for (std::uint32_t sink = 0; sink < sinks_.size(); ++sink) {
+    const history::Schedule& schedule = state_.schedules[sink];
+    if (sinks_[sink] && schedule.spans.empty() && opened_with_[sink] != schedule.current)
+      order::destroy(parts_.spec.federates[sink].id, sinks_[sink]);
   }
 }
 
@@ -63,7 +62,8 @@ void SinkFeed::prefetch_after(std::size_t effect) const {
   const std::uint32_t far = effects_[effect + 3 * lead].federate;
   for (const void* part : std::initializer_list<const void*>{
            &specs[far].inputs, &specs[far].deadline, &specs[far].budget, &state_.members[far].quarantined,
-           &state_.members[far].id, &sinks_[far], &shares_[far]})
+           &state_.members[far].id, &sinks_[far], &shares_[far], &state_.schedules[far].current,
+           &state_.schedules[far].spans, &opened_with_[far]})
     prefetch(part);
   const std::uint32_t nearer = effects_[effect + 2 * lead].federate;
   prefetch(specs[nearer].inputs.data());
@@ -79,12 +79,24 @@ std::optional<SinkFeed::Retry> SinkFeed::offer(const history::Effect& effect, hi
   Share& share = shares_[last_served_ = effect.federate];
   if (share.call != calls_) share = {calls_};
   if (share.spent >= time_per_sink) return Retry{cursor, now};
-  if (deliver(effect)) return std::nullopt;
-  return Retry{.cursor = cursor, .at = now + retry_delay, .failed_tag = effect.tag.time, .explained = true};
+  const Retry failed{.cursor = cursor, .at = now + retry_delay, .failed_tag = effect.tag.time};
+  if (state_.members[effect.federate].quarantined) return failed;
+  std::unique_ptr<abi::Instance>& sink = sinks_[effect.federate];
+  const history::Binding& binding = order::binding_at(state_, effect.federate, effect.tag.time);
+  order::FoundType found;
+  if (!sink || binding != opened_with_[effect.federate]) [[unlikely]] {
+    found = order::find_type(state_, effect.federate, binding.module);
+    if (found.is_loading) return Retry{cursor, now + wait_for_load};
+    if (found.misfit) parts_.quarantine(effect.federate, effect.tag, *found.misfit);
+    if (found.type == nullptr) return failed;
+    order::destroy(state_.members[effect.federate].id, sink);
+    opened_with_[effect.federate] = binding;
+  }
+  if (deliver(effect, found.type)) return std::nullopt;
+  return Retry{.cursor = cursor, .at = failed.at, .failed_tag = failed.failed_tag, .explained = true};
 }
 
-bool SinkFeed::deliver(const history::Effect& effect) {
-  if (state_.members[effect.federate].quarantined) return false;
+bool SinkFeed::deliver(const history::Effect& effect, const abi::Type* type) {
   const FederateSpec& spec = parts_.spec.federates[effect.federate];
   const InputSpec& input = spec.inputs[effect.input];
   std::unique_ptr<abi::Instance>& sink = sinks_[effect.federate];
@@ -92,8 +104,8 @@ bool SinkFeed::deliver(const history::Effect& effect) {
   const Time began = timed ? parts_.observer.release_time() : Time{};
   const auto failure = state_.attempt(effect.federate, sink, [&] {
     if (!sink) {
-      const auto& [type, params] = opened_with_[effect.federate] = latest_for(effect.federate);
-      sink = order::instantiate(parts_.spec, effect.federate, *type, params);
+      sink = order::instantiate(parts_.spec, effect.federate, *type,
+                                opened_with_[effect.federate].params_or(spec.params));
       served_at_ = clock_.local();
     }
     const Lag lag =

@@ -17,6 +17,7 @@ namespace tw::shard {
 /// A sink that throws is tried again from the same message, in a second pass over the log that all such sinks
 /// share, so that it holds up no other. A slow sink is left to that pass too, which runs in spare time. One
 /// that crashes or hangs is quarantined, and its messages wait in the log until it is released.
+/// Each message goes to an instance of the binding of its tag, and a sink has one instance at a time.
 class SinkFeed {
  public:
   SinkFeed(const LeaderParts& parts, order::State& state, Tables& tables, const ClockLog& clock_log);
@@ -33,7 +34,7 @@ class SinkFeed {
   void record_places();
   /// The same in full, since the open batch was dropped, and may have had such a record.
   void record_again();
-  /// Closes the sinks whose code or params have changed. Each is opened again for its next message.
+  /// Closes the sinks whose bindings can get no more messages.
   void close_outdated();
   /// Call before each batch is sealed.
   void ride_along();
@@ -66,8 +67,8 @@ class SinkFeed {
   void begin_call() { ++calls_, last_served_ = none; }
   /// Returns how the sink is to go on, unless it has taken the message.
   std::optional<Retry> offer(const history::Effect& effect, history::Cursor cursor, Duration now);
-  [[nodiscard]] std::pair<const abi::Type*, Bytes> latest_for(std::uint32_t sink) const;
-  bool deliver(const history::Effect& effect);
+  /// A sink that is not open is opened with `type`.
+  bool deliver(const history::Effect& effect, const abi::Type* type);
   void update_places();
   [[nodiscard]] bool has_news() const { return unrecorded_ || parts_.tables.totals.has_changes(); }
 
@@ -83,7 +84,7 @@ class SinkFeed {
   std::uint64_t calls_ = 0;
   std::uint32_t last_served_ = none;  // In this call.
   Time served_at_{};
-  std::map<std::uint32_t, std::pair<const abi::Type*, Bytes>> opened_with_;
+  std::vector<history::Binding> opened_with_;
   std::vector<bool> reports_steps_;
   std::map<std::uint32_t, Tag> overrunning_;  // By federate.
   std::set<std::uint32_t> askers_;            // Of a stop. One may ask at each step until it comes.

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "shard/names/claimant.hpp"
-
 namespace tw::shard {
 
 void SettingsDesk::expire() {
@@ -43,11 +41,9 @@ protocol::Reply SettingsDesk::decide(const protocol::DecideSettings& asked) {
     return protocol::Refused{.reason = "those settings are malformed"};
   if (!asked.claim.types.empty()) {
     if (asked.claims_seen != tables_.claims.size())
-      return protocol::Refused{.reason = "a node has brought new enumerators meanwhile"};
+      return protocol::Refused{.reason = "another apply has brought new enumerators meanwhile"};
     parts_.note(asked.claim);
     tables_.apply(asked.claim);
-    if (Claimant* claimant = parts_.copy.options.claimant)
-      parts_.after_commit([claimant, all = tables_.claims] { claimant->learn(all); });
   }
   parts_.note(edition_ = wanted);
   return protocol::Decided{};

@@ -23,13 +23,29 @@ bool have_spares_begun(const order::State& state, Time now) {
   });
 }
 
+void add_bindings(const order::State& state, order::Binder& binder, protocol::SettingsInForce& answer) {
+  for (std::uint32_t type = 0; type < state.spec.types.size(); ++type)
+    answer.state_facts.push_back({state.spec.types[type].name, state.state_facts[type]});
+  std::set<const abi::Type*> added;
+  for (std::uint32_t federate = 0; federate < state.members.size(); ++federate) {
+    const history::Schedule& schedule = state.schedules[federate];
+    answer.modules.push_back(schedule.last().module);
+    if (schedule.is_mended) answer.mended.push_back({federate, schedule.last()});
+    if (state.members[federate].type->kind != abi::Kind::federate) continue;
+    const abi::Type* latest = binder.find(federate, schedule.last().module).type;
+    Facts& facts = answer.state_facts[state.spec.federates[federate].type].facts;
+    if (latest != nullptr && added.insert(latest).second)
+      facts = with_other_subjects(facts_of(*latest), facts);
+  }
+}
+
 }  // namespace
 
-SettingsKeeper::SettingsKeeper(const LeaderParts& parts, order::Engine& engine, CodeKeeper& code,
+SettingsKeeper::SettingsKeeper(const LeaderParts& parts, order::Engine& engine, const SinkFeed& sinks,
                                Tables& tables, Index epoch, std::function<void()> wake)
     : parts_(parts),
       engine_(engine),
-      code_(code),
+      sinks_(sinks),
       settings_(tables.settings),
       desk_(parts, tables, epoch),
       wake_(std::move(wake)) {
@@ -45,6 +61,7 @@ void SettingsKeeper::serve(ClientId client, const protocol::GetSettings& asked) 
     answer.edition = parts_.tables.edition;
     answer.claims = parts_.tables.claims;
   }
+  if (asked.with_bindings) add_bindings(parts_.state, engine_.binder(), answer);
   parts_.reply_after_commit(client, std::move(answer));
 }
 
@@ -93,7 +110,7 @@ void SettingsKeeper::review() {
 }
 
 void SettingsKeeper::ask() {
-  if (incoming_ && !code_.awaited()) return;  // A later version may do without the code.
+  if (incoming_ && !awaited_module_) return;  // A later version may do without the code.
   const ShardId self = parts_.spec.id;
   ask_at_ = parts_.copy.monotonic() + between_questions(self);
   const SettingsQuestion question{settings_.version, settings_.hold.has_value()};
@@ -123,77 +140,81 @@ void SettingsKeeper::on_answer(const SettingsAnswer& answer) {
       if (each.in_use_since != 0) incoming.in_use.push_back(each.federate);
     }
     std::ranges::reverse(incoming.left);
+    for (const CodeDigest& digest : incoming.shared.digests) {
+      if (parts_.state.codes != nullptr) parts_.state.codes->expect(digest);
+    }
     incoming_ = std::move(incoming);
   }
   ended_before_ = std::max(ended_before_, answer.ended_before);
 }
 
-bool SettingsKeeper::has_lapsed(const history::AppliedCode& code) const {
-  return !code.tried_on.empty() && engine_.now() > later_by(code.from, code.trial_lasts);
+Time SettingsKeeper::first_open_time(std::uint32_t federate) const {
+  const order::Member& member = parts_.state.members[federate];
+  if (const std::optional<Time> stuck = sinks_.stuck_at(federate)) return std::min(*stuck, member.floor.time);
+  // The steps at one time have one binding, unless one of them has failed in it.
+  const bool has_begun = member.floor.microstep > 0 && !member.quarantined && !member.awaits_code;
+  return std::max(later_by(member.floor.time, has_begun ? 1ns : 0ns), parts_.tables.remake.until);
 }
 
-const history::AppliedCode& SettingsKeeper::code_in_force() const {
-  static const history::AppliedCode no_code;
-  return settings_.shared ? settings_.shared->code : no_code;
+std::vector<history::Rebind> SettingsKeeper::rebinds_for(const history::NewSettings& settings) const {
+  const std::uint32_t federate = settings.federate;
+  const FederateSpec& spec = parts_.spec.federates[federate];
+  history::Schedule schedule = parts_.state.schedules[federate];
+  std::vector<history::Rebind> rebinds;
+  for (const history::Stretch& stretch : settings.stretches) {
+    const Time from = std::max(stretch.from, first_open_time(federate));
+    if (stretch.version <= settings_.version || from >= stretch.until) continue;
+    history::Binding binding = stretch.binding.value_or(schedule.at(stretch.until));
+    binding = history::Binding::of(binding.module, binding.params_or(spec.params), spec.params);
+    if (binding.module == unknown_code)
+      binding.module = module_of(incoming_->shared.modules, parts_.spec.types[spec.type].name);
+    if (binding.module == unknown_code) binding.module = schedule.last().module;
+    schedule.apply(rebinds.emplace_back(history::Rebind{federate, from, stretch.until, std::move(binding)}));
+  }
+  // It needs no module for a trial that was given back before this shard heard of it.
+  const std::vector<history::Span> spans = schedule.all();
+  std::erase_if(rebinds, [&](const history::Rebind& rebind) {
+    const auto has_it = [&](const history::Span& span) { return span.binding == rebind.binding; };
+    return std::ranges::none_of(spans, has_it);
+  });
+  return rebinds;
 }
 
-void SettingsKeeper::adopt_params_of_trial(const history::AppliedCode& code) {
-  std::map<std::uint32_t, Bytes> params;
-  const auto position_of = [this](const history::TriedParams& tried) {
-    const auto found = std::ranges::find(parts_.spec.federates, tried.federate, &FederateSpec::id);
-    return static_cast<std::uint32_t>(found - parts_.spec.federates.begin());
-  };
-  for (const history::TriedParams& tried : code_in_force().tried_params) {
-    if (!renewed_.contains(position_of(tried))) params[position_of(tried)] = tried.earlier;
+bool SettingsKeeper::take(history::NewSettings& settings) {
+  const std::vector<history::Rebind> rebinds = rebinds_for(settings);
+  const std::vector<history::Span> spans = parts_.state.schedules[settings.federate].all();
+  for (const history::Rebind& rebind : rebinds) {
+    const CodeId module = rebind.binding.module;
+    const auto names_it = [module](const history::Span& span) { return span.binding.module == module; };
+    if (std::ranges::none_of(spans, names_it) && engine_.binder().find(rebind.federate, module).is_absent()) {
+      awaited_module_ = module;
+      return false;
+    }
   }
-  for (const history::TriedParams& tried : code.tried_params) params[position_of(tried)] = tried.params;
-  params.erase(parts_.spec.federates.size());  // Those of other shards.
-  for (const auto& [federate, its] : params) {
-    const std::unique_ptr<history::OwnSettings>& own = parts_.state.own_settings[federate];
-    engine_.adopt({federate, settings_.version, parts_.state.maxwait_of(federate), its, history::at_once,
-                   own ? own->latest_start : parts_.spec.federates[federate].latest_start});
-    renewed_.insert(federate);
-  }
-}
-
-void SettingsKeeper::take(history::SharedSettings shared) {
-  if (has_lapsed(shared.code)) shared.code.end_trial();
-  if (shared.code != code_in_force()) {
-    adopt_params_of_trial(shared.code);
-    code_.take(shared.code, settings_.hold, renewed_);
-  }
-  for (const std::uint32_t federate : std::exchange(renewed_, {})) engine_.set_awaits_code(federate, false);
-  settings_.shared = std::move(shared);
+  settings.stretches.clear();
+  engine_.adopt(settings);
+  for (const history::Rebind& rebind : rebinds) engine_.binder().rebind(rebind);
+  return true;
 }
 
 Duration SettingsKeeper::poll(Duration now) {
   const bool ends_hold = settings_.hold && settings_.hold->proposal < ended_before_;
-  const bool ends_trial = settings_.shared && has_lapsed(settings_.shared->code);
-  if (!incoming_ && !ends_hold && !ends_trial) [[likely]]
+  if (!incoming_ && !ends_hold) [[likely]]
     return forever;
   if (now < look_for_code_at_) return look_for_code_at_;
-  if (incoming_ && !code_.can_take(incoming_->shared.code)) return look_for_code_at_ = now + 100ms;
+  awaited_module_.reset();
   if (incoming_) {
     std::vector<history::NewSettings>& left = incoming_->left;
     for (int count = 0; !left.empty(); ++count, left.pop_back()) {
-      if (count == settings_per_portion || !engine_.has_room()) {
-        wake_();
-        return now + 1ms;
-      }
-      const bool has_other_params =
-          left.back().params != order::latest_params(parts_.state, left.back().federate);
-      engine_.adopt(left.back());
-      if (left.back().from != history::at_once) continue;
-      if (has_other_params) code_.give_backlog_to_latest(left.back().federate);
-      renewed_.insert(left.back().federate);
-      if (incoming_->shared.code != code_in_force()) engine_.set_awaits_code(left.back().federate, true);
+      const bool pauses = count == settings_per_portion || !engine_.has_room();
+      if (!pauses && take(left.back())) continue;
+      if (count > 0 || pauses) wake_();
+      return pauses ? now + 1ms : look_for_code_at_ = now + 20ms;
     }
     settings_.version = incoming_->version;
-    take(std::move(incoming_->shared));
+    settings_.shared = std::move(incoming_->shared);
     engine_.seating().put_in_use(std::move(incoming_->in_use));
     incoming_.reset();
-  } else if (ends_trial) {
-    take(*settings_.shared);
   }
   if (ends_hold) {
     engine_.end_hold(*settings_.hold);
@@ -206,9 +227,7 @@ Duration SettingsKeeper::poll(Duration now) {
 
 bool SettingsKeeper::is_changing() const {
   const history::Edition& decided = parts_.tables.edition;
-  const history::AppliedCode& code = code_in_force();
-  const bool is_on_trial = !code.tried_on.empty() || (code.trial_lasts > Duration{} &&
-                                                      engine_.now() < later_by(code.from, code.trial_lasts));
+  const bool is_on_trial = settings_.shared && engine_.now() < settings_.shared->trial_until;
   return settings_.hold || incoming_ || is_on_trial || decided.version > settings_.version ||
          engine_.now() < decided.last_common_tag + 1s;
 }

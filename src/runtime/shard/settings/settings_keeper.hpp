@@ -3,7 +3,7 @@
 // A leader's part in live settings. It asks the decider for later versions by itself, so a change that has
 // been decided reaches every shard whatever becomes of `apply`.
 
-#include "shard/lead/code_keeper.hpp"
+#include "shard/serve/sink_feed.hpp"
 #include "shard/settings/settings_desk.hpp"
 
 namespace tw::shard {
@@ -17,7 +17,7 @@ concept SettingsRequest =
 class SettingsKeeper {
  public:
   /// `wake` is called once settings have changed.
-  SettingsKeeper(const LeaderParts& parts, order::Engine& engine, CodeKeeper& code, Tables& tables,
+  SettingsKeeper(const LeaderParts& parts, order::Engine& engine, const SinkFeed& sinks, Tables& tables,
                  Index epoch, std::function<void()> wake);
 
   void serve(ClientId client, const protocol::GetSettings& asked);
@@ -38,6 +38,8 @@ class SettingsKeeper {
   /// An `apply` has begun to change this shard, or one whose settings this shard decides, and has not
   /// finished.
   [[nodiscard]] bool is_changing() const;
+  /// It logs no Rebind before it has the module, so that no federate waits for a file.
+  [[nodiscard]] std::optional<CodeId> awaited_module() const { return awaited_module_; }
   void describe(protocol::ShardStatus& status) const;
 
  private:
@@ -50,11 +52,11 @@ class SettingsKeeper {
   };
 
   void ask();
-  [[nodiscard]] bool has_lapsed(const history::AppliedCode& code) const;
-  void take(history::SharedSettings shared);
-  [[nodiscard]] const history::AppliedCode& code_in_force() const;
-  /// Gives the members of that trial their params, and those of the last one their earlier ones.
-  void adopt_params_of_trial(const history::AppliedCode& code);
+  /// The first time that a release may still give another binding.
+  [[nodiscard]] Time first_open_time(std::uint32_t federate) const;
+  [[nodiscard]] std::vector<history::Rebind> rebinds_for(const history::NewSettings& settings) const;
+  /// Returns false, having logged nothing, if a module is not at hand.
+  bool take(history::NewSettings& settings);
   [[nodiscard]] bool needs_answer() const { return settings_.hold || settings_.version < wanted_; }
   [[nodiscard]] std::optional<std::string> objection_to(const protocol::HoldForSettings& asked) const;
   /// Refuses the request unless this shard decides.
@@ -62,11 +64,11 @@ class SettingsKeeper {
 
   const LeaderParts& parts_;
   order::Engine& engine_;
-  CodeKeeper& code_;
+  const SinkFeed& sinks_;
   history::ShardSettings& settings_;
   SettingsDesk desk_;
   std::function<void()> wake_;
-  std::set<std::uint32_t> renewed_;  // They have new settings, and make no step without the code of those.
+  std::optional<CodeId> awaited_module_;
   std::optional<Incoming> incoming_;
   history::Proposal ended_before_;  // As in the answers so far, whose versions are logged or incoming.
   Duration look_for_code_at_ = Duration::min();

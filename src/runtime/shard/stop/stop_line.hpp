@@ -60,8 +60,6 @@ class StopLine {
 
   // For the other business that shards have with the decider. Nothing is sent again.
   void tell_decider(ByteView frame, Duration now) { relays_.ask(copies_, frame, now); }
-  /// The same, but also wherever it is searching.
-  void tell_holders(ByteView frame, Duration now) { relays_.ask(holders(), frame, now); }
   void tell(WorkerAddress to, ByteView frame) { relays_.answer(to, frame); }
 
  private:

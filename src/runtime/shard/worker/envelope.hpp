@@ -18,11 +18,8 @@ struct Envelope {
     lent,
     entries_wanted,
     entries_given,
-    code,
     stop_question,
     stop_answer,
-    claim,
-    claims,
     settings_question,
     settings_answer,
     move,
@@ -43,12 +40,11 @@ struct Envelope {
   [[nodiscard]] bool is_of_consensus() const { return kind == Kind::consensus || kind == Kind::sign_of_life; }
   [[nodiscard]] bool between_shards() const { return kind == Kind::link_control || kind == Kind::parcel; }
   [[nodiscard]] bool asks_decider() const {
-    return kind == Kind::stop_question || kind == Kind::claim || kind == Kind::settings_question;
+    return kind == Kind::stop_question || kind == Kind::settings_question;
   }
   /// A `move` says where its copies have gone.
   [[nodiscard]] bool may_be_from_decider() const {
-    return kind == Kind::stop_answer || kind == Kind::claims || kind == Kind::settings_answer ||
-           kind == Kind::move;
+    return kind == Kind::stop_answer || kind == Kind::settings_answer || kind == Kind::move;
   }
 
   void pack(Bytes& out) const {

@@ -9,6 +9,8 @@
 namespace tw::shard {
 namespace {
 
+constexpr Duration between_looks = std::chrono::milliseconds{10};
+
 ShardSpec as_placed(ShardSpec spec, const Places& places, replication::CopyId own, WorkerAddress self) {
   for (replication::CopyId copy = 0; copy < spec.copies.size(); ++copy)
     spec.copies[copy] = copy == own ? self : holder_of(spec.copies, places, copy);
@@ -53,15 +55,11 @@ void Replica::on_peer_frame(WorkerAddress from, const Envelope& envelope, ByteVi
   } else if (envelope.kind == Kind::stop_question) {
     const auto question = from_bytes<StopQuestion>(message);
     if (leader_) leader_->on_stop_question(from, question);
-  } else if (envelope.kind == Kind::claim) {
-    if (leader_) leader_->on_claim(from, envelope.from, from_bytes<ClaimRequest>(message));
   } else if (envelope.kind == Kind::settings_question) {
     const auto question = from_bytes<SettingsQuestion>(message);
     if (leader_ && leader_->serving()) leader_->settings().on_question(from, envelope.from, question);
   } else if (envelope.kind == Kind::settings_answer) {
     if (leader_) leader_->settings().on_answer(from_bytes<SettingsAnswer>(message));
-  } else if (envelope.kind == Kind::claims) {
-    takeover_.on_claims(message);
   } else {
     on_copy_frame(from, envelope, message);
   }
@@ -82,7 +80,6 @@ void Replica::on_copy_frame(WorkerAddress from, const Envelope& envelope, ByteVi
     return upkeep_.on_mending_frame(from, kind, message);
   if (upkeep_.is_in_doubt()) return;
   if (kind == Kind::proxy) return proxy_.on_peer_frame(from, message);
-  if (kind == Kind::code) return takeover_.on_code_report(from, from_bytes<CodeReport>(message));
   if (kind == Kind::recall) {
     const Recalled found = answer(from_bytes<Recall>(message), copy_.spec, copy_.log, consensus_.committed());
     return copy_.network.send(from, to_other_copy(Kind::recalled, copy_.spec.id, found), nullptr);
@@ -158,7 +155,6 @@ void Replica::follow_holders() {
     const WorkerAddress former = std::exchange(spec_.copies[copy], holder);
     if (former == holder) continue;
     upkeep_.replace_peer(former, holder);
-    takeover_.replace_peer(former, holder);
   }
 }
 
@@ -182,7 +178,6 @@ void Replica::set_drained(bool drained) {
 void Replica::on_peer_connected(WorkerAddress peer) {
   announcer_.on_connected(peer);
   if (leader_) leader_->on_reconnect(peer);
-  if (!halted_ && !filling_) takeover_.on_connected(peer);
 }
 
 void Replica::on_peer_lost(WorkerAddress peer) {
@@ -209,10 +204,10 @@ Duration Replica::poll(Time heard) {
   // This copy may have lost the lead while such a call ran, and must not run it again when it next leads.
   for (auto& [federate, failure] : takeover_.rebuilder().take_interrupted())
     bar(federate, std::move(failure));
-  Duration wait = takeover_.pursue_claim();
+  Duration wait = forever;
   Duration wake = poll_consensus();
   if (!leader_ && takeover_.may_begin() && !is_slow_to_take_over() && take_over()) wait = {};
-  if (takeover_.awaits_clock()) wait = std::chrono::milliseconds{10};
+  if (takeover_.awaits_clock() || takeover_.awaits_load()) wait = std::min<Duration>(wait, between_looks);
   const Duration began = leader_ ? copy_.monotonic() : forever;
   if (leader_) {
     // What is already committed goes out before new work is started.
@@ -289,7 +284,7 @@ void Replica::review_handback(Duration now) {
 }
 
 void Replica::inspect(Duration now) {
-  takeover_.review_code(now);
+  takeover_.review_modules();
   upkeep_.inspect(now);
   proxy_.review();
   const replication::Status own = consensus_.status();
@@ -373,8 +368,6 @@ void Replica::halt_if_replay_failed() {
 
 void Replica::retire() {
   retiring_ = true;
-  // The next leader must not try code that has just crashed here.
-  if (!halted_ && !filling_) takeover_.review_code(copy_.monotonic());
   consensus_.retire();
   wind_down_if_last();
 }

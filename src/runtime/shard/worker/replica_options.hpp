@@ -42,6 +42,5 @@ struct ReplicaOptions {
   /// module, and that catalog runs everything.
   CodeStore* codes = nullptr;
 };
-};
 
 }  // namespace tw::shard

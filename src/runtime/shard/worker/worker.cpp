@@ -30,7 +30,7 @@ void Worker::add(const ShardSpec& spec, storage::Log& log, ReplicaOptions option
   if (options.copy == none) options.copy = std::ranges::find(spec.copies, self_) - spec.copies.begin();
   options.lodging = lodging_;
   options.fills_first = locator_ && locator_->fills_first(spec.id);
-  order::check_types(spec, catalog_);
+  order::check_types(spec, catalog_, options.codes);
   clock_.wound_watch().declare(spec.max_skew);
   clock_.node().declare(spec.max_skew, !clock_witnesses(spec, self_.node).empty());
   const StopPlan& stops = options.stop_plan;
