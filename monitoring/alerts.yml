@@ -56,7 +56,7 @@ groups:
           summary: "Shard {{ $labels.shard }} has no leader."
 
       - alert: TagwardenCopyBehind
-        expr: max by (federation, shard, kind) (tagwarden_trouble{kind=~"copy_behind|earlier_code"})
+        expr: max by (federation, shard, kind) (tagwarden_trouble{kind="copy_behind"})
         for: 30s
         labels: {severity: warning}
         annotations:
@@ -91,7 +91,7 @@ groups:
       # Every other kind.
       - alert: TagwardenNotHealthy
         expr: >-
-          max by (federation, shard, kind) (tagwarden_trouble{kind!~"silent_worker|budget_missed|uninformed|overdue|no_leader|copy_behind|earlier_code|halted|no_room|quarantine|clock"})
+          max by (federation, shard, kind) (tagwarden_trouble{kind!~"silent_worker|budget_missed|uninformed|overdue|no_leader|copy_behind|halted|no_room|quarantine|clock"})
         for: 5s
         labels: {severity: critical}
         annotations:

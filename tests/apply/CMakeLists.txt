@@ -15,6 +15,6 @@ add_dependencies(applying_test tagwarden terminal terminal_1 terminal_15)
 # Their modules are in Python, which is not built with sanitizers.
 if(NOT TAGWARDEN_SANITIZE)
   tagwarden_rig_cases(deployments DeploymentTest)
-  tagwarden_rig_cases(amid_restart AmidRestartTest)
+  tagwarden_rig_cases(schedules ScheduleTest)
   tagwarden_rig_cases(data_files DataFileTest)
 endif()

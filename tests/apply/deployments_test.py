@@ -1,4 +1,4 @@
-"""Which code and params bill each move, on real nodes whose hosts keep their first files."""
+"""Which code and params bill each move, on real nodes."""
 
 import json
 import re
@@ -13,6 +13,7 @@ from rig import TAGWARDEN, Rig, eventually
 
 FEDERATION = """
 module = "books.py"
+files = ["rates.py"]
 ingress.gate = {{}}
 ingress.vehicle.tags = "client"
 federate.ledger = {{ type = "Ledger", complete = true, params.price = {price}{ledger} }}
@@ -87,7 +88,8 @@ class Printer(tw.Sink):
 
     @tw.on(charge)
     def put(self, charge: tw.Delivery[int]) -> None:
-        pass
+        with open("printed", "a") as file:
+            print(charge.value + self.params.fee, file=file)
 
 class Guard("""
 
@@ -109,7 +111,7 @@ class Guard(tw.Federate):
     @dataclass
     class State:
         def __post_init__(self) -> None:
-            assert not os.path.exists("fragile")
+            assert not os.path.exists("%s")
 
     state: State"""
 
@@ -163,12 +165,11 @@ class Brake(tw.Sink):
 class DeploymentTest(Rig):
     """A bill is 100 times the version of the code, and the price."""
 
-    def files(self, version=1, price=5, guards=2, device=False, alone=False, ledger="", more="", place="new"):
-        """A module that is `alone` cannot run beside another version."""
+    def files(self, version=1, price=5, guards=2, device=False, ledger="", more="", place="new"):
         folder = self.folder / place
         folder.mkdir(exist_ok=True)
         (folder / "books.py").write_text(BOOKS.format(version=version))
-        (folder / "rates.py").write_text(f"import pickle\nVERSION = {version}\n" if alone else "")
+        (folder / "rates.py").write_text("")
         text = FEDERATION.format(price=price, guards=guards, ledger=ledger)
         (folder / "federation.toml").write_text(text + DEVICE * device + more)
         return folder / "federation.toml"
@@ -210,6 +211,9 @@ class DeploymentTest(Rig):
     def apply(self, *options, code=0, **files):
         return self.ask("apply", self.files(**files), "--trial=200ms", "--timeout=1h", *options, code=code)
 
+    def mend(self, *options, code=0, **files):
+        return self.ask("mend", self.files(**files), "ledger", "--timeout=1min", *options, code=code)
+
     def shards(self):
         return json.loads(self.call("status", "--json").stdout)["shards"]
 
@@ -233,6 +237,14 @@ class DeploymentTest(Rig):
     def bills(self, count):
         """Of this generation, and those that it has inherited."""
         return self.tail(count, "ledger.charge", "--from-start")
+
+    def printed(self, count):
+        def values():
+            file = self.folder / "printed"
+            return [int(line) for line in file.read_text().split("\n")[:-1]] if file.exists() else []
+
+        eventually(f"{count} deliveries", lambda: len(values()) >= count)
+        return values()
 
     def stop(self):
         self.ask("stop", "--timeout=1min")
@@ -282,12 +294,12 @@ class DeploymentTest(Rig):
         self.park()
 
     def test_a_stop_plans_for_the_nodes_in_force(self):
-        self.begin(nodes=4, alone=True)
+        self.begin(nodes=4)
         self.cluster.write_text("[[node]]" + self.cluster.read_text().split("[[node]]", 2)[2])
-        self.apply(alone=True)
+        self.apply()
         self.nodes[0].wait()
         eventually("the retirement", lambda: "node0" not in self.call("status").stdout)
-        self.ask("apply", self.files(version=2, price=6, alone=True), "--stop", "--timeout=1min")
+        self.ask("apply", self.files(version=2, price=6, guards=3), "--stop", "--timeout=1min")
         self.move()
         self.assertEqual(self.bills(1), [206])
 
@@ -299,51 +311,51 @@ class DeploymentTest(Rig):
         self.assertIn("trial", self.apply())
         self.assertEqual(self.tail(3, "guard[0].out")[-1], 1)
 
-    def test_code_and_params_for_a_quarantined_ledger_need_a_word_on_its_backlog(self):
-        self.begin()
+    def test_a_quarantined_ledger_gets_code_and_params_for_its_backlog_only_by_a_mend(self):
+        self.begin(parked=False)
         self.move(-2)
-        eventually("the quarantine", lambda: any(shard.get("quarantined") for shard in self.shards()))
-        self.assertIn("--apply-to-backlog 'ledger'", self.apply(version=2, price=9, code=2))
-        self.apply("--apply-to-backlog=ledger", version=2, price=9)
-        self.ask("release", "ledger", "--timeout=1min")
+        self.park_and_await_the_quarantine()
+        self.assertIn("tagwarden mend", self.apply("--apply-to-backlog=ledger", version=2, price=9, code=2))
+        self.apply(version=2, price=9)
+        self.ask("release", "ledger", "--timeout=1min", code=1)
+        self.assertIn("params.price 5 -> 9", self.mend("--with-params", version=2, price=9))
         self.assertEqual(self.bills(1), [209])
 
     def park_and_await_the_quarantine(self):
         self.park()
+        self.await_the_quarantine()
+
+    def await_the_quarantine(self):
         eventually("the quarantine", lambda: any(shard.get("quarantined") for shard in self.shards()))
 
     def test_a_fix_reaches_a_backlog_behind_code_and_a_tariff(self):
         self.begin(parked=False)
         self.move(-3)
         self.apply(version=2, price=7)
-        self.move()
+        self.move(-3)
         self.park_and_await_the_quarantine()
-        self.apply(version=3, price=7)
-        self.ask("release", "ledger", "--timeout=1min")
+        self.call("mend", self.files(version=3), "ledger", "--timeout=1min")
+        self.assertEqual(self.bills(1), [305])
+        self.await_the_quarantine()
+        self.mend(version=3, price=7)
         self.assertEqual(self.bills(2), [305, 307])
 
-    def test_a_tariff_keeps_its_common_tag_beside_a_time_limit_that_the_nodes_have(self):
+    def test_a_tariff_keeps_to_later_tags_beside_a_time_limit_which_takes_a_stop(self):
         self.begin(parked=False)
         limit = ', time_limit = "1h"'
-        for node in self.nodes:
-            self.kill(node)
-        self.files(ledger=limit, place=".")
-        self.run_nodes(self.nodes)
+        self.assertIn("ledger has a change in its time_limit", self.apply(price=7, ledger=limit, code=2))
         self.apply("--stop", price=7, ledger=limit)
         self.send_an_early_move()
         self.assertEqual(self.bills(1), [105])
-        self.assertEqual(list(self.data.glob("node*/generation-0")), [])
 
-    def test_a_start_goes_back_to_a_module_that_a_stop_only_kept(self):
+    def test_an_apply_goes_back_to_a_module_that_a_stop_only_kept(self):
         self.begin()
         self.apply("--stop", guards=3)
         self.await_copies()
         self.stop()
         self.ask("change", self.files(version=2, guards=4, place="."), "--data", self.data)
         self.run_nodes(self.nodes)
-        self.stop()
-        self.files(guards=4, place=".")
-        self.run_nodes(self.nodes)
+        self.apply(guards=4)
         self.move()
         self.assertEqual(self.bills(1), [105])
 
@@ -351,13 +363,12 @@ class DeploymentTest(Rig):
         self.begin()
         self.kill(2)
         self.apply(version=2)
-        for bundle in self.data.glob("node*/offered/code-*"):
-            bundle.unlink()
+        [first] = self.data.glob("node2/code/*")
+        for kept in self.data.glob("node*/code/*"):
+            if kept.name != first.name:
+                shutil.rmtree(kept)
         self.run_node(2)
-        shards = sum(bool(shard.get("code")) for shard in self.shards())
-        eventually("a lack in each shard", lambda: shards <= len(set(
-            re.findall(r"shard (\d+): it cannot lead without", self.nodes[2].log.read_text()))))
-        self.assertIn("LACKS THE CODE", self.call("status").stdout)
+        eventually("the lack", lambda: "node2 LACKS THE CODE" in self.call("status").stdout)
         self.apply(version=2)
         self.await_copies()
 
@@ -404,21 +415,19 @@ class DeploymentTest(Rig):
         self.move()
         self.assertEqual(self.bills(1), [205])
         self.stop()
-        self.assertIn("which an `apply` has replaced",
-                      self.ask("change", self.files(guards=3), "--data", self.data, code=2))
         self.ask("change", self.files(version=2, guards=3), "--data", self.data)
         self.files(guards=3, place=".")
         self.run_nodes(self.nodes)
         self.assertEqual(self.tail(1, "guard[2].out"), [2])
 
         self.replace_disk(0)
-        self.run_node(0)
-        self.assertEqual(self.nodes[0].wait(90), 1)
-        self.assertIn("Give this host the present files", self.nodes[0].log.read_text())
+        self.run_nodes([0])
+        self.move()
+        self.assertEqual(self.tail(2, "--durable=bills"), [205, 205])
 
     def test_code_that_a_stop_brought_outlasts_every_disk(self):
-        self.begin(alone=True)
-        self.apply("--stop", version=2, alone=True)
+        self.begin()
+        self.apply("--stop", version=2, guards=3)
         for node in self.nodes:
             self.await_copies()
             self.replace_disk(node)
@@ -426,39 +435,32 @@ class DeploymentTest(Rig):
         self.move()
         self.assertEqual(self.bills(1), [205])
 
-    def test_a_new_disk_gets_the_code_of_a_stop_after_many_later_modules(self):
+    def test_a_new_disk_gets_the_code_of_a_stop_and_a_later_module(self):
         self.begin()
         self.apply("--stop", version=2, guards=3)
         self.await_copies()
-        for offered in self.data.glob("node*/offered"):
-            for later in range(32):  # As that many applies leave them.
-                (offered / f"code-{later:016x}").touch()
         self.apply(version=3, guards=3)
         self.await_copies()
         self.replace_disk(0)
-        self.assertEqual(len(list(self.data.glob("node0/offered/code-*"))), 1)
         self.run_nodes([0])
         self.move()
         self.assertEqual(self.bills(1), [305])
 
-    def test_a_stop_for_code_alone_does_not_strand_a_backlog(self):
-        self.begin(parked=False, alone=True)
+    def test_a_stop_gives_a_backlog_its_code_if_it_is_named(self):
+        self.begin(parked=False)
         self.move()
-        self.assertIn("ledger still has work",
-                      self.ask("apply", self.files(version=2, alone=True), "--stop", "--timeout=1min",
-                               code=2))
-        self.apply("--stop", "--apply-to-backlog=ledger", version=2, alone=True)
+        self.apply("--stop", "--apply-to-backlog=ledger", version=2)
         self.park()
         self.assertEqual(self.bills(1), [205])
 
     def test_a_stop_replaces_a_module_that_no_node_has_started_with(self):
-        self.begin(alone=True)
-        self.files(version=2, alone=True, place=".")
-        self.apply("--stop", version=3, alone=True)
+        self.begin()
+        self.files(version=2, place=".")
+        self.apply("--stop", version=3, guards=3)
         self.move()
         self.assertEqual(self.bills(1), [305])
 
-    def test_a_restart_brings_a_new_module_beside_an_earlier_federation_file(self):
+    def test_only_an_apply_brings_a_new_module_beside_an_earlier_federation_file(self):
         self.begin()
         self.apply("--stop", guards=3)
         self.await_copies()
@@ -466,11 +468,9 @@ class DeploymentTest(Rig):
         self.stop()
         self.run_nodes(self.nodes)
         self.move()
-        self.assertEqual(self.bills(1), [205])
-        self.kill(0)
-        (self.folder / "books.py").write_text("a syntax error")
-        self.run_node(0)
-        self.assertEqual(self.nodes[0].wait(90), 1)
+        self.apply(version=2, guards=3)
+        self.move()
+        self.assertEqual(self.bills(2), [105, 205])
 
     def test_common_tags_outlast_a_stop_and_a_restore(self):
         self.begin(parked=False)
@@ -496,7 +496,7 @@ class DeploymentTest(Rig):
         self.begin(parked=False)
         self.apply(version=2, price=7)
         self.apply("--stop", version=2, price=7, guards=3)
-        self.apply("--apply-to-backlog=ledger", version=2, price=7, guards=3)
+        self.apply("--stop", "--apply-to-backlog=ledger", version=2, price=7, guards=3)
         self.send_an_early_move()
         self.assertEqual(self.bills(1), [207])
 
@@ -545,17 +545,18 @@ class DeploymentTest(Rig):
         self.move()
         self.assertEqual(self.tail(1, "account[b].charge", "--from-start"), [100])
 
-    def test_a_fix_from_before_the_quarantine_reaches_the_backlog(self):
+    def test_a_fix_from_before_the_quarantine_reaches_only_the_tags_of_the_module_that_is_mended(self):
         self.begin(parked=False)
         self.move(-3)
         self.apply(version=2, price=7)
         self.move()
         self.apply(version=3, price=7)
         self.park_and_await_the_quarantine()
-        self.ask("release", "ledger", "--timeout=1min")
-        self.assertEqual(self.bills(2), [305, 307])
+        self.ask("release", "ledger", "--timeout=1min", code=1)
+        self.assertIn("params.price STAYS 5, though the file has 7", self.mend(version=3, price=7))
+        self.assertEqual(self.bills(2), [305, 207])
 
-    def test_a_fix_that_a_start_brings_reaches_the_backlog(self):
+    def test_a_start_brings_no_fix_to_the_backlog(self):
         self.begin(parked=False)
         self.move(-3)
         self.apply(version=2, price=7)
@@ -564,8 +565,9 @@ class DeploymentTest(Rig):
         self.stop_as_outage()
         self.files(version=3, price=7, place=".")
         self.run_nodes(self.nodes)
-        self.ask("release", "ledger", "--timeout=1min")
-        self.assertEqual(self.bills(2), [305, 307])
+        self.ask("release", "ledger", "--timeout=1min", code=1)
+        self.mend(version=3)
+        self.assertEqual(self.bills(2), [305, 207])
 
     def test_the_code_of_a_backlog_outlasts_every_disk(self):
         self.begin(parked=False)
@@ -581,28 +583,22 @@ class DeploymentTest(Rig):
         self.move()
         [earlier] = self.data.glob("node1/code/*")
         self.apply(version=2, place=".")
-        for bundle in self.data.glob(f"node*/offered/code-{earlier.name}"):
-            bundle.unlink()
         self.await_copies()
+        shutil.copytree(earlier, self.folder / "rescued")
+        for kept in self.data.glob(f"node*/code/{earlier.name}"):
+            shutil.rmtree(kept)
         self.replace_disk(0)
         self.run_node(0)
         eventually("the lack", lambda: f"node0 LACKS THE CODE {earlier.name}" in self.call("status").stdout)
         self.ask("status", "--copies", code=2)
-        shutil.copytree(earlier, self.data / "node0" / "code" / earlier.name)
+        shutil.copytree(self.folder / "rescued", self.data / "node0" / "code" / earlier.name)
         self.await_copies()
 
-    def start_with_new_code_beside_a_backlog(self, nodes=3):
-        self.begin(nodes, parked=False)
-        self.move()
-        [earlier] = {kept.name for kept in self.data.glob("node*/code/*")}
-        self.files(version=2, place=".")
-        self.stop_as_outage()
-        self.run_nodes(range(nodes))
-        self.move()
-        return earlier
-
     def test_the_code_of_a_backlog_outlasts_every_node(self):
-        self.start_with_new_code_beside_a_backlog()
+        self.begin(parked=False)
+        self.move()
+        self.apply(version=2, place=".")
+        self.move()
         first, nodes = self.cluster.read_text(), self.nodes
         self.write_cluster(6)
         later = "[[node]]" + self.cluster.read_text().split("[[node]]", 4)[4]
@@ -613,32 +609,12 @@ class DeploymentTest(Rig):
             self.run_node(node)
         for cluster in first + later, later:
             self.cluster.write_text(cluster)
-            edit = self.start(TAGWARDEN, "apply", "federation.toml", "--timeout=1min",
-                              "--cluster", self.cluster)
-
-            def has_ended():
-                for node in 3, 4, 5:
-                    if "Restart the node" in self.nodes[node].log.read_text():  # To load Python.
-                        self.kill(node)
-                        self.run_node(node)
-                return edit.poll() is not None
-
-            eventually("the moves", has_ended)
-            self.assertEqual(edit.returncode, 0, edit.log.read_text())
+            self.ask("apply", "federation.toml", "--timeout=1min")
         for node in 0, 1, 2:
             self.nodes[node].wait(90)
         self.await_copies()
         self.park()
         self.assertEqual(self.bills(2), [105, 205])
-
-    def test_the_only_node_with_the_code_of_a_backlog_is_not_retired(self):
-        earlier = self.start_with_new_code_beside_a_backlog(nodes=4)
-        keeper = next(node for node in range(4) if (self.data / f"node{node}/code" / earlier).exists())
-        for node in set(range(4)) - {keeper}:
-            shutil.rmtree(self.data / f"node{node}/code" / earlier, ignore_errors=True)
-        nodes = self.cluster.read_text().split("[[node]]")
-        self.cluster.write_text("[[node]]".join(nodes[:keeper + 1] + nodes[keeper + 2:]))
-        self.assertIn(f"{earlier}, which would leave with node{keeper}", self.apply(version=2, code=2))
 
     def test_a_node_that_is_killed_in_a_refused_change_starts_the_earlier_plan(self):
         self.begin()
@@ -663,8 +639,6 @@ class DeploymentTest(Rig):
         self.apply(version=2, place=".")
         self.move()
         self.bills(2)
-        for bundle in self.data.glob("node*/offered/code-*"):
-            bundle.unlink()
         self.replace_every_disk()
         self.restore(self.files(version=2))
         self.assertEqual(self.tail(2, "--durable=bills"), [105, 205])
@@ -732,30 +706,30 @@ class DeploymentTest(Rig):
 
     def test_a_later_stage_follows_a_ledger_that_gives_its_backlog_the_new_params(self):
         self.begin_with(self.with_invoice(complete=False, place="."))
-        self.apply_live(self.with_invoice(complete=False, price=0, fee=20), "--apply-to-backlog=ledger")
+        self.apply_live(self.with_invoice(complete=False, price=0, fee=20), "--stop",
+                        "--apply-to-backlog=ledger")
         self.send_an_early_move()
         self.assertEqual(self.tail(1, "invoice.bill", "--from-start"), [120])
 
-    def test_a_fix_with_params_for_a_later_stage_needs_a_word_on_the_backlog(self):
+    def test_a_mend_leaves_a_later_stage_its_earlier_params(self):
         self.begin_with(self.with_invoice(complete=False, place="."))
         self.move(-2)
         self.park_and_await_the_quarantine()
         release = self.with_invoice(complete=False, version=2, fee=20)
-        self.assertIn("--apply-to-backlog 'invoice'", self.apply_live(release, code=2))
-        self.apply_live(release, "--apply-to-backlog=ledger", "--apply-to-backlog=invoice")
-        self.ask("release", "ledger", "--timeout=1min")
-        self.assertEqual(self.tail(1, "invoice.bill", "--from-start"), [225])
+        self.apply_live(release)
+        self.assertIn("from invoice on", self.call("mend", release, "ledger", "--timeout=1min").stderr)
+        self.move()
+        self.assertEqual(self.tail(2, "invoice.bill", "--from-start"), [205, 225])
 
-    def test_a_sink_gets_params_ahead_of_its_ledger_only_with_consent(self):
+    def test_a_sink_gets_its_params_at_the_same_tag_as_its_ledger(self):
         def with_printer(fee, **files):
             return self.edited("class Guard(", PRINTER, more=PRINTING % fee, **files)
 
         self.begin_with(with_printer(0, place="."))
-        self.apply_live(with_printer(1))
-        self.assertIn("--apply-to-backlog 'printer'", self.apply_live(with_printer(6, price=0), code=2))
-        self.assertIn("vehicle may still send", self.apply_live(with_printer(6, price=0), "--stop", code=2))
-        self.await_copies()
-        self.apply_live(with_printer(6, price=0), "--apply-to-backlog=printer")
+        self.apply_live(with_printer(6, price=0))
+        self.move()
+        self.send_an_early_move()
+        self.assertEqual(self.printed(2), [105, 106])
 
     def test_a_late_move_pays_once_if_a_fee_goes_to_a_new_stage(self):
         self.files(place=".")
@@ -772,40 +746,32 @@ class DeploymentTest(Rig):
         self.apply("--stop", version=2, price=7, guards=3)
         self.ask("publish", lines=[{"port": "vehicle", "value": -2, "tag": "1ms"}])
         self.park_and_await_the_quarantine()
-        eventually("the advice", lambda: "--apply-to-backlog" in self.call("status").stdout)
-        self.apply("--apply-to-backlog=ledger", version=2, price=7, guards=3)
-        self.ask("release", "ledger", "--timeout=1min")
+        eventually("the advice", lambda: "tagwarden mend FILE 'ledger'" in self.call("status").stdout)
+        self.mend("--with-params", version=2, price=7, guards=3)
         self.assertEqual(self.bills(1), [207])
-
-    def test_a_late_move_is_not_repriced_because_the_earlier_code_fails_to_load(self):
-        # It fails on the node that combines, and loads again once the change is over.
-        fails = ("import os\nassert '--name=node0' not in open('/proc/self/cmdline').read() "
-                 f"or not os.path.exists('{self.data}/node0/changing')")
-        self.edited("import rates", fails, place=".")
-        self.plan_nodes(3)
-        self.run_nodes(range(3))
-        self.assertIn("vehicle may still send", self.apply("--stop", version=2, guards=3, code=2))
 
     def test_the_earlier_plan_starts_again_though_a_file_that_it_read_is_gone(self):
         reads = "import os\nopen(os.path.join(os.path.dirname(__file__), 'old.txt')).read()"
         (self.folder / "old.txt").write_text("5")
-        self.begin_with(self.edited("import rates", reads, place="."))
+        file = self.edited("import rates", reads, place=".")
+        file.write_text(file.read_text().replace("rates.py", "old.txt"))
+        self.begin_with(file)
         (self.folder / "old.txt").unlink()
         self.files(version=2, guards=3, place=".")
         self.ask("publish", lines=[{"port": "vehicle", "value": 0, "tag": "1ms"}])  # So it is not foreseen.
-        self.assertIn("ledger", self.apply("--stop", version=2, guards=3, code=2))
+        self.assertIn("ledger", self.apply_live(self.edited(*ANOTHER_FIELD, guards=3), "--stop", code=2))
         self.await_copies()
         self.park()
         self.assertEqual(self.bills(1), [105])
 
     def test_code_that_once_failed_to_load_can_be_applied_again(self):
         self.begin()
-        (self.folder / "busy").write_text("--name=node0")
-        fails = "assert open('busy').read() not in open('/proc/self/cmdline').read()"
-        command = "apply", self.edited("import rates", fails, version=2), "--trial=200ms", "--timeout=1h"
-        self.assertIn("AssertionError", self.ask(*command, code=2))
-        (self.folder / "busy").write_text("--name=nobody")
-        self.ask(*command)
+        (busy := self.folder / "busy").touch()
+        fails = f"import os\nassert '/node0/' not in __file__ or not os.path.exists('{busy}')"
+        release = self.edited("import rates", fails, version=2)
+        self.assertIn("AssertionError", self.apply_live(release, code=2))
+        busy.unlink()
+        self.apply_live(release)
         self.move()
         self.assertEqual(self.bills(1), [205])
 
@@ -868,17 +834,6 @@ class DeploymentTest(Rig):
         self.move()
         self.assertEqual(self.bills(1), [207])
 
-    def test_earlier_python_keeps_the_tariff_that_it_read(self):
-        for version, price in (1, 5), (2, 7):
-            self.edited("self.params.price", "rates.PRICE", version=version, place=".")
-            (self.folder / "rates.py").write_text(f"PRICE = int(open('{self.folder}/price').read())")
-            (self.folder / "price").write_text(str(price))
-            self.plan_nodes(3) if version == 1 else self.stop_as_outage()
-            self.run_nodes(range(3))
-            self.move()
-        self.park()
-        self.assertEqual(self.bills(2), [105, 207])
-
     def test_a_restored_backlog_keeps_its_code_on_hosts_with_a_later_module(self):
         self.begin(parked=False)
         self.move()
@@ -903,14 +858,6 @@ class DeploymentTest(Rig):
         self.run_nodes(self.nodes)
         self.move()
         self.assertEqual(self.bills(2), [105, 105])
-
-    def test_a_restart_names_the_hosts_module_that_a_restore_has_replaced(self):
-        self.begin()
-        self.files(version=2, place=".")
-        self.restore(self.files())
-        self.assertIn("is not used, since a restore", self.call("restart").stderr)
-        self.apply(version=2)
-        self.assertNotIn("is not used", self.call("restart").stderr)
 
     def test_restored_nodes_start_with_files_from_before_a_stop(self):
         self.begin()
@@ -954,16 +901,15 @@ class DeploymentTest(Rig):
         self.assertIn("Put it in use first",
                       self.apply(version=2, more=accounts % "false" + "params.price = 7", code=2))
 
-    def test_apply_names_a_federate_that_keeps_other_code(self):
-        state = FRAGILE.replace('assert not os.path.exists("fragile")', "pass")
-        self.edited("class Guard(tw.Federate):", FRAGILE, place=".")
-        self.plan_nodes(3)
-        self.run_nodes(range(3))
+    def test_apply_names_a_federate_that_the_earlier_code_cannot_take_back(self):
+        guard = "class Guard(tw.Federate):"
+        self.begin_with(self.edited(guard, FRAGILE % (self.folder / "fragile"), place="."))
         self.tail(1, "guard[0].out")
         (self.folder / "fragile").touch()
-        harmful = self.edited("class Guard(tw.Federate):", state, version="1 // (1 - self.index)")
-        said = self.ask("apply", harmful, "--trial=1min", "--timeout=1min", code=2)
-        self.assertIn("not every federate runs its code", said)
+        harmful = self.edited(guard, FRAGILE % "absent", version="1 // (1 - self.index)")
+        said = self.call("apply", harmful, "--trial=1min", "--timeout=1min")
+        self.assertEqual(said.returncode, 2)
+        self.assertIn("guard[1] is in quarantine again", said.stderr)
 
 
 if __name__ == "__main__":

@@ -22,18 +22,26 @@ TEST(AppliedCode, StartsAtOneTagForAllBillingThoughAnAccountIsBehind) {
                           Pair(first_tick_from(back.from.value()), 3)));
 }
 
-TEST(AppliedCode, OutlastsAStartWithTheOldModuleButNotWithAnother) {
+TEST(AppliedCode, OutlastsAPowerCut) {
   Terminal terminal;
   ASSERT_EQ(terminal.deploy(later_code<1>()).kind, Kind::in_force);
-  for (const sim::Module& module : {sim::Module{first_code, terminal_code()}, later_code<2>()}) {
-    for (NodeId node = 0; node < Terminal::nodes; ++node) {
-      terminal.lose_power(node);
-      terminal.host(node).module = module;
-    }
-    terminal.start_all();
-    terminal.run_for(3s);
-  }
-  EXPECT_THAT(terminal.margins_of("guard[0]"), ElementsAre(100, 1'100, 2'100));
+  for (NodeId node = 0; node < Terminal::nodes; ++node) terminal.lose_power(node);
+  terminal.start_all();
+  terminal.run_for(3s);
+  EXPECT_THAT(terminal.margins_of("guard[0]"), ElementsAre(100, 1'100));
+  EXPECT_GT(terminal.output_of<Decision>("guard[0]").rbegin()->first, terminal.now() - 1s);
+}
+
+TEST(AppliedCode, TakesThreeVersionsOrWithNoTrialOne) {
+  Terminal terminal;
+  EXPECT_EQ(terminal.deploy(later_code<1>()).version, 3U);
+  terminal.trial = {};
+  const apply::Outcome outcome = terminal.deploy(later_code<2>());
+  EXPECT_EQ(outcome.version, 4U);
+  EXPECT_EQ(terminal.deploy(later_code<2>()).version, 4U);
+  terminal.run_for(100ms);
+  for (const auto& [tag, decision] : terminal.output_of<Decision>("guard[0]"))
+    EXPECT_EQ(decision.margin == 2'100, tag >= outcome.from);
 }
 
 TEST(AppliedCode, ThatFailsItsTrialNeverReachesBilling) {
@@ -47,21 +55,27 @@ TEST(AppliedCode, ThatFailsItsTrialNeverReachesBilling) {
 
 TEST(AppliedCode, ThatFailsLaterGoesBackWithItsSettings) {
   Terminal terminal;
+  terminal.harm_in_all = "some harm";
   EXPECT_EQ(terminal.deploy(later_code<accounts_throw>(), {.margin = 5}).kind, Kind::went_back);
   EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1)));
   EXPECT_THAT(terminal.margins_of("guard[0]"), testing::Contains(14'005));
   EXPECT_EQ(terminal.last_decision().margin, 100);
 }
 
-TEST(AppliedCode, ThatFailsInBillingTakesItsPriceBackWithIt) {
+TEST(AppliedCode, ThatFailsInBillingStaysUntilAMendTakesItBackWithItsPrice) {
   for (const bool python : {false, true}) {
     Terminal terminal{1, 3, {}, python};
-    EXPECT_EQ(terminal.deploy(later_code<accounts_throw>(), {.price = 7}).kind, Kind::went_back);
+    const apply::Outcome outcome = terminal.deploy(later_code<accounts_throw>(), {.price = 7});
+    EXPECT_EQ(std::pair(outcome.kind, outcome.reason),
+              std::pair(Kind::not_running, std::string{"a bug in billing"}));
+    terminal.release_casualties();
+    EXPECT_LT(terminal.output_of<Bill>("account[0]").rbegin()->first, outcome.from);
+    EXPECT_EQ(terminal.mend({first_code, terminal_code()}, File{}), 3U);
     EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1)));
   }
 }
 
-TEST(AppliedCode, ThatFailsOnlyAfterItWasWithdrawnTakesItsPriceBackAtTheRelease) {
+TEST(AppliedCode, ThatWasWithdrawnLeavesNoTagsToBillingThatIsBehind) {
   for (const bool python : {false, true}) {
     Terminal terminal{1, 3, {}, python};
     terminal.set_lag("meter", 10s);
@@ -72,7 +86,6 @@ TEST(AppliedCode, ThatFailsOnlyAfterItWasWithdrawnTakesItsPriceBackAtTheRelease)
     EXPECT_EQ(terminal.deploy(module, {.price = 7}).kind, Kind::went_back);
     terminal.set_lag("meter", {});
     terminal.run_for(11s);
-    terminal.release_casualties();
     EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1), Pair(first_tick_from(raised), 2)));
   }
 }
@@ -87,11 +100,11 @@ TEST(AppliedCode, ThatWasWithdrawnDoesNotKeepABacklogFromItsFix) {
   ASSERT_EQ(terminal.deploy(later_code<2>()).kind, Kind::in_force);
   terminal.set_lag("meter", {});
   terminal.run_for(31s);
-  terminal.release_casualties();
+  terminal.mend(later_code<2>());
   EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1), Pair(testing::_, 2'001)));
 }
 
-TEST(AppliedCode, ThatIsWithdrawnDuringAQuarantineIsNoFix) {
+TEST(AppliedCode, ThatComesDuringAQuarantineIsNoFix) {
   Terminal terminal;
   terminal.set_lag("meter", 30s);
   terminal.deploy({99, catalog_of<Meter, LaterAccount<accounts_throw>, Ledger, Guard, Siren, Office>()});
@@ -104,11 +117,13 @@ TEST(AppliedCode, ThatIsWithdrawnDuringAQuarantineIsNoFix) {
   terminal.release_casualties();
   terminal.run_for(2s);
   terminal.harm_in_all = {};
-  ASSERT_EQ(terminal.deploy(later_code<2>(), {.price = 7}).kind, Kind::in_force);
+  const Time last = terminal.deploy(later_code<2>(), {.price = 7}).from.value();
   terminal.release_casualties();
+  EXPECT_EQ(terminal.mend(later_code<2>()), 3U);
   terminal.run_for(2s);
   EXPECT_THAT(terminal.stop_and_read_prices(),
-              ElementsAre(Pair(0s, 1), Pair(testing::_, 2'001), Pair(first_tick_from(raised), 2'007)));
+              ElementsAre(Pair(0s, 1), Pair(testing::_, 2'001), Pair(first_tick_from(raised), 1'007),
+                          Pair(first_tick_from(last), 2'007)));
 }
 
 template <int Version>
@@ -128,7 +143,7 @@ TEST(AppliedCode, IsNoFixForCodeThatDoesNotThrowAgain) {
     has_passing_trouble = true;
     terminal.set_lag("meter", {});
     terminal.run_for(21s);
-    terminal.release_casualties();  // Too early, and the later code fails too.
+    terminal.release_casualties();  // Too early.
     terminal.run_for(1s);
     has_passing_trouble = false;
     terminal.release_casualties();
@@ -139,22 +154,44 @@ TEST(AppliedCode, IsNoFixForCodeThatDoesNotThrowAgain) {
   }
 }
 
-TEST(AppliedCode, IsAFixIfItAloneGetsPastTheFailure) {
+TEST(Mend, ReplacesTheStuckModuleInEachSpanWhichKeepsItsParams) {
   for (const bool python : {false, true}) {
     Terminal terminal{1, 3, {}, python};
     terminal.set_lag("meter", 20s);
     const Time first = terminal.deploy(later_accounts<accounts_throw>()).from.value();
-    terminal.deploy(later_accounts<accounts_may_throw>());
-    const Time raised = terminal.deploy(later_accounts<1>(), {.price = 7}).from.value();
+    const Time raised = terminal.deploy(later_accounts<accounts_throw>(), {.price = 7}).from.value();
     terminal.deploy(later_accounts<2>(), {.price = 7});
-    has_passing_trouble = true;
     terminal.set_lag("meter", {});
     terminal.run_for(21s);
-    terminal.release_casualties();
+    terminal.mend(later_accounts<2>());
     EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1), Pair(first_tick_from(first), 2'001),
                                                              Pair(first_tick_from(raised), 2'007)));
-    has_passing_trouble = false;
   }
+}
+
+TEST(Mend, OutlastsOtherEditsAndAFailedTrialUntilAReleaseAltersIt) {
+  Terminal terminal;
+  terminal.trial = {};
+  const Time first = terminal.deploy(later_code<guards_throw>()).from.value();
+  terminal.run_for(100ms);
+  ASSERT_EQ(terminal.mend(later_code<1>()), 2U);
+  const ShardId shard = terminal.find("guard[0]").shard;
+  EXPECT_THAT(terminal.status_of(shard).code.mended, testing::Contains(terminal.find("guard[0]").federate));
+
+  EXPECT_EQ(terminal.apply({.maxwait = "30ms"}).kind, Kind::in_force);
+  terminal.trial = 300ms;
+  terminal.harm_in_all = "some harm";
+  EXPECT_EQ(terminal.deploy(later_code<2>()).kind, Kind::went_back);
+  terminal.run_for(2s);
+  EXPECT_THAT(terminal.margins_of("guard[0]"), ElementsAre(100, 1'100, 2'100, 1'100));
+
+  // The edition names that module already, so only the shards can tell that the file differs.
+  EXPECT_EQ(terminal.deploy(later_code<guards_throw>()).reason, "a bug in the guards");
+  terminal.harm_in_all = {};
+  const Time last = terminal.deploy(later_code<3>()).from.value();
+  EXPECT_THAT(terminal.status_of(shard).code.mended, testing::IsEmpty());
+  EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1), Pair(first_tick_from(first), 13'001),
+                                                           Pair(first_tick_from(last), 3'001)));
 }
 
 TEST(AppliedCode, ThatFollowsAFixKeepsToItsOwnTags) {
@@ -165,7 +202,7 @@ TEST(AppliedCode, ThatFollowsAFixKeepsToItsOwnTags) {
   const Time last = terminal.deploy(later_accounts<2>()).from.value();
   terminal.set_lag("meter", {});
   terminal.run_for(21s);
-  terminal.release_casualties();
+  terminal.mend(later_accounts<1>());
   EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1), Pair(first_tick_from(first), 1'001),
                                                            Pair(first_tick_from(last), 2'001)));
 }
@@ -175,28 +212,17 @@ TEST(AppliedCode, ThatGoesBackLeavesABacklogItsTariffs) {
   terminal.set_lag("account[1]", 10s);
   const Time raised = terminal.apply({.price = 2}).from.value();
   terminal.harm_in_all = "some harm";
-  const apply::Outcome back = terminal.deploy(later_code<1>(), {.price = 7}, none, {"account[1]"});
-  EXPECT_EQ(back.kind, Kind::went_back);
+  EXPECT_EQ(terminal.deploy(later_code<1>(), {.price = 7}).kind, Kind::went_back);
   terminal.set_lag("account[1]", {});
-  EXPECT_THAT(terminal.stop_and_read_prices(),
-              ElementsAre(Pair(0s, 1), Pair(first_tick_from(raised), 2), Pair(testing::_, 1'007),
-                          Pair(first_tick_from(back.from.value()), 2)));
-}
-
-TEST(AppliedCode, ComesWithItsParamsToABacklogThatIsNamedLater) {
-  Terminal terminal;
-  terminal.set_lag("meter", 10s);
-  terminal.deploy(later_code<1>(), {.price = 7});
-  EXPECT_EQ(terminal.apply(terminal.edit_for({.price = 7}, {"account"})).kind, Kind::in_force);
-  terminal.set_lag("meter", {});
-  terminal.run_for(11s);
-  EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1), Pair(testing::Lt(1s), 1'007)));
+  EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1), Pair(first_tick_from(raised), 2)));
 }
 
 TEST(AppliedCode, ThatCannotTakeAFederateOverKeepsItsParamsFromTheEarlierCode) {
   Terminal terminal;
-  terminal.harm_in_all = "some harm";
-  EXPECT_EQ(terminal.deploy(later_code<accounts_cannot_start>(), {.price = 7}).kind, Kind::went_back);
+  const apply::Outcome outcome = terminal.deploy(later_code<accounts_cannot_start>(), {.price = 7});
+  EXPECT_EQ(outcome.kind, Kind::not_running);
+  EXPECT_THAT(outcome.reason, testing::HasSubstr("a bug at the start"));
+  terminal.mend({first_code, terminal_code()}, File{});
   EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1)));
 }
 
@@ -218,8 +244,8 @@ TEST(AppliedCode, NeedNotStartWithTheParamsOfOtherCode) {
   for (const bool python : {false, true}) {
     Terminal terminal{1, 3, {}, python};
     ASSERT_EQ(terminal.deploy(later_code<knows_only_7>(), {.price = 7}).kind, Kind::in_force);
-    terminal.harm_in_all = "some harm";
-    EXPECT_EQ(terminal.deploy(later_code<knows_only_8>(), {.price = 8}).kind, Kind::went_back);
+    ASSERT_EQ(terminal.deploy(later_code<knows_only_8>(), {.price = 8}).kind, Kind::in_force);
+    ASSERT_EQ(terminal.deploy(later_code<knows_only_7>(), {.price = 7}).kind, Kind::in_force);
     for (NodeId node = 0; node < Terminal::nodes; ++node) terminal.lose_power(node);
     terminal.start_all();
     terminal.run_for(3s);
@@ -269,7 +295,7 @@ std::vector<std::int64_t> toll_prices(Terminal& terminal) {
   return prices;
 }
 
-TEST(AppliedCode, GetsTheBacklogWithParamsThatComeLaterAndAtOnce) {
+TEST(AppliedCode, AndLaterParamsKeepToTheirTagsOutsideBillingToo) {
   for (const bool python : {false, true}) {
     Terminal terminal{1, 3, with_toll(1), python};
     terminal.set_lag("gate", 10s);
@@ -278,21 +304,57 @@ TEST(AppliedCode, GetsTheBacklogWithParamsThatComeLaterAndAtOnce) {
     ASSERT_EQ(terminal.apply(with_toll(7)).kind, Kind::in_force);
     terminal.set_lag("gate", {});
     terminal.run_for(11s);
-    EXPECT_THAT(toll_prices(terminal), ElementsAre(1, 1'007));
+    EXPECT_THAT(toll_prices(terminal), ElementsAre(1, 1'001, 1'007));
   }
 }
 
-TEST(AppliedCode, ThatGetsNoFurtherThanItsFirstStageLeavesNoTagsToABacklog) {
-  for (const bool python : {false, true}) {
+TEST(AppliedCode, WhoseApplyHasDiedKeepsOnlyItsSpanAndLosesThatToTheNextApply) {
+  for (const auto& [python, is_ended] :
+       {std::pair{false, false}, {false, true}, {true, false}, {true, true}}) {
     Terminal terminal{1, 3, with_toll(1), python};
     terminal.set_lag("gate", 40s);
     terminal.die_before<protocol::HoldForSettings>();
     EXPECT_THROW(terminal.deploy(later_code<1>(), with_toll(1)), ApplyDied);
+    const Time end = terminal.edition().value().shared.trial_until;
     terminal.run_for(25s);
+    if (is_ended) terminal.apply(with_toll(1));
     terminal.set_lag("gate", {});
     terminal.run_for(16s);
-    EXPECT_THAT(toll_prices(terminal), ElementsAre(1));
+    EXPECT_EQ(toll_prices(terminal),
+              (is_ended ? std::vector<std::int64_t>{1} : std::vector<std::int64_t>{1, 1'001, 1}));
+    EXPECT_EQ(terminal.output_of<Bill>("toll").at(first_tick_from(end)).price, 1);
   }
+}
+
+TEST(AppliedCode, EndsItsTrialInAShardThatHearsNoMore) {
+  Terminal terminal;
+  terminal.harm_in_all = "some harm";
+  terminal.while_all_are_watched = [&] { terminal.lost_kind = shard::Envelope::Kind::settings_answer; };
+  const apply::Outcome outcome = terminal.deploy(later_code<1>());
+  const Time returned = terminal.now();
+  EXPECT_EQ(outcome.kind, Kind::went_back);
+  EXPECT_THAT(outcome.behind, testing::Contains(terminal.find("guard[0]").shard));
+  terminal.run_for(100ms);
+  EXPECT_THAT(terminal.margins_of("guard[0]"), ElementsAre(100, 1'100, 100));
+  EXPECT_EQ(terminal.output_of<Decision>("guard[0]").at(first_tick_from(returned)).margin, 100);
+}
+
+TEST(AppliedCode, ReachesAShardThatSkipsFromItsConfirmationToALaterTrial) {
+  Terminal terminal{1, 1, {.pins_guards = true}};
+  const NodeId decider = terminal.plan().shards[terminal.decider()].copies[0].node;
+  const auto node_of = [&](const std::string& name) {
+    return terminal.plan().shards[terminal.find(name).shard].copies[0].node;
+  };
+  const std::string guard = node_of("guard[0]") == decider ? "guard[1]" : "guard[0]";
+  terminal.kill(node_of(guard));
+  EXPECT_EQ(terminal.apply({.margin = 5, .pins_guards = true}).kind, Kind::decided);
+  const apply::Edit later = terminal.edit_for({.margin = 6, .pins_guards = true});
+  const FederateId id = change::Atlas{terminal.plan()}.find(guard);
+  EXPECT_EQ(terminal.apply(later.trial(later.in_force(), {id}, 1s)).kind, Kind::decided);
+  terminal.start(node_of(guard));
+  terminal.run_for(5s);
+  EXPECT_THAT(terminal.margins_of(guard), testing::Contains(6));
+  EXPECT_EQ(terminal.margins_of(guard).back(), 5);
 }
 
 TEST(AppliedCode, ThatWasTriedWithParamsGivesABacklogItsEarlierCodeBack) {
@@ -344,14 +406,15 @@ TEST(AppliedCode, EndsItsTrialByItselfIfApplyDies) {
   EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1)));
 }
 
-TEST(AppliedCode, ThatFailsAfterItsWithdrawalLeavesOtherTagsTheirCode) {
+TEST(Mend, PassesOverAMemberThatHasYetToFailAndLeavesOtherTagsTheirCode) {
   Terminal terminal;
   terminal.set_lag("account[1]", 30s);
-  EXPECT_EQ(terminal.deploy(later_code<accounts_throw>()).kind, Kind::went_back);
+  EXPECT_EQ(terminal.deploy(later_code<accounts_throw>()).kind, Kind::not_running);
   const apply::Outcome later = terminal.deploy(later_code<1>());
+  EXPECT_EQ(terminal.mend({first_code, terminal_code()}), 2U);
   terminal.set_lag("account[1]", {});
   terminal.run_for(1s);
-  terminal.release_casualties();
+  EXPECT_EQ(terminal.mend({first_code, terminal_code()}), 1U);
   EXPECT_THAT(terminal.stop_and_read_prices(),
               ElementsAre(Pair(0s, 1), Pair(first_tick_from(later.from.value()), 1'001)));
 }
@@ -367,16 +430,16 @@ bool can_be_cut(Terminal& terminal, std::uint64_t backup) {
 TEST(AppliedCode, IsInNoBackupUntilItsTrialIsOver) {
   for (const bool dies : {false, true}) {
     Terminal terminal;
-    terminal.while_all_are_watched = [&](const std::function<void()>& renew) {
-      terminal.run_for(3s);
+    terminal.trial = 4s;
+    terminal.while_all_are_watched = [&] {
       EXPECT_FALSE(can_be_cut(terminal, 1));
-      renew();
+      terminal.run_for(3s);
       EXPECT_FALSE(can_be_cut(terminal, 2));
       if (dies) throw ApplyDied{};
     };
     if (dies) {
       EXPECT_THROW(terminal.deploy(later_code<1>()), ApplyDied);
-      terminal.run_for(22s);
+      terminal.run_for(3s);
     } else {
       EXPECT_EQ(terminal.deploy(later_code<1>()).kind, Kind::in_force);
     }
@@ -389,10 +452,11 @@ TEST(AppliedCode, IsRunByAnotherCopyWhileANodeLacksIt) {
   const ShardId shard = terminal.find("account[0]").shard;
   const NodeId home = terminal.leader_of(shard).value();
   const sim::Module module = later_code<1>();
+  terminal.host(home).modules.fetches = false;
   const apply::Outcome outcome = terminal.deploy(module, {}, home);
   terminal.run_for(3s);
   EXPECT_NE(terminal.leader_of(shard).value(), home);
-  terminal.host(home).kept_code.emplace(module.id, module.catalog);
+  terminal.host(home).modules.fetches = true;
   terminal.run_for(10s);
   EXPECT_EQ(terminal.leader_of(shard), home);
   EXPECT_THAT(terminal.stop_and_read_prices(),

@@ -3,6 +3,7 @@
 // `apply` against a simulated cluster.
 
 #include "apply/deployment.hpp"
+#include "apply/mending.hpp"
 #include "apply/module/later.hpp"
 #include "apply/spares.hpp"
 #include "apply/terminal_file.hpp"
@@ -19,7 +20,7 @@ struct ApplyDied {};
 
 inline abi::Catalog terminal_code() { return catalog_of<Meter, Account, Ledger, Guard, Siren, Office>(); }
 
-inline constexpr CodeId first_code = 7;
+inline constexpr CodeId first_code = sim::first_module;
 
 template <int Version>
 sim::Module later_code() {
@@ -58,8 +59,6 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
                     bool python = false, NodeId size = nodes)
       : sim::Cluster(file.text(), in_language(terminal_code(), python), size, copies, seed), python_(python) {
     options.snapshot_interval = 100ms;
-    for (NodeId node = 0; node < size; ++node)
-      host(node).module = {first_code, in_language(terminal_code(), python)};
     start_all();
     run_until(500ms);
   }
@@ -74,40 +73,47 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
 
   std::optional<history::Edition> edition() { return coordinator_.read_edition(); }
 
-  apply::Edit edit_for(const File& file, const std::vector<std::string>& backlog = {}) {
-    const std::optional<history::Edition> in_force = edition();
-    if (!in_force) throw ApplyDied{};
-    return {plan(), *in_force, fit(file.text()).plan, backlog};
+  apply::InForce in_force() {
+    std::optional<apply::InForce> read =
+        coordinator_.read_in_force(code_of({first_code, terminal_code()}).modules);
+    if (!read) throw ApplyDied{};
+    return std::move(*read);
   }
 
-  apply::Outcome apply(const apply::Edit& edit) { return coordinator_.apply(edit, ++authors_); }
+  apply::Edit edit_for(const File& file) { return {plan(), in_force(), fit(file.text()).plan}; }
+
+  apply::Outcome apply(const apply::Edit& edit) { return apply(edit.confirmation()); }
+  apply::Outcome apply(const apply::Draft& draft) { return coordinator_.apply(draft, ++authors_); }
+  /// Each federate keeps its module.
   apply::Outcome apply(const File& file) {
-    const std::optional<history::Edition> in_force = edition();
-    if (!in_force) throw ApplyDied{};
     const Plan wanted = fit(file.text()).plan;
-    apply::SpareEdit spares{plan(), *in_force, wanted};
+    apply::SpareEdit spares{plan(), in_force(), wanted};
     const apply::Outcome begun = spares.make(coordinator_, ++authors_);
-    return begun.kind == Kind::in_force ? coordinator_.apply({plan(), spares.edition(), wanted}, authors_)
-                                        : begun;
+    return begun.kind == Kind::in_force ? apply(apply::Edit{plan(), spares.in_force(), wanted}) : begun;
   }
 
-  /// Every node but `missed` is given the module first.
-  apply::Outcome deploy(const sim::Module& module, const File& file = {}, NodeId missed = none,
-                        const std::vector<std::string>& backlog = {}) {
-    const std::optional<history::Edition> in_force = edition();
-    if (!in_force) throw ApplyDied{};
-    for (NodeId node = 0; node < plan().cluster.nodes.size(); ++node) {
-      if (node != missed) host(node).kept_code.emplace(module.id, in_language(module.catalog, python_));
+  /// Every running node but `missed` is given the module first.
+  apply::Outcome deploy(const sim::Module& module, const File& file = {}, NodeId missed = none) {
+    const apply::Edit edit{plan(), in_force(), fit(file.text()).plan, code_of(module)};
+    bring(module, missed);
+    return apply::deploy(plan(), edit, coordinator_, *this, ++authors_);
+  }
+
+  /// Mends whichever federates are stuck, with the params of the `file` if there is one. Returns their
+  /// number.
+  std::size_t mend(const sim::Module& module, const std::optional<File>& file = {}) {
+    bring(module, none);
+    const Plan wanted = fit(file.value_or(File{}).text()).plan;
+    apply::Cures cures;
+    for (const auto& [shard, each] : quarantines()) {
+      const FederateId id = plan().shards[shard].federates[each.federate].id;
+      cures[id].module = module.id;
+      if (file) cures[id].params = apply::spec_of(wanted, id).params;
     }
-    apply::CodeByType wanted;
-    apply::RunningCode running{.started_with = {first_code}};
-    for (const auto& type : module.catalog.types) {
-      wanted[type->info().name] = module.id;
-      if (in_force->shared.code.types.empty()) running.wanted.emplace(type->info().name, first_code);
-    }
-    const apply::CodeEdit code{plan(), in_force->shared.code, running, wanted};
-    return apply::deploy({plan(), *in_force, fit(file.text()).plan, code, backlog}, coordinator_, *this,
-                         ++authors_);
+    const apply::Mends mends = apply::mend(plan(), cures, *this, 2s);
+    EXPECT_THAT(mends.unconfirmed, testing::IsEmpty());
+    run_for(500ms);
+    return mends.spans.size();
   }
 
   /// The margins that the guard has had, in turn. It must have made each decision once.
@@ -179,13 +185,27 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
     }
   }
 
+  Duration trial = 300ms;
   bool overlook_quarantines = false;
-  std::optional<std::string> harm_in_all;  // What the second stage of a trial finds.
+  std::optional<std::string> harm_in_all;  // What the second trial finds.
   std::function<void(const protocol::Request&)> before_asking;
-  std::function<void(const std::function<void()>& renew)> while_all_are_watched;
+  std::function<void()> while_all_are_watched;
   std::function<bool()> loses_reply;
 
  private:
+  static apply::Code code_of(const sim::Module& module) {
+    apply::Code code{.digests = {sim::digest_for(module.id)}};
+    for (const auto& type : module.catalog.types) code.modules.push_back({type->info().name, module.id});
+    return code;
+  }
+
+  void bring(const sim::Module& module, NodeId missed) {
+    for (NodeId node = 0; node < plan().cluster.nodes.size(); ++node) {
+      if (node != missed && host(node).running())
+        ship({module.id, in_language(module.catalog, python_)}, node);
+    }
+  }
+
   Replies ask(const Requests& requests, Duration patience) override {
     if (before_asking && !requests.empty()) before_asking(requests.begin()->second);
     const auto replies = std::make_shared<std::map<ShardId, std::optional<protocol::Reply>>>();
@@ -218,15 +238,21 @@ class Terminal : public sim::Cluster, private apply::Leaders, private apply::Har
     }
     return all;
   }
+  Duration length(const std::vector<FederateId>& /*witnesses*/) override { return trial; }
   std::optional<std::string> watch(const std::string& what, const std::vector<FederateId>& /*witnesses*/,
-                                   const std::function<void()>& renew) override {
-    run_for(longest());
-    if (while_all_are_watched && what == "all") while_all_are_watched(renew);
-    if (harm_in_all && what == "all") return harm_in_all;
-    const auto all = quarantines();
-    return all.empty() || overlook_quarantines ? std::nullopt : std::optional{all.front().second.reason};
+                                   Time from) override {
+    const bool has_all = what.starts_with("all");
+    if (has_all && while_all_are_watched) while_all_are_watched();
+    const std::optional<std::string> failure = find_failure({}, from);
+    return has_all && harm_in_all ? harm_in_all : failure;
   }
-  [[nodiscard]] Duration longest() const override { return 300ms; }
+  std::optional<std::string> find_failure(const std::vector<FederateId>& /*federates*/, Time from) override {
+    run_for(trial);
+    for (const auto& [shard, each] : quarantines()) {
+      if (each.tag.time >= from && !overlook_quarantines) return each.reason;
+    }
+    return std::nullopt;
+  }
   void sleep(Duration span) override { run_for(span); }
   Duration monotonic() override { return now(); }
 

@@ -21,17 +21,16 @@ TEST(Apply, GivesGuardsNewParamsAndAMaxwaitWithTheirStatesAndNoMissedTick) {
   const apply::Outcome outcome = terminal.apply({.margin = 250, .maxwait = "30ms"});
   EXPECT_EQ(outcome.kind, Kind::in_force);
   EXPECT_EQ(outcome.version, 1U);
-  EXPECT_FALSE(outcome.from);
-  const Time applied = terminal.now();
-  EXPECT_LT(applied, 700ms);
+  const Time from = outcome.from.value();
+  EXPECT_LT(terminal.now(), 700ms + apply::lead_time);
   terminal.run_for(500ms);
   for (const auto& [federate, overruns] : terminal.happenings.overruns) EXPECT_EQ(overruns, 0U);
   restart_all(terminal);
   terminal.stop_and_read_prices();
   for (std::int64_t number = 0; const auto& [tag, decision] : terminal.output_of<Decision>("guard[0]")) {
     ASSERT_EQ(decision.number, ++number);
-    if (tag >= 500ms && tag <= applied) continue;
-    ASSERT_EQ(decision.margin, tag < 500ms ? 100 : 250);
+    ASSERT_EQ(decision.margin, tag < from ? 100 : 250);
+    if (tag >= 500ms && tag < 700ms) continue;
     ASSERT_EQ(decision.maxwait, tag < 500ms ? 20ms : 30ms);
   }
 }
@@ -194,13 +193,12 @@ TEST(Apply, CanTakeBackParamsThatQuarantinedTheirFederates) {
   Terminal terminal;
   const Time from = terminal.apply({.price = Account::fatal_price}).from.value();
   terminal.run_for(500ms);
-  EXPECT_EQ(terminal.apply(terminal.edit_for({.price = 4}, {"account"})).kind, Kind::in_force);
+  EXPECT_EQ(terminal.apply({.price = 4}).kind, Kind::in_force);
   for (const char* name : {"account[0]", "account[1]", "account[2]"}) {
     const Placement place = terminal.find(name);
     EXPECT_THAT(terminal.status_of(place.shard).quarantined, testing::Not(IsEmpty()));
-    terminal.ask(place.shard, protocol::Release{place.federate});
-    terminal.run_for(500ms);
   }
+  EXPECT_EQ(terminal.mend({first_code, terminal_code()}, File{.price = 4}), 3U);
   EXPECT_THAT(terminal.stop_and_read_prices(), ElementsAre(Pair(0s, 1), Pair(first_tick_from(from), 4)));
 }
 
@@ -401,46 +399,42 @@ TEST(Apply, KeepsOnePriceAtEachTagThroughRandomCodeAndFaults) {
     Terminal terminal{seed, 3, {}, seed % 2 == 1};
     begin_faults(terminal);
     std::map<Time, std::int64_t> promised;
-    std::set<std::int64_t> of_some_file{1, 99};
+    std::set<std::int64_t> may_be_confirmed{1, 99};
     for (int turn = 0; turn < 5; ++turn) {
       const std::uint64_t choice = terminal.timeline.below(good.size() + bad.size());
       const sim::Module& module = choice < good.size() ? good.at(choice) : bad.at(choice - good.size());
-      of_some_file.insert(20 + turn + 1'000 * static_cast<std::int64_t>(module.id - first_code));
+      // The mend at the end gives the first code to the tags of code that throws in billing.
+      const bool is_mended = module.id == first_code + accounts_throw;
+      const std::int64_t price =
+          20 + turn + (is_mended ? 0 : 1'000 * static_cast<std::int64_t>(module.id - first_code));
+      may_be_confirmed.insert(price);
       try {
         const apply::Outcome outcome = terminal.deploy(module, {.price = 20 + turn});
         ++tally[outcome.kind == Kind::went_back ? "went back" : outcome.from ? "decided" : "not decided"];
-        if (outcome.from && outcome.kind != Kind::went_back && choice < good.size())
-          promised[first_tick_from(*outcome.from)] =
-              20 + turn + 1'000 * static_cast<std::int64_t>(choice + 1);
+        if (outcome.is_decided() || outcome.kind == Kind::not_running) {
+          promised[first_tick_from(outcome.from.value())] = price;
+        } else if (outcome.kind != Kind::unknown) {
+          may_be_confirmed.erase(price);
+        }
       } catch (const ApplyDied&) {
         ++tally["died"];
       }
-      // A release gives an account the latest code for all its tags, so no later price could be foreseen.
-      if (module.id == first_code + accounts_throw) break;
       strike(terminal);
     }
     end_faults(terminal);
-    // Accounts that `apply` has not released must get the same code as those that it has.
-    const history::AppliedCode in_force = terminal.edition().value().shared.code;
-    std::vector<std::string> backlog{"account"};
-    if (std::ranges::count(in_force.types, first_code + accounts_throw, &history::TypeCode::code) == 0) {
-      backlog.clear();
-      terminal.release_casualties();
-      terminal.run_for(1s);
-    }
     terminal.overlook_quarantines = true;
-    ASSERT_EQ(terminal.deploy({first_code, terminal_code()}, {.price = 99}, none, backlog).kind,
-              Kind::in_force);
+    ASSERT_EQ(terminal.deploy({first_code, terminal_code()}, {.price = 99}).kind, Kind::in_force);
     terminal.release_casualties();
+    while (terminal.mend({first_code, terminal_code()}) > 0) ++tally["mended"];
     terminal.run_for(2s);
 
     EXPECT_EQ(terminal.margins_of("guard[1]").back(), 100);
     const std::map<Time, std::int64_t> prices = terminal.stop_and_read_prices();
     EXPECT_THAT(prices, testing::IsSupersetOf(promised));
     EXPECT_EQ(prices.rbegin()->second, 99);
-    for (const auto& [tag, price] : prices) EXPECT_THAT(of_some_file, testing::Contains(price));
+    for (const auto& [tag, price] : prices) EXPECT_THAT(may_be_confirmed, testing::Contains(price));
   }
-  for (const char* kind : {"decided", "went back", "died"}) EXPECT_GT(tally[kind], 0) << kind;
+  for (const char* kind : {"decided", "went back", "died", "mended"}) EXPECT_GT(tally[kind], 0) << kind;
   RecordProperty("outcomes", testing::PrintToString(tally));
 }
 

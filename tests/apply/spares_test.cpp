@@ -57,7 +57,7 @@ TEST(Spares, ThatAreInUseStaySo) {
   Terminal terminal{1, 3, with_customers(1)};
   terminal.apply(with_customers(2));
   const Plan wanted = terminal.fit(with_customers(1).text()).plan;
-  EXPECT_THAT(apply::SpareEdit(terminal.plan(), terminal.edition().value(), wanted).obstacles(),
+  EXPECT_THAT(apply::SpareEdit(terminal.plan(), terminal.in_force(), wanted).obstacles(),
               ElementsAre(HasSubstr("crane[1] is in use"), HasSubstr("customer[1] is in use")));
 }
 

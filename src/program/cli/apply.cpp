@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "apply/billing.hpp"
 #include "apply/shipping.hpp"
 #include "apply/spares.hpp"
 #include "apply/stopped_change.hpp"
@@ -19,9 +20,9 @@
 #include "cli/running_leaders.hpp"
 #include "config/load.hpp"
 #include "folder/packed_file.hpp"
+#include "health/modules.hpp"
 #include "model/name_table.hpp"
 #include "module/load.hpp"
-#include "order/settings.hpp"
 #include "os/system_clock.hpp"
 
 namespace tw::cli {
@@ -77,7 +78,7 @@ void print_application_json(const Application& application) {
 }
 
 const char* why_back(const apply::Outcome& outcome) {
-  return outcome.did_harm ? "did harm" : "could not go beyond its first members";
+  return outcome.did_harm ? "did harm" : "could not be confirmed";
 }
 
 std::string closing_line(const Application& application) {
@@ -105,17 +106,17 @@ std::string closing_line(const Application& application) {
       return fmt::format("It is not known whether this was decided: {}. Apply the file again",
                          outcome.reason);
     case Kind::went_back:
-      return fmt::format("The new code {}, so the earlier code and settings are back{}, as version {}: {}",
-                         why_back(outcome),
-                         outcome.behind.empty() ? ""
-                                                : fmt::format(" in all but shard {}, which will follow",
-                                                              fmt::join(outcome.behind, ", ")),
-                         outcome.version, outcome.reason);
+      return fmt::format(
+          "The new code {}, so the earlier code and params are back{}, as version {}: {}", why_back(outcome),
+          outcome.behind.empty()
+              ? ""
+              : fmt::format(" in all but shard {}, which will follow", fmt::join(outcome.behind, ", ")),
+          outcome.version, outcome.reason);
     case Kind::not_running:
       return fmt::format(
-          "Version {} is decided, but not every federate runs its code: {}. Apply a module that can "
-          "take that federate over",
-          outcome.version, outcome.reason);
+          "Version {} is in force{}, and nothing goes back by itself, but {}. Correct this release and run "
+          "`tagwarden mend`, as `tagwarden status` says",
+          outcome.version, from, outcome.reason);
     default:
       return fmt::format(
           "{} was changed: {}",
@@ -147,7 +148,6 @@ std::vector<std::string> with_way_out(std::vector<std::string> misfits) {
   return misfits;
 }
 
-/// Only a node's own start reads these, so the nodes may have them already.
 std::optional<std::string> find_other_time_limit(const Plan& stored, const Federation& federation) {
   for (FederateId id = 0; id < std::min(stored.placements.size(), federation.federates.size()); ++id) {
     const FederateSpec& planned =
@@ -159,15 +159,13 @@ std::optional<std::string> find_other_time_limit(const Plan& stored, const Feder
   return std::nullopt;
 }
 
-void list_modules(const apply::CodeEdit& code, const abi::Catalog& catalog,
+void list_modules(const apply::Edit& edit, const abi::Catalog& catalog,
                   std::vector<apply::Difference>& differences) {
-  std::map<CodeId, CodeId> unlisted = code.replacements();
-  for (const auto& type : catalog.types) {
-    const module::Source& source = *module::source_of(*type);
-    if (const auto replaced = unlisted.extract(source.id))
-      differences.push_back(
-          {source.main().filename(), "code", code_name(replaced.mapped()), code_name(source.id)});
-  }
+  std::map<CodeId, std::string> files;
+  for (const auto& type : catalog.types)
+    files[module::source_of(*type)->id] = module::source_of(*type)->main().filename();
+  for (const auto& [before, after] : edit.replacements())
+    differences.push_back({files.at(after), "code", code_name(before), code_name(after)});
 }
 
 /// Returns the objections to them.
@@ -189,103 +187,32 @@ std::vector<std::string> claim_enumerators(const Plan& stored, const abi::Catalo
 }
 
 /// The nodes whose drivers or devices have other code.
-std::set<std::string> nodes_with_outdated_devices(const Plan& stored, const client::Survey& survey,
-                                                  const apply::CodeByType& wanted) {
+std::set<std::string> nodes_with_outdated_devices(const client::Survey& survey, const apply::Code& wanted) {
   std::set<std::string> nodes;
-  for (const ShardSpec& shard : stored.shards) {
-    const client::CopyState* leader = survey.shards[shard.id].leader();
-    for (const FederateSpec& federate : shard.federates) {
-      const auto code = wanted.find(shard.types[federate.type].name);
-      if (leader != nullptr && code != wanted.end() && !order::has_live_params(shard, federate) &&
-          std::ranges::count(leader->status->code.own, code->second) == 0)
-        nodes.insert(survey.nodes[leader->node].entry.name);
-    }
-  }
+  for (const health::DeviceBehind& device : health::devices_behind(survey, wanted.modules))
+    nodes.insert(survey.nodes[device.node].entry.name);
   return nodes;
 }
 
 /// The new ones, and any that a node could not fetch by itself.
-std::set<CodeId> modules_to_ship(const apply::CodeEdit& code, const client::Survey& survey) {
-  const auto fresh = std::views::keys(code.replacements());
+std::set<CodeId> modules_to_ship(const apply::Edit& edit, const client::Survey& survey) {
+  const auto fresh = std::views::values(edit.replacements());
   std::set<CodeId> modules{fresh.begin(), fresh.end()};
-  for (const client::ShardState& shard : survey.shards) {
-    for (const client::CopyState& copy : shard.copies) {
-      if (copy.status && copy.status->code.lacking) modules.insert(*copy.status->code.lacking);
-    }
+  for (const auto& [module, use] : health::modules_in_use(survey)) {
+    if (!use.lacking_on.empty()) modules.insert(module);
   }
   return modules;
 }
 
-/// Only the operator knows whether the new params are a new tariff, or are what the mended code needs.
-std::vector<std::string> find_backlogs_in_doubt(const Plan& stored, const client::Survey& survey,
-                                                const apply::Edit& edit, const apply::CodeEdit& code) {
-  std::vector<std::string> obstacles;
-  for (const auto& [shard, with_new_params] : edit.common()) {
-    const client::CopyState* leader = survey.shards[shard].leader();
-    if (leader == nullptr) continue;
-    for (const history::Quarantine& each : leader->status->quarantined) {
-      const FederateSpec& federate = stored.shards[shard].federates[each.federate];
-      if (std::ranges::count(with_new_params, each.federate) == 0 ||
-          !std::ranges::binary_search(code.changing(), federate.id))
-        continue;
-      obstacles.push_back(
-          fmt::format("{0} is in quarantine, and would get both code and params. For its backlog to keep its "
-                      "params, apply the "
-                      "code alone first. For it to get both, give --apply-to-backlog '{0}'",
-                      federate.name));
-    }
-  }
-  return obstacles;
-}
-
-/// A fix gets the whole backlog, and a later stage keeps its earlier params for that. A charge that the file
-/// moves between them would be lost.
-std::optional<std::string> find_fix_ahead_of_its_stages(const Plan& stored, const client::Survey& survey,
-                                                        const apply::Edit& edit,
-                                                        const apply::CodeEdit& code) {
-  std::vector<FederateId> mended;
-  for (const ShardSpec& shard : stored.shards) {
-    const client::CopyState* leader = survey.shards[shard.id].leader();
-    if (leader == nullptr) continue;
-    for (const history::Quarantine& each : leader->status->quarantined) {
-      const FederateId id = shard.federates[each.federate].id;
-      if (std::ranges::binary_search(code.changing(), id)) mended.push_back(id);
-    }
-  }
-  const std::optional<std::pair<FederateId, FederateId>> found = edit.find_stage_behind(stored, mended);
-  if (!found) return std::nullopt;
-  const auto name = [&](FederateId id) {
-    return stored.shards[stored.placements[id].shard].federates[stored.placements[id].federate].name;
-  };
-  return fmt::format(
-      "{0} is in quarantine, so its backlog would get the new code, but not the new params of {1}. For that "
-      "backlog to keep the params, apply a fix alone first. For it to get both, give --apply-to-backlog "
-      "'{0}' "
-      "--apply-to-backlog '{1}'",
-      name(found->first), name(found->second));
-}
-
-/// A version that is decided is not yet code that runs.
-void check_code(client::Operator& federation, apply::Outcome& outcome) {
-  const bool went_back = outcome.kind == apply::Outcome::Kind::went_back;
-  if (outcome.kind != apply::Outcome::Kind::in_force && !went_back) return;
-  const std::optional<std::string> refusal = apply::await_code(federation);
-  if (!refusal) return;
-  outcome.kind = apply::Outcome::Kind::not_running;
-  outcome.reason = went_back ? fmt::format("the new code {} ({}) and was withdrawn, yet {}",
-                                           why_back(outcome), outcome.reason, *refusal)
-                             : *refusal;
-}
-
-void begin_spares_after_code(const Plan& stored, const Plan& wanted, apply::Coordinator& coordinator,
-                             std::uint64_t author, apply::Outcome& outcome) {
+void begin_spares_after_code(const Plan& stored, const Plan& wanted, const std::vector<TypeCode>& first,
+                             apply::Coordinator& coordinator, std::uint64_t author, apply::Outcome& outcome) {
   using Kind = apply::Outcome::Kind;
   std::string reason = "the shard that decides settings fell silent";
-  if (const std::optional<history::Edition> edition = coordinator.read_edition()) {
+  if (const std::optional<apply::InForce> in_force = coordinator.read_in_force(first)) {
     const apply::Outcome begun =
-        edition->version == outcome.version
-            ? apply::SpareEdit{stored, *edition, wanted}.make(coordinator, author)
-            : apply::Outcome{Kind::refused, "another apply has come in between", edition->version};
+        in_force->edition.version == outcome.version
+            ? apply::SpareEdit{stored, *in_force, wanted}.make(coordinator, author)
+            : apply::Outcome{Kind::refused, "another apply has come in between", in_force->edition.version};
     outcome.version = begun.version;
     if (begun.kind == Kind::in_force) return;
     reason = begun.reason;
@@ -342,7 +269,7 @@ Application apply_file(const ApplyOptions& options) {
   RunningLeaders leaders{federation};
   apply::Coordinator coordinator{stored, leaders, options.connect.timeout()};
   // Before the file is read, so that an apply which ends meanwhile counts as one at the same time.
-  const std::optional<history::Edition> in_force = coordinator.read_edition();
+  const std::optional<apply::InForce> in_force = coordinator.read_in_force(fetched.first_modules);
   if (!in_force) throw Unavailable("the shard that decides settings has no leader within reach");
 
   config::LoadedFederation loaded = config::load_federation(options.file, stored.cluster, &stored);
@@ -359,8 +286,9 @@ Application apply_file(const ApplyOptions& options) {
   fmt::print(stderr, "{}{}", config::describe(loaded.problems), config::describe(fit.warnings));
   const client::Survey survey = federation.survey();
   remark_on_other_addresses(filed, survey);
-  const apply::CodeByType wanted = apply::code_of(loaded.catalog);
-  const std::set<std::string> outdated = nodes_with_outdated_devices(stored, survey, wanted);
+  const apply::Code wanted = apply::code_of(loaded.catalog);
+  const std::set<std::string> outdated = nodes_with_outdated_devices(survey, wanted);
+  if (limited) fit.fixed_misfits.push_back(*limited + " has a change in its time_limit");
   const std::size_t of_the_federation = fit.fixed_misfits.size();
   if (nodes) std::ranges::copy(nodes->edit().obstacles(), std::back_inserter(fit.fixed_misfits));
   const bool edits_nodes = nodes && !nodes->edit().differences().empty();
@@ -378,86 +306,57 @@ Application apply_file(const ApplyOptions& options) {
   }
 
   Application application{.obstacles = with_way_out(std::move(fit.fixed_misfits)),
-                          .outcome = {.version = in_force->version},
+                          .outcome = {.version = in_force->edition.version},
                           .dry_run = options.dry_run};
   if (!application.obstacles.empty()) return application;
-  const apply::Edit edit{stored, *in_force, fit.plan, options.drops.backlog};
+  const apply::Edit edit{stored, *in_force, fit.plan, wanted};
   application.differences = edit.differences();
   if (nodes) std::ranges::copy(nodes->edit().differences(), std::back_inserter(application.differences));
   application.obstacles = apply::try_params(edit, fit.plan, loaded.catalog);
   apply::SpareEdit spares{stored, *in_force, fit.plan};
   if (options.may_stop && !spares.obstacles().empty()) return with_stop();
   std::ranges::copy(spares.obstacles(), std::back_inserter(application.obstacles));
-  const apply::CodeEdit code{stored, in_force->shared.code, apply::running_code(stored, survey), wanted};
-  list_modules(code, loaded.catalog, application.differences);
-  if (limited) {
-    // The nodes may have it already, and a stop would cost live edits their common tag.
-    if (options.may_stop && application.differences.empty()) return with_stop();
-    remark(*limited +
-           " has another time_limit than was planned. That is in force only on nodes that were started "
-           "with such a file. --stop gives it to all if the file has no live edit left to make");
-  }
-  std::ranges::move(find_backlogs_in_doubt(stored, survey, edit, code),
-                    std::back_inserter(application.obstacles));
-  if (auto doubt = application.obstacles.empty() ? find_fix_ahead_of_its_stages(stored, survey, edit, code)
-                                                 : std::nullopt)
-    application.obstacles.push_back(std::move(*doubt));
-  for (const FederateId id : edit.sinks_ahead_of_billing(stored, code.changing())) {
-    if (options.may_stop) return with_stop();
-    const auto [shard, sink] = stored.placements[id];
-    application.obstacles.push_back(
-        fmt::format("the sink {0} would get its new params at once, while billing before it keeps the "
-                    "earlier release for "
-                    "earlier tags. Give --stop, or accept that with --apply-to-backlog '{0}'",
-                    stored.shards[shard].federates[sink].name));
-  }
-  const std::optional<Plan> before_spares = spares.settings_before_them(code.changing());
-  if (auto objection = before_spares ? spares.objection_to_waiting(code.changing()) : std::nullopt) {
-    if (options.may_stop) return with_stop();
-    application.obstacles.push_back(std::move(*objection));
-  }
-  if (!outdated.empty()) {
+  list_modules(edit, loaded.catalog, application.differences);
+  std::ranges::move(
+      apply::find_unfit_states(edit, stored, *in_force, loaded.catalog, options.trial > Duration{}),
+      std::back_inserter(application.obstacles));
+  const std::optional<Plan> before_spares = spares.settings_before_them(edit.with_new_code());
+  std::optional<std::string> objection = apply::find_split(stored, edit.altered());
+  if (!objection && before_spares) objection = spares.objection_to_waiting(edit.with_new_code());
+  if (!objection && !options.drops.backlog.empty())
+    objection =
+        "--apply-to-backlog is for a stop. To give other code to a federate that is stuck, use `tagwarden "
+        "mend`";
+  if (objection && options.may_stop) return with_stop();
+  if (objection) application.obstacles.push_back(std::move(*objection));
+  if (application.obstacles.empty() && !edit.replacements().empty())
+    application.obstacles = claim_enumerators(stored, loaded.catalog, coordinator);
+  if (application.obstacles.empty() && !outdated.empty()) {
     remark(fmt::format(
-        "Drivers, and sinks with a command_period, keep their code on {}. --stop gives them the new code too",
+        "Drivers, and sinks with a command_period, keep their code on {} until `tagwarden restart`. --stop "
+        "gives them the new code too",
         fmt::join(outdated, ", ")));
   }
-  if (application.obstacles.empty() && !code.empty())
-    application.obstacles = claim_enumerators(stored, loaded.catalog, coordinator);
   if (!application.obstacles.empty() || options.dry_run) return application;
   const apply::Nodes reached{survey, options.connect.identity(), options.connect.timeout()};
-  if (edits_nodes) application.obstacles = reached.hand_on_code_of_backlogs(filed);
+  application.obstacles = reached.ship(loaded.catalog, modules_to_ship(edit, survey));
   if (!application.obstacles.empty()) return application;
-  application.obstacles = reached.ship(loaded.catalog, modules_to_ship(code, survey));
-  if (!application.obstacles.empty()) return options.may_stop ? with_stop() : application;
-  if (!code.empty()) reached.endorse_code_before(loaded.catalog);
-  if (application.differences.empty()) {
-    for (const std::string& objection : reached.renew_signatures(loaded.catalog))
-      remark("the code could not be signed again for " + objection);
-    // A copy tells of one lack at a time.
-    for (std::set<CodeId> tried; reached.endorse_lacking_code(federation.survey(), tried);)
-      std::this_thread::sleep_for(std::chrono::seconds{2});
-  }
   std::random_device random;
   const std::uint64_t author = std::uniform_int_distribution<std::uint64_t>{1}(random);
   if (!before_spares) application.outcome = spares.make(coordinator, author);
-  application.has_put_spares_in_use = spares.edition().version != in_force->version;
+  application.has_put_spares_in_use = spares.in_force().edition.version != in_force->edition.version;
   if (!application.succeeded()) return application;
-  if (code.empty()) {
-    application.outcome =
-        coordinator.apply({stored, spares.edition(), fit.plan, options.drops.backlog}, author);
-  } else {
-    apply::SurveyWatch watch{federation, stored, survey, options.trial, remark};
-    application.outcome = apply::deploy(
-        {stored, spares.edition(), before_spares ? *before_spares : fit.plan, code, options.drops.backlog},
-        coordinator, watch, author);
-    if (before_spares && application.outcome.kind <= apply::Outcome::Kind::decided)
-      begin_spares_after_code(stored, fit.plan, coordinator, author, application.outcome);
-  }
+  apply::SurveyWatch watch{federation, stored, survey, options.trial, remark};
+  application.outcome =
+      apply::deploy(stored, {stored, spares.in_force(), before_spares ? *before_spares : fit.plan, wanted},
+                    coordinator, watch, author);
+  if (before_spares && application.outcome.is_decided())
+    begin_spares_after_code(stored, fit.plan, fetched.first_modules, coordinator, author,
+                            application.outcome);
   // With no edit at all, it waits for the moves of the last one. An edit of settings only tells of them.
   const bool awaits_moves = edits_nodes || application.differences.empty();
-  if (nodes && application.outcome.kind <= apply::Outcome::Kind::decided)
+  if (nodes && application.outcome.is_decided())
     application.take_nodes(nodes->make(awaits_moves ? options.connect.timeout() : Duration::min()));
-  check_code(federation, application.outcome);
   return application;
 }
 
@@ -482,21 +381,22 @@ void add_apply(CLI::App& app) {
   add_drop_options(command, options->drops);
   command.add_flag("--json", options->json, "Print the result as JSON");
   command
-      .add_option("--apply-to-backlog", options->drops.backlog,
-                  "These federates do all the work that they have left with the file's params and code, and "
-                  "wait for no "
-                  "common tag. May be repeated")
+      .add_option(
+          "--apply-to-backlog", options->drops.backlog,
+          "With --stop: these federates do their work from before the stop with the file's params and "
+          "code. May be repeated")
       ->type_name("PATTERN")
       ->allow_extra_args(false);
   add_duration(command, "--trial", options->trial,
-               "How long new code must do no harm, in a few members and then in all");
+               "How long new code must do no harm, in a few members and then in all outside billing");
   options->connect.add_to(command, "10s", "How long to wait for each answer");
   command.footer(
-      "Without --stop nothing stops, and clients carry on. New code goes back by itself if it does harm.\n\n"
+      "Without --stop nothing stops, and clients carry on. New code is tried outside billing, and\n"
+      "goes back by itself if it does harm there.\n\n"
       "Example: tagwarden apply federation.toml --cluster cluster.toml\n\n"
       "Exit codes: 0 the settings are in force, or a dry run found no obstacle; 1 the file has problems; 2 "
       "the "
-      "edit is refused or went back, or part of the federation is out of reach.");
+      "edit is refused, went back or has failed in billing, or part of the federation is out of reach.");
   set_client_callback(command, [options] {
     if (!apply_and_print(*options)) throw CLI::RuntimeError(exit_unavailable);
   });

@@ -21,6 +21,7 @@ void add_why(CLI::App& app);
 void add_drain(CLI::App& app);
 void add_restart(CLI::App& app);
 void add_release(CLI::App& app);
+void add_mend(CLI::App& app);
 void add_fleet(CLI::App& app);
 void add_force_off(CLI::App& app);
 void add_readmit(CLI::App& app);

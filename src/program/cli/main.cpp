@@ -30,6 +30,7 @@ int main(int argc, char** argv) {
   tw::cli::add_drain(app);
   tw::cli::add_restart(app);
   tw::cli::add_release(app);
+  tw::cli::add_mend(app);
   tw::cli::add_fleet(app);
   tw::cli::add_force_off(app);
   tw::cli::add_readmit(app);

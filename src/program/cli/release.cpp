@@ -36,13 +36,14 @@ void release(const ReleaseOptions& options) {
 
 void add_release(CLI::App& app) {
   const auto options = std::make_shared<ReleaseOptions>();
-  CLI::App& command = *app.add_subcommand("release", "Let a quarantined federate run again");
+  CLI::App& command = *app.add_subcommand("release", "Let a quarantined federate try again");
   command.add_option("federate", options->pattern, "Its name, or a pattern such as 'guard[0..9]'")
       ->required();
   command.add_flag("--json", options->json, "Print the result as JSON");
   options->connect.add_to(command, "5s", "How long to wait for each answer");
   command.footer(
-      "It goes on with the inputs that were kept for it, so deploy the fixed code first.\n\n"
+      "It goes on with the inputs that were kept for it, and with the same code and params. To give it\n"
+      "others, use `tagwarden mend`.\n\n"
       "Example: tagwarden release 'guard[7]' --cluster cluster.toml\n\n"
       "Exit codes: 0 released; 1 not in quarantine, or in it again; 2 its shard is unavailable, or it was "
       "not seen to "

@@ -71,9 +71,8 @@ void restart(RestartCommandOptions& options) {
   if (options.restart.nodes.empty()) options.restart.nodes = in_safe_order(before);
   const health::Verdict verdict = health::judge_before_restart(before, names);
   options.restart.find_harm = [&](const client::Survey& survey) {
-    operate::Objections harm =
-        health::harm_since(health::with_earlier_waits(verdict, before, survey),
-                           health::judge_during_restart(before, survey, names), survey.shards);
+    operate::Objections harm = health::harm_since(health::with_earlier_waits(verdict, before, survey),
+                                                  health::judge(survey, names), survey.shards);
     health::add_failing_sinks(before, verdict, survey, names, harm);
     return harm;
   };

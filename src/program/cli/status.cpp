@@ -1,5 +1,4 @@
 #include <limits>
-#include <set>
 
 #include "cli/connect.hpp"
 #include "health/status_json.hpp"
@@ -37,34 +36,9 @@ bool warn_of_only_copies(const client::Survey& survey, const std::string& disk_o
   return any;
 }
 
-/// Names each node in question that has a shard's code only on its disk, and returns whether there is any.
-bool warn_of_kept_code(const client::Survey& survey, const std::string& disk_of) {
-  std::set<std::string> named;
-  for (const client::ShardState& shard : survey.shards) {
-    const client::CopyState* leader = shard.leader();
-    if (leader == nullptr) continue;
-    for (const client::CopyState& copy : shard.copies) {
-      const std::string& name = survey.nodes[copy.node].entry.name;
-      // A copy that can never lead names no code.
-      if (!copy.status || copy.status->code.own.empty() || (!disk_of.empty() && name != disk_of)) continue;
-      for (const CodeId code : leader->status->code.running) {
-        if (std::ranges::count(leader->status->code.applied, code) > 0) continue;
-        if (std::ranges::count(copy.status->code.own, code) > 0 || !named.insert(name).second) continue;
-        fmt::print(
-            stderr,
-            "{} was started with other code than {}, which its shards run and a replaced disk would lack. "
-            "Start every node with the same module first\n",
-            name, code_name(code));
-      }
-    }
-  }
-  return !named.empty();
-}
-
 bool could_lose_a_disk(const client::Survey& survey, const std::string& disk_of) {
   return !warn_of_only_copies(survey, disk_of) &&
-         std::ranges::all_of(survey.shards, &client::ShardState::copies_current) &&
-         !warn_of_kept_code(survey, disk_of);
+         std::ranges::all_of(survey.shards, &client::ShardState::copies_current);
 }
 
 void status(const StatusOptions& options) {
@@ -76,7 +50,7 @@ void status(const StatusOptions& options) {
     fmt::print("{}\n", json_line(health::status_json(survey, verdict, names)));
   } else {
     const std::size_t most = options.all ? std::numeric_limits<std::size_t>::max() : lines_in_a_list;
-    fmt::print("{}", health::status_text(survey, verdict, most));
+    fmt::print("{}", health::status_text(survey, verdict, names, most));
   }
   if (!(options.copies ? could_lose_a_disk(survey, options.disk_of) : verdict.healthy()))
     throw CLI::RuntimeError(exit_unavailable);

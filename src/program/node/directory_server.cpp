@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "folder/files.hpp"
+#include "folder/modules.hpp"
 #include "net/listener.hpp"
 #include "node/create.hpp"
 
@@ -107,7 +108,8 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, cons
     if (std::holds_alternative<protocol::GetPlan>(question)) {
       protocol::StoredPlan plan{setup_.folder.identity().plan_fingerprint,
                                 folder::read_file(setup_.folder.path() / folder::plan_file),
-                                to_ticket(setup_.folder.identity())};
+                                to_ticket(setup_.folder.identity()),
+                                folder::load_module_list(setup_.folder.path()).value().first};
       return clients_.send(client, to_bytes(protocol::Answer{std::move(plan)}));
     }
     // These are read first, so that the names are at least as new.

@@ -276,6 +276,7 @@ struct StoredPlan {
   std::uint64_t fingerprint = 0;
   Bytes file;
   std::string ticket{};
+  std::vector<TypeCode> first_modules{};  // For every type.
 };
 
 /// The question was malformed or named something that does not exist.

@@ -2,142 +2,100 @@
 
 #include <fmt/core.h>
 
-#include "change/live_settings.hpp"
-
 namespace tw::apply {
 namespace {
 
-bool is_decided(const Outcome& outcome) {
-  return outcome.kind == Outcome::Kind::in_force || outcome.kind == Outcome::Kind::decided;
+std::vector<FederateId> choose_first_members(const Plan& stored, const std::vector<FederateId>& all) {
+  constexpr std::size_t of_a_type = 3;
+  std::map<std::string_view, std::size_t> counts;
+  std::vector<FederateId> members;
+  for (const FederateId id : all) {
+    if (counts[type_of(stored, id).name]++ < of_a_type) members.push_back(id);
+  }
+  return members;
 }
 
-class Steps {
+class Deployment {
  public:
-  Steps(const Deployment& deployment, Coordinator& coordinator, HarmWatch& watch, std::uint64_t author)
-      : deployment_(deployment), coordinator_(coordinator), watch_(watch), author_(author) {}
+  Deployment(const Edit& edit, Coordinator& coordinator, HarmWatch& watch, std::uint64_t author)
+      : edit_(edit), coordinator_(coordinator), watch_(watch), author_(author) {}
 
-  Outcome run() {
-    const history::AppliedCode trial = make_trial();
-    if (!trial.tried_on.empty()) {
-      if (std::optional<Outcome> refusal = find_absent_holder()) return *refusal;
-      const auto try_it = [&] { return decide(earlier_, trial); };
-      if (Outcome tried = try_it(); !is_decided(tried)) return tried;
-      if (auto harm = watch_.watch(fmt::format("{} members", trial.tried_on.size()), trial.tried_on, try_it))
-        return go_back(*harm, {});
+  Outcome run(const std::vector<FederateId>& first_members) {
+    const bool has_trials = watch_.length({}) > Duration{};
+    if (has_trials && !first_members.empty()) {
+      // So that no member runs code which could not be confirmed.
+      if (auto refusal = coordinator_.find_absent_holder(edit_.confirmation())) return *refusal;
+      if (auto end = try_on(first_members, fmt::format("{} members", first_members.size()), first_members))
+        return *end;
+      if (auto end = try_on(edit_.triable(), "all outside billing", {})) return *end;
     }
-    history::AppliedCode watched = code_.after();
-    watched.trial_lasts = trial.trial_lasts;
-    Outcome outcome = decide(deployment_.wanted, watched, {.changing = code_.changing()});
-    if (outcome.kind == Outcome::Kind::unavailable && !trial.tried_on.empty())
-      return end_first_stage(outcome.reason);
-    if (!is_decided(outcome)) return outcome;
-    // Only backups wait for this stage to end, and none can be made while a shard is out of reach.
-    const auto tell = [&](const history::AppliedCode& code) {
-      if (all_have_heard_) decide(deployment_.wanted, code);
-    };
-    if (const auto harm = watch_.watch("all", code_.later_witnesses(), [&] { tell(watched); }))
-      return go_back(*harm, code_.changing());
-    if (!deployment_.backlog.empty()) return give_backlog(outcome.from);
-    tell(code_.after());
-    outcome.version = version_;
+    Outcome outcome = decide(edit_.confirmation(last_));
+    if (!outcome.is_decided()) return give_up(outcome);
+    std::vector<FederateId> untried;
+    std::ranges::set_difference(edit_.with_new_code(), edit_.triable(), std::back_inserter(untried));
+    if (!has_trials || untried.empty() || !outcome.from) return outcome;
+    if (std::optional<std::string> failure = watch_.find_failure(untried, *outcome.from)) {
+      outcome.kind = Outcome::Kind::not_running;
+      outcome.reason = std::move(*failure);
+    }
     return outcome;
   }
 
  private:
-  struct Reach {
-    std::vector<FederateId> changing;
-    std::vector<std::string> backlog;
-    bool withdraws;
-  };
-
-  [[nodiscard]] history::AppliedCode make_trial() const {
-    constexpr Duration to_decide = std::chrono::seconds{20};
-    history::AppliedCode trial =
-        code_.trial(std::min(watch_.longest(), HarmWatch::between_renewals) + to_decide);
-    for (const FederateId id : trial.tried_on) {
-      const auto [shard, federate] = earlier_.placements[id];
-      const Bytes& earlier = earlier_.shards[shard].federates[federate].params;
-      const Bytes& params = deployment_.wanted.shards[shard].federates[federate].params;
-      if (params != earlier) trial.tried_params.push_back({id, params, earlier});
-    }
-    return trial;
-  }
-
-  /// So that no member runs code which could not go on to the others.
-  std::optional<Outcome> find_absent_holder() {
-    Edit edit{deployment_.stored, edition_, deployment_.wanted};
-    edit.set_code(deployment_.stored, code_.after(), code_.changing());
-    return coordinator_.find_absent_holder(edit);
-  }
-
-  /// Some members have run the code, so it cannot be said that nothing has changed.
-  Outcome end_first_stage(const std::string& reason) {
-    Outcome outcome = decide(earlier_, code_.before());
-    if (!is_decided(outcome))
-      return {Outcome::Kind::unknown,
-              fmt::format("a few members have the new code until its trial lapses, and {}", reason),
-              version_};
-    outcome.kind = Outcome::Kind::went_back;
-    outcome.reason = reason;
-    outcome.did_harm = false;
+  Outcome decide(const Draft& draft) {
+    Outcome outcome = coordinator_.apply(draft, author_);
+    if (outcome.is_decided() && draft.changes_anything()) last_ = coordinator_.decided();
     return outcome;
   }
 
-  Outcome give_backlog(std::optional<Time> common_tag) {
-    Outcome outcome = decide(deployment_.wanted, code_.after(), {.backlog = deployment_.backlog});
-    outcome.from = common_tag;
-    if (is_decided(outcome)) return outcome;
-    return {Outcome::Kind::unknown,
-            "the new code is in force, but giving it the backlog failed: " + outcome.reason, version_};
+  /// Returns how the deployment has ended, if it has.
+  std::optional<Outcome> try_on(const std::vector<FederateId>& members, const std::string& what,
+                                const std::vector<FederateId>& witnesses) {
+    const Outcome tried = decide(edit_.trial(last_, members, watch_.length(witnesses)));
+    if (!tried.is_decided()) return give_up(tried);
+    if (const auto harm = watch_.watch(what, witnesses, *tried.from)) return go_back(*harm, true);
+    return std::nullopt;
   }
 
-  Outcome decide(const Plan& settings, history::AppliedCode code, const Reach& reach = {}) {
-    if (edition_.version != version_) {
-      std::optional<history::Edition> read = coordinator_.read_edition();
-      if (!read)
-        return {Outcome::Kind::unavailable, "the shard that decides settings has no leader within reach",
-                version_};
-      if (read->version != version_)
-        return {Outcome::Kind::refused, "another apply has come in between", read->version};
-      edition_ = std::move(*read);
+  /// If members have run the code, it cannot be said that nothing has changed.
+  Outcome give_up(Outcome failed) {
+    if (last_.version == edit_.in_force().version || failed.kind == Outcome::Kind::unknown) return failed;
+    if (failed.kind == Outcome::Kind::unavailable) return go_back(failed.reason, false);
+    failed.reason += ". The trial of this one ends by itself";
+    return failed;
+  }
+
+  Outcome go_back(const std::string& reason, bool did_harm) {
+    const Time end = last_.shared.trial_until;
+    Outcome outcome = decide(edit_.way_back(last_));
+    if (!outcome.is_decided()) {
+      return {
+          Outcome::Kind::unknown,
+          fmt::format("the new code is not confirmed ({}), and its trial ends by itself, but going back at "
+                      "once failed: {}",
+                      reason, outcome.reason),
+          last_.version};
     }
-    Edit edit{deployment_.stored, edition_, settings, reach.backlog};
-    edit.set_code(deployment_.stored, std::move(code), reach.changing);
-    if (reach.withdraws) edit.withdraw();
-    Outcome outcome = coordinator_.apply(edit, author_);
-    if (is_decided(outcome)) version_ = outcome.version;
-    all_have_heard_ = outcome.kind == Outcome::Kind::in_force;
-    return outcome;
-  }
-
-  Outcome go_back(const std::string& harm, const std::vector<FederateId>& changing) {
-    Outcome outcome = decide(earlier_, code_.before(), {.changing = changing, .withdraws = true});
-    if (!is_decided(outcome))
-      return {Outcome::Kind::unknown,
-              fmt::format("the new code did harm ({}), and going back failed: {}", harm, outcome.reason),
-              version_};
     watch_.release_casualties();
-    outcome.kind = Outcome::Kind::went_back;
-    outcome.reason = harm;
-    return outcome;
+    // A shard that has yet to hear of this runs the new code until the trial's end.
+    const bool were_behind = !outcome.behind.empty();
+    outcome.behind = coordinator_.await_until(outcome.behind, outcome.version, end);
+    if (were_behind) watch_.release_casualties();
+    return {Outcome::Kind::went_back, reason, outcome.version, std::nullopt, outcome.behind, did_harm};
   }
 
-  const Deployment& deployment_;
-  const CodeEdit& code_ = deployment_.code;
+  const Edit& edit_;
   Coordinator& coordinator_;
   HarmWatch& watch_;
   std::uint64_t author_;
-  Plan earlier_ = change::with_edition(deployment_.stored, deployment_.in_force);
-  history::Edition edition_ = deployment_.in_force;  // The last that was read.
-  std::uint64_t version_ = edition_.version;         // The last that was decided.
-  bool all_have_heard_ = false;
+  history::Edition last_ = edit_.in_force();  // That was decided.
 };
 
 }  // namespace
 
-Outcome deploy(const Deployment& deployment, Coordinator& coordinator, HarmWatch& watch,
+Outcome deploy(const Plan& stored, const Edit& edit, Coordinator& coordinator, HarmWatch& watch,
                std::uint64_t author) {
-  return Steps{deployment, coordinator, watch, author}.run();
+  return Deployment{edit, coordinator, watch, author}.run(choose_first_members(stored, edit.triable()));
 }
 
 }  // namespace tw::apply

@@ -1,40 +1,32 @@
 #pragma once
 
-// New code takes several versions: a trial on a few members, and then the code for all with the file's
-// settings. If either does harm, the way back follows. Otherwise a last one gives it any backlog, which
-// cannot be undone.
+// New code takes up to three versions: a trial on a few members, a trial on all outside billing, and the
+// confirmation. A trial's end is logged with its start, so this may die at any moment.
 
-#include "apply/code_edit.hpp"
 #include "apply/coordinator.hpp"
+#include "apply/edit.hpp"
 
 namespace tw::apply {
 
 /// Looks after a running federation, on sockets or in the simulator.
 class HarmWatch {
  public:
-  static constexpr Duration between_renewals = std::chrono::seconds{10};
-
   virtual ~HarmWatch() = default;
-  /// Waits until the federates have moved and the `witnesses` have run, and then for a trial's length.
-  /// Returns the first harm at once. Meanwhile it calls `renew` at each `between_renewals`.
+  /// How long a trial that begins a lead time from now must last, to see those federates at work. Zero if
+  /// there are to be no trials.
+  virtual Duration length(const std::vector<FederateId>& witnesses) = 0;
+  /// A trial has just begun, at the tag `from`. Returns the first harm at once, and otherwise once the
+  /// `witnesses` have run and its length has passed.
   virtual std::optional<std::string> watch(const std::string& what, const std::vector<FederateId>& witnesses,
-                                           const std::function<void()>& renew) = 0;
-  /// No `watch` takes longer.
-  [[nodiscard]] virtual Duration longest() const = 0;
+                                           Time from) = 0;
   /// Releases the federates that have been quarantined since it was made.
   virtual void release_casualties() = 0;
+  /// The same as `watch` for code that is confirmed and has had no trial. Only a failure counts.
+  virtual std::optional<std::string> find_failure(const std::vector<FederateId>& federates, Time from) = 0;
 };
 
-struct Deployment {
-  const Plan& stored;
-  const history::Edition& in_force;
-  const Plan& wanted;  // As for an Edit.
-  const CodeEdit& code;
-  std::vector<std::string> backlog;
-};
-
-/// The nodes have the code. `author` is random.
-Outcome deploy(const Deployment& deployment, Coordinator& coordinator, HarmWatch& watch,
+/// Takes the edit through its versions. The nodes have its modules. `author` is random.
+Outcome deploy(const Plan& stored, const Edit& edit, Coordinator& coordinator, HarmWatch& watch,
                std::uint64_t author);
 
 }  // namespace tw::apply

@@ -3,18 +3,13 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <numeric>
 #include <ranges>
-#include <set>
 
-#include "apply/stages.hpp"
-#include "base/error.hpp"
+#include "apply/billing.hpp"
 #include "base/text.hpp"
 #include "change/params.hpp"
-#include "config/select.hpp"
 #include "model/member_name.hpp"
 #include "order/settings.hpp"
-#include "plan/lookup.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::apply {
@@ -34,101 +29,61 @@ std::string shortened(const std::string& text) {
 
 }  // namespace
 
-Edit::Edit(const Plan& stored, const history::Edition& in_force, const Plan& wanted,
-           const std::vector<std::string>& backlog)
-    : based_on_(in_force.version),
-      last_common_tag_(in_force.last_common_tag),
-      shared_(order::shared_settings_of(wanted)),
-      takes_backlog_(with_later_stages(stored, config::select_any(plan::federate_names(stored), backlog))),
-      takes_common_tags_(find_takers_of_common_tags(stored)) {
-  shared_.code = in_force.shared.code;
-  compare(wanted, based_on_ == 0 ? order::shared_settings_of(stored) : in_force.shared);
-  const bool concerns_all = !differences_.empty();
-  for (const history::EditionPart& part : in_force.parts) {
-    for (history::NewSettings& each : order::unpack_settings(stored.shards.at(part.shard), part.packed))
-      settings_[part.shard][each.federate] = std::move(each);
+Edit::Edit(const Plan& stored, const InForce& in_force, const Plan& wanted, Code code)
+    : stored_(&stored), in_force_(in_force.edition), code_(std::move(code)), billing_(find_billing(stored)) {
+  Draft draft{stored, in_force_};
+  compare(wanted, draft.shared());
+  for (const auto [shard, position] : stored.placements) {
+    const FederateSpec& federate = wanted.shards[shard].federates[position];
+    compare(draft.settings_of(federate.id), in_force.bindings.at(federate.id), federate);
   }
-  for (const auto [shard, federate] : stored.placements) {
-    const FederateSpec& planned = stored.shards[shard].federates[federate];
-    const auto part = settings_.find(shard);
-    const bool has_own = part != settings_.end() && part->second.contains(federate);
-    // Only its shard knows of the common tags that a change has carried over, and `forever` leaves those.
-    compare(stored.shards[shard],
-            has_own ? part->second[federate]
-                    : history::NewSettings{federate, 0, planned.maxwait, planned.params, forever,
-                                           planned.latest_start},
-            wanted.shards[shard].federates[federate], takes_common_tags_[planned.id],
-            takes_backlog_[planned.id]);
-  }
-  for (const ShardSpec& shard : stored.shards) {
-    if (concerns_all || settings_.contains(shard.id)) shards_.push_back(shard.id);
-  }
-  common_ = common_params_;
-  const std::size_t on_trial = shared_.code.tried_on.size();
-  if (on_trial > 0)
+  if (std::ranges::none_of(triable_,
+                           [&](FederateId id) { return std::ranges::binary_search(with_new_code_, id); }))
+    triable_.clear();
+  if (const std::size_t on_trial = draft.end_trials(); on_trial > 0)
     differences_.push_back({"an earlier apply", "trial", fmt::format("in {} members", on_trial), "ended"});
-  shared_.code.end_trial();
-  if (on_trial > 0 || !backlog.empty()) set_code(stored, shared_.code, {});
-  std::ignore = edition(0, forever);
+  std::ignore = confirmation().edition(0, {});
 }
 
-void Edit::set_code(const Plan& stored, history::AppliedCode code, const std::vector<FederateId>& changing) {
-  for (const FederateId id : changing) {
-    const auto [shard, federate] = stored.placements[id];
-    if (!takes_backlog_[id] && takes_common_tags_[id]) common_[shard].push_back(federate);
-  }
-  code.for_backlog.clear();
-  for (FederateId id = 0; id < takes_backlog_.size(); ++id) {
-    if (takes_backlog_[id]) code.for_backlog.push_back(id);
-  }
-  shared_.code = std::move(code);
-  sets_code_ = true;
-  shards_.resize(stored.shards.size());
-  std::iota(shards_.begin(), shards_.end(), 0);
-}
-
-void Edit::compare(const ShardSpec& shard, history::NewSettings now, const FederateSpec& wanted,
-                   bool takes_common_tags, bool takes_backlog) {
+void Edit::compare(const history::NewSettings& now, const history::Binding& binding,
+                   const FederateSpec& wanted) {
+  const FederateId id = wanted.id;
+  const ShardSpec& shard = stored_->shards[stored_->placements[id].shard];
+  const FederateSpec& planned = shard.federates[now.federate];
+  const abi::TypeInfo& type = shard.types[planned.type];
   const std::size_t earlier = differences_.size();
-  const bool is_idle = shard.federates[now.federate].is_spare() && now.in_use_since == 0;
-  if (is_idle && !wanted.is_spare()) {
-    differences_.push_back({wanted.name, "spare", "true", "false"});
-    now.in_use_since = based_on_ + 1;
+  const bool is_idle = planned.is_spare() && now.in_use_since == 0;
+  Change change{wanted.maxwait, wanted.latest_start, is_idle && !wanted.is_spare()};
+  if (change.begins) differences_.push_back({wanted.name, "spare", "true", "false"});
+
+  const Bytes& params = binding.params_or(planned.params);
+  if (params != wanted.params) {
+    for (auto& [setting, before, after] : change::params_differences(type.params, params, wanted.params)) {
+      differences_.push_back({wanted.name, std::move(setting), std::move(before), std::move(after),
+                              billing_[id] && !change.begins});
+    }
   }
-  if (now.params != wanted.params) {
-    const bool is_common = takes_common_tags && !is_idle && !takes_backlog &&
-                           shard.types[wanted.type].kind == abi::Kind::federate;
-    for (auto& [setting, before, after] :
-         change::params_differences(shard.types[wanted.type].params, now.params, wanted.params))
-      differences_.push_back(
-          {wanted.name, std::move(setting), std::move(before), std::move(after), is_common});
-    // Making a sink would open it.
-    if (shard.types[wanted.type].kind == abi::Kind::federate)
-      renewed_.push_back(wanted.id);
-    else if (!takes_backlog)
-      renewed_sinks_.insert(wanted.id);
-    if (is_common) common_params_[shard.id].push_back(now.federate);
-    now.params = wanted.params;
-    now.from = history::at_once;
-  } else if (takes_backlog && shard.types[wanted.type].kind == abi::Kind::federate) {
-    const bool is_known = now.from != history::at_once && now.from != forever;
-    differences_.push_back({wanted.name, "params",
-                            "from " + (is_known ? to_text(now.from) : "any common tag"), "for all its work"});
-    now.from = history::at_once;
+  const CodeId filed = module_of(code_.modules, type.name);
+  const CodeId module = filed == unknown_code ? binding.module : filed;
+  if (module != binding.module) replacements_.emplace(binding.module, module);
+  if (module != binding.module || params != wanted.params) {
+    altered_.push_back(id);
+    if (order::has_schedule(shard, planned)) {
+      change.binding = history::Binding::of(module, wanted.params, planned.params);
+      if (module != binding.module) with_new_code_.push_back(id);
+      if (!billing_[id] && !is_idle) triable_.push_back(id);
+    }
   }
-  if (to_bytes(now.maxwait) != to_bytes(wanted.maxwait)) {
+
+  if (to_bytes(now.maxwait) != to_bytes(wanted.maxwait))
     differences_.push_back({wanted.name, "maxwait", maxwait_text(now.maxwait), maxwait_text(wanted.maxwait)});
-    now.maxwait = wanted.maxwait;
-  }
-  // The planner's own figure, by which a shard paces itself. It goes along with other edits, unlisted.
-  if (std::exchange(now.latest_start, wanted.latest_start) == wanted.latest_start &&
-      differences_.size() == earlier)
-    return;
-  now.version = based_on_ + 1;
-  settings_[shard.id][now.federate] = now;
+  // The last is the planner's own figure, by which a shard paces itself. It goes along with other edits.
+  if (change.binding || differences_.size() > earlier || now.latest_start != wanted.latest_start)
+    changes_[id] = std::move(change);
 }
 
 void Edit::compare(const Plan& wanted, const history::SharedSettings& before) {
+  history::SharedSettings shared = order::shared_settings_of(wanted);
   const auto note = [this](std::string name, const char* setting, std::string old, std::string now) {
     if (old != now) differences_.push_back({std::move(name), setting, std::move(old), std::move(now)});
   };
@@ -136,11 +91,11 @@ void Edit::compare(const Plan& wanted, const history::SharedSettings& before) {
   const auto window_of = [](const history::SharedSettings& settings) {
     return (settings.least_window < settings.replay_window ? "up to " : "") + to_text(settings.replay_window);
   };
-  note("retention", "replay_window", window_of(before), window_of(shared_));
-  note("retention", "incidents", to_text(before.incidents), to_text(shared_.incidents));
-  note("retention", "quota", size_text(before.quota_bytes), size_text(shared_.quota_bytes));
+  note("retention", "replay_window", window_of(before), window_of(shared));
+  note("retention", "incidents", to_text(before.incidents), to_text(shared.incidents));
+  note("retention", "quota", size_text(before.quota_bytes), size_text(shared.quota_bytes));
   const BlackBoxSpec& old = before.black_box;
-  const BlackBoxSpec& now = shared_.black_box;
+  const BlackBoxSpec& now = shared.black_box;
   const auto chosen_by = [](const BlackBoxSpec& box) {
     return box.federates.empty() ? "none" : fmt::to_string(fmt::join(box.federates, ", "));
   };
@@ -151,69 +106,58 @@ void Edit::compare(const Plan& wanted, const history::SharedSettings& before) {
   note("black_box", "around", to_text(old.around), to_text(now.around));
   for (std::size_t at = 0; at < wanted.budgets.size(); ++at) {
     note("budget." + wanted.budgets[at].name, "within", to_text(before.budgets.at(at)),
-         to_text(shared_.budgets[at]));
+         to_text(shared.budgets[at]));
   }
+  shared.modules = code_.modules.empty() ? before.modules : code_.modules;
+  shared_ = std::move(shared);
+  concerns_all_ = !differences_.empty();
 }
 
-std::vector<FederateId> Edit::sinks_ahead_of_billing(const Plan& stored,
-                                                     const std::vector<FederateId>& with_new_code) const {
-  if (renewed_sinks_.empty()) return {};
-  std::vector<FederateId> altered = renewed_;
-  altered.insert(altered.end(), with_new_code.begin(), with_new_code.end());
-  std::erase_if(altered, [&](FederateId id) { return takes_backlog_[id] || !takes_common_tags_[id]; });
-  std::vector<FederateId> sinks = find_sinks_after(stored, std::move(altered));
-  std::erase_if(sinks, [&](FederateId id) { return !renewed_sinks_.contains(id); });
-  return sinks;
+Draft Edit::draft_on(const history::Edition& last) const {
+  Draft draft{*stored_, last};
+  if (last.version == in_force_.version) draft.end_trials();
+  draft.add_digests(code_.digests);
+  return draft;
 }
 
-std::optional<std::pair<FederateId, FederateId>> Edit::find_stage_behind(
-    const Plan& stored, const std::vector<FederateId>& senders) const {
-  if (senders.empty() || common_params_.empty()) return std::nullopt;
-  const change::Atlas atlas{stored};
-  for (const FederateId sender : senders) {
-    if (takes_backlog_[sender]) continue;
-    const std::vector<bool> is_after = atlas.descendants(atlas.receivers(sender));
-    for (const auto& [shard, federates] : common_params_) {
-      for (const std::uint32_t federate : federates) {
-        if (const FederateId id = stored.shards[shard].federates[federate].id; is_after[id])
-          return std::pair{sender, id};
-      }
-    }
-  }
-  return std::nullopt;
+Draft Edit::trial(const history::Edition& last, const std::vector<FederateId>& members,
+                  Duration length) const {
+  Draft draft = draft_on(last);
+  for (const FederateId id : members) draft.try_out(id, *changes_.at(id).binding, length);
+  return draft;
 }
 
-history::Edition Edit::edition(std::uint64_t author, Time from) const {
-  history::Edition edition{based_on_ + 1, author, {}, shared_, common_.empty() ? last_common_tag_ : from};
-  if (sets_code_) edition.shared.code.from = from;
-  std::size_t bytes = 0;
-  for (auto [shard, settings] : settings_) {
-    if (const auto common = common_params_.find(shard); common != common_params_.end()) {
-      for (const std::uint32_t federate : common->second) settings[federate].from = from;
-    }
-    const auto all = std::views::values(settings);
-    edition.parts.push_back({shard, order::pack_settings({all.begin(), all.end()})});
-    bytes += edition.parts.back().packed.size();
+Draft Edit::confirmation(const history::Edition& last) const {
+  Draft draft = draft_on(last);
+  if (differences_.empty() && replacements_.empty()) return draft;
+  draft.share(shared_, concerns_all_ || !replacements_.empty());
+  for (const auto& [id, change] : changes_) {
+    history::NewSettings& settings = draft.alter(id);
+    settings.maxwait = change.maxwait;
+    settings.latest_start = change.latest_start;
+    if (change.begins) settings.in_use_since = settings.version;
+    if (!change.binding) continue;
+    change.begins ? draft.bind_spare(id, *change.binding) : draft.confirm(id, *change.binding, billing_[id]);
   }
-  if (bytes > history::most_edition_bytes) {
-    throw Error(
-        "the settings that differ from the stored plan would take {} bytes when compressed, and the limit is "
-        "{} "
-        "MiB. `tagwarden change` stores a new plan",
-        bytes, history::most_edition_bytes >> 20U);
-  }
-  return edition;
+  return draft;
+}
+
+Draft Edit::way_back(const history::Edition& last) const {
+  Draft draft{*stored_, last};
+  draft.end_trials();
+  return draft;
 }
 
 std::vector<std::string> try_params(const Edit& edit, const Plan& wanted, const abi::Catalog& code) {
   std::vector<std::string> failures;
   std::set<std::string_view> failed;
-  for (const FederateId id : edit.renewed()) {
+  for (const FederateId id : edit.altered()) {
     const Placement place = wanted.placements[id];
     const ShardSpec& shard = wanted.shards[place.shard];
     const FederateSpec& federate = shard.federates[place.federate];
     const std::string& type = shard.types[federate.type].name;
-    if (failed.contains(type)) continue;
+    // Making a sink would open it.
+    if (shard.types[federate.type].kind != abi::Kind::federate || failed.contains(type)) continue;
     const auto failure =
         order::attempt(id, [&] { order::instantiate(shard, place.federate, *code.find(type)); });
     if (!failure) continue;
@@ -222,6 +166,36 @@ std::vector<std::string> try_params(const Edit& edit, const Plan& wanted, const 
         fmt::format("{} does not start with those params: {}", federate.name, failure->reason));
   }
   return failures;
+}
+
+std::vector<std::string> find_unfit_states(const Edit& edit, const Plan& stored, const InForce& in_force,
+                                           const abi::Catalog& code, bool has_trials) {
+  std::map<std::string, bool> is_tried;  // By type.
+  for (const FederateId id : edit.with_new_code())
+    is_tried[type_of(stored, id).name] |= has_trials && std::ranges::binary_search(edit.triable(), id);
+  std::map<std::string, std::string> obstacles;
+  for (const auto& [type, earlier] : in_force.state_facts) {
+    if (!is_tried.contains(type) || about_state(earlier).empty()) continue;
+    const Facts& next = facts_of(*code.find(type));
+    if (const auto found = contradiction(about_state(earlier), about_state(next))) {
+      obstacles[type] = fmt::format(
+          "the new code of {} cannot take its state over: {}. Raise its state_version, write a migration, "
+          "and "
+          "give --stop",
+          type, *found);
+      continue;
+    }
+    const Facts added = beyond(earlier, next);
+    for (const Fact& fact : about_state(added)) {
+      if (!is_tried[type] || !fact.subject.ends_with('>')) continue;
+      obstacles[type] = fmt::format(
+          "a variant in the state of {} gains the alternative {}, which the earlier code could not take back "
+          "from a trial. Give --trial 0s",
+          type, fact.subject);
+    }
+  }
+  const auto all = std::views::values(obstacles);
+  return {all.begin(), all.end()};
 }
 
 std::vector<std::string> summarize(const std::vector<Difference>& differences) {
@@ -237,10 +211,13 @@ std::vector<std::string> summarize(const std::vector<Difference>& differences) {
   std::vector<std::string> lines;
   lines.reserve(groups.size());
   for (const auto& [first, count] : groups) {
-    lines.push_back(fmt::format("{}{}: {} {} -> {}{}", first->name,
+    const std::string values =
+        first->before.empty() && first->after.empty()
+            ? ""
+            : fmt::format(" {} -> {}", shortened(first->before), shortened(first->after));
+    lines.push_back(fmt::format("{}{}: {}{}{}", first->name,
                                 count == 1 ? "" : fmt::format(" and {} more", count - 1), first->setting,
-                                shortened(first->before), shortened(first->after),
-                                first->at_common_tag ? ", at one tag" : ""));
+                                values, first->at_common_tag ? ", at one tag" : ""));
   }
   return lines;
 }

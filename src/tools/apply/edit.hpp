@@ -1,14 +1,13 @@
 #pragma once
 
-// How a federation file differs from the settings in force. It does no I/O.
+// How a federation file differs from what is in force. It does no I/O.
 
-#include <map>
 #include <set>
 #include <string>
 #include <vector>
 
-#include "history/settings.hpp"
-#include "model/plan.hpp"
+#include "apply/draft.hpp"
+#include "apply/in_force.hpp"
 
 namespace tw::apply {
 
@@ -21,65 +20,72 @@ struct Difference {
   bool at_common_tag = false;
 };
 
+/// A file's modules. A type that is not among them keeps what it has.
+struct Code {
+  std::vector<TypeCode> modules;
+  std::vector<CodeDigest> digests;
+};
+
 class Edit {
  public:
-  /// `stored` is the running plan, and `wanted` the same with the file's live settings. The federates that
-  /// `backlog` names do all the work that they have left with the file's params and the code in force. It
-  /// ends any trial. Throws Error.
-  Edit(const Plan& stored, const history::Edition& in_force, const Plan& wanted,
-       const std::vector<std::string>& backlog = {});
+  /// `stored` is the running plan, and outlives this. `wanted` is the same with the file's live settings.
+  /// Throws Error.
+  Edit(const Plan& stored, const InForce& in_force, const Plan& wanted, Code code = {});
 
+  /// All but those of modules.
   [[nodiscard]] const std::vector<Difference>& differences() const { return differences_; }
-  [[nodiscard]] std::uint64_t based_on() const { return based_on_; }
-  /// The federates with new params.
-  [[nodiscard]] const std::vector<FederateId>& renewed() const { return renewed_; }
-  /// The stages of billing with new params or code, by their places in their shards. They change at one tag.
-  [[nodiscard]] const std::map<ShardId, std::vector<std::uint32_t>>& common() const { return common_; }
-  /// Those that it concerns, and those whose federates an earlier edit has changed.
-  [[nodiscard]] const std::vector<ShardId>& shards() const { return shards_; }
-  /// Those that would apply new params to what earlier stages still bill by their earlier params or code.
-  [[nodiscard]] std::vector<FederateId> sinks_ahead_of_billing(
-      const Plan& stored, const std::vector<FederateId>& with_new_code) const;
-  /// One of the `senders` that `backlog` does not name, and a federate after it with new params at a common
-  /// tag.
-  [[nodiscard]] std::optional<std::pair<FederateId, FederateId>> find_stage_behind(
-      const Plan& stored, const std::vector<FederateId>& senders) const;
+  /// Each new module, after one that it replaces.
+  [[nodiscard]] const std::set<std::pair<CodeId, CodeId>>& replacements() const { return replacements_; }
+  /// The federates with another module or other params, devices too. Sorted.
+  [[nodiscard]] const std::vector<FederateId>& altered() const { return altered_; }
+  /// Those of them that have a schedule and get another module. Sorted.
+  [[nodiscard]] const std::vector<FederateId>& with_new_code() const { return with_new_code_; }
+  /// Those of them that are in use and outside billing, if any such gets another module. Sorted.
+  [[nodiscard]] const std::vector<FederateId>& triable() const { return triable_; }
+  [[nodiscard]] const history::Edition& in_force() const { return in_force_; }
 
-  /// Has it bring that code too. Those of the `changing` federates that are stages of billing get it at
-  /// one tag.
-  void set_code(const Plan& stored, history::AppliedCode code, const std::vector<FederateId>& changing);
-  /// It is the way back from the version that it is based on.
-  void withdraw() { withdraws_ = true; }
-  [[nodiscard]] bool withdraws() const { return withdraws_; }
-  [[nodiscard]] bool changes_anything() const { return !differences_.empty() || sets_code_; }
-
-  /// The next version, with `from` as the common tag. Throws Error if it is too large.
-  [[nodiscard]] history::Edition edition(std::uint64_t author, Time from) const;
+  // The versions that can follow. On the one in force they first end an earlier apply's trial, and on a later
+  // one, which this edit has made, they go on from its own.
+  [[nodiscard]] Draft trial(const history::Edition& last, const std::vector<FederateId>& members,
+                            Duration length) const;
+  [[nodiscard]] Draft confirmation(const history::Edition& last) const;
+  [[nodiscard]] Draft confirmation() const { return confirmation(in_force_); }
+  [[nodiscard]] Draft way_back(const history::Edition& last) const;
 
  private:
-  void compare(const ShardSpec& shard, history::NewSettings now, const FederateSpec& wanted,
-               bool takes_common_tags, bool takes_backlog);
+  /// What is new for one federate.
+  struct Change {
+    Maxwait maxwait;
+    Duration latest_start{};
+    bool begins = false;
+    std::optional<history::Binding> binding;
+  };
 
   void compare(const Plan& wanted, const history::SharedSettings& before);
+  void compare(const history::NewSettings& now, const history::Binding& binding, const FederateSpec& wanted);
+  [[nodiscard]] Draft draft_on(const history::Edition& last) const;
 
-  std::uint64_t based_on_;
-  Time last_common_tag_;
+  const Plan* stored_;
+  history::Edition in_force_;
+  Code code_;
+  std::vector<bool> billing_;
   history::SharedSettings shared_;
-  std::vector<ShardId> shards_;
-  std::map<ShardId, std::map<std::uint32_t, history::NewSettings>> settings_;
-  std::map<ShardId, std::vector<std::uint32_t>> common_;
-  std::map<ShardId, std::vector<std::uint32_t>> common_params_;
-  std::vector<bool> takes_backlog_;
-  std::vector<bool> takes_common_tags_;
-  bool sets_code_ = false;
-  bool withdraws_ = false;
-  std::vector<FederateId> renewed_;
-  std::set<FederateId> renewed_sinks_;  // But for those that `backlog` names.
+  bool concerns_all_ = false;
+  std::map<FederateId, Change> changes_;
+  std::vector<FederateId> altered_;
+  std::vector<FederateId> with_new_code_;
+  std::vector<FederateId> triable_;
+  std::set<std::pair<CodeId, CodeId>> replacements_;
   std::vector<Difference> differences_;
 };
 
-/// Makes an instance of each federate with new params. Returns why the first of each type failed.
+/// Makes an instance of each federate that is altered. Returns why the first of each type failed.
 std::vector<std::string> try_params(const Edit& edit, const Plan& wanted, const abi::Catalog& code);
+
+/// Why the new code could not take the states over, or the earlier code could not take them back from a
+/// trial.
+std::vector<std::string> find_unfit_states(const Edit& edit, const Plan& stored, const InForce& in_force,
+                                           const abi::Catalog& code, bool has_trials);
 
 /// One line for all the members of a bank that have the same difference.
 std::vector<std::string> summarize(const std::vector<Difference>& differences);

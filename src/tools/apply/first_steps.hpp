@@ -5,27 +5,29 @@
 
 namespace tw::apply {
 
-/// Follows a few federates that have new code until each has made a step with it. Code that has not run does
-/// no harm, so a trial counts only from then.
+/// Follows a few federates on trial until each has made a step in it. Code that has not run does no harm, so
+/// a trial counts only from then.
 class FirstSteps {
  public:
   /// `federation` and `plan` outlive this.
   FirstSteps(client::Operator& federation, const Plan& plan, const std::vector<FederateId>& federates);
 
+  /// How far into a trial that begins a lead time from now their last first step is foreseen.
+  Duration foresee();
   /// Asks their leaders. None is awaited that has no step in sight.
-  bool are_awaited(const client::Survey& survey);
+  bool are_awaited(const client::Survey& survey, Time from);
   /// One whose step was too far off to wait for, or is still awaited.
   [[nodiscard]] std::optional<std::string> untried() const;
 
  private:
   struct Witness {
-    std::string name;
+    const FederateSpec* spec = nullptr;
     Placement place;
-    std::optional<Time> has_code_since{};
-    Tag step = Tag::never();  // The first that it was seen to have from then on.
+    Tag step = Tag::never();  // The first that it was seen to have in the trial.
   };
 
-  bool is_awaited(Witness& witness);
+  std::optional<protocol::Explanation> ask_about(const Witness& witness);
+  bool is_awaited(Witness& witness, Time from);
 
   client::Operator& federation_;
   std::vector<Witness> awaited_;

@@ -14,10 +14,10 @@ auto& spec_in(auto& plan, FederateId id) {
 
 }  // namespace
 
-SpareEdit::SpareEdit(const Plan& stored, history::Edition in_force, const Plan& wanted)
-    : stored_(stored), wanted_(wanted), edition_(std::move(in_force)) {
+SpareEdit::SpareEdit(const Plan& stored, InForce in_force, const Plan& wanted)
+    : stored_(stored), wanted_(wanted), in_force_(std::move(in_force)) {
   std::set<FederateId> in_use;
-  for (const history::EditionPart& part : edition_.parts) {
+  for (const history::EditionPart& part : in_force_.edition.parts) {
     const ShardSpec& shard = stored.shards.at(part.shard);
     for (const history::NewSettings& each : order::unpack_settings(shard, part.packed)) {
       if (each.in_use_since != 0) in_use.insert(shard.federates[each.federate].id);
@@ -34,12 +34,13 @@ SpareEdit::SpareEdit(const Plan& stored, history::Edition in_force, const Plan& 
   if (!beginning_.empty()) put_in_order(beginning_);
 }
 
+bool SpareEdit::gets_other_params(FederateId id) const {
+  return in_force_.bindings[id].params_or(spec_in(stored_, id).params) != spec_in(wanted_, id).params;
+}
+
 std::optional<Plan> SpareEdit::settings_before_them(const std::vector<FederateId>& with_new_code) const {
   if (beginning_.empty()) return std::nullopt;
-  const Plan earlier = change::with_edition(stored_, edition_);
-  const auto gets_both = [&](FederateId id) {
-    return beginning_.contains(id) && spec_in(earlier, id).params != spec_in(wanted_, id).params;
-  };
+  const auto gets_both = [&](FederateId id) { return beginning_.contains(id) && gets_other_params(id); };
   if (std::ranges::none_of(with_new_code, gets_both)) return std::nullopt;
   Plan settings = wanted_;
   for (const FederateId id : beginning_) spec_in(settings, id).seat = spec_in(stored_, id).seat;
@@ -48,12 +49,11 @@ std::optional<Plan> SpareEdit::settings_before_them(const std::vector<FederateId
 
 std::optional<std::string> SpareEdit::objection_to_waiting(
     const std::vector<FederateId>& with_new_code) const {
-  const Plan earlier = change::with_edition(stored_, edition_);
   std::vector<FederateId> renewed;
   for (FederateId id = 0; id < stored_.placements.size(); ++id) {
     const FederateSpec& wanted = spec_in(wanted_, id);
     if (!beginning_.contains(id) && !wanted.is_spare() &&
-        (spec_in(earlier, id).params != wanted.params || std::ranges::binary_search(with_new_code, id)))
+        (gets_other_params(id) || std::ranges::binary_search(with_new_code, id)))
       renewed.push_back(id);
   }
   const std::vector<bool> may_hear_of_it = change::Atlas{stored_}.descendants(std::move(renewed));
@@ -98,9 +98,9 @@ void SpareEdit::put_in_order(std::set<FederateId> left) {
 
 std::vector<ShardId> SpareEdit::beginning_shards() const {
   std::vector<ShardId> shards;
-  for (const history::EditionPart& part : edition_.parts) {
+  for (const history::EditionPart& part : in_force_.edition.parts) {
     if (std::ranges::count(order::unpack_settings(stored_.shards.at(part.shard), part.packed),
-                           edition_.version, &history::NewSettings::in_use_since) > 0)
+                           in_force_.edition.version, &history::NewSettings::in_use_since) > 0)
       shards.push_back(part.shard);
   }
   return shards;
@@ -109,24 +109,26 @@ std::vector<ShardId> SpareEdit::beginning_shards() const {
 Outcome SpareEdit::make(Coordinator& coordinator, std::uint64_t author) {
   for (auto group = groups_.begin();; ++group) {
     // The first time, this is for an earlier `apply` that has died.
-    if (std::vector<ShardId> behind = coordinator.await_spares(beginning_shards(), edition_.version);
+    if (std::vector<ShardId> behind = coordinator.await_spares(beginning_shards(), in_force_.edition.version);
         !behind.empty()) {
       return {Outcome::Kind::unavailable,
               fmt::format("the new members in shard {} have yet to begin. Apply the file again",
                           fmt::join(behind, ", ")),
-              edition_.version, std::nullopt, behind};
+              in_force_.edition.version, std::nullopt, behind};
     }
-    if (group == groups_.end()) return {.version = edition_.version};
-    Plan next = change::with_edition(stored_, edition_);
+    if (group == groups_.end()) return {.version = in_force_.edition.version};
+    Plan next = change::with_edition(stored_, in_force_.edition);
+    for (FederateId id = 0; id < stored_.placements.size(); ++id)
+      spec_in(next, id).params = in_force_.bindings[id].params_or(spec_in(stored_, id).params);
     for (const FederateId id : *group) spec_in(next, id) = spec_in(wanted_, id);
-    Outcome outcome = coordinator.apply({stored_, edition_, next}, author);
-    if (outcome.kind > Outcome::Kind::decided) return outcome;
-    std::optional<history::Edition> read = coordinator.read_edition();
-    if (!read)
-      return {Outcome::Kind::unknown, "the shard that decides settings fell silent", outcome.version};
-    edition_ = std::move(*read);
-    if (edition_.version != outcome.version)
-      return {Outcome::Kind::refused, "another apply has come in between", edition_.version};
+    Outcome outcome = coordinator.apply(Edit{stored_, in_force_, next}.confirmation(), author);
+    if (!outcome.is_decided()) return outcome;
+    in_force_.edition = coordinator.decided();
+    for (const FederateId id : *group) {
+      history::Binding& binding = in_force_.bindings[id];
+      binding =
+          history::Binding::of(binding.module, spec_in(wanted_, id).params, spec_in(stored_, id).params);
+    }
   }
 }
 

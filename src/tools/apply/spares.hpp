@@ -7,13 +7,14 @@
 #include <set>
 
 #include "apply/coordinator.hpp"
+#include "apply/edit.hpp"
 
 namespace tw::apply {
 
 class SpareEdit {
  public:
   /// As for an Edit. The plans outlive this.
-  SpareEdit(const Plan& stored, history::Edition in_force, const Plan& wanted);
+  SpareEdit(const Plan& stored, InForce in_force, const Plan& wanted);
 
   [[nodiscard]] const std::vector<std::string>& obstacles() const { return obstacles_; }
   /// If they must begin after those federates' new code, the settings to bring that with.
@@ -23,17 +24,18 @@ class SpareEdit {
       const std::vector<FederateId>& with_new_code) const;
   /// The other edits may follow only if this is in force.
   Outcome make(Coordinator& coordinator, std::uint64_t author);
-  /// The last that it has seen in force.
-  [[nodiscard]] const history::Edition& edition() const { return edition_; }
+  /// With the versions that it has made.
+  [[nodiscard]] const InForce& in_force() const { return in_force_; }
 
  private:
+  [[nodiscard]] bool gets_other_params(FederateId id) const;
   void put_in_order(std::set<FederateId> left);
   /// Those in which the version in force has put spares in use.
   [[nodiscard]] std::vector<ShardId> beginning_shards() const;
 
   const Plan& stored_;
   const Plan& wanted_;
-  history::Edition edition_;
+  InForce in_force_;
   std::set<FederateId> beginning_;
   std::vector<std::vector<FederateId>> groups_;
   std::vector<std::string> obstacles_;

@@ -85,10 +85,7 @@ Outcome StoppedChange::make(client::StopOptions stop, change::Review& review) {
   std::set<CodeId> modules;
   for (const change::Release::Module& module : order_.modules) modules.insert(module.id);
   std::vector<std::string> objections = nodes_.ship(after_.catalog, modules, true);
-  if (objections.empty()) {
-    nodes_.endorse_code_before(after_.catalog);
-    objections = prepare(stop);
-  }
+  if (objections.empty()) objections = prepare(stop);
   if (objections.empty()) {
     const std::jthread renewing{[this](const std::stop_token& done) {
       while (os::rest(protocol::change_lease / 5, done)) tell_all(false);

@@ -10,12 +10,11 @@
 namespace tw::apply {
 namespace {
 
-constexpr Duration longest_move = std::chrono::seconds{10};
-constexpr Duration longest_until_first_steps = std::chrono::minutes{1};
+using Clock = std::chrono::steady_clock;
 
-bool has_federates_to_move(const client::ShardState& shard) {
-  return shard.leader() != nullptr && shard.leader()->status->code.moving;
-}
+constexpr Duration between_surveys = std::chrono::milliseconds{100};
+constexpr Duration longest_failover = std::chrono::seconds{10};
+constexpr Duration longest_until_first_steps = std::chrono::minutes{1};
 
 std::set<std::string> names_of_ports(const Plan& plan) {
   std::set<std::string> names;
@@ -36,53 +35,67 @@ SurveyWatch::SurveyWatch(client::Operator& federation, const Plan& plan, const c
       before_(before),
       names_(std::bind_front(&client::Operator::federate_name, &federation)),
       judge_(before, names_, names_of_ports(plan)),
-      trial_(operate::long_enough_to_starve(before, trial, std::chrono::minutes{2})),
+      trial_(trial == Duration{} ? trial
+                                 : operate::long_enough_to_starve(before, trial, std::chrono::minutes{2})),
       progress_(std::move(progress)) {}
 
-Duration SurveyWatch::longest() const {
-  return later_by(longest_until_first_steps + health::Trial::longest_doubt, trial_);
+Duration SurveyWatch::length(const std::vector<FederateId>& witnesses) {
+  return later_by(FirstSteps{federation_, plan_, witnesses}.foresee(), trial_);
 }
 
 std::optional<std::string> SurveyWatch::watch(const std::string& what,
-                                              const std::vector<FederateId>& witnesses,
-                                              const std::function<void()>& renew) {
-  using Clock = std::chrono::steady_clock;
+                                              const std::vector<FederateId>& witnesses, Time from) {
   progress_(fmt::format("watching the new code in {} for {}", what, to_text(trial_)));
   const auto began = Clock::now();
-  auto renewed_at = began;
   FirstSteps first_steps{federation_, plan_, witnesses};
   std::optional<Clock::time_point> runs_since;
-  for (;; std::this_thread::sleep_for(std::chrono::milliseconds{200})) {
+  for (;; std::this_thread::sleep_for(between_surveys)) {
     const auto now = Clock::now();
-    if (now - renewed_at >= between_renewals) {
-      renewed_at = now;
-      renew();
-    }
     const client::Survey survey = federation_.survey();
     if (std::optional<std::string> harm = judge_.harm_in(survey, Clock::now() - made_at_)) return harm;
-    if (now - began < longest_move && std::ranges::any_of(survey.shards, has_federates_to_move)) {
-      runs_since.reset();
-    } else if (!runs_since) {
-      if (now - began < longest_until_first_steps && first_steps.are_awaited(survey)) continue;
-      runs_since = Clock::now();
+    if (!runs_since) {
+      if (now - began < longest_until_first_steps && first_steps.are_awaited(survey, from)) continue;
+      runs_since = now;
       judge_.count_lateness_from(survey, now - made_at_);
     } else if (now - *runs_since >= trial_ && !judge_.is_in_doubt()) {
       if (const auto name = first_steps.untried())
         progress_(
             fmt::format("the trial did not wait for the next step of {}, so watch that yourself", *name));
-      return std::nullopt;
+      return judge_.lateness_in(survey, now - made_at_);
     }
+  }
+}
+
+std::optional<std::string> SurveyWatch::find_failure(const std::vector<FederateId>& federates, Time from) {
+  progress_(fmt::format("the new code is confirmed; watching it in billing for {}", to_text(trial_)));
+  for (const auto began = Clock::now();; std::this_thread::sleep_for(between_surveys)) {
+    const bool is_last = Clock::now() - began >= trial_;
+    const client::Survey survey = federation_.survey();
+    for (const FederateId id : federates) {
+      const auto [shard, federate] = plan_.placements[id];
+      const client::CopyState* leader = survey.shards[shard].leader();
+      const client::CopyState* then = before_.shards[shard].leader();
+      if (leader == nullptr) continue;
+      for (const history::Quarantine& each : leader->status->quarantined) {
+        if (each.federate == federate && each.tag.time >= from)
+          return fmt::format("{} is in quarantine: {}", spec_of(plan_, id).name, each.reason);
+      }
+      if (is_last && then != nullptr && std::ranges::binary_search(leader->status->failing_sinks, federate) &&
+          !std::ranges::binary_search(then->status->failing_sinks, federate))
+        return fmt::format("the sink {} has begun to fail", spec_of(plan_, id).name);
+    }
+    if (is_last) return std::nullopt;
   }
 }
 
 // A federate that has crashed is quarantined only once its shard has a leader again.
 void SurveyWatch::release_casualties() {
-  const auto end = std::chrono::steady_clock::now() + longest_move;
+  const auto end = Clock::now() + longest_failover;
   std::set<std::string> released;
-  for (bool is_settled = false; !is_settled && std::chrono::steady_clock::now() < end;) {
+  for (bool is_settled = false; !is_settled && Clock::now() < end;) {
     std::this_thread::sleep_for(std::chrono::milliseconds{200});
     const client::Survey survey = federation_.survey();
-    is_settled = std::ranges::none_of(survey.shards, has_federates_to_move);
+    is_settled = true;
     std::vector<protocol::FederateEntry> casualties;
     for (ShardId shard = 0; shard < survey.shards.size(); ++shard) {
       const client::CopyState* then = before_.shards[shard].leader();
@@ -108,19 +121,6 @@ void SurveyWatch::release_casualties() {
       progress_(error.what());
       for (const protocol::FederateEntry& each : casualties) released.erase(each.name);
     }
-  }
-}
-
-std::optional<std::string> await_code(client::Operator& federation) {
-  const auto end = std::chrono::steady_clock::now() + longest_move;
-  for (;; std::this_thread::sleep_for(std::chrono::milliseconds{50})) {
-    const client::Survey survey = federation.survey();
-    for (const client::ShardState& shard : survey.shards) {
-      if (shard.leader() != nullptr && shard.leader()->has_unfit_code())
-        return shard.leader()->status->code.refusal;
-    }
-    if (std::ranges::none_of(survey.shards, has_federates_to_move) || std::chrono::steady_clock::now() >= end)
-      return std::nullopt;
   }
 }
 

@@ -13,10 +13,11 @@ class SurveyWatch final : public HarmWatch {
   SurveyWatch(client::Operator& federation, const Plan& plan, const client::Survey& before, Duration trial,
               operate::Progress progress);
 
+  Duration length(const std::vector<FederateId>& witnesses) override;
   std::optional<std::string> watch(const std::string& what, const std::vector<FederateId>& witnesses,
-                                   const std::function<void()>& renew) override;
-  [[nodiscard]] Duration longest() const override;
+                                   Time from) override;
   void release_casualties() override;
+  std::optional<std::string> find_failure(const std::vector<FederateId>& federates, Time from) override;
 
  private:
   client::Operator& federation_;
@@ -28,8 +29,5 @@ class SurveyWatch final : public HarmWatch {
   Duration trial_;
   operate::Progress progress_;
 };
-
-/// Waits for the federates that are moving to other code. Returns why one keeps the code that it has, if so.
-std::optional<std::string> await_code(client::Operator& federation);
 
 }  // namespace tw::apply

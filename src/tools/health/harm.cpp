@@ -186,7 +186,8 @@ void add_faults_of_new_code(const client::ShardState& before, const client::Shar
                             operate::Objections& harm) {
   for (const client::CopyState& copy : now.copies) {
     const client::CopyState* then = before.copy_on(copy.node);
-    if (!copy.status || then == nullptr || !then->status || copy.status->code.own == then->status->code.own)
+    if (!copy.status || then == nullptr || !then->status ||
+        copy.status->code.devices == then->status->code.devices)
       continue;
     for (const protocol::DeviceFault& fault : copy.status->standing.devices) {
       const auto accounts_for_it = [&](const protocol::DeviceFault& earlier) {
@@ -260,32 +261,13 @@ Verdict with_earlier_waits(Verdict verdict, const client::Survey& before, const 
   return verdict;
 }
 
-Verdict judge_during_restart(const client::Survey& before, client::Survey now,
-                             const FederateName& federate_name) {
-  for (ShardId shard = 0; shard < now.shards.size(); ++shard) {
-    const client::ShardState& earlier = before.shards.at(shard);
-    const client::CopyState* leader = earlier.leader();
-    if (leader == nullptr) continue;
-    for (client::CopyState& copy : now.shards[shard].copies) {
-      const client::CopyState* then = earlier.copy_on(copy.node);
-      if (!copy.status || then == nullptr || !then->status) continue;
-      protocol::CodeStatus& code = copy.status->code;
-      if (code.lacking && code.own == then->status->code.own &&
-          std::ranges::count(leader->status->code.running, *code.lacking) == 0)
-        code.lacking.reset();
-    }
-  }
-  return judge(now, federate_name);
-}
-
 operate::Objections harm_since(const Verdict& before, const Verdict& now,
                                const std::vector<client::ShardState>& shards) {
   const Excuses excuses{before, now, shards};
   operate::Objections harm;
   for (const Trouble& trouble : now.troubles) {
-    // A node keeps its code through a restart, and nothing waits for its black box.
-    if (trouble.kind == Kind::earlier_code || trouble.kind == Kind::black_box || excuses.cover(trouble))
-      continue;
+    // Nothing waits for a black box.
+    if (trouble.kind == Kind::black_box || excuses.cover(trouble)) continue;
     const bool lasts = trouble.kind == Kind::quarantine || trouble.kind == Kind::halted;
     (lasts ? harm.lasting : harm.passing).push_back(trouble.text);
   }

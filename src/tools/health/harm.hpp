@@ -12,10 +12,6 @@ Verdict judge_before_restart(client::Survey survey, const FederateName& federate
 /// Adds the waits that are overdue only `now`, but had begun `before`, or are for a client that was silent.
 Verdict with_earlier_waits(Verdict verdict, const client::Survey& before, const client::Survey& now);
 
-/// A copy that has yet to get the new code lacks it once a stand-in leads, and its own turn will cure that.
-Verdict judge_during_restart(const client::Survey& before, client::Survey now,
-                             const FederateName& federate_name);
-
 /// The troubles that a rolling restart has brought. It may be the cure for those that were there `before`.
 /// `shards` say where those can spread.
 operate::Objections harm_since(const Verdict& before, const Verdict& now,

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/json.hpp"
+#include "health/modules.hpp"
 #include "history/tenure_text.hpp"
 
 namespace tw::health {
@@ -44,6 +45,7 @@ class StatusJson {
       report["classes"].push_back(
           {{"name", each.federate_class}, {"decisions", each.decisions}, {"informed", each.informed}});
     }
+    add_modules(report);
     for (NodeId node = 0; node < survey_.nodes.size(); ++node) {
       if (!survey_.nodes[node].is_gone) report["nodes"].push_back(node_json(node));
     }
@@ -83,9 +85,28 @@ class StatusJson {
             {"clock", clocks_[node] ? clock_json(*clocks_[node]) : Json()}};
   }
 
-  static Json code_json(const std::vector<CodeId>& codes) {
-    Json names = Json::array();
-    for (const CodeId code : codes) names.push_back(code_name(code));
+  void add_modules(Json& report) const {
+    report["modules"] = Json::array();
+    for (const auto& [module, use] : modules_in_use(survey_)) {
+      Json nodes = Json::array();
+      for (const NodeId node : use.lacking_on) nodes.push_back(name_of(node));
+      report["modules"].push_back(
+          {{"name", code_name(module)}, {"federates", use.federates}, {"lacking_on", nodes}});
+    }
+    report["mended"] = mended_federates(survey_, federate_name_);
+    report["devices_behind"] = Json::array();
+    for (const auto& [node, type, runs, confirmed] : devices_behind(survey_, confirmed_modules(survey_))) {
+      report["devices_behind"].push_back({{"node", name_of(node)},
+                                          {"type", type},
+                                          {"runs", code_name(runs)},
+                                          {"confirmed", code_name(confirmed)}});
+    }
+  }
+
+  /// The modules that the copy's node opens the shard's drivers and devices with.
+  static Json devices_json(const protocol::CodeStatus& code) {
+    std::set<std::string> names;
+    for (const TypeCode& device : code.devices) names.insert(code_name(device.code));
     return names;
   }
 
@@ -100,7 +121,7 @@ class StatusJson {
             {"stored_bytes", copy.status->stored_bytes},
             {"quota_bytes", copy.status->quota_bytes},
             {"disk_full", copy.status->disk_full},
-            {"code", code_json(copy.status->code.own)}};
+            {"code", devices_json(copy.status->code)}};
   }
 
   void add_progress(Json& report, const protocol::ShardStatus& status) const {
@@ -152,7 +173,8 @@ class StatusJson {
     report["vacant"] = status.vacant < survey_.nodes.size() ? Json(name_of(status.vacant)) : Json();
     report["heir"] = status.heir < survey_.nodes.size() ? Json(name_of(status.heir)) : Json();
     report["takeover"] = {{"at_ns", status.leads_since.count()}, {"cause", explain(status.cause)}};
-    report["code"] = code_json(status.code.running);
+    report["code"] = Json::array();
+    for (const auto& [module, federates] : status.code.in_force) report["code"].push_back(code_name(module));
     report["now_ns"] = status.now.count();
     report["stop"] = status.stop ? tag_json(*status.stop) : Json();
     add_progress(report, status);

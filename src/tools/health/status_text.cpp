@@ -7,6 +7,7 @@
 #include "base/printable.hpp"
 #include "base/text.hpp"
 #include "client/stop_tally.hpp"
+#include "health/modules.hpp"
 #include "health/moves.hpp"
 #include "health/table.hpp"
 #include "history/tenure_text.hpp"
@@ -108,12 +109,31 @@ std::string slow_hops_text(const client::Survey& survey) {
       tw::to_text(hop), count_of(slow.size(), "shard"), id, rough(took));
 }
 
+std::string modules_text(const client::Survey& survey, const FederateName& federate_name, std::size_t most) {
+  Table modules{{"MODULE", "FEDERATES", "LACKING ON"}};
+  for (const auto& [module, use] : modules_in_use(survey)) {
+    std::vector<std::string_view> nodes;
+    for (const NodeId node : use.lacking_on) nodes.emplace_back(survey.nodes[node].entry.name);
+    modules.add({code_name(module), std::to_string(use.federates),
+                 nodes.empty() ? "-" : fmt::to_string(fmt::join(nodes, ","))},
+                Duration{use.federates} + (nodes.empty() ? 0h : 1h));
+  }
+  Table mended{{"MENDED, until a later release alters them"}};
+  for (const std::string& name : mended_federates(survey, federate_name)) mended.add({name});
+  Table devices{{"DEVICES THAT ARE BEHIND, until `tagwarden restart`"}};
+  for (const auto& [node, type, runs, confirmed] : devices_behind(survey, confirmed_modules(survey))) {
+    devices.add({fmt::format("{} on {} runs {}, and {} is confirmed", type, survey.nodes[node].entry.name,
+                             code_name(runs), code_name(confirmed))});
+  }
+  return modules.text(most) + mended.text(most) + devices.text(most);
+}
+
 class Report {
  public:
   Report(const client::Survey& survey, const Verdict& verdict)
       : survey_(survey), verdict_(verdict), led_(survey.nodes.size()) {}
 
-  std::string text(std::size_t most) {
+  std::string text(const FederateName& federate_name, std::size_t most) {
     for (ShardId shard = 0; shard < survey_.shards.size(); ++shard) add_shard(shard);
     const auto risks = client::restart_risks(survey_);
     const auto clocks = client::clocks(survey_);
@@ -129,8 +149,8 @@ class Report {
                leaders_, count_of(survey_.shards.size(), "shard"), count_of(federates_, "federate")) +
            settings_text(survey_) + troubles_text(verdict_, most) + budgets_text(verdict_, most) +
            informed_text(verdict_, most / 2) + slow_hops_text(survey_) + nodes_.text(most) +
-           shards_.text(most) + takeovers_.text(most / 2) + moves_.text(most) + pools_.text(most) +
-           waits_.text(most / 2) + signed_off_text(most / 2);
+           shards_.text(most) + modules_text(survey_, federate_name, most / 2) + takeovers_.text(most / 2) +
+           moves_.text(most) + pools_.text(most) + waits_.text(most / 2) + signed_off_text(most / 2);
   }
 
  private:
@@ -235,8 +255,9 @@ class Report {
 
 }  // namespace
 
-std::string status_text(const client::Survey& survey, const Verdict& verdict, std::size_t most) {
-  return printable_lines(Report{survey, verdict}.text(most));
+std::string status_text(const client::Survey& survey, const Verdict& verdict,
+                        const FederateName& federate_name, std::size_t most) {
+  return printable_lines(Report{survey, verdict}.text(federate_name, most));
 }
 
 }  // namespace tw::health

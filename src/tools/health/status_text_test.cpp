@@ -23,7 +23,7 @@ TEST(StatusText, AThousandNodesFitAScreenOrTwoWithTheTroubleAmongThem) {
   }
   survey.nodes[777].failure = "no answer";
   survey.shards[777].copies[0].status.reset();
-  const std::string text = status_text(survey, judge(survey, {}), 20);
+  const std::string text = status_text(survey, judge(survey, {}), {}, 20);
   EXPECT_LT(std::ranges::count(text, '\n'), 60);
   EXPECT_THAT(text,
               AllOf(HasSubstr("999 of 1000 nodes up"), HasSubstr("n777 is UNREACHABLE: no answer"),
@@ -41,7 +41,7 @@ TEST(StatusText, NamesTheHeirAndSaysWhyTheLeaderTookOver) {
   client::Survey survey;
   for (const char* name : {"quay", "yard"}) survey.nodes.push_back({.entry = {.name = name}});
   survey.shards.push_back({.copies = {{0, status}}});
-  EXPECT_THAT(status_text(survey, judge(survey, {}), 20),
+  EXPECT_THAT(status_text(survey, judge(survey, {}), {}, 20),
               AllOf(HasSubstr("  yard  0\n"),
                     testing::ContainsRegex("shard 0 went to quay 30.*s ago: the leader was late")));
 }
@@ -58,7 +58,7 @@ TEST(StatusText, SaysWhenHopsAreLongerThanThePlansAndStaysHealthy) {
     survey.nodes.push_back({.entry = {.name = "quay"}});
     survey.shards.push_back({.copies = {{0, status}}});
     survey.shards[0].realtime = realtime;
-    return status_text(survey, judge(survey, {}), 20);
+    return status_text(survey, judge(survey, {}), {}, 20);
   };
   EXPECT_THAT(text_with(11ms, true),
               AllOf(HasSubstr(": healthy"), HasSubstr("LONGER THAN THE PLAN'S 4ms in 1 shard"),

@@ -1,5 +1,7 @@
 #include "health/trial.hpp"
 
+#include <fmt/core.h>
+
 #include "base/units.hpp"
 
 namespace tw::health {
@@ -74,21 +76,29 @@ void Trial::count_lateness_from(const client::Survey& survey, Duration age) {
   counted_from_ = age;
 }
 
-bool Trial::shows_new_lateness(const client::Survey& survey, Duration age) const {
+std::optional<std::string> Trial::lateness_in(const client::Survey& survey, Duration age) const {
   constexpr Duration second = std::chrono::seconds{1};
   constexpr double suspect_share = 0.25;
   const Duration counted_for = age - counted_from_;
-  if (counted_for < second || counted_for > longest_doubt) return false;
+  if (counted_for < second) return std::nullopt;
   const auto missed = [](Work work) { return static_cast<double>(work.owed - work.on_time); };
-  return std::ranges::any_of(recent_work(survey), [&](const auto& each) {
-    const auto then = counted_.find(each.first);
-    if (then == counted_.end()) return false;
+  for (const auto& [subject, work] : recent_work(survey)) {
+    const auto& [shard, kind, name] = subject;
+    const auto then = counted_.find(subject);
+    if (then == counted_.end()) continue;
     // The figures are over a sliding span, so only their rate tells how much work has come due since.
-    const protocol::ShardStatus& status = *survey.shards[std::get<0>(each.first)].leader()->status;
+    const protocol::ShardStatus& status = *survey.shards[shard].leader()->status;
     const Duration span = std::clamp(status.now - std::max(status.leads_since, Time{}), second, recent_span);
-    const double owed = static_cast<double>(each.second.owed) * in_seconds(counted_for) / in_seconds(span);
-    return missed(each.second) - missed(then->second) > suspect_share * owed;
-  });
+    const double owed =
+        static_cast<double>(work.owed) * in_seconds(std::min(counted_for, span)) / in_seconds(span);
+    if (missed(work) - missed(then->second) <= suspect_share * owed) continue;
+    return kind == Kind::uninformed
+               ? fmt::format("UNINFORMED: over a quarter of the decisions of {} in shard {} lacked inputs",
+                             name, shard)
+               : fmt::format("BUDGET MISSED: over a quarter of the work of {} in shard {} was late", name,
+                             shard);
+  }
+  return std::nullopt;
 }
 
 // New code cannot have begun a wait that is older than it, or have made a client fall silent.
@@ -103,16 +113,11 @@ void Trial::excuse_waits(Trouble trouble, Duration age) {
 }
 
 std::optional<std::string> Trial::harm_in(const client::Survey& survey, Duration age) {
-  for (const client::ShardState& shard : survey.shards) {
-    if (shard.leader() != nullptr && shard.leader()->has_unfit_code())
-      return shard.leader()->status->code.refusal;
-  }
   Verdict now = judge(survey, names_);
   std::erase_if(now.troubles, std::not_fn(may_come_from_code));
   std::ranges::copy_if(now.troubles, std::back_inserter(excused_.troubles),
                        std::bind_front(is_older_than, age));
   for (const Trouble& trouble : now.troubles) excuse_waits(trouble, age);
-  is_late_ = shows_new_lateness(survey, age);
   operate::Objections harm = harm_since(excused_, now, survey.shards);
   add_failing_sinks(before_, excused_, survey, names_, harm);
   if (!harm.lasting.empty()) return harm.lasting.front();

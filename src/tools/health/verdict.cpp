@@ -100,11 +100,6 @@ class Judge {
                       code_name(*code)),
           how_to_supply(*code, node));
     }
-    if (!status.code.refusal.empty()) {
-      add(copy, Kind::code, "NEW CODE REFUSED: " + status.code.refusal,
-          "Mend the module or put the earlier one back, and restart. A State with other fields needs a new "
-          "state_version and `tagwarden change`.");
-    }
     for (const protocol::DeviceFault& fault : status.standing.devices) {
       if (fault.text.empty()) continue;  // Its fail-safe has failed, but it has had a fresh command since.
       const std::string text = "DEVICE FAULT: " + fault.text;
@@ -124,19 +119,21 @@ class Judge {
       const std::string name = federate_name_(copy.shard, quarantine.federate);
       add(copy, Kind::quarantine,
           fmt::format("QUARANTINED: {} at {}: {}", name, tw::to_text(quarantine.tag), quarantine.reason),
-          fmt::format("Deploy fixed code, then run `tagwarden release '{}'`. Its inputs are kept. "
-                      "If the earlier code fails again, start its nodes with `--stand-in-for`.",
-                      name),
+          fmt::format("Its inputs are kept. If the cause has passed, run `tagwarden release '{}'`. {}", name,
+                      advise_mending(name)),
           name);
     }
-    if (const auto& moving = status.code.moving) {
-      const std::string name = federate_name_(copy.shard, *moving);
-      add(copy, Kind::earlier_code,
-          fmt::format("shard {} STILL NEEDS EARLIER CODE, until {} has moved to the new code and been saved",
-                      copy.shard, name),
-          "Replace or restore no disk until then, since it would lack that code. This takes seconds, unless "
-          "that federate waits for a sender or has a long backlog.",
-          name);
+    for (const auto& [federate, module] : status.code.waiting) {
+      const std::string name = federate_name_(copy.shard, federate);
+      add(copy, code_name(module),
+          {Kind::code,
+           fmt::format("{} WAITS FOR THE MODULE {}, which {} lacks", name, code_name(module),
+                       node_name_(copy.node)),
+           fmt::format("Start a node that has code/{}, or copy that folder into the data folder of {}. If it "
+                       "is lost, "
+                       "run `tagwarden mend FILE '{}'` with a file that does the work of that release.",
+                       code_name(module), node_name_(copy.node), name),
+           name});
     }
     if (const auto& cut = status.window_cut) {
       add(copy, std::to_string(copy.shard),
@@ -336,11 +333,10 @@ void judge_shard(Judge& judge, const client::Survey& survey, ShardId id) {
 }  // namespace
 
 std::string_view to_text(Kind kind) {
-  constexpr std::array names{"unreachable",   "silent_worker", "halted",      "code",        "no_leader",
-                             "quarantine",    "device",        "clock",       "log_ahead",   "port_ahead",
-                             "stopped",       "no_room",       "commits",     "cut_off",     "overdue",
-                             "budget_missed", "uninformed",    "damaged_log", "copy_behind", "earlier_code",
-                             "window_cut",    "black_box"};
+  constexpr std::array names{
+      "unreachable", "silent_worker", "halted",     "code",        "no_leader",   "quarantine", "device",
+      "clock",       "log_ahead",     "port_ahead", "stopped",     "no_room",     "commits",    "cut_off",
+      "overdue",     "budget_missed", "uninformed", "damaged_log", "copy_behind", "window_cut", "black_box"};
   static_assert(names.size() == static_cast<std::size_t>(Kind::black_box) + 1);
   return names.at(static_cast<std::size_t>(kind));
 }

@@ -33,7 +33,6 @@ enum class Kind : std::uint8_t {
   uninformed,
   damaged_log,
   copy_behind,
-  earlier_code,
   window_cut,
   black_box,
 };

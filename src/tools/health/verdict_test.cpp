@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "health/status_json.hpp"
+#include "health/status_text.hpp"
 #include "health/trial.hpp"
 
 namespace tw::health {
@@ -58,8 +60,7 @@ class VerdictTest : public testing::Test {
                                                                testing::_, ElementsAre(node), ElementsAre(0),
                                                                testing::_, testing::_, testing::_)));
     EXPECT_THAT(kinds_at_nodes(), ElementsAre(kind));
-    EXPECT_EQ(survey_.copies_current(),
-              kind != Kind::damaged_log && kind != Kind::code && kind != Kind::earlier_code);
+    EXPECT_EQ(survey_.copies_current(), kind != Kind::damaged_log && kind != Kind::code);
     status(0, node) = before;
   }
 
@@ -133,32 +134,39 @@ TEST_F(VerdictTest, EachOfTheseIsTroubleThoughEveryCopyKeepsUp) {
 
 TEST_F(VerdictTest, NoDiskMayGoWhileCodeIsNeededThatItWouldLack) {
   expect_trouble(
-      0, [](auto& s) { s.code.moving = 0; }, Kind::earlier_code, "EARLIER CODE, until guard has moved");
-  expect_trouble(
-      0, [](auto& s) { s.code.refusal = "it failed"; }, Kind::code, "REFUSED");
-  expect_trouble(
       1, [](auto& s) { s.code.lacking = 7; }, Kind::code, "n1 LACKS THE CODE");
 }
 
-TEST_F(VerdictTest, EarlierCodeDoesNotHoldARestartUp) {
-  const Verdict before = verdict();
-  status(0, 0).code.moving = 0;
-  EXPECT_THAT(harm_since(before, verdict()).passing, testing::IsEmpty());
+TEST_F(VerdictTest, AFederateThatIsStuckIsGivenTheMendCommand) {
+  status(0, 0).code.waiting = {{0, 7}};
+  EXPECT_EQ(verdict().troubles.at(0).text, "guard WAITS FOR THE MODULE 0000000000000007, which n0 lacks");
+  status(0, 0).quarantined = {{}};
+  status(0, 0).standing.overdue = {{"guard", protocol::Obstacle::failing_sink, 1, "guard", 20s}};
+  EXPECT_THAT(verdict().troubles, testing::SizeIs(3));
+  for (const Trouble& trouble : verdict().troubles)
+    EXPECT_THAT(trouble.advice, HasSubstr("`tagwarden mend FILE 'guard'`"));
 }
 
-TEST_F(VerdictTest, ARestartGoesOnToTheCopiesThatLackTheCodeOfAStandIn) {
-  for (NodeId node = 0; node < 3; ++node) status(0, node).code.own = {1};
-  status(0, 0).code.running = {1};
-  const client::Survey before = survey_;
-  const auto harm = [&] {
-    const auto name = [](ShardId, std::uint32_t) { return "guard"; };
-    return harm_since(judge(before, name), judge_during_restart(before, survey_, name)).passing;
-  };
-  status(0, 0).code.own = status(0, 0).code.running = {2};
-  status(0, 1).code.lacking = 2;
-  EXPECT_THAT(harm(), testing::IsEmpty());
-  status(0, 1).code.lacking = 1;
-  EXPECT_THAT(harm(), ElementsAre(HasSubstr("n1 LACKS THE CODE")));
+TEST_F(VerdictTest, StatusListsModulesMendsAndDevicesThatAreBehind) {
+  status(0, 0).code = {
+      .in_force = {{1, 2}, {2, 1}}, .scheduled = {1, 2, 3}, .mended = {0}, .confirmed = {{"Drive", 1}}};
+  status(1, 1).code = {.in_force = {{2, 4}}, .confirmed = {{"Drive", 2}}, .devices = {{"Drive", 2}}};
+  status(1, 1).settings.version = 1;
+  status(1, 2).code.devices = {{"Drive", 1}};
+  EXPECT_TRUE(verdict().healthy());
+  status(0, 2).code.lacking = 3;
+  const FederateName name = [](ShardId, std::uint32_t) { return "guard"; };
+  const nlohmann::json report = status_json(survey_, verdict(), name);
+  EXPECT_EQ(report.at("modules"), nlohmann::json::parse(R"([
+      {"name": "0000000000000001", "federates": 2, "lacking_on": []},
+      {"name": "0000000000000002", "federates": 5, "lacking_on": []},
+      {"name": "0000000000000003", "federates": 0, "lacking_on": ["n2"]}])"));
+  EXPECT_EQ(report.at("mended"), nlohmann::json::array({"guard"}));
+  EXPECT_EQ(report.at("devices_behind").size(), 1U);
+  EXPECT_THAT(
+      status_text(survey_, verdict(), name, 20),
+      testing::AllOf(HasSubstr("MENDED"),
+                     HasSubstr("Drive on n2 runs 0000000000000001, and 0000000000000002 is confirmed")));
 }
 
 TEST_F(VerdictTest, ASinkThatFailedBeforeARestartMayFailToOpenAfterIt) {
@@ -242,21 +250,21 @@ TEST_F(VerdictTest, ATrialExcusesAWaitFromBeforeItOrForAClient) {
   EXPECT_TRUE(harm(10s, "meter.out"));
 }
 
-TEST_F(VerdictTest, ATrialGoesOnWhileMuchOfTheNewWorkIsLate) {
-  const auto doubts = [&](std::uint64_t on_time_before, std::uint64_t on_time, Duration age) {
+TEST_F(VerdictTest, ATrialFailsIfMuchOfTheNewWorkIsLateAtItsEnd) {
+  const auto fails = [&](std::uint64_t on_time_before, std::uint64_t on_time, Duration age) {
     status(0, 0).standing.budgets = {{0, "avoid", 40ms, 100, on_time_before}};
     const client::Survey before = survey_;
     Trial trial{before, [](ShardId, std::uint32_t) { return "guard"; }};
     trial.count_lateness_from(before, 0s);
     status(0, 0).standing.budgets[0].on_time = on_time;
     EXPECT_FALSE(trial.harm_in(survey_, age));
-    return trial.is_in_doubt();
+    return trial.lateness_in(survey_, age).has_value();
   };
-  EXPECT_TRUE(doubts(100, 80, 2s));
-  EXPECT_TRUE(doubts(100, 40, 6s));
-  EXPECT_FALSE(doubts(100, 98, 2s));
-  EXPECT_FALSE(doubts(100, 90, 5s));
-  EXPECT_FALSE(doubts(90, 70, 2s));
+  EXPECT_TRUE(fails(100, 80, 2s));
+  EXPECT_TRUE(fails(100, 40, 6s));
+  EXPECT_FALSE(fails(100, 98, 2s));
+  EXPECT_FALSE(fails(100, 90, 5s));
+  EXPECT_FALSE(fails(90, 70, 2s));
 }
 
 TEST_F(VerdictTest, ATrialOutwaitsAStallButNotOneThatKeepsComing) {

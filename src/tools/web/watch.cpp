@@ -121,6 +121,11 @@ void Watch::update_settings() {
              {{decider, protocol::GetSettings{.with_edition = true}}}, std::chrono::milliseconds{500})) {
       const auto* told = std::get_if<protocol::SettingsInForce>(&reply);
       if (told == nullptr || told->edition.version <= settings_version_) return;
+      // An edition gives params as differences from the stored plan.
+      for (ShardSpec& stored : site_.load_plan().shards) {
+        for (std::size_t place = 0; place < stored.federates.size(); ++place)
+          plan_.shards[stored.id].federates[place].params = std::move(stored.federates[place].params);
+      }
       order::take_edition(plan_, told->edition);
       legend_ = make_legend(plan_);
       settings_version_ = told->edition.version;
