@@ -25,17 +25,14 @@ class Printer(tw.Sink):
 class DataFileTest(deployments.DeploymentTest):
     """A bill is 100 times the version of the code, and the price in a file beside it."""
 
-    more_rates = ""
-
     def files(self, version=1, price=5, place="new", **more):
         file = super().files(version=version, place=place, **more)
         books = file.with_name("books.py")
-        source = books.read_text().replace("class Brake", "class _Brake")
-        books.write_text(source.replace("self.params.price", "rates.PRICE"))
+        books.write_text(books.read_text().replace("self.params.price", "rates.PRICE"))
         file.with_name("rates.py").write_text(
-            "import pathlib\nPRICE = int(max(pathlib.Path(__file__).parent.glob('*.price')).read_text())"
-            + self.more_rates)
+            "import pathlib\nPRICE = int(max(pathlib.Path(__file__).parent.glob('*.price')).read_text())")
         file.with_name("1.price").write_text(str(price))
+        file.write_text(file.read_text().replace('"rates.py"', '"rates.py", "*.price"'))
         return file
 
     def restart_each(self):
@@ -70,7 +67,7 @@ class DataFileTest(deployments.DeploymentTest):
         self.begin()
         self.apply(version=2, price=7)
         (self.folder / "2.price").write_text("9")
-        self.assertIn("is not used", self.call("restart").stderr)
+        self.ask("restart")
         self.move()
         self.assertEqual(self.bills(1), [207])
 
@@ -82,24 +79,18 @@ class DataFileTest(deployments.DeploymentTest):
         self.move()
         self.assertEqual(self.bills(1), [207])
 
-    def test_a_restart_gives_the_applied_program_new_data(self):
+    def test_only_an_apply_gives_the_applied_program_new_data(self):
         self.begin()
         self.apply(version=2, price=7, place=".")
         (self.folder / "2.price").write_text("9")
         self.ask("restart")
         self.move()
-        self.assertEqual(self.bills(1), [209])
-
-    def test_an_apply_from_another_folder_hides_no_file_that_is_read_by_its_full_path(self):
-        (site := self.folder / "site.ini").write_text("20")
-        self.more_rates = f"\nif (site := pathlib.Path('{site}')).exists(): PRICE += int(site.read_text())"
-        self.begin()
-        self.apply(version=2)
+        self.apply(version=2, price=7, place=".")
         self.move()
-        self.assertEqual(self.bills(1), [225])
+        self.assertEqual(self.bills(2), [207, 209])
 
-    def share_rates(self, modules, top="import rates", late="", late_in_books="", code=0):
-        """A stop brings the price 7. The sink is on hosts that have 5, and prints what it finds."""
+    def share_rates(self, modules, top="import rates", late="", late_in_books=""):
+        """A stop brings the price 7 to hosts that have 5. The sink prints what it finds."""
         def files(**options):
             file = self.files(more=deployments.PRINTING.replace("params.fee = %d", ""), **options)
             file.write_text(file.read_text().replace('"books.py"', str(modules)))
@@ -113,24 +104,24 @@ class DataFileTest(deployments.DeploymentTest):
         self.plan_nodes(3)
         self.run_nodes(range(3))
         self.park()
-        self.ask("apply", files(price=7, guards=3), "--stop", "--timeout=1h", code=code)
+        self.ask("apply", files(price=7, guards=3), "--stop", "--timeout=1h")
         self.await_copies()
         self.move()
-        self.assertEqual(self.bills(1), [105 if code else 107])
+        self.assertEqual(self.bills(1), [107])
         eventually("the delivery", printed.exists)
-        self.assertEqual(printed.read_text(), "5")
+        self.assertEqual(printed.read_text(), "7")
 
-    def test_a_sink_keeps_its_hosts_data_in_a_file_that_it_shares(self):
+    def test_a_sink_gets_the_applied_data_of_a_file_that_it_shares(self):
         self.share_rates(["books.py", "sinks.py"], late_in_books="import rates")
 
-    def test_and_does_not_keep_applied_data_from_a_later_module(self):
+    def test_also_if_its_module_comes_first(self):
         self.share_rates(["sinks.py", "books.py"], late_in_books="import rates")
 
     def test_also_if_only_its_handler_imports_that_file(self):
         self.share_rates(["sinks.py", "books.py"], top="", late="import rates")
 
-    def test_the_stop_is_refused_if_the_handlers_of_both_import_it(self):
-        self.share_rates(["books.py", "sinks.py"], late="import rates", late_in_books="import rates", code=2)
+    def test_also_if_the_handlers_of_both_import_it(self):
+        self.share_rates(["books.py", "sinks.py"], late="import rates", late_in_books="import rates")
 
 
 if __name__ == "__main__":

@@ -23,8 +23,7 @@ const CopyState* ShardState::leader() const {
 bool ShardState::copies_current() const {
   const CopyState* leading = leader();
   if (leading == nullptr || leading->status->current_copies != copies.size()) return false;
-  const protocol::CodeStatus& code = leading->status->code;
-  return !code.moving && code.refusal.empty() && std::ranges::all_of(copies, [](const CopyState& copy) {
+  return std::ranges::all_of(copies, [](const CopyState& copy) {
     return copy.sound() && copy.status->damage.empty() && !copy.status->code.lacking &&
            !copy.status->borrows_incidents && copy.status->incident_failure.empty();
   });
@@ -166,7 +165,7 @@ std::optional<std::string> passing_risk(const Survey& survey, ShardId id, NodeId
     return fmt::format("no other copy has the code that shard {} runs", id);
   const bool needs_it = certain_outage(survey, id, node).has_value();
   const CopyState& own = *shard.copy_on(node);
-  if (shard.leader() == nullptr && (!needs_it || own.status) && !own.has_unfit_code())
+  if (shard.leader() == nullptr && (!needs_it || own.status))
     return fmt::format("shard {} has no leader", id);
   return std::nullopt;
 }

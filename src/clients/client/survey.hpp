@@ -23,8 +23,6 @@ struct CopyState {
   std::string failure;  // If there is no status.
 
   [[nodiscard]] bool sound() const { return status && is_sound(*status); }
-  /// Its node's code cannot take some federate over. If the shard has no leader, waiting will not help.
-  [[nodiscard]] bool has_unfit_code() const { return status && !status->code.refusal.empty(); }
 };
 
 struct ShardState {
@@ -40,8 +38,7 @@ struct ShardState {
   [[nodiscard]] const CopyState* copy_on(NodeId node) const;
   /// The copy that serves in the latest term, or null.
   [[nodiscard]] const CopyState* leader() const;
-  /// It has a leader, and all its copies keep up and know of no damage. It needs no code that a copy lacks,
-  /// or that a replaced disk would.
+  /// It has a leader, and all its copies keep up and know of no damage. It needs no code that a copy lacks.
   [[nodiscard]] bool copies_current() const;
 };
 
