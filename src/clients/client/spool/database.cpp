@@ -43,6 +43,8 @@ void Database::lock() {
   // Free pages are written, so they have their room too, and hold no old rows.
   run("PRAGMA secure_delete = ON");
   run("PRAGMA cell_size_check = ON");
+  // The spool's own folder may be the only one that can be written.
+  run("PRAGMA temp_store = MEMORY");
   atomically([] {});
   if (sqlite3_db_readonly(connection_.get(), "main") == 1) check(SQLITE_READONLY);  // So its header says.
 }

@@ -119,6 +119,16 @@ TEST(SpoolFile, APublishThatThrowsTakesNothing) {
   }
 }
 
+TEST(SpoolFile, NeedsNoTemporaryFolderHoweverOftenItParksInAnOutage) {
+  Vehicle vehicle;
+  vehicle.reboot();
+  for (std::int64_t shift = 1; shift <= 150; ++shift) {
+    vehicle.move_through(5 * shift);
+    vehicle.spool->want(Sign::parked);
+  }
+  EXPECT_EQ(account_for_all(vehicle, 750), 0U);
+}
+
 TEST(SpoolFile, OnAFullDiskItSendsAllAndParksAndThenMakesRoom) {
   for (const int moves_in_shift : {3, 10'000}) {
     Vehicle vehicle;

@@ -11,7 +11,8 @@
 
 namespace tw::client::spool_test {
 
-/// Watches SQLite's syncs, so that it can undo all that was written after them.
+/// Watches SQLite's syncs, so that it can undo all that was written after them. As on a read-only root, there
+/// is no folder for temporary files.
 class Power {
  public:
   Power() {
@@ -50,8 +51,10 @@ class Power {
 
  private:
   static int open(sqlite3_vfs* /*unused*/, const char* name, sqlite3_file* file, int flags, int* given) {
+    file->pMethods = nullptr;
+    if (name == nullptr) return SQLITE_CANTOPEN;
     const int result = own->real_->xOpen(own->real_, name, file, flags, given);
-    if (result != SQLITE_OK || name == nullptr) return result;
+    if (result != SQLITE_OK) return result;
     auto& [path, methods] = own->files_[file] = {name, *file->pMethods};
     own->real_write_ = std::exchange(methods.xWrite, write);
     methods.xSync = sync;
