@@ -17,6 +17,23 @@
 
 **Cost.** A client whose clock is wrong starts up to 2 s later if a node is silent. While one of its leaders is ahead, all its ages are too large by that much, which can engage a fail-safe.
 
-**Left.** A client on the same wrong host as the node that it first reaches has the wrong time until it hears a leader, if that node has heard fewer than two peers of late: it has just started, is cut off, or has no more. That is a [known issue](../tests/known_issues/edge/client-shares-lone-nodes-wrong-clock). A tag that was made by a clock that is ahead, in a shard that the client does not talk to, still looks younger by that lead.
+**Left.** A tag that was made by a clock that is ahead, in a shard that the client does not talk to, still looks younger by that lead.
 
 **Tests.** `WrongClock.IsNotBorneOutByTheNodeThatSharesIt`, `WithPeers.ItKnowsItsLead...`, `WithPeers.ItHasNoLead...`, `NodeClocks.ANewClientDoesNot...` and `Clocks.ALeaderThatIsAhead...`.
+
+## A node that heard fewer than two peers
+
+That fix left a case. One node of three was paused, and a second had just started with its clock 2 min ahead. Of two clocks neither is the middle one, so it greeted with its own, the client on its host agreed, and the first reading closed its port for 2 min.
+
+**Fix.** The greeting says whether its time is confirmed: most of the nodes in force agree with it, or the node leads a shard. A client is made only once it has such a time, and calls four nodes at a time until then, with rests that grow from 50 ms to 1 s.
+
+| Option | Verdict |
+|---|---|
+| Wait in `now()`, which was the plan | It is also called on the client's own thread, where nothing can wait, so it would have to throw there. `age`, `clock` and a spool's dates would each need the same check. The constructor already waits, and already throws `Unavailable`. |
+| Count most of the peers that the node hears | Two nodes on one wrong host, cut off from the other three, would confirm each other. |
+| Only most nodes, and no leader's word | With one copy of each shard, a lone node serves, and its clients would never start. Nor need a node of a large cluster have links to most others. A leader has passed its own check of the clock, and its time is what the port goes by. |
+| Make operators wait too | `status` is needed most when a node is alone. |
+
+**Cost.** A program that starts while only a minority of nodes is up gets `Unavailable` from the constructor, as it does when none is up. It used to get that from its first `flush`.
+
+**Tests.** `WrongClock.ClosesNoPort...`, `WrongClock.ALoneNodeThatLeads...` and `WithPeers.ItCountsTheClocks...`.

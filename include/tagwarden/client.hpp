@@ -67,7 +67,8 @@ struct ClockCheck {
 /// subscribers may outlive it. In a child of `fork` they all throw ClientError, so make a new one there.
 class Client {
  public:
-  /// `addresses` are "host:port" of any of the nodes. Waits until one answers, or throws Unavailable.
+  /// `addresses` are "host:port" of any of the nodes. Waits until one tells the federation's time, which a
+  /// node that is alone cannot unless it leads a shard. Throws Unavailable.
   explicit Client(const std::vector<std::string>& addresses, ClientOptions options = {});
 
   [[nodiscard]] std::string federation_name() const;

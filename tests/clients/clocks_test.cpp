@@ -73,6 +73,48 @@ TEST_F(WrongClock, IsNotBorneOutByTheNodeThatSharesIt) {
   });
 }
 
+TEST_F(WrongClock, ClosesNoPortThoughTheNodeThatSharesItHearsOnlyOnePeer) {
+  launch(3);
+  kill_node(2);
+  nodes_[1]->signal(SIGSTOP);
+  await("the sound node to find itself alone", [&] {
+    return testing::Value(
+        [&] {
+          Client{{addresses_[0]}, {.timeout = 1s}};
+        },
+        testing::ThrowsMessage<Unavailable>(HasSubstr("the time is not known")));
+  });
+  command({"node", "books.toml", "--name=node2", "--no-realtime", "--fault=at=0s,node=2,skew=120s"})
+      .await_text("ready on");
+  set_clock(120s);
+  expect_throw<Unavailable>([&] { Client{{addresses_[2]}, {.timeout = 3s}}; }, "the time is not known");
+  EXPECT_THAT(output_of({"status", "--json"}, 2), testing::SizeIs(1)) << "an operator needs no time";
+
+  const auto wake_peer = [&](const std::string& /*trouble*/) { nodes_[1]->signal(SIGCONT); };
+  Client client{{addresses_[2]}, {.timeout = long_enough, .on_trouble = wake_peer}};
+  const auto publisher = client.publisher();
+  const auto meter = publisher->port<Charge>("meter");
+  for (const std::int64_t reading : {1, 2}) {
+    const Time now = client.now();
+    EXPECT_LT(now, std::chrono::system_clock::now() - client.origin() - 60s);
+    publisher->publish(meter, {reading}, Tag{now});
+    publisher->flush();
+  }
+  expect_balances(*client.subscribe<Balance>({.ports = {"metered.balance"}, .from_start = true}), 1, 2);
+}
+
+TEST_F(WrongClock, ALoneNodeThatLeadsAShardTellsTheTime) {
+  copies_ = 1;
+  launch(2, R"(ingress.gate = { pin = 0 }
+               federate.ledger = { type = "Ledger", pin = 0 }
+               federate.clerk = { type = "Clerk", pin = 1, optional = ["charge"] }
+               connect = [{ from = "gate", to = "ledger" }])");
+  kill_node(1);
+  set_clock(120s);
+  const Client client = connect();
+  EXPECT_LT(client.now(), std::chrono::system_clock::now() - client.origin() - 60s);
+}
+
 TEST_F(WrongClock, MayStepWhileTheClientRuns) {
   launch(1);
   Client client = connect();

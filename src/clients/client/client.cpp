@@ -15,9 +15,10 @@ bool ClientThread::make_realtime() const {
 }
 
 Client::Client(const std::vector<std::string>& addresses, ClientOptions options)
-    : hub_(new client::Hub(addresses, std::move(options)), [](const client::Hub* hub) {
-        if (hub->home().is_this_one()) delete hub;
-      }) {}
+    : hub_(new client::Hub(addresses, std::move(options), client::Hub::Awaits::confirmed_time),
+           [](const client::Hub* hub) {
+             if (hub->home().is_this_one()) delete hub;
+           }) {}
 
 std::string Client::federation_name() const { return hub_->topology().name; }
 

@@ -189,7 +189,7 @@ void DirectoryLink::adopt(std::size_t candidate, protocol::Overview overview) {
   topology_ = Topology{std::move(overview), welcome.federation, welcome.plan,
                        welcome.origin,      credentials_,       welcome.generation};
   take(all);
-  handlers_.ready({candidates_[candidate].called_at, boot_time(), welcome.now});
+  handlers_.ready({candidates_[candidate].called_at, boot_time(), welcome.now}, !welcome.is_unconfirmed);
 }
 
 void DirectoryLink::drop(std::size_t candidate, const std::string& failure) {

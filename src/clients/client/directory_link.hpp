@@ -15,8 +15,8 @@ namespace tw::client {
 class DirectoryLink {
  public:
   struct Handlers {
-    /// The topology is known for the first time.
-    std::function<void(const ClockSample&)> ready;
+    /// The topology is known for the first time. It gets the node's time, and whether that is confirmed.
+    std::function<void(const ClockSample&, bool)> ready;
     std::function<void(protocol::StopOutcome)> exiting;
     /// Called now and then while an answer is overdue.
     std::function<void(const std::string&)> troubled;

@@ -46,7 +46,7 @@ TEST(DirectoryLink, HearsOfAStopAlthoughItsNodeFrozeWhileNothingWasAsked) {
   DirectoryLink link{io,
                      {nodes.address()},
                      nullptr,
-                     {.ready = [&](const ClockSample&) { ready = true; },
+                     {.ready = [&](const ClockSample&, bool) { ready = true; },
                       .exiting = [&](protocol::StopOutcome) { exiting = true; },
                       .troubled = [&](const std::string& trouble) { EXPECT_FALSE(ready) << trouble; },
                       .shut_out = [] {}}};

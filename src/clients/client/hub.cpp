@@ -15,6 +15,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr const char* no_confirmed_time =
+    "the time is not known: no node that answers leads a shard, or has a clock that most nodes agree with";
+
 std::vector<Address> parse_all(const std::vector<std::string>& addresses) {
   if (addresses.empty()) throw ClientError("a client needs the address of at least one node");
   std::vector<Address> parsed;
@@ -60,10 +63,11 @@ void check_type(const std::string& port, const Schema& actual, const Schema& exp
 
 }  // namespace
 
-Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, const std::stop_token& give_up,
-         std::shared_ptr<IoThread> thread)
+Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, Awaits awaits,
+         const std::stop_token& give_up, std::shared_ptr<IoThread> thread)
     : addresses_(addresses),
       options_(std::move(options)),
+      awaits_(awaits),
       credentials_(load_credentials(options_.identity)),
       thread_(thread            ? std::move(thread)
               : options_.thread ? options_.thread->thread_
@@ -84,7 +88,7 @@ Hub::Hub(const std::vector<std::string>& addresses, ClientOptions options, const
   while (ready.wait_until(std::min(deadline, next_look(began, 10ms))) != std::future_status::ready) {
     const bool gives_up = give_up.stop_requested() || thread_gives_up.stop_requested();
     if (steady_now() < deadline && !gives_up && !shut_out_) continue;
-    const std::string trouble = run([&] { return directory_->trouble(); });
+    const std::string trouble = run([&] { return clock_poll_ ? no_confirmed_time : directory_->trouble(); });
     finish();
     if (shut_out_) throw ClientError(trouble);
     throw Unavailable(trouble);
@@ -97,7 +101,7 @@ void Hub::begin(const std::vector<Address>& seeds) {
   ++thread_->clients;
   directory_.emplace(
       io_, seeds, credentials_,
-      DirectoryLink::Handlers{.ready = [this](const ClockSample& sample) { take_first_sample(sample); },
+      DirectoryLink::Handlers{.ready = std::bind_front(&Hub::take_first_sample, this),
                               .exiting =
                                   [this](protocol::StopOutcome outcome) {
                                     for (const auto& [owner, listener] : exit_listeners_) listener(outcome);
@@ -127,16 +131,22 @@ void Hub::refresh_credentials() {
   refresh_->set(1s);
 }
 
-void Hub::take_first_sample(const ClockSample& sample) {
+void Hub::take_first_sample(const ClockSample& sample, bool is_confirmed) {
   const auto take = [this](const ClockSample& trusted) {
     compare_clocks(trusted);
     ready_.set_value();
   };
-  FederationClock trial{{.wall = [this] { return os::wall_time() - topology().origin; }}};
-  trial.take(sample);
-  if (!trial.check().wrong || topology().nodes.size() == 1) return take(sample);
-  clock_poll_.emplace(io_, topology(), directory_->node(), sample,
-                      std::min<Duration>(options_.timeout / 4, 2s), take);
+  if (awaits_ == Awaits::any_node) {
+    clock_.take(sample);
+    return ready_.set_value();
+  }
+  if (is_confirmed && agrees_with_host(sample, topology().origin)) return take(sample);
+  const auto in_vain = [this, overdue = instant_in(1s)] {
+    if (steady_now() > overdue) report(no_confirmed_time);
+  };
+  clock_poll_.emplace(io_, topology(), directory_->node(),
+                      is_confirmed ? std::optional{sample} : std::nullopt,
+                      std::min<Duration>(options_.timeout / 4, 2s), ClockPoll::Handlers{take, in_vain});
 }
 
 void Hub::compare_clocks(const ClockSample& sample) {
@@ -221,7 +231,7 @@ std::shared_ptr<Hub> Hub::connect_again() {
       if (std::ranges::count(addresses_, address) == 0) addresses.push_back(address);
     }
   });
-  return std::make_shared<Hub>(addresses, options_, std::stop_token{}, thread_);
+  return std::make_shared<Hub>(addresses, options_, awaits_, std::stop_token{}, thread_);
 }
 
 std::shared_ptr<Hub> Hub::successor() {

@@ -20,9 +20,12 @@ namespace tw::client {
 /// A client's thread, its tunnels and its link to the directory. Calls that wait are for other threads.
 class Hub {
  public:
-  /// Waits for a node to answer. Throws ClientError.
-  Hub(const std::vector<std::string>& addresses, ClientOptions options, const std::stop_token& give_up = {},
-      std::shared_ptr<IoThread> thread = nullptr);
+  /// An operator makes no tags, and must be able to ask a node that is alone.
+  enum class Awaits : std::uint8_t { any_node, confirmed_time };
+
+  /// Throws ClientError.
+  Hub(const std::vector<std::string>& addresses, ClientOptions options, Awaits awaits = Awaits::any_node,
+      const std::stop_token& give_up = {}, std::shared_ptr<IoThread> thread = nullptr);
   ~Hub();
   Hub(const Hub&) = delete;
   Hub& operator=(const Hub&) = delete;
@@ -128,12 +131,13 @@ class Hub {
   void begin(const std::vector<Address>& seeds);
   void finish();
   void refresh_credentials();
-  void take_first_sample(const ClockSample& sample);
+  void take_first_sample(const ClockSample& sample, bool is_confirmed);
   void compare_clocks(const ClockSample& sample);
 
   detail::HomeProcess home_;
   std::vector<std::string> addresses_;
   ClientOptions options_;
+  Awaits awaits_;
   std::shared_ptr<trust::Credentials> credentials_;
   std::atomic<bool> shut_out_ = false;
   std::shared_ptr<IoThread> thread_;

@@ -384,7 +384,7 @@ StopResult stop_federation(const std::vector<std::string>& addresses, const Stop
   try {
     Hub hub(addresses,
             {.timeout = options.timeout, .on_trouble = options.progress, .identity = options.identity},
-            options.give_up);
+            Hub::Awaits::any_node, options.give_up);
     hub.require_operator();
     return coordinate(hub, options);
   } catch (const Unavailable&) {

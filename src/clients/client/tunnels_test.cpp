@@ -23,10 +23,10 @@ class ReturningNodes : public testing::Test {
     }
     tcp::acceptor seed{io_, anywhere};
     thread_->run([&] {
-      directory_.emplace(thread_->io, std::vector{Address{"127.0.0.1", seed.local_endpoint().port()}},
-                         nullptr,
-                         DirectoryLink::Handlers{.ready = [this](const ClockSample&) { ready_.set_value(); },
-                                                 .troubled = [](const std::string&) {}});
+      directory_.emplace(
+          thread_->io, std::vector{Address{"127.0.0.1", seed.local_endpoint().port()}}, nullptr,
+          DirectoryLink::Handlers{.ready = [this](const ClockSample&, bool) { ready_.set_value(); },
+                                  .troubled = [](const std::string&) {}});
     });
     seed.accept(to_directory_);
     Bytes out;

@@ -125,7 +125,7 @@ std::optional<Dissent> NodeClock::dissent(Duration now, Duration wall) {
   return dissent;
 }
 
-Duration NodeClock::lead_over_peers(Duration now, Duration setting) {
+Standing NodeClock::standing(Duration now, Duration setting) {
   const std::scoped_lock lock{mutex_};
   std::map<NodeId, Sighting> latest;
   for (const auto& [node, peer] : refused_) {
@@ -140,8 +140,13 @@ Duration NodeClock::lead_over_peers(Duration now, Duration setting) {
     const history::Offset time = time_of(peer, now);
     votes_.push_back(std::clamp(setting, time.value - time.bound, time.value + time.bound));
   }
-  const Duration lead = setting - middle_nearest(setting, votes_);
-  return abs(lead) > tolerance_ ? lead : Duration{};
+  const Duration middle = middle_nearest(setting, votes_);
+  const auto agreeing = std::ranges::count_if(latest, [&](const auto& peer) {
+    const history::Offset time = time_of(peer.second, now);
+    return abs(time.value - middle) <= time.bound + tolerance_;
+  });
+  const bool agrees = abs(setting - middle) <= tolerance_;
+  return {agrees ? Duration{} : setting - middle, static_cast<std::size_t>(agreeing) + (agrees ? 1 : 0)};
 }
 
 void NodeClock::start(Duration now, Duration setting) {

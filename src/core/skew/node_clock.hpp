@@ -50,6 +50,14 @@ struct Dissent {
   bool outvoted = false;  // They are most of its peers, and agree on the direction.
 };
 
+/// How a time stands among those of a node's peers.
+struct Standing {
+  /// How far it is certainly ahead of the middle one among it and theirs. It is zero within the declared
+  /// skew.
+  Duration lead{};
+  std::size_t agreeing = 0;  // With that middle time, the node itself included.
+};
+
 /// All of a node's threads share one. It reads no clock: each `now` is from the steady one, and each `wall`
 /// is the wall clock's setting.
 class NodeClock {
@@ -70,9 +78,8 @@ class NodeClock {
   void hear_of_far_clock(const Sighting& refused);
   /// Nothing if another thread is using the clock.
   [[nodiscard]] std::optional<Dissent> dissent(Duration now, Duration wall);
-  /// How far a time with this `setting` is certainly ahead of the middle one among it and the peers', refused
-  /// ones included. It is zero within the declared skew.
-  [[nodiscard]] Duration lead_over_peers(Duration now, Duration setting);
+  /// Of a time with this `setting`. Refused peers count too.
+  [[nodiscard]] Standing standing(Duration now, Duration setting);
 
   /// Call often, and as soon as the wall clock has stepped. `leads` says that the caller turns time into
   /// tags. Returns the correction. It never waits for another thread.
@@ -85,6 +92,7 @@ class NodeClock {
   [[nodiscard]] bool is_trusted(Duration leap, Duration waited, Duration now);
 
   [[nodiscard]] bool has_peers() const { return has_peers_; }
+  [[nodiscard]] bool leads() const { return leaders_ > 0; }
   [[nodiscard]] bool has_led_since(Duration time) const { return led_at_.load() >= time; }
   [[nodiscard]] bool has_started() const { return started_.load() != Duration::min(); }
   [[nodiscard]] history::BootId boot() const { return boot_; }

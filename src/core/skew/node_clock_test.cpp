@@ -98,20 +98,32 @@ TEST_F(WithPeers, ItIsOutvotedByMostOfThemIfTheyRefuseItsClockAlike) {
 
 TEST_F(WithPeers, ItKnowsItsLeadOverTheMiddleOfThem) {
   clock.hear_of_far_clock({1, {-2min, 1ms}, 0s, 1s});
-  EXPECT_EQ(clock.lead_over_peers(1s, 0s), 0s) << "one peer's word is no better than its own";
+  EXPECT_EQ(clock.standing(1s, 0s).lead, 0s) << "one peer's word is no better than its own";
   clock.hear_of_far_clock({2, {-2min, 1ms}, 0s, 1s});
-  EXPECT_EQ(clock.lead_over_peers(1s, 0s), 2min - 1ms);
-  EXPECT_EQ(clock.lead_over_peers(1s, -2min), 0s) << "its own clock has been set";
+  EXPECT_EQ(clock.standing(1s, 0s).lead, 2min - 1ms);
+  EXPECT_EQ(clock.standing(1s, -2min).lead, 0s) << "its own clock has been set";
   see(1, 2s, 0s, 2s);
-  EXPECT_EQ(clock.lead_over_peers(2s, 0s), 0s);
+  EXPECT_EQ(clock.standing(2s, 0s).lead, 0s);
   see(2, 3s, 0s, 2s);
-  EXPECT_EQ(clock.lead_over_peers(2s, 0s), -2s);
-  EXPECT_EQ(clock.lead_over_peers(1min, 0s), 0s) << "nobody has been heard of late";
+  EXPECT_EQ(clock.standing(2s, 0s).lead, -2s);
+  EXPECT_EQ(clock.standing(1min, 0s).lead, 0s) << "nobody has been heard of late";
+}
+
+TEST_F(WithPeers, ItCountsTheClocksThatBearTheMiddleTimeOut) {
+  EXPECT_EQ(clock.standing(1s, 0s).agreeing, 1U);
+  clock.hear_of_far_clock({1, {-2min, 1ms}, 0s, 1s});
+  EXPECT_EQ(clock.standing(1s, 0s).agreeing, 1U);
+  clock.hear_of_far_clock({2, {-2min - 9ms, 10ms}, 0s, 1s});
+  EXPECT_EQ(clock.standing(1s, 0s).agreeing, 2U);
+  see(1, 0s, 0s, 2s);
+  EXPECT_EQ(clock.standing(2s, 0s).agreeing, 2U);
+  see(1, 3s, 0s, 2s);
+  EXPECT_EQ(clock.standing(2s, 0s).agreeing, 1U) << "the middle one of three that all differ";
 }
 
 TEST_F(WithPeers, ItHasNoLeadOverThoseWhoseClocksAloneAreBehind) {
   for (const NodeId peer : {1U, 2U}) clock.hear_of_far_clock({peer, {-1h, 1ms}, 1h, 1s});
-  EXPECT_EQ(clock.lead_over_peers(1s, 0s), 0s);
+  EXPECT_EQ(clock.standing(1s, 0s).lead, 0s);
 }
 
 TEST_F(WithPeers, TheyGetASecondToSpeakUpBeforeItGoesOnFromALog) {

@@ -55,10 +55,11 @@ void ClientTable::add(Stream stream, std::function<void(Id, ByteView)> on_frame,
   connections_[id] = Connection::open(loop_, std::move(stream), std::move(handlers));
   connections_[id]->ration(std::move(ration));
   // A new client goes by this time. If it shares our host, it cannot see that the clock is wrong.
-  const Duration lead = tells_ == Tells::time_of_peers ? station_.lead_over_peers() : Duration{};
+  const auto lead = tells_ == Tells::time_of_peers ? station_.lead_over_peers() : Duration{};
   protocol::Welcome welcome = station_.welcome();
-  welcome.now -= lead;
-  welcome.correction -= lead;
+  welcome.now -= lead.value_or(Duration{});
+  welcome.correction -= lead.value_or(Duration{});
+  welcome.is_unconfirmed = !lead;
   send(id, to_bytes(protocol::HelloReply{welcome}));
 }
 

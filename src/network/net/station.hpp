@@ -30,8 +30,8 @@ struct Station {
   /// A link was refused, since the peer's wall clock reads that now, give or take the bound.
   std::function<void(NodeId, Time wall, Duration bound, Duration correction)> met_far_clock =
       [](NodeId, Time, Duration, Duration) {};
-  /// How far the node's time is ahead of most of its peers'.
-  std::function<Duration()> lead_over_peers = [] { return Duration{}; };
+  /// How far the node's time is ahead of the federation's. Nothing if it cannot tell.
+  std::function<std::optional<Duration>()> lead_over_peers = [] { return Duration{}; };
   /// A node that `nodes` lacks has called or was named, so there may be a later list.
   std::function<void()> met_unknown_node = [] {};
   std::shared_ptr<trust::Credentials> credentials;  // These two are null on a node without certificates.

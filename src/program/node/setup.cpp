@@ -240,7 +240,9 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
   };
   station.lead_over_peers = [this] {
     const Duration now = os::read_clock(CLOCK_MONOTONIC);
-    return clock.lead_over_peers(now, this->now() - now);
+    const auto [lead, agreeing] = clock.standing(now, this->now() - now);
+    const auto in_force = std::ranges::count(station.nodes.get()->cluster().nodes, false, &NodeSpec::retired);
+    return std::cmp_greater(2 * agreeing, in_force) || clock.leads() ? std::optional{lead} : std::nullopt;
   };
   station.now = [this, ahead = options.ahead] {
     const Time now = os::wall_time() - station.origin + ahead;

@@ -60,6 +60,8 @@ struct Welcome {
   Time now{};                    // The node's local time.
   std::uint32_t generation = 0;  // How many changes the federation has been through.
   Duration correction{};         // How far `now` is ahead of its wall clock.
+  /// For a call to the directory: most nodes' clocks have not borne `now` out, and it makes no tags either.
+  bool is_unconfirmed = false;
 };
 
 /// The node closes the connection after this.
