@@ -176,15 +176,19 @@ CarriedWithCode carry_exports(const Plan& before, std::vector<Export>& exports, 
 }
 
 Manifest write_pack(const fs::path& pack, const folder::Identity& before, const std::vector<Export>& exports,
-                    const Plan& plan, const CarriedWithCode& carried,
+                    const config::Prepared& after, const CarriedWithCode& carried,
                     const std::vector<WrappedPieces>& records, const protocol::GenerationEnd& end = {}) {
+  const Plan& plan = after.plan;
+  folder::Modules modules = folder::modules_of(after.catalog);
+  for (const KeptModule& kept : carried.code.modules) modules.add({kept.id, kept.files});
+  const folder::Packer packer{plan, modules};
   Manifest manifest{before, before};
-  manifest.after.plan_fingerprint = folder::fingerprint(plan);
+  manifest.after.plan_fingerprint = packer.plan_fingerprint();
   ++manifest.after.generation;
   manifest.after.change = std::random_device{}();
   for (const Export& each : exports) manifest.exported.push_back(each.folder);
   for (const NodeSpec& node : plan.cluster.nodes) manifest.nodes.push_back(node.name);
-  folder::Packer{plan}.write(pack);
+  packer.write(pack);
   for (ShardId shard = 0; shard < carried.seeds.size(); ++shard) {
     folder::store(pack / seed_file(shard), carried.seeds[shard], folder::seed_of(manifest.after, shard));
     folder::store(pack / pieces_file(shard), records[shard], folder::seed_of(manifest.after, shard));
@@ -203,7 +207,8 @@ void require_room_for_pack(const fs::path& pack) {
   for (const fs::path name : storage::contents_of(pack)) {
     const std::string ending = name.extension();
     if (name != folder::plan_file && name != folder::end_file && name != packed_code_file &&
-        ending != ".part" && ending != ".seed" && ending != ".bequest" && ending != storage::draft_suffix)
+        name != folder::packed_modules_file && ending != ".part" && ending != ".seed" &&
+        ending != ".bequest" && ending != storage::draft_suffix)
       throw Error("the change needs a folder of its own, and {} holds {}", pack.string(), name.string());
   }
 }
@@ -280,7 +285,7 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
 
   for (std::size_t node = 0; node < folders.size(); ++node) exports[node].folder = freeze(held[node]);
   discard(data / local_pack);
-  write_pack(data / local_pack, exports.front().identity, exports, after.plan, carried, records, end);
+  write_pack(data / local_pack, exports.front().identity, exports, after, carried, records, end);
   return true;
 }
 
@@ -403,8 +408,7 @@ Combined combine(std::vector<Export> exports, const config::Prepared& after, con
                                           options.applied.empty() ? From::stop : From::apply);
   Combined combined{std::move(carried.review)};
   if (options.dry_run || carried.seeds.empty()) return combined;
-  combined.identity =
-      write_pack(pack, exports.front().identity, exports, after.plan, carried, records, end).after;
+  combined.identity = write_pack(pack, exports.front().identity, exports, after, carried, records, end).after;
   combined.review.made = true;
   std::ranges::transform(carried.seeds, std::back_inserter(combined.starts), index_after);
   return combined;
@@ -440,7 +444,7 @@ Combined restore(Backup backup, const fs::path& data, const fs::path& pack, cons
   const storage::Descriptor lock = folder::take_turn_in(target, options.progress);
   require_vacant();
   restored.identity =
-      write_pack(pack.empty() ? data / local_pack : pack, fresh, {}, after.plan, carried, records).after;
+      write_pack(pack.empty() ? data / local_pack : pack, fresh, {}, after, carried, records).after;
   if (pack.empty()) install_all(data, options.progress);
   restored.review.made = true;
   return restored;

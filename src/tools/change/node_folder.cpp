@@ -25,11 +25,11 @@ void remove_durably(const fs::path& path) {
   if (fs::remove_all(path) > 0) sync_names(path.parent_path());
 }
 
-/// The plans and the logs. Whatever else is there is not ours to move.
+/// The plans, the list of modules and the logs. Whatever else is there is not ours to move.
 void move_contents(const fs::path& from, const fs::path& to) {
   for (const std::string& name : storage::open_disk(from)->list()) {
     if (name.starts_with("shard-") || name == folder::plan_file || name == folder::node_plan_file ||
-        name == folder::nodes_file)
+        name == folder::nodes_file || name == folder::module_list_file)
       fs::rename(from / name, to / name);
   }
   sync_names(to);
@@ -267,6 +267,9 @@ Installed install(const fs::path& pack, const fs::path& folder, const std::strin
     return finish(Installed::retired);
   }
   install_code(pack, folder);
+  if (const auto modules = folder::read_kit(pack, node).modules) {
+    for (const folder::StoredModule& module : modules->code) folder::store_module(folder, module);
+  }
   move_contents(staging, folder);
   copy_file(staging, folder, folder::label_file);
   return finish(Installed::now);
