@@ -105,6 +105,26 @@ class FiguresTest(BrowserRig):
             self.run_node(node)
         eventually("the budget", lambda: "within 300 ms" in self.element("#budgets").text)
 
+    def test_the_graph_has_no_settings_while_the_page_has_no_reading(self):
+        self.launch("at=0s,federates=guard[0..0],delay=1ms")
+        eventually("the budget", self.element("#graph text.badge").is_displayed)
+        self.kill(0)
+        self.await_text("#health", "No news")
+        self.assertFalse(self.element("#graph text.badge").is_displayed())
+
+    def test_parts_of_a_graph_stand_close_with_the_tightest_budget_first(self):
+        self.launch("at=0s,federates=guard[0..0],delay=1ms")
+        # Two chains side by side, of which one forks.
+        edges = [(0, 1), (1, 2), (3, 6), (4, 6), (5, 6), (6, 7), (7, 8)]
+        outline = {"classes": [{"rank": rank, "budgets": [0] * (rank == 8)} for rank in range(9)],
+                   "edges": [{"from": one, "to": other} for one, other in edges],
+                   "budgets": [{"within_ms": 40}]}
+        heights = self.browser.execute_async_script(
+            "const [outline, done] = arguments;"
+            "import('./layout.js').then(({ layOut }) => done(layOut(outline).places.map(({ y }) => y)))", outline)
+        self.assertLess(max(heights[3:]), min(heights[:3]))
+        self.assertLess(max(heights), 4 * 80)
+
     def test_a_share_of_nothing_is_red_though_no_leader_says_so(self):
         self.launch("at=0s,node=all,cut=1h")
         eventually("a red share", lambda: self.texts("#budgets .figures b.bad") == ["0%"])

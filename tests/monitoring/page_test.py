@@ -47,6 +47,21 @@ class PageTest(BrowserRig):
         up.terminate()
         self.assertEqual(up.wait(), 0)
 
+    def test_an_incident_stays_open_through_an_apply_and_on_record_outside_the_range(self):
+        self.make_an_incident()
+        self.up(name=MARKUP)
+        self.sign_in(0)
+        self.click("#incidents button")
+        file = self.folder / "federation.toml"
+        file.write_text(file.read_text().replace("150ms", "160ms"))
+        self.tagwarden("apply", file, "--cluster", self.data / "cluster.toml", "--timeout=90s")
+        self.await_text("#graph .class", "beat within 160 ms")
+        self.assertTrue(self.element("#incident").is_displayed())
+
+        self.browser.execute_script("const range = document.querySelector('#range');"
+                                    "range.add(new Option('None', -60, true, true)); range.onchange()")
+        self.await_text("#incident-count", "None in that time")
+
     def test_from_the_token_down_to_a_tardy_message(self):
         for node in range(3):
             self.give_site_certificate(f"node{node}")

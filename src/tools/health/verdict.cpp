@@ -119,9 +119,7 @@ class Judge {
       const std::string name = federate_name_(copy.shard, quarantine.federate);
       add(copy, Kind::quarantine,
           fmt::format("QUARANTINED: {} at {}: {}", name, tw::to_text(quarantine.tag), quarantine.reason),
-          fmt::format("Its inputs are kept. If the cause has passed, run `tagwarden release '{}'`. {}", name,
-                      advise_mending(name)),
-          name);
+          operate::advise_on_quarantine(name), name);
     }
     for (const auto& [federate, module] : status.code.waiting) {
       const std::string name = federate_name_(copy.shard, federate);
@@ -129,11 +127,7 @@ class Judge {
           {Kind::code,
            fmt::format("{} WAITS FOR THE MODULE {}, which {} lacks", name, code_name(module),
                        node_name_(copy.node)),
-           fmt::format("Start a node that has code/{}, or copy that folder into the data folder of {}. If it "
-                       "is lost, "
-                       "run `tagwarden mend FILE '{}'` with a file that does the work of that release.",
-                       code_name(module), node_name_(copy.node), name),
-           name});
+           operate::advise_on_lacking_module(name, module, node_name_(copy.node)), name});
     }
     if (const auto& cut = status.window_cut) {
       add(copy, std::to_string(copy.shard),

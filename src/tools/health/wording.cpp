@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/text.hpp"
+#include "operate/causes.hpp"
 #include "operate/text.hpp"
 
 namespace tw::health {
@@ -33,7 +34,7 @@ std::pair<std::string, std::string> explain(const protocol::Overdue& overdue) {
     case Obstacle::failing_sink:
       return {"failing on the same message again and again",
               "The log of its node has the error. Repair what the sink writes to; its messages are kept. " +
-                  advise_mending(overdue.federate)};
+                  operate::advise_mending(overdue.federate)};
     case Obstacle::no_command:
       return {
           "with no command in its command_period, so its device has only its fail-safe",
@@ -50,14 +51,6 @@ std::pair<std::string, std::string> explain(const protocol::Overdue& overdue) {
 }
 
 }  // namespace
-
-std::string advise_mending(const std::string& federate) {
-  return fmt::format(
-      "If its code is at fault, correct the release that this tag belongs to, and run `tagwarden mend FILE "
-      "'{}'`. "
-      "If its params are, add --with-params.",
-      federate);
-}
 
 Trouble describe(const protocol::Overdue& overdue) {
   auto [cause, advice] = explain(overdue);

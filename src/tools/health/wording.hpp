@@ -11,7 +11,4 @@ Trouble describe(const protocol::Overdue& overdue);
 Trouble describe(const protocol::BudgetStanding& budget);
 Trouble describe(const protocol::InformedStanding& blind);
 
-/// For a federate that fails at one tag.
-std::string advise_mending(const std::string& federate);
-
 }  // namespace tw::health

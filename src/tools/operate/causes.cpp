@@ -160,6 +160,26 @@ Cause why_leaderless(const client::Survey& survey, ShardId id) {
           node};
 }
 
+std::string advise_mending(const std::string& federate) {
+  return fmt::format(
+      "If its code is at fault, correct the release that this tag belongs to, and run `tagwarden mend FILE "
+      "'{}'`. "
+      "If its params are, add --with-params.",
+      federate);
+}
+
+std::string advise_on_quarantine(const std::string& federate) {
+  return fmt::format("Its inputs are kept. If the cause has passed, run `tagwarden release '{}'`. {}",
+                     federate, advise_mending(federate));
+}
+
+std::string advise_on_lacking_module(const std::string& federate, CodeId module, const std::string& node) {
+  return fmt::format(
+      "Start a node that has code/{}, or copy that folder into the data folder of {}. If it is lost, run "
+      "`tagwarden mend FILE '{}'` with a file that does the work of that release.",
+      code_name(module), node, federate);
+}
+
 std::optional<Cause> why_held(const Sighting& seen, Time horizon) {
   const protocol::FederateStatus& federate = seen.federate;
   const protocol::ShardStatus& shard = seen.shard;
@@ -167,18 +187,21 @@ std::optional<Cause> why_held(const Sighting& seen, Time horizon) {
     return Cause{"quarantine",
                  fmt::format("{} is in quarantine since {}: {}", federate.name,
                              to_text(federate.quarantine->tag), federate.quarantine->reason),
-                 fmt::format("Deploy fixed code, then run `tagwarden release '{}'`. Its inputs are kept. "
-                             "If the earlier code fails again, start its nodes with `--stand-in-for`.",
-                             federate.name),
-                 seen.node};
+                 advise_on_quarantine(federate.name), seen.node};
+  }
+  if (federate.lacking) {
+    return Cause{"code",
+                 fmt::format("{} waits for the module {}, which {} lacks", federate.name,
+                             code_name(*federate.lacking), seen.node),
+                 advise_on_lacking_module(federate.name, *federate.lacking, seen.node), seen.node};
   }
   if (federate.failing_since != forever) {
     return Cause{
         "failing_sink",
         fmt::format("{} fails again and again on its message of tag {}", federate.name,
                     to_text(federate.failing_since)),
-        fmt::format("The log of {} has the error. Mend what the sink writes to; its messages are kept.",
-                    seen.node),
+        fmt::format("The log of {} has the error. Repair what the sink writes to; its messages are kept. {}",
+                    seen.node, advise_mending(federate.name)),
         seen.node};
   }
   if (federate.ended) return std::nullopt;

@@ -43,4 +43,9 @@ Cause why_uncommanded(const Sighting& seen);
 
 Cause why_overran(const Sighting& seen);
 
+// What to do about a federate that is stuck.
+std::string advise_mending(const std::string& federate);
+std::string advise_on_quarantine(const std::string& federate);
+std::string advise_on_lacking_module(const std::string& federate, CodeId module, const std::string& node);
+
 }  // namespace tw::operate

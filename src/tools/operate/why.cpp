@@ -4,6 +4,7 @@
 
 #include <numeric>
 #include <set>
+#include <thread>
 #include <variant>
 
 #include "base/printable.hpp"
@@ -53,6 +54,7 @@ class Inquiry {
     Diagnosis diagnosis{.federate = entry.name, .state = "blocked"};
     const auto found = look(entry.shard, {.federate = entry.federate, .longer_than = options_.longer_than});
     if (const auto* seen = std::get_if<Sighting>(&found)) {
+      if (seen->federate.holds_event) held_for_ = seen->shard.now - seen->federate.event.time;
       diagnosis.cause = examine(*seen, diagnosis.state);
     } else {
       chain_.push_back({.federate = entry.name, .shard = entry.shard, .text = "does not run"});
@@ -61,6 +63,9 @@ class Inquiry {
     diagnosis.chain = std::move(chain_);
     return diagnosis;
   }
+
+  /// How long the federate has held its tag.
+  [[nodiscard]] Duration held_for() const { return held_for_; }
 
  private:
   [[nodiscard]] bool is_recent(const Sighting& seen, Time time) const {
@@ -205,7 +210,26 @@ class Inquiry {
   const WhyOptions& options_;
   std::vector<Link> chain_;
   std::set<std::string> visited_;
+  Duration held_for_{};
 };
+
+/// A short wait often ends just as it is looked at, and then the sender that it was for is up to date, or the
+/// thread has yet to run. So those causes count only if every look finds one.
+Diagnosis look_past_passing_causes(Informant& informant, const protocol::FederateEntry& federate,
+                                   const WhyOptions& options) {
+  constexpr int most_looks = 16;
+  constexpr Duration between_looks = std::chrono::milliseconds{30};
+  constexpr Duration short_wait = std::chrono::seconds{2};
+  for (int looks = 1;; ++looks) {
+    Inquiry inquiry{informant, options};
+    Diagnosis found = inquiry.run(federate);
+    const bool may_pass =
+        found.state == "blocked" && found.cause && inquiry.held_for() < short_wait &&
+        (found.cause->kind == "in_transit" || found.cause->kind == "busy" || found.cause->kind == "unknown");
+    if (!may_pass || looks == most_looks) return found;
+    informant.pause(between_looks);
+  }
+}
 
 /// The budget that `status` says this federate keeps missing.
 std::optional<protocol::BudgetStanding> missed_budget(Informant& informant,
@@ -241,6 +265,8 @@ class LiveInformant final : public Informant {
     return federation_.explain(shard, leader, asked);
   }
 
+  void pause(Duration span) override { std::this_thread::sleep_for(span); }
+
  private:
   static std::vector<NodeId> holders_of(const client::ShardState& shard) {
     std::vector<NodeId> nodes(shard.copies.size());
@@ -263,7 +289,7 @@ class LiveInformant final : public Informant {
 }  // namespace
 
 Diagnosis why(Informant& informant, const protocol::FederateEntry& federate, const WhyOptions& options) {
-  Diagnosis diagnosis = Inquiry{informant, options}.run(federate);
+  Diagnosis diagnosis = look_past_passing_causes(informant, federate, options);
   const auto budget = diagnosis.state == "running" ? missed_budget(informant, federate) : std::nullopt;
   if (!budget) return diagnosis;
 

@@ -39,6 +39,8 @@ class Informant {
   /// Nothing if that node no longer leads, or does not answer.
   virtual std::optional<protocol::Explanation> explain(ShardId shard, NodeId leader,
                                                        const protocol::Explain& asked) = 0;
+  /// Lets the federation go on between two looks.
+  virtual void pause(Duration span) = 0;
 };
 
 Diagnosis why(Informant& informant, const protocol::FederateEntry& federate, const WhyOptions& options = {});

@@ -47,10 +47,38 @@ class Scene : public Informant {
                                                const protocol::Explain& /*asked*/) override {
     return told[shard];
   }
+  void pause(Duration /*span*/) override { meanwhile(); }
 
+  std::function<void()> meanwhile = [] {};
   client::Survey survey;
   std::vector<protocol::Explanation> told;
 };
+
+TEST(Why, BlamesTheNetworkForAShortWaitOnlyIfEveryLookDoes) {
+  Scene scene{2};
+  scene.wait(0, 1);
+  scene.told[0].federate.event = Tag{now - 500ms};
+  scene.told[0].federate.awaited[0].link_up = true;
+  protocol::FederateStatus& port = scene.told[1].federate;
+  port.feed = protocol::Feed::client_port;
+  port.paid = true;
+  EXPECT_EQ(scene.ask().cause.value().kind, "in_transit");
+  scene.meanwhile = [&] {
+    port.paid = false;
+    port.floor = Tag{now - 500ms};
+  };
+  EXPECT_THAT(scene.ask().cause.value().text, HasSubstr("has declared progress only to"));
+}
+
+TEST(Why, AdvisesAMendForAFederateThatIsStuck) {
+  Scene scene{1};
+  scene.told[0].federate.lacking = 7;
+  EXPECT_THAT(to_text(scene.ask()), AllOf(HasSubstr("waits for the module 0000000000000007"),
+                                          HasSubstr("tagwarden mend FILE 'f0'")));
+  scene.told[0].federate.quarantine.emplace();
+  EXPECT_THAT(to_text(scene.ask()),
+              AllOf(HasSubstr("tagwarden release 'f0'"), HasSubstr("tagwarden mend FILE 'f0'")));
+}
 
 TEST(Why, NamesTheReaderBehindAQuota) {
   Scene scene{2};

@@ -2,6 +2,8 @@
 
 #include <fnmatch.h>
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "base/json.hpp"
 #include "operate/why.hpp"
 
@@ -14,7 +16,8 @@ constexpr std::size_t vehicles_shown = 12;
 nlohmann::ordered_json fleet_excerpt(health::FleetReport report, const std::string& name) {
   const nlohmann::ordered_json counts = health::counts_json(report);
   std::erase_if(report.vehicles, [&](const health::Vehicle& each) {
-    return each.name.find(name) == std::string::npos && ::fnmatch(name.c_str(), each.name.c_str(), 0) != 0;
+    return !boost::icontains(each.name, name) &&
+           ::fnmatch(name.c_str(), each.name.c_str(), FNM_CASEFOLD) != 0;
   });
   std::ranges::stable_partition(report.vehicles,
                                 [&](const health::Vehicle& each) { return each.name == name; });

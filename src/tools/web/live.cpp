@@ -78,8 +78,9 @@ Json budgets_json(const Trend& trend, const health::Verdict& verdict) {
       const auto found = std::ranges::find(round.counts.budgets, counts.id, &metrics::BudgetCounts::id);
       const metrics::BudgetCounts then =
           found == round.counts.budgets.end() ? metrics::BudgetCounts{} : *found;
-      rounds.push_back(
-          {rounded(in_seconds(round.until)), lag_json(then, 0.5), lag_json(then, 0.999), misses(then)});
+      const std::uint64_t put_off = round.put_off.contains(counts.id) ? round.put_off.at(counts.id) : 0;
+      rounds.push_back({rounded(in_seconds(round.until)), lag_json(then, 0.5), lag_json(then, 0.999),
+                        misses(then) + put_off});
     }
     const auto standing = std::ranges::find(verdict.budgets, counts.id, &protocol::BudgetStanding::id);
     const bool known = standing != verdict.budgets.end();

@@ -8,11 +8,12 @@
 namespace tw::web {
 namespace {
 
-std::uint64_t owed_in(const std::map<ShardId, metrics::Counts>& shards, ShardId shard, std::uint32_t budget) {
+metrics::BudgetCounts counted_in(const std::map<ShardId, metrics::Counts>& shards, ShardId shard,
+                                 std::uint32_t budget) {
   const auto counts = shards.find(shard);
-  if (counts == shards.end()) return 0;
+  if (counts == shards.end()) return {};
   const auto row = std::ranges::find(counts->second.budgets, budget, &metrics::BudgetCounts::id);
-  return row == counts->second.budgets.end() ? 0 : row->owed;
+  return row == counts->second.budgets.end() ? metrics::BudgetCounts{} : *row;
 }
 
 }  // namespace
@@ -42,7 +43,7 @@ void Trend::add_leaderless(ShardId shard, std::uint32_t budget, double per_secon
   if (led_.contains(shard)) return;
   leaderless_.insert(shard);
   const auto [found, is_new] =
-      gaps_.try_emplace({shard, budget}, Gap{now, per_second, owed_in(shards_, shard, budget)});
+      gaps_.try_emplace({shard, budget}, Gap{now, per_second, counted_in(shards_, shard, budget)});
   if (is_new) return;
   Gap& gap = found->second;
   const std::uint64_t guess = std::llround(per_second * in_seconds(std::max(now - open_.from, Duration{})));
@@ -54,13 +55,19 @@ void Trend::add_leaderless(ShardId shard, std::uint32_t budget, double per_secon
 
 /// Readings are not taken just as rounds end, so it goes by whole rounds.
 void Trend::settle(ShardId shard, std::uint32_t budget, const Gap& gap) {
-  double surplus = static_cast<double>(owed_in(shards_, shard, budget) - gap.counted + gap.guessed) -
-                   gap.per_second * in_seconds(open_.from - gap.from);
+  const metrics::BudgetCounts now = counted_in(shards_, shard, budget);
+  const std::uint64_t counted = now.owed - gap.counted.owed;
+  std::uint64_t late = counted - std::min(counted, now.on_time - gap.counted.on_time);
+  double surplus =
+      static_cast<double>(counted + gap.guessed) - gap.per_second * in_seconds(open_.from - gap.from);
   for (Round& round : rounds_) {
     const auto guess = gap.guesses.find(round.from);
     if (guess == gap.guesses.end() || 2 * surplus < static_cast<double>(guess->second)) continue;
     std::uint64_t& owed = metrics::row(round.counts.budgets, budget).owed;
     owed -= std::min(owed, guess->second);
+    const std::uint64_t made_up = std::min(late, guess->second);
+    round.put_off[budget] += made_up;
+    late -= made_up;
     surplus -= static_cast<double>(guess->second);
   }
 }

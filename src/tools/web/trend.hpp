@@ -18,6 +18,8 @@ class Trend {
     Time from{};
     Time until{};
     metrics::Counts counts;
+    /// By budget: work that was due in this round, and that a later one counts since it was made up late.
+    std::map<std::uint32_t, std::uint64_t> put_off{};
   };
 
   Trend(std::size_t nodes, Time now) : nodes_(nodes), open_{.from = now} {}
@@ -47,7 +49,7 @@ class Trend {
   struct Gap {
     Time from{};
     double per_second = 0;
-    std::uint64_t counted = 0;  // By its leaders, before the gap.
+    metrics::BudgetCounts counted;  // By its leaders, before the gap.
     std::uint64_t guessed = 0;
     std::map<Time, std::uint64_t> guesses;  // By the start of each round that is kept.
   };

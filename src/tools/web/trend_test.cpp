@@ -73,5 +73,23 @@ TEST(Trend, WorkThatALeaderTurnsOutToHaveCountedIsNotMissedAsWell) {
   EXPECT_EQ(missed_if_done(20), 200);
 }
 
+TEST(Trend, AnOutageStaysInItsRoundsAfterItsWorkIsMadeUp) {
+  Trend trend{1, 0s};
+  const auto led_round = [&](std::uint64_t owed, std::uint64_t on_time, Time now) {
+    trend.add(0,
+              {.status = {.process = 1}, .counts = {{0, {.budgets = {{.owed = owed, .on_time = on_time}}}}}},
+              now);
+    trend.end_round(now);
+  };
+  led_round(1000, 1000, 1s);
+  for (const Time now : {2s, 3s, 4s}) {
+    trend.add_leaderless(0, 0, 100, now);
+    trend.end_round(now);
+  }
+  led_round(1400, 1100, 5s);
+  EXPECT_EQ(trend.recent(10s).counts.budgets.at(0).owed, 400);
+  for (const std::size_t round : {1, 2}) EXPECT_EQ(trend.rounds().at(round).put_off.at(0), 100);
+}
+
 }  // namespace
 }  // namespace tw::web

@@ -29,6 +29,11 @@ export class Incidents {
     byId("export").onclick = () => this.exportTrace().catch((error) => this.note(error.message));
   }
 
+  /** The next reading draws the open incident again, with that outline. */
+  redraw(outline) {
+    Object.assign(this, { outline, loadedFor: null });
+  }
+
   show(live) {
     this.live = live;
     const range = Number(byId("range").value);
@@ -37,8 +42,8 @@ export class Incidents {
     const earliest = Math.min(Math.max(0, live.now_s - 60), ...shown.map((incident) => incident.from_s));
     const from = Number.isFinite(range) ? live.now_s - range : earliest;
     const older = live.has_older || live.incident_count > live.incidents.length;
-    byId("incident-count").textContent = (shown.length === 0 ? "No timeouts and no tardy messages are on record."
-      : `${several(shown.length, "incident")}, by root cause.`) +
+    const nothing = live.incidents.length > 0 ? "None in that time." : "No timeouts and no tardy messages are on record.";
+    byId("incident-count").textContent = (shown.length === 0 ? nothing : `${several(shown.length, "incident")}, by root cause.`) +
       (older ? " Older ones are left out: tagwarden incidents has them." : "");
 
     showTimeline(this.outline, shown, [from, live.now_s], this.chosen?.key, (incident) => this.choose(incident));

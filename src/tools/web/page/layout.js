@@ -38,20 +38,36 @@ function settle(items) {
   for (const item of items) item.y -= drift;
 }
 
+/** The sets of classes that no connection joins, that with the tightest budget first. */
+function partsOf(classes, edges, budgets) {
+  const parts = classes.map((_, id) => [id]);
+  for (const { from, to } of edges) {
+    const [one, other] = [parts[from], parts[to]];
+    if (one === other) continue;
+    one.push(...other);
+    for (const id of other) parts[id] = one;
+  }
+  const tightest = (part) =>
+    Math.min(Number.MAX_VALUE, ...part.flatMap((id) => classes[id].budgets.map((budget) => budgets[budget].within_ms)));
+  return [...new Set(parts)].sort((a, b) => tightest(a) - tightest(b));
+}
+
 /** Gives each class's centre, and for each edge the centres that it passes, from left to right. */
-export function layOut({ classes, edges }) {
-  const columns = [];
-  const put = (column, height) => {
-    const items = (columns[column] ??= []);
+export function layOut({ classes, edges, budgets }) {
+  // Each part settles alone, since parts that shared columns would push each other ever further apart.
+  const parts = partsOf(classes, edges, budgets).map((ids) => ({ ids, columns: [] }));
+  const partOf = new Map(parts.flatMap((part) => part.ids.map((id) => [id, part])));
+  const put = (id, column, height) => {
+    const items = (partOf.get(id).columns[column] ??= []);
     const x = margin + column * (box.width + gap.column) + box.width / 2;
     items.push({ column, x, y: items.length * box.height, height, neighbours: [] });
     return items.at(-1);
   };
-  const places = columnsOf(classes, edges).map((column) => put(column, box.height));
+  const places = columnsOf(classes, edges).map((column, id) => put(id, column, box.height));
   const routes = edges.map((edge) => {
     const [left, right] = [places[edge.from], places[edge.to]].sort((a, b) => a.column - b.column);
     const route = [left];
-    for (let column = left.column + 1; column < right.column; ++column) route.push(put(column, slotHeight));
+    for (let column = left.column + 1; column < right.column; ++column) route.push(put(edge.from, column, slotHeight));
     route.push(right);
     for (let step = 1; step < route.length && left.column !== right.column; ++step) {
       route[step].neighbours.push(route[step - 1]);
@@ -59,14 +75,14 @@ export function layOut({ classes, edges }) {
     }
     return route;
   });
-  for (let pass = 0; pass < 30; ++pass) columns.forEach(settle);
 
-  const all = columns.flat();
-  const top = Math.min(...all.map((item) => item.y - item.height / 2)) - 4;
-  for (const item of all) item.y -= top;
-  return {
-    places, routes,
-    width: Math.max(...all.map((item) => item.x)) + box.width / 2 + margin,
-    height: Math.max(...all.map((item) => item.y + item.height / 2)) + 10,
-  };
+  let bottom = 4 - gap.row;
+  for (const { columns } of parts) {
+    for (let pass = 0; pass < 30; ++pass) columns.forEach(settle);
+    const items = columns.flat();
+    const shift = bottom + gap.row - Math.min(...items.map((item) => item.y - item.height / 2));
+    for (const item of items) item.y += shift;
+    bottom = Math.max(...items.map((item) => item.y + item.height / 2));
+  }
+  return { places, routes, width: Math.max(...places.map(({ x }) => x)) + box.width / 2 + margin, height: bottom + 10 };
 }

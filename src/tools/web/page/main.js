@@ -28,14 +28,16 @@ function setHealth(text, tone) {
   byId("health").className = `pill ${tone}`;
 }
 
-function build(outline) {
+/** `sameRun`: only the settings or the nodes differ, so an incident that is open stays so. */
+function build(outline, sameRun) {
   document.title = `${outline.name} · Tagwarden`;
   byId("name").textContent = outline.name;
   byId("size").textContent = [several(outline.federates, "federate"), several(outline.shards, "shard"),
     several(outline.node_count, "node")].join(" · ");
-  parts?.incidents.close();
-  const graph = new Graph(outline, explain);
-  return { outline, graph, incidents: new Incidents(outline, (edges) => graph.blame(edges)), nodes: new Nodes(outline) };
+  if (!sameRun) parts?.incidents.close();
+  const incidents = sameRun ? parts.incidents : new Incidents(outline, (edges) => parts.graph.blame(edges));
+  incidents.redraw(outline);
+  return { outline, graph: new Graph(outline, explain), incidents, nodes: new Nodes(outline) };
 }
 
 /** Takes away all that speaks of the present. Past incidents stay true. */
@@ -111,7 +113,9 @@ async function refresh() {
     // A node that has started again may be running a changed federation.
     if (editionOf(live) !== outlined) {
       const outline = await askJson("outline");
-      if (JSON.stringify(outline) !== JSON.stringify(parts?.outline)) parts = build(outline);
+      if (JSON.stringify(outline) !== JSON.stringify(parts?.outline)) {
+        parts = build(outline, outlined?.startsWith(`${live.process} `));
+      }
       outlined = editionOf(live);
       askedAt = Date.now();
       live = await askJson("live");
