@@ -199,6 +199,18 @@ class ScheduleTest(deployments.DeploymentTest):
         self.mend(version=3)
         self.assertEqual(self.bills(1), [305])
 
+    def test_one_mend_is_not_for_federates_that_are_stuck_in_two_releases(self):
+        second = ('[federate.second]\ntype = "Ledger"\ncomplete = true\n[ingress.side]\n'
+                  '[[connect]]\nfrom = "side.out"\nto = "second.moves"\n')
+        self.begin(more=second)
+        self.move(-3)
+        self.apply(version=2, more=second)
+        self.ask("publish", "side", lines=[-3])
+        eventually("both", lambda: self.call("status").stdout.count("QUARANTINED") == 2)
+        refusal = self.call("mend", self.files(version=3, more=second), "*", "--timeout=1min")
+        self.assertIn("corrects its own release", refusal.stderr)
+        self.assertEqual(self.told("status")["mended"], [])
+
     def test_a_failing_sink_is_mended_with_params(self):
         def files(fee, place):
             printer = deployments.PRINTER.replace("with open", "assert self.params.fee\n        with open")

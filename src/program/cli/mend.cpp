@@ -78,6 +78,30 @@ class MendingFile {
   std::map<std::string_view, const FederateDecl*> declared_;
 };
 
+/// One file corrects one release. Throws Error.
+apply::Cures choose_cures(const Plan& stored, const MendingFile& file, const std::vector<apply::Stuck>& stuck,
+                          bool with_params) {
+  apply::Cures cures;
+  std::map<CodeId, const apply::Stuck*> firsts;  // By the module that they get.
+  std::set<CodeId> of_other_releases;
+  for (const apply::Stuck& each : stuck) {
+    protocol::Mend::Cure& cure = cures[each.id] = file.cure_for(each.id, with_params);
+    cure.stuck_in = each.module;
+    const apply::Stuck& first = *firsts.try_emplace(cure.module, &each).first->second;
+    if (first.module != each.module) {
+      throw Error(
+          "{} is stuck in the module {}, and {} in {}. Mend each with a file that corrects its own release",
+          apply::spec_of(stored, first.id).name, code_name(first.module),
+          apply::spec_of(stored, each.id).name, code_name(each.module));
+    }
+    if (each.other_modules.contains(cure.module)) of_other_releases.insert(cure.module);
+  }
+  for (const CodeId module : of_other_releases)
+    remark(fmt::format("The module {} is that of another release. These tags get its results too",
+                       code_name(module)));
+  return cures;
+}
+
 /// The shard that decides settings knows the enumerators that releases have added. A mend needs it only for
 /// those.
 void check_enumerators(const Plan& stored, const abi::Catalog& catalog, const apply::Cures& cures,
@@ -171,17 +195,17 @@ void mend(const MendOptions& options) {
   const MendingFile file{options.file, stored};
   const std::vector<FederateId> named = config::select(plan::federate_names(stored), options.pattern);
   const client::Survey survey = federation.survey();
-  const std::vector<apply::Stuck> stuck = apply::find_stuck(stored, survey, named);
+  const std::vector<apply::Stuck> stuck =
+      apply::find_stuck(stored, federation, survey, named, options.connect.timeout());
   if (stuck.empty())
     throw Error(
         "{} is not stuck. Only a federate that is in quarantine, lacks its module or is a failing sink can "
         "be mended",
         options.pattern);
 
-  apply::Cures cures;
+  const apply::Cures cures = choose_cures(stored, file, stuck, options.with_params);
   std::set<CodeId> modules;
-  for (const apply::Stuck& each : stuck)
-    modules.insert((cures[each.id] = file.cure_for(each.id, options.with_params)).module);
+  for (const auto& [id, cure] : cures) modules.insert(cure.module);
   RunningLeaders leaders{federation};
   apply::Coordinator coordinator{stored, leaders, options.connect.timeout()};
   check_enumerators(stored, file.catalog(), cures, coordinator);
@@ -201,14 +225,15 @@ void mend(const MendOptions& options) {
   if (!mends.unconfirmed.empty()) throw Unavailable(mends.unconfirmed.front());
 
   std::set<FederateId> failed;
-  for (const auto& [id, tag, reason] :
+  for (const auto& [id, tag, reason, module, others] :
        apply::await_recovery(stored, federation, stuck, options.connect.timeout())) {
     const std::string& name = apply::spec_of(stored, id).name;
     failed.insert(id);
-    remark(fmt::format(
-        "{} {}{}: {}", name,
-        mends.spans.contains(id) ? "is stuck again" : "has the file's code already, and is still stuck",
-        tag ? ", at " + to_text(*tag) : "", reason));
+    const char* how =
+        mends.spans.contains(id) ? "is stuck again" : "has the file's code already, and is still stuck";
+    if (tag && module != cures.at(id).module)
+      how = "is now stuck in ANOTHER release, which needs a correction of its own";
+    remark(fmt::format("{} {}{}: {}", name, how, tag ? ", at " + to_text(*tag) : "", reason));
     result["stuck"].push_back(
         {{"federate", name}, {"tag", tag ? Json(tag_json(*tag)) : Json()}, {"reason", reason}});
   }

@@ -15,6 +15,8 @@ struct Mend {
     std::uint32_t federate = 0;
     CodeId module = unknown_code;  // It replaces that of the stuck step, in every span that names that.
     std::optional<Bytes> params;   // If any, these and the module replace the stuck span alone.
+    /// If given, a federate that is stuck in another module is passed over: it has reached another release.
+    std::optional<CodeId> stuck_in{};
   };
 
   std::vector<Cure> cures;

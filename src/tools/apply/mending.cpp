@@ -20,19 +20,25 @@ std::optional<Stuck> trouble_of(FederateId id, std::uint32_t federate, const pro
   return std::nullopt;
 }
 
-bool is_past(const Plan& plan, client::Operator& federation, const Stuck& was, Duration patience) {
-  if (!was.failed_at) return true;
-  const auto [shard, federate] = plan.placements[was.id];
-  const std::optional<protocol::Reply> reply =
-      federation.ask_leader(shard, protocol::Explain{federate}, patience);
-  const auto* told = reply ? std::get_if<protocol::Explanation>(&*reply) : nullptr;
-  return told != nullptr && !told->federate.quarantine && told->federate.event > *was.failed_at;
+std::optional<protocol::FederateStatus> ask_about(const Plan& plan, client::Operator& federation,
+                                                  FederateId id, Duration patience) {
+  const auto [shard, federate] = plan.placements[id];
+  std::optional<protocol::Reply> reply = federation.ask_leader(shard, protocol::Explain{federate}, patience);
+  auto* told = reply ? std::get_if<protocol::Explanation>(&*reply) : nullptr;
+  return told == nullptr ? std::nullopt : std::optional{std::move(told->federate)};
+}
+
+void add_modules(Stuck& stuck, const protocol::FederateStatus& told) {
+  const Time tag = told.quarantine ? std::max(told.quarantine->tag, told.floor).time : told.failing_since;
+  stuck.module = told.lacking.value_or(told.schedule.at(tag).module);
+  for (const history::Span& span : told.schedule.all()) stuck.other_modules.insert(span.binding.module);
+  stuck.other_modules.erase(stuck.module);
 }
 
 }  // namespace
 
-std::vector<Stuck> find_stuck(const Plan& plan, const client::Survey& survey,
-                              const std::vector<FederateId>& named) {
+std::vector<Stuck> find_stuck(const Plan& plan, client::Operator& federation, const client::Survey& survey,
+                              const std::vector<FederateId>& named, Duration patience) {
   std::vector<Stuck> stuck;
   for (const FederateId id : named) {
     const auto [shard, federate] = plan.placements[id];
@@ -41,7 +47,11 @@ std::vector<Stuck> find_stuck(const Plan& plan, const client::Survey& survey,
       throw Unavailable(
           fmt::format("{} is in shard {}, which has no leader within reach", spec_of(plan, id).name, shard));
     }
-    if (auto trouble = trouble_of(id, federate, *leader->status)) stuck.push_back(std::move(*trouble));
+    std::optional<Stuck> trouble = trouble_of(id, federate, *leader->status);
+    if (!trouble) continue;
+    const std::optional<protocol::FederateStatus> told = ask_about(plan, federation, id, patience);
+    if (!told) throw Unavailable(fmt::format("the leader of shard {} has fallen silent", shard));
+    add_modules(stuck.emplace_back(std::move(*trouble)), *told);
   }
   return stuck;
 }
@@ -83,9 +93,14 @@ std::vector<Stuck> await_recovery(const Plan& plan, client::Operator& federation
       const auto [shard, federate] = plan.placements[was.id];
       const client::CopyState* leader = survey.shards[shard].leader();
       if (leader == nullptr) return false;
-      const std::optional<Stuck> now = trouble_of(was.id, federate, *leader->status);
-      if (now && now->failed_at) failed.push_back(*now);
-      return now ? now->failed_at.has_value() : is_past(plan, federation, was, patience);
+      std::optional<Stuck> now = trouble_of(was.id, federate, *leader->status);
+      // A sink counts as failing until its next try, and a wait until the module has loaded.
+      if (now ? !now->failed_at : !was.failed_at) return !now;
+      const std::optional<protocol::FederateStatus> told = ask_about(plan, federation, was.id, patience);
+      if (!told) return false;
+      if (!now) return !told->quarantine && told->event > *was.failed_at;
+      add_modules(failed.emplace_back(std::move(*now)), *told);
+      return true;
     };
     if (std::erase_if(released, is_judged) > 0) moved_at = std::chrono::steady_clock::now();
   }

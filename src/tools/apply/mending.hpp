@@ -14,11 +14,13 @@ struct Stuck {
   FederateId id = 0;
   std::optional<Tag> failed_at;  // If it is quarantined.
   std::string reason;
+  CodeId module = unknown_code;      // That of the step or message.
+  std::set<CodeId> other_modules{};  // In its schedule.
 };
 
 /// Those of the `named`, as their leaders tell it. Throws Unavailable if one has no leader.
-std::vector<Stuck> find_stuck(const Plan& plan, const client::Survey& survey,
-                              const std::vector<FederateId>& named);
+std::vector<Stuck> find_stuck(const Plan& plan, client::Operator& federation, const client::Survey& survey,
+                              const std::vector<FederateId>& named, Duration patience);
 
 /// By federate. Their own numbers are filled in here.
 using Cures = std::map<FederateId, protocol::Mend::Cure>;

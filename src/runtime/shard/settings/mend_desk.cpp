@@ -25,6 +25,7 @@ std::optional<protocol::Refused> MendDesk::objection_to(const protocol::Mend::Cu
 
 void MendDesk::add_rebinds(const protocol::Mend::Cure& cure, Time stuck, protocol::Mended& mended) const {
   const history::Schedule& schedule = parts_.state.schedules[cure.federate];
+  if (cure.stuck_in && cure.stuck_in != schedule.at(stuck).module) return;
   const Bytes& planned = parts_.spec.federates[cure.federate].params;
   for (history::Rebind& span : schedule.as_rebinds(cure.federate)) {
     const history::Binding before = span.binding;
