@@ -7,4 +7,4 @@ On its return the federate made 35 ticks with the withdrawn code, although their
 
 **It is open, and no fix was tried,** since it was found after the last change of the code. Ending a trial at every recovery would stop it, but would also fail a sound trial at any failover.
 
-**Test.** tests/known_issues/operations/downed-shard-runs-withdrawn-code.
+**Test.** tests/apply/schedules_test.py, since [a trial has a logged end](trials-and-mending.md).

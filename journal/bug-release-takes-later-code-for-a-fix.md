@@ -16,4 +16,4 @@ A model testing this from outside found that only the last code with the same pa
 
 **Cost.** The failed step runs once more for each code that is tried. A crash cannot be rehearsed without harm, so after one, later code takes over only where the params stay. Across a tariff the release runs the crashing code again, and the quarantine names `--apply-to-backlog`.
 
-**The limit.** A cause that still lasts at the release, and that only the earlier code trips over, is exactly what a fixed bug looks like. The later code then takes over, as the manual says. That is a [known issue](../tests/known_issues/operations/lasting-trouble-passes-for-fixed-bug).
+**The limit.** A cause that still lasts at the release, and that only the earlier code trips over, is exactly what a fixed bug looks like. The later code then takes over, as the manual says. That is a known issue, until [only an operator chose a fix](trials-and-mending.md).

@@ -240,7 +240,7 @@ A model that wrote none of them tried six cases that stood only in the journal. 
 | [Three cuts of the list's connection](../tests/known_issues/edge/three-cuts-strand-brokers-queue) | Ten of 20 confirmed readings were not saved. After two cuts, all were. |
 | [A wrong clock, and one peer paused](bug-a-client-took-one-nodes-clock.md#a-node-that-heard-fewer-than-two-peers) | The first tag was 2 min ahead, and the second reading was refused. |
 | [A `change` straight after a restore](../tests/known_issues/operations/change-after-restore-runs-hosts-code) | A move was billed 205 for 105. |
-| [A cause that lasts at the release](../tests/known_issues/operations/lasting-trouble-passes-for-fixed-bug) | A move was billed 305 for 105. |
+| [A cause that lasts at the release](trials-and-mending.md) | A move was billed 305 for 105. |
 | [A `change` amid a restart](../tests/known_issues/operations/change-amid-restart-refuses-both-modules) | Both modules were refused. |
 | [Lost code of a federate that would not wait](../tests/known_issues/operations/backup-lacks-code-that-restore-needs) | `backup` exited with 0, and `restore` with 2. |
 
