@@ -153,6 +153,53 @@ TEST(SeatEnding, AnEpilogueKeepsWhatIsBookedForTheNextHolder) {
   }
 }
 
+TEST(SeatEnding, SoDoesASecondEpilogue) {
+  for (const bool fails_over : {false, true}) {
+    Zone zone{{.seats = 1,
+               .pool = R"([federate.total]
+                          type = "Tally"
+                          count = 1
+                          maxwait = "400ms"
+                          optional = ["fee", "presence"]
+                          [[connect]]
+                          from = "tally.corrected"
+                          to = "total.move")",
+               .fees = R"(after = "30s")",
+               .banks = R"("total")"}};
+    Zone::Caller& office = zone.caller("fees");
+    const Seat seat = leave_moves_in_quarantine(zone, zone.caller());
+    const Time booked = zone.now();
+    office.book(20, booked);
+    office.send();
+    Filter::throws = false;
+    Tally::throws = true;  // So `total` ends the first epilogue without the corrections.
+    ASSERT_TRUE(zone.ask(zone.shard(), protocol::Release{zone.find(seat.name_of("filter")).federate}));
+    zone.run_for(2s);
+    if (fails_over) zone.fail_over();
+    release(zone, seat.name_of("tally"));
+    std::set<Tag> epilogues;
+    for (const history::Tenure& tenure : zone.records<history::Tenure>(zone.shard())) {
+      if (tenure.is_epilogue) epilogues.insert(tenure.first);
+    }
+    ASSERT_EQ(epilogues.size(), 2U);
+    office.book(300, booked + 1ms);
+    office.send();
+    if (fails_over) zone.fail_over();
+
+    Zone::Caller& next = zone.caller();
+    const Seat again = next.take_seat("AGV-2");
+    if (fails_over) zone.fail_over();
+    zone.run_until(booked + 31s);
+    next.advance(again, zone.now());
+    next.sign_off(again);
+    next.send();
+    zone.run_for(1s);
+    EXPECT_EQ(Tally::bills.at("AGV-2").fees, 320);
+    EXPECT_TRUE(zone.records<history::Dropped>(zone.shard()).empty());
+    zone.expect_sound();
+  }
+}
+
 TEST(SeatEnding, WhatWasDueInTheVacancyBeforeAnEpilogueIsNotTardy) {
   for (const bool is_taken_again : {false, true}) {
     Zone zone{{.seats = 1}};

@@ -37,8 +37,10 @@ struct Tenure {
   /// Of a seat's federate: a short one after the holder's, for its corrections. It keeps the state, has no
   /// ticks, reads only the seat's federates, and has its last tag from the start.
   bool is_epilogue = false;
+  Tag before_epilogues = Tag::never();  // Of an epilogue: its holder's own last tag. See `last_held`.
 
   static constexpr std::size_t format_4_fields = 9;
+  static constexpr std::size_t format_5_fields = 13;
 
   /// A seat starts so.
   static Tenure never_held(std::uint32_t federate) {
@@ -47,6 +49,9 @@ struct Tenure {
 
   [[nodiscard]] bool was_ever_held() const { return first >= Tag{}; }
   [[nodiscard]] bool is_on() const { return sign == Sign::on; }
+  /// The last tag of the latest holder that has left, however many epilogues have followed. What comes from
+  /// outside the seat is judged by this.
+  [[nodiscard]] Tag last_held() const { return std::min(before_epilogues, last_before); }
   /// A seat's federate reads what is due in its tenure, and was sent from this tag on. Anything earlier may
   /// be meant for the holder before.
   [[nodiscard]] Tag first_sent() const { return reads_delayed ? last_before.next() : first; }

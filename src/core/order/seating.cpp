@@ -118,7 +118,7 @@ void Seating::sign_on(const SeatMembers& seat, history::Tenure tenure, Duration 
     start({.federate = federate,
            .first = tenure.first,
            .holder = tenure.holder,
-           .last_before = ended.is_epilogue ? ended.last_before : state_.members[federate].vacated_at,
+           .last_before = ended.is_epilogue ? ended.last_held() : state_.members[federate].vacated_at,
            .reads_delayed = true});
   }
   tenure.past_holders = before.past_holders;
@@ -195,6 +195,7 @@ void Seating::begin_epilogue_if_due(const SeatMembers& seat) {
   for (const std::uint32_t federate : seat.federates) {
     vacancies_.end(federate, first);
     history::Tenure tenure = state_.tenures.at(federate);
+    tenure.before_epilogues = tenure.is_epilogue ? tenure.last_held() : tenure.last;
     tenure.last_before = std::exchange(tenure.last, Tag{first.time + room_for_last_stamps});
     tenure.first = first;
     tenure.reads_delayed = tenure.is_epilogue = true;

@@ -23,10 +23,10 @@ bool is_closed_for_epilogue(const State& state, std::uint32_t federate, const In
 /// An epilogue reads nothing from outside its seat, so for such an input the vacancy began before it.
 Tag vacated_at(const State& state, std::uint32_t federate, const Input& input) {
   const Member& member = state.members[federate];
-  if (!member.vacant) return member.vacated_at;
+  if (!member.vacant && !is_closed_for_epilogue(state, federate, input)) return member.vacated_at;
   const history::Tenure& tenure = state.tenures.at(federate);
   return tenure.is_epilogue && !state.pools.is_seat_mate(state.channels[input.channel].writer, federate)
-             ? tenure.last_before
+             ? tenure.last_held()
              : member.vacated_at;
 }
 
@@ -34,10 +34,11 @@ history::SeatInbox inbox_of(const State& state, std::uint32_t federate, const In
   const Member& member = state.members[federate];
   if (member.vacant)
     return history::SeatInbox::while_vacant(vacated_at(state, federate, input), member.floor, state.ceiling);
-  const Tag first =
-      is_closed_for_epilogue(state, federate, input) ? member.last_tag.next() : member.first_tag;
-  return history::SeatInbox{member.vacated_at, member.first_sent, first}.of_input(
-      connection_of(state, federate, input).brings_answers());
+  const Tag left = vacated_at(state, federate, input);
+  const history::SeatInbox inbox = is_closed_for_epilogue(state, federate, input)
+                                       ? history::SeatInbox{left, left.next(), member.last_tag.next()}
+                                       : history::SeatInbox{left, member.first_sent, member.first_tag};
+  return inbox.of_input(connection_of(state, federate, input).brings_answers());
 }
 
 /// Each input's come together, in tag order.

@@ -43,7 +43,7 @@ void TenureCheck::on(const history::Tenure& tenure) {
   } else if (std::max(tenure.first, slack_for_presence) < member.floor || tenure.first.time < ceiling_) {
     flag(tenure.first, "where it had promised to be silent, or had let a message pass");
   }
-  if (member.tenure.is_epilogue && tenure.is_on()) member.vacated_at = member.tenure.last_before;
+  if (member.tenure.is_epilogue && tenure.is_on()) member.vacated_at = member.tenure.last_held();
   member.tenure = tenure;
   member.vacant = is_port(federate) && !tenure.is_on();
   if (is_port(federate)) member.floor = std::max(member.floor, tenure.floor());

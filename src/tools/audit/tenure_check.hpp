@@ -41,7 +41,7 @@ class TenureCheck {
     if (sent < first && member.vacated_at >= Tag{} &&
         scene_.wiring.federate(to.federate).inputs[to.input].brings_answers())
       return false;
-    return sent >= member.tenure.first_sent() && due >= first;
+    return sent >= (is_closed ? vacated_at(to).next() : member.tenure.first_sent()) && due >= first;
   }
   /// One that has none must come before the next tenure.
   void pass_by(const Receiver& to, Tag sent);
@@ -99,7 +99,7 @@ class TenureCheck {
   /// An epilogue does not count for what comes from outside its seat.
   [[nodiscard]] Tag vacated_at(const Receiver& to) const {
     const Member& member = members_[to.federate];
-    return member.tenure.is_epilogue && !is_from_seat_mate(to.federate, to.input) ? member.tenure.last_before
+    return member.tenure.is_epilogue && !is_from_seat_mate(to.federate, to.input) ? member.tenure.last_held()
                                                                                   : member.vacated_at;
   }
 

@@ -218,10 +218,12 @@ bool passes_by(history::Snapshot& seated, const FederateSpec& spec, std::uint32_
   const history::Tenure& tenure = seated.tenure.value();
   const Tag sent = spec.inputs[input].delay.sent_at(due);
   // Only what was booked from outside the seat outlasts an epilogue.
-  const Tag vacated_at = tenure.is_epilogue && due > tenure.last ? tenure.last_before : tenure.last;
+  const bool is_booked = tenure.is_epilogue && due > tenure.last;
+  const Tag vacated_at = is_booked ? tenure.last_held() : tenure.last;
+  const Tag first_sent = is_booked ? vacated_at.next() : tenure.first_sent();
   const history::SeatInbox inbox =
       seated.is_vacant() ? history::SeatInbox::while_vacant(vacated_at, seated.floor, ceiling)
-                         : history::SeatInbox{tenure.last_before, tenure.first_sent(), tenure.first}.of_input(
+                         : history::SeatInbox{tenure.last_before, first_sent, tenure.first}.of_input(
                                spec.inputs[input].brings_answers());
   if (!inbox.passes_by(sent, due)) return false;
   if (seated.is_vacant()) seated.floor = inbox.floor_past(sent, seated.floor);
