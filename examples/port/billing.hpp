@@ -84,6 +84,9 @@ struct Ledger : tw::Federate {
   [[nodiscard]] State initial(const tw::Self& self) const {
     return {.balances = std::vector<std::uint64_t>(self.width(accounts))};
   }
+  void follow_widths(State& books, const tw::Self& self) const {
+    books.balances.resize(self.width(accounts));
+  }
 
   static void book(State& books, const tw::Event<Charges>& batch) {
     books.moves += batch->lines.size();

@@ -27,14 +27,17 @@ struct OpenZone : Zone {
   [[nodiscard]] State initial(const tw::Self& self) const {
     return {Zone::initial(self), std::vector(self.width(tracks), unseen)};
   }
+  void follow_widths(State& state, const tw::Self& self) const {
+    state.latest.resize(self.width(tracks), unseen);
+  }
 
   void declare(tw::Reactions<State>& react) const {
     react.on(tracks).run([](State& state, const tw::Event<Track>& track) {
       hear(state.drawn, *track);
-      state.latest[track.slot] = *track;
+      state.latest.at(track.slot) = *track;
     });
     react.on(presence).run([](State& state, const tw::Event<tw::Presence>& told) {
-      state.latest[told.slot] = unseen;
+      state.latest.at(told.slot) = unseen;
       std::erase(state.obstacles, told->holder);
       if (told->sign != tw::Sign::on && told->sign != tw::Sign::left) state.obstacles.push_back(told->holder);
     });
@@ -100,6 +103,9 @@ struct ItemisedLedger : tw::Federate {
 
   [[nodiscard]] State initial(const tw::Self& self) const {
     return {.totals = {.balances = std::vector<std::uint64_t>(self.width(accounts))}};
+  }
+  void follow_widths(State& books, const tw::Self& self) const {
+    books.totals.balances.resize(self.width(accounts));
   }
 
   void declare(tw::Reactions<State>& react) const {

@@ -191,6 +191,15 @@ struct Identity {
   std::span<const std::uint32_t> output_widths;  // Slots on each output.
 };
 
+/// A federate's instance may have this too. Those of modules from before 0.5.0 do not.
+class WidthFollower {
+ public:
+  virtual ~WidthFollower() = default;
+  /// Fits a state that was saved at other widths to those of `identity`. Returns false if it has no such
+  /// hook.
+  virtual bool follow_widths(const Identity& identity) = 0;
+};
+
 class Type {
  public:
   virtual ~Type() = default;

@@ -16,6 +16,7 @@ namespace tw {
 ///
 ///     void declare(tw::Reactions<State, Params>& react) const;         // Params and State may be left out.
 ///     State initial(const Params&, const tw::Self&) const;             // Optional; else State{}.
+///     void follow_widths(State&, const tw::Self&) const;               // If `initial` reads a width.
 ///     static constexpr std::uint32_t state_version = 2;                // Optional; else 1.
 ///     static State migrate(std::uint32_t version, tw::ByteView saved); // Optional; for older versions.
 struct Federate : detail::Owner, detail::FederateHooks {};
@@ -125,7 +126,7 @@ class FederateType final : public abi::Type, public std::enable_shared_from_this
   }
 
  private:
-  class Instance final : public abi::Instance {
+  class Instance final : public abi::Instance, public abi::WidthFollower {
    public:
     Instance(std::shared_ptr<const FederateType> type, const abi::Identity& identity)
         : type_(std::move(type)),
@@ -156,6 +157,10 @@ class FederateType final : public abi::Type, public std::enable_shared_from_this
       const std::unique_ptr<State> loaded{new State(type_->restore(state, version))};
       state_ = std::move(*loaded);
     }
+    bool follow_widths(const abi::Identity& identity) override {
+      if constexpr (has_follow_widths<T>) type_->follow_widths(state_, params_, Self{identity});
+      return has_follow_widths<T>;
+    }
     void deliver(const abi::Delivery&) override { throw std::logic_error("a federate is not a sink"); }
 
    private:
@@ -171,6 +176,19 @@ class FederateType final : public abi::Type, public std::enable_shared_from_this
       return call_hook(initial_hook, prototype_, params, self);
     } else {
       return State{};
+    }
+  }
+
+  void follow_widths(State& state, const Params& params,
+                     const Self& self) const requires has_follow_widths<T> {
+    if constexpr (requires { prototype_.follow_widths(state, params, self); }) {
+      prototype_.follow_widths(state, params, self);
+    } else {
+      static_assert(
+          requires { prototype_.follow_widths(state, self); },
+          "follow_widths is a hook: it is public and const, and takes (State&, const tw::Self&) or (State&, "
+          "const Params&, const tw::Self&)");
+      prototype_.follow_widths(state, self);
     }
   }
 

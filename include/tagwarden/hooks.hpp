@@ -19,6 +19,7 @@ struct NoHook {};
 struct FederateHooks {
   static constexpr NoHook initial{};
   static constexpr NoHook migrate{};
+  static constexpr NoHook follow_widths{};
 };
 
 struct DriverHooks {
@@ -55,6 +56,9 @@ constexpr bool has_initial = !requires { { &T::initial } -> std::same_as<const N
 
 template <class T>
 constexpr bool has_migrate = !requires { { &T::migrate } -> std::same_as<const NoHook*>; };
+
+template <class T>
+constexpr bool has_follow_widths = !requires { { &T::follow_widths } -> std::same_as<const NoHook*>; };
 
 template <class T>
 constexpr bool has_fail_safe = !requires { { &T::fail_safe } -> std::same_as<const NoHook*>; };

@@ -22,7 +22,7 @@ class InContext {
 
 py::module_ import_hook() { return py::module_::import("tagwarden._import_hook"); }
 
-class PythonFederate final : public abi::Instance, public StateJudge {
+class PythonFederate final : public abi::Instance, public abi::WidthFollower, public StateJudge {
  public:
   PythonFederate(const Declaration& declared, const abi::Identity& identity)
       : declared_(declared),
@@ -117,6 +117,16 @@ class PythonFederate final : public abi::Instance, public StateJudge {
       declared_.state->save(migrated, fresh, seat_->constants);
       put(self_, "state", declared_.state->restore(migrated, seat_->constants));
     });
+  }
+
+  bool follow_widths(const abi::Identity& /*identity*/) override {
+    bool has_hook = false;
+    call_python([&] {
+      const InContext scope{context_};
+      has_hook = declared_.state && py::hasattr(self_, "follow_widths");
+      if (has_hook) self_.attr("follow_widths")();
+    });
+    return has_hook;
   }
 
   void run(detail::Frame& frame, std::size_t position) const {

@@ -51,6 +51,7 @@ class Federate:
         state: State     # A dataclass with all that changes.
         params: Params   # A frozen dataclass, filled in from the federation file.
         def migrate(self, version: int, saved: Saved) -> State   # For an older `state_version`.
+        def follow_widths(self) -> None   # Resizes `state`, if `initial` reads the len() of a port.
     """
 
     type_name: ClassVar[str]

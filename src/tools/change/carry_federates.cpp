@@ -2,6 +2,7 @@
 
 #include "change/crossing.hpp"
 #include "change/owed_ticks.hpp"
+#include "change/widths.hpp"
 #include "model/pools.hpp"
 #include "order/snapshot.hpp"
 #include "protocol/client_messages.hpp"
@@ -117,7 +118,7 @@ class Survivor {
         heir_(crossing.heir(is)) {}
 
   /// `heir_` is as a new federate's would be, and so is `member`. Whatever happens it repeats no tag.
-  void carry(order::State& state, Inheritance& shard, const Forfeits& forfeits) {
+  void carry(order::State& state, const abi::Catalog& code, Inheritance& shard, const Forfeits& forfeits) {
     heir_.floor = std::max(heir_.floor, saved_.floor);
     heir_.missed = saved_.missed;
     // A spare that has been put in use goes on passing over what was sent before it began.
@@ -142,7 +143,7 @@ class Survivor {
     if (old_type_.kind == abi::Kind::ingress && type_.kind == abi::Kind::ingress) return carry_port();
     const Unreadable* unreadable = note_on(old_shard_.unreadable, old_position_);
     std::optional<std::string> objection = objection_to_state(unreadable);
-    if (!objection) objection = load_state(state);
+    if (!objection) objection = load_state(state, *code.find(type_.name));
     if (objection) return forfeits.add(old_spec_.id, std::move(*objection));
     heir_.ended = saved_.ended;
     heir_.open_tag = saved_.open_tag;
@@ -193,12 +194,17 @@ class Survivor {
   }
 
   /// Through the new code, so that a migration that fails does so now, and is made once for all copies.
-  std::optional<std::string> load_state(order::State& state) {
+  std::optional<std::string> load_state(order::State& state, const abi::Type& code) {
     const std::unique_ptr<abi::Instance>& instance = state.members[heir_.federate].instance;
     if (!instance || saved_.state_version == never_ran) return std::nullopt;
+    const Widths widths{crossing_.before, old_spec_.id, crossing_.after, spec_.id};
+    if (!saved_.state.empty()) {
+      if (auto objection = widths.objection(state, heir_.federate, code)) return objection;
+    }
     Bytes converted;
     const auto failure = state.attempt(heir_.federate, [&] {
       instance->load(saved_.state, saved_.state_version);
+      widths.follow(*instance);
       instance->save(converted);
     });
     if (failure) return "the new code cannot load it: " + failure->reason;
@@ -328,7 +334,7 @@ void carry_federates(const Crossing& crossing, const abi::Catalog& code, Shelf& 
       heir.federates.push_back(newcomer(crossing, state, federate));
       const FederateSpec& spec = shard.federates[federate];
       if (const FederateId was = crossing.lineage.predecessor(spec.id); was != none)
-        Survivor{crossing, was, spec.id}.carry(state, heir, forfeits);
+        Survivor{crossing, was, spec.id}.carry(state, code, heir, forfeits);
       if (heir.federates.back().is_vacant()) std::ranges::fill(heir.federates.back().next_ticks, forever);
     }
   }

@@ -107,6 +107,7 @@ struct Witness : tw::Federate {
   [[nodiscard]] State initial(const tw::Self& self) const {
     return {.next = {}, .heard = std::vector<Heard>(self.width(in))};
   }
+  void follow_widths(State& state, const tw::Self& self) const { state.heard.resize(self.width(in)); }
 
   void declare(tw::Reactions<State, Params>& react) const {
     react.on(in).run([](State& state, tw::Event<Token> got) {
