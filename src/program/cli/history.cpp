@@ -56,7 +56,7 @@ void list_history(const HistoryCommandOptions& options) {
   Look look{.kinds = {options.kinds.begin(), options.kinds.end()}};
   if (look.kinds.empty()) {
     look.kinds.insert(audit::record_kinds().begin(), audit::record_kinds().end());
-    for (const char* routine : {"step", "message", "effect", "code"}) look.kinds.erase(routine);
+    for (const char* routine : {"step", "message", "effect", "code", "schedule"}) look.kinds.erase(routine);
     if (!past.is_narrow()) look.kinds.erase("decision");
   }
   if (look.kinds.contains("decision")) compute_as_in(past.folders);

@@ -16,7 +16,7 @@ enum class Promise : std::uint8_t {
   delivery,   // P2: a saved message is processed, or tardy exactly once.
   hold,       // P3: waits are as long as the file says, and each timeout and overrun is recorded.
   tardiness,  // P4: only a message behind a closed tag is tardy.
-  content,    // P5: a tag is never sent with two contents.
+  content,    // P5: a tag is never sent with two contents, nor made by other code than its log gives.
 };
 
 struct Violation {

@@ -29,9 +29,10 @@ Listing::Json to_json(const history::Overrun& overrun) {
 
 const std::set<std::string>& record_kinds() {
   static const std::set<std::string> kinds{
-      "step",       "message", "effect",   "timeout", "tardy",   "overrun", "maxwait",  "end",   "skip",
-      "quarantine", "release", "leader",   "stop",    "gap",     "shift",   "stall",    "lease", "code",
-      "holding",    "tenure",  "settings", "move",    "dropped", "readmit", "decision", "lack",  "mark"};
+      "step",  "message", "effect",     "timeout",  "tardy",   "overrun", "maxwait",
+      "end",   "skip",    "quarantine", "release",  "leader",  "stop",    "gap",
+      "shift", "stall",   "lease",      "code",     "holding", "tenure",  "settings",
+      "move",  "dropped", "readmit",    "decision", "lack",    "mark",    "schedule"};
   return kinds;
 }
 
@@ -248,20 +249,31 @@ void Listing::on(const history::Quarantine& quarantine) {
 
 void Listing::on(const history::Release& release) { list("release", release.federate, Json::object()); }
 
-void Listing::on(const history::NewCode& note) {
-  list("code", note.federate, {{"code", code_name(note.code)}});
+Listing::Json Listing::binding_json(std::uint32_t federate, const history::Binding& binding) const {
+  const Schema& schema = wiring_.type(federate).params;
+  const Bytes& params = binding.params_or(wiring_.federate(federate).params);
+  return {{"code", code_name(binding.module)},
+          {"params", schema.nodes.empty() ? Json() : Json(module::to_json(schema, params))}};
+}
+
+void Listing::on(const history::Rebind& rebind) {
+  if (!wanted("schedule", rebind.federate)) return;
+  Json details{{"from", rebind.from == history::at_once ? Json() : tag_json(Tag{rebind.from})},
+               {"until", rebind.until == forever ? Json() : tag_json(Tag{rebind.until})},
+               {"mended", rebind.is_mend}};
+  details.update(binding_json(rebind.federate, rebind.binding));
+  list("schedule", rebind.federate, details);
+}
+
+void Listing::on(const history::Switch& note) {
+  if (wanted("code", note.federate)) list("code", note.federate, binding_json(note.federate, note.binding));
 }
 
 void Listing::on(const history::NewSettings& settings) {
   maxwaits_[settings.federate] = settings.maxwait;
-  if (!wanted("settings", settings.federate)) return;
-  const Schema& schema = wiring_.type(settings.federate).params;
   const Duration maxwait = settings.maxwait.initial;
   list("settings", settings.federate,
-       {{"version", settings.version},
-        {"maxwait_ns", maxwait == forever ? Json() : Json(maxwait.count())},
-        {"params", schema.nodes.empty() ? Json() : Json(module::to_json(schema, settings.params))},
-        {"from", settings.from == history::at_once ? Json() : tag_json(Tag{settings.from})}});
+       {{"version", settings.version}, {"maxwait_ns", maxwait == forever ? Json() : Json(maxwait.count())}});
 }
 
 void Listing::on(const history::Snapshot& snapshot) {

@@ -63,7 +63,8 @@ class Listing {
   void on(const history::Skip& skip);
   void on(const history::Quarantine& quarantine);
   void on(const history::Release& release);
-  void on(const history::NewCode& note);
+  void on(const history::Rebind& rebind);
+  void on(const history::Switch& note);
   void on(const history::NewSettings& settings);
   void on(const history::Snapshot& snapshot);
   void on(const history::Resume& resume);
@@ -75,6 +76,7 @@ class Listing {
   [[nodiscard]] bool wanted(std::string_view kind, std::uint32_t federate = none) const;
   void list(std::string_view kind, std::uint32_t federate, const Json& details);
   [[nodiscard]] Json connection(std::uint32_t federate, std::uint32_t input) const;
+  [[nodiscard]] Json binding_json(std::uint32_t federate, const history::Binding& binding) const;
 
   /// Lists a record with its place on the cluster's timeline.
   void list_late(std::string_view kind, std::uint32_t federate, Json details);

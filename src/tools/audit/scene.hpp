@@ -1,6 +1,6 @@
 #pragma once
 
-// What the five checkers of one shard have in common: where in the history they are, and whom to tell.
+// What the checkers of one shard have in common: where in the history they are, and whom to tell.
 
 #include <fmt/core.h>
 

@@ -131,6 +131,7 @@ void ShardCheck::on(const history::Step& step) {
   settle();
   content_.on(step);
   if (!judged(step.federate)) return;
+  schedule_.on(step);
   const std::span<const Delivery> waiting = delivery_.take(step);
   hold_.on(step, order_.on(step, waiting),
            std::min(delivery_.first_arrival(step, waiting), tenure_.ends_at(step.federate, step.tag)));
@@ -208,6 +209,14 @@ void ShardCheck::on(const history::NewSettings& settings) {
   if (judged(settings.federate)) hold_.on(settings);
 }
 
+void ShardCheck::on(const history::Rebind& rebind) {
+  if (judged(rebind.federate)) schedule_.on(rebind);
+}
+
+void ShardCheck::on(const history::Switch& note) {
+  if (judged(note.federate)) schedule_.on(note);
+}
+
 void ShardCheck::on(const history::EndOfStream& end) {
   if (!judged(end.federate)) return;
   order_.on(end);
@@ -282,6 +291,7 @@ void ShardCheck::compare(const history::Snapshot& snapshot) {
     }
   }
   delivery_.compare(snapshot);
+  schedule_.compare(snapshot);
 }
 
 void ShardCheck::on(const history::Snapshot& snapshot) {
@@ -294,6 +304,7 @@ void ShardCheck::on(const history::Snapshot& snapshot) {
   hold_.restore(snapshot);
   tardy_.restore(snapshot);
   tenure_.restore(snapshot);
+  schedule_.restore(snapshot);
   state_known_[snapshot.federate] = 1;
 }
 

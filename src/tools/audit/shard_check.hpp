@@ -10,6 +10,7 @@
 #include "audit/hold_check.hpp"
 #include "audit/link_check.hpp"
 #include "audit/order_check.hpp"
+#include "audit/schedule_check.hpp"
 #include "audit/tardy_check.hpp"
 #include "audit/tenure_check.hpp"
 #include "storage/log.hpp"
@@ -66,6 +67,8 @@ class ShardCheck {
   void on(const history::Resume& resume) { hold_.on(resume); }
   void on(const history::MaxwaitChange& change);
   void on(const history::NewSettings& settings);
+  void on(const history::Rebind& rebind);
+  void on(const history::Switch& note);
   void on(const history::EndOfStream& end);
   void on(const history::Ceiling& ceiling) { tenure_.on(ceiling); }
   void on(const history::Tenure& tenure);
@@ -104,6 +107,7 @@ class ShardCheck {
   TardyCheck tardy_{scene_};
   ContentCheck content_{scene_};
   TenureCheck tenure_{scene_};
+  ScheduleCheck schedule_{scene_};
   std::vector<Arrivals> inbound_;
   std::vector<Outbound> outbound_;
   std::vector<bool> never_times_out_;

@@ -93,6 +93,54 @@ TEST_F(VerifyOvertaken, DoesNotBlameTrimmingIfAStopIsSaidToHaveCompleted) {
       HasSubstr("shard 1: its history ends while overtaken messages are still to come, so 2 arrivals"));
 }
 
+/// The fusion tries another module for the tags from 10 ms and before 30 ms.
+class VerifySchedule : public Verify {
+ protected:
+  VerifySchedule() {
+    receiver.insert_after<Resume>(0, {Rebind{fusion, at_once, forever, first}, Switch{fusion, first},
+                                      Rebind{fusion, 10ms, 30ms, tried}});
+    receiver.insert_after<Timeout>(0, {Switch{fusion, tried}});
+    receiver.insert_after<Effect>(2, {Switch{fusion, first}});
+    receiver.at<Snapshot>().schedule = {tried, {{at_once, tried}, {30ms, first}}};
+  }
+
+  Binding first{1};
+  Binding tried{2};
+};
+
+TEST_F(VerifySchedule, PassesAnHonestTrialFromTheStartOrFromASnapshot) {
+  expect_clean();
+  first_entry[1] = 4;
+  expect_clean();
+}
+
+TEST_F(VerifySchedule, CatchesASwitchToAnotherModule) {
+  receiver.at<Switch>(1).binding.module = 3;
+  expect_caught("P5", "fusion processed 10ms with the module 0*3, where its log gives 0*2");
+}
+
+TEST_F(VerifySchedule, CatchesASwitchToOtherParams) {
+  receiver.at<Switch>(1).binding.params = Bytes{7};
+  expect_caught("P5", "fusion processed 10ms with other params");
+}
+
+TEST_F(VerifySchedule, CatchesASwitchThatComesTooEarly) {
+  receiver.at<Rebind>(1).from = 11ms;
+  expect_caught("P5", "fusion processed 10ms with the module 0*2");
+}
+
+TEST_F(VerifySchedule, CatchesATrialThatOutlastsItsSpanAlsoAfterATrim) {
+  receiver.erase<Switch>(2);
+  expect_caught("P5", "fusion processed 30ms with the module 0*2");
+  first_entry[1] = 4;
+  expect_caught("P5", "fusion processed 30ms with the module 0*2");
+}
+
+TEST_F(VerifySchedule, CatchesASnapshotThatForgetsATrialsEnd) {
+  receiver.at<Snapshot>().schedule.spans.clear();
+  expect_caught("P5", "the snapshot of fusion has a span with the module 0*2, where its log gives 0*1");
+}
+
 TEST_F(Verify, CatchesATagProcessedTwice) {
   receiver.insert_after<Effect>(1, {Step{fusion, {10ms}}});
   expect_caught("P1", "fusion processed 10ms after that tag");
