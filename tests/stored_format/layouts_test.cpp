@@ -51,6 +51,9 @@ class Layouts {
       lines_.insert(fmt::format("one of: {}\n", fmt::join(kinds, ", ")));
       return "variant";
     } else {
+      if constexpr (Reshaped<T>) {
+        if (format_ <= 5) return add<typename T::UpToFormat5>();
+      }
       std::vector<std::string> fields;
       boost::mp11::mp_for_each<boost::mp11::mp_iota_c<boost::pfr::tuple_size_v<T>>>([&](auto place) {
         if (place >= stored_fields<T>(format_)) return;

@@ -6,6 +6,10 @@
 //   static constexpr std::size_t format_2_fields = 6;
 //
 // Data in that format, or an earlier one, gives the later fields their defaults.
+//
+// One that format 6 has reshaped names what it was. Earlier data is read as that, and given to `upgraded`:
+//
+//   using UpToFormat5 = old::Snapshot;
 
 #include <algorithm>
 
@@ -40,6 +44,11 @@ concept GrownSinceFormatFive = requires {
 };
 
 template <class T>
+concept Reshaped = requires {
+  typename T::UpToFormat5;
+};
+
+template <class T>
 constexpr std::size_t stored_fields(std::uint32_t format) {
   if constexpr (GrownSinceFormatOne<T>) {
     if (format == 1) return T::format_1_fields;
@@ -66,12 +75,26 @@ void for_each_stored_field(T& value, std::uint32_t format, const Visit& visit) {
   });
 }
 
+/// Fills a struct from what was written in `format`, with a call of `read` for each field of that.
+template <class T, class Read>
+void read_fields(T& value, std::uint32_t format, const Read& read) {
+  if constexpr (Reshaped<T>) {
+    if (format <= 5) {
+      typename T::UpToFormat5 earlier{};
+      for_each_stored_field(earlier, format, read);
+      value = upgraded(std::move(earlier));
+      return;
+    }
+  }
+  for_each_stored_field(value, format, read);
+}
+
 /// The earliest format in which `T`, with all that it holds, is as it is now.
 template <class T>
 constexpr std::uint32_t format_of() {
   if constexpr (detail::is_a<T, std::vector> || detail::is_a<T, std::optional> || detail::is_array<T>) {
     return format_of<typename T::value_type>();
-  } else if constexpr (GrownSinceFormatFive<T> || requires { T::reshaped_in_format_6; }) {
+  } else if constexpr (GrownSinceFormatFive<T> || Reshaped<T>) {
     return 6;
   } else if constexpr (std::is_aggregate_v<T>) {
     return []<std::size_t... Field>(std::index_sequence<Field...>) {
@@ -99,7 +122,7 @@ void decode_stored(ByteView& in, T& value, std::uint32_t format) {
   } else if constexpr (detail::is_a<T, std::optional>) {
     if (from_bytes<bool>(take(in, 1))) decode_stored(in, value.emplace(), format);
   } else {
-    for_each_stored_field(value, format, [&](auto& field) { decode_stored(in, field, format); });
+    read_fields(value, format, [&](auto& field) { decode_stored(in, field, format); });
   }
 }
 

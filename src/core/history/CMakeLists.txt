@@ -1,1 +1,1 @@
-tagwarden_library(history USES tw_model ${XXHASH_LIBRARY})
+tagwarden_library(history USES tw_model ${XXHASH_LIBRARY} ${ZSTD_LIBRARY})

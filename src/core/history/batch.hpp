@@ -12,7 +12,7 @@
 #include <utility>
 
 #include "base/prefetch.hpp"
-#include "history/notes.hpp"
+#include "history/old_notes.hpp"
 #include "history/packed.hpp"
 
 namespace tw::history {
@@ -74,6 +74,20 @@ inline constexpr std::uint64_t shared_payload = std::uint64_t{1} << 28U;
 /// of their batch. It is only a hint: the Writer compares the bytes.
 enum class Spot : std::uint32_t {};
 
+/// A note as it is stored.
+struct RawNote {
+  std::uint32_t id = 0;
+  ByteView body;
+
+  [[nodiscard]] std::uint32_t format() const { return id / note_ids_per_format + 1; }
+  /// For a note that format 6 has changed: whether it is from before that.
+  [[nodiscard]] bool is_old() const { return format() <= 5; }
+  template <class Layout>
+  [[nodiscard]] Layout as() const {
+    return from_packed<Layout>(body, format());
+  }
+};
+
 /// Builds a run of records.
 class Writer {
  public:
@@ -110,6 +124,12 @@ class Writer {
     if constexpr (is_noteworthy<Alternative>) noteworthy_ = true;
     out_.number(head(Kind::note, position + note_ids_per_format * (format_of<Alternative>() - 1)));
     out_.sized([&] { put_packed(out_, note); });
+  }
+
+  /// It keeps its format, with all that today's struct has no field for.
+  void copy(const RawNote& note) {
+    out_.number(head(Kind::note, note.id), note.body.size());
+    out_.bytes(note.body);
   }
 
   [[nodiscard]] bool empty() const { return size() == 0; }
@@ -239,6 +259,8 @@ class Reader {
   explicit Reader(ByteView records = {}) : start_(records.data()), in_(records) {}
 
   [[nodiscard]] bool done() const { return in_.empty(); }
+  /// The one that is being visited. For a Timeout that may be a Timeouts.
+  [[nodiscard]] const RawNote& last_note() const { return last_note_; }
 
   /// Passes the next record to `visit` if it takes that type: a ClockReading, Step, Emit, Arrive or Effect,
   /// or one of Note's alternatives. A note that it does not take is not decoded.
@@ -288,6 +310,7 @@ class Reader {
     if (position >= std::variant_size_v<Note> || format > format_version)
       throw DecodeError("unknown record " + std::to_string(id));
     const ByteView body = take(in_, take_varint(in_));
+    last_note_ = {id, body};
     boost::mp11::mp_with_index<std::variant_size_v<Note>>(position, [&](auto held) {
       using Alternative = std::variant_alternative_t<held, Note>;
       if constexpr (std::is_invocable_v<Visitor&, const Alternative&>) {
@@ -320,6 +343,7 @@ class Reader {
   const std::uint8_t* start_;
   ByteView in_;
   Backdrop last_;
+  RawNote last_note_;
 };
 
 template <class Visitor>

@@ -17,6 +17,7 @@
 #include "history/absences.hpp"
 #include "history/beat.hpp"
 #include "history/clocks.hpp"
+#include "history/old_code.hpp"
 #include "history/relayed.hpp"
 #include "history/settings.hpp"
 #include "history/tenure.hpp"
@@ -211,6 +212,8 @@ struct Quarantine {
 };
 
 struct Release {
+  static constexpr std::size_t format_5_fields = 1;  // Until then it also chose code, so its id must tell.
+
   std::uint32_t federate = 0;
 };
 
@@ -386,6 +389,10 @@ struct OpenTag {
   static constexpr std::size_t format_2_fields = 5;
 };
 
+namespace old {
+struct Snapshot;
+}  // namespace old
+
 /// One federate, whole, as it stands at this place in the log.
 struct Snapshot {
   std::uint32_t federate = 0;
@@ -415,7 +422,7 @@ struct Snapshot {
     });
   }
 
-  static constexpr bool reshaped_in_format_6 = true;
+  using UpToFormat5 = old::Snapshot;
 };
 
 /// Further messages for the first Snapshot of a generation, since no entry could hold a large backlog. They
@@ -520,11 +527,6 @@ struct SinksDone {
   static constexpr std::size_t format_2_fields = 1;
   static constexpr std::size_t format_3_fields = 2;
 };
-
-namespace old {
-struct NewCode {};
-struct CodeSpans {};
-}  // namespace old
 
 /// Makes some bytes from earlier ones.
 struct Delta {

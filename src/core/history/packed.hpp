@@ -67,7 +67,7 @@ void take_packed(ByteView& in, T& value, std::uint32_t format = format_version) 
     value.reset();
     if (present) take_packed(in, value.emplace(), format);
   } else {
-    for_each_stored_field(value, format, [&](auto& field) { take_packed(in, field, format); });
+    read_fields(value, format, [&](auto& field) { take_packed(in, field, format); });
   }
 }
 

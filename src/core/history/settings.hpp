@@ -15,6 +15,13 @@
 
 namespace tw::history {
 
+namespace old {
+struct NewSettings;
+struct SettingsHold;
+struct SharedSettings;
+struct EditionPart;
+}  // namespace old
+
 /// What one version of the settings does to a federate's schedule. Its shard logs that as a Rebind, but for
 /// the tags that the federate has passed.
 struct Stretch {
@@ -22,13 +29,13 @@ struct Stretch {
   Time from = at_once;
   Time until = forever;  // A trial has an end.
   /// None gives a trial's tags back to the binding that follows them. An edition from before format 6 names
-  /// no module, which stands for the type's in SharedSettings, or else the federate's last.
+  /// no module: see old_formats/edition.hpp.
   std::optional<Binding> binding;
 };
 
 /// A federate has this maxwait from here on. Logging one again changes nothing.
 struct NewSettings {
-  static constexpr bool reshaped_in_format_6 = true;
+  using UpToFormat5 = old::NewSettings;
 
   std::uint32_t federate = 0;
   std::uint64_t version = 0;  // The last that changed any of this.
@@ -41,8 +48,6 @@ struct NewSettings {
 
 /// What a federate has in place of the plan's settings.
 struct OwnSettings {
-  static constexpr bool reshaped_in_format_6 = true;
-
   Maxwait maxwait;
   Duration latest_start{};
 };
@@ -56,7 +61,7 @@ struct Proposal {
 
 /// These federates start no tag at or after `from`, until the shard knows how the proposal ended.
 struct SettingsHold {
-  static constexpr bool reshaped_in_format_6 = true;
+  using UpToFormat5 = old::SettingsHold;
 
   Proposal proposal;
   Time from{};
@@ -67,7 +72,7 @@ using tw::TypeCode;
 
 /// What is the same for every shard. No replay of a step depends on it.
 struct SharedSettings {
-  static constexpr bool reshaped_in_format_6 = true;
+  using UpToFormat5 = old::SharedSettings;
 
   Duration replay_window{};
   std::uint64_t quota_bytes = 0;
@@ -90,7 +95,7 @@ struct ShardSettings {
 };
 
 struct EditionPart {
-  static constexpr bool reshaped_in_format_6 = true;
+  using UpToFormat5 = old::EditionPart;
 
   ShardId shard = 0;
   Bytes packed;  // Its NewSettings. See order/settings.hpp.

@@ -80,14 +80,6 @@ Bytes apply_delta(ByteView before, const history::Delta& delta) {
   return after;
 }
 
-Bytes compress(ByteView bytes) { return pack({}, bytes); }
-
-Bytes expand(ByteView compressed) {
-  Bytes bytes;
-  unpack({}, compressed, bytes);
-  return bytes;
-}
-
 std::uint32_t checksum_of(ByteView bytes) {
   return static_cast<std::uint32_t>(XXH3_64bits(bytes.data(), bytes.size()));
 }

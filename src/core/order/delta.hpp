@@ -10,10 +10,6 @@ history::Delta delta_between(ByteView before, ByteView after);
 /// Throws DecodeError if it does not fit `before`.
 Bytes apply_delta(ByteView before, const history::Delta& delta);
 
-Bytes compress(ByteView bytes);
-/// Throws DecodeError, also for more than a state may have.
-Bytes expand(ByteView compressed);
-
 std::uint32_t checksum_of(ByteView bytes);
 
 }  // namespace tw::order

@@ -3,8 +3,8 @@
 #include <ranges>
 
 #include "base/error.hpp"
+#include "history/compressed.hpp"
 #include "model/legend.hpp"
-#include "order/delta.hpp"
 #include "tagwarden/codec.hpp"
 
 namespace tw::order {
@@ -15,15 +15,20 @@ Bytes pack_settings(const std::vector<history::NewSettings>& settings) {
     throw Error("the changed settings of one shard would take {} bytes, and the limit is {} MiB",
                 plain.size(), history::most_state_bytes >> 20U);
   }
-  return compress(plain);
+  return history::compress(plain);
 }
 
 std::vector<history::NewSettings> unpack_settings(const ShardSpec& shard, ByteView packed) {
-  auto settings = from_bytes<std::vector<history::NewSettings>>(expand(packed));
-  for (const history::NewSettings& each : settings) {
+  auto settings = from_bytes<std::vector<history::NewSettings>>(history::expand(packed));
+  for (history::NewSettings& each : settings) {
     if (each.federate >= shard.federates.size())
       throw DecodeError("a setting is for no federate of the shard");
     const FederateSpec& planned = shard.federates[each.federate];
+    // An edition from before format 6 states the params of every federate that it has.
+    std::erase_if(each.stretches, [&](const history::Stretch& stretch) {
+      return !has_schedule(shard, planned) &&
+             stretch.binding == history::Binding{unknown_code, planned.params};
+    });
     if (!may_replace_live(planned.maxwait, each.maxwait) ||
         (each.in_use_since != 0 && (!planned.seat || planned.is_in_pool())) ||
         (!has_schedule(shard, planned) && !each.stretches.empty()))

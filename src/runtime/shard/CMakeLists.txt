@@ -1,4 +1,4 @@
-tagwarden_library(shard USES tw_link tw_module tw_protocol tw_replication TESTS_USE tw_storage_sim)
+tagwarden_library(shard USES tw_link tw_module tw_old_formats tw_protocol tw_replication TESTS_USE tw_storage_sim)
 
 # The files of each job are compiled together.
 set_target_properties(tw_shard PROPERTIES UNITY_BUILD_MODE GROUP)

@@ -10,11 +10,12 @@ constexpr Duration time_to_connect = std::chrono::milliseconds{500};
 constexpr Duration between_looks_for_modules = std::chrono::milliseconds{20};
 
 /// Opens the first batch before the engine, which may write as it starts.
-history::Writer& first_batch(CommitGate& gate, const LeaderContext& context, Time now) {
+history::Writer& first_batch(CommitGate& gate, const LeaderContext& context, Replayer& replayed, Time now) {
   const CopyContext& copy = context.copy;
   gate.batch().clock(now);
   gate.batch().note(history::Resume{copy.self.node, context.consensus.term(), copy.clock.started(), true,
                                     context.consensus.cause()});
+  for (const history::Rebind& note : replayed.finish()) gate.batch().note(note);
   return gate.batch();
 }
 
@@ -34,7 +35,7 @@ Leader::Leader(const LeaderContext& context, std::unique_ptr<Replayer> replayed,
       replayed_(std::move(replayed)),
       epoch_(copy_.log.last() + 1),
       gate_(context.consensus, copy_.log.last(), round),
-      engine_(state_, first_batch(gate_, context, copy_.clock.local()), copy_.clock.local()),
+      engine_(state_, first_batch(gate_, context, *replayed_, copy_.clock.local()), copy_.clock.local()),
       parts_(copy_, tables_, engine_, gate_),
       lease_bound_(parts_, engine_, tables_.lease, tables_.remake),
       clock_log_(parts_, engine_, state_.anchors, copy_.clock, replayed_->last_sealed()),

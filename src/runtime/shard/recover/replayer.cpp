@@ -60,6 +60,7 @@ void Replayer::feed(const storage::Entry& entry) {
   last_term_ = entry.term;
   ByteView batch = *entry.payload;
   last_sealed_ = history::take_header(batch).sealed;
+  batch = translator_.translate(batch);
   replay_.begin_batch(batch);
   const Overloaded visit{
       [&](const history::Release& release) {
@@ -114,6 +115,12 @@ void Replayer::feed(const storage::Entry& entry) {
   replay_.end_batch();
   if (check_) check_->end_batch();
   ++next_;
+}
+
+std::vector<history::Rebind> Replayer::finish() {
+  std::vector<history::Rebind> rebinds = translator_.finish();
+  for (const history::Rebind& note : rebinds) replay_(note);
+  return rebinds;
 }
 
 }  // namespace tw::shard

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "old_formats/translator.hpp"
 #include "order/effect_check.hpp"
 #include "order/replay.hpp"
 #include "shard/recover/round.hpp"
@@ -33,6 +34,10 @@ class Replayer {
   /// `entry.index` is `next()`. Throws Error or DecodeError if it does not fit the shard.
   void feed(const storage::Entry& entry);
 
+  /// For whoever goes on from the last entry. It completes the schedules if that is of an earlier format, and
+  /// returns the notes for that.
+  std::vector<history::Rebind> finish();
+
   /// The federates that the last entry released while they were broken here. Only a fresh replay restores
   /// them.
   [[nodiscard]] const std::vector<std::uint32_t>& released() const { return released_; }
@@ -46,6 +51,7 @@ class Replayer {
  private:
   order::State state_;
   Tables tables_;
+  old_formats::Translator translator_{state_.spec};
   order::Replay replay_;
   std::unique_ptr<order::EffectCheck> check_;  // Only for checking.
   Channel first_import_ = state_.spec.own_channels();

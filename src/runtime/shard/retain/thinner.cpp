@@ -44,7 +44,8 @@ Needs needs_of(const ShardSpec& spec, const Round& round) {
 
 class Sieve {
  public:
-  Sieve(const Needs& needs, Index index, history::Writer& kept) : needs_(needs), index_(index), kept_(kept) {}
+  Sieve(const Needs& needs, Index index, const history::Reader& reader, history::Writer& kept)
+      : needs_(needs), index_(index), reader_(reader), kept_(kept) {}
 
   void operator()(const history::Step& step) {
     if (needs(step.federate)) kept_.step(step.federate, step.tag, step.second_phase, step.consumed);
@@ -63,10 +64,13 @@ class Sieve {
       kept_.effect(effect.federate, effect.input, effect.tardy, effect.tag, effect.payload,
                    &spots_[effect.payload.data()]);
   }
+  void operator()(const history::Timeouts& timeouts) {
+    if (needs(timeouts.first.federate)) kept_.copy(reader_.last_note());
+  }
   template <class Note>
   requires requires(Note note) { note.federate; }
   void operator()(const Note& note) {
-    if (needs(note.federate)) kept_.note(note);
+    if (needs(note.federate)) kept_.copy(reader_.last_note());
   }
 
  private:
@@ -74,6 +78,7 @@ class Sieve {
 
   const Needs& needs_;
   Index index_;
+  const history::Reader& reader_;
   history::Writer& kept_;
   /// Records that shared a payload go on sharing it, or thinning could make an entry larger.
   boost::unordered_flat_map<const std::uint8_t*, history::Spot> spots_;
@@ -105,7 +110,8 @@ storage::Thinner make_thinner(const ShardSpec& spec, const Round& round) {
     ByteView records = *entry.payload;
     const history::BatchHeader header = history::take_header(records);
     history::Writer kept;
-    history::scan_records(records, Sieve{*needs, entry.index, kept});
+    history::Reader reader{records};
+    for (Sieve sieve{*needs, entry.index, reader, kept}; !reader.done();) reader.next(sieve);
     return kept.seal({header.sealed, std::max(header.round, needs->round), header.noted});
   };
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "old_formats/edition.hpp"
 #include "order/settings.hpp"
 #include "shard/worker/envelope.hpp"
 
@@ -136,6 +137,7 @@ void SettingsKeeper::on_answer(const SettingsAnswer& answer) {
     Incoming incoming{answer.version, answer.shared};
     if (!answer.packed.empty()) incoming.left = order::unpack_settings(parts_.spec, answer.packed);
     std::erase_if(incoming.left, [&](const auto& each) { return each.version <= settings_.version; });
+    old_formats::name_modules(incoming.left, answer.version, answer.shared, parts_.state, settings_);
     for (const history::NewSettings& each : incoming.left) {
       if (each.in_use_since != 0) incoming.in_use.push_back(each.federate);
     }
@@ -166,9 +168,6 @@ std::vector<history::Rebind> SettingsKeeper::rebinds_for(const history::NewSetti
     if (stretch.version <= settings_.version || from >= stretch.until) continue;
     history::Binding binding = stretch.binding.value_or(schedule.at(stretch.until));
     binding = history::Binding::of(binding.module, binding.params_or(spec.params), spec.params);
-    if (binding.module == unknown_code)
-      binding.module = module_of(incoming_->shared.modules, parts_.spec.types[spec.type].name);
-    if (binding.module == unknown_code) binding.module = schedule.last().module;
     schedule.apply(rebinds.emplace_back(history::Rebind{federate, from, stretch.until, std::move(binding)}));
   }
   // It needs no module for a trial that was given back before this shard heard of it.

@@ -1,0 +1,1 @@
+tagwarden_library(old_formats USES tw_order)

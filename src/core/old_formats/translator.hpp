@@ -1,0 +1,45 @@
+#pragma once
+
+// No log is rewritten for format 6. Earlier entries are put in its terms as they are read.
+
+#include <map>
+
+#include "history/batch.hpp"
+#include "model/shard_spec.hpp"
+#include "old_formats/choice.hpp"
+
+namespace tw::old_formats {
+
+/// Follows one shard's entries in order, from any entry on. Where they are of formats 1 to 5, it gives the
+/// snapshots their schedules, and adds the Rebind and Switch notes that a leader would log today.
+class Translator {
+ public:
+  /// `spec` outlives it.
+  explicit Translator(const ShardSpec& spec) : spec_(spec) {}
+
+  /// Takes the records of the next batch. The result lasts until the next call. Throws DecodeError.
+  ByteView translate(ByteView records) { return has_ended_ ? records : rewrite(records); }
+
+  /// What no old entry says, for whoever goes on from the last: a trial ends, and sinks have the modules that
+  /// `apply` gave them. Nothing, once a later leader has logged these.
+  [[nodiscard]] std::vector<history::Rebind> finish() const;
+
+ private:
+  class Pass;
+
+  struct Followed {
+    Choice choice;
+    history::Schedule told{};  // What the translated records have made of it.
+  };
+
+  ByteView rewrite(ByteView records);
+
+  const ShardSpec& spec_;
+  bool has_ended_ = false;  // It has met a record that only format 6 has.
+  std::map<std::uint32_t, Followed> federates_;
+  std::map<std::uint32_t, history::Quarantine> quarantined_;
+  history::old::AppliedCode applied_;
+  history::Writer out_;
+};
+
+}  // namespace tw::old_formats
