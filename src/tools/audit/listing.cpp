@@ -68,7 +68,8 @@ void Listing::feed(const storage::Entry& entry) {
   entry_ = entry.index;
   ByteView records = *entry.payload;
   clock_ = history::take_header(records).sealed;
-  history::scan_records(records, [this](const auto& record) -> decltype(this->on(record)) { on(record); });
+  const auto visit = [this](const auto& record) -> decltype(this->on(record)) { on(record); };
+  for (reader_ = history::Reader{records}; !reader_.done();) reader_.next(visit);
 }
 
 bool Listing::wanted(std::string_view kind, std::uint32_t federate) const {
@@ -269,11 +270,22 @@ void Listing::on(const history::Switch& note) {
   if (wanted("code", note.federate)) list("code", note.federate, binding_json(note.federate, note.binding));
 }
 
+void Listing::on(const history::old::NewCode& note) {
+  list("code", note.federate, {{"code", code_name(note.code)}});
+}
+
 void Listing::on(const history::NewSettings& settings) {
   maxwaits_[settings.federate] = settings.maxwait;
+  if (!wanted("settings", settings.federate)) return;
   const Duration maxwait = settings.maxwait.initial;
-  list("settings", settings.federate,
-       {{"version", settings.version}, {"maxwait_ns", maxwait == forever ? Json() : Json(maxwait.count())}});
+  Json details{{"version", settings.version},
+               {"maxwait_ns", maxwait == forever ? Json() : Json(maxwait.count())}};
+  if (reader_.last_note().is_old()) {
+    const auto old = reader_.last_note().as<history::old::NewSettings>();
+    details["params"] = binding_json(old.federate, {.params = old.params}).at("params");
+    details["from"] = old.from == history::at_once ? Json() : tag_json(Tag{old.from});
+  }
+  list("settings", settings.federate, details);
 }
 
 void Listing::on(const history::Snapshot& snapshot) {

@@ -65,6 +65,7 @@ class Listing {
   void on(const history::Release& release);
   void on(const history::Rebind& rebind);
   void on(const history::Switch& note);
+  void on(const history::old::NewCode& note);
   void on(const history::NewSettings& settings);
   void on(const history::Snapshot& snapshot);
   void on(const history::Resume& resume);
@@ -91,6 +92,7 @@ class Listing {
   std::vector<std::string> holders_;   // The latest of each federate in a seat.
   std::set<std::uint32_t> concerned_;  // With a holder in the filter: the federates that are its own now.
   std::map<std::uint32_t, std::uint64_t> missed_;  // The count that was last listed for each spare.
+  history::Reader reader_{{}};                     // Of the entry that is being fed.
   Index entry_ = 0;
   Time clock_{};
   history::Bearing bearing_;

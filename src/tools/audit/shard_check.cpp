@@ -49,7 +49,8 @@ void ShardCheck::feed(const storage::Entry& entry) {
       start_over(entry.index);
       coverage_.checked_after = scene_.clock = header.sealed;
     }
-    history::scan_records(records, [this](const auto& record) -> decltype(this->on(record)) { on(record); });
+    history::scan_records(translator_.translate(records),
+                          [this](const auto& record) -> decltype(this->on(record)) { on(record); });
     hold_.end_entry(header.sealed);
     tenure_.end_entry(state_known_);
   } catch (const DecodeError& error) {

@@ -13,6 +13,7 @@
 #include "audit/schedule_check.hpp"
 #include "audit/tardy_check.hpp"
 #include "audit/tenure_check.hpp"
+#include "old_formats/translator.hpp"
 #include "storage/log.hpp"
 
 namespace tw::audit {
@@ -101,6 +102,7 @@ class ShardCheck {
   void leave_unchecked(std::uint64_t messages);
 
   Scene scene_;
+  old_formats::Translator translator_{scene_.wiring.spec()};
   OrderCheck order_{scene_};
   DeliveryCheck delivery_{scene_};
   HoldCheck hold_{scene_};
