@@ -5,9 +5,8 @@
 #include <random>
 
 #include "base/overloaded.hpp"
-#include "order/occasion.hpp"
 #include "recovery/old_lease.hpp"
-#include "recovery/relay.hpp"
+#include "recovery/releases.hpp"
 
 namespace tw::recovery::logged_state {
 namespace {
@@ -102,10 +101,10 @@ sim::Module version() {
   return module_of<Till<Version>>(Version);
 }
 
-class Shop : public Relay {
+class Shop : public ReleasingRelay {
  public:
   explicit Shop(std::uint32_t copies = 3, const std::string& head = "")
-      : Relay(relay_file(head), version<1>().catalog, copies) {
+      : ReleasingRelay(relay_file(head), version<1>().catalog, copies) {
     tills = {};
   }
   ~Shop() override {
@@ -113,13 +112,8 @@ class Shop : public Relay {
     tills = {};
   }
 
-  ShardId shard() { return find("adder").shard; }
-
-  void restart_all_with(const sim::Module& module) {
-    for (NodeId node = 0; node < 3; ++node) {
-      kill(node);
-      host(node).module = module;
-    }
+  void restart_all() {
+    kill_all();
     order::memory_suspect = false;
     start_all();
     run_for(3s);
@@ -134,13 +128,10 @@ class Shop : public Relay {
     run_for(2s);
   }
 
-  void release() {
-    ask(shard(), protocol::Release{find("adder").federate});
-    run_for(1s);
-  }
-
-  protocol::ShardStatus copy_status(NodeId node) {
-    return std::get<protocol::ShardStatus>(ask(shard(), node, protocol::GetStatus{}, 10ms).value());
+  void mend_with(const sim::Module& module) {
+    restart_all();
+    mend(module);
+    run_for(2s);
   }
 
   /// Expects each number to be counted once. Gives each version that did, with the first that it counted.
@@ -196,10 +187,11 @@ TEST(LoggedState, NoRecoveryCallsAReactionAtACommittedTag) {
       shop.run_for(500ms + Duration{dice() % 200'000'000});
       const std::uint64_t committed = outside.sums.size();
       tills.booked.clear();
-      for (NodeId node = 0; node < 3; ++node) shop.host(node).kept_code.clear();
-      shop.restart_all_with(round % 2 == 0 ? version<2>() : version<1>());
+      shop.restart_all();
       EXPECT_THAT(tills.booked, testing::Each(testing::Gt(committed)));
+      shop.apply(round % 2 == 0 ? version<2>() : version<1>());
     }
+    shop.run_for(1s);
     EXPECT_THAT(shop.versions(), ElementsAre(from(1), from(2), from(1), from(2), from(1), from(2), from(1)));
   }
 }
@@ -210,9 +202,8 @@ TEST(LoggedState, AHandlerThatThrowsLeavesTheEarlierStepsOfItsBatchStanding) {
   shop.run_burst();
   EXPECT_EQ(std::ranges::count(tills.booked, 69), 2) << "it was in another batch";
   const history::Quarantine quarantine = shop.status_of("adder").quarantined.at(0);
-  EXPECT_EQ(order::occasion_of(quarantine), history::Occasion::other) << quarantine.reason;
-  shop.restart_all_with(version<2>());
-  shop.release();
+  EXPECT_EQ(quarantine.occasion, history::Occasion::other) << quarantine.reason;
+  shop.mend_with(version<2>());
   EXPECT_THAT(shop.versions(), ElementsAre(from(1), from(2, 70)));
 }
 
@@ -223,8 +214,7 @@ TEST(LoggedState, IfThoseStepsComeOutDifferentlyTheSecondTimeNoneOfThemCounts) {
   shop.run_burst();
   EXPECT_THAT(shop.status_of("adder").quarantined.at(0).reason, HasSubstr("the crane"));
   tills.forgets_at_second_call = false;
-  shop.restart_all_with(version<2>());
-  shop.release();
+  shop.mend_with(version<2>());
   EXPECT_THAT(shop.versions(), ElementsAre(from(1), from(2, testing::Lt(70))));
 }
 
@@ -238,8 +228,7 @@ TEST(LoggedState, NothingLeavesFromABatchWhoseStateCannotBeSaved) {
   EXPECT_EQ(quarantine.reason, "its state could not be saved: a stray value");
   EXPECT_EQ(quarantine.occasion, history::Occasion::save);
   tills.unsavable_from = 0;
-  shop.restart_all_with(version<2>());
-  shop.release();
+  shop.mend_with(version<2>());
   EXPECT_THAT(shop.versions(), ElementsAre(from(1), from(2, testing::Le(70))));
 }
 
@@ -251,16 +240,16 @@ TEST(LoggedState, NoStateIsSavedFromSuspectMemory) {
     shop.run_burst();
     tills.spoils_memory_at = 0;
     tills.booked.clear();
-    shop.restart_all_with(version<2>());
+    shop.restart_all();
     EXPECT_LT(tills.booked.at(0), 70U);
-    EXPECT_THAT(shop.versions(), ElementsAre(from(1), from(2, 301)));
+    EXPECT_THAT(shop.versions(), ElementsAre(from(1)));
   }
 }
 
 TEST(LoggedState, ThinningKeepsTheStatesOfAFederateInQuarantine) {
   Shop shop{3, "retention.replay_window = \"0s\"\n"};
   shop.options.snapshot_interval = 1s;
-  shop.restart_all_with(version<1>());
+  shop.restart_all();
   tills.throws_at = tills.booked.back() + 50;
   shop.run_for(30s);
   std::size_t deltas = 0;
@@ -270,73 +259,38 @@ TEST(LoggedState, ThinningKeepsTheStatesOfAFederateInQuarantine) {
                           [&](const history::Saved& saved) { deltas += saved.whole ? 0 : 1; });
   }
   EXPECT_GT(deltas, 0U);
-  shop.restart_all_with(version<2>());
-  shop.release();
+  shop.mend_with(version<2>());
   shop.run_for(5s);
   EXPECT_THAT(shop.versions(), ElementsAre(from(1), from(2, tills.throws_at)));
 }
 
-TEST(LoggedState, ACopyWhoseCodeCannotTakeAStateOverSaysSoAndDeclinesTheLead) {
-  for (NodeId node = 0; node < 3; ++node) {
-    Shop shop;
-    shop.run_until(555ms);
-    shop.kill(node);
-    shop.host(node).module = module_of<TillThatCannotStart>(2);
-    shop.start(node);
-    shop.run_for(5s);
-    EXPECT_THAT(shop.copy_status(node).code.refusal,
-                HasSubstr("cannot take adder over: it failed to start: no tariff"));
-    EXPECT_NE(shop.leader_of(shop.shard()).value(), node);
-    EXPECT_THAT(shop.versions(), ElementsAre(from(1)));
-  }
-}
-
-TEST(LoggedState, IfNoCopyCanTheShardWaitsForARollback) {
-  for (const std::uint32_t copies : {1U, 3U}) {
-    Shop shop{copies};
-    shop.run_until(555ms);
-    shop.restart_all_with(module_of<TillThatCannotStart>(2));
-    EXPECT_FALSE(shop.leader_of(shop.shard()));
-    EXPECT_THAT(shop.copy_status(shop.home_of("adder")).code.refusal,
-                HasSubstr("the code 0000000000000001 again"));
-    shop.restart_all_with(version<1>());
-    EXPECT_THAT(shop.versions(), ElementsAre(from(1)));
-  }
-}
-
-TEST(LoggedState, ButAFixThatFailsAtAReleaseStopsOnlyItsFederate) {
+TEST(LoggedState, AMendThatCannotStartStopsOnlyItsFederate) {
   Shop shop;
   tills.throws_at = 70;
   shop.run_until(1s);
-  shop.restart_all_with(module_of<TillThatCannotStart>(3));
-  shop.release();
+  shop.mend_with(module_of<TillThatCannotStart>(3));
   EXPECT_EQ(shop.status_of("adder").quarantined.at(0).occasion, history::Occasion::start);
-  shop.restart_all_with(version<2>());
-  shop.release();
+  shop.mend_with(version<2>());
   EXPECT_THAT(shop.versions(), ElementsAre(from(1), from(2, 70)));
 }
 
 TEST(LoggedState, StepsOfAnEarlierFormatNeedTheirCodeOnce) {
   Shop shop;
-  shop.run_until(555ms);
+  shop.run_until(305ms);
+  shop.apply(version<2>());
+  shop.run_until(1555ms);
   shop.drop_saved_states();
-  for (NodeId node = 0; node < 3; ++node) shop.host(node).kept_code.clear();
-  shop.restart_all_with(version<2>());
+  shop.delete_module(2);
+  shop.restart_all();
   EXPECT_FALSE(shop.leader_of(shop.shard()));
   for (NodeId node = 0; node < 3; ++node)
-    EXPECT_THAT(shop.copy_status(node).detail, HasSubstr("--stand-in-for 0000000000000001"));
-  shop.restart_all_with(version<1>());
-  for (NodeId node = 0; node < 3; ++node) shop.host(node).kept_code.clear();
-  shop.restart_all_with(version<2>());
-  EXPECT_THAT(shop.versions(), ElementsAre(from(1), from(2)));
-}
-
-TEST(LoggedState, AnEarlierFormatsWordsGiveTheOccasion) {
-  for (const auto& [reason, occasion] : {std::pair{"it failed to start: x", history::Occasion::start},
-                                         {"it could not load its state: x", history::Occasion::load},
-                                         {"its state could not be saved: x", history::Occasion::save},
-                                         {"x", history::Occasion::other}})
-    EXPECT_EQ(order::occasion_of({.reason = reason}), occasion);
+    EXPECT_THAT(shop.copy_status(node).detail, HasSubstr("--stand-in-for 0000000000000002"));
+  shop.ship(version<2>());
+  shop.run_for(3s);
+  shop.kill_all();
+  shop.delete_module(2);
+  shop.mend_with(version<3>());
+  EXPECT_THAT(shop.versions(), ElementsAre(from(1), from(2), from(3)));
 }
 
 TEST(LoggedState, SavingTakesAQuarterOfTheTimeAtMostAndLogsOnlyWhatChanged) {

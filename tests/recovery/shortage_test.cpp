@@ -52,7 +52,7 @@ class Shortage : public testing::Test {
       abi::Catalog catalog = catalog_of<Counter, Adder, Recorder>();
       catalog.types[1] = std::make_shared<Hungry>(is_short.emplace_back(std::make_shared<bool>()));
       relay->kill(node);
-      relay->host(node).module = {1, catalog};
+      relay->host(node).modules.kept[sim::first_module] = catalog;
     }
     relay->start_all();
     relay->run_until(5s);
