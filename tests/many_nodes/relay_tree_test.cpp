@@ -1,6 +1,6 @@
 #include "apply/node_edit.hpp"
 #include "many_nodes/crowd.hpp"
-#include "shard/names/claimant.hpp"
+#include "order/settings.hpp"
 
 namespace tw::recovery {
 namespace {
@@ -47,24 +47,21 @@ TEST(RelayTree, GoesRoundSilentRelaysAndReturnsToThem) {
   }
 }
 
-TEST(RelayTree, CarriesClaimsAndStaysInUseWhileTheDeciderIsDown) {
+TEST(RelayTree, StaysInUseWhileTheDeciderIsDown) {
   constexpr NodeId nodes = 48;
-  std::deque<shard::Claimant> claimants;
   Crowd crowd{counter_on_each(nodes) + "copies = 1\n[federate.decider]\ntype = 'Counter'\npin = 30", nodes};
   const std::vector<NodeId> late = crowd.homes_of(crowd.decider());
-  const auto start = [&](NodeId node) {
-    crowd.options.claimant = &claimants.emplace_back(shard::Claims{});
-    claimants.back().claim(NameTable{crowd.plan()}, {{"Counter", {{"count", " value 7", "seven"}}}});
-    crowd.start(node);
-  };
+  crowd.start_all();
+  crowd.run_for(3s);
+  crowd.stop_and_exit();
   for (NodeId node = 0; node < nodes; ++node) {
-    if (std::ranges::count(late, node) == 0) start(node);
+    if (std::ranges::count(late, node) == 0) crowd.start(node);
   }
   crowd.run_for(7s);
-  EXPECT_TRUE(std::ranges::none_of(claimants, &shard::Claimant::may_run_all));
-  std::ranges::for_each(late, start);
+  EXPECT_EQ(crowd.count_running_shards(), 0U);
+  for (const NodeId node : late) crowd.start(node);
   crowd.run_for(3s);
-  EXPECT_TRUE(std::ranges::all_of(claimants, &shard::Claimant::may_run_all));
+  EXPECT_EQ(crowd.count_running_shards(), nodes + 1);
   EXPECT_LE(crowd.most_peers(), few_peers);
 }
 
@@ -81,17 +78,20 @@ TEST(RelayTree, FindsADeciderThatHasLeftAllItsHomes) {
   }
   ASSERT_THAT(crowd.holders_of(crowd.decider()), testing::Each(testing::Not(testing::AnyOfArray(homes))));
 
-  // It has forgotten the moves, and runs no code until the decider has taken its claim.
+  // It has forgotten the moves, and needs the decider for the next version of the settings.
   constexpr NodeId asker = 40;
-  shard::Claimant claimant{shard::Claims{}};
-  claimant.claim(NameTable{crowd.plan()}, {{"Counter", {{"count", " value 7", "seven"}}}});
+  const ShardId own = crowd.find(fmt::format("counter[{}]", asker)).shard;
   crowd.kill(asker);
-  crowd.options.claimant = &claimant;
+  const auto opened = crowd.ask(crowd.decider(), protocol::ProposeSettings{1, 0, 1s}).value();
+  const history::Edition edition{1, 1, {}, order::shared_settings_of(crowd.plan())};
+  crowd.ask(crowd.decider(), protocol::DecideSettings{std::get<protocol::Proposed>(opened).proposal, edition});
   crowd.start(asker);
-  crowd.run_for(2s);
+  crowd.run_for(500ms);
+  crowd.ask(own, protocol::GetSettings{1});
+  crowd.run_for(3500ms);
   crowd.happenings.connections.clear();
-  crowd.run_for(6s);
-  EXPECT_TRUE(claimant.may_run_all());
+  crowd.run_for(4s);
+  EXPECT_EQ(std::get<protocol::SettingsInForce>(crowd.ask(own, protocol::GetSettings{}).value()).version, 1U);
   EXPECT_EQ(crowd.peers_of(asker), 1U);
   crowd.kill(asker);
 }

@@ -32,9 +32,9 @@ struct VersionedAdder : Federate {
   Input<std::uint64_t> count{this, "count"};
   Output<std::uint64_t> sum{this, "sum"};
 
-  void declare(Reactions<State>& react, const Params& params) const {
+  void declare(Reactions<State, Params>& react) const {
     react.on(count).writes(sum).run(
-        [params](State& state, Event<std::uint64_t> value, Writer<std::uint64_t> out) {
+        [](State& state, const Params& params, Event<std::uint64_t> value, Writer<std::uint64_t> out) {
           if ((Version % 2 == 1 && *value == outside.adder_throws_at) || params.weight == 0)
             throw std::runtime_error("unlucky number");
           out.set(state.sum += Version * params.weight * *value);
