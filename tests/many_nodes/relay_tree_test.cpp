@@ -84,7 +84,8 @@ TEST(RelayTree, FindsADeciderThatHasLeftAllItsHomes) {
   crowd.kill(asker);
   const auto opened = crowd.ask(crowd.decider(), protocol::ProposeSettings{1, 0, 1s}).value();
   const history::Edition edition{1, 1, {}, order::shared_settings_of(crowd.plan())};
-  crowd.ask(crowd.decider(), protocol::DecideSettings{std::get<protocol::Proposed>(opened).proposal, edition});
+  crowd.ask(crowd.decider(),
+            protocol::DecideSettings{std::get<protocol::Proposed>(opened).proposal, edition});
   crowd.start(asker);
   crowd.run_for(500ms);
   crowd.ask(own, protocol::GetSettings{1});

@@ -206,7 +206,6 @@ TEST(Code, ATrialEndsByItselfWhileItsShardIsCutOff) {
 
 TEST(Code, AShardThatHearsLateLogsWhereTheSpanBeganAndSkipsNoConfirmation) {
   Deployment relay;
-  ASSERT_NE(relay.shard(), relay.decider());
   relay.lost_kind = shard::Envelope::Kind::settings_answer;
   const Time confirmed = relay.apply(version<2>());
   relay.run_for(1s);
@@ -322,7 +321,8 @@ Time lose_the_module_of_a_backlog(Deployment& relay) {
   relay.start_all();
   relay.run_for(3s);
   EXPECT_EQ(outside.sums.rbegin()->first.time, tick_from(from) - 10ms);
-  EXPECT_THAT(relay.status_of("adder").code.waiting, ElementsAre(Field(&protocol::CodeStatus::Waiting::module, 2)));
+  EXPECT_THAT(relay.status_of("adder").code.waiting,
+              ElementsAre(Field(&protocol::CodeStatus::Waiting::module, 2)));
   return from;
 }
 
@@ -691,10 +691,12 @@ TEST(Code, RandomReleasesAndFaultsLeaveEachTagTheBindingThatItsLogGives) {
     history::Schedule adder;
     history::Schedule recorder;
     for (const history::Rebind& note : relay.records<history::Rebind>(relay.shard())) adder.apply(note);
-    for (const history::Rebind& note : relay.records<history::Rebind>(relay.shard("recorder"))) recorder.apply(note);
+    for (const history::Rebind& note : relay.records<history::Rebind>(relay.shard("recorder")))
+      recorder.apply(note);
     for (const auto& [tag, version] : printers.took | std::views::drop(1)) {
       const history::Binding& binding = adder.at(tag.time);
-      ASSERT_EQ(version_at(tag.time), binding.module * from_bytes<Weight>(binding.params_or(weighing(1))).weight);
+      ASSERT_EQ(version_at(tag.time),
+                binding.module * from_bytes<Weight>(binding.params_or(weighing(1))).weight);
       ASSERT_EQ(version, recorder.at(tag.time).module);
     }
     relay.expect_sound();

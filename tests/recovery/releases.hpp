@@ -16,10 +16,13 @@ class ReleasingRelay : public Relay {
   /// Decides a stretch that begins about 200 ms from now, and returns when that is. None if it is refused.
   std::optional<Time> try_to_bind(const history::Binding& binding, Duration lasts,
                                   const std::vector<std::string>& federates) {
-    return decide(federates, [&](Time from) { return history::Stretch{0, from, later_by(from, lasts), binding}; });
+    return decide(federates, [&](Time from) {
+      return history::Stretch{0, from, later_by(from, lasts), binding};
+    });
   }
 
-  Time bind(const history::Binding& binding, Duration lasts = forever, const std::string& federate = "adder") {
+  Time bind(const history::Binding& binding, Duration lasts = forever,
+            const std::string& federate = "adder") {
     return try_to_bind(binding, lasts, {federate}).value();
   }
 
@@ -62,11 +65,13 @@ class ReleasingRelay : public Relay {
  private:
   std::optional<Time> decide(const std::vector<std::string>& federates,
                              const std::function<history::Stretch(Time)>& make) {
-    const auto opened = ask(decider(), protocol::ProposeSettings{edition_.version + 1, edition_.version, 200ms});
+    const auto opened =
+        ask(decider(), protocol::ProposeSettings{edition_.version + 1, edition_.version, 200ms});
     const auto* proposed = opened ? std::get_if<protocol::Proposed>(&*opened) : nullptr;
     if (proposed == nullptr) return std::nullopt;
     history::Stretch stretch = make(proposed->from);
     edition_.author = stretch.version = ++edition_.version;
+    edition_.last_common_tag = proposed->from;
     const std::vector<CodeDigest> earlier = edition_.shared.digests;
     edition_.shared = order::shared_settings_of(plan());
     edition_.shared.digests = earlier;
