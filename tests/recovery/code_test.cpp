@@ -503,6 +503,16 @@ TEST(Code, SpansAreDroppedOnceTheirTagsArePast) {
     EXPECT_THAT(relay.status_of(federate).code.scheduled, ElementsAre(2));
 }
 
+TEST(Code, AFederateWithNoMoreStepsLeavesItsEarlierModuleAllTheSame) {
+  std::string file = relay_file();
+  file.insert(file.find("[federate.adder]"), "timers.tick.period = '1h'\n");
+  ReleasingRelay relay{file, version<1>().catalog, 3};
+  relay.run_until(305ms);
+  relay.apply(version<2>());
+  relay.run_for(25s);
+  EXPECT_EQ(relay.schedule_of("adder"), history::Schedule{{2}});
+}
+
 /// It stands for code that takes its node down as it starts.
 struct FragileAdder : VersionedAdder<1> {
   static inline bool is_broken = false;

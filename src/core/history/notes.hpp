@@ -208,7 +208,7 @@ struct Quarantine {
   std::uint32_t federate = 0;
   Tag tag;
   std::string reason;
-  std::optional<Occasion> occasion;  // Read it with order::occasion_of, which knows the earlier formats too.
+  std::optional<Occasion> occasion;  // Formats 1 to 3 have it only in the words of the reason.
 };
 
 struct Release {

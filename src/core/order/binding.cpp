@@ -37,6 +37,12 @@ Time next_time(const State& state, std::uint32_t federate, Time now) {
   return std::max(next, member.floor.time);
 }
 
+Time handler_time(const State& state, std::uint32_t federate, Time now) {
+  const Member& member = state.members[federate];
+  const Time next = next_time(state, federate, now);
+  return member.floor > Tag{next} && member.next_event().time > next ? next + Duration{1} : next;
+}
+
 std::vector<CodeId> scheduled_modules(const State& state) {
   std::vector<CodeId> modules;
   const auto add = [&modules](CodeId module) {

@@ -26,6 +26,10 @@ inline bool is_ready_for(const State& state, std::uint32_t federate, Time tag) {
 /// The earliest time that a step of the federate can still have, if a tardy handler ran `now`.
 Time next_time(const State& state, std::uint32_t federate, Time now);
 
+/// Whose binding a tardy handler runs in. It leaves out later microsteps of a time that has had its step,
+/// since no Rebind can take those from code that has been withdrawn.
+Time handler_time(const State& state, std::uint32_t federate, Time now);
+
 /// Those that the schedules name, sorted.
 std::vector<CodeId> scheduled_modules(const State& state);
 

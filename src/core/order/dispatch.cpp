@@ -88,7 +88,7 @@ void Dispatch::route_tardy(std::uint32_t federate, const Input& input, Tag tag, 
   Member& member = state_.members[federate];
   // A switch cannot be logged among the sender's messages.
   const bool must_switch =
-      member.may_switch && !is_ready_for(state_, federate, next_time(state_, federate, recorder_.now()));
+      member.may_switch && !is_ready_for(state_, federate, handler_time(state_, federate, recorder_.now()));
   if (member.latecomers.empty() && state_.pace.has_room(member) && may_deliver() && !must_switch &&
       !needs_epilogue(state_, federate, input) && deliver_tardy(federate, input, tag, payload))
     return;
@@ -158,7 +158,7 @@ bool Dispatch::serve_line() {
     in_line_[federate] = false;
     agenda_[federate] = true;
     if (member.may_switch && may_take_tardy(federate))
-      prepare_(federate, Tag{next_time(state_, federate, recorder_.now())});
+      prepare_(federate, Tag{handler_time(state_, federate, recorder_.now())});
     while (may_take_tardy(federate) && goes_on()) {
       const std::uint32_t input = member.latecomers.next_input();
       const Latecomers::Waiting message = member.latecomers.front(input);

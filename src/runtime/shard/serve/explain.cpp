@@ -189,7 +189,7 @@ bool take_census(const LeaderParts& parts, protocol::ShardStatus& status) {
       if (state.stop)
         boost::hash_combine(status.activity, std::pair{input.known.time.count(), input.known.microstep});
     }
-    only_waits &= waits_without_limit || member.quarantined;
+    only_waits &= waits_without_limit || member.quarantined || member.awaits_code;
     if (furthest_behind != nullptr && !member.quarantined)
       held.push_back({event, federate, furthest_behind->channel});
   }

@@ -7,7 +7,7 @@ std::optional<Time> MendDesk::stuck_at(std::uint32_t federate) const {
   if (!order::has_schedule(parts_.spec, parts_.spec.federates[federate])) return std::nullopt;
   if (const std::optional<Time> tag = sinks_.stuck_at(federate)) return tag;
   if (const auto failure = state.quarantined.find(federate); failure != state.quarantined.end())
-    return std::max(failure->second.tag.time, order::next_time(state, federate, parts_.engine.now()));
+    return std::max(failure->second.tag.time, order::handler_time(state, federate, parts_.engine.now()));
   const auto wait = binder_.waiting().find(federate);
   return wait == binder_.waiting().end() ? std::nullopt : std::optional{wait->second.tag};
 }

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int settings_per_portion = 1'024;
+constexpr int settings_per_portion = 256;
 constexpr int reviews_before_search = 8;
 
 /// Only a shard that `apply` could not reach depends on this. It grows with the shard's number, so that the
