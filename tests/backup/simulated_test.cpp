@@ -25,7 +25,7 @@ class SlowOperator final : public apply::Leaders {
     backup::Head head;
     auto trouble =
         backup::take(*this, head, file,
-                     {.shards = static_cast<ShardId>(cluster_.plan().shards.size()),
+                     {.shards = cluster_.plan().shards,
                       .patience = patience,
                       .bytes_per_second = bytes_per_second,
                       .draw = [this] { return dice_.bits(); },

@@ -81,7 +81,6 @@ void Replay::operator()(const history::Step& step) {
 
 bool Replay::pass_over(const history::Step& step) {
   Member& member = state_.members[step.federate];
-  if (purpose_ == Purpose::check) python_codes_.insert(state_.schedules[step.federate].current.module);
   // Formats 1 to 3 logged no states with the steps.
   if (batch_ == 0 || saved_in_[step.federate] != batch_) {
     require_instance(state_, step.federate);
@@ -259,7 +258,6 @@ void Replay::operator()(const history::Saved& saved) {
   // A check makes a tenure's first state again, as it does a step.
   if (purpose_ == Purpose::check && member->seated && member->floor == member->first_tag && !before &&
       !member->instance && has_code_of(state_, saved.federate)) {
-    if (member->type->logs_state) python_codes_.insert(state_.schedules[saved.federate].current.module);
     require_instance(state_, saved.federate);
   }
   Bytes bytes = apply_delta(before && !saved.whole ? ByteView{before->bytes} : ByteView{}, saved.state);

@@ -78,8 +78,6 @@ class Replay {
   [[nodiscard]] const abi::Effects& effects() const { return stepper_.effects(); }
   [[nodiscard]] std::uint64_t steps_rerun() const { return steps_rerun_; }
   [[nodiscard]] std::uint64_t messages_compared() const { return messages_compared_; }
-  /// Those that have made Python federates' steps so far.
-  [[nodiscard]] const std::set<CodeId>& python_codes() const { return python_codes_; }
 
  private:
   /// Null if it is dormant.
@@ -103,7 +101,6 @@ class Replay {
   Onlooker* onlooker_ = nullptr;
   std::uint64_t batch_ = 0;
   std::vector<std::uint64_t> saved_in_;  // For each federate, the last batch with a Saved.
-  std::set<CodeId> python_codes_;
   Time now_{};
   history::Step compared_{.federate = none};  // The step whose emits are being compared.
   std::size_t next_write_ = 0;

@@ -247,7 +247,7 @@ Application apply_with_stop(const ApplyOptions& options, const Plan& stored, con
   }
   const config::Prepared after = change::prepare_successor(stored, options.file, cluster);
   const apply::Nodes nodes{survey, options.connect.identity(), options.connect.timeout()};
-  apply::StoppedChange change{survey, nodes, after, options.file, options.drops};
+  apply::StoppedChange change{survey, nodes, after, options.drops};
   Application application{.dry_run = options.dry_run, .review = change.foresee()};
   application.obstacles = application.review->refusals();
   if (!application.obstacles.empty() || options.dry_run) return application;

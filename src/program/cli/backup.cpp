@@ -1,6 +1,5 @@
 #include <fmt/chrono.h>
 
-#include "apply/shipping.hpp"
 #include "backup/restore.hpp"
 #include "backup/take.hpp"
 #include "base/printable.hpp"
@@ -11,6 +10,7 @@
 #include "cli/running_leaders.hpp"
 #include "node/create.hpp"
 #include "os/arithmetic.hpp"
+#include "protocol/module_downloads.hpp"
 
 namespace tw::cli {
 namespace {
@@ -50,32 +50,23 @@ std::string extent_of_backup(const backup::Head& head) {
                      to_text(head.whole_until()), utc_of_backup(head), to_text(head.tag()));
 }
 
-struct Copied {
-  backup::Head head;
-  std::set<CodeId> lost_code;  // Of backlogs.
-};
-
-Copied copy_generation(client::Operator& federation, backup::Writer& file, std::uint64_t rate,
-                       Duration patience) {
+backup::Head copy_generation(client::Operator& federation, backup::Writer& file, std::uint64_t rate,
+                             Duration patience) {
   protocol::StoredPlan plan = federation.fetch_plan();
   backup::Head head{node::parse_ticket(plan.ticket), std::move(plan.file), federation.fetch_nodes().list};
-  if (const std::optional<Bytes> packed = federation.download(folder::release_file)) {
-    const auto release = folder::unpack<change::Release>(*packed, 0, "a node's release");
-    head.replaced = release.all_that_it_replaces();
-    head.replaced_time_limits = release.replaced_time_limits;
-  }
-  std::set<CodeId> lost_code;
+  const Plan stored = folder::unpack<Plan>(head.plan, head.identity.plan_fingerprint, "the stored plan");
+  const std::optional<Bytes> list = federation.download(std::string{protocol::module_list_download});
+  if (!list) throw Unavailable("no backup was made: no node within reach has its list of modules");
+  head.first_modules = from_bytes<folder::ModuleList>(*list).first;
   const auto fetch_code = [&](CodeId code) {
     const std::optional<Bytes> files =
         federation.download(std::string{folder::kept_code_prefix} + code_name(code));
-    lost_code.erase(code);
-    if (!files) lost_code.insert(code);
     return files ? from_bytes<std::vector<folder::CodeBundle::File>>(*files)
                  : std::vector<folder::CodeBundle::File>{};
   };
   RunningLeaders leaders{federation};
   if (const auto trouble = backup::take(leaders, head, file,
-                                        {.shards = static_cast<ShardId>(federation.outline().shards.size()),
+                                        {.shards = stored.shards,
                                          .patience = patience,
                                          .bytes_per_second = rate,
                                          .draw = random_number,
@@ -83,14 +74,10 @@ Copied copy_generation(client::Operator& federation, backup::Writer& file, std::
                                          .progress = remark,
                                          .is_outdated = [&] { return federation.is_outdated(); }}))
     throw Unavailable("no backup was made: " + *trouble);
-  if (!lost_code.empty()) {
-    const std::set<CodeId> needed = apply::code_of_backlogs(federation.survey());
-    std::erase_if(lost_code, [&](CodeId code) { return !needed.contains(code); });
-  }
-  return {std::move(head), std::move(lost_code)};
+  return head;
 }
 
-Copied copy_federation(const ConnectOptions& connect, backup::Writer& file, std::uint64_t rate) {
+backup::Head copy_federation(const ConnectOptions& connect, backup::Writer& file, std::uint64_t rate) {
   while (true) {
     client::Operator federation = connect.as_operator();
     try {
@@ -107,15 +94,7 @@ void take_backup(const BackupOptions& options) {
   const std::uint64_t rate = parse_size(options.rate);
   if (rate < least_rate) throw Error("--rate must be 1kB or more");
   backup::Writer file{options.file};
-  const auto [head, lost_code] = copy_federation(options.connect, file, rate);
-  if (!lost_code.empty()) {
-    const std::string suffix = ".incomplete";
-    file.finish(suffix);
-    throw Unavailable(fmt::format(
-        "no whole backup was made: no node within reach keeps the code {0}, which a backlog needs. Copy "
-        "code/{0} to a node's folder. All else is in {1}{2}, which `restore` takes with --apply-to-backlog",
-        code_name(*lost_code.begin()), options.file.string(), suffix));
-  }
+  const backup::Head head = copy_federation(options.connect, file, rate);
   const std::uint64_t bytes = file.finish();
   nlohmann::ordered_json json{{"file", options.file.string()}, {"bytes", bytes}};
   json.update(describe_backup(head));

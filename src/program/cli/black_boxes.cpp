@@ -3,6 +3,7 @@
 #include "black_box/desk.hpp"
 #include "client/node_call.hpp"
 #include "folder/files.hpp"
+#include "folder/modules.hpp"
 #include "os/system_clock.hpp"
 
 namespace tw::cli {
@@ -88,14 +89,15 @@ Plan BlackBoxes::plan_of(const Generation& generation) {
   return std::move(*plan);
 }
 
-folder::KeptCode::Options BlackBoxes::code_of(const Generation& generation) {
+change::StoredCode::Options BlackBoxes::code_of(const Generation& generation) {
   const auto fetch = [this, &generation](CodeId code) {
     with_any(generation, [&](const black_box::Source& source) {
       const std::optional<Bytes> file = source.ask(black_box::GetCode{generation.identity, code});
       if (file)
-        folder::keep_code(
-            scratch_.path(), code,
-            folder::unpack<folder::CodeBundle>(*file, folder::bundle_seed, folder::bundle_name(code)).files);
+        folder::store_module(
+            scratch_.path(),
+            {code, folder::unpack<folder::CodeBundle>(*file, folder::bundle_seed, folder::bundle_name(code))
+                       .files});
       return file.has_value();
     });
   };

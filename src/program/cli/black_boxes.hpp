@@ -2,8 +2,8 @@
 
 #include "base/scratch_directory.hpp"
 #include "black_box/requests.hpp"
+#include "change/stored_code.hpp"
 #include "cli/connect.hpp"
-#include "folder/kept_code.hpp"
 
 namespace tw::cli {
 
@@ -32,7 +32,7 @@ class BlackBoxes {
   /// Throws Error.
   Plan plan_of(const Generation& generation);
   /// Its code is fetched when it is first needed.
-  folder::KeptCode::Options code_of(const Generation& generation);
+  change::StoredCode::Options code_of(const Generation& generation);
   /// Says each thing once.
   void warn(const std::string& text);
 

@@ -11,7 +11,6 @@
 #include "config/load.hpp"
 #include "config/select.hpp"
 #include "folder/archive.hpp"
-#include "folder/kept_code.hpp"
 #include "model/member_name.hpp"
 #include "module/load.hpp"
 #include "os/locale.hpp"
@@ -35,7 +34,7 @@ class Viewer {
   };
 
   Viewer(const PastOptions& options, const Look& look, const Plan& plan, const std::vector<bool>& named,
-         WallTime origin, abi::Catalog modules, folder::KeptCode::Options code)
+         WallTime origin, abi::Catalog modules, change::StoredCode::Options code)
       : options_(options),
         look_(look),
         graph_(plan),
@@ -48,10 +47,8 @@ class Viewer {
     if (!options.modules.empty()) return;
     for (const ShardSpec& shard : plan.shards)
       std::ranges::copy(change::stand_ins(shard.types).types, std::back_inserter(catalog_.types));
-    code.python = look.python.value_or(unknown_code);
-    code.takes_first_python = !look.compares;
     code.warn = remark;
-    kept_.emplace(abi::Catalog{}, std::move(code));
+    kept_.emplace(std::move(code));
   }
 
   [[nodiscard]] black_box::Members wanted_in(const ShardSpec& shard) const {
@@ -65,8 +62,8 @@ class Viewer {
       rerun[spec.federates[federate].id] = look_.compares || lists_decisions;
     const replay::Scope scope{options_.span.from - *filter_.origin, options_.span.to - *filter_.origin,
                               options_.vehicle};
-    Shard& shard = *shards_.emplace_back(
-        new Shard{{spec, catalog_, rerun, scope, kept_ ? &*kept_ : nullptr, look_.python}});
+    Shard& shard =
+        *shards_.emplace_back(new Shard{{spec, catalog_, rerun, scope, kept_ ? &*kept_ : nullptr}});
     if (look_.kinds.empty()) return shard;
     shard.listing.emplace(graph_, spec, filter_, [this, id = spec.id](const audit::Listing::Json& line) {
       look_.list(id, *filter_.origin + Time{line.at("clock_ns").get<Time::rep>()}, line);
@@ -90,7 +87,7 @@ class Viewer {
   audit::Graph graph_;
   abi::Catalog catalog_;
   audit::Listing::Filter filter_;
-  std::optional<folder::KeptCode> kept_;
+  std::optional<change::StoredCode> kept_;
   std::vector<std::unique_ptr<Shard>> shards_;
 };
 
@@ -115,7 +112,7 @@ replay::Outcome look_in_logs(const PastOptions& options, const Look& look, const
   audit::StoredHistory history{options.folders, false};
   const Plan& plan = history.plan();
   const std::vector<folder::FolderView> folders = folder::find_folders(options.folders);
-  folder::KeptCode::Options code;
+  change::StoredCode::Options code;
   for (const folder::FolderView& view : folders)
     code.folders.push_back(folder::keeper_of(view).value_or(view.path()));
   Viewer viewer{options,
@@ -143,7 +140,7 @@ replay::Outcome look_in_logs(const PastOptions& options, const Look& look, const
   } else {
     read_one_by_one(history, shards);
   }
-  if (!look.python) std::ranges::for_each(history.damage(), remark);
+  std::ranges::for_each(history.damage(), remark);
   return viewer.finish();
 }
 
@@ -239,7 +236,6 @@ class BlackBoxReview {
 
   void tell_of(const ShardSpec& spec, const black_box::Lack& lack) {
     using Json = audit::Listing::Json;
-    if (look_.python) return;
     const auto [from, to] = lack.span;
     Json line{{"kind", "lack"},
               {"time", wall_text(from)},

@@ -4,19 +4,21 @@
 
 #include "base/random.hpp"
 #include "change/change.hpp"
+#include "module/load.hpp"
 #include "os/rest.hpp"
 
 namespace tw::apply {
 
 StoppedChange::StoppedChange(const client::Survey& survey, const Nodes& nodes, const config::Prepared& after,
-                             const std::filesystem::path& file, change::Drops drops)
+                             change::Drops drops)
     : survey_(survey),
       nodes_(nodes),
       after_(after),
-      order_{.id = random_number(),
-             .plan = after.plan,
-             .modules = change::modules_in(after.catalog, file),
-             .drops = std::move(drops)} {
+      order_{.id = random_number(), .plan = after.plan, .drops = std::move(drops)} {
+  for (const auto& type : after.catalog.types) {
+    const CodeId module = module::source_of(*type)->id;
+    if (std::ranges::count(order_.modules, module) == 0) order_.modules.push_back(module);
+  }
   for (const client::NodeState& node : survey.nodes) {
     if (!node.failure && !node.is_gone) order_.nodes.push_back(node.entry);
   }
@@ -48,7 +50,7 @@ change::Review StoppedChange::foresee() {
   std::erase_if(exports, [](const change::Export& each) { return each.folder.node.empty(); });
   order_.before = exports.front().identity;
   review = change::combine(std::move(exports), after_, {},
-                           {.drops = order_.drops, .dry_run = true, .applied = order_.modules})
+                           {.drops = order_.drops, .dry_run = true, .is_applied = true})
                .review;
   needed_ports_ = review.needed_ports;
   return review;
@@ -82,9 +84,8 @@ std::vector<std::string> StoppedChange::prepare(const client::StopOptions& stop)
 }
 
 Outcome StoppedChange::make(client::StopOptions stop, change::Review& review) {
-  std::set<CodeId> modules;
-  for (const change::Release::Module& module : order_.modules) modules.insert(module.id);
-  std::vector<std::string> objections = nodes_.ship(after_.catalog, modules, true);
+  std::vector<std::string> objections =
+      nodes_.ship(after_.catalog, {order_.modules.begin(), order_.modules.end()}, true);
   if (objections.empty()) objections = prepare(stop);
   if (objections.empty()) {
     const std::jthread renewing{[this](const std::stop_token& done) {

@@ -15,7 +15,7 @@ class StoppedChange {
  public:
   /// The first three outlive this. `file` is the federation file.
   StoppedChange(const client::Survey& survey, const Nodes& nodes, const config::Prepared& after,
-                const std::filesystem::path& file, change::Drops drops);
+                change::Drops drops);
 
   /// Changes nothing. A node that is out of reach is among the obstacles.
   change::Review foresee();

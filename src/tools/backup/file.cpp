@@ -96,9 +96,9 @@ void Writer::add(const Record& record) {
   if (::fdatasync(file_.get()) != 0) fail();
 }
 
-std::uint64_t Writer::finish(const std::string& suffix) {
+std::uint64_t Writer::finish() {
   add(End{});
-  if (::rename(draft_.c_str(), (path_.string() + suffix).c_str()) != 0) fail();
+  if (::rename(draft_.c_str(), path_.c_str()) != 0) fail();
   draft_.clear();
   storage::open_disk(fs::absolute(path_).parent_path())->sync_names();
   return size_;

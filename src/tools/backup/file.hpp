@@ -11,16 +11,30 @@
 
 namespace tw::backup {
 
+namespace old {
+
+struct Head {
+  folder::Identity identity;
+  Bytes plan;
+  NodeList nodes;
+  std::vector<protocol::ShardCut> cuts;
+  std::vector<CodeId> replaced;
+  std::vector<Duration> replaced_time_limits;
+
+  static constexpr std::size_t format_4_fields = 4;
+};
+
+}  // namespace old
+
 /// The first record.
 struct Head {
+  using UpToFormat5 = old::Head;
+
   folder::Identity identity;
   Bytes plan;  // The plan's file.
   NodeList nodes;
-  std::vector<protocol::ShardCut> cuts;          // By shard.
-  std::vector<CodeId> replaced{};                // As in a node's change::Release.
-  std::vector<Duration> replaced_time_limits{};  // Likewise.
-
-  static constexpr std::size_t format_4_fields = 4;
+  std::vector<protocol::ShardCut> cuts;   // By shard.
+  std::vector<TypeCode> first_modules{};  // None before format 6.
 
   /// The backup has all that was saved before this.
   [[nodiscard]] Time whole_until() const;
@@ -28,13 +42,21 @@ struct Head {
   [[nodiscard]] Tag tag() const;
 };
 
+namespace old {
+
+inline backup::Head upgraded(Head head) {
+  return {head.identity, std::move(head.plan), std::move(head.nodes), std::move(head.cuts)};
+}
+
+}  // namespace old
+
 /// The next bytes of a shard's entries. The shards come in order.
 struct ShardPiece {
   ShardId shard = 0;
   std::vector<protocol::EntryPart> parts;
 };
 
-/// A module that made some of the logged steps, or that a backlog belongs to.
+/// A module that made some of the logged steps, or that a schedule names.
 struct Code {
   CodeId id = unknown_code;
   std::vector<folder::CodeBundle::File> files;
@@ -56,8 +78,8 @@ class Writer {
   /// Drops whatever has been written.
   void begin(const Head& head);
   void add(const Record& record);
-  /// Returns the file's size. With a `suffix` to its name, it leaves an earlier backup in place.
-  std::uint64_t finish(const std::string& suffix = {});
+  /// Returns the file's size.
+  std::uint64_t finish();
 
  private:
   void write(ByteView bytes);

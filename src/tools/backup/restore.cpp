@@ -4,7 +4,8 @@
 
 #include "base/overloaded.hpp"
 #include "base/scratch_directory.hpp"
-#include "change/named_code.hpp"
+#include "change/stored_code.hpp"
+#include "folder/modules.hpp"
 #include "history/batch.hpp"
 #include "model/session_homes.hpp"
 #include "storage/file_shelf.hpp"
@@ -89,7 +90,7 @@ std::vector<CodeId> unpack_code(Reader& file, const fs::path& directory, const c
   for (Record record; !std::holds_alternative<End>(record = file.next());) {
     tell(fmt::format("checking the backup: {}%", file.percent_read()));
     if (const auto* code = std::get_if<Code>(&record))
-      folder::keep_code(directory, codes.emplace_back(code->id), code->files);
+      folder::store_module(directory, {codes.emplace_back(code->id), code->files});
   }
   return codes;
 }
@@ -102,16 +103,16 @@ Restored restore(const fs::path& file, const fs::path& data, const fs::path& pac
   reader.rewind();
   const Head& head = reader.head();
   const auto replay = [&](const Plan& before, const abi::Catalog& loaded) {
-    change::NamedCode named{{modules.path()}, loaded};
+    change::StoredCode named{{{modules.path()}, options.progress}, loaded};
     return read_shards(reader, before, {}, &named, options.progress);
   };
   change::Export saved{.identity = head.identity,
                        .folder = {file.string()},
                        .plan = head.plan,
                        .nodes = head.nodes,
-                       .replaced = head.replaced,
-                       .replaced_time_limits = head.replaced_time_limits};
-  for (const CodeId code : codes) saved.code.push_back({code, folder::kept_files(modules.path(), code)});
+                       .first_modules = head.first_modules};
+  for (const CodeId code : codes)
+    saved.code.push_back({code, folder::read_module(modules.path(), code).value().files});
   return {head, change::restore({std::move(saved), replay}, data, pack, options)};
 }
 

@@ -4,7 +4,7 @@
 
 #include "base/overloaded.hpp"
 #include "base/text.hpp"
-#include "history/batch.hpp"
+#include "old_formats/translator.hpp"
 
 namespace tw::backup {
 namespace {
@@ -25,10 +25,40 @@ struct Setback : Error {
   using Error::Error;
 };
 
-/// A federate's code since its last snapshot.
-struct CodeInUse {
-  CodeId present = unknown_code;
-  std::set<CodeId> of_steps{};
+/// Finds the modules that a restore of one shard needs.
+class ModulesInUse {
+ public:
+  explicit ModulesInUse(const ShardSpec& spec) : translator_(spec), federates_(spec.federates.size()) {}
+
+  void follow(ByteView records) {
+    history::scan_records(
+        translator_.translate(records),
+        Overloaded{[&](const history::Snapshot& saved) { federates_.at(saved.federate) = {saved.schedule}; },
+                   [&](const history::Rebind& note) { federates_.at(note.federate).schedule.apply(note); },
+                   [&](const history::Switch& note) {
+                     federates_.at(note.federate).schedule.switch_to(note.binding);
+                   },
+                   [&](const history::Step& step) {
+                     Followed& federate = federates_.at(step.federate);
+                     federate.of_steps.insert(federate.schedule.current.module);
+                   }});
+  }
+
+  void add_to(std::set<CodeId>& modules) const {
+    for (const Followed& federate : federates_) {
+      modules.insert(federate.of_steps.begin(), federate.of_steps.end());
+      for (const history::Span& span : federate.schedule.all()) modules.insert(span.binding.module);
+    }
+  }
+
+ private:
+  struct Followed {
+    history::Schedule schedule;
+    std::set<CodeId> of_steps{};  // Since its last snapshot.
+  };
+
+  old_formats::Translator translator_;
+  std::vector<Followed> federates_;
 };
 
 /// One cut, and the copying of it.
@@ -44,7 +74,7 @@ class Attempt {
     ask_all(Stage::cut);
     renewed_at_ = leaders_.monotonic();
     cuts_ = ask_all(Stage::confirm);
-    for (ShardId shard = 0; shard < options_.shards; ++shard) {
+    for (ShardId shard = 0; shard < shards_; ++shard) {
       // A request to prepare that came late can pass for the first.
       if (cuts_[shard].epoch != prepared[shard].epoch ||
           cuts_[shard].prepared_at != prepared[shard].prepared_at)
@@ -59,25 +89,24 @@ class Attempt {
 
   void copy_to(Writer& file) {
     told_at_ = paced_until_ = leaders_.monotonic();
-    for (; next_shard_ < options_.shards; ++next_shard_) copy_shard(file);
+    for (; next_shard_ < shards_; ++next_shard_) copy_shard(file);
     release();
     tell_progress();
     codes_.erase(unknown_code);
     for (const CodeId id : codes_) {
       Code code{id, options_.fetch_code(id)};
-      if (code.files.empty()) throw Setback("no node within reach keeps the code {}", code_name(id));
+      if (code.files.empty())
+        throw Setback(
+            "no node within reach keeps the code {0}. Copy code/{0} to a node's folder, or `mend` the "
+            "federates that wait for it",
+            code_name(id));
       file.add(std::move(code));
-    }
-    // Old entries, and a federate that is merely idle, may name code that no node has kept.
-    for (const CodeId id : named_codes_) {
-      if (codes_.contains(id)) continue;
-      if (Code code{id, options_.fetch_code(id)}; !code.files.empty()) file.add(std::move(code));
     }
   }
 
   /// One that this misses lets go when its lease is over.
   void release() {
-    next_shard_ = options_.shards;
+    next_shard_ = shards_;
     renew();
   }
 
@@ -95,12 +124,11 @@ class Attempt {
 
   std::vector<protocol::ShardCut> ask_all(Stage stage) {
     apply::Leaders::Requests requests;
-    for (ShardId shard = 0; shard < options_.shards; ++shard)
-      requests[shard] = protocol::CutShard{number_, stage};
+    for (ShardId shard = 0; shard < shards_; ++shard) requests[shard] = protocol::CutShard{number_, stage};
     apply::Leaders::Replies replies =
         leaders_.insist(std::move(requests), std::min(options_.patience, longest_stage));
-    std::vector<protocol::ShardCut> cuts(options_.shards);
-    for (ShardId shard = 0; shard < options_.shards; ++shard)
+    std::vector<protocol::ShardCut> cuts(shards_);
+    for (ShardId shard = 0; shard < shards_; ++shard)
       cuts[shard] = answer_of<protocol::ShardCut>(shard, replies);
     return cuts;
   }
@@ -108,7 +136,7 @@ class Attempt {
   /// Also tells those that have been copied since the last time.
   void renew() {
     apply::Leaders::Requests requests;
-    for (ShardId shard = std::exchange(released_before_, next_shard_); shard < options_.shards; ++shard)
+    for (ShardId shard = std::exchange(released_before_, next_shard_); shard < shards_; ++shard)
       requests[shard] =
           protocol::KeepLog{number_, shard < next_shard_ ? std::nullopt : std::optional{cuts_[shard].first}};
     leaders_.insist(std::move(requests), for_one_request);
@@ -116,7 +144,7 @@ class Attempt {
   }
 
   void tell_progress() {
-    options_.progress(fmt::format("copied {} of {} shards, {:.1f} MB", next_shard_, options_.shards,
+    options_.progress(fmt::format("copied {} of {} shards, {:.1f} MB", next_shard_, shards_,
                                   static_cast<double>(bytes_) / 1e6));
     told_at_ = leaders_.monotonic();
   }
@@ -155,6 +183,7 @@ class Attempt {
     const protocol::ShardCut& cut = cuts_[next_shard_];
     ShardPiece piece{next_shard_};
     std::uint64_t written_through = bytes_;
+    ModulesInUse in_use{options_.shards[next_shard_]};
     Bytes entry;
     std::uint64_t left = 0;
     for (Index index = cut.first; index <= cut.last;) {
@@ -163,7 +192,11 @@ class Attempt {
         left = part.left;
         append(entry, part.bytes);
         if (left == 0) {
-          inspect(std::exchange(entry, {}), part.thin);
+          ByteView records = entry;
+          // A later round has kept only what was still needed then.
+          if (history::take_header(records).round > cut.round && part.thin) throw_thinned();
+          in_use.follow(records);
+          entry.clear();
           ++index;
         }
         piece.parts.push_back(std::move(part));
@@ -172,31 +205,7 @@ class Attempt {
       file.add(std::exchange(piece, {next_shard_}));
       written_through = bytes_;
     }
-    for (auto& [federate, code] : std::exchange(in_use_, {})) {
-      codes_.insert(code.present);
-      codes_.merge(code.of_steps);
-    }
-  }
-
-  void inspect(ByteView batch, bool thin) {
-    // A later round has kept only what was still needed then.
-    if (history::take_header(batch).round > cuts_[next_shard_].round && thin) throw_thinned();
-    const auto note_spans = [&](const std::vector<history::CodeSpan>& spans) {
-      for (const history::CodeSpan& span : spans) named_codes_.insert(span.code);
-    };
-    history::scan_records(batch, Overloaded{[&](const history::Snapshot& snapshot) {
-                                              named_codes_.insert(snapshot.code);
-                                              in_use_[snapshot.federate] = {snapshot.code};
-                                              note_spans(snapshot.code_spans);
-                                            },
-                                            [&](const history::CodeSpans& note) { note_spans(note.spans); },
-                                            [&](const history::NewCode& move) {
-                                              named_codes_.insert(in_use_[move.federate].present = move.code);
-                                            },
-                                            [&](const history::Step& step) {
-                                              CodeInUse& code = in_use_[step.federate];
-                                              code.of_steps.insert(code.present);
-                                            }});
+    in_use.add_to(codes_);
   }
 
   [[noreturn]] void throw_thinned() const {
@@ -207,10 +216,9 @@ class Attempt {
   apply::Leaders& leaders_;
   const TakeOptions& options_;
   std::uint64_t number_;
+  ShardId shards_ = options_.shards.size();
   std::vector<protocol::ShardCut> cuts_;
   std::set<CodeId> codes_;  // A restore may need these.
-  std::set<CodeId> named_codes_;
-  std::map<std::uint32_t, CodeInUse> in_use_;  // By federate, in the shard that is being copied.
   ShardId next_shard_ = 0;
   ShardId released_before_ = 0;
   std::uint64_t bytes_ = 0;
@@ -230,7 +238,7 @@ std::optional<std::string> take(apply::Leaders& leaders, Head& head, Writer& fil
     head.cuts.clear();
     try {
       head.cuts = attempt.cut();
-      options.progress(fmt::format("cut {} shards at {}", options.shards, to_text(head.tag())));
+      options.progress(fmt::format("cut {} shards at {}", options.shards.size(), to_text(head.tag())));
       file.begin(head);
       attempt.copy_to(file);
       return std::nullopt;

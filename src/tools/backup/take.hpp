@@ -9,7 +9,7 @@
 namespace tw::backup {
 
 struct TakeOptions {
-  ShardId shards = 0;
+  std::span<const ShardSpec> shards;
   Duration patience{};  // How long it goes on trying while it gets nowhere.
   std::uint64_t bytes_per_second = 0;
   /// Gives numbers that no other backup has.

@@ -10,8 +10,8 @@ template <class Note>
 concept AboutOneFederate =
     OneOf<Note, history::Timeout, history::Tardy, history::Stamp, history::Overrun, history::MaxwaitChange,
           history::EndOfStream, history::Skip, history::StopRequest, history::Quarantine, history::Release,
-          history::Snapshot, history::NewCode, history::Saved, history::Tenure, history::NewSettings,
-          history::Dropped, history::CodeSpans, history::Queued>;
+          history::Snapshot, history::Rebind, history::Switch, history::old::NewCode, history::Saved,
+          history::Tenure, history::NewSettings, history::Dropped, history::old::CodeSpans, history::Queued>;
 
 template <class Note>
 concept AboutAllFederates =
@@ -59,7 +59,8 @@ Members members_of(const ShardSpec& shard, const std::vector<bool>& is_chosen) {
 
 class Sieve::Pass {
  public:
-  Pass(Sieve& sieve, Block& block) : sieve_(sieve), block_(block) {}
+  Pass(Sieve& sieve, const history::Reader& reader, Block& block)
+      : sieve_(sieve), reader_(reader), block_(block) {}
 
   void operator()(const history::ClockReading& reading) { clock_ = reading.now; }
   void operator()(const history::Step& step) {
@@ -86,20 +87,24 @@ class Sieve::Pass {
   }
 
   template <AboutAllFederates Note>
-  void operator()(const Note& note) {
-    out().note(note);
+  void operator()(const Note& /*note*/) {
+    out().copy(reader_.last_note());
   }
 
   template <AboutOneFederate Note>
   void operator()(const Note& note) {
     if (!keeps(note.federate)) return;
-    out().note(note);
+    if constexpr (std::same_as<Note, history::Timeout>) {
+      out().note(note);
+    } else {
+      out().copy(reader_.last_note());
+    }
     if constexpr (OneOf<Note, history::Timeout, history::Tardy, history::Quarantine>)
       block_.has_incident = true;
-    if constexpr (OneOf<Note, history::Snapshot, history::NewCode>) {
-      if (note.code != unknown_code) block_.codes.insert(note.code);
-    }
+    if constexpr (std::same_as<Note, history::old::NewCode>) need(note.federate, note.code);
+    if constexpr (std::same_as<Note, history::Switch>) need(note.federate, note.binding.module);
     if constexpr (std::same_as<Note, history::Snapshot>) {
+      need(note.federate, note.schedule.current.module);
       if (note.tenure && !note.is_vacant())
         block_.label.seats.push_back({note.tenure->holder, note.federate});
     }
@@ -123,6 +128,10 @@ class Sieve::Pass {
  private:
   [[nodiscard]] bool keeps(std::uint32_t federate) const { return is_set(sieve_.keeps_federate_, federate); }
 
+  void need(std::uint32_t federate, CodeId module) {
+    if (module != unknown_code && is_set(sieve_.is_rerun_, federate)) block_.codes.insert(module);
+  }
+
   history::Writer& out() {
     if (clock_) sieve_.kept_.clock(*clock_);
     clock_.reset();
@@ -130,14 +139,18 @@ class Sieve::Pass {
   }
 
   Sieve& sieve_;
+  const history::Reader& reader_;
   Block& block_;
   std::optional<Time> clock_;  // Not written yet.
 };
 
 Sieve::Sieve(const ShardSpec& shard, const Members& federates)
-    : keeps_federate_(shard.federates.size()), keeps_channel_(shard.all_channels()) {
+    : keeps_federate_(shard.federates.size()),
+      is_rerun_(shard.federates.size()),
+      keeps_channel_(shard.all_channels()) {
   for (const std::uint32_t federate : federates) {
     keeps_federate_.at(federate) = 1;
+    is_rerun_[federate] = shard.types[shard.federates[federate].type].kind == abi::Kind::federate ? 1 : 0;
     for (const InputSpec& input : shard.federates[federate].inputs) keeps_channel_[input.channel] = 1;
     for (const OutputSpec& output : shard.federates[federate].outputs)
       std::fill_n(keeps_channel_.begin() + output.first_channel, output.width, 1);
@@ -148,7 +161,8 @@ Block Sieve::sift(ByteView batch) {
   Block block;
   const history::BatchHeader header = history::take_header(batch);
   kept_.clear();
-  history::scan_records(batch, Pass{*this, block});
+  history::Reader reader{batch};
+  for (Pass pass{*this, reader, block}; !reader.done();) reader.next(pass);
   block.bytes = block.batches.emplace_back(kept_.seal(header)).size();
   return block;
 }

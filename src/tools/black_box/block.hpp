@@ -74,6 +74,7 @@ class Sieve {
   class Pass;
 
   std::vector<std::uint8_t> keeps_federate_;
+  std::vector<std::uint8_t> is_rerun_;
   std::vector<std::uint8_t> keeps_channel_;
   history::Writer kept_;
 };

@@ -3,7 +3,7 @@
 #include <charconv>
 
 #include "folder/files.hpp"
-#include "folder/kept_code.hpp"
+#include "folder/modules.hpp"
 #include "storage/followed_folders.hpp"
 
 namespace tw::black_box {
@@ -162,7 +162,8 @@ std::vector<Bytes> read_batches(const fs::path& file, std::uint64_t offset, std:
 }
 
 std::optional<Bytes> pack_code(const folder::FolderView& node, CodeId code) {
-  const folder::CodeBundle bundle{.files = folder::kept_files(node.path(), code)};
+  const folder::CodeBundle bundle{
+      .files = folder::read_module(node.path(), code).value_or(folder::StoredModule{}).files};
   if (bundle.files.empty()) return std::nullopt;
   return folder::pack_bytes(to_bytes(bundle), folder::bundle_seed);
 }

@@ -2,7 +2,7 @@
 
 #include "black_box/fixtures/box_rig.hpp"
 #include "folder/code_bundle.hpp"
-#include "folder/kept_code.hpp"
+#include "folder/modules.hpp"
 #include "folder/packed_file.hpp"
 
 namespace tw::black_box {
@@ -28,7 +28,7 @@ class Storing : public BoxRig {
     const fs::path file = scratch.path() / module::library_name;
     folder::write_file(file, noise(size));
     const module::Source made{{{file.filename(), file}}};
-    folder::keep_code(folder.path(), code = made.id, folder::files_of(made));
+    folder::store_module(folder.path(), {code = made.id, folder::files_of(made)});
   }
 
   [[nodiscard]] WallTime now() const { return origin + std::chrono::seconds{blocks}; }

@@ -111,14 +111,46 @@ std::optional<Edit> find_gained_value(const Lineage& lineage, const Plan& stored
   return std::nullopt;
 }
 
+/// A stale file undoes an `apply`, so that must show.
+std::vector<Edit> find_new_code(const Plan& stored, const std::vector<SavedShard>& copies,
+                                const Modules& modules) {
+  std::map<ShardId, const SavedShard*> furthest;
+  for (const SavedShard& copy : copies) {
+    const SavedShard*& best = furthest[copy.id];
+    if (best == nullptr || std::tie(best->term, best->last) < std::tie(copy.term, copy.last)) best = &copy;
+  }
+  std::map<std::string_view, std::set<CodeId>> running;
+  for (const auto& [id, copy] : furthest) {
+    const ShardSpec& shard = stored.shards.at(id);
+    for (const history::Snapshot& saved : copy->federates) {
+      if (!saved.schedule.is_mended)
+        running[shard.types[shard.federates.at(saved.federate).type].name].insert(
+            saved.schedule.last().module);
+    }
+  }
+  std::vector<Edit> edits;
+  for (const auto& [type, wanted] : modules.after) {
+    std::set<CodeId>& earlier = running[type];
+    earlier.erase(unknown_code);
+    if (earlier.empty()) earlier.insert(module_of(modules.confirmed, type));
+    for (const CodeId code : earlier) {
+      if (code != wanted && code != unknown_code)
+        edits.push_back({"code changed", type, fmt::format("{} -> {}", code_name(code), code_name(wanted))});
+    }
+  }
+  return edits;
+}
+
 }  // namespace
 
 Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
               const Drops& drops, Shelf& shelf, const std::vector<Index>& carried_pieces, From from,
-              const EarlierCode& earlier) {
+              Modules modules) {
   const Atlas new_atlas{after};
-  const Plan before =
-      with_facts_of_senders(with_edition(with_all_facts(stored, copies), latest_edition(copies)), new_atlas);
+  const history::Edition edition = latest_edition(copies);
+  const Plan before = with_facts_of_senders(with_edition(with_all_facts(stored, copies), edition), new_atlas);
+  modules.confirmed.insert(modules.confirmed.begin(), edition.shared.modules.begin(),
+                           edition.shared.modules.end());
   const Atlas old_atlas{before};
   const Lineage lineage{old_atlas, new_atlas};
   const std::set<std::string> states = expand(old_atlas, drops.state, false);
@@ -136,9 +168,10 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   if (review.edits.empty() &&
       folder::fingerprint_without_names(before) != folder::fingerprint_without_names(after))
     review.edits.push_back({"settings changed", "the federation", "its order or its shards"});
+  std::ranges::move(find_new_code(stored, copies, modules), std::back_inserter(review.edits));
   if (review.edits.empty() && from == From::stop) return carried;
-  const bool is_code_alone = review.edits.empty() && from == From::apply;
-  if (is_code_alone) review.edits.push_back({"code changed", "the federation", "its modules or time limits"});
+  if (review.edits.empty() && from == From::apply)
+    review.edits.push_back({"started again", "the federation", "with the same files"});
 
   Standstill still = (from == From::backup ? settle_cut : settle)(old_atlas, std::move(copies));
   review.stop = still.stop;
@@ -146,8 +179,8 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   if (!review.unclean.empty()) return carried;
 
   std::vector<Inheritance> heirs(after.shards.size());
-  const Crossing crossing{
-      old_atlas, new_atlas, still, heirs, review, lineage, expand(old_atlas, drops.slots, false)};
+  const Crossing crossing{stored, old_atlas, new_atlas, still,
+                          heirs,  review,    lineage,   expand(old_atlas, drops.slots, false)};
   list_unsent_backlogs(crossing);
   carry_federates(crossing, code, shelf);
   carry_inputs(crossing);
@@ -155,22 +188,18 @@ Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& af
   carry_clients(crossing);
   carry_names(crossing);
   guard_complete_federates(crossing);
-  const std::set<std::string> backlogs = expand(old_atlas, drops.backlog, false);
-  carry_common_tags(crossing, code, backlogs, is_code_alone ? &earlier : nullptr);
-  if (from == From::backup) finish_release(crossing, code, backlogs, earlier);
-  guard_backlogs(crossing, code, backlogs, earlier);
-  keep_tariffs_of_late_work(crossing, code, backlogs, earlier);
-  name_code_of_earlier_work(crossing, code);
-  if (from != From::apply) guard_applied_code(crossing, code, earlier.replaced);
-  carry_replaced_code(crossing, code, earlier.replaced);
+  carry_schedules(crossing, modules, expand(old_atlas, drops.backlog, false));
   for (Loss& loss : review.losses)
     loss.allowed = (loss.what == Saved::state ? states : messages).contains(loss.name);
   if (review.refused()) return carried;
   for (const ShardSpec& shard : after.shards) {
+    std::set<CodeId> named;
     for (const history::Snapshot& heir : heirs[shard.id].federates) {
-      if (heir.code != unknown_code) carried.code_of_backlogs.insert(heir.code);
-      for (const history::CodeSpan& span : heir.code_spans) carried.code_of_backlogs.insert(span.code);
+      for (const history::Span& span : heir.schedule.all()) named.insert(span.binding.module);
     }
+    named.erase(unknown_code);
+    heirs[shard.id].tables.modules = {named.begin(), named.end()};
+    carried.modules.merge(named);
     carried.seeds.push_back(make_seed(shard, std::move(heirs[shard.id]), still.stop,
                                       carried_pieces.empty() ? 0 : carried_pieces[shard.id]));
   }

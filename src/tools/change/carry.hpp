@@ -26,22 +26,22 @@ struct Drops {
 /// `apply`.
 enum class From : std::uint8_t { stop, backup, apply };
 
-struct EarlierCode {
-  std::set<CodeId> replaced;  // By an `apply`. Hosts may still have these.
-  std::function<bool(CodeId)> runs_beside_the_new = [](CodeId) { return false; };
+struct Modules {
+  std::vector<TypeCode> confirmed;  // Before the change. The caller need give only the first ones.
+  std::vector<TypeCode> after;
   std::function<bool(CodeId)> is_at_hand = [](CodeId) { return true; };
 };
 
 struct Carried {
   Review review;
-  std::vector<Seed> seeds;  // By new shard. There are none if it is refused, or changes nothing.
-  std::set<CodeId> code_of_backlogs{};
+  std::vector<Seed> seeds;     // By new shard. There are none if it is refused, or changes nothing.
+  std::set<CodeId> modules{};  // Those that the new schedules name.
 };
 
 /// `copies` are of the shards of `stored`, and `code` is the module of `after`. `carried_pieces` has a count
 /// for each of its shards, or is empty. Throws Error if a drop names nothing.
 Carried carry(const Plan& stored, std::vector<SavedShard> copies, const Plan& after, const abi::Catalog& code,
               const Drops& drops, Shelf& shelf, const std::vector<Index>& carried_pieces = {},
-              From from = From::stop, const EarlierCode& earlier = {});
+              From from = From::stop, Modules modules = {});
 
 }  // namespace tw::change

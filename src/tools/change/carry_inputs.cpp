@@ -77,7 +77,7 @@ void retag(Queue& queue, Delay old_delay, Delay delay, Tag stop) {
 /// Returns the new position of each old input, or `none` if its messages have no place.
 std::vector<std::uint32_t> carry_queues(const Crossing& crossing, const Ahead& ahead, FederateId was,
                                         FederateId is) {
-  const auto& [before, after, still, heirs, review, lineage, may_shift] = crossing;
+  const auto& [stored, before, after, still, heirs, review, lineage, may_shift] = crossing;
   std::vector<std::uint32_t> successors(before.sources(was).size(), none);
   const std::vector<std::uint32_t> matches =
       is == none ? std::vector<std::uint32_t>{} : lineage.old_inputs(is);

@@ -3,6 +3,7 @@
 #include <random>
 #include <set>
 
+#include "change/carried_modules.hpp"
 #include "change/read_folders.hpp"
 #include "change/successor.hpp"
 #include "folder/directory_turn.hpp"
@@ -122,36 +123,21 @@ std::string carrying(const Plan& before, const Plan& after) {
 
 /// With what its pack needs.
 struct CarriedWithCode : Carried {
-  PackedCode code;
+  folder::Modules code;
 };
-
-/// The nodes need the modules themselves only if the hosts' files, or those alone, would not do.
-void complete(CarriedWithCode& carried, const abi::Catalog& catalog, const Options& options) {
-  PackedCode& code = carried.code;
-  std::erase_if(code.modules,
-                [&](const KeptModule& kept) { return !carried.code_of_backlogs.contains(kept.id); });
-  if (!options.applied.empty()) {
-    code.release.modules = options.applied;
-    code.release.host_files = Release::HostFiles::unseen;
-  } else if (code.release.replaces_anything() || !carried.code_of_backlogs.empty()) {
-    code.release.modules = modules_in(catalog, options.federation);
-    add_modules(catalog, code.modules);
-  }
-}
 
 CarriedWithCode carry_exports(const Plan& before, std::vector<Export>& exports, const config::Prepared& after,
                               const std::vector<WrappedPieces>& records, const Options& options,
                               From from = From::stop) {
   options.progress(carrying(before, after.plan));
-  std::vector<KeptModule> modules = take_code(exports);
-  std::map<CodeId, bool> tried;
-  const EarlierCode earlier{
-      replaced_so_far(exports),
-      [&](CodeId code) {
-        if (!tried.contains(code)) tried[code] = runs_beside(code, modules, after.catalog);
-        return tried[code];
-      },
-      [&](CodeId code) { return std::ranges::count(modules, code, &KeptModule::id) > 0; }};
+  folder::Modules code = folder::modules_of(after.catalog);
+  std::vector<folder::StoredModule> earlier = take_modules(exports, options.federation, options.progress);
+  const auto has_list = [](const Export& each) { return !each.first_modules.empty(); };
+  const Modules modules{std::ranges::max_element(exports, {}, has_list)->first_modules, code.list.first,
+                        [&](CodeId module) {
+                          return code.list.digest_of(module) != nullptr ||
+                                 std::ranges::count(earlier, module, &folder::StoredModule::id) > 0;
+                        }};
   std::vector<SavedShard> copies;
   for (Export& each : exports) std::ranges::move(std::exchange(each.shards, {}), std::back_inserter(copies));
   const bool running =
@@ -160,15 +146,11 @@ CarriedWithCode carry_exports(const Plan& before, std::vector<Export>& exports, 
   std::ranges::transform(records, carried_pieces.begin(), &WrappedPieces::size);
   CarriedWithCode carried{carry(before, std::move(copies), after.plan, after.catalog, options.drops,
                                 *storage::open_shelf(fs::temp_directory_path()), carried_pieces, from,
-                                earlier)};
-  carried.code = {
-      {.generation = exports.front().identity.generation + 1,
-       .replaced = {earlier.replaced.begin(), earlier.replaced.end()},
-       // Hosts may have files from any time before or after a backup.
-       .host_files = from == From::backup ? Release::HostFiles::unseen : Release::HostFiles::known,
-       .replaced_time_limits = replaced_time_limits(exports, after.plan)},
-      std::move(modules)};
-  complete(carried, after.catalog, options);
+                                modules)};
+  for (folder::StoredModule& module : earlier) {
+    if (carried.modules.contains(module.id)) code.add(std::move(module));
+  }
+  carried.code = std::move(code);
   carried.review.running = running;
   carried.review.stop = std::max(carried.review.stop, Tag{});
   carried.review.generation = exports.front().identity.generation + (carried.review.edits.empty() ? 0 : 1);
@@ -176,12 +158,9 @@ CarriedWithCode carry_exports(const Plan& before, std::vector<Export>& exports, 
 }
 
 Manifest write_pack(const fs::path& pack, const folder::Identity& before, const std::vector<Export>& exports,
-                    const config::Prepared& after, const CarriedWithCode& carried,
+                    const Plan& plan, const CarriedWithCode& carried,
                     const std::vector<WrappedPieces>& records, const protocol::GenerationEnd& end = {}) {
-  const Plan& plan = after.plan;
-  folder::Modules modules = folder::modules_of(after.catalog);
-  for (const KeptModule& kept : carried.code.modules) modules.add({kept.id, kept.files});
-  const folder::Packer packer{plan, modules};
+  const folder::Packer packer{plan, carried.code};
   Manifest manifest{before, before};
   manifest.after.plan_fingerprint = packer.plan_fingerprint();
   ++manifest.after.generation;
@@ -194,7 +173,6 @@ Manifest write_pack(const fs::path& pack, const folder::Identity& before, const 
     folder::store(pack / pieces_file(shard), records[shard], folder::seed_of(manifest.after, shard));
   }
   folder::store(pack / folder::end_file, end, 0);
-  folder::store(pack / packed_code_file, carried.code, 0);
   folder::store(pack / manifest_file, manifest, manifest_seed);
   return manifest;
 }
@@ -206,9 +184,8 @@ void require_room_for_pack(const fs::path& pack) {
     throw Error("{} holds a change already, which some nodes may have installed", pack.string());
   for (const fs::path name : storage::contents_of(pack)) {
     const std::string ending = name.extension();
-    if (name != folder::plan_file && name != folder::end_file && name != packed_code_file &&
-        name != folder::packed_modules_file && ending != ".part" && ending != ".seed" &&
-        ending != ".bequest" && ending != storage::draft_suffix)
+    if (name != folder::plan_file && name != folder::end_file && name != folder::packed_modules_file &&
+        ending != ".part" && ending != ".seed" && ending != ".bequest" && ending != storage::draft_suffix)
       throw Error("the change needs a folder of its own, and {} holds {}", pack.string(), name.string());
   }
 }
@@ -269,11 +246,9 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
   add_nodes(before, plan_file, folders.front().identity(), folder::latest_node_list(folders));
   options.progress(fmt::format("reading the folders of {} nodes, and planning {}", folders.size(),
                                options.federation.string()));
-  std::vector<Export> exports;
-  if (!options.old_modules.empty()) exports = read_folders(folders, options.old_modules, running);
   const config::Prepared after =
       prepare_successor(before, options.federation, new_cluster(options, before.cluster_as_given()));
-  if (options.old_modules.empty()) exports = read_folders(folders, after.catalog, running);
+  std::vector<Export> exports = read_folders(folders, after.catalog, options.old_modules, running);
   require_every_node(before.cluster, exports, options);
   for (std::size_t node = 0; node < folders.size() && !options.dry_run; ++node)
     add_records(exports[node], folders[node], options.progress);
@@ -285,7 +260,7 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
 
   for (std::size_t node = 0; node < folders.size(); ++node) exports[node].folder = freeze(held[node]);
   discard(data / local_pack);
-  write_pack(data / local_pack, exports.front().identity, exports, after, carried, records, end);
+  write_pack(data / local_pack, exports.front().identity, exports, after.plan, carried, records, end);
   return true;
 }
 
@@ -357,8 +332,7 @@ std::size_t cancel(const fs::path& path) {
   return std::ranges::count_if(folders, [](const folder::FolderView& folder) { return thaw(folder.path()); });
 }
 
-void export_folder(const fs::path& path, const fs::path& file, const Options& options,
-                   const std::vector<CodeId>& started_with) {
+void export_folder(const fs::path& path, const fs::path& file, const Options& options) {
   const storage::Descriptor lock =
       options.dry_run ? storage::Descriptor{-1} : folder::take_turn_in(path, options.progress);
   std::optional<folder::DataFolder> held;
@@ -368,9 +342,7 @@ void export_folder(const fs::path& path, const fs::path& file, const Options& op
   require_room_for_archive(folder);
   options.progress(fmt::format("reading the {} shards of {}", folder.shard_ids().size(), folder.node_name()));
   const bool running = !held && folder::is_in_use(path);
-  Export saved =
-      std::move(options.old_modules.empty() ? read_folders({folder}, abi::Catalog{}, running).front()
-                                            : read_folders({folder}, options.old_modules, running).front());
+  Export saved = std::move(read_folders({folder}, {}, options.old_modules, running).front());
   for (const SavedShard& shard : saved.shards) {
     if (!shard.trouble.empty())
       options.progress(fmt::format("shard {} needs another copy: {}", shard.id, shard.trouble));
@@ -379,7 +351,6 @@ void export_folder(const fs::path& path, const fs::path& file, const Options& op
     add_records(saved, folder, options.progress);
     saved.folder = freeze(*held);
   }
-  std::ranges::copy(started_with, std::back_inserter(saved.replaced));
   folder::store(file, saved, export_seed);
 }
 
@@ -404,11 +375,12 @@ Combined combine(std::vector<Export> exports, const config::Prepared& after, con
   require_every_node(before.cluster, exports, options);
   const std::vector<WrappedPieces> records = take_records(exports, before, std::move(plan_file), after.plan);
   const protocol::GenerationEnd end{.logs = end_of(exports).logs};
-  CarriedWithCode carried = carry_exports(before, exports, after, records, options,
-                                          options.applied.empty() ? From::stop : From::apply);
+  CarriedWithCode carried =
+      carry_exports(before, exports, after, records, options, options.is_applied ? From::apply : From::stop);
   Combined combined{std::move(carried.review)};
   if (options.dry_run || carried.seeds.empty()) return combined;
-  combined.identity = write_pack(pack, exports.front().identity, exports, after, carried, records, end).after;
+  combined.identity =
+      write_pack(pack, exports.front().identity, exports, after.plan, carried, records, end).after;
   combined.review.made = true;
   std::ranges::transform(carried.seeds, std::back_inserter(combined.starts), index_after);
   return combined;
@@ -444,7 +416,7 @@ Combined restore(Backup backup, const fs::path& data, const fs::path& pack, cons
   const storage::Descriptor lock = folder::take_turn_in(target, options.progress);
   require_vacant();
   restored.identity =
-      write_pack(pack.empty() ? data / local_pack : pack, fresh, {}, after, carried, records).after;
+      write_pack(pack.empty() ? data / local_pack : pack, fresh, {}, after.plan, carried, records).after;
   if (pack.empty()) install_all(data, options.progress);
   restored.review.made = true;
   return restored;

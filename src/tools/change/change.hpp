@@ -6,7 +6,6 @@
 
 #include "change/carry.hpp"
 #include "change/node_folder.hpp"
-#include "change/release.hpp"
 #include "config/load.hpp"
 #include "protocol/directory.hpp"
 
@@ -23,7 +22,7 @@ struct Options {
   Drops drops;
   bool dry_run = false;
   Progress progress = [](const std::string&) {};
-  std::vector<Release::Module> applied{};  // From `apply --stop`, which has brought them to the nodes.
+  bool is_applied = false;  // By `apply --stop`. The nodes have stopped for it, even if it alters nothing.
 };
 
 /// The whole change, where `data` holds every node's folder. One that was cut short is finished first.
@@ -33,9 +32,8 @@ std::size_t cancel(const std::filesystem::path& path);
 
 // Where each host has its own folder: these two, and then `install`.
 
-/// The change replaces the modules that the node was `started_with`.
 void export_folder(const std::filesystem::path& folder, const std::filesystem::path& file,
-                   const Options& options, const std::vector<CodeId>& started_with = {});
+                   const Options& options);
 
 struct Combined {
   Review review;

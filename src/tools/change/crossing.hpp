@@ -10,6 +10,7 @@ namespace tw::change {
 
 /// What the parts of `carry` work on.
 struct Crossing {
+  const Plan& stored;  // `before` has the applied settings in it.
   const Atlas& before;
   const Atlas& after;
   Standstill& still;  // What has been carried is moved out of it.
@@ -56,30 +57,13 @@ void carry_anchors(const Crossing& crossing);
 void carry_clients(const Crossing& crossing);
 /// Finds new ways that could bring a `complete` federate a tag that it has passed, or half of a later one.
 void guard_complete_federates(const Crossing& crossing);
-/// The params and code that earlier tags belong to, but for the federates whose `backlogs` get the new ones.
-/// If the change brings `code_alone`, all tags up to the stop keep their code too, where that can still run.
-void carry_common_tags(const Crossing& crossing, const abi::Catalog& code,
-                       const std::set<std::string>& backlogs, const EarlierCode* code_alone);
-/// Amid a rolling restart, backlogs belong to several versions of a module, and only one can be given. If it
-/// is among them, the other backlogs keep their code up to the stop, where that can still run.
-void finish_release(const Crossing& crossing, const abi::Catalog& code, const std::set<std::string>& backlogs,
-                    const EarlierCode& earlier);
-/// A client may yet send tags from before the stop. Where a `complete` federate can see those, new params and
-/// code begin after the stop, in later stages too. It is an obstacle if the earlier ones cannot run any more.
-void keep_tariffs_of_late_work(const Crossing& crossing, const abi::Catalog& code,
-                               const std::set<std::string>& backlogs, const EarlierCode& earlier);
-/// Finds federates that would do work from before the stop with other params or code. The user has `allowed`
-/// that for some, which are named as they were.
-void guard_backlogs(const Crossing& crossing, const abi::Catalog& code, const std::set<std::string>& allowed,
-                    const EarlierCode& earlier);
+/// Each federate's schedule, with a span after the stop if the change alters it. It is an obstacle if earlier
+/// work may come and the earlier bindings cannot do it, but for federates that the user has `named`, as they
+/// were.
+void carry_schedules(const Crossing& crossing, const Modules& modules, const std::set<std::string>& named);
+
 /// For each federate after the change, whether it has work from before the stop, or may get some from a
 /// sender that has.
 std::vector<bool> find_backlogs(const Crossing& crossing);
-/// Work from before the stop belongs to the code that was judged for it, whichever module the hosts have.
-void name_code_of_earlier_work(const Crossing& crossing, const abi::Catalog& code);
-/// Finds modules that would undo an `apply`.
-void guard_applied_code(const Crossing& crossing, const abi::Catalog& code, const std::set<CodeId>& replaced);
-/// Has the new logs say that `code` runs in place of those modules, whatever a node's folder knows.
-void carry_replaced_code(const Crossing& crossing, const abi::Catalog& code, std::set<CodeId> replaced);
 
 }  // namespace tw::change

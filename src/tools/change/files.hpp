@@ -20,8 +20,31 @@ struct KeptModule {
   std::vector<folder::CodeBundle::File> files;
 };
 
+namespace old {
+
+struct Export {
+  folder::Identity identity;
+  Frozen folder;
+  Bytes plan;
+  std::vector<SavedShard> shards;
+  std::vector<SavedRecords> records;
+  std::vector<EarlierRecords> left_behind;
+  NodeList nodes;
+  std::vector<CodeId> replaced;
+  std::vector<KeptModule> code;
+  std::vector<Duration> replaced_time_limits;
+
+  static constexpr std::size_t format_2_fields = 4;
+  static constexpr std::size_t format_3_fields = 5;
+  static constexpr std::size_t format_4_fields = 7;
+};
+
+}  // namespace old
+
 /// What one node has saved.
 struct Export {
+  using UpToFormat5 = old::Export;
+
   folder::Identity identity;
   Frozen folder;
   Bytes plan;  // The plan's file, from the nodes that have a copy of the first shard.
@@ -29,14 +52,19 @@ struct Export {
   std::vector<SavedRecords> records;
   std::vector<EarlierRecords> left_behind;
   NodeList nodes{};
-  std::vector<CodeId> replaced{};  // As in its Release.
   std::vector<KeptModule> code{};
-  std::vector<Duration> replaced_time_limits{};  // As in its Release.
-
-  static constexpr std::size_t format_2_fields = 4;
-  static constexpr std::size_t format_3_fields = 5;
-  static constexpr std::size_t format_4_fields = 7;
+  std::vector<TypeCode> first_modules{};  // None if the folder is from before format 6.
 };
+
+namespace old {
+
+inline change::Export upgraded(Export saved) {
+  return {saved.identity,          std::move(saved.folder),  std::move(saved.plan),
+          std::move(saved.shards), std::move(saved.records), std::move(saved.left_behind),
+          std::move(saved.nodes),  std::move(saved.code)};
+}
+
+}  // namespace old
 
 /// Written last into a change's pack, beside the plan, its parts and the seeds.
 struct Manifest {

@@ -37,7 +37,7 @@ void take_live_settings(const Lineage& lineage, Plan& plan) {
       const FederateId is = lineage.successor(federate.id);
       if (is == none) continue;
       const FederateSpec& wanted = lineage.after.federate(is);
-      if (order::has_live_params(shard, federate)) federate.params = wanted.params;
+      if (order::has_schedule(shard, federate)) federate.params = wanted.params;
       if (federate.seat && !federate.is_in_pool()) federate.seat->is_spare = wanted.is_spare();
       federate.latest_start = wanted.latest_start;
       if (order::may_replace_live(federate.maxwait, wanted.maxwait)) federate.maxwait = wanted.maxwait;

@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "base/random.hpp"
-#include "change/release.hpp"
+#include "change/carried_modules.hpp"
 #include "folder/directory_turn.hpp"
 #include "folder/incident_logs.hpp"
 #include "history/batch.hpp"
@@ -212,7 +212,7 @@ Export read_folder(const folder::FolderView& folder, const OldCode& code, CodeSt
     // A running node may trim what is being read.
     for (int tries_left = 3; running && !copy.trouble.empty() && tries_left > 0; --tries_left) copy = read();
   }
-  export_code(folder, saved);
+  export_modules(folder, saved);
   return saved;
 }
 
@@ -266,10 +266,7 @@ Installed install(const fs::path& pack, const fs::path& folder, const std::strin
     remove_durably(folder / folder::label_file);
     return finish(Installed::retired);
   }
-  install_code(pack, folder);
-  if (const auto modules = folder::read_kit(pack, node).modules) {
-    for (const folder::StoredModule& module : modules->code) folder::store_module(folder, module);
-  }
+  install_modules(pack, node, folder);
   move_contents(staging, folder);
   copy_file(staging, folder, folder::label_file);
   return finish(Installed::now);

@@ -4,19 +4,50 @@
 // them combines those, and its verdict decides for all: no node installs or thaws before it has read that.
 
 #include "change/carry.hpp"
-#include "change/release.hpp"
+#include "change/files.hpp"
 #include "protocol/directory.hpp"
 
 namespace tw::change {
 
+namespace old {
+
 struct Order {
+  struct Module {
+    CodeId id = unknown_code;
+    std::string path;
+  };
+
+  std::uint64_t id = 0;
+  folder::Identity before;
+  Plan plan;
+  std::vector<Module> modules;
+  Drops drops;
+  std::vector<protocol::NodeEntry> nodes;
+};
+
+}  // namespace old
+
+struct Order {
+  using UpToFormat5 = old::Order;
+
   std::uint64_t id = 0;  // Random.
   folder::Identity before;
   Plan plan;
-  std::vector<Release::Module> modules;
+  std::vector<CodeId> modules;
   Drops drops;
   std::vector<protocol::NodeEntry> nodes;  // The first combines.
 };
+
+namespace old {
+
+inline change::Order upgraded(Order order) {
+  std::vector<CodeId> modules(order.modules.size());
+  std::ranges::transform(order.modules, modules.begin(), &Order::Module::id);
+  return {order.id,           order.before,           std::move(order.plan),
+          std::move(modules), std::move(order.drops), std::move(order.nodes)};
+}
+
+}  // namespace old
 
 struct Verdict {
   enum class Kind : std::uint8_t { refused, code_alone /* only from format 4 */, made };

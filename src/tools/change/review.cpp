@@ -68,6 +68,10 @@ std::string to_text(const Review& review) {
   if (review.edits.empty() && !review.restores)
     return "The files match the stored federation, so there is nothing to change.\n";
   const Kept& kept = review.kept;
+  add_section(
+      text,
+      "keep their earlier code and params for work from before the stop, unless named in --apply-to-backlog",
+      kept.earlier_bindings);
   return text +
          fmt::format(
              "kept {}:\n  {} states, {} of them migrated; {} scheduled actions; {} in "
@@ -111,7 +115,8 @@ nlohmann::ordered_json to_json(const Review& review) {
             {"subscriber_messages", kept.subscriber_messages},
             {"sink_messages", kept.sink_messages},
             {"sessions", kept.sessions},
-            {"quarantined", kept.quarantined}}}};
+            {"quarantined", kept.quarantined},
+            {"earlier_bindings", kept.earlier_bindings}}}};
 }
 
 }  // namespace tw::change

@@ -39,6 +39,7 @@ struct Kept {
   std::uint64_t sink_messages = 0;
   std::uint64_t sessions = 0;
   std::uint64_t quarantined = 0;
+  std::vector<std::string> earlier_bindings;  // Altered federates that may get work from before the stop.
 };
 
 struct Review {

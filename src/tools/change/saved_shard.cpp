@@ -6,12 +6,22 @@
 #include "base/facts.hpp"
 #include "base/overloaded.hpp"
 #include "change/stand_in.hpp"
+#include "change/stored_code.hpp"
+#include "order/binding.hpp"
 #include "order/overtaking.hpp"
 #include "order/snapshot.hpp"
 #include "shard/recover/replayer.hpp"
 
 namespace tw::change {
 namespace {
+
+/// Its schedule begins at the first tag that it can still run.
+history::Snapshot snapshot_of(order::State& state, std::uint32_t federate) {
+  history::Snapshot snapshot = order::take_snapshot(state, federate);
+  if (state.members[federate].type->kind == abi::Kind::federate)
+    snapshot.schedule.drop_before((snapshot.open_tag ? snapshot.open_tag->tag : snapshot.floor).time);
+  return snapshot;
+}
 
 void seek(storage::LogReader& log, Index index) {
   if (index < log.first()) throw Error("it had not caught up with the other copies");
@@ -44,11 +54,12 @@ void replay_to_end(shard::Replayer& replayer, storage::LogReader& log) {
     if (!replayer.can_use(*entry)) throw Error("it had not caught up with the other copies");
     replayer.feed(*entry);
   }
+  replayer.finish();
 }
 
-/// Runs the federates that are `unreadable` again with their own code, and leaves those for which that fails.
+/// Runs the federates that are `unreadable` again with `code`, and leaves those for which that fails.
 void rerun(const ShardSpec& spec, storage::LogReader& log, const shard::Round& round,
-           const abi::Catalog& code, CodeStore* kept, Shelf& shelf, SavedShard& saved) {
+           const abi::Catalog& code, Shelf& shelf, SavedShard& saved) {
   try {
     abi::Catalog catalog = stand_ins(spec.types);
     std::set<std::string_view> needed;
@@ -57,17 +68,16 @@ void rerun(const ShardSpec& spec, storage::LogReader& log, const shard::Round& r
     for (const auto& type : code.types) {
       if (needed.contains(type->info().name)) catalog.types.insert(catalog.types.begin(), type);
     }
-    shard::Replayer replayer{spec, catalog, shelf, round, {}, kept};
+    shard::Replayer replayer{spec, catalog, shelf, round};
     replay_to_end(replayer, log);
     order::State& state = replayer.state();
     for (Unreadable& each : saved.unreadable) {
       if (const auto broken = state.broken.find(each.federate); broken != state.broken.end()) {
-        const bool unnamed = code.types.empty() && state.made_by[each.federate] == unknown_code;
-        each.reason = unnamed ? "its log does not say which code made its last steps" : broken->second.reason;
+        each.reason = broken->second.reason;
         continue;
       }
       try {
-        saved.federates[each.federate] = order::take_snapshot(state, each.federate);
+        saved.federates[each.federate] = snapshot_of(state, each.federate);
         each.reason.clear();
       } catch (const order::SaveFailed& failure) {
         each.reason = fmt::format("its state could not be saved: {}", failure.what());
@@ -79,29 +89,25 @@ void rerun(const ShardSpec& spec, storage::LogReader& log, const shard::Round& r
   std::erase_if(saved.unreadable, [](const Unreadable& each) { return each.reason.empty(); });
 }
 
-/// As after a seat's sign-on, until its first step or snapshot.
-bool starts_afresh(const order::State& state, std::uint32_t federate) {
-  const order::Member& member = state.members[federate];
-  if (member.type->logs_state) return !state.logged[federate];
-  return member.instance && !holds_a_state(*member.instance);
-}
-
-/// Its sign-on has made a state for a tag after the stop, and so for the code and params of the change.
+/// Its sign-on has made a state for a tag after the stop, which the change may give other code or params.
 bool begins_after(const order::State& state, const history::Snapshot& saved, Tag stop) {
   const SeatMembers* seat = state.pools.seat_of(saved.federate);
   if (seat == nullptr || saved.is_vacant() || saved.floor > saved.tenure.value().first) return false;
-  const Tag first = state.tenures.at(seat->all().front()).first;
-  // The tags before a common tag keep what they have.
-  const bool awaits_common_tag =
-      (saved.settings && !saved.settings->next.empty()) ||
-      (saved.code_spans.size() > 1 && saved.code_spans[saved.code_spans.size() - 2].until > first.time);
-  return first > stop && !awaits_common_tag;
+  return state.tenures.at(seat->all().front()).first > stop;
+}
+
+std::string why_unreadable(const order::State& state, std::uint32_t federate) {
+  const auto lacking = state.lacking.find(federate);
+  return lacking != state.lacking.end() && lacking->second == unknown_code
+             ? "its log does not say which code made its last steps"
+             : state.broken.at(federate).reason;
 }
 
 void read_federates(const ShardSpec& spec, storage::LogReader& log, const shard::Round& round, Shelf& shelf,
-                    SavedShard& saved) {
-  const abi::Catalog catalog = stand_ins(spec.types);
-  shard::Replayer replayer{spec, catalog, shelf, round};
+                    CodeStore* kept, SavedShard& saved) {
+  const abi::Catalog devices = stand_ins(spec.types);
+  StoredCode no_code{{}};
+  shard::Replayer replayer{spec, devices, shelf, round, {}, kept != nullptr ? kept : &no_code};
   replay_to_end(replayer, log);
   order::State& state = replayer.state();
   order::save_tables(state, saved.tables);
@@ -111,11 +117,13 @@ void read_federates(const ShardSpec& spec, storage::LogReader& log, const shard:
   if (saved.tables.stops.number == 0 && state.stop > Tag{later_by(replayer.last_sealed(), longest_silence)})
     saved.tables.stop.reset();
   for (std::uint32_t federate = 0; federate < spec.federates.size(); ++federate) {
-    history::Snapshot& snapshot = saved.federates.emplace_back(order::take_snapshot(state, federate));
+    if (const auto failure = state.members[federate].health == order::Health::sound
+                                 ? order::park(state, federate)
+                                 : std::nullopt)
+      state.mark_broken(federate, {}, *failure);
+    history::Snapshot& snapshot = saved.federates.emplace_back(snapshot_of(state, federate));
     if (state.broken.contains(federate)) {
-      saved.unreadable.push_back({federate, "it has taken steps since its last snapshot"});
-    } else if (state.is_blank[federate] || starts_afresh(state, federate)) {
-      snapshot.state_version = never_ran;
+      saved.unreadable.push_back({federate, why_unreadable(state, federate)});
     } else if (state.stop && begins_after(state, snapshot, *state.stop)) {
       snapshot.state_version = never_ran;
       snapshot.state.clear();
@@ -133,10 +141,9 @@ void read_facts(const ShardSpec& spec, CodeStore& kept, SavedShard& saved) {
   std::set<std::pair<std::uint32_t, CodeId>> asked;
   for (const history::Snapshot& snapshot : saved.federates) {
     const std::uint32_t type = spec.federates[snapshot.federate].type;
-    if (snapshot.code == unknown_code || !saved.facts[type].empty() ||
-        !asked.emplace(type, snapshot.code).second)
-      continue;
-    const abi::Catalog* catalog = kept.find(snapshot.code);
+    const CodeId module = snapshot.schedule.current.module;
+    if (module == unknown_code || !saved.facts[type].empty() || !asked.emplace(type, module).second) continue;
+    const abi::Catalog* catalog = kept.find(module).catalog;
     if (const abi::Type* found = catalog == nullptr ? nullptr : catalog->find(spec.types[type].name))
       saved.facts[type] = facts_of(*found);
   }
@@ -203,11 +210,10 @@ SavedShard read_and_amend(const ShardSpec& spec, storage::LogReader& log, const 
   SavedShard saved{spec.id, log.last_term(), log.last()};
   try {
     const shard::Round round = last_round(log);
-    read_federates(spec, log, round, shelf, saved);
+    read_federates(spec, log, round, shelf, kept, saved);
     amend(saved.tables);
     if (!saved.tables.stop) return saved;  // The change is refused anyway.
-    if (!saved.unreadable.empty() && kept != nullptr) rerun(spec, log, round, {}, kept, shelf, saved);
-    if (!saved.unreadable.empty() && code) rerun(spec, log, round, code(), nullptr, shelf, saved);
+    if (!saved.unreadable.empty() && code) rerun(spec, log, round, code(), shelf, saved);
     if (kept != nullptr) read_facts(spec, *kept, saved);
     read_messages(spec, log, saved);
   } catch (const std::exception& error) {
@@ -237,7 +243,7 @@ SavedShard foresee_shard(const ShardSpec& spec, storage::LogReader log, Shelf& s
   if (log.last() < log.first()) return {.id = spec.id, .trouble = "its log is empty"};
   SavedShard saved{spec.id, log.last_term(), log.last()};
   try {
-    read_federates(spec, log, last_round(log), shelf, saved);
+    read_federates(spec, log, last_round(log), shelf, nullptr, saved);
     read_messages(spec, log, saved);
     const storage::Entry last = entry_at(log, log.last());
     ByteView batch = *last.payload;

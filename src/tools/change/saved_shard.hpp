@@ -9,7 +9,7 @@
 
 #include "base/code_store.hpp"
 #include "base/shelf.hpp"
-#include "history/notes.hpp"
+#include "history/old_notes.hpp"
 #include "model/shard_spec.hpp"
 #include "replication/witness.hpp"
 #include "storage/log_reader.hpp"

@@ -39,8 +39,4 @@ abi::Catalog stand_ins(std::span<const abi::TypeInfo> types) {
   return catalog;
 }
 
-bool holds_a_state(const abi::Instance& stand_in) {
-  return dynamic_cast<const Holder&>(stand_in).state.has_value();
-}
-
 }  // namespace tw::change

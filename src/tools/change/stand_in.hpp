@@ -10,7 +10,4 @@ namespace tw::change {
 /// federate of theirs fails at its first step.
 abi::Catalog stand_ins(std::span<const abi::TypeInfo> types);
 
-/// Whether an instance of such a type was given a state. It cannot make an initial one.
-bool holds_a_state(const abi::Instance& stand_in);
-
 }  // namespace tw::change

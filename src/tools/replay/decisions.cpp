@@ -3,7 +3,7 @@
 #include "base/facts.hpp"
 #include "base/overloaded.hpp"
 #include "base/python_hooks.hpp"
-#include "order/code.hpp"
+#include "order/binding.hpp"
 
 namespace tw::replay {
 namespace {
