@@ -39,5 +39,8 @@ if(NOT TAGWARDEN_SANITIZE)
   add_test(NAME simulation.contradictions
            COMMAND tagwarden-sim --seeds 1..5000 --jobs ${cores} --cpu-seconds 1 --lying-disks --expect release "P2 clients"
                    "P5 wire" "P5 frontiers" "P5 sinks" "P5 subscribers")
-  set_tests_properties(simulation.contradictions PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
+  add_test(NAME simulation.tampered_applies
+           COMMAND tagwarden-sim --seeds 1..5000 --jobs ${cores} --cpu-seconds 2 --tampered-applies --expect billing trials
+                   holders "P3 true time")
+  set_tests_properties(simulation.contradictions simulation.tampered_applies PROPERTIES PROCESSORS ${cores} TIMEOUT 1800)
 endif()

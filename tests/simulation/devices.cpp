@@ -4,6 +4,8 @@
 
 #include <stdexcept>
 
+#include "tagwarden/codec.hpp"
+
 namespace tw::simulation {
 namespace {
 
@@ -15,15 +17,14 @@ bool in_lull(Tag tag) { return tag.time % 1ms != 0ns && tag.time % 60ms >= 35ms;
 
 class AttachedInstance final : public abi::Instance {
  public:
-  AttachedInstance(std::unique_ptr<abi::Instance> inner, FederateId id, Devices& devices, CodeId version)
-      : inner_(std::move(inner)), id_(id), devices_(devices), version_(version) {}
+  AttachedInstance(std::unique_ptr<abi::Instance> inner, FederateId id, Devices& devices, Release release)
+      : inner_(std::move(inner)), id_(id), devices_(devices), release_(release) {}
 
   void react(const abi::Turn& turn, abi::Effects& effects) override {
-    CodeId author = version_;
-    while (turn.tag.time < devices_.versions.at(author).differs_from)
-      author = devices_.versions.at(author).parent;
+    devices_.calls.insert({id_, turn.tag.time, release_});
     abi::Turn salted = turn;
-    salted.maxwait -= Duration{author - 1};  // It is only hashed.
+    salted.maxwait -=
+        Duration{(release_.module - sim::first_module) * 1000 + release_.tariff};  // It is only hashed.
     inner_->react(salted, effects);
     throw_if_failing();
     if (devices_.read_clocks)
@@ -33,6 +34,7 @@ class AttachedInstance final : public abi::Instance {
     if (in_lull(turn.tag)) effects.writes.clear();
   }
   void on_tardy(const abi::TardyEvent& event, abi::Effects& effects) const override {
+    devices_.calls.insert({id_, event.delivered.time, release_, true});
     throw_if_failing();
     // Or two late federates could keep each other busy with ever more corrections.
     if (event.intended.time % 1ms == 0ns) inner_->on_tardy(event, effects);
@@ -41,6 +43,7 @@ class AttachedInstance final : public abi::Instance {
   void load(ByteView state, std::uint32_t version) override { inner_->load(state, version); }
 
   void deliver(const abi::Delivery& given) override {
+    devices_.calls.insert({id_, given.tag.time, release_});
     throw_if_failing();
     const Devices::Delivery delivery{id_,       given.port,  given.slot,
                                      given.tag, given.tardy, fingerprint(given.payload)};
@@ -50,7 +53,7 @@ class AttachedInstance final : public abi::Instance {
 
  private:
   void throw_if_failing() const {
-    if (!devices_.failing.contains(id_)) return;
+    if (!devices_.failing.contains(id_) && !devices_.bugs.contains({id_, release_.module})) return;
     devices_.have_thrown.insert(id_);
     throw std::runtime_error("an injected failure");
   }
@@ -58,19 +61,22 @@ class AttachedInstance final : public abi::Instance {
   std::unique_ptr<abi::Instance> inner_;
   FederateId id_;
   Devices& devices_;
-  CodeId version_;
+  Release release_;
 };
 
 class AttachedType final : public abi::Type {
  public:
-  AttachedType(const abi::Type& inner, bool python, FederateId id, Devices& devices, CodeId version)
-      : inner_(inner), id_(id), devices_(devices), version_(version) {
-    info_.python = python;
+  AttachedType(const abi::Type& inner, const abi::TypeInfo& planned, FederateId id, Devices& devices,
+               CodeId module)
+      : inner_(inner), id_(id), devices_(devices), module_(module) {
+    info_.python = planned.python;
+    info_.params = planned.params;
   }
 
   [[nodiscard]] const abi::TypeInfo& info() const override { return info_; }
   [[nodiscard]] std::unique_ptr<abi::Instance> create(const abi::Identity& identity) const override {
-    return std::make_unique<AttachedInstance>(inner_.create(identity), id_, devices_, version_);
+    return std::make_unique<AttachedInstance>(inner_.create(identity), id_, devices_,
+                                              Release{module_, from_bytes<std::uint32_t>(identity.params)});
   }
 
  private:
@@ -78,20 +84,20 @@ class AttachedType final : public abi::Type {
   abi::TypeInfo info_ = inner_.info();
   FederateId id_;
   Devices& devices_;
-  CodeId version_;
+  CodeId module_;
 };
 
 }  // namespace
 
 std::uint64_t fingerprint(ByteView payload) { return XXH3_64bits(payload.data(), payload.size()); }
 
-abi::Catalog attach(const Scenario& scenario, Devices& devices, CodeId version) {
+abi::Catalog attach(const Scenario& scenario, Devices& devices, CodeId module) {
   abi::Catalog catalog;
   const Federation& federation = scenario.federation;
   for (FederateId id = 0; id < federation.federates.size(); ++id) {
     const abi::TypeInfo& planned = federation.types[federation.federates[id].type];
     if (const abi::Type* type = scenario.catalog.find(planned.name))
-      catalog.types.push_back(std::make_shared<AttachedType>(*type, planned.python, id, devices, version));
+      catalog.types.push_back(std::make_shared<AttachedType>(*type, planned, id, devices, module));
   }
   return catalog;
 }

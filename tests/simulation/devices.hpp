@@ -2,11 +2,17 @@
 
 #include <set>
 
-#include "base/code_id.hpp"
-#include "sim/timeline.hpp"
+#include "sim/code.hpp"
 #include "simulation/scenario.hpp"
 
 namespace tw::simulation {
+
+/// A module, and the params that it is given. Each pair computes in a way of its own.
+struct Release {
+  CodeId module = sim::first_module;
+  std::uint32_t tariff = 0;
+  friend auto operator<=>(const Release&, const Release&) = default;
+};
 
 /// What the federates' code meets outside the runtime.
 struct Devices {
@@ -29,13 +35,18 @@ struct Devices {
     std::vector<Time> clocks;
   };
 
-  /// It makes the steps before `differs_from` as its parent does, and all others in a way of its own.
-  struct Version {
-    CodeId parent = unknown_code;
-    Time differs_from = Time::min();
+  /// A reaction, a delivery or a tardy handler that was called on any copy.
+  struct Call {
+    FederateId federate = 0;
+    Time tag{};
+    Release release;
+    bool is_tardy_handler = false;
+    friend auto operator<=>(const Call&, const Call&) = default;
   };
 
-  std::map<CodeId, Version> versions{{1, {}}};
+  CodeId last_module = sim::first_module;
+  std::set<std::pair<FederateId, CodeId>> bugs;  // That federate always throws in that module.
+  std::set<Call> calls;
   const sim::Timeline* timeline = nullptr;
   std::function<std::vector<Time>()> read_clocks;
   std::multimap<std::pair<FederateId, Tag>, Reaction> reactions;
@@ -49,6 +60,6 @@ struct Devices {
 std::uint64_t fingerprint(ByteView payload);
 
 /// The scenario's types, joined to `devices`, which outlives them.
-abi::Catalog attach(const Scenario& scenario, Devices& devices, CodeId version = 1);
+abi::Catalog attach(const Scenario& scenario, Devices& devices, CodeId module = sim::first_module);
 
 }  // namespace tw::simulation

@@ -14,18 +14,22 @@ std::vector<Faults::Kind> Faults::all_kinds() {
       {"power loss", [](Faults& f, NodeId node) { f.lose_power(node); }},
       {"power loss and restart", [](Faults& f, NodeId node) { f.lose_power(node), f.start(node); }},
       {"power loss everywhere", [](Faults& f, NodeId /*node*/) { f.lose_power_everywhere(); }},
-      {"other code at the next start", [](Faults& f, NodeId /*node*/) { f.deploy(); }},
-      {"other code after a power loss everywhere",
+      {"apply in calm", [](Faults& f, NodeId /*node*/) { f.deploy({}); }},
+      {"apply amid faults", [](Faults& f, NodeId /*node*/) { f.deploy({}, [&f] { f.inject(); }); }},
+      {"killed apply", [](Faults& f, NodeId /*node*/) { f.deploy({.dies = true}); }},
+      {"killed apply amid faults",
+       [](Faults& f, NodeId /*node*/) { f.deploy({.dies = true}, [&f] { f.inject(); }); }},
+      {"apply and a power loss everywhere",
        [](Faults& f, NodeId /*node*/) {
          // Slow disks leave work that has left and is on none of them.
          for (NodeId node = 0; node < f.world_.nodes(); ++node) f.host(node).slowest_sync = 200ms;
-         f.world_.cluster.run_for(f.world_.dice.pick({0ms, 20ms, 40ms}));
-         f.deploy();
+         f.deploy({.dies_deciding = true});
+         f.world_.cluster.run_for(f.world_.dice.pick({0ms, 20ms, 40ms, 400ms}));
          f.lose_power_everywhere();
        }},
-      {"other code and a rolling restart",
+      {"mend", [](Faults& f, NodeId /*node*/) { mend_at_random(f.world_); }},
+      {"rolling restart",
        [](Faults& f, NodeId last) {
-         f.deploy();
          const NodeId end = f.world_.dice.one_in(2) ? f.world_.nodes() : last + 1;
          for (NodeId node = 0; node < end; ++node) {
            f.leave(node);
@@ -122,7 +126,6 @@ Faults::Faults(World& world) : world_(world), disks_(world), alibis_(world.nodes
     set_clock(node, skews_.emplace_back(world.cluster.timeline.between(-skew, skew)));
     alibis_[node].clock.set(world.now(), alibis_[node].offset = skews_[node]);
     host(node).on_time_read = [this, node] { note_time_of(node); };
-    host(node).module = world.module(1);
     host(node).log_options = world.scenario.log_options;
     for (auto& [shard, volume] : host(node).volumes()) volume.disk.set_capacity(world.scenario.disk_capacity);
   }
@@ -137,12 +140,11 @@ void Faults::inject() {
     world_.cluster.run_for(250ms);
     first_fault_ = world_.now();
     const Duration fastest = host(0).fastest_sync;
-    world_.say("every disk stalls, and then the power fails and other code starts");
+    world_.say("every disk stalls, and then the power fails");
     for (NodeId node = 0; node < world_.nodes(); ++node)
       host(node).fastest_sync = host(node).slowest_sync = 200ms;
     world_.cluster.run_for(40ms);
     for (NodeId node = 0; node < world_.nodes(); ++node) host(node).fastest_sync = fastest;
-    deploy();
     lose_power_everywhere();
     return mend_all();
   }
@@ -239,21 +241,10 @@ void Faults::lose_power_everywhere() {
   }
 }
 
-void Faults::deploy() {
-  world_.code_changed = true;
-  std::map<CodeId, Devices::Version>& versions = world_.devices.versions;
-  CodeId version = 1 + world_.dice.below(versions.size());
-  if (!world_.dice.one_in(4)) {
-    // No replay can tell it from the last if it differs only in steps that are on no disk.
-    version = versions.size() + 1;
-    versions[version] = {version - 1, world_.now() - world_.dice.pick({5ms, 20ms, 20ms, 20ms, 60'000ms})};
-  }
-  const bool everywhere = !world_.dice.one_in(4);
-  for (NodeId node = 0; node < world_.nodes(); ++node) {
-    if (!everywhere && world_.dice.one_in(2)) continue;
-    world_.say("node {} is given the code {}", node, version);
-    host(node).module = world_.module(version);
-  }
+void Faults::deploy(ApplyPlan plan, const std::function<void()>& meanwhile) {
+  constexpr std::size_t most_applies = 4;  // Each takes seconds.
+  if (world_.diary.applies.size() >= most_applies) return;
+  apply_at_random(world_, plan, meanwhile);
 }
 
 void Faults::leave(NodeId node) {

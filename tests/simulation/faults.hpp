@@ -2,6 +2,7 @@
 
 #include "simulation/clock_settings.hpp"
 #include "simulation/disk_faults.hpp"
+#include "simulation/releaser.hpp"
 
 namespace tw::simulation {
 
@@ -66,8 +67,7 @@ class Faults {
   void set_clock(NodeId node, Duration offset);
   void note_time_of(NodeId node);
   sim::Weather foul_weather();
-  /// Puts another version of the module on some of the nodes, or on all.
-  void deploy();
+  void deploy(ApplyPlan plan, const std::function<void()>& meanwhile = {});
   void lose_power_everywhere();
   void mend_network();
   void mend(NodeId node);

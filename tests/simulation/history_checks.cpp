@@ -4,6 +4,7 @@
 #include "audit/verifier.hpp"
 #include "base/overloaded.hpp"
 #include "shard/recover/replayer.hpp"
+#include "simulation/release_check.hpp"
 #include "simulation/rider.hpp"
 
 namespace tw::simulation {
@@ -24,11 +25,11 @@ void verify(World& world, const std::vector<History>& histories, bool stopped) {
 
 /// No snapshot is loaded, so this shows that every recovery went on from the right state.
 void replay(World& world, const ShardSpec& shard, const History& history) {
-  Devices unused{.versions = world.devices.versions, .timeline = &world.cluster.timeline};
-  sim::Code::Kept all;
-  for (const auto& [version, origin] : unused.versions)
-    all[version] = attach(world.scenario, unused, version);
-  sim::Code code{{1, all[1]}, all};
+  Devices unused{.timeline = &world.cluster.timeline};
+  sim::Modules modules;
+  for (CodeId module = sim::first_module; module <= world.devices.last_module; ++module)
+    modules.kept[module] = attach(world.scenario, unused, module);
+  sim::Code code{modules, world.cluster.timeline, {}};
   storage::SimShelf shelf;
   shard::Replayer replayer{shard, code.catalog(), shelf, std::vector(shard.federates.size(), true), 1, &code};
   try {
@@ -104,7 +105,7 @@ void check_notes(World& world, const ShardSpec& shard, const History& history) {
         if (!world.devices.have_thrown.contains(federate.id) || !note.reason.ends_with("an injected failure"))
           world.outcome.fail("quarantine", "{} at {}: {}", federate.name, to_text(note.tag), note.reason);
       },
-      [&](const history::NewCode& note) {
+      [&](const history::Switch& note) {
         world.count("code: federates that moved to other code", note.afresh ? 0 : 1);
       },
       [&](const history::Saved&) { world.count("code: states logged with steps or moves"); },
@@ -142,6 +143,7 @@ void check_notes(World& world, const ShardSpec& shard, const History& history) {
 void check_histories(World& world, const std::vector<History>& histories, bool stopped) {
   verify(world, histories, stopped);
   check_contents(world);
+  check_releases(world, histories);
   check_sinks(world, histories, stopped);
   for (const ShardSpec& shard : world.shards()) {
     replay(world, shard, histories[shard.id]);

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "apply/billing.hpp"
 #include "audit/listing.hpp"
 #include "order/engine.hpp"
 #include "simulation/stop_check.hpp"
@@ -54,6 +55,12 @@ class HoldCheck {
   void operator()(const history::Tenure& tenure) {
     if (tenure.is_on())
       (*this)(history::MaxwaitChange{tenure.federate, shard_.federates[tenure.federate].maxwait.initial});
+  }
+
+  void operator()(const history::ShardSettings& settings) {
+    if (settings.hold && settings.hold->proposal == hold_.proposal && !hold_.federates.empty()) return;
+    for (const std::uint32_t federate : hold_.federates) decided_at_[federate] = {hold_.from, clock_};
+    hold_ = settings.hold.value_or(history::SettingsHold{});
   }
 
   void operator()(const history::Bearing& bearing) {
@@ -128,6 +135,10 @@ class HoldCheck {
         std::max({clock_ - overrun.held, recovered_, thawed, stepped_at_[overrun.federate]});
     if (clock_ > unrecorded_since + on_record_within && !holding_.contains(overrun.federate))
       fail(overrun.federate, overrun.tag, "and nothing was on record while it was held");
+    if (waited_for_decision(overrun)) {
+      world_.count("overruns: of billing, for a decision");
+      return;
+    }
     if (overrun.cause == OverrunCause::capped && stood_at_fence(overrun)) {
       world_.count("overruns: capped at the limit of a disk");
       return;
@@ -192,6 +203,16 @@ class HoldCheck {
                      std::min(wait_ends(overrun.federate, freeze.local_time), freeze.local_time + lost / 2));
     }
     return end;
+  }
+
+  /// Only billing may, and then its inputs get one more maxwait at most.
+  [[nodiscard]] bool waited_for_decision(const history::Overrun& overrun) const {
+    const auto found = decided_at_.find(overrun.federate);
+    if (found == decided_at_.end() || !billing_[shard_.federates[overrun.federate].id]) return false;
+    const auto [from, ended] = found->second;
+    return overrun.tag.time >= from && overrun.tag.time <= ended &&
+           clock_ <= later_by(std::max(wait_ends(overrun.federate, ended), grace_ends(overrun)),
+                              history::hold_tolerance);
   }
 
   /// Room was short once the tag was due, and its inputs got one maxwait at most after that.
@@ -289,6 +310,10 @@ class HoldCheck {
   Time silence_ended_ = Time::min();
   Duration shift_{};
   Time stop_ = forever;
+  std::vector<bool> billing_ = apply::find_billing(world_.cluster.plan());
+  history::SettingsHold hold_;
+  std::map<std::uint32_t, std::pair<Time, Time>>
+      decided_at_;  // Each federate's last hold: its tag, and its end.
 };
 
 }  // namespace

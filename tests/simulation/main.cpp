@@ -30,6 +30,7 @@ struct Options {
   rlim_t cpu_seconds = 300;
   Detail detail;
   bool lying_disks = false;
+  bool tampered_applies = false;
   std::set<std::string> expected;  // Checkers that must fail.
 };
 
@@ -46,7 +47,9 @@ pid_t launch(const Job& job, const Options& options) {
   const rlimit cpu_seconds{options.cpu_seconds, options.cpu_seconds + 1};
   ::setrlimit(RLIMIT_CPU, &cpu_seconds);
   const Disks disks = options.lying_disks ? Disks::lying : Disks::honest;
-  fmt::print(job.outcome.get(), "{}", nlohmann::json(run_seed(job.seed, options.detail, disks)).dump());
+  const Applies applies = options.tampered_applies ? Applies::tampered : Applies::honest;
+  fmt::print(job.outcome.get(), "{}",
+             nlohmann::json(run_seed(job.seed, options.detail, disks, applies)).dump());
   std::exit(0);
 }
 
@@ -119,6 +122,8 @@ int run(int count, char** arguments) {
   app.add_flag("--history", options.detail.history, "Print the committed records");
   app.add_flag("--lying-disks", options.lying_disks,
                "Call entries synced too early, to see the checkers fail");
+  app.add_flag("--tampered-applies", options.tampered_applies,
+               "Alter the spans and holds that apply sends, likewise");
   app.add_option("--expect", options.expected, "Succeed as soon as each of these checkers has failed");
   CLI11_PARSE(app, count, arguments);
   read_seeds(seeds, options);

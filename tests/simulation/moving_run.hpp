@@ -3,6 +3,7 @@
 #include "simulation/client.hpp"
 #include "simulation/history_checks.hpp"
 #include "simulation/operator.hpp"
+#include "simulation/releaser.hpp"
 #include "simulation/stop_patience.hpp"
 #include "simulation/wiretap.hpp"
 
@@ -22,9 +23,9 @@ class MovingRun {
     world_.cluster.fabric.weather = world_.scenario.fair_weather;
     for (NodeId node = 0; node < world_.nodes(); ++node) {
       host(node).takes_copies = true;
-      host(node).module = world_.module(1);
       host(node).log_options = world_.scenario.log_options;
     }
+    applies_left_ = seed % 4 == 1 ? 2 : 0;
     world_.cluster.start_all();
   }
 
@@ -89,7 +90,15 @@ class MovingRun {
     return node;
   }
 
+  /// So that copies move to nodes which must fetch their modules.
+  void maybe_apply() {
+    if (applies_left_ == 0 || world_.dice.one_in(2)) return;
+    --applies_left_;
+    apply_at_random(world_, {.may_have_bugs = false, .dies = world_.dice.one_in(3)});
+  }
+
   void restart(NodeId node) {
+    maybe_apply();
     world_.say("node {} restarts", node);
     world_.dice.one_in(2) ? world_.cluster.kill(node) : world_.cluster.lose_power(node);
     world_.cluster.run_for(world_.dice.pick({0ms, 30ms, 200ms}));
@@ -115,6 +124,7 @@ class MovingRun {
   }
 
   bool lose(NodeId node) {
+    maybe_apply();
     world_.say("node {} is lost", node);
     world_.count("faults: lost nodes");
     lost_.insert(node);
@@ -200,6 +210,7 @@ class MovingRun {
   Wiretap wiretap_{world_};
   std::vector<std::unique_ptr<Client>> clients_ = make_clients(world_);
   std::set<NodeId> lost_;
+  int applies_left_ = 0;
 };
 
 }  // namespace tw::simulation

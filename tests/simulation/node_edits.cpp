@@ -106,7 +106,6 @@ class NodeEdits final : public MovingRun {
       restart(*leader);
     world_.cluster.run_for(world_.dice.pick({0ms, 0ms, 1500ms}));
     for (NodeId node = first_new; node < world_.nodes(); ++node) {
-      host(node).module = world_.module(1);
       host(node).log_options = world_.scenario.log_options;
       host(node).probe = host(0).probe;
       world_.cluster.start(node);

@@ -1,6 +1,7 @@
 #include "simulation/operator.hpp"
 
 #include "client/stop_tally.hpp"
+#include "simulation/releaser.hpp"
 
 namespace tw::simulation {
 namespace {
@@ -17,25 +18,6 @@ std::optional<protocol::ShardStatus> ask_leader(World& world, ShardId shard,
   const std::optional<NodeId> leader = world.cluster.leader_of(shard);
   auto status = as_status(leader ? world.cluster.ask(shard, *leader, request, 30ms) : std::nullopt);
   return status && status->serving ? status : std::nullopt;
-}
-
-/// As the status of a copy that lacks some advises, but only while its shard has no leader.
-void bring_code(World& world, const ShardSpec& shard) {
-  for (const WorkerAddress copy : shard.copies) {
-    const auto status = status_of(world, shard.id, copy.node);
-    if (!status || !status->code.lacking) continue;
-    const CodeId code = *status->code.lacking;
-    const auto has_it = [&](WorkerAddress other) {
-      const auto its = status_of(world, shard.id, other.node);
-      return its && !its->code.own.empty() && !its->code.lacking;
-    };
-    // One that has it must get the lead without help.
-    if (std::ranges::any_of(shard.copies, has_it)) return;
-    world.say("node {} is brought the code {}", copy.node, code);
-    world.count("code: brought to a shard that had none of it");
-    world.cluster.host(copy.node).kept_code.emplace(code, world.module(code).catalog);
-    return;
-  }
 }
 
 class Coordinator {
@@ -71,9 +53,17 @@ std::optional<protocol::ShardStatus> status_of(World& world, ShardId shard, Node
 
 bool tend(World& world) {
   bool healthy = true;
+  std::uint64_t oldest =
+      std::numeric_limits<std::uint64_t>::max();  // Of the shards' versions of the settings.
+  std::uint64_t decided = 0;
   for (const ShardSpec& shard : world.shards()) {
     const auto status = ask_leader(world, shard.id, protocol::GetStatus{});
-    if (!status && world.code_changed) bring_code(world, shard);
+    tend_releases(world, shard, status);
+    if (status) {
+      healthy &= status->settings.held_from == forever && status->failing_sinks.empty();
+      oldest = std::min(oldest, status->settings.version);
+      decided = std::max(decided, status->settings.decided);
+    }
     healthy &=
         status && status->current_copies == shard.copies.size() && !status->stop && !status->awaited_decider;
     if (!status || status->quarantined.empty()) continue;
@@ -81,7 +71,7 @@ bool tend(World& world) {
     world.say("release {}", shard.federates[status->quarantined[0].federate].name);
     ask_leader(world, shard.id, protocol::Release{status->quarantined[0].federate});
   }
-  return healthy;
+  return healthy && oldest >= decided;
 }
 
 Stop stop(World& world, const std::function<bool()>& meanwhile, Coordination how) {
@@ -145,6 +135,8 @@ std::string survey(World& world) {
       text += fmt::format(" Serving at {}, {} copies current, stop {}{}.", to_text(status->furthest),
                           status->current_copies, to_text(status->stop.value_or(Tag::never())),
                           status->drained ? ", drained" : "");
+      text += fmt::format(" Settings {}, held from {}.", status->settings.version,
+                          to_text(status->settings.held_from));
       for (const protocol::Wait& wait : status->waits) text += " " + client::describe(wait) + ".";
       for (const history::Quarantine& note : status->quarantined)
         text += " In quarantine: " + note.reason + ".";

@@ -21,8 +21,10 @@ using namespace std::chrono_literals;
 
 class Run {
  public:
-  Run(std::uint64_t seed, Detail detail, Disks disks) : detail_(detail), world_(seed, detail.story) {
+  Run(std::uint64_t seed, Detail detail, Disks disks, Applies applies)
+      : detail_(detail), world_(seed, detail.story) {
     chronicle_.syncs_lie = disks == Disks::lying;
+    world_.tampers = applies == Applies::tampered;
     // The other seeds lose and reorder whole frames, which asks more of the protocols above.
     if (seed % 3 == 0) world_.cluster.use_packets();
     if (detail.story) fmt::print("{}", describe(world_.scenario));
@@ -76,11 +78,16 @@ class Run {
     // Likewise for a federate that can time out a sender that one machine can keep away.
     bool long_absence = world_.nodes() > 2 && dice.one_in(has_edge(world_.cluster.plan()) ? 1 : 12);
     pass(dice.pick({0ms, 3ms, 120ms, 120ms, 120ms, 200ms}));
-    for (std::uint64_t burst = 0; burst < 8 * scale && chronicle_.entries_written() < 800 * scale; ++burst) {
+    std::uint64_t amid_applies = 0;  // Entries, which must not crowd the other faults out.
+    for (std::uint64_t burst = 0;
+         burst < 8 * scale && chronicle_.entries_written() - amid_applies < 800 * scale; ++burst) {
       if (dice.one_in(16)) faults_.stop_and_restart();
       // Faults come close together, so that they land in the middle of elections and recoveries.
       for (std::uint32_t left = 1 + dice.below(5); left > 0; --left) {
+        const std::size_t applies = world_.diary.applies.size();
+        const std::uint64_t entries = chronicle_.entries_written();
         faults_.inject();
+        if (world_.diary.applies.size() > applies) amid_applies += chronicle_.entries_written() - entries;
         pass(dice.pick({0us, 200us, 500us, 1000us, 3000us, 10000us, 50000us}));
       }
       pass(dice.pick({0ms, 10ms, 60ms, 60ms, 150ms, 300ms, 700ms}));
@@ -187,12 +194,12 @@ class Run {
 
 }  // namespace
 
-Outcome run_seed(std::uint64_t seed, Detail detail, Disks disks) {
+Outcome run_seed(std::uint64_t seed, Detail detail, Disks disks, Applies applies) {
   try {
     if (seed >= first_seed_with_node_edits) return run_with_node_edits(seed, detail);
     if (seed >= first_seed_with_spares) return run_with_lost_nodes(seed, detail);
     if (seed % 100 == 50 && disks != Disks::lying) return run_endless(seed);
-    return Run{seed, detail, disks}.run();
+    return Run{seed, detail, disks, applies}.run();
   } catch (const std::exception& error) {
     return {.failures = {{"exception", error.what()}}};
   }

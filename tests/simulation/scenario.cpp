@@ -9,12 +9,24 @@
 #include "shard/retain/room.hpp"
 #include "simulation/fleet.hpp"
 #include "storage/sim/sim_runner.hpp"
+#include "tagwarden/describe.hpp"
 
 namespace tw::simulation {
 namespace {
 
 using namespace std::chrono_literals;
 using random_federation::Dice;
+
+struct Params {
+  std::uint32_t tariff = 0;
+};
+
+void add_tariffs(Federation& federation) {
+  for (FederateDecl& federate : federation.federates) {
+    federation.types[federate.type].params = schema_of<Params>();
+    federate.params = to_bytes(Params{});
+  }
+}
 
 void add_settings(Federation& federation, std::uint32_t nodes, Dice& dice) {
   const int slowdown = dice.pick({1, 2, 4, 4});
@@ -82,6 +94,7 @@ Scenario make_scenario(std::uint64_t seed) {
   if (fleet) add_fleet(federation, dice);
   add_settings(federation, nodes, dice);
   if (fleet && !dice.one_in(4)) add_pool(federation, dice);
+  add_tariffs(federation);
   random_federation::part_at_random(federation, seed);
   const bool bulky = dice.one_in(8) && !cramped;
   if (!bulky && dice.one_in(8)) federation.retention.quota_bytes = 48 * std::uint64_t{1024};

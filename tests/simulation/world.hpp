@@ -5,6 +5,7 @@
 #include "sim/cluster.hpp"
 #include "simulation/devices.hpp"
 #include "simulation/outcome.hpp"
+#include "simulation/release_diary.hpp"
 
 namespace tw::simulation {
 
@@ -27,7 +28,7 @@ struct World {
   [[nodiscard]] NodeId nodes() const { return static_cast<NodeId>(cluster.nodes().cluster().nodes.size()); }
   [[nodiscard]] Time now() const { return cluster.now(); }
   Time local_time(NodeId node) { return now() + cluster.host(node).time_offset(); }
-  sim::Module module(CodeId version) { return {version, attach(scenario, devices, version)}; }
+  sim::Module module(CodeId id) { return {id, attach(scenario, devices, id)}; }
   void count(const std::string& what, std::uint64_t more = 1) { outcome.counts[what] += more; }
 
   template <class... Arguments>
@@ -44,9 +45,11 @@ struct World {
   Devices devices;
   sim::Cluster cluster;
   Outcome outcome;
-  bool code_changed = false;
-  std::set<ShardId> swamped;  // By a ring that is slower than the clock. They may never have room.
-  bool troubled = true;       // Until the faults end, clients misbehave too.
+  ReleaseDiary diary;
+  std::map<CodeId, CodeId> fixes;  // For the modules with bugs.
+  bool tampers = false;            // With what `apply` sends.
+  std::set<ShardId> swamped;       // By a ring that is slower than the clock. They may never have room.
+  bool troubled = true;            // Until the faults end, clients misbehave too.
 };
 
 }  // namespace tw::simulation
