@@ -45,7 +45,8 @@ def check(record: Record, skew: int) -> Verdict:
     horizon = max((event["horizon_ns"] for event in record.events("settled")), default=-1)
     stops = [event["tag"]["time_ns"] for event in record.events("stop") if event.get("tag")]
     stops += [event["at_ns"] for event in record.events("stop killed")]
-    edition = max((event["number"] for event in record.events("edition")), default=None)
+    editions, tariffs = ({0, *(event["number"] for event in record.events(kind))}
+                         for kind in ("edition", "tariff"))
 
     streams = {name: durable_stream(record, name, verdict) for name in wiring.streams}
     stops += stops_of_changes(record, streams)
@@ -57,7 +58,7 @@ def check(record: Record, skew: int) -> Verdict:
         if not echoes or echoes[-1].tag[0] <= horizon:
             verdict.fail("no gap", f"{name} ends before the horizon")
         check_steps(name, federate, echoes, verdict)
-        check_editions(name, echoes, edition, verdict)
+        check_editions(name, echoes, editions, tariffs, verdict)
         check_ticks(name, federate.period, echoes, stops, verdict)
         for slot, connection in enumerate(federate.inputs):
             check_connection(name, slot, connection, streams[connection.sender], echoes, horizon, verdict)

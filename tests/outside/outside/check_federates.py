@@ -36,11 +36,16 @@ def check_steps(name: str, federate: Federate, echoes: list[Message], verdict: V
         verdict.checked["timeouts"] += len(echo.timed_out)
 
 
-def check_editions(name: str, echoes: list[Message], last_given: int | None, verdict: Verdict) -> None:
-    """It must come to run the code that every node was last started with."""
+def check_editions(name: str, echoes: list[Message], applied: set[int], tariffs: set[int],
+                   verdict: Verdict) -> None:
+    """It runs only what was first or was applied, and comes to run the last of that code."""
     verdict.checked["moves of federates to other code"] += sum(
         before.edition != after.edition for before, after in pairwise(echoes))
-    if echoes and last_given not in (None, echoes[-1].edition):
+    for echo in echoes:
+        if echo.edition not in applied or echo.tariff not in tariffs:
+            verdict.fail("no start", f"{name} ran {echo.tag} with edition {echo.edition} and tariff "
+                                     f"{echo.tariff}, which nobody applied")
+    if echoes and (last_given := max(applied)) != echoes[-1].edition:
         verdict.fail("new code", f"{name} ends with edition {echoes[-1].edition} in place of {last_given}")
 
 

@@ -14,7 +14,7 @@ from .check import check
 from .clients import Target
 from .editions import next_edition
 from .edits import Edits
-from .faults import MODULE, Faults, network_faults
+from .faults import Faults, network_faults
 from .fleet import FleetRecorder
 from .long_faults import LongFaults
 from .nodes import Nodes, first_pin
@@ -45,12 +45,10 @@ def run_local(program: Path, work: Path, count: int, copies: int, rounds: int, m
         raise Stuck("--more-faults needs the sinks of federation.toml, so it does not go with --fleet")
     if issubclass(dealer, Edits) and (more_faults or load.fleet):
         raise Stuck("--edits and --long-faults go with neither --more-faults nor --fleet")
-    # Some faults change the module, and a large cluster has other pins. Then the nodes need their own files.
-    if more_faults or (first_pin(count) and not load.fleet):
+    if first_pin(count) and not load.fleet:
         federation = work / FEDERATION.name
         federation.write_text(re.sub(r"(?<=\npin = )\d", lambda old: str(first_pin(count) + int(old[0])),
                                      FEDERATION.read_text()))
-        shutil.copy(program.parent.parent / "lib" / MODULE, work)
     nodes = Nodes(program, federation, work / "data", folder, count, copies)
     faults = dealer(nodes, load.seed, load.patience_s, more_faults, only)
     if not only:
@@ -155,7 +153,7 @@ def parser() -> argparse.ArgumentParser:
     step.add_argument("--copies", type=int, default=3, choices=(1, 2, 3), help="under 3, no disk is lost")
     step.add_argument("--rounds", type=int, default=4, help="how often each kind of fault comes")
     step.add_argument("--more-faults", action="store_true",
-                      help="add other code, a sender that stays away, a killed stop and decay")
+                      help="add other code on the hosts, a sender that stays away, a killed stop and decay")
     step.add_argument("--edits", action="store_true",
                       help="add settings, code and stopped changes by `apply`, with faults in their middle")
     step.add_argument("--long-faults", action="store_true",

@@ -384,6 +384,11 @@ class DoctoredRecords(Doctoring):
         self.doctor("drum", lambda lines: lines[9]["value"].update(edition=1))
         self.assert_caught("state", "drum")
 
+    def test_code_or_params_that_a_start_has_brought(self) -> None:
+        self.doctor("drum", lambda lines: lines[9]["value"].update(edition=1000))
+        self.doctor("first", lambda lines: lines[9]["value"].update(tariff=1000))
+        self.assert_caught("no start", "drum ran", "edition 1000", "first ran", "tariff 1000")
+
     def test_new_code_that_is_never_taken(self) -> None:
         note(self.record.folder, "edition", number=1, from_ns=0)
         self.assert_caught("new code", "edition 0 in place of 1")

@@ -4,24 +4,25 @@ import re
 import shutil
 import subprocess
 import time
+from pathlib import Path
 from typing import Callable
 
 from .editions import next_edition
-from .faults import MODULE, Faults
+from .faults import Faults
 from .record import note
 from .recorder import find_shards, wait_for
 from .wiring import read_wiring
 
 
 class Edits(Faults):
-    """The operator has files of its own, and the nodes keep the first ones."""
+    """The operator has files of its own, which no host gets."""
 
     tariff = stops = 0
 
     def extra_faults(self) -> list[Callable[[str], None]]:
         self.desk = self.nodes.data.with_name("desk")
         self.desk.mkdir()
-        shutil.copy(self.nodes.target.program.parent.parent / "lib" / MODULE, self.desk)
+        self.module = Path(shutil.copy(self.nodes.files.built, self.desk))
         return [self.apply_settings, self.apply_code, self.apply_with_a_stop] * 3
 
     def text(self) -> str:
@@ -74,7 +75,7 @@ class Edits(Faults):
         note(self.nodes.record, "tariff", number=self.tariff)
 
     def apply_code(self, victim: str) -> None:
-        number = next_edition(self.desk / MODULE, 0)
+        number = next_edition(self.module, 0)
         self.apply(victim, 4)
         note(self.nodes.record, "edition", number=number, from_ns=0)
 

@@ -7,14 +7,12 @@ import time
 from typing import Callable
 
 from .clients import READERS_CYCLE_S, readers_away_for
-from .editions import next_edition
 from .nodes import Nodes
 from .record import latest_given, note
 from .recorder import Stuck, find_origin, find_shards, stop, wait_for
 from .wiring import SECOND
 
 # As in federation.toml.
-MODULE = "witness.so"
 BEAT_PIN = 3
 
 SCRUBBED_WITHIN_S = 11
@@ -39,6 +37,7 @@ class Faults:
     def __init__(self, nodes: Nodes, seed: int, patience_s: float, more: bool, only: list[str]) -> None:
         self.nodes, self.patience_s = nodes, patience_s
         self.dice = random.Random(f"{seed} faults")
+        self.dice_for_files = random.Random(f"{seed} files")
         self.beats_node = nodes.names[(nodes.first_pin + BEAT_PIN) % len(nodes.names)]
         self.deck: list[Callable[[str], None]] = [
             self.kill, self.kill_two, self.kill_all, self.kill_while_recovering, self.terminate, self.pause,
@@ -70,6 +69,7 @@ class Faults:
                 wait_for("a stalled publisher to get a receipt", self.patience_s, lambda: not is_stalled())
                 victim = self.dice.choice(self.nodes.names)
                 note(self.nodes.record, "fault", kind=fault.__name__.replace("_", " "), node=victim)
+                note(self.nodes.record, "host files", harm=self.nodes.files.spoil(self.dice_for_files))
                 fault(victim)
         self.await_health()
 
@@ -89,8 +89,8 @@ class Faults:
                  lambda: latest_given(self.nodes.record, sink) > after_ns)
 
     def put_other_code(self, from_ns: int) -> None:
-        number = next_edition(self.nodes.federation.with_name(MODULE), from_ns)
-        note(self.nodes.record, "edition", number=number, from_ns=from_ns)
+        self.nodes.files.put_other_code(from_ns)
+        note(self.nodes.record, "host files", harm="other code", from_ns=from_ns)
 
     def bounce(self, names: list[str], meanwhile: Callable[[], None] = lambda: None,
                how: signal.Signals | None = signal.SIGKILL) -> None:
@@ -254,8 +254,9 @@ class Faults:
 
     def overwrite_module(self, _: str) -> None:
         """In place, as `cp` does: the file is empty for a while."""
-        self.await_health()  # Every node has loaded it.
-        module = self.nodes.federation.with_name(MODULE)
+        self.nodes.files.put_back()
+        self.await_health()
+        module = self.nodes.files.module
         code = module.read_bytes()
         with module.open("wb") as file:
             time.sleep(0.3)

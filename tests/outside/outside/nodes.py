@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .clients import Target
+from .host_files import HostFiles
 from .record import note
 from .wiring import MS, SECOND
 
@@ -59,20 +60,20 @@ class Nodes:
         self.parent = ThreadPoolExecutor(1)  # Nodes die with the thread that started them, so this one lasts.
         data.mkdir(parents=True)
         record.mkdir(parents=True, exist_ok=True)
+        self.files = HostFiles(data.with_name("hosts"), federation, program.parent.parent / "lib")
+        self.starts = 0
         self.target.cluster.write_text(f"copies = {copies}\n" + "".join(
             f'[[node]]\nname = "{name}"\nhost = "127.0.0.1"\nport = {port}\n'
             for name, port in zip(self.names, free_ports(count))))
         subprocess.run(self.target.command("certify"), check=True, stdout=subprocess.DEVNULL)
-        self.ticket = re.findall(TICKET, self.init("--start-in", f"{START_IN_S}s"))[0]
+        self.ticket = re.findall(TICKET, self.init(self.files.federation, "--start-in", f"{START_IN_S}s"))[0]
         origin_ns = int.from_bytes(bytes.fromhex(self.ticket)[ORIGIN_IN_TICKET], "little")
         self.target = Target(program, self.target.cluster, origin_ns + MOST_SKEW)
         self.has_changed = False
 
-    def command(self, verb: str, *words: str) -> list[str]:
-        return self.target.command(verb, str(self.federation), "--data", str(self.data), *words)
-
-    def init(self, *words: str) -> str:
-        return subprocess.check_output(self.command("init", *words), text=True)
+    def init(self, file: Path, *words: str) -> str:
+        return subprocess.check_output(self.target.command("init", str(file), f"--data={self.data}", *words),
+                                       text=True)
 
     def start(self, name: str, *own_faults: str) -> None:
         if self.no_majority_since and len(self.running) >= self.too_few:
@@ -81,7 +82,10 @@ class Nodes:
         home = self.record / name  # Sinks write here.
         home.mkdir(exist_ok=True)
         faults = [word for fault in (*self.network_faults, *own_faults) for word in ("--fault", fault)]
-        command = self.command("node", "--name", name, "--no-realtime", *faults)
+        self.starts += 1
+        file = [str(self.files.federation)] if self.starts % 4 else []
+        command = self.target.command("node", *file, f"--data={self.data}", "--name", name, "--no-realtime",
+                                      *faults)
         with (home / "node.log").open("ab") as log:
             # A group of its own: the kernel hangs up on all of a group that is orphaned while one is paused.
             self.running[name] = self.parent.submit(
@@ -164,4 +168,4 @@ class Nodes:
                 "init", f"--data={self.data}", "--name", name, f"--pack={self.data / other}", "--replace",
                 ticket))
         else:
-            self.init("--name", name, "--replace", self.ticket)
+            self.init(self.federation, "--name", name, "--replace", self.ticket)

@@ -42,7 +42,7 @@ class Watcher:
                     for shard in trouble["shards"]}
 
         # Such a shard may not lose a disk yet, but it must go on deciding.
-        moving = troubled("earlier_code", "code") - troubled(
+        moving = troubled("code") - troubled(
             "unreachable", "silent_worker", "halted", "no_leader", "copy_behind", "damaged_log")
         self.latest = {
             "asked_ns": asked_ns, "healthy": bool(status.get("healthy")),
