@@ -37,10 +37,9 @@ class SlowOperator final : public apply::Leaders {
 
   [[nodiscard]] change::Carried restore(const Plan& plan, const abi::Catalog& code) const {
     backup::Reader file{path()};
-    storage::SimShelf shelf;
     auto shards = backup::read_shards(
         file, cluster_.plan(), [&] { return code; }, nullptr, [](const std::string&) {});
-    return change::carry(cluster_.plan(), std::move(shards), plan, code, {}, shelf, {}, change::From::backup);
+    return changes::carry(cluster_.plan(), std::move(shards), plan, code, change::From::backup);
   }
 
   std::function<void(const protocol::Request&)> before_asking = [](const protocol::Request&) {};

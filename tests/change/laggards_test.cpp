@@ -158,7 +158,6 @@ class Laggards : public testing::Test {
 
   abi::Catalog code_ = catalog_of<Account, Biller<false>, Tariff, Meter, Archive>();
   std::unique_ptr<sim::Cluster> cluster_;
-  storage::SimShelf shelf_;
 };
 
 TEST_F(Laggards, ASendersNewReactionsDoNotReachAFederateThatTrustedTheOldOnes) {
@@ -238,7 +237,7 @@ TEST_F(Laggards, AnotherShardsPauseTakesNoOwedTick) {
   std::vector<change::SavedShard> copies = read_copies(*cluster_, code_);
   add_gap(copies, "other", {250ms, 750ms});
   const Plan next = plan(file, code_);
-  const change::Carried carried = change::carry(cluster_->plan(), copies, next, code_, {}, shelf_);
+  const change::Carried carried = changes::carry(cluster_->plan(), copies, next, code_);
   ASSERT_FALSE(carried.review.refused()) << to_text(carried.review);
   cluster_ = start_after_change(next, code_, carried, 2'500ms, 3s);
   cluster_->run_until(3s);
@@ -260,7 +259,7 @@ TEST_F(Laggards, OwedTicksBehindPausesThatDifferAreALoss) {
     std::vector<change::SavedShard> copies = read_copies(*cluster_, code_);
     add_gap(copies, "rent", rents);
     add_gap(copies, "other", others);
-    return change::carry(cluster_->plan(), copies, plan(file, code_), code_, {}, shelf_).review.losses;
+    return changes::carry(cluster_->plan(), copies, plan(file, code_), code_).review.losses;
   };
   EXPECT_THAT(losses({250ms, 750ms}, {250ms, 760ms}), IsEmpty());
   EXPECT_THAT(losses({250ms, 450ms}, {250ms, 750ms}),
@@ -297,7 +296,7 @@ TEST_F(Laggards, ABacklogThatNoEntryCouldHoldIsCarriedWhole) {
   std::iota(sizes.begin(), sizes.end(), 1U << 20U);
   for (const std::uint64_t size : sizes) queue.push_back({Tag{Time{size}}, to_bytes(std::string(size, 'x'))});
   const Plan next = plan(file + "[subscriber.scans]\nfrom = 'gate'\n", code_, 1);
-  go_on(next, change::carry(cluster_->plan(), std::move(copies), next, code_, {}, shelf_));
+  go_on(next, changes::carry(cluster_->plan(), std::move(copies), next, code_));
   cluster_->run_for(1s);
   cluster_->lose_power(0);
   cluster_->start_all();
@@ -321,7 +320,7 @@ TEST_F(Laggards, AFormerSpareTicksAgainIfItsSingleTickIsPutOff) {
     if (copy.id == place.shard) copy.federates.at(place.federate).tenure = {.first = Tag{100ms}};
   }
   const Plan next = plan(file("4s"), code_);
-  go_on(next, change::carry(cluster_->plan(), copies, next, code_, {}, shelf_));
+  go_on(next, changes::carry(cluster_->plan(), copies, next, code_));
   expect_clean_stop(*cluster_, 5s);
   EXPECT_THAT(state_of<Meter>("meter").fines, ElementsAre(700ms, 4'100ms));
 }
@@ -343,7 +342,7 @@ TEST_F(Laggards, ASpareThatAChangePutInUseCountsItsSingleTickFromThen) {
     expect_clean_stop(*cluster_, stop);
     const Plan next = plan(text, code_);
     const change::Carried carried =
-        change::carry(cluster_->plan(), read_copies(*cluster_, code_), next, code_, {}, shelf_);
+        changes::carry(cluster_->plan(), read_copies(*cluster_, code_), next, code_);
     ASSERT_FALSE(carried.seeds.empty()) << to_text(carried.review);
     cluster_ = start_after_change(next, code_, carried, stop + 1'500ms, stop + 2s);
     cluster_->run_until(stop + 2s);
@@ -367,8 +366,7 @@ TEST_F(Laggards, AForecastNamesTheClientsThatMustGetPastTheStop) {
   const auto needed_for = [&](const std::string& next) {
     std::vector<change::SavedShard> copies = read_copies(*cluster_, code_);
     for (change::SavedShard& copy : copies) copy.tables.stop = change::no_stop_yet;
-    return change::carry(cluster_->plan(), std::move(copies), plan(next, code_), code_, {}, shelf_)
-        .review.needed_ports;
+    return changes::carry(cluster_->plan(), std::move(copies), plan(next, code_), code_).review.needed_ports;
   };
   const std::set<FederateId> needed = needed_for(file(250) + guest);
   EXPECT_TRUE(needed.contains(atlas.find("truck")));
@@ -447,11 +445,13 @@ class Backlogs : public Laggards {
   }
 };
 
-TEST_F(Backlogs, AreNotPricedAnewWhereTheyWaitNorFurtherDown) {
-  for (const std::string name : {"first", "second"}) {
-    EXPECT_THAT(review(tariffs(name)).obstacles,
-                ElementsAre(testing::StartsWith(name + " still has work from before the stop")));
-  }
+TEST_F(Backlogs, AreNotPricedAnewWhereTheyWait) {
+  EXPECT_THAT(review(tariffs("first")).kept.earlier_bindings, ElementsAre("first"));
+  EXPECT_THAT(totals_after(tariffs("first")), ElementsAre(100, 100, 100));
+}
+
+TEST_F(Backlogs, AreNotPricedAnewFurtherDown) {
+  EXPECT_THAT(totals_after(tariffs("second")), ElementsAre(100, 100, 100));
 }
 
 TEST_F(Backlogs, ThatASenderHasYetToPassOnAreALossIfItsConnectionGoes) {

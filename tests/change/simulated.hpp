@@ -33,12 +33,29 @@ inline std::vector<change::SavedShard> read_copies(sim::Cluster& cluster, const 
   return copies;
 }
 
+/// Every type has the first module before the change, and that one after it.
+inline change::Modules modules_of(const abi::Catalog& code, CodeId after = sim::first_module) {
+  change::Modules modules;
+  for (const auto& type : code.types) {
+    modules.confirmed.push_back({type->info().name, sim::first_module});
+    modules.after.push_back({type->info().name, after});
+  }
+  return modules;
+}
+
+inline change::Carried carry(const Plan& stored, std::vector<change::SavedShard> copies, const Plan& plan,
+                             const abi::Catalog& code, change::From from = change::From::stop) {
+  storage::SimShelf shelf;
+  return change::carry(stored, std::move(copies), plan, code, {}, shelf, {}, from, modules_of(code));
+}
+
 inline change::Carried carry(sim::Cluster& old, const abi::Catalog& old_code, const Plan& plan,
                              const abi::Catalog& code, const change::Drops& drops = {}) {
   storage::SimShelf shelf;
   std::vector<Index> carried_pieces(plan.shards.size());
   std::iota(carried_pieces.begin(), carried_pieces.end(), 0);  // So each log starts elsewhere.
-  return change::carry(old.plan(), read_copies(old, old_code), plan, code, drops, shelf, carried_pieces);
+  return change::carry(old.plan(), read_copies(old, old_code), plan, code, drops, shelf, carried_pieces,
+                       change::From::stop, modules_of(code));
 }
 
 /// Its nodes are started at `now`, and its timers tick from `resume`.
