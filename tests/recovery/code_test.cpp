@@ -491,7 +491,7 @@ TEST(Code, AfterACleanStopAFederateCanBeMendedWithoutItsModule) {
   relay.run_for(2s);
   const auto first = outside.sums.upper_bound({1s});
   ASSERT_NE(first, outside.sums.end());
-  EXPECT_EQ(first->second, outside.sums.at({1s}) + 3 * 102);
+  EXPECT_EQ(first->second, outside.sums.at({1s}) + 3UL * 102);
 }
 
 TEST(Code, SpansAreDroppedOnceTheirTagsArePast) {
