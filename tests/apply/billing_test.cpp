@@ -25,7 +25,12 @@ struct Printer : Sink {
   }
 };
 
+struct Scale : Driver<std::int64_t> {
+  static void run(Feed<std::int64_t>& /*feed*/) {}
+};
+
 constexpr auto stages_file = R"(
+ingress.scale = { driver = "Scale", pin = 0 }
 federate.meter.type = "Meter"
 federate.lidar.type = "Meter"
 federate.east = { type = "Relay", complete = true }
@@ -39,7 +44,8 @@ federate.survey = { type = "Relay", maxwait = "20ms" }
 federate.neighbour = { type = "Relay", maxwait = "20ms" }
 federate.printer.type = "Printer"
 federate.horn.type = "Printer"
-connect = [{ from = "rates", to = "invoice" }, { from = "lidar", to = "survey" }, { from = "survey", to = "invoice" },
+connect = [{ from = "scale", to = "west" },
+           { from = "rates", to = "invoice" }, { from = "lidar", to = "survey" }, { from = "survey", to = "invoice" },
            { from = "meter", to = "neighbour" }, { from = "total", to = "printer" }, { from = "guard", to = "horn" },
            { from = "meter", to = "east" }, { from = "meter", to = "west" },
            { from = "east", to = "invoice" }, { from = "invoice", to = "total" }, { from = "west", to = "total" },
@@ -62,7 +68,7 @@ class Stages : public testing::Test {
     return apply::find_split(cluster_.plan(), altered).value_or("");
   }
 
-  sim::Cluster cluster_{stages_file, catalog_of<Meter, Relay, Printer>(), 3, 3, 1};
+  sim::Cluster cluster_{stages_file, catalog_of<Meter, Relay, Printer, Scale>(), 3, 3, 1};
   change::Atlas atlas_{cluster_.plan()};
 };
 
@@ -75,6 +81,8 @@ TEST_F(Stages, AreNotAlteredTogetherWithWhatHandlesTheirMovesAtOtherTags) {
   EXPECT_THAT(split_by({"east", "guard"}), testing::HasSubstr("guard, which comes after it"));
   EXPECT_THAT(split_by({"rates", "horn"}), testing::HasSubstr("horn, which comes after it"));
   EXPECT_THAT(split_by({"invoice", "survey"}), testing::HasSubstr("survey, which feeds it"));
+  EXPECT_THAT(split_by({"scale", "total"}), testing::HasSubstr("gets new code only when its node restarts"));
+  EXPECT_EQ(split_by({"scale", "east"}), "");
   EXPECT_EQ(split_by({"meter", "east", "invoice", "printer", "neighbour"}), "");
   EXPECT_EQ(split_by({"survey", "guard", "filter", "horn"}), "");
   EXPECT_EQ(split_by({"printer", "guard"}), "");
