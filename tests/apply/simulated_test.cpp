@@ -283,8 +283,9 @@ TEST(Apply, IsWhereALaterChangeStartsFrom) {
   const change::Review review = review_of({.price = 2, .margin = 6});
   EXPECT_EQ(review.edits.size(), 2U);
   EXPECT_THAT(review.obstacles, IsEmpty());
-  EXPECT_THAT(review_of({.price = 3, .margin = 5}).obstacles,
-              testing::Contains(testing::AllOf(HasSubstr("account[1] still has work"), HasSubstr("2 -> 3"))));
+  const change::Review with_backlog = review_of({.price = 3, .margin = 5});
+  EXPECT_THAT(with_backlog.obstacles, IsEmpty());
+  EXPECT_THAT(change::to_text(with_backlog), HasSubstr("2 -> 3"));
 }
 
 TEST(Apply, ForeseesAChangeFromDisksThatWereReadAtDifferentMoments) {
