@@ -12,6 +12,6 @@
 
 **Cost.** One more field in protocol 5. An edit of the nodes downloads each backlog's module from every node.
 
-**Left.** The list has only code that a federate would wait for. One that would go on with the new code can [still make `restore` ask](../tests/known_issues/operations/backup-lacks-code-that-restore-needs) for `--apply-to-backlog`. A replaced disk still cannot fetch code that only a start has brought, and says so. A dry run does not foresee the refusal.
+**Left.** The list has only code that a federate would wait for. One that would go on with the new code could still make `restore` ask for `--apply-to-backlog`, until [both went by schedules](old-formats.md#changes-and-backups). A replaced disk still cannot fetch code that only a start has brought, and says so. A dry run does not foresee the refusal.
 
 **Rejected.** A backup that demands every code in a snapshot's spans could fail for good, since an idle federate may keep a span that no work will ever need.

@@ -4,3 +4,7 @@ target_compile_definitions(backups_test PRIVATE TAGWARDEN="$<TARGET_FILE:tagward
                                                 TERMINAL_MODULE="$<TARGET_FILE:terminal>"
                                                 LATER_MODULE="$<TARGET_FILE:terminal_1>")
 add_dependencies(backups_test tagwarden books terminal terminal_1)
+
+if(TARGET python_package)
+  tagwarden_rig_cases(lost_code LostCodeTest)
+endif()
