@@ -15,6 +15,6 @@
 
 **Cost.** None.
 
-**Left.** `change` on folders that were stopped amid a restart [still refuses both modules](../tests/known_issues/operations/change-amid-restart-refuses-both-modules). The folders are whole, so start all nodes with one module, and stop again.
+**Left.** `change` on folders that were stopped amid a restart still refuses both modules. The folders are whole, so start all nodes with one module, and stop again.
 
 **Test.** `amid_restart.a_restore_keeps_the_code_of_each_backlog`.

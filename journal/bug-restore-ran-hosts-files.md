@@ -10,7 +10,7 @@
 
 **Tests.** `test_a_restore_undoes_a_release_that_the_hosts_have` and `test_restored_nodes_start_with_files_from_before_a_stop` in tests/apply/deployments_test.py. `test_a_restored_backlog_keeps_its_code_on_hosts_with_a_later_module` expected the host's module to bill the next move, which is this bug. It now expects the restored code there, and the later code after an `apply`.
 
-**Cost.** A module that lay on a host at the first start comes back only by `apply`, and not by `restart`. `init --replace` on a restored federation warns that the host needs the present modules. A `change` before the restored folders have run once [does not inherit the replacement](../tests/known_issues/operations/change-after-restore-runs-hosts-code).
+**Cost.** A module that lay on a host at the first start comes back only by `apply`, and not by `restart`. `init --replace` on a restored federation warns that the host needs the present modules. A `change` before the restored folders have run once does not inherit the replacement.
 
 ## What the fix broke
 

@@ -239,9 +239,9 @@ A model that wrote none of them tried six cases that stood only in the journal. 
 |---|---|
 | [Three cuts of the list's connection](../tests/known_issues/edge/three-cuts-strand-brokers-queue) | Ten of 20 confirmed readings were not saved. After two cuts, all were. |
 | [A wrong clock, and one peer paused](bug-a-client-took-one-nodes-clock.md#a-node-that-heard-fewer-than-two-peers) | The first tag was 2 min ahead, and the second reading was refused. |
-| [A `change` straight after a restore](../tests/known_issues/operations/change-after-restore-runs-hosts-code) | A move was billed 205 for 105. |
+| A `change` straight after a restore | A move was billed 205 for 105. |
 | [A cause that lasts at the release](../tests/known_issues/operations/lasting-trouble-passes-for-fixed-bug) | A move was billed 305 for 105. |
-| [A `change` amid a restart](../tests/known_issues/operations/change-amid-restart-refuses-both-modules) | Both modules were refused. |
+| A `change` amid a restart | Both modules were refused. |
 | [Lost code of a federate that would not wait](../tests/known_issues/operations/backup-lacks-code-that-restore-needs) | `backup` exited with 0, and `restore` with 2. |
 
 **A lead, seen once.** Two of three nodes were killed, and one came back with its clock 2 min ahead, 6 s before the other. A shard then had no leader when a client gave up on it, and each of the two waited to hear from the other, or to be vouched for. It was not traced, and may be the documented wait after two nodes fail.

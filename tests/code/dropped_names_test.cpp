@@ -27,11 +27,6 @@ connect = [{ from = "fees", to = "account" }]
     return command({"apply", "books.toml", "--trial=200ms"});
   }
 
-  Program& restart(int version) {
-    put(version);
-    return command({"restart", "--trial=200ms", "--allow-outage"});
-  }
-
   static void expect_refusal(Program& program) {
     EXPECT_EQ(program.exit_code(), 2);
     EXPECT_THAT(program.out() + program.err(), HasSubstr("value 1 was blocked, and is now free_of_charge"));
@@ -45,10 +40,11 @@ TEST_F(DroppedName, KeepsItsNumberThroughApplies) {
   EXPECT_EQ(apply(1).exit_code(), 0);
 }
 
-TEST_F(DroppedName, ThatThePlanNeverHadKeepsItsNumberThroughRestarts) {
+TEST_F(DroppedName, ThatThePlanNeverHadKeepsItsNumberThroughAppliesAndRestarts) {
   begin_with(2);
-  for (const int version : {1, 2}) ASSERT_EQ(restart(version).exit_code(), 0);
-  expect_refusal(restart(3));
+  for (const int version : {1, 2}) ASSERT_EQ(apply(version).exit_code(), 0);
+  ASSERT_EQ(command({"restart", "--trial=200ms", "--allow-outage"}).exit_code(), 0);
+  expect_refusal(apply(3));
 }
 
 TEST_F(DroppedName, KeepsItsNumberThroughChanges) {

@@ -71,15 +71,25 @@ class Ends : public BooksTest {
     nodes_[node] = nullptr;
   }
 
-  void start_with(NodeId node, int desk, int till) {
-    end(node);
+  void apply(int desk, int till) {
     put(desk, till);
-    run_node(node);
-    nodes_[node]->await_text("ready on");
+    Program& applying = command({"apply", "books.toml", "--trial=0s"});
+    EXPECT_EQ(applying.exit_code(), 0) << applying.out() << applying.err();
   }
 
-  /// Returns what the node says before it gives up.
-  std::string refusal_to_start(NodeId node, int desk, int till) {
+  std::string refusal_to_apply() {
+    Program& applying = command({"apply", "books.toml", "--trial=0s"});
+    EXPECT_NE(applying.exit_code(), 0);
+    return applying.out() + applying.err();
+  }
+
+  std::string refusal_to_apply(int desk, int till) {
+    put(desk, till);
+    return refusal_to_apply();
+  }
+
+  /// Returns what a node with an older folder says before it gives up.
+  std::string refusal_to_migrate(NodeId node, int desk, int till) {
     end(node);
     put(desk, till);
     run_node(node);
@@ -92,6 +102,7 @@ class Ends : public BooksTest {
     return program.err();
   }
 
+  /// An older folder takes those modules.
   void restart_all_with(int desk, int till) {
     for (NodeId node = 0; node < nodes_.size(); ++node) end(node);
     put(desk, till);
@@ -121,7 +132,8 @@ class Ends : public BooksTest {
     folder::store(data.path() / folder::facts_file, names, folder::seed_of(data.identity(), 0));
   }
 
-  /// Gives each node a new folder, with the plan that an earlier release would have made.
+  /// Gives each node a new folder, with no list of modules and the plan that an earlier release would have
+  /// made.
   void replan(const std::function<void(ShardSpec&)>& edit) const {
     fs::rename(folder_ / "tagwarden-data", folder_ / "earlier");
     fs::create_directory(folder_ / "tagwarden-data");
@@ -187,7 +199,7 @@ TEST_F(Ends, NorDoesAChangeConnectThem) {
 
 TEST_F(Ends, ThatOneIngressPortFeedsGainNoValueUnderTwoNames) {
   run(side_by_side, 1, 1);
-  EXPECT_THAT(refusal_to_start(0, 6, 7),
+  EXPECT_THAT(refusal_to_apply(6, 7),
               testing::AllOf(HasSubstr("kind value 2"), HasSubstr("gift"), HasSubstr("fine")));
 }
 
@@ -195,7 +207,7 @@ TEST_F(Ends, ThatAnEarlierReleaseNeverComparedMustAgreeToo) {
   run(in_a_row, 1, 1);
   stop();
   forget_facts();
-  EXPECT_THAT(refusal_to_start(0, 6, 7), HasSubstr("value 2 is gift, but for Desk.passed it is fine"));
+  EXPECT_THAT(refusal_to_migrate(0, 6, 7), HasSubstr("value 2 is gift, but for Desk.passed it is fine"));
   restart_all_with(7, 7);
   EXPECT_EQ((refusal_to_publish<milliseconds, Styled>()), "");
   EXPECT_THAT((refusal_to_publish<milliseconds, WithFine>()), HasSubstr("kind value 2 is gift"));
@@ -218,8 +230,8 @@ TEST_F(Ends, AClientWithOtherUnitsOrEnumeratorsIsRefused) {
 TEST_F(Ends, AClientIsAlsoComparedOnAValueThatCameAfterThePlan) {
   run(side_by_side, 1, 1);
   for (const int version : {7, 1}) {  // Messages with that value may outlast a rollback.
+    apply(version, version);
     stop();
-    put(version, version);
     run_all();
     EXPECT_THAT((refusal_to_publish<milliseconds, WithFine>()), HasSubstr("kind value 2 is gift"));
     EXPECT_THAT((refusal_to_read<milliseconds, WithFine>({.durable = "books"})),
@@ -231,12 +243,12 @@ TEST_F(Ends, AClientIsAlsoComparedOnAValueThatCameAfterThePlan) {
 
 TEST_F(Ends, ANameOutlastsTheCodeThatHadItAndTheNodesNoteOfIt) {
   run(in_a_row, 1, 1);
-  for (const int version : {6, 1}) restart_all_with(1, version);
+  for (const int version : {6, 1}) apply(1, version);
   end(0);
   write("tagwarden-data/node0/claims", "garbled");
-  EXPECT_THAT(refusal_to_start(0, 1, 7), HasSubstr("value 2 was fine, and is now gift"));
-  EXPECT_THAT(refusal_to_start(0, 7, 1), HasSubstr("value 2 is fine, but for Desk.passed it is gift"));
-  restart_all_with(1, 1);
+  run_all();
+  EXPECT_THAT(refusal_to_apply(1, 7), HasSubstr("value 2 was fine, and is now gift"));
+  EXPECT_THAT(refusal_to_apply(7, 1), HasSubstr("value 2 is fine, but for Desk.passed it is gift"));
   stop();
   put(7, 7);
   ASSERT_EQ(command({"change", "books.toml"}).exit_code(), 0);
@@ -246,28 +258,33 @@ TEST_F(Ends, ANameOutlastsTheCodeThatHadItAndTheNodesNoteOfIt) {
 TEST_F(Ends, KeepANameThatFormatThreeNoted) {
   run(in_a_row, 1, 1);
   stop();
+  fs::remove(folder_ / "tagwarden-data/node0/modules");
   note_as_format_3({{"Till", {{"stays", ".kind name fine", "2"}, {"stays", ".kind value 2", "fine"}}}});
   put(1, 7);
   Program& change = command({"change", "books.toml", "--dry-run"});
   EXPECT_EQ(change.exit_code(), 0);
   EXPECT_THAT(change.out(), HasSubstr("value 2 was fine, and is now gift"));
-  EXPECT_THAT(refusal_to_start(0, 1, 7), HasSubstr("value 2 was fine, and is now gift"));
+  EXPECT_THAT(refusal_to_migrate(0, 1, 7), HasSubstr("value 2 was fine, and is now gift"));
   restart_all_with(1, 1);
   EXPECT_EQ((refusal_to_publish<milliseconds, Fewer>()), "");
   fs::remove(folder_ / "tagwarden-data/node0/facts");
-  EXPECT_THAT(refusal_to_start(0, 1, 7), HasSubstr("value 2 was fine, and is now gift"));
+  restart_all_with(1, 1);
+  EXPECT_THAT(refusal_to_apply(1, 7), HasSubstr("value 2 was fine, and is now gift"));
 }
 
-/// Node 0 keeps its code while the others' desk gains `fine`.
+/// Node 0 is down while the desk gains `fine`.
 class MissedVersion : public Ends {
  protected:
   MissedVersion() {
     create_on_three_nodes();
     run_all();
-    for (const NodeId node : {1, 2}) {
-      start_with(node, 6, 1);
-      await("the name", [&] { return refusal_to_publish<milliseconds, WithFine>().empty(); });
-    }
+    end(0);
+    await("two nodes in charge", [&] { return refusal_to_publish<milliseconds, Fewer>().empty(); });
+    put(6, 1);
+    await("the apply", [&] { return command({"apply", "books.toml", "--trial=0s"}).exit_code() == 0; });
+    put(1, 1);
+    run_node(0);
+    await_health();
   }
 };
 
@@ -277,20 +294,11 @@ TEST_F(MissedVersion, ItsNodeLetsAClientHaveTheName) {
   EXPECT_THAT((refusal_to_publish<milliseconds, Styled>()), HasSubstr("value 2 is fine"));
 }
 
-TEST_F(MissedVersion, ItBindsThatNodeAlsoAfterARollback) {
-  EXPECT_THAT(refusal_to_start(0, 7, 1), HasSubstr("Desk (given.kind value 2 was fine, and is now gift)"));
-  restart_all_with(1, 1);
-  EXPECT_THAT(refusal_to_start(0, 1, 7), HasSubstr("value 2 is gift, but for Desk.passed it is fine"));
-  restart_all_with(6, 6);
-}
-
-TEST_F(MissedVersion, TheSilenceOfTheOthersIsNoConsent) {
-  end(0);
-  fs::remove(folder_ / "tagwarden-data/node0/claims");
-  for (const NodeId node : {1, 2}) nodes_[node]->signal(SIGSTOP);
-  start_with(0, 1, 7);
-  for (const NodeId node : {1, 2}) nodes_[node]->signal(SIGCONT);
-  EXPECT_THAT(last_words(0), HasSubstr("value 2 is gift, but for Desk.passed it is fine"));
+TEST_F(MissedVersion, ItBindsLaterCodeAlsoAfterARollback) {
+  EXPECT_THAT(refusal_to_apply(7, 1), HasSubstr("Desk (given.kind value 2 was fine, and is now gift)"));
+  apply(1, 1);
+  EXPECT_THAT(refusal_to_apply(1, 7), HasSubstr("value 2 is gift, but for Desk.passed it is fine"));
+  apply(6, 6);
 }
 
 TEST_F(Ends, ANewDiskIsHeldToNamesThatItsPlanLacks) {
@@ -298,26 +306,10 @@ TEST_F(Ends, ANewDiskIsHeldToNamesThatItsPlanLacks) {
   forget_facts();
   restart_all_with(6, 6);
   ASSERT_EQ(replace_first_disk("--pack=tagwarden-data/node1").exit_code(), 0);
-  EXPECT_THAT(refusal_to_start(0, 7, 7), HasSubstr("value 2 was fine, and is now gift"));
-  restart_all_with(6, 6);
-}
-
-TEST_F(Ends, AStaleModuleCountsOnlyOnANodeThatMayRunIt) {
-  create_on_three_nodes(R"(
-module = ["stays.so", "till.so"]
-ingress.stays = {}
-federate.desk.type = "Desk"
-federate.till = { type = "Till", pin = "node0" }
-connect = [{ from = "stays", to = "desk" }, { from = "desk", to = "till" }]
-)");
-  forget_facts();
-  for (const NodeId node : {1, 2}) start_with(node, 6, 7);
-  start_with(0, 6, 6);
-  await("its names", [&] {
-    return refusal_to_publish<milliseconds, WithFine>().empty() && command({"status"}).exit_code() == 0;
-  });
-  EXPECT_THAT(refusal_to_start(0, 6, 7),
-              testing::AllOf(HasSubstr("kind value 2"), HasSubstr("gift"), HasSubstr("fine")));
+  restart_all_with(7, 7);
+  addresses_.resize(1);
+  EXPECT_THAT((refusal_to_publish<milliseconds, Styled>()), HasSubstr("value 2 is fine"));
+  EXPECT_THAT(refusal_to_apply(7, 7), HasSubstr("value 2 was fine, and is now gift"));
 }
 
 TEST_F(Ends, ANewDiskGetsNoPlanWithOtherNames) {
@@ -379,10 +371,8 @@ connect = [{ from = "desk", to = "till" }]
   write("ends.py", fmt::format(python_ends, "CHARGE FINE", "A_CHARGE A_FINE"));
   EXPECT_NE(command({"check", "books.toml"}).exit_code(), 0);
   run_all();
-  stop();
   write("ends.py", fmt::format(python_ends, "CHARGE FINE GIFT", "A_CHARGE A_FINE A_GIFT"));
-  run_node(0);
-  EXPECT_THAT(last_words(0), HasSubstr("`GIFT = 2` to the enum of Till.stays"));
+  EXPECT_THAT(refusal_to_apply(), HasSubstr("`GIFT = 2` to the enum of till.stays"));
 }
 
 #endif
@@ -396,9 +386,7 @@ federate.till.type = "Till"
 connect = [{ from = "stays", to = "till" }, { from = "stays", to = "desk" }]
 )",
       1, 1);
-  stop();
-  put(6, 1);
-  run_all();
+  apply(6, 1);
   stop();
   for (const char* verdict : {"type grown", "nothing to change"}) {
     Program& change = command({"change", "books.toml"});

@@ -85,6 +85,13 @@ class SameBytes : public BooksTest, public testing::WithParamInterface<std::stri
     nodes_[0]->exit_code();
   }
 
+  std::string apply(int version, int exit_code) {
+    put(version);
+    Program& applying = command({"apply", "books.toml", "--trial=200ms"});
+    EXPECT_EQ(applying.exit_code(), exit_code) << applying.out() << applying.err();
+    return applying.out();
+  }
+
   std::string change_to(int version, int exit_code) {
     put(version);
     Program& change = command({"change", "books.toml"});
@@ -102,16 +109,7 @@ const auto languages = testing::Values("cpp", "python");
 INSTANTIATE_TEST_SUITE_P(Languages, SameBytes, languages, [](const auto& info) { return info.param; });
 
 TEST_P(SameBytes, AFederateKeepsItsCodeIfTheNewOneHasItsFieldsInAnotherOrder) {
-  put(4);
-  Program& restart = command({"restart", "--trial=200ms", "--allow-outage"});
-  EXPECT_EQ(restart.exit_code(), 2);
-  EXPECT_THAT(restart.out(), HasSubstr("State was {owed, credit}, and is now {credit, owed}"));
-  if (GetParam() == "python") {
-    // No earlier Python is run, so the only node needs a rollback.
-    put(1);
-    Program& rollback = command({"restart", "--trial=200ms", "--allow-outage"});
-    ASSERT_EQ(rollback.exit_code(), 0) << rollback.out() << rollback.err();
-  }
+  EXPECT_THAT(apply(4, 2), HasSubstr("State was {owed, credit}, and is now {credit, owed}"));
   EXPECT_EQ(balance_after("1ms", 1000), 61);
 }
 
@@ -120,7 +118,8 @@ TEST_P(SameBytes, TheyAreRefusedAlsoWhereTheEarlierCodeIsGone) {
   fs::remove_all(folder_ / "tagwarden-data/node0/code");
   EXPECT_THAT(change_to(4, 2), HasSubstr("State was {owed, credit}"));
   run_node(0);
-  nodes_[0]->await_text("State was {owed, credit}");
+  EXPECT_EQ(nodes_[0]->exit_code(), 1);
+  EXPECT_THAT(nodes_[0]->err(), HasSubstr("has no other node to fetch that from"));
 }
 
 TEST_P(SameBytes, AStandInDoesNotGetAStateThatItWouldMisread) {
@@ -134,7 +133,7 @@ TEST_P(SameBytes, AStandInDoesNotGetAStateThatItWouldMisread) {
               HasSubstr(GetParam() == "python" ? "cannot take ledger over" : "ledger is quarantined"));
 }
 
-TEST_P(SameBytes, NeitherAStartNorAChangeGivesSavedMessagesAnotherMeaning) {
+TEST_P(SameBytes, NeitherAnApplyNorAChangeGivesSavedMessagesAnotherMeaning) {
   stop_with_a_message_queued();
   if (GetParam() != "python") {
     EXPECT_THAT(change_to(2, 2),
@@ -142,28 +141,19 @@ TEST_P(SameBytes, NeitherAStartNorAChangeGivesSavedMessagesAnotherMeaning) {
   }
   EXPECT_THAT(change_to(3, 2),
               AllOf(HasSubstr("stays.kind name charge was 0"), HasSubstr("--drop-messages")));
-  run_node(0);
-  EXPECT_EQ(nodes_[0]->exit_code(), 1);
-  EXPECT_THAT(nodes_[0]->err(), HasSubstr("stays.kind name charge was 0, and is now 1"));
+  run_all();
+  EXPECT_THAT(apply(3, 2), HasSubstr("stays.kind name charge was 0, and is now 1"));
 }
 
 TEST_P(SameBytes, AValueThatCameAfterThePlanKeepsItsMeaningToo) {
-  put(5);
-  ASSERT_EQ(command({"restart", "--trial=200ms", "--allow-outage"}).exit_code(), 0);
+  apply(5, 0);
+  EXPECT_THAT(apply(6, 2), HasSubstr("stays.kind value 2 was gift, and is now fine"));
   stop_with_a_message_queued();
-  put(6);
-  run_node(0);
-  EXPECT_EQ(nodes_[0]->exit_code(), 1);
-  EXPECT_THAT(nodes_[0]->err(), HasSubstr("stays.kind value 2 was gift, and is now fine"));
   EXPECT_THAT(change_to(6, 2), AllOf(HasSubstr("value 2 was gift"), HasSubstr("--drop-messages")));
 }
 
 TEST_P(SameBytes, AnEnumMayGainValuesAndLoseThemAgain) {
-  for (const int version : {5, 1}) {
-    put(version);
-    Program& restart = command({"restart", "--trial=200ms", "--allow-outage"});
-    EXPECT_EQ(restart.exit_code(), 0) << restart.out();
-  }
+  for (const int version : {5, 1}) apply(version, 0);
   EXPECT_EQ(balance_after("1ms", 1000), 61);
 }
 
@@ -198,7 +188,7 @@ ingress.stays = {}
 federate.till.type = "Till"
 connect = [{ from = "stays", to = "till" }]
 )");
-    restart_with(5);
+    apply(5);
   }
 
   void put(int version) const {
@@ -208,10 +198,10 @@ connect = [{ from = "stays", to = "till" }]
                   fs::copy_options::overwrite_existing);
   }
 
-  void restart_with(int version) {
+  void apply(int version) {
     put(version);
-    Program& restart = command({"restart", "--trial=200ms", "--allow-outage"});
-    EXPECT_EQ(restart.exit_code(), 0) << restart.out();
+    Program& applying = command({"apply", "books.toml", "--trial=0s"});
+    EXPECT_EQ(applying.exit_code(), 0) << applying.out() << applying.err();
   }
 
   void stop() {
@@ -235,23 +225,24 @@ connect = [{ from = "stays", to = "till" }]
     fs::copy(earlier.path() / "code", data / "code", fs::copy_options::recursive);
   }
 
-  /// Starts the node with that version.
   void expect_refusal(int version, const std::string& cause) {
     put(version);
     expect_refusal(cause);
   }
 
   void expect_refusal(const std::string& cause) {
-    run_node(0);
-    ASSERT_EQ(nodes_[0]->exit_code(), 1);
-    ASSERT_THAT(nodes_[0]->err(), HasSubstr(cause));
+    run_all();
+    Program& applying = command({"apply", "books.toml", "--trial=0s"});
+    ASSERT_EQ(applying.exit_code(), 2);
+    ASSERT_THAT(applying.out(), HasSubstr(cause));
+    stop();
   }
 };
 
 INSTANTIATE_TEST_SUITE_P(Languages, GrownSink, languages, [](const auto& info) { return info.param; });
 
 TEST_P(GrownSink, ThatValueGetsAnotherMeaningOnlyByAChange) {
-  restart_with(1);
+  apply(1);
   stop();
   for (int start = 0; start < 2; ++start)
     ASSERT_NO_FATAL_FAILURE(expect_refusal(6, "stays.kind value 2 was gift, and is now fine"));
@@ -302,7 +293,7 @@ connect = [{ from = "stays", to = "desk" }, { from = "desk", to = "till" }]
     EXPECT_EQ(command({"init", "books.toml", "--start-in=0s"}).exit_code(), 0);
     nodes_.resize(1);
     run_all();
-    restart_with(6, 1);
+    apply(6, 1);
   }
 
   void put(int desk, int till) const {
@@ -312,20 +303,17 @@ connect = [{ from = "stays", to = "desk" }, { from = "desk", to = "till" }]
     }
   }
 
-  void restart_with(int desk, int till) {
+  void apply(int desk, int till) {
     put(desk, till);
-    Program& restart = command({"restart", "--trial=200ms", "--allow-outage"});
-    EXPECT_EQ(restart.exit_code(), 0) << restart.out();
-  }
-
-  void start_with(int desk, int till) {
-    put(desk, till);
-    run_all();
+    Program& applying = command({"apply", "books.toml", "--trial=0s"});
+    EXPECT_EQ(applying.exit_code(), 0) << applying.out() << applying.err();
   }
 
   void change_to(int desk, int till) {
     stop();
     put(desk, till);
+    for (const char* rebuilt : {"stays.so", "till.so"})
+      std::ofstream{folder_ / rebuilt, std::ios::app} << ' ';
     write("books.toml", read_text(folder_ / "books.toml") +
                             fmt::format("subscriber.s{}.from = \"desk.passed\"\n", ++changes_));
     Program& change = command({"change", "books.toml"});
@@ -339,28 +327,27 @@ connect = [{ from = "stays", to = "desk" }, { from = "desk", to = "till" }]
   }
 
   void expect_refusal(int desk, int till, const std::string& other_end, const std::string& cause) {
-    stop();
     put(desk, till);
-    run_node(0);
-    ASSERT_EQ(nodes_[0]->exit_code(), 1);
-    ASSERT_THAT(nodes_[0]->err(), AllOf(HasSubstr(other_end), HasSubstr(cause)));
+    Program& applying = command({"apply", "books.toml", "--trial=0s"});
+    ASSERT_NE(applying.exit_code(), 0);
+    ASSERT_THAT(applying.out() + applying.err(), AllOf(HasSubstr(other_end), HasSubstr(cause)));
   }
 
   void expect_that_only_a_change_brings(int desk, int till) {
     ASSERT_NO_FATAL_FAILURE(expect_refusal(
         desk, till, "Desk",
         desk == 1 ? "value 2 is gift, but for Desk.passed it is fine" : "value 2 was fine, and is now gift"));
+    stop();
     Program& change = command({"change", "books.toml"});
     EXPECT_EQ(change.exit_code(), 0) << change.out() << change.err();
     ASSERT_THAT(change.out(), HasSubstr("gift"));
-    run_node(0);
-    nodes_[0]->await_text("ready on");
+    run_all();
   }
 
   int changes_ = 0;
 };
 
-TEST_F(GrownSender, ItsSinkMayGainTheSameValue) { restart_with(6, 6); }
+TEST_F(GrownSender, ItsSinkMayGainTheSameValue) { apply(6, 6); }
 
 TEST_F(GrownSender, ToAChangeItsSinkMaySpellThatValueInItsOwnStyle) {
   stop();
@@ -383,41 +370,41 @@ TEST_F(GrownSender, ToAChangeTheSinksInputIsThenAnotherType) {
 
 TEST_F(GrownSender, CodeThatTheSenderHasRefusedDoesNotSpeakForIt) {
   ASSERT_NO_FATAL_FAILURE(expect_refusal(7, 1, "changed: Desk", "value 2 was fine, and is now gift"));
-  start_with(6, 1);
   expect_that_only_a_change_brings(7, 7);
 }
 
 TEST_F(GrownSender, TheSinkAloneDoesSoOnlyByAChangeAfterTheSenderHasLostIt) {
-  restart_with(1, 1);
+  apply(1, 1);
   expect_that_only_a_change_brings(1, 7);
 }
 
 TEST_F(GrownSender, ItsKeptCodeCannotReturnOnceAChangeHasGivenTheSinkAnotherMeaning) {
-  restart_with(1, 1);
+  apply(1, 1);
   ASSERT_NO_FATAL_FAILURE(expect_that_only_a_change_brings(1, 7));
-  expect_refusal(6, 7, "Till", "value 2 is gift, but for Desk.passed it is fine");
+  expect_refusal(6, 7, "till", "value 2 is gift, but for desk.passed it is fine");
+  expect_refusal(6, 1, "Till", "value 2 is gift, but for Desk.passed it is fine");
 }
 
 TEST_F(GrownSender, ItsKeptCodeMayReturnAfterARollbackOrARefusal) {
-  restart_with(6, 6);
-  restart_with(1, 1);
-  restart_with(6, 1);
+  apply(6, 6);
+  apply(1, 1);
+  apply(6, 1);
   ASSERT_NO_FATAL_FAILURE(expect_refusal(7, 1, "changed: Desk", "value 2 was fine, and is now gift"));
-  start_with(6, 6);
+  apply(6, 6);
 }
 
 TEST_F(GrownSender, ItCannotGiveAValueThatItHasLostAnotherNameThanItsSinkHas) {
-  restart_with(6, 6);
-  restart_with(1, 6);
-  expect_refusal(7, 6, "changed: Desk", "value 2 was fine, and is now gift");
+  apply(6, 6);
+  apply(1, 6);
+  expect_refusal(7, 6, "till", "value 2 is fine, but for desk.passed it is gift");
 }
 
 TEST_F(GrownSender, TheLastNameOfAValueOutlastsAChangeToCodeThatLacksIt) {
-  restart_with(6, 6);
+  apply(6, 6);
   ASSERT_NO_FATAL_FAILURE(change_to(7, 7));
   ASSERT_NO_FATAL_FAILURE(change_to(1, 1));
   ASSERT_NO_FATAL_FAILURE(expect_refusal(6, 6, "changed: Desk", "value 2 was gift, and is now fine"));
-  start_with(7, 7);
+  apply(7, 7);
 }
 
 }  // namespace

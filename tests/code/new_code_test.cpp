@@ -1,9 +1,9 @@
-// New code on real nodes: after a crash of them all, and in rolling restarts.
+// New code on real nodes: `apply` brings it, and no start or restart does.
 
-#include <boost/algorithm/string/replace.hpp>
 #include <regex>
 
 #include "clients/fixture.hpp"
+#include "folder/modules.hpp"
 #include "recovery/lease_entry.hpp"
 
 namespace tw::test {
@@ -127,6 +127,37 @@ class NewCode : public BooksTest {
     return restarting;
   }
 
+  Program& apply(int exit_code, const std::string& trial = "0s") {
+    Program& applying = command({"apply", "books.toml", "--trial=" + trial});
+    EXPECT_EQ(applying.exit_code(), exit_code) << applying.out();
+    return applying;
+  }
+
+  void await_version(std::uint64_t version) const {
+    await("the new code", [&] { return versions().empty() || versions().back() == version; });
+  }
+
+  void launch_python_chain() {
+    module_ = "chain.py";
+    write(module_, python_chain);
+    write("unit.txt", "1");
+    fs::create_directory(folder_ / "tariff");
+    write("tariff/rates.py", "WEIGHT = 1");
+    launch(3, "files = ['unit.txt', 'tariff']" + std::string{chain});
+    await_sums(30);
+  }
+
+  void replace_disk(NodeId node) {
+    kill_node(node);
+    fs::remove_all(folder_ / fmt::format("tagwarden-data/node{}", node));
+    std::smatch ticket;
+    const std::string said = programs_.front().out();
+    ASSERT_TRUE(std::regex_search(said, ticket, std::regex{"[0-9a-f]{32,}"})) << said;
+    Program& init = command({"init", fmt::format("--name=node{}", node), "--replace=" + ticket.str()});
+    ASSERT_EQ(init.exit_code(), 0) << init.err();
+    run_node(node);
+  }
+
   void kill_all() {
     for (const Program* node : nodes_) node->signal(SIGKILL);
     for (Program* node : nodes_) node->exit_code();
@@ -160,8 +191,8 @@ class NewCode : public BooksTest {
   }
 
   void run_stand_in(NodeId node, const std::string& code) {
-    nodes_[node] = &command({"node", "books.toml", fmt::format("--name=node{}", node), "--no-realtime",
-                             "--stand-in-for=" + code});
+    nodes_[node] = &command({"node", "--module=" + module_, fmt::format("--name=node{}", node),
+                             "--no-realtime", "--stand-in-for=" + code});
   }
 
   void launch_chain() {
@@ -178,6 +209,8 @@ TEST_F(NewCode, NoSinkGetsOneIdWithTwoContentsAfterACrashOfAllNodes) {
   ::setenv("DIFFERS_FROM", std::to_string(crash_while_disks_stall()).c_str(), 1);
   put(2);
   run_all();
+  apply(0);
+  await_version(2);
   await_sums(150);
   finish();
   EXPECT_THAT(versions(), ElementsAre(1, 2));
@@ -188,53 +221,41 @@ TEST_F(NewCode, APythonFederateReplaysWithThePackagesThatItImportedThen) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
   GTEST_SKIP() << "Python is not built with sanitizers";
 #endif
-  module_ = "chain.py";
-  write(module_, python_chain);
-  write("unit.txt", "1");
-  fs::create_directory(folder_ / "tariff");
-  write("tariff/rates.py", "WEIGHT = 1");
-  launch(3, chain);
-  await_sums(30);
+  launch_python_chain();
   kill_all();
   write("tariff/rates.py", "WEIGHT = 2");
   run_all();
-  await("the new code", [&] { return versions() != std::vector<std::uint64_t>{1}; });
-  write("tariff/rates.py", "WEIGHT = 3");
-  restart(0);
   await_sums(30);
+  EXPECT_THAT(versions(), ElementsAre(1));
+  apply(0);
+  await_version(2);
+  write("tariff/rates.py", "WEIGHT = 3");
+  apply(0);
+  await_version(3);
   EXPECT_THAT(versions(), ElementsAre(1, 2, 3));
   EXPECT_THAT(quarantines(), IsEmpty());
 }
 
-TEST_F(NewCode, ARollingRestartStopsBeforePythonThatCannotStartHasEveryNode) {
+TEST_F(NewCode, PythonThatCannotStartIsRefused) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
   GTEST_SKIP() << "Python is not built with sanitizers";
 #endif
-  module_ = "chain.py";
-  write(module_, python_chain);
-  write("unit.txt", "1");
-  fs::create_directory(folder_ / "tariff");
-  write("tariff/rates.py", "WEIGHT = 1");
-  launch(3, chain);
-  await_sums(30);
+  launch_python_chain();
   write(module_, std::string{python_chain} + "\nAdder.initial = lambda self: 1 / 0\n");
-  Program& refused = command({"restart", "--trial=200ms"});
-  EXPECT_EQ(refused.exit_code(), 2);
+  Program& refused = apply(2, "1s");
   EXPECT_THAT(refused.out(), HasSubstr("ZeroDivisionError"));
   await_sums(30);
-  write(module_, python_chain);
-  restart(0);
   await_health();
   EXPECT_THAT(versions(), ElementsAre(1));
   EXPECT_THAT(quarantines(), IsEmpty());
 }
 
-TEST_F(NewCode, ARollingRestartDeploysItAndAnotherRollsItBack) {
+TEST_F(NewCode, AnApplyDeploysItAndAnotherRollsItBack) {
   launch_chain();
   for (const int version : {2, 1}) {
     put(version);
-    restart(0);
-    await_sums(30);
+    apply(0);
+    await_version(version);
   }
   await_health();
   finish();
@@ -242,31 +263,40 @@ TEST_F(NewCode, ARollingRestartDeploysItAndAnotherRollsItBack) {
   EXPECT_THAT(quarantines(), IsEmpty());
 }
 
-TEST_F(NewCode, ANodeWithItTakesOverAfterACrashInTheMiddleOfARollingRestart) {
+TEST_F(NewCode, NoStartBringsItAndTheNodeAndRestartSaySo) {
   launch_chain();
   put(2);
-  restart(0, {"--trial=0s", "--node=node0", "--node=node1"});
+  EXPECT_THAT(restart(0, {"--trial=0s", "--node=node0", "--node=node1"}).err(),
+              HasSubstr("chain.so on node0, node1 differs from the code in force"));
+  EXPECT_THAT(nodes_[0]->err(), HasSubstr("To run it, use `tagwarden apply`"));
+  kill_all();
+  run_all();
+  await_sums(100);
   EXPECT_THAT(versions(), ElementsAre(1));
-  kill_node(2);
-  await_sums(30);
-  run_node(2);
-  await("the new code", [&] { return versions() != std::vector<std::uint64_t>{1}; });
+
+  apply(0);
+  await_version(2);
+  EXPECT_THAT(restart(0).err(), testing::Not(HasSubstr("differs")));
+  put(1);
+  EXPECT_THAT(restart(0).err(), HasSubstr("differs from the code in force"));
+  kill_all();
+  for (const char* file : {"books.toml", "chain.so"}) fs::remove(folder_ / file);
+  run_node(0);
+  for (const NodeId node : {1, 2})
+    nodes_[node] = &command({"node", fmt::format("--name=node{}", node), "--no-realtime"});
+  await_sums(100);
   finish();
   EXPECT_THAT(versions(), ElementsAre(1, 2));
   EXPECT_THAT(quarantines(), IsEmpty());
 }
 
-TEST_F(NewCode, ARestartThatBringsAQuarantineFailsAndTheFixLosesNothing) {
+TEST_F(NewCode, CodeThatFailsItsTrialGoesBackAndTheFixLosesNothing) {
   launch_chain();
   put(3);
-  EXPECT_THAT(restart(2, {"--trial=2s"}).out(), HasSubstr("QUARANTINED: adder"));
+  EXPECT_THAT(apply(2, "2s").out(), HasSubstr("adder"));
   put(2);
-  restart(0);
-  await("current copies in spite of the quarantine", [&] {
-    return command({"status", "--copies"}).exit_code() == 0;
-  });
-  EXPECT_EQ(command({"release", "adder"}).exit_code(), 0);
-  await_sums(30);
+  apply(0);
+  await_version(2);
   finish();
   EXPECT_THAT(versions(), ElementsAre(1, 2));
 }
@@ -274,44 +304,24 @@ TEST_F(NewCode, ARestartThatBringsAQuarantineFailsAndTheFixLosesNothing) {
 TEST_F(NewCode, CodeThatCannotLoadAStateIsRefusedWithoutHarm) {
   launch_chain();
   put(4);
-  EXPECT_THAT(restart(2).out(), HasSubstr("adder keeps the code"));
-  EXPECT_EQ(command({"status"}).exit_code(), 2);
+  EXPECT_THAT(apply(2, "1s").out(), testing::AnyOf(HasSubstr("adder"), HasSubstr("Adder")));
+  await_health();
   await_sums(30);
-  put(1);
-  restart(0);
   finish();
   EXPECT_THAT(versions(), ElementsAre(1));
-  EXPECT_THAT(quarantines(), IsEmpty());
 }
 
 TEST_F(NewCode, CodeThatCrashesAsItStartsAFederateIsRefusedAndOtherCodeIsThenTaken) {
   launch_chain();
   put(5);
-  restart(2);
-  await("the refusal", [&] {
-    return command({"status"}).exit_code() == 2 &&
-           programs_.back().out().find("NEW CODE REFUSED") != std::string::npos;
-  });
+  EXPECT_NE(command({"apply", "books.toml", "--trial=1s"}).exit_code(), 0);
+  await_health();
   await_sums(30);
   put(2);
-  restart(0);
-  await_sums(30);
+  apply(0);
+  await_version(2);
   finish();
   EXPECT_THAT(versions(), ElementsAre(1, 2));
-  EXPECT_THAT(quarantines(), IsEmpty());
-}
-
-TEST_F(NewCode, ARollbackGoesOnToTheNodeThatRefusedTheCode) {
-  put(1);
-  launch(3, boost::replace_first_copy(std::string{chain}, R"(.type = "Adder")",
-                                      R"( = { type = "Adder", pin = 2 })"));
-  await_sums(30);
-  put(4);
-  EXPECT_THAT(restart(2, {"--trial=200ms", "--allow-outage"}).out(), HasSubstr("adder keeps the code"));
-  put(1);
-  restart(0, {"--trial=200ms", "--allow-outage"});
-  finish();
-  EXPECT_THAT(versions(), ElementsAre(1));
 }
 
 TEST_F(NewCode, NodesThatHaveLostTheEarlierCodeSaySoAndGoOnOnceItIsCopiedIn) {
@@ -327,18 +337,15 @@ TEST_F(NewCode, NodesThatHaveLostTheEarlierCodeSaySoAndGoOnOnceItIsCopiedIn) {
                 fs::copy_options::overwrite_existing);
   put(2);
   for (NodeId node = 0; node < 3; ++node) run_node(node);
-  await("the status", [&] {
-    Program& status = command({"status"});
-    return status.exit_code() == 2 &&
-           status.out().find("node2 LACKS THE CODE " + name.string()) != std::string::npos;
-  });
+  nodes_[2]->await_text("waits for another node to supply " +
+                        (fs::path{"tagwarden-data/node2/code"} / name).string());
   EXPECT_THAT(versions(), ElementsAre(1));
 
   fs::copy(folder_ / "backup", data / "node1/code", fs::copy_options::recursive);
   await_health();
   await_sums(150);
   finish();
-  EXPECT_THAT(versions(), ElementsAre(1, 2));
+  EXPECT_THAT(versions(), ElementsAre(1));
 }
 
 TEST_F(NewCode, APinnedShardSurvivesADiskThatIsReplacedAsSoonAsStatusAllows) {
@@ -350,77 +357,53 @@ federate.printer = { type = "Printer", deadline = "20s" }
 connect = [{ from = "counter", to = "adder", apart = true }, { from = "adder", to = "printer", apart = true }]
 )");
   await_sums(30);
-  kill_all();
   put(2);
-  for (NodeId node = 0; node < 3; ++node) run_node(node);
+  apply(0);
   await("either go-ahead", [&] {
     Program& status = command({"status", "--copies", "--json"});
     return status.exit_code() == 0 ||
            json::parse(status.out().empty() ? "{}" : status.out()).value("healthy", false);
   });
-  kill_node(0);
-  fs::remove_all(folder_ / "tagwarden-data/node0");
-  std::smatch ticket;
-  const std::string said = programs_.front().out();
-  ASSERT_TRUE(std::regex_search(said, ticket, std::regex{"[0-9a-f]{32,}"})) << said;
-  Program& init = command({"init", "books.toml", "--name=node0", "--replace=" + ticket.str()});
-  ASSERT_EQ(init.exit_code(), 0) << init.err();
-  run_node(0);
+  replace_disk(0);
   await_health();
-  await_sums(30);
+  await_version(2);
   finish();
   EXPECT_THAT(versions(), ElementsAre(1, 2));
 }
 
-TEST_F(NewCode, AStandInMakesNewStepsUnderItsOwnNameWhileOtherCopiesHaveTheEarlierCode) {
-  launch_chain();
-  const auto shards = [&] {
-    Program& status = command({"status", "--json"});
-    status.exit_code();
-    return json::parse(status.out().empty() ? "{}" : status.out()).value("shards", json::array());
-  };
-  json shard;
-  // Only a shard with a leader names its code.
-  await("a shard that runs code", [&] {
-    for (const json& each : shards()) {
-      if (!each.value("code", json::array()).empty()) shard = each;
-    }
-    return !shard.is_null();
-  });
-  const std::string home = shard.at("copies").at(0).at("node");
-  const auto node = static_cast<NodeId>(home.back() - '0');
-  const std::string earlier = touch_up();
-  kill_node(node);
-  run_stand_in(node, earlier);
-  await("the stand-in's lead", [&] {
-    const json all = shards();
-    if (!all.empty()) shard = all.at(shard.at("id").get<std::size_t>());
-    return !all.empty() && shard.at("leader") == home;
-  });
-  EXPECT_THAT(shard.at("code"), ElementsAre(testing::Ne(earlier)));
-  restart(0);
-  await_health();
-  finish();
-  EXPECT_THAT(versions(), ElementsAre(1));
+TEST_F(NewCode, OutlastsEveryDiskAndTheCertificateOfItsSigner) {
+  put(1);
+  create(3, chain);
+  ASSERT_EQ(command({"certify"}).exit_code(), 0);
+  run_all();
+  await_sums(30);
+  put(2);
+  ASSERT_EQ(command({"certify", "--operator=night"}).exit_code(), 0);
+  ASSERT_EQ(command({"apply", "books.toml", "--trial=0s", "--identity=keys/operator-night.pem"}).exit_code(),
+            0);
+  await_version(2);
+  ASSERT_EQ(command({"certify", "--withdraw=operator-night"}).exit_code(), 0);
+  put(1);
+  for (NodeId node = 0; node < 3; ++node) {
+    await("the go-ahead", [&] { return command({"status", "--copies"}).exit_code() == 0; });
+    ASSERT_NO_FATAL_FAILURE(replace_disk(node));
+    await_health();
+  }
+  await_sums(30);
+  EXPECT_THAT(versions(), ElementsAre(1, 2));
 }
 
-TEST_F(NewCode, ARestartFinishesWhatAStandInOnTheFirstNodeBegan) {
-  put(1);
-  launch(3, R"(
-federate.counter.type = "Counter"
-)");
-  await_health();
-  const std::string earlier = touch_up();
+TEST_F(NewCode, APeersCopyWithAnotherDigestIsNotTaken) {
+  launch_chain();
   kill_node(0);
-  run_stand_in(0, earlier);
-  await("copies that lack the stand-in's code", [&] {
-    Program& status = command({"status"});
-    status.exit_code();
-    return status.out().find("node1 LACKS THE CODE") != std::string::npos &&
-           status.out().find("node2 LACKS THE CODE") != std::string::npos;
-  });
-  restart(0, {"--trial=200ms", "--wait=20s"});
-  await_health();
+  const fs::path disk = folder_ / "tagwarden-data/node0";
+  folder::ModuleList list = folder::load_module_list(disk).value();
+  list.digests.at(0).sha256[0] ^= 1U;
+  folder::store_module_list(disk, list);
+  fs::remove_all(disk / "code");
+  run_node(0);
+  nodes_[0]->await_text("have another digest");
+  EXPECT_FALSE(folder::has_module(disk, list.digests[0].code));
 }
 
 TEST_F(NewCode, AStandInEndsOnceItsNodeIsRestartedWithOtherCode) {
@@ -429,56 +412,33 @@ TEST_F(NewCode, AStandInEndsOnceItsNodeIsRestartedWithOtherCode) {
   const std::string earlier = touch_up();
   for (NodeId node = 0; node < 3; ++node) run_stand_in(node, earlier);
   await_health();
-  for (const int version : {1, 2}) {
-    put(version);
-    restart(0);
-    await_sums(30);
-    ASSERT_THAT(quarantines(), IsEmpty());
-  }
+  put(2);
+  restart(0);
+  EXPECT_THAT(nodes_[0]->err(), HasSubstr("--stand-in-for no longer counts"));
+  await_sums(30);
+  EXPECT_THAT(versions(), ElementsAre(1));
+  EXPECT_THAT(quarantines(), IsEmpty());
+  apply(0);
+  await_version(2);
   finish();
   EXPECT_THAT(versions(), ElementsAre(1, 2));
 }
 
-TEST_F(NewCode, NoDiskMayGoUntilEveryCopyHasIt) {
-  launch_chain();
-  put(2);
-  restart(0, {"--trial=0s", "--node=node0"});
-  await("the go-ahead for another disk", [&] {
-    return command({"status", "--copies", "--disk-of=node1"}).exit_code() == 0;
-  });
-  await("an answer", [&] {
-    Program& status = command({"status", "--copies"});
-    return status.exit_code() == 0 || !status.err().empty();
-  });
-  EXPECT_THAT(programs_.back().err(), HasSubstr("node0 was started with other code"));
-  EXPECT_EQ(programs_.back().exit_code(), 2);
-  restart(0);
-  await("the go-ahead", [&] { return command({"status", "--copies"}).exit_code() == 0; });
-}
-
-TEST_F(NewCode, AFolderKeepsOnlyTheVersionsThatWereUsedLast) {
+TEST_F(NewCode, AFolderKeepsEveryVersion) {
   put(1);
   copies_ = 1;
-  create(1, chain);
-  const auto run_another_version = [&] {
-    std::ofstream{folder_ / module_, std::ios::app} << ' ';
-    run_node(0);
-    await_sums(3);
-  };
-  // These follow each other faster than snapshots do, so the last start may need them all.
-  for (int version = 0; version < 11; ++version) {
-    if (version > 0) kill_all();
-    run_another_version();
-  }
-  EXPECT_EQ(command({"stop"}).exit_code(), 0);
-  nodes_[0]->exit_code();
-
+  launch(1, chain);
   const fs::path kept = folder_ / "tagwarden-data/node0/code";
-  std::chrono::days age{};
-  for (const fs::directory_entry& each : fs::directory_iterator{kept})
-    fs::last_write_time(each, each.last_write_time() - age++);
-  run_another_version();
-  EXPECT_EQ(std::distance(fs::directory_iterator{kept}, {}), 9);
+  for (int version = 0; version < 10; ++version) {
+    for (const fs::directory_entry& each : fs::directory_iterator{kept})
+      fs::last_write_time(each, each.last_write_time() - std::chrono::days{1});
+    touch_up();
+    apply(0);
+  }
+  kill_all();
+  run_all();
+  await_sums(30);
+  EXPECT_EQ(std::distance(fs::directory_iterator{kept}, {}), 11);
   EXPECT_THAT(versions(), ElementsAre(1));
 }
 

@@ -1,6 +1,7 @@
-// Rolling restarts that bring new code for drives and the guards that command them.
+// New code for drives, which a rolling restart brings, and for the guards that command them.
 
 #include "clients/fixture.hpp"
+#include "folder/modules.hpp"
 
 namespace tw::test {
 namespace {
@@ -62,10 +63,10 @@ class NewGuard : public BooksTest {
     write("crane.py", fmt::format(crane, flaws.starved, flaws.failing, flaws.unsafe, flaws.slow_to_open));
   }
 
-  void start_with(Flaws flaws, const std::string& budget = "1s") {
+  void start_with(Flaws flaws) {
     write_cluster(3);
     write("books.toml",
-          fmt::format("{}budget.move = {{ federates = 'drive', within = '{}' }}\n", federation, budget));
+          fmt::format("{}budget.move = {{ federates = 'drive', within = '1s' }}\n", federation));
     put(flaws);
     ASSERT_EQ(command({"init", "books.toml", "--start-in=0s"}).exit_code(), 0);
     nodes_.resize(3);
@@ -81,45 +82,75 @@ class NewGuard : public BooksTest {
     FAIL() << "no drive is overdue";
   }
 
-  std::string restart(int exit_code, const std::string& wait, const std::string& trial = "1s") {
-    Program& restarting = command({"restart", "--allow-outage", "--wait=" + wait, "--trial=" + trial});
+  std::string apply_and_restart(int exit_code, const std::string& wait) {
+    Program& applying = command({"apply", "books.toml", "--trial=0s"});
+    EXPECT_EQ(applying.exit_code(), 0) << applying.out();
+    Program& restarting = command({"restart", "--allow-outage", "--wait=" + wait});
     EXPECT_EQ(restarting.exit_code(), exit_code) << restarting.out();
     return restarting.out();
   }
 };
 
-TEST_F(NewGuard, OneThatStarvesADriveFailsTheRestartAndItsFixDoesNot) {
-  start_with({}, "6s");  // It outlasts the wait for the shards to go home.
+TEST_F(NewGuard, OneThatStarvesADriveFailsItsTrialAndItsFixDoesNot) {
+  start_with({});
   await_health();
   put({.starved = 1});
-  EXPECT_THAT(restart(2, "20s"), HasSubstr("no command"));
+  Program& applying = command({"apply", "books.toml", "--trial=3s"});
+  EXPECT_EQ(applying.exit_code(), 2);
+  EXPECT_THAT(applying.out(), HasSubstr("no command"));
   put({});
-  restart(0, "90s");
+  apply_and_restart(0, "90s");
   await_health();
+}
+
+TEST_F(NewGuard, ADriveMovesOnlyByARestartAndToTheConfirmedCode) {
+  start_with({.failing = 0});
+  await_failing_drive();
+  put({});
+  const auto opened_with = [&] {
+    return folder::load_module_list(folder_ / "tagwarden-data/node0")->devices;
+  };
+  const std::vector<TypeCode> first = opened_with();
+  ASSERT_EQ(command({"restart", "--allow-outage", "--node=node0", "--trial=0s"}).exit_code(), 0);
+  ASSERT_EQ(command({"apply", "books.toml", "--trial=0s"}).exit_code(), 0);
+  kill_node(0);
+  run_node(0);
+  await_failing_drive();
+  EXPECT_EQ(opened_with(), first);
+
+  put({.failing = 1});
+  ASSERT_EQ(command({"restart", "--allow-outage", "--node=node0"}).exit_code(), 0);
+  await_health();
+  kill_node(0);
+  run_node(0);
+  await_health();
+  EXPECT_NE(opened_with(), first);
 }
 
 TEST_F(NewGuard, ADriveThatFailedBeforeMayNotLoseItsFailSafe) {
   start_with({.failing = 0});
   await_failing_drive();
   put({.failing = 0, .unsafe = 0});
-  EXPECT_THAT(restart(2, "20s"), HasSubstr("the fail-safe of drive[0] failed"));
+  EXPECT_THAT(apply_and_restart(2, "20s"), HasSubstr("the fail-safe of drive[0] failed"));
 }
 
 TEST_F(NewGuard, AFailSafeThatHasFailedStopsTheRestartThoughFreshCommandsFollow) {
   start_with({});
   await_health();
   put({.unsafe = 0, .slow_to_open = 0});
-  EXPECT_THAT(restart(2, "20s"), HasSubstr("the fail-safe of drive[0] failed"));
+  EXPECT_THAT(apply_and_restart(2, "20s"), HasSubstr("the fail-safe of drive[0] failed"));
   await_health();
   put({});
-  restart(0, "90s");
+  apply_and_restart(0, "90s");
 }
 
 TEST_F(NewGuard, ADriveThatIsCuredExcusesNoOtherThatIsStarved) {
   start_with({.failing = 0});
   await_failing_drive();
   put({.starved = 1});
-  EXPECT_THAT(restart(2, "20s", "5s"), HasSubstr("no command"));
+  Program& applying = command({"apply", "books.toml", "--trial=5s"});
+  EXPECT_EQ(applying.exit_code(), 2);
+  EXPECT_THAT(applying.out(), HasSubstr("no command"));
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Rolling restarts that bring new code for a sink, in a module of its own.
+// New code for a sink, in a module of its own.
 
 #include "clients/fixture.hpp"
 
@@ -57,39 +57,42 @@ class NewSink : public BooksTest {
     write(host + "/book.py", fmt::format(book, delivery));
   }
 
-  std::string restart(int exit_code, const std::string& wait = "90s") {
-    Program& restarting = command({"restart", "--wait=" + wait});
-    EXPECT_EQ(restarting.exit_code(), exit_code) << restarting.out();
-    return restarting.out();
+  std::string apply(int exit_code) {
+    Program& applying = command({"apply", "books.toml", "--trial=2s"});
+    EXPECT_EQ(applying.exit_code(), exit_code) << applying.out();
+    return applying.out();
   }
 };
 
-TEST_F(NewSink, OneThatFailsStopsTheRestartAndItsFixDoesNot) {
+TEST_F(NewSink, OneThatFailsGoesBackAndItsFixDoesNot) {
   put(".", "raise OSError('no such book')");
-  EXPECT_THAT(restart(2, "20s"), HasSubstr("the sink book has begun to fail"));
-  put(".", "pass");
-  restart(0);
-  await_health();
-}
-
-TEST_F(NewSink, IsTriedAtItsHomeBeforeTheRestartOfThatNodeEnds) {
-  const json shards = output_of({"status", "--json"}).at(0).at("shards");
-  put(".", "raise OSError('no such book')");
-  const std::string home = shards.back().at("copies").at(0).at("node");
-  Program& restarting = command({"restart", "--node=" + home, "--wait=20s"});
-  EXPECT_EQ(restarting.exit_code(), 2);
-  EXPECT_THAT(restarting.out(), HasSubstr("the sink book has begun to fail"));
-}
-
-TEST_F(NewSink, AHostThatLacksItFailsTheRestart) {
-  put("missed", "pass");
-  kill_node(0);
-  nodes_[0] = &command({"node", "missed/books.toml", "--name=node0", "--no-realtime"});
-  await_health();
+  EXPECT_THAT(apply(2), HasSubstr("the sink book has begun to fail"));
   put(".", "return");
-  EXPECT_THAT(restart(2), HasSubstr("have different modules"));
-  put("missed", "return");
-  restart(0);
+  apply(0);
+  await_health();
+}
+
+TEST_F(NewSink, IsNotBroughtByARestart) {
+  put(".", "raise OSError('no such book')");
+  Program& restarting = command({"restart"});
+  EXPECT_EQ(restarting.exit_code(), 0) << restarting.out();
+  EXPECT_THAT(restarting.err(), HasSubstr("book.py on node0, node1, node2 differs from the code in force"));
+  EXPECT_THAT(restarting.err(), testing::Not(HasSubstr("meter.py")));
+}
+
+TEST_F(NewSink, RunsOnAHostThatLacksIt) {
+  put("missed", "pass");
+  put(".", "print('new book', flush=True)");
+  apply(0);
+  for (NodeId node = 0; node < 3; ++node) {
+    kill_node(node);
+    nodes_[node] =
+        &command({"node", "missed/books.toml", fmt::format("--name=node{}", node), "--no-realtime"});
+  }
+  await("the new sink", [&] {
+    return std::ranges::any_of(nodes_,
+                               [](const Program* node) { return node->out().starts_with("new book"); });
+  });
 }
 
 }  // namespace

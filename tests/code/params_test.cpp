@@ -7,15 +7,14 @@ namespace {
 
 class SameParams : public BooksTest {
  protected:
-  /// With version 1 of module/tariffs.cpp. The federation is then stopped.
-  void run_once(std::string_view type) {
+  /// With version 1 of module/tariffs.cpp.
+  void begin_with(std::string_view type) {
     module_ = "tariffs.so";
     put(1);
     launch(1,
            fmt::format(
                "ingress.gate = {{}}\nfederate.desk.type = '{}'\nconnect = [{{ from = 'gate', to = 'desk' }}]",
                type));
-    stop();
   }
 
   void put(int version) const {
@@ -28,14 +27,11 @@ class SameParams : public BooksTest {
     nodes_[0]->exit_code();
   }
 
-  void expect_refusal(int version, const std::string& given, const std::string& cause) {
+  void expect_refusal(int version, const std::string& cause) {
     put(version);
-    Program& node = command({"node", given, "--name=node0", "--no-realtime"});
-    await("a verdict", [&] {
-      return node.err().find("ready on") != std::string::npos || node.err().find("Undo") != std::string::npos;
-    });
-    ASSERT_THAT(node.err(), HasSubstr(cause));
-    EXPECT_EQ(node.exit_code(), 1);
+    Program& apply = command({"apply", "books.toml", "--trial=0s"});
+    EXPECT_EQ(apply.exit_code(), 2);
+    EXPECT_THAT(apply.out(), HasSubstr(cause));
   }
 
   std::int64_t fee_for(std::int64_t minutes) {
@@ -49,10 +45,10 @@ class SameParams : public BooksTest {
 };
 
 TEST_F(SameParams, GetAnotherUnitOnlyByAChange) {
-  run_once("Tariff");
+  begin_with("Tariff");
   const std::string cause = "Params.free_stay unit was 3600/1 s, and is now 60/1 s";
-  ASSERT_NO_FATAL_FAILURE(expect_refusal(2, "--module=./tariffs.so", cause));
-  ASSERT_NO_FATAL_FAILURE(expect_refusal(2, "books.toml", cause));
+  expect_refusal(2, cause);
+  stop();
   Program& change = command({"change", "books.toml"});
   EXPECT_EQ(change.exit_code(), 0) << change.err();
   EXPECT_THAT(change.out(), HasSubstr(cause));
@@ -61,17 +57,16 @@ TEST_F(SameParams, GetAnotherUnitOnlyByAChange) {
 }
 
 TEST_F(SameParams, OfASinkKeepTheirEnumerators) {
-  run_once("Sign");
-  expect_refusal(3, "books.toml", "Params.rate name doubled was 1, and is now 0");
+  begin_with("Sign");
+  expect_refusal(3, "Params.rate name doubled was 1, and is now 0");
 }
 
 TEST_F(SameParams, MayGainAnEnumeratorAndLoseItAgain) {
-  run_once("Tariff");
-  run_all();
+  begin_with("Tariff");
   for (const int version : {4, 1}) {
     put(version);
-    Program& restart = command({"restart", "--trial=200ms", "--allow-outage"});
-    EXPECT_EQ(restart.exit_code(), 0) << restart.out();
+    Program& apply = command({"apply", "books.toml", "--trial=200ms"});
+    EXPECT_EQ(apply.exit_code(), 0) << apply.out();
     EXPECT_EQ(fee_for(30), 0);
   }
 }

@@ -37,7 +37,8 @@ class EditedFiles : public BooksTest {
     fs::copy(UNRULY_MODULE, folder_ / "unruly.so");
     fs::copy(LAMP_MODULE, folder_ / "lamp.so");
     write_cluster(1);
-    write("books.toml", boost::replace_all_copy(std::string{federation}, "LAMP", lamp));
+    write("books.toml", (lamp.ends_with(".py") ? "files = ['words.py', 'ending.txt']" : "") +
+                            boost::replace_all_copy(std::string{federation}, "LAMP", lamp));
     Program& init = command({"init", "books.toml", "--start-in=0s"});
     ASSERT_EQ(init.exit_code(), 0) << init.err();
     nodes_.resize(1);
@@ -65,13 +66,14 @@ class EditedFiles : public BooksTest {
   }
 };
 
-TEST_F(EditedFiles, AreRefusedOnlyByARestartThatWasAskedFor) {
+TEST_F(EditedFiles, StopNoRestart) {
   begin();
   edit("books.toml", "federate.pulse.type", "federate.spare.type = 'Pulse'\nfederate.pulse.type");
   ASSERT_NO_FATAL_FAILURE(expect_to_outlive("first"));
-  EXPECT_THAT(nodes_[0]->err(), HasSubstr("no longer fits"));
+  write("books.toml", "half a file");
   command({"restart", "--allow-outage", "--trial=200ms"});
-  EXPECT_EQ(nodes_[0]->exit_code(), 1);
+  await("its third start", [&] { return count(nodes_[0]->err(), "ready on") == 3; });
+  expect_to_outlive("second");
 }
 
 TEST_F(EditedFiles, ModulesThatAreGoneAreTakenFromTheFolderAgainAndAgain) {
@@ -82,21 +84,22 @@ TEST_F(EditedFiles, ModulesThatAreGoneAreTakenFromTheFolderAgainAndAgain) {
   expect_to_outlive("second");
 }
 
-TEST_F(EditedFiles, AModuleThatCrashesAsItLoadsIsRefusedLikeAnyOther) {
+TEST_F(EditedFiles, AModuleThatWouldCrashAsItLoadsIsNotLoaded) {
   begin();
   fs::copy(UNLOADABLE_MODULE, folder_ / "lamp.so", fs::copy_options::overwrite_existing);
   ASSERT_NO_FATAL_FAILURE(expect_to_outlive("first"));
-  EXPECT_THAT(nodes_[0]->err(), HasSubstr("lamp.so is refused: as it loaded, it aborted"));
+  EXPECT_THAT(nodes_[0]->err(), HasSubstr("lamp.so differs from the code in force"));
   expect_to_outlive("second");
 }
 
-TEST_F(EditedFiles, AModuleThatExitsAsItLoadsFailsARestartThatWasAskedFor) {
+TEST_F(EditedFiles, AStandInThatExitsAsItLoadsFailsTheStart) {
   begin();
+  kill_node(0);
   write("exits", "");
-  fs::copy(UNLOADABLE_MODULE, folder_ / "lamp.so", fs::copy_options::overwrite_existing);
-  command({"restart", "--allow-outage", "--trial=200ms"});
-  EXPECT_EQ(nodes_[0]->exit_code(), 1);
-  EXPECT_THAT(nodes_[0]->err(), HasSubstr("lamp.so is refused: as it loaded, it called exit"));
+  Program& node =
+      command({"node", "--module=" UNLOADABLE_MODULE, "--stand-in-for=0000000000000000", "--name=node0"});
+  node.await_text("is refused: as it loaded, it called exit");
+  EXPECT_EQ(node.exit_code(), 1);
 }
 
 TEST_F(EditedFiles, TheNodeKeepsItsClusterAndItsAddress) {

@@ -122,14 +122,13 @@ TEST_F(Nodes, RunFromTheirPartsOfAPackWithoutTheFederationFile) {
   fs::rename(folder_ / "aside", folder_ / "pack/node1.part");
   ASSERT_EQ(start(init).exit_code(), 0);
 
-  const auto node = [](NodeId number, const std::string& module) -> Arguments {
-    return {"node",       "--module=" + module, "--cluster=cluster.toml",
-            "--data=all", "--no-realtime",      fmt::format("--name=node{}", number)};
-  };
-  expect_refusal(node(0, OTHER_MODULE), "the type Adder is gone");
+  fs::remove_all(folder_ / "pack");
   for (NodeId number = 0; number < 3; ++number) {
     fs::remove(view(number).path() / "plan");  // Nothing but a client's question needs it.
-    start(node(number, COUNTING_MODULE));
+    Arguments node{"node", "--cluster=cluster.toml", "--data=all", "--no-realtime",
+                   fmt::format("--name=node{}", number)};
+    if (number == 0) node.emplace_back("--module=" OTHER_MODULE);  // It is not run.
+    start(node);
   }
   await_progress();
 }
@@ -290,8 +289,11 @@ TEST_F(Nodes, AStartThatCannotWorkSaysWhy) {
   write_cluster();
   expect_refusal(command("node", 1), "Address already in use");
 
-  write_federation("timers.tick.offset = '1s'");
-  expect_refusal(command("node", 1), "counter has a change in its timers");
+  ASSERT_TRUE(fs::remove(folder_ / "host1/node1/modules"));
+  expect_refusal({"node", "--name=node1", "--cluster=cluster.toml", "--data=host1"},
+                 "once with its federation file");
+  expect_refusal({"node", "--module=" OTHER_MODULE, "--name=node1", "--cluster=cluster.toml", "--data=host1"},
+                 "the type Adder is gone");
 }
 
 }  // namespace

@@ -233,6 +233,12 @@ std::optional<Bytes> Operator::download(const protocol::NodeEntry& node, const s
   }
 }
 
+void Operator::move_devices(const protocol::NodeEntry& node, std::vector<TypeCode> modules) {
+  const auto credentials = hub_->run([&] { return hub_->topology().credentials; });
+  NodeCall{{node.host, node.port}, credentials, hub_->options().timeout}.ask<protocol::Taken>(
+      protocol::MoveDevices{std::move(modules)});
+}
+
 std::map<ShardId, protocol::Reply> Operator::ask_leaders(const std::map<ShardId, protocol::Request>& requests,
                                                          Duration patience) {
   const std::vector<protocol::ShardEntry> shards = hub_->run([&] { return hub_->topology().shards; });

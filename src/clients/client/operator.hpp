@@ -38,6 +38,9 @@ class Operator {
   /// Sends a Drain or a Restart. Throws Unavailable if the node does not confirm it.
   void tell(NodeId node, const protocol::Question& order);
 
+  /// See protocol::MoveDevices. Throws ClientError.
+  void move_devices(const protocol::NodeEntry& node, std::vector<TypeCode> modules);
+
   /// The name must be that of exactly one federate.
   protocol::FederateEntry locate(const std::string& name);
   /// Nothing if that node does not lead the shard, or does not answer.

@@ -59,17 +59,24 @@ fs::path module_path(const fs::path& folder, CodeId code) {
 
 void store_module(const fs::path& folder, const StoredModule& module) {
   const fs::path place = module_path(folder, module.id);
-  if (holds(place, module.id)) return;
+  const auto write_into = [](const fs::path& directory, const CodeBundle::File& file) {
+    if (fs::path{file.name}.is_absolute() || std::ranges::count(fs::path{file.name}, "..") > 0)
+      throw Error("a module has no file named {}", file.name);
+    storage::make_directory((directory / file.name).parent_path());
+    write_file(directory / file.name, file.content);
+  };
+  if (holds(place, module.id)) {
+    for (const CodeBundle::File& file : module.files) {
+      if (file.name.starts_with(module::given_directory) && !fs::exists(place / file.name))
+        write_into(place, file);
+    }
+    return;
+  }
   const fs::path draft = place.string() + std::string{storage::draft_suffix};
   fs::remove_all(place);
   fs::remove_all(draft);
   storage::make_directory(draft);
-  for (const auto& [name, content] : module.files) {
-    if (fs::path{name}.is_absolute() || std::ranges::count(fs::path{name}, "..") > 0)
-      throw Error("a module has no file named {}", name);
-    storage::make_directory((draft / name).parent_path());
-    write_file(draft / name, content);
-  }
+  for (const CodeBundle::File& file : module.files) write_into(draft, file);
   if (!holds(draft, module.id)) throw Error("those files are not the code {}", code_name(module.id));
   const std::unique_ptr<storage::Disk> disk = storage::open_disk(place.parent_path());
   disk->rename(draft.filename(), place.filename());
@@ -77,6 +84,18 @@ void store_module(const fs::path& folder, const StoredModule& module) {
 }
 
 bool has_module(const fs::path& folder, CodeId code) { return holds(module_path(folder, code), code); }
+
+std::vector<CodeId> stored_codes(const fs::path& folder) {
+  std::vector<CodeId> codes;
+  std::error_code none;
+  for (const auto& entry : fs::directory_iterator{storage::present_path(folder) / code_directory, none}) {
+    const std::string name = entry.path().filename();
+    const CodeId code = std::strtoull(name.c_str(), nullptr, 16);
+    if (code_name(code) == name) codes.push_back(code);
+  }
+  std::ranges::sort(codes);
+  return codes;
+}
 
 std::optional<StoredModule> read_module(const fs::path& folder, CodeId code) {
   const fs::path place = module_path(folder, code);
@@ -94,9 +113,25 @@ void store_module_list(const fs::path& folder, const ModuleList& list) {
   store(storage::present_path(folder) / module_list_file, list, module_list_seed);
 }
 
+Modules modules_in(const fs::path& folder) {
+  Modules modules{load_module_list(folder).value_or(ModuleList{})};
+  for (const CodeDigest& listed : modules.list.digests) {
+    if (auto module = read_module(folder, listed.code)) modules.code.push_back(std::move(*module));
+  }
+  return modules;
+}
+
 void store_modules(const fs::path& folder, const Modules& modules) {
   for (const StoredModule& module : modules.code) store_module(folder, module);
   store_module_list(folder, modules.list);
+}
+
+void give_to_devices(const fs::path& folder, const Modules& modules) {
+  Modules all{load_module_list(folder).value()};
+  if (all.list.first.empty()) return;  // It will have those of a peer.
+  for (const StoredModule& module : modules.code) all.add(module);
+  all.list.devices = modules.list.devices;
+  store_modules(folder, all);
 }
 
 }  // namespace tw::folder

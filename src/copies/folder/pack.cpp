@@ -133,6 +133,11 @@ Kit read_kit(const fs::path& pack, const std::string& node_name) {
   return kit;
 }
 
+Modules read_modules(const fs::path& pack, std::uint64_t plan_fingerprint) {
+  return fs::exists(pack / packed_modules_file) ? load<Modules>(pack / packed_modules_file, plan_fingerprint)
+                                                : modules_in(pack);
+}
+
 Plan read_plan(const fs::path& pack, std::uint64_t plan_fingerprint) {
   return load<Plan>(pack / plan_file, plan_fingerprint);
 }

@@ -76,6 +76,8 @@ class Packer {
 // These read a folder that a Packer wrote, and throw Error.
 
 Kit read_kit(const std::filesystem::path& pack, const std::string& node_name);
+/// `pack` may also be a node's folder. They are empty if it has none.
+Modules read_modules(const std::filesystem::path& pack, std::uint64_t plan_fingerprint);
 Plan read_plan(const std::filesystem::path& pack, std::uint64_t plan_fingerprint);
 
 }  // namespace tw::folder

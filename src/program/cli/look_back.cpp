@@ -48,8 +48,6 @@ class Viewer {
     if (!options.modules.empty()) return;
     for (const ShardSpec& shard : plan.shards)
       std::ranges::copy(change::stand_ins(shard.types).types, std::back_inserter(catalog_.types));
-    code.python = look.python.value_or(unknown_code);
-    code.takes_first_python = !look.compares;
     code.warn = remark;
     kept_.emplace(abi::Catalog{}, std::move(code));
   }

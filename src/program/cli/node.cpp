@@ -7,6 +7,7 @@
 #include "gather/usage.hpp"
 #include "node/container_init.hpp"
 #include "node/join.hpp"
+#include "node/peer_modules.hpp"
 
 namespace tw::cli {
 
@@ -14,12 +15,15 @@ void add_node(CLI::App& app) {
   const auto options = std::make_shared<node::Options>();
   CLI::App& command = *app.add_subcommand(
       "node", "Run one node of a federation that init has created, or a new node that apply adds");
-  allow_in_place_of(command, add_federation_options(command, options->federation, options->data),
-                    command
-                        .add_option("--module", options->modules,
-                                    "In place of the file: the federates' code; may be repeated")
-                        ->allow_extra_args(false)
-                        ->type_name("FILE"));
+  CLI::Option* file = add_federation_options(command, options->federation, options->data)
+                          ->required(false)
+                          ->description("A federation file, to migrate a folder from before version 0.5.0");
+  command
+      .add_option("--module", options->modules,
+                  "In place of the file, or for --stand-in-for; may be repeated")
+      ->allow_extra_args(false)
+      ->type_name("FILE")
+      ->excludes(file);
   command.add_option("--name", options->name, "Which of the cluster's nodes this is")
       ->required()
       ->type_name("NODE");
@@ -58,16 +62,21 @@ void add_node(CLI::App& app) {
       ->type_name("FD")
       ->group(group);
 
-  command.footer(R"(Example: tagwarden node port.toml --cluster cluster.toml --name quay
+  command.footer(R"(A node runs the modules in its folder. No start brings code: `tagwarden apply` does.
+
+Example: tagwarden node --cluster cluster.toml --name quay
 
 Exit codes: 0 after a stop, SIGTERM, SIGHUP or Ctrl-C; 1 it could not start, or a shard halted;
 3 as 1, but the federation has stopped, so it must not be restarted.)");
   command.callback([options] {
+    if (!options->stands_in_for.empty() && options->federation.empty() && options->modules.empty())
+      throw CLI::RequiredError("with --stand-in-for, --module");
     const bool supervised = options->status_fd || std::getenv("NOTIFY_SOCKET") != nullptr;
     node::keep_container_until_devices_stop(options->data / options->name, supervised);
     discard_closed_output();
     if (options->cluster.empty()) options->cluster = options->data / "cluster.toml";
     node::join_if_new(*options);
+    node::await_own_modules(*options);
     compute_as_in(options->data / options->name);
     if (options->measure) options->releases = gather::releases_in(options->data / options->name);
     if (const int code = node::run(*options)) throw CLI::RuntimeError(code);

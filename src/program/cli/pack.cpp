@@ -17,7 +17,8 @@ struct PackCommandOptions {
 
 void add_pack(CLI::App& app) {
   const auto options = std::make_shared<PackCommandOptions>();
-  CLI::App& command = *app.add_subcommand("pack", "Plan a federation once, and write each node's part of it");
+  CLI::App& command =
+      *app.add_subcommand("pack", "Plan a federation once, and write its modules and each node's part of it");
   command.add_option("file", options->federation, "The federation file")->required()->type_name("FILE");
   command.add_option("--cluster", options->cluster, "The cluster file")->required()->type_name("FILE");
   command.add_option("--out", options->out, "The folder to write to")->required()->type_name("DIR");
@@ -26,8 +27,9 @@ void add_pack(CLI::App& app) {
 Exit codes: 0 written; 1 an error.)");
   command.callback([options] {
     os::use_plain_math();
-    const Plan plan = config::prepare(options->federation, config::read_cluster(options->cluster)).plan;
-    folder::Packer{plan}.write(options->out);
+    const config::Prepared prepared =
+        config::prepare(options->federation, config::read_cluster(options->cluster));
+    folder::Packer{prepared.plan, folder::modules_of(prepared.catalog)}.write(options->out);
   });
 }
 

@@ -1,6 +1,10 @@
 #include <set>
 
+#include "apply/coordinator.hpp"
 #include "cli/connect.hpp"
+#include "cli/running_leaders.hpp"
+#include "folder/modules.hpp"
+#include "folder/packed_file.hpp"
 #include "health/harm.hpp"
 #include "operate/rolling_restart.hpp"
 #include "operate/text.hpp"
@@ -37,7 +41,8 @@ void print(const operate::RestartResult& result) {
   if (result.needs_outage)
     fmt::print("Such a shard stands still while the node is away. --allow-outage accepts that.\n");
   if (result.harmed)
-    fmt::print("`tagwarden status` says more. To roll back, put the earlier files back and restart again.\n");
+    fmt::print(
+        "`tagwarden status` says more. To take devices back, apply the earlier file and restart again.\n");
   if (result.left_drained)
     fmt::print("Once it is well, run `tagwarden drain {} --undo`.\n", result.stopped_at);
 }
@@ -62,6 +67,25 @@ std::vector<std::string> in_safe_order(const client::Survey& survey) {
   return names;
 }
 
+/// Empty if the shard that decides them has no leader, which a restart may be meant to cure.
+std::vector<TypeCode> confirmed_modules(client::Operator& federation, Duration patience) {
+  const protocol::StoredPlan fetched = federation.fetch_plan();
+  const auto plan = folder::unpack<Plan>(fetched.file, fetched.fingerprint, "the running plan");
+  RunningLeaders leaders{federation};
+  const std::optional<history::Edition> edition = apply::Coordinator{plan, leaders, patience}.read_edition();
+  const std::optional<Bytes> list = federation.download(std::string{protocol::module_list_download});
+  if (!edition || !list) {
+    remark("Devices keep their code, since the shard that decides settings has no leader within reach");
+    return {};
+  }
+  std::vector<TypeCode> modules = from_bytes<folder::ModuleList>(*list).first;
+  for (TypeCode& each : modules) {
+    if (const CodeId code = module_of(edition->shared.code.types, each.type); code != unknown_code)
+      each.code = code;
+  }
+  return modules;
+}
+
 void restart(RestartCommandOptions& options) {
   if (!options.unit.empty()) options.restart.restarter = operate::by_systemd(options.unit);
   if (!options.program.empty()) options.restart.restarter = operate::by_command(options.program);
@@ -69,6 +93,7 @@ void restart(RestartCommandOptions& options) {
   const health::FederateName names = std::bind_front(&client::Operator::federate_name, &federation);
   const client::Survey before = federation.survey();
   if (options.restart.nodes.empty()) options.restart.nodes = in_safe_order(before);
+  options.restart.confirmed = confirmed_modules(federation, options.connect.timeout());
   const health::Verdict verdict = health::judge_before_restart(before, names);
   options.restart.find_harm = [&](const client::Survey& survey) {
     operate::Objections harm =
@@ -107,7 +132,8 @@ void add_restart(CLI::App& app) {
   options->connect.add_to(command, "3s", "A node that is silent this long counts as unreachable");
   command.footer(
       R"(Each node is drained, restarted, and given its shards back before the next is touched. By default a node
-replaces its own process, which works under `up` too and loads the module afresh. In a unit's name and in a
+replaces its own process, which works under `up` too. Its drivers, and its sinks with a command_period, move to
+the modules that `apply` has confirmed. No other code changes. In a unit's name and in a
 program's arguments, {name}, {host} and {port} become the node's. No shell is used.
 
 Example: tagwarden restart --cluster cluster.toml
@@ -115,7 +141,7 @@ Example: tagwarden restart --cluster cluster.toml
          tagwarden restart --cluster cluster.toml -- ssh '{host}' sudo reboot
 
 Exit codes: 0 all were restarted; 1 an error, or the program failed; 2 it stopped at a node that was not safe
-to restart or did not return, or at a sign of harm such as a new quarantine; or new code was not taken.)");
+to restart or did not return, or at a sign of harm such as a new quarantine.)");
   set_client_callback(command, [options] { restart(*options); });
 }
 

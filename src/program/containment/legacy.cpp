@@ -8,7 +8,6 @@
 
 #include <csignal>
 #include <map>
-#include <memory>
 #include <utility>
 
 #include "base/error.hpp"
@@ -88,6 +87,7 @@ Legacy::Legacy(std::optional<int> status_fd)
     throw Error("cannot make a file in memory: {}", std::generic_category().message(errno));
   if (const char* number = std::getenv(start_variable)) {
     last_start_ = read_whole(storage::Descriptor{std::stoi(number)});
+    has_started_ = !last_start_.empty();
     ::unsetenv(start_variable);
   }
   if (const char* number = std::getenv(variable)) {
@@ -108,10 +108,7 @@ Legacy::Legacy(std::optional<int> status_fd)
     ::unsetenv(variable);
     inherited_ = true;
     while (::waitpid(-1, nullptr, WNOHANG) > 0) continue;  // Nobody else knows of the children that it left.
-  } else if (const std::unique_ptr<char, void (*)(void*)> name{::get_current_dir_name(), std::free}) {
-    ::setenv("PWD", name.get(), 1);  // It may have named another folder.
   }
-  if (const char* name = std::getenv("PWD")) first_folder_name_ = name;
   if (!inherited_ && storage::Descriptor{::open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC)})
     append({Kind::in_terminal});
 

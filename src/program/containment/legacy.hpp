@@ -69,8 +69,6 @@ class Legacy {
   [[nodiscard]] std::optional<KeptLog> kept(ShardId shard) const;
   /// This process has replaced another, and was not started by an operator.
   [[nodiscard]] bool is_inherited() const { return inherited_; }
-  /// The working folder as the operator named it. That name may lead elsewhere by now.
-  [[nodiscard]] const std::string& first_folder_name() const { return first_folder_name_; }
   /// The working folder and the environment, as they were before any users' code ran.
   [[nodiscard]] const storage::Descriptor& first_folder() const { return first_folder_; }
   [[nodiscard]] char* const* first_environment() const { return envp_.data(); }
@@ -81,6 +79,8 @@ class Legacy {
   void set_start(ByteView start);
   /// That of the process before. It is empty unless that one restarted unasked.
   [[nodiscard]] const Bytes& last_start() const { return last_start_; }
+  /// An earlier process has called `set_start`, so the operator's own start has succeeded.
+  [[nodiscard]] bool has_started() const { return has_started_; }
   /// Returns whether every process since an operator's start has had that code.
   bool note_code(CodeId code);
   /// An operator has asked for the next restart, and so wants the files as they are now.
@@ -102,10 +102,10 @@ class Legacy {
   storage::Descriptor start_file_;
   Bytes last_start_;
   storage::Descriptor first_folder_;
-  std::string first_folder_name_;
   std::optional<int> status_fd_;
   std::map<ShardId, KeptLog> kept_;
   bool inherited_ = false;
+  bool has_started_ = false;
   std::atomic<bool> tainted_ = false;
   std::atomic<bool> forbidden_ = false;
   std::atomic<LastDuty*> last_duty_ = nullptr;

@@ -10,6 +10,7 @@
 #include "change/compare.hpp"
 #include "change/cut_restore.hpp"
 #include "change/live_settings.hpp"
+#include "change/misfits.hpp"
 #include "config/limits.hpp"
 #include "config/load.hpp"
 #include "config/read_file.hpp"
@@ -18,6 +19,8 @@
 #include "history/batch.hpp"
 #include "node/create.hpp"
 #include "node/fit.hpp"
+#include "node/host_modules.hpp"
+#include "node/migration.hpp"
 #include "os/system_clock.hpp"
 #include "storage/disk.hpp"
 #include "trust/authority.hpp"
@@ -33,8 +36,7 @@ bool holds_folders(const fs::path& data) {
                              [](const fs::directory_entry& entry) { return folder::is_data_folder(entry); });
 }
 
-/// Each node repeats the loading that took this process `loading`, and they share the processors. Packing
-/// their folders takes as long again, and so does their comparing the file with the plan.
+/// The nodes take about as long to load as this process took, and they share the processors.
 Duration time_to_get_ready(Duration loading, std::size_t nodes) {
   cpu_set_t usable;
   ::sched_getaffinity(0, sizeof usable, &usable);
@@ -43,13 +45,15 @@ Duration time_to_get_ready(Duration loading, std::size_t nodes) {
   return 300ms + 30ms * count + loading * (2 + 2 * turns);
 }
 
+/// The file's code is to make the run's first steps, and `apply` loads it again and looks a second ahead.
+Duration time_to_apply(Duration loading) { return 2s + 4 * loading; }
+
 /// The nodes of a run that has just been killed hold their folders until their last writes end.
-void await_free(const fs::path& path) {
+folder::DataFolder await_free(const fs::path& path) {
   const auto deadline = std::chrono::steady_clock::now() + 5s;
   while (true) {
     try {
-      const folder::DataFolder held{path};
-      return;
+      return folder::DataFolder{path};
     } catch (const Error&) {
       if (std::chrono::steady_clock::now() > deadline) throw;
     }
@@ -93,9 +97,13 @@ LocalCluster::LocalCluster(const Options& options) : options_(options) {
   lock();
   change::refuse_cut_restore(options.data);
   is_new_ = !holds_folders(options.data);
+  folder::Modules modules;
   if (is_new_) {
     spare_others_files();
-    plan_ = config::prepare(options.federation, shaped(config::local_cluster(1))).plan;
+    config::Prepared prepared = config::prepare(options.federation, shaped(config::local_cluster(1)));
+    plan_ = std::move(prepared.plan);
+    modules = folder::modules_of(prepared.catalog);
+    remember_file(options.data, meaning_of(std::move(prepared.federation), modules.list));
   } else {
     load_existing(folder::find_folders({options.data}));
   }
@@ -103,9 +111,9 @@ LocalCluster::LocalCluster(const Options& options) : options_(options) {
   const Duration loading = os::wall_time() - began;
   certify();
 
-  const Duration ready =
-      os::wall_time() + time_to_get_ready(loading, plan_.cluster.nodes.size()) + options.start_in;
-  if (is_new_) identity_ = folder::new_identity(folder::fingerprint(plan_), ready.count());
+  const Duration ready = os::wall_time() + time_to_get_ready(loading, plan_.cluster.nodes.size()) +
+                         (edited_file_ ? time_to_apply(loading) : Duration{}) + options.start_in;
+  if (is_new_) identity_ = folder::new_identity(folder::fingerprint(plan_, modules.list), ready.count());
   if (!is_new_)
     start_ = std::max<Time>(Time{}, std::chrono::ceil<std::chrono::milliseconds>(ready - origin()));
   for (const std::string& spec : options.faults) faults_.push_back(node::parse_fault(spec, start_, plan_));
@@ -113,7 +121,7 @@ LocalCluster::LocalCluster(const Options& options) : options_(options) {
   write_file(cluster_file(), config::cluster_file_text(plan_.cluster_as_given().without_retired()));
   fs::remove_all(releases());
   if (!is_new_) return;
-  const folder::Packer packer{plan_};
+  const folder::Packer packer{plan_, modules};
   for (NodeId node = 0; node < plan_.cluster.nodes.size(); ++node) {
     folder::DataFolder::create(folder_of(node), packer.kit_for(node), identity_);
   }
@@ -165,16 +173,7 @@ void LocalCluster::load_existing(const std::vector<folder::FolderView>& folders)
                 node::describe_misfits(edits, "the cluster"));
   }
   node::require_fit(shaped(current), current);
-  // Unlike a node, this has every log at hand, so it can tell an edit that was never applied.
-  const node::Code code =
-      options_.follows_change
-          ? node::Code{}
-          : node::load_fitting(options_.federation,
-                               change::with_edition(plan_, change::latest_edition(plan_, folders)));
-  if (!code.live_edits.empty()) {
-    throw Error("{}\nOr start with the earlier file, and make the edit live with `tagwarden apply`.",
-                node::describe_misfits(code.live_edits, options_.federation.string() + " or its module"));
-  }
+  if (!options_.follows_change) review_file(folders);
   plan_.cluster = with_nodes(plan_.cluster, nodes_);
   for (NodeId node = 0; node < plan_.cluster.nodes.size(); ++node) {
     if (is_gone(node)) continue;
@@ -187,6 +186,43 @@ void LocalCluster::load_existing(const std::vector<folder::FolderView>& folders)
   // The nodes would make up for this by themselves, but the run's start, stop and faults must move with them.
   const Time now = os::wall_time() - origin();
   ahead_ = std::chrono::ceil<std::chrono::milliseconds>(std::max(end_of_logs(folders), now) - now);
+}
+
+void LocalCluster::review_file(const std::vector<folder::FolderView>& folders) {
+  const auto load = [&](const Plan* stored) {
+    config::LoadedFederation loaded = config::load_federation(options_.federation, plan_.cluster, stored);
+    if (!loaded.federation) throw Error("{}", config::describe(loaded.problems));
+    return loaded;
+  };
+  const auto say = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
+  const node::Options files{.federation = options_.federation};
+  config::LoadedFederation loaded = load(nullptr);
+  const folder::Modules modules = folder::modules_of(loaded.catalog);
+  const std::uint64_t meaning = meaning_of(std::move(*loaded.federation), modules.list);
+  const std::optional<std::uint64_t> last = recall_file(options_.data);
+  if (last == meaning && folder::load_module_list(folders.front().path())) return;
+
+  const Plan in_force = change::with_edition(plan_, change::latest_edition(plan_, folders));
+  const change::Fit fit = change::fit_of(in_force, std::move(*load(&in_force).federation));
+  if (!fit.fixed_misfits.empty())
+    throw Error("{}",
+                node::describe_misfits(fit.fixed_misfits, options_.federation.string() + " or its module"));
+  // With no last run to go by, only a module that the nodes have never had is known not to be stale.
+  const auto is_unseen = [&](const module::Declared& declared) {
+    return node::find_stored(folders.front().path(), declared).empty();
+  };
+  if (last ? last != meaning : std::ranges::any_of(node::declared_on_host(files), is_unseen))
+    edited_file_ = meaning;
+  remember_file(options_.data, edited_file_ ? half_applied : meaning);
+  for (const folder::FolderView& view : folders) {
+    const folder::DataFolder held = await_free(view.path());
+    node::migrate(held, files, say);
+    if (edited_file_) folder::give_to_devices(held.path(), modules);
+  }
+  if (!edited_file_ && !fit.misfits.empty()) {
+    say(fmt::format("{} differs from what is in force, and `tagwarden apply` would change that: {}",
+                    options_.federation.string(), fit.misfits.front()));
+  }
 }
 
 /// The ports of the last run if they are free, so that clients that waited find the nodes again.
@@ -236,12 +272,13 @@ std::vector<std::string> LocalCluster::addresses() const {
 }
 
 std::vector<std::string> LocalCluster::arguments(NodeId node, const std::string& name) const {
-  std::vector<std::string> arguments{"node", fs::absolute(options_.federation), "--name=" + name,
-                                     "--data=" + options_.data.string(), "--releases=" + releases().string()};
+  std::vector<std::string> arguments{"node", "--name=" + name, "--data=" + options_.data.string(),
+                                     "--releases=" + releases().string()};
   if (options_.verify) arguments.push_back("--bookmarks=" + bookmarks().string());
   if (!is_new_) arguments.push_back("--resume-at=" + to_text(start_));
   if (ahead_ > Duration{}) arguments.push_back("--ahead=" + to_text(ahead_));
   if (stop()) arguments.push_back("--stop-at=" + to_text(*stop()));
+  if (!options_.stands_in_for.empty()) arguments.push_back(fs::absolute(options_.federation));
   for (const CodeId code : options_.stands_in_for) arguments.push_back("--stand-in-for=" + code_name(code));
   if (!options_.realtime) arguments.emplace_back("--no-realtime");
   if (!options_.verbose) arguments.emplace_back("--quiet");
@@ -253,10 +290,15 @@ std::vector<std::string> LocalCluster::arguments(NodeId node, const std::string&
 }
 
 void LocalCluster::wipe(NodeId node) const {
+  folder::Modules modules = folder::modules_in(folder_of(node));
+  // Those that `apply` has brought are left for the node to fetch, as it must on a real disk.
+  std::erase_if(modules.code, [&](const folder::StoredModule& module) {
+    return std::ranges::count(modules.list.first, module.id, &TypeCode::code) == 0;
+  });
   fs::remove_all(folder_of(node));
   Plan stored = plan_;
   stored.cluster = NodeMap{plan_.cluster, nodes_}.planned_cluster();
-  const folder::Packer packer{stored, identity_.plan_fingerprint};
+  const folder::Packer packer{stored, identity_.plan_fingerprint, std::move(modules)};
   folder::DataFolder::create_replacement(folder_of(node), packer.kit_for(node, {nodes_}), identity_);
 }
 

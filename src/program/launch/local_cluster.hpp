@@ -1,6 +1,7 @@
 #pragma once
 
 #include "folder/data_folder.hpp"
+#include "launch/last_file.hpp"
 #include "launch/reserved_port.hpp"
 #include "launch/up.hpp"
 #include "node/fault.hpp"
@@ -20,6 +21,8 @@ class LocalCluster {
   [[nodiscard]] Duration origin() const { return Duration{identity_.origin_ns} - ahead_; }
   [[nodiscard]] Duration ahead() const { return ahead_; }
   [[nodiscard]] bool is_new() const { return is_new_; }
+  /// What the file says, if it is to be applied once the nodes are ready.
+  [[nodiscard]] std::optional<std::uint64_t> edited_file() const { return edited_file_; }
   /// When this run's timers start: far enough ahead for the nodes to be ready.
   [[nodiscard]] Time start() const { return start_; }
   [[nodiscard]] std::optional<Time> stop() const;
@@ -44,6 +47,7 @@ class LocalCluster {
   void spare_others_files() const;
   [[nodiscard]] Cluster shaped(Cluster cluster) const;
   void load_existing(const std::vector<folder::FolderView>& folders);
+  void review_file(const std::vector<folder::FolderView>& folders);
   void reserve_ports();
   void certify() const;
   [[nodiscard]] std::filesystem::path folder_of(NodeId node) const;
@@ -56,6 +60,7 @@ class LocalCluster {
   NodeList nodes_;
   folder::Identity identity_;
   bool is_new_ = true;
+  std::optional<std::uint64_t> edited_file_;
   Duration ahead_{};  // Of the wall clock, since the logs are.
   Time start_{};
   std::vector<node::Fault> faults_;

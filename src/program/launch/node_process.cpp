@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "node/meter.hpp"
 #include "os/system_clock.hpp"
+#include "storage/descriptor.hpp"
 
 namespace tw::launch {
 namespace {
@@ -23,18 +24,18 @@ Duration to_duration(timeval time) {
   return std::chrono::seconds{time.tv_sec} + std::chrono::microseconds{time.tv_usec};
 }
 
-/// Runs this very program again, even if its file has been replaced since.
-pid_t spawn_self(std::vector<std::string> arguments, int status_pipe) {
+}  // namespace
+
+pid_t spawn_self(std::vector<std::string> arguments, int descriptor, int its_number) {
   arguments.insert(arguments.begin(), "tagwarden");
-  arguments.push_back(fmt::format("--status-fd={}", status_fd));
   std::vector<char*> argv(arguments.size() + 1);
   std::ranges::transform(arguments, argv.begin(), [](std::string& argument) { return argument.data(); });
 
   posix_spawn_file_actions_t files;
   ::posix_spawn_file_actions_init(&files);
-  ::posix_spawn_file_actions_adddup2(&files, status_pipe, status_fd);
+  ::posix_spawn_file_actions_adddup2(&files, descriptor, its_number);
   ::posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  ::posix_spawn_file_actions_addclosefrom_np(&files, status_fd + 1);
+  ::posix_spawn_file_actions_addclosefrom_np(&files, std::max(its_number, STDERR_FILENO) + 1);
   posix_spawnattr_t attributes;
   ::posix_spawnattr_init(&attributes);
   ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
@@ -43,18 +44,17 @@ pid_t spawn_self(std::vector<std::string> arguments, int status_pipe) {
   const int failure = ::posix_spawn(&pid, "/proc/self/exe", &files, &attributes, argv.data(), environ);
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&files);
-  ::close(status_pipe);
-  if (failure != 0) throw Error("cannot start a node: {}", std::strerror(failure));
+  if (failure != 0) throw Error("cannot start `tagwarden {}`: {}", arguments.at(1), std::strerror(failure));
   return pid;
 }
-
-}  // namespace
 
 NodeProcess::NodeProcess(boost::asio::io_context& io, std::vector<std::string> arguments, Handlers handlers)
     : arguments_(std::move(arguments)),
       handlers_(std::move(handlers)),
       bulletins_(io),
-      reader_(max_bulletin_bytes) {}
+      reader_(max_bulletin_bytes) {
+  arguments_.push_back(fmt::format("--status-fd={}", status_fd));
+}
 
 NodeProcess::~NodeProcess() {
   if (!running()) return;
@@ -74,7 +74,8 @@ void NodeProcess::start() {
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC) != 0) throw Error("cannot start a node: {}", std::strerror(errno));
   bulletins_.assign(ends[0]);
-  pid_ = spawn_self(arguments_, ends[1]);
+  const storage::Descriptor far_end{ends[1]};
+  pid_ = spawn_self(arguments_, far_end.get(), status_fd);
   read();
 }
 

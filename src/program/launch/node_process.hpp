@@ -11,6 +11,10 @@
 
 namespace tw::launch {
 
+/// Runs this very program again, even if its file has been replaced since, in a process group of its own. The
+/// child has `descriptor` under `its_number`. Throws Error.
+pid_t spawn_self(std::vector<std::string> arguments, int descriptor, int its_number);
+
 /// One node's child process, through any number of starts, and what they have used.
 /// It has a process group of its own, so that Ctrl-C reaches only the parent.
 class NodeProcess {

@@ -24,7 +24,7 @@ using Kind = node::Fault::Kind;
 
 class Supervisor {
  public:
-  Supervisor(const LocalCluster& cluster, const Options& options, Duration launched);
+  Supervisor(const LocalCluster& cluster, const Options& options, FileApplier& applier, Duration launched);
   Outcome run();
 
  private:
@@ -57,6 +57,8 @@ class Supervisor {
   void on_exit(NodeId node, int wait_status);
   void on_changed(NodeId node);
   void await_signal();
+  void apply_edited_file();
+  void watch_applier();
 
   void schedule_wipes();
   void check_that_wipes_came();
@@ -81,6 +83,7 @@ class Supervisor {
 
   const LocalCluster& cluster_;
   const Options& options_;
+  FileApplier& applier_;
   Duration launched_;
   asio::io_context io_;
   asio::signal_set signals_{io_, SIGINT, SIGTERM};
@@ -93,8 +96,9 @@ class Supervisor {
   std::jthread coordinator_;
 };
 
-Supervisor::Supervisor(const LocalCluster& cluster, const Options& options, Duration launched)
-    : cluster_(cluster), options_(options), launched_(launched) {
+Supervisor::Supervisor(const LocalCluster& cluster, const Options& options, FileApplier& applier,
+                       Duration launched)
+    : cluster_(cluster), options_(options), applier_(applier), launched_(launched) {
   for (NodeId node = 0; node < cluster.plan().cluster.nodes.size(); ++node) {
     add_member(cluster.plan().cluster.nodes[node].name).ready = cluster.is_gone(node);
     for (const node::Fault& fault : cluster.faults()) {
@@ -155,6 +159,24 @@ void Supervisor::on_bulletin(NodeId node, const node::Bulletin& bulletin) {
              in_seconds(outcome_.record.ready_after), cluster_.cluster_file().string());
   std::fflush(stdout);
   schedule_wipes();
+  apply_edited_file();
+}
+
+void Supervisor::apply_edited_file() {
+  if (const std::optional<std::uint64_t> meaning = cluster_.edited_file()) {
+    say(options_.federation.string() + " or its module has changed since the last run, so it is applied");
+    applier_.start(options_.federation, cluster_.cluster_file(), *meaning);
+  }
+  watch_applier();
+}
+
+void Supervisor::watch_applier() {
+  if (!applier_.poll()) {
+    outcome_.failures.push_back(options_.federation.string() +
+                                " was not applied, and the next run tries again");
+    stop(std::nullopt);
+  }
+  if (applier_.running()) at(now() + 20ms, [this] { watch_applier(); });
 }
 
 void Supervisor::on_exit(NodeId node, int wait_status) {
@@ -398,8 +420,9 @@ void Supervisor::say(const std::string& text) const {
 
 }  // namespace
 
-Outcome supervise(const LocalCluster& cluster, const Options& options, Duration launched) {
-  return Supervisor{cluster, options, launched}.run();
+Outcome supervise(const LocalCluster& cluster, const Options& options, FileApplier& applier,
+                  Duration launched) {
+  return Supervisor{cluster, options, applier, launched}.run();
 }
 
 }  // namespace tw::launch

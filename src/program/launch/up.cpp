@@ -84,7 +84,7 @@ std::ofstream open_report(const std::filesystem::path& path) {
 
 /// None if `apply --stop` has ended the run. `options` are then those for the rest of it, and
 /// `before_changes` has gained this part.
-std::optional<int> run_once(Options& options, nlohmann::ordered_json& before_changes) {
+std::optional<int> run_once(Options& options, FileApplier& applier, nlohmann::ordered_json& before_changes) {
   const Duration launched = os::wall_time();
   const LocalCluster cluster{options};
   std::ofstream report_file = open_report(options.report);
@@ -94,7 +94,7 @@ std::optional<int> run_once(Options& options, nlohmann::ordered_json& before_cha
   report::Watcher watcher{options.data, options.verify, cluster.bookmarks()};
   watcher.keep_closing(planned_run(cluster),
                        [origin = cluster.origin()] { return os::wall_time() - origin; });
-  Outcome outcome = supervise(cluster, options, launched);
+  Outcome outcome = supervise(cluster, options, applier, launched);
   if (outcome.ended_for_change) {
     fmt::print(stderr, "The nodes start again after a change. The report covers only what follows.\n");
     const Time now = os::wall_time() - cluster.origin();
@@ -111,6 +111,9 @@ std::optional<int> run_once(Options& options, nlohmann::ordered_json& before_cha
   if (!outcome.got_ready && !outcome.failures.empty())
     throw Error("the cluster did not start: {}", outcome.failures.front());
   tell_how_it_ended(outcome.stop);
+  if (!applier.poll() || applier.running())
+    fmt::print(stderr,
+               "The run ended before its file was known to be in force, so the next applies it again.\n");
 
   nlohmann::ordered_json report = watcher.finish(outcome.record);
   if (!before_changes.empty()) report["before_changes"] = before_changes;
@@ -131,8 +134,9 @@ std::optional<int> run_once(Options& options, nlohmann::ordered_json& before_cha
 
 int up(const Options& options) {
   nlohmann::ordered_json before_changes;
+  FileApplier applier;
   for (Options rest = options;;) {
-    if (const std::optional<int> code = run_once(rest, before_changes)) return *code;
+    if (const std::optional<int> code = run_once(rest, applier, before_changes)) return *code;
   }
 }
 

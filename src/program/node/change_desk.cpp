@@ -32,9 +32,7 @@ void ChangeDesk::prepare(const protocol::PrepareChange& asked, ByteView signed_o
     if (signed_order.empty()) throw Error("the change has lapsed");
     PendingChange pending{.order = folder::unpack<change::Order>(
                               trust::open_operators_file(station_.credentials.get(), signed_order),
-                              change::order_seed, "the change"),
-                          .replaced = replaced_,
-                          .last_start = start_};
+                              change::order_seed, "the change")};
     if (pending.order.before != folder_.identity())
       throw Error("that change is for another federation or generation");
     const OfferedFiles offered{path()};

@@ -14,8 +14,9 @@ struct PendingChange {
 
   change::Order order;
   Stage stage = Stage::prepared;
-  std::vector<CodeId> replaced;  // As in a Release.
-  Bytes last_start{};            // A LastStart, for the earlier plan to start again with after a kill.
+  // Formats 4 and 5 noted here what the node had been started with.
+  std::vector<CodeId> unused_modules{};
+  Bytes unused_start{};
 
   static constexpr std::size_t format_4_fields = 3;
 };
@@ -26,10 +27,9 @@ void withdraw_from(const change::Order& order, const std::filesystem::path& fold
 /// A running node's part in `apply --stop`. Any thread may call it, and calls throw.
 class ChangeDesk {
  public:
-  /// The first two outlive this.
-  ChangeDesk(const folder::DataFolder& folder, const net::Station& station, std::vector<CodeId> replaced,
-             Bytes start)
-      : folder_(folder), station_(station), replaced_(std::move(replaced)), start_(std::move(start)) {}
+  /// Both outlive this.
+  ChangeDesk(const folder::DataFolder& folder, const net::Station& station)
+      : folder_(folder), station_(station) {}
 
   void foresee() const;
   void prepare(const protocol::PrepareChange& asked, ByteView signed_order);
@@ -51,8 +51,6 @@ class ChangeDesk {
 
   const folder::DataFolder& folder_;
   const net::Station& station_;
-  std::vector<CodeId> replaced_;
-  Bytes start_;
   std::mutex mutex_;
   std::optional<PendingChange> pending_;
   std::chrono::steady_clock::time_point until_;

@@ -2,12 +2,12 @@
 
 #include "change/change.hpp"
 #include "client/node_call.hpp"
+#include "module/load.hpp"
 #include "net/client_table.hpp"
 #include "net/listener.hpp"
 #include "node/change_desk.hpp"
 #include "node/identity.hpp"
 #include "node/logging.hpp"
-#include "node/release.hpp"
 #include "node/setup.hpp"
 
 namespace tw::node {
@@ -99,10 +99,9 @@ class Changer {
     }
     if (verdict.kind == change::Verdict::Kind::refused) {
       spdlog::warn("the change is refused, so the earlier plan starts again: {}", verdict.obstacles.at(0));
-    } else if (const folder::FolderView now{folder_};
-               verdict.kind == change::Verdict::Kind::code_alone || !change::release_in(now)) {
-      // The change was begun in format 4.
-      change::store_release(folder_, {now.identity().generation, order_.modules, pending_.replaced});
+    } else if (verdict.kind == change::Verdict::Kind::code_alone || !folder::load_module_list(folder_)) {
+      folder::store_modules(folder_,
+                            folder::modules_of(load_modules()));  // An earlier format gave the verdict.
     }
     change::thaw(folder_);
     std::filesystem::remove(folder_ / folder::changing_file);
@@ -161,7 +160,7 @@ class Changer {
   void offer_export() const {
     const std::filesystem::path file = offered_.path_of(change::export_name(order_));
     try {
-      change::export_folder(folder_, file, {}, pending_.replaced);
+      change::export_folder(folder_, file, {});
     } catch (const std::exception& error) {
       spdlog::error("it cannot export its folder: {}", error.what());
       folder::write_file(file, {});
@@ -211,9 +210,19 @@ class Changer {
     }
   }
 
+  [[nodiscard]] abi::Catalog load_modules() const {
+    abi::Catalog all;
+    for (const auto& each : order_.modules) {
+      if (!folder::has_module(folder_, each.id))
+        throw Error("{} lacks the code {}", options_.name, code_name(each.id));
+      const abi::Catalog its = module::load_kept(module::read_kept(folder::module_path(folder_, each.id)));
+      all.types.insert(all.types.end(), its.types.begin(), its.types.end());
+    }
+    return all;
+  }
+
   [[nodiscard]] change::Verdict combine() const {
-    const config::Prepared after{
-        .catalog = load_release(order_.modules, folder_, home_of_code(options_), true), .plan = order_.plan};
+    const config::Prepared after{.catalog = load_modules(), .plan = order_.plan};
     std::vector<change::Export> exports;
     for (const protocol::NodeEntry& node : order_.nodes) {
       const Bytes file = download({&node, 1}, change::export_name(order_), protocol::change_lease);
@@ -280,16 +289,6 @@ class Changer {
   std::optional<FileServer> server_;
 };
 
-/// For a process that an operator has started, who may have given the node another address.
-Bytes start_before(const PendingChange& pending, const Options& options) {
-  if (pending.last_start.empty()) return {};  // The change was begun in format 4.
-  auto start = from_bytes<LastStart>(pending.last_start);
-  const Cluster filed = config::read_cluster(options.cluster);
-  if (const NodeId self = start.cluster.find(options.name); self != none)
-    NodeAddress::of(filed.nodes[find_node(filed, options.name)]).give_to(start.cluster.nodes[self]);
-  return to_bytes(start);
-}
-
 }  // namespace
 
 ChangeResult finish_pending_change(const Options& options, containment::Legacy& legacy) {
@@ -305,9 +304,8 @@ ChangeResult finish_pending_change(const Options& options, containment::Legacy& 
   sigset_t no_signals;
   ::sigemptyset(&no_signals);
   ::pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
-  const Bytes before = legacy.last_start().empty() ? start_before(pending, options) : legacy.last_start();
   const ChangeResult result = Changer{options, std::move(pending)}.run();
-  if (result == ChangeResult::refused) legacy.set_start(before);
+  if (result == ChangeResult::refused) legacy.set_start(legacy.last_start());
   return result;
 }
 

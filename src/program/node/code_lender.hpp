@@ -1,36 +1,26 @@
 #pragma once
 
-#include "folder/kept_code.hpp"
+#include "node/setup.hpp"
 #include "protocol/directory.hpp"
 
 namespace tw::node {
 
-/// Serves the downloads of kept code, for backups. It writes nothing.
+/// Serves the downloads of modules and of their lists, for other nodes and for operators. It writes nothing.
 class CodeLender {
  public:
-  static bool serves(const protocol::Download& asked) {
-    return asked.name.starts_with(folder::kept_code_prefix);
-  }
+  /// `setup` outlives this.
+  explicit CodeLender(const Setup& setup) : setup_(setup) {}
 
+  static bool serves(const protocol::Download& asked);
   /// Throws Error.
-  protocol::FilePiece read(const std::filesystem::path& folder, const protocol::Download& asked) {
-    const CodeId code =
-        std::strtoull(asked.name.substr(folder::kept_code_prefix.size()).c_str(), nullptr, 16);
-    if (code != code_ || encoded_.empty()) {
-      const std::vector<folder::CodeBundle::File> files = folder::kept_files(folder, code);
-      if (files.empty()) return {};
-      code_ = code;
-      encoded_ = to_bytes(files);
-    }
-    const ByteView rest = ByteView{encoded_}.subspan(std::min<std::size_t>(asked.offset, encoded_.size()));
-    protocol::FilePiece piece{encoded_.size(),
-                              copy_of(rest.first(std::min(rest.size(), protocol::file_piece_bytes)))};
-    if (piece.bytes.size() == rest.size()) encoded_ = Bytes{};
-    return piece;
-  }
+  protocol::FilePiece read(const protocol::Download& asked);
 
  private:
-  CodeId code_ = unknown_code;
+  /// Empty if it has no such thing.
+  [[nodiscard]] Bytes encode(const std::string& name) const;
+
+  const Setup& setup_;
+  std::string name_;  // Of a download that is under way.
   Bytes encoded_;
 };
 

@@ -1,32 +1,23 @@
 #include "node/code_receiver.hpp"
 
-#include "change/release.hpp"
-#include "client/node_call.hpp"
 #include "folder/packed_file.hpp"
+#include "node/devices.hpp"
 #include "node/logging.hpp"
+#include "node/peer_modules.hpp"
 #include "os/rest.hpp"
-#include "storage/followed_folders.hpp"
 
 namespace tw::node {
 namespace {
 
-/// A new folder starts with these, however many modules have come since.
-std::set<std::string> bundles_of_release(const std::filesystem::path& path) {
-  std::set<std::string> names;
-  if (const auto release = change::release_in(folder::FolderView{storage::present_path(path)})) {
-    for (const change::Release::Module& each : release->modules) names.insert(folder::bundle_name(each.id));
-  }
-  return names;
-}
-
-}  // namespace
-
+/// Throws Error unless an operator has signed it for this federation.
 folder::CodeBundle open_bundle(const net::Station& station, ByteView file) {
   auto bundle = folder::unpack<folder::CodeBundle>(
       trust::open_operators_file(station.credentials.get(), file), folder::bundle_seed, "the module");
   if (bundle.federation != station.federation) throw Error("that code is for another federation");
   return bundle;
 }
+
+}  // namespace
 
 CodeReceiver::CodeReceiver(Setup& setup)
     : setup_(setup), fetcher_([this](const std::stop_token& stop) {
@@ -41,7 +32,10 @@ void CodeReceiver::take(CodeId code, ByteView file, bool only_keeps) {
   const std::lock_guard lock{mutex_};
   const std::filesystem::path path = offered_.path_of(folder::bundle_name(code));
   const folder::CodeBundle bundle = open_bundle(setup_.station, file);
-  folder::keep_code(setup_.folder, code, bundle);
+  const folder::StoredModule module{code, bundle.files};
+  folder::store_module(setup_.folder.path(), module);
+  list_.add(module.digest());
+  folder::store_module_list(setup_.folder.path(), list_);
   setup_.codes->renew(code);
   const auto has_its_types = [&](const ShardSpec* shard) {
     return std::ranges::find_first_of(shard->types, bundle.types, {}, &abi::TypeInfo::name) !=
@@ -51,7 +45,24 @@ void CodeReceiver::take(CodeId code, ByteView file, bool only_keeps) {
       setup_.codes->find_for_new_steps(code) == nullptr)
     throw Error("{}", setup_.codes->failure_of(code));
   folder::write_file(path, file);
-  offered_.keep_latest("code-", kept_bundles, bundles_of_release(setup_.folder.path()));
+  offered_.keep_latest("code-", kept_bundles);
+}
+
+void CodeReceiver::move_devices(std::span<const TypeCode> modules) {
+  const std::lock_guard lock{mutex_};
+  for (const auto& [type, code] : of_own_devices(modules, setup_.shards, setup_.station.node)) {
+    if (code == module_of(list_.devices, type)) continue;
+    const abi::Catalog* catalog = setup_.codes->find(code);
+    if (catalog == nullptr || catalog->find(type) == nullptr)
+      throw Error("it cannot open {} with the code {}: {}", type, code_name(code),
+                  setup_.codes->failure_of(code));
+  }
+  folder::ModuleList next = list_;
+  for (TypeCode& each : next.devices) {
+    if (const CodeId code = module_of(modules, each.type); next.digest_of(code) != nullptr) each.code = code;
+  }
+  if (next != list_) folder::store_module_list(setup_.folder.path(), next);
+  list_ = std::move(next);
 }
 
 // Whoever missed the code looks for it again, and then the next node is asked.
@@ -63,9 +74,13 @@ void CodeReceiver::fetch(CodeId code) {
   const NodeSpec& peer = nodes[tries_[code]++ % nodes.size()];
   try {
     client::NodeCall call{{peer.host, peer.port}, setup_.station.credentials, std::chrono::seconds{2}};
-    const std::optional<Bytes> file = call.download(folder::bundle_name(code));
-    if (!file) return;
-    take(code, *file);
+    if (const CodeDigest* digest = setup_.modules.digest_of(code)) {
+      if (!fetch_module(call, setup_.folder.path(), *digest)) return;
+    } else if (const std::optional<Bytes> file = call.download(folder::bundle_name(code))) {
+      take(code, *file);
+    } else {
+      return;
+    }
     spdlog::info("it has fetched the code {} from {}", code_name(code), peer.name);
   } catch (const Unavailable& error) {
     spdlog::debug("{} cannot be asked for code: {}", peer.name, error.what());

@@ -7,11 +7,8 @@
 
 namespace tw::node {
 
-/// Throws Error unless an operator has signed it for this federation.
-folder::CodeBundle open_bundle(const net::Station& station, ByteView file);
-
-/// Takes the code that `apply` brings, and fetches from other nodes what this one has missed. It loads only
-/// what an operator has signed, so no node can have another run code of its making.
+/// Takes the code that `apply` brings, which an operator has signed, and fetches from other nodes what this
+/// one lacks.
 class CodeReceiver {
  public:
   /// `setup` outlives this.
@@ -19,13 +16,16 @@ class CodeReceiver {
 
   /// Any thread may call it. Throws.
   void take(CodeId code, ByteView file, bool only_keeps = false);
+  /// See protocol::MoveDevices. Throws Error, and has then changed nothing.
+  void move_devices(std::span<const TypeCode> modules);
 
  private:
   void fetch(CodeId code);
 
   Setup& setup_;
   OfferedFiles offered_{setup_.folder.path()};
-  std::mutex mutex_;
+  std::mutex mutex_;  // For the folder's code, and the list.
+  folder::ModuleList list_ = setup_.modules;
   std::map<CodeId, std::size_t> tries_;
   std::set<CodeId> warned_;
   std::jthread fetcher_;

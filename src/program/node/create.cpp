@@ -7,7 +7,6 @@
 #include "config/load.hpp"
 #include "node/fit.hpp"
 #include "node/join.hpp"
-#include "node/release.hpp"
 #include "node/setup.hpp"
 #include "os/system_clock.hpp"
 #include "storage/fresh_mount.hpp"
@@ -50,8 +49,8 @@ std::vector<folder::Kit> kits_from(const folder::Packer& packer, const std::set<
 std::vector<folder::Kit> gather_kits(const InitOptions& options, const Cluster& cluster,
                                      const std::set<NodeId>& nodes) {
   if (!options.federation.empty()) {
-    const Plan plan = config::prepare(options.federation, cluster).plan;
-    return kits_from(folder::Packer{plan}, nodes);
+    const config::Prepared prepared = config::prepare(options.federation, cluster);
+    return kits_from(folder::Packer{prepared.plan, folder::modules_of(prepared.catalog)}, nodes);
   }
   // Every node's folder has the whole plan, so a replacement needs no pack that somebody has kept.
   if (!options.replace.empty()) {
@@ -67,13 +66,18 @@ std::vector<folder::Kit> gather_kits(const InitOptions& options, const Cluster& 
       if (all.find(name) == none) throw Error("{} knows of no node {}", options.pack.string(), name);
       numbers.insert(all.find(name));
     }
-    return kits_from(folder::Packer{plan, fingerprint}, numbers, known);
+    std::vector<folder::Kit> kits = kits_from(folder::Packer{plan, fingerprint}, numbers, known);
+    const auto modules =
+        std::make_shared<const folder::Modules>(folder::read_modules(options.pack, fingerprint));
+    for (folder::Kit& kit : kits) kit.modules = modules;
+    return kits;
   }
   std::vector<folder::Kit> kits;
   for (const NodeId node : nodes) {
     kits.push_back(folder::read_kit(options.pack, cluster.nodes[node].name));
     require_fit(cluster, kits.back().part.cluster);
     kits.back().whole = kits.front().whole;
+    kits.back().modules = kits.front().modules;
   }
   return kits;
 }
@@ -130,16 +134,7 @@ folder::Identity init(const InitOptions& options) {
   const auto create =
       options.replace.empty() ? folder::DataFolder::create : folder::DataFolder::create_replacement;
   storage::make_directory(options.data);
-  const auto offered_in_pack = [&](const std::string& name) {
-    const std::filesystem::path file = options.pack / folder::offered_directory / name;
-    return std::filesystem::exists(file) ? std::optional{folder::read_file(file)} : std::nullopt;
-  };
-  for (const folder::Kit& kit : kits) {
-    create(options.data / kit.node_name(), kit, identity);
-    if (!options.pack.empty())
-      take_over_release({.cluster = options.cluster, .data = options.data, .name = kit.node_name()},
-                        offered_in_pack);
-  }
+  for (const folder::Kit& kit : kits) create(options.data / kit.node_name(), kit, identity);
   return identity;
 }
 

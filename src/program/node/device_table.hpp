@@ -5,8 +5,8 @@
 #include <atomic>
 #include <span>
 
+#include "base/code_id.hpp"
 #include "model/shard_spec.hpp"
-#include "node/last_start.hpp"
 #include "storage/descriptor.hpp"
 
 namespace tw::node {
@@ -46,7 +46,6 @@ class DeviceState {
   // These two are the fail-safe process's own.
   std::atomic<std::uint32_t> last_calls = 0;  // Those that it has begun.
   std::atomic<bool> given_up = false;
-  std::atomic<bool> seems_stopped = false;  // By a last call that missed one of its files.
 
  private:
   void count_call() { calls_.store(calls_.load(std::memory_order_relaxed) + 1, std::memory_order_release); }
@@ -62,11 +61,11 @@ struct DeviceList {
   struct Device {
     FederateSpec spec;
     std::string type;
+    CodeId module = unknown_code;
   };
 
   std::int32_t node_process = 0;
   std::string node_name;
-  std::vector<LastStart::Module> modules;
   std::vector<Device> devices;
 };
 

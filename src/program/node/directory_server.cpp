@@ -148,7 +148,7 @@ void DirectoryServer::ask_black_box(net::ClientTable::Id client, const protocol:
 std::optional<protocol::Answer> DirectoryServer::transfer(net::ClientTable::Id client,
                                                           const protocol::Question& question) {
   if (const auto* asked = std::get_if<protocol::Download>(&question)) {
-    if (CodeLender::serves(*asked)) return lender_.read(setup_.folder.path(), *asked);
+    if (CodeLender::serves(*asked)) return lender_.read(*asked);
     if (changes_.shows_stop(asked->name) && changes_.begin()) on_exit_(std::nullopt, true);
     if (!asked->name.empty()) return OfferedFiles{setup_.folder.path()}.read(*asked);
     const ByteView reply = replies_[client];
@@ -163,6 +163,8 @@ std::optional<protocol::Answer> DirectoryServer::transfer(net::ClientTable::Id c
     file.insert(file.end(), piece->bytes.begin(), piece->bytes.end());
   } else if (const auto* order = std::get_if<protocol::TakeCode>(&question)) {
     code_.take(order->code, std::exchange(uploads_[client], {}), order->only_keeps);
+  } else if (const auto* move = std::get_if<protocol::MoveDevices>(&question)) {
+    code_.move_devices(move->modules);
   } else if (const auto* change = std::get_if<protocol::PrepareChange>(&question)) {
     changes_.prepare(*change, std::exchange(uploads_[client], {}));
   } else if (std::holds_alternative<protocol::ForeseeChange>(question)) {

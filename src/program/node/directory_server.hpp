@@ -53,7 +53,7 @@ class DirectoryServer {
   Controls& controls_;
   Monitor& monitor_;
   CodeReceiver& code_;
-  CodeLender lender_;
+  CodeLender lender_{setup_};
   ChangeDesk& changes_;
   EndedGenerations ended_{setup_.folder};
   BlackBox& black_box_;

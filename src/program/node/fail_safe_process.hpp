@@ -3,6 +3,8 @@
 // No code in a process can see every end of that process coming. So a node with devices has a child that runs
 // none of the users' code while the node lives, and afterwards stops each device that it left running.
 
+#include <filesystem>
+
 #include "containment/legacy.hpp"
 #include "node/device_table.hpp"
 

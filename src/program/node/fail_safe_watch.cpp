@@ -46,12 +46,11 @@ bool ends_within(pid_t node, Duration wait) {
 }
 
 /// Returns once the node has ended, or with the reason why it must.
-std::optional<std::string> watch_node(const DeviceTable& table, FilesAtStart& at_start) {
+std::optional<std::string> watch_node(const DeviceTable& table) {
   const pid_t node = table.list().node_process;
   std::vector<Duration> overdue(table.states().size());
   Duration frozen{};
   while (!ends_within(node, between_looks_at_node)) {
-    at_start.reap_reader();
     const Duration now = boot_time();
     for (std::size_t position = 0; position < overdue.size(); ++position) {
       const DeviceState& state = table.states()[position];
@@ -77,15 +76,15 @@ int run_fail_safe_process() {
   ::prctl(PR_SET_NAME, fail_safe_process_name);
   const DeviceTable table{storage::Descriptor{device_table_fd}};
   const DeviceList& list = table.list();
-  FilesAtStart at_start{list.modules, node_folder()};
-  const std::optional<std::string> why_killed = watch_node(table, at_start);
+  const std::vector<folder::StoredModule> modules = read_device_modules(list);
+  const std::optional<std::string> why_killed = watch_node(table);
   if (why_killed) {
     ::kill(list.node_process, SIGKILL);
     ends_within(list.node_process, longest_freeze);  // A thread may be stuck in the kernel for good.
   }
   const std::size_t running = table.running().size();
   if (running == 0 && !why_killed) return 0;
-  make_last_calls(table, at_start);
+  make_last_calls(table, modules);
 
   // Only now, since the log has a thread, and the last calls fork.
   Logging logging{list.node_name, false};

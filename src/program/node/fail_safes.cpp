@@ -116,7 +116,7 @@ FailSafes::FailSafes(const Setup& setup, bool realtime, containment::Containment
     for (std::uint32_t federate = 0; federate < shard.federates.size(); ++federate) {
       const FederateSpec& spec = shard.federates[federate];
       if (spec.command_period == Duration{}) continue;
-      const abi::Type& type = *catalog_.find(shard.types[spec.type].name);
+      const abi::Type& type = *setup.devices.find(shard.types[spec.type].name);
       Bank& bank = banks_.at(type.info().python ? 1 : 0);
       Watched& device = watched_.emplace_back(shard, federate, type, bank, bank.devices.size());
       bank.devices.push_back(&device);
@@ -166,8 +166,11 @@ FailSafes::~FailSafes() {
 }
 
 void FailSafes::start_process() {
-  DeviceList list{::getpid(), setup_.folder.node_name(), modules_of(setup_.catalog)};
-  for (const Watched& device : watched_) list.devices.push_back({device.spec(), device.type.info().name});
+  DeviceList list{::getpid(), setup_.folder.node_name()};
+  for (const Watched& device : watched_) {
+    const std::string& type = device.type.info().name;
+    list.devices.push_back({device.spec(), type, module_of(setup_.modules.devices, type)});
+  }
   process_.emplace(std::move(list), setup_.folder.path(), containment_.legacy());
   for (std::size_t position = 0; position < watched_.size(); ++position)
     watched_[position].state = &process_->states()[position];

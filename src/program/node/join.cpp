@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "client/node_call.hpp"
 #include "client/operator.hpp"
 #include "config/load.hpp"
 #include "folder/files.hpp"
@@ -10,7 +9,6 @@
 #include "node/create.hpp"
 #include "node/fit.hpp"
 #include "node/identity.hpp"
-#include "node/release.hpp"
 #include "storage/fresh_mount.hpp"
 
 namespace tw::node {
@@ -27,8 +25,8 @@ class RunningFederation {
  public:
   RunningFederation(const Options& options, const Cluster& filed)
       : options_(options),
-        others_(others_in(filed, options.name)),
-        operator_(others_, {.timeout = std::chrono::seconds{5}, .identity = identity_of(options)}) {
+        operator_(others_in(filed, options.name),
+                  {.timeout = std::chrono::seconds{5}, .identity = identity_of(options)}) {
     const protocol::StoredPlan stored = operator_.fetch_plan();
     identity_ = parse_ticket(stored.ticket);
     plan_ = folder::unpack<Plan>(stored.file, stored.fingerprint, "the running plan");
@@ -70,27 +68,13 @@ class RunningFederation {
   }
 
   void make_folder(NodeId node) const {
-    const folder::Packer packer{plan_, identity_.plan_fingerprint};
+    folder::Kit kit = folder::Packer{plan_, identity_.plan_fingerprint}.kit_for(node, known_);
+    kit.modules = std::make_shared<const folder::Modules>();  // Its first start takes them from a peer.
     storage::make_directory(options_.data);
-    folder::DataFolder::create_replacement(options_.data / options_.name, packer.kit_for(node, known_),
-                                           identity_);
-    take_over_release(options_, std::bind_front(&RunningFederation::download, this));
+    folder::DataFolder::create_replacement(options_.data / options_.name, kit, identity_);
   }
 
  private:
-  [[nodiscard]] std::optional<Bytes> download(const std::string& name) const {
-    const std::shared_ptr<trust::Credentials> credentials = load_credentials(options_);
-    for (const std::string& address : others_) {
-      try {
-        client::NodeCall call{client::Address::parse(address), credentials, std::chrono::seconds{5}};
-        return call.download(name);
-      } catch (const Unavailable&) {
-        continue;
-      }
-    }
-    throw Error("no other node answers");
-  }
-
   static std::vector<std::string> others_in(const Cluster& filed, const std::string& name) {
     std::vector<std::string> addresses;
     for (const NodeSpec& node : filed.nodes) {
@@ -100,7 +84,6 @@ class RunningFederation {
   }
 
   const Options& options_;
-  std::vector<std::string> others_;
   client::Operator operator_;
   folder::Identity identity_;
   Plan plan_;

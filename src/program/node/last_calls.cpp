@@ -7,10 +7,11 @@
 #include <deque>
 #include <future>
 #include <list>
+#include <map>
 #include <thread>
 
 #include "base/scratch_directory.hpp"
-#include "folder/files.hpp"
+#include "module/load.hpp"
 #include "node/fail_safe_process.hpp"
 #include "node/logging.hpp"
 #include "order/user_code.hpp"
@@ -34,10 +35,14 @@ constexpr Duration longest_patience = 60s;
 constexpr Duration between_looks_at_callers = 5ms;
 constexpr std::size_t most_callers = 16;
 
-struct Try {
-  const FilesAtStart& at_start;
-  bool is_last = false;  // It has those files in place of today's.
-};
+using Held = std::span<const folder::StoredModule>;
+using Catalogs = std::map<CodeId, abi::Catalog>;
+
+/// Where it is now.
+std::filesystem::path node_folder() {
+  std::error_code gone;
+  return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", node_folder_fd), gone);
+}
 
 void stop_device(const DeviceList::Device& device, DeviceState& state, const abi::Catalog& catalog) {
   const Duration give_up = boot_time() + longest_retry;
@@ -49,7 +54,6 @@ void stop_device(const DeviceList::Device& device, DeviceState& state, const abi
            // Waiting for every acknowledgement would hold up the next device.
            detail::await_lines(detail::would_lose_bytes_if_closed);
          })) {
-    if (state.seems_stopped) return state.set_stopped();  // The earlier files may have a withdrawn key.
     if (boot_time() > give_up) {
       state.given_up = true;
       return spdlog::error("the last try to stop {} failed: {}", device.spec.name, failure->reason);
@@ -57,17 +61,17 @@ void stop_device(const DeviceList::Device& device, DeviceState& state, const abi
     std::this_thread::sleep_for(between_retries);
   }
   std::fflush(nullptr);
-  // Without that file it may have fallen back on another address, so the last try is still owed.
-  state.given_up = state.seems_stopped = FilesAtStart::python_has_missed_one();
-  if (!state.given_up) state.set_stopped();
+  state.set_stopped();
 }
 
 /// They take turns, as when the node opens them.
-void stop_in_turn(const DeviceTable& table, const Positions& devices, const abi::Catalog& catalog) {
+void stop_in_turn(const DeviceTable& table, const Positions& devices, const Catalogs& catalogs) {
   std::vector<std::future<void>> slow;
   for (const std::size_t position : devices) {
+    const DeviceList::Device& device = table.list().devices[position];
+    if (catalogs.at(device.module).find(device.type) == nullptr) continue;
     auto call = std::async(std::launch::async, [&, position] {
-      stop_device(table.list().devices[position], table.states()[position], catalog);
+      stop_device(device, table.states()[position], catalogs.at(device.module));
     });
     if (call.wait_for(slow.empty() ? first_opening_turn : later_opening_turn) == std::future_status::timeout)
       slow.push_back(std::move(call));
@@ -86,38 +90,53 @@ void set_signals_for_sinks() {
   ::pthread_sigmask(SIG_SETMASK, &empty, nullptr);
 }
 
-/// A module that cannot be loaded even so costs only its own devices their calls.
-void stop_as_at_start(const DeviceTable& table, Positions devices, const FilesAtStart& at_start,
-                      const std::filesystem::path& folder) {
-  std::optional<ScratchDirectory> stand_in;
-  if (!std::filesystem::exists(folder / folder::code_directory))
-    at_start.copy_code_to(stand_in.emplace().path());
-  const abi::Catalog catalog =
-      load_again(table.list().modules, stand_in ? stand_in->path() : folder, [](const std::exception& error) {
-        spdlog::error("its fail-safe process goes on without a module: {}", error.what());
-      });
-  std::erase_if(devices, [&](std::size_t position) {
-    return catalog.find(table.list().devices[position].type) == nullptr;
-  });
-  stop_in_turn(table, devices, catalog);
+bool is_readable(const std::filesystem::path& folder, CodeId code) try {
+  return folder::has_module(folder, code);
+} catch (const std::exception&) {
+  return false;
 }
 
-[[noreturn]] void run_caller(const DeviceTable& table, const Positions& devices, Try which) noexcept {
+/// A module that cannot be loaded costs only its own devices their calls.
+abi::Catalog load_for_last_calls(CodeId code, const std::filesystem::path& folder, Held held,
+                                 std::optional<ScratchDirectory>& stand_in) try {
+  const auto load_from = [code](const std::filesystem::path& place) {
+    if (!folder::has_module(place, code))
+      throw Error("{} has lost the code {}", place.string(), code_name(code));
+    return module::load_for_devices(module::read_kept(folder::module_path(place, code)));
+  };
+  const auto copy = std::ranges::find(held, code, &folder::StoredModule::id);
+  try {
+    return load_from(folder);
+  } catch (const std::exception&) {
+    // The files may have gone while they were being loaded.
+    if (copy == held.end() || is_readable(folder, code)) throw;
+  }
+  if (!stand_in) stand_in.emplace();
+  folder::store_module(stand_in->path(), *copy);
+  return load_from(stand_in->path());
+} catch (const std::exception& error) {
+  spdlog::error("its fail-safe process goes on without a module: {}", error.what());
+  return {};
+}
+
+[[noreturn]] void run_caller(const DeviceTable& table, const Positions& devices, Held held) noexcept {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   const std::filesystem::path folder = node_folder();
   ::closefrom(STDERR_FILENO + 1);
   set_signals_for_sinks();
   Logging logging{table.list().node_name, false};
+  std::optional<ScratchDirectory> stand_in;
+  Catalogs catalogs;
   try {
-    which.at_start.tell_python(which.is_last);
-    if (which.is_last) {
-      stop_as_at_start(table, devices, which.at_start, folder);
-    } else {
-      stop_in_turn(table, devices, load_again(table.list().modules, folder));
+    for (const std::size_t position : devices) {
+      const CodeId code = table.list().devices[position].module;
+      if (!catalogs.contains(code)) catalogs[code] = load_for_last_calls(code, folder, held, stand_in);
     }
+    stop_in_turn(table, devices, catalogs);
   } catch (const std::exception& error) {
     spdlog::error("its fail-safe process cannot open the devices: {}", error.what());
   }
+  stand_in.reset();
   logging.finish();
   std::_Exit(0);
 }
@@ -125,8 +144,8 @@ void stop_as_at_start(const DeviceTable& table, Positions devices, const FilesAt
 /// A child that stops some devices.
 class Caller {
  public:
-  Caller(const DeviceTable& table, Positions devices, Try which)
-      : table_(table), devices_(std::move(devices)), try_(which) {
+  Caller(const DeviceTable& table, Positions devices, Held held)
+      : table_(table), devices_(std::move(devices)), held_(held) {
     for (const std::size_t position : devices_)
       patience_ = std::clamp(table.list().devices[position].spec.time_limit, patience_, longest_patience);
   }
@@ -134,7 +153,7 @@ class Caller {
   /// Starts it or looks at it. Returns false once it has ended, or has been killed for making no progress.
   bool tend() {
     if (process_ < 0) process_ = ::fork();
-    if (process_ == 0) run_caller(table_, devices_, try_);
+    if (process_ == 0) run_caller(table_, devices_, held_);
     if (process_ > 0 && ::waitpid(process_, nullptr, WNOHANG) != 0) return false;
     const std::uint64_t calls = count_calls();
     idle_ = std::exchange(calls_, calls) == calls ? idle_ + between_looks_at_callers : Duration{};
@@ -167,7 +186,7 @@ class Caller {
 
   const DeviceTable& table_;
   Positions devices_;
-  Try try_;
+  Held held_;
   Duration patience_ = shortest_patience;
   pid_t process_ = -1;
   const std::uint64_t calls_before_ = count_calls();
@@ -175,40 +194,30 @@ class Caller {
   Duration idle_{};
 };
 
-void call_all(const DeviceTable& table, Try which) {
+}  // namespace
+
+std::vector<folder::StoredModule> read_device_modules(const DeviceList& list) {
+  std::vector<folder::StoredModule> modules;
+  for (const DeviceList::Device& device : list.devices) {
+    if (std::ranges::count(modules, device.module, &folder::StoredModule::id) > 0) continue;
+    if (is_readable(node_folder(), device.module))
+      modules.push_back(folder::read_module(node_folder(), device.module).value());
+  }
+  return modules;
+}
+
+void make_last_calls(const DeviceTable& table, Held held) {
   std::deque<Positions> waiting{table.running()};
   std::list<Caller> callers;
   while (!waiting.empty() || !callers.empty()) {
     for (; !waiting.empty() && callers.size() < most_callers; waiting.pop_front())
-      callers.emplace_back(table, std::move(waiting.front()), which);
+      callers.emplace_back(table, std::move(waiting.front()), held);
     callers.remove_if([&](Caller& caller) {
       if (caller.tend()) return false;
       caller.pass_on_the_rest(waiting);
       return true;
     });
     std::this_thread::sleep_for(between_looks_at_callers);
-  }
-}
-
-}  // namespace
-
-std::filesystem::path node_folder() {
-  std::error_code gone;
-  return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", node_folder_fd), gone);
-}
-
-void make_last_calls(const DeviceTable& table, const FilesAtStart& at_start) {
-  // Today's files come first, since a password among them may have been rotated.
-  call_all(table, {at_start, false});
-  bool may_do_better = false;
-  for (const std::size_t position : table.running()) {
-    DeviceState& state = table.states()[position];
-    may_do_better |= state.last_calls.exchange(0) == 0 || at_start.has_files_for_python();
-    state.given_up = false;
-  }
-  if (may_do_better) call_all(table, {at_start, true});
-  for (const std::size_t position : table.running()) {
-    if (table.states()[position].seems_stopped) table.states()[position].set_stopped();
   }
 }
 

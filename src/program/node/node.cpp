@@ -117,7 +117,7 @@ class Node final : Overseer {
                      }};
   Monitor monitor_{setup_, workers_, controls_, holdings_};
   CodeReceiver code_receiver_{setup_};
-  ChangeDesk changes_{setup_.folder, setup_.station, setup_.modules_so_far(), to_bytes(setup_.this_start())};
+  ChangeDesk changes_{setup_.folder, setup_.station};
   DirectoryServer directory_;
   std::optional<Drivers> drivers_;
   std::optional<Meter> meter_;
@@ -143,7 +143,7 @@ Node::Node(const Options& options, containment::Legacy& legacy, Logging& logging
       signals_(loop_.io(), containment::heed_dismissal(legacy.began_in_terminal())),
       setup_(options, legacy),
       self_(setup_.station.spec_of(setup_.station.node)),
-      containment_(legacy, setup_.possible_shards(), setup_.catalog.interpreter, options.realtime),
+      containment_(legacy, setup_.possible_shards(), setup_.devices.interpreter, options.realtime),
       fail_safes_(setup_, options.realtime, containment_, *this),
       listener_(
           loop_, setup_.station, setup_.listen_host, self_.port, std::bind_front(&Node::route, this),
@@ -191,7 +191,7 @@ std::optional<int> Node::run() {
   running_workers_ = workers_.size();
   worker_ready();  // The main thread counts as one, so that a node with no shards gets ready too.
   drivers_.emplace(
-      setup_.shards, setup_.catalog, setup_.station.node, own_address(setup_.listen_host, self_.port).text(),
+      setup_.shards, setup_.devices, setup_.station.node, own_address(setup_.listen_host, self_.port).text(),
       identity_of(options_), [this] { return setup_.now(); }, containment_.legacy(),
       static_cast<Overseer&>(*this));
   start_gossip();
@@ -534,7 +534,7 @@ int run(const Options& as_typed) {
   prepare_process(as_typed);
   follow_folders(as_typed);
   static containment::Legacy legacy{as_typed.status_fd};
-  const Options options = with_absolute_paths(as_typed, legacy.first_folder_name());
+  const Options options = with_absolute_paths(as_typed);
   Logging logging{options.name, options.quiet};
   if (const ChangeResult result = finish_pending_change(options, legacy); result != ChangeResult::not_begun) {
     logging.finish();

@@ -12,7 +12,7 @@ namespace tw::node {
 
 /// The command line of `tagwarden node`.
 struct Options {
-  std::filesystem::path federation;  // Empty: the stored part of the plan is run as it is, with `modules`.
+  std::filesystem::path federation;  // It or `modules` may be given: see host_modules.hpp.
   std::vector<std::filesystem::path> modules;
   std::filesystem::path cluster;
   std::filesystem::path data;  // Holds the node's folder, under the node's name.
@@ -20,7 +20,7 @@ struct Options {
   std::string name;
   std::string listen;  // Empty: the cluster file's address. Beyond loopback it needs keys.
   bool vouch = false;
-  std::vector<CodeId> stands_in_for;  // An operator lets the node's own code make their steps again.
+  std::vector<CodeId> stands_in_for;  // An operator lets those modules make their steps again.
   bool realtime = true;
   bool quiet = false;
   bool measure = false;  // Note in the folder what the process uses.

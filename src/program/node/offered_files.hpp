@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <set>
 
 #include "protocol/directory.hpp"
 
@@ -16,9 +15,8 @@ class OfferedFiles {
   [[nodiscard]] std::filesystem::path path_of(const std::string& name) const;
   [[nodiscard]] bool has(const std::string& name) const { return std::filesystem::exists(path_of(name)); }
   [[nodiscard]] protocol::FilePiece read(const protocol::Download& asked) const;
-  /// Of those whose names start so. The `spared` stay too.
-  void keep_latest(std::string_view prefix, std::size_t count,
-                   const std::set<std::string>& spared = {}) const;
+  /// Of those whose names start so.
+  void keep_latest(std::string_view prefix, std::size_t count) const;
 
  private:
   [[nodiscard]] std::filesystem::path directory() const;

@@ -34,19 +34,12 @@ void prepare_process(const Options& options) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
 }
 
-Options with_absolute_paths(Options options, const std::filesystem::path& named_folder) {
-  for (auto* path : {&options.cluster, &options.data, &options.keys, &options.releases, &options.bookmarks}) {
+Options with_absolute_paths(Options options) {
+  for (auto* path : {&options.federation, &options.cluster, &options.data, &options.keys, &options.releases,
+                     &options.bookmarks}) {
     if (!path->empty()) *path = std::filesystem::absolute(*path);
   }
-  // Code follows a link that has been switched to another release, but the data stays where it is.
-  const auto anchor_code = [&](std::filesystem::path& path) {
-    std::error_code gone;
-    path = std::filesystem::exists(named_folder / path, gone)
-               ? std::filesystem::canonical(named_folder, gone) / path
-               : std::filesystem::absolute(path);
-  };
-  if (!options.federation.empty()) anchor_code(options.federation);
-  std::ranges::for_each(options.modules, anchor_code);
+  for (std::filesystem::path& module : options.modules) module = std::filesystem::absolute(module);
   return options;
 }
 

@@ -10,7 +10,7 @@ namespace tw::node {
 void prepare_process(const Options& options);
 
 /// Users' code may change the working folder.
-Options with_absolute_paths(Options options, const std::filesystem::path& named_folder);
+Options with_absolute_paths(Options options);
 
 /// Keys that were given by their whole path are looked for there, whichever folder has been put in its place.
 void follow_folders(const Options& as_typed);

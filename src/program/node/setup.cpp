@@ -4,12 +4,17 @@
 
 #include "change/misfits.hpp"
 #include "config/load.hpp"
+#include "module/load.hpp"
 #include "net/listener.hpp"
 #include "node/arithmetic.hpp"
 #include "node/create.hpp"
+#include "node/devices.hpp"
 #include "node/fit.hpp"
+#include "node/host_modules.hpp"
 #include "node/identity.hpp"
 #include "node/logging.hpp"
+#include "node/migration.hpp"
+#include "order/settings.hpp"
 #include "os/boot.hpp"
 #include "os/system_clock.hpp"
 #include "shard/clock/clock_check.hpp"
@@ -18,29 +23,23 @@
 namespace tw::node {
 namespace {
 
-std::optional<LastStart> last_start_of(const containment::Legacy& legacy) {
-  if (legacy.last_start().empty()) return std::nullopt;
-  return from_bytes<LastStart>(legacy.last_start());
-}
-
-void warn_of_fallback(std::string_view what, const std::exception& refusal) {
-  spdlog::warn("nobody asked for this restart, so it keeps the {} that it had. The files are refused: {}",
-               what, refusal.what());
-}
-
-Cluster choose_cluster(const Options& options, const std::optional<LastStart>& last) {
-  if (!last) return config::read_cluster(options.cluster);
+/// A node restarts itself when a federate fails, which may be while its cluster file is being edited. It must
+/// not stay down for that, so each process leaves the next the cluster that it had.
+Cluster choose_cluster(const Options& options, const containment::Legacy& legacy) {
+  if (legacy.last_start().empty()) return config::read_cluster(options.cluster);
+  auto last = from_bytes<Cluster>(legacy.last_start());
   try {
     Cluster cluster = config::read_cluster(options.cluster);
-    require_fit(cluster, last->cluster);
+    require_fit(cluster, last);
     // Its new address may be that of a host to which it has yet to be moved.
     std::erase_if(cluster.nodes, [&](const NodeSpec& node) { return node.name == options.name; });
-    if (const NodeId self = last->cluster.find(options.name); self != none)
-      cluster.nodes.push_back(last->cluster.nodes[self]);
+    if (const NodeId self = last.find(options.name); self != none) cluster.nodes.push_back(last.nodes[self]);
     return cluster;
   } catch (const Error& refusal) {
-    warn_of_fallback("cluster", refusal);
-    return last->cluster;
+    spdlog::warn(
+        "nobody asked for this restart, so it keeps the cluster that it had. The file is refused: {}",
+        refusal.what());
+    return last;
   }
 }
 
@@ -86,71 +85,63 @@ void claim_names(Setup& setup, const abi::Catalog& catalog) {
   setup.claim_names(catalog, std::move(possible));
 }
 
-Code load_files(const Options& options, const Setup& setup) {
-  Code code;
-  if (options.federation.empty()) {
-    code.catalog = load_fitting_module(options.modules, setup.shards);
-  } else {
-    code = load_fitting(options.federation, setup.folder.load_plan(), setup.runs_python);
-  }
-  return code;
-}
-
-Code load_files_or_release(const Options& options, Setup& setup) {
-  const auto of_host = [&] { return load_files(options, setup); };
-  offer_unused_modules(setup.folder.path(), {});
-  if (!setup.release) return of_host();
-  if (auto code = load_unless_replaced(*setup.release, setup.folder.path(), setup.shards, of_host))
-    return std::move(*code);
-  spdlog::info(
-      "an `apply` or a restore has replaced its files, so it runs the modules that this generation began "
-      "with");
-  return {
-      load_release(setup.release->modules, setup.folder.path(), home_of_code(options), setup.runs_python)};
-}
-
-Code load_code(const Options& options, Setup& setup) {
-  require_fit(setup.filed, setup.station.nodes.get()->cluster());
-  Code code = load_files_or_release(options, setup);
-  if (!code.live_edits.empty()) {
-    spdlog::warn(
-        "{} was edited after the federation was created: {}. A start changes no setting. Those of the last "
-        "`tagwarden apply` stay in force, and `apply --dry-run` shows whether the file has others",
-        options.federation.string(), code.live_edits.front());
-  }
-  claim_names(setup, code.catalog);
-  if (setup.last_start && !setup.names.claimant().may_run_all())
-    throw Error("the modules have new enumerators, which only `restart` or a start by hand may add");
-  folder::keep_code(setup.folder, code.catalog);
-  return code;
-}
-
-Code choose_code(const Options& options, Setup& setup) {
-  try {
-    return load_code(options, setup);
-  } catch (const std::exception& refusal) {
-    if (!setup.last_start) throw;
-    warn_of_fallback("code and time limits", refusal);
-    Code code{load_again(setup.last_start->modules, setup.folder.path()), setup.last_start->time_limits};
-    claim_names(setup, code.catalog);
-    return code;
-  }
-}
-
 /// An operator's consent is for the code that was started with it, and ends for good with other code.
-std::vector<CodeId> choose_stood_in_for(const Options& options, const abi::Catalog& catalog,
-                                        containment::Legacy& legacy) {
-  if (options.stands_in_for.empty()) return {};
-  CodeId all = unknown_code;
-  for (const LastStart::Module& module : modules_of(catalog)) all += module.id;
-  if (legacy.note_code(all)) return options.stands_in_for;
-  spdlog::info("--stand-in-for no longer counts, since this node has had other code since it was given");
-  return {};
+std::optional<abi::Catalog> load_stand_in(const Options& options, const Setup& setup,
+                                          containment::Legacy& legacy) {
+  if (options.stands_in_for.empty()) return std::nullopt;
+  try {
+    abi::Catalog catalog = module::load_all(declared_on_host(options));
+    require_fit(catalog, setup.shards, "the stand-in");
+    const folder::Modules modules = folder::modules_of(catalog);
+    if (!legacy.note_code(storage::checksum(to_bytes(modules.list.first), 0)))
+      throw Error("its module has changed since it was given");
+    for (const folder::StoredModule& module : modules.code) folder::store_module(setup.folder.path(), module);
+    return catalog;
+  } catch (const Error& error) {
+    if (!legacy.has_started()) throw;
+    spdlog::warn("--stand-in-for no longer counts: {}", error.what());
+    return std::nullopt;
+  }
 }
 
-void set_time_limits(ShardSpec& shard, const std::vector<Duration>& limits) {
-  if (limits.empty()) return;
-  for (FederateSpec& federate : shard.federates) federate.time_limit = limits[federate.id];
+void load_code(const Options& options, Setup& setup, containment::Legacy& legacy) {
+  const std::filesystem::path& folder = setup.folder.path();
+  const auto warn = [](const std::string& text) { spdlog::warn("{}", text); };
+  migrate(setup.folder, options, warn);
+  setup.modules = folder::load_module_list(folder).value();
+  const std::optional<abi::Catalog> stand_in = load_stand_in(options, setup, legacy);
+  if (!stand_in) setup.host_modules = review_host_modules(options);
+
+  std::map<CodeId, abi::Catalog> loaded;
+  const auto load = [&](CodeId code) {
+    if (!loaded.contains(code))
+      loaded[code] = module::load_kept(module::read_kept(folder::module_path(folder, code)));
+    return loaded[code];
+  };
+  setup.devices =
+      load_devices(folder, of_own_devices(setup.modules.devices, setup.shards, setup.station.node), load);
+  setup.catalog = stand_in.value_or(abi::Catalog{});
+  for (const auto& [name, first] : setup.modules.first) {
+    const auto is_scheduled = [&name = name](const ShardSpec& shard) {
+      return std::ranges::any_of(shard.federates, [&](const FederateSpec& federate) {
+        return shard.types[federate.type].name == name && order::has_live_params(shard, federate);
+      });
+    };
+    const bool is_device = setup.devices.find(name) != nullptr &&
+                           std::ranges::none_of(setup.shards, is_scheduled) &&
+                           std::ranges::none_of(setup.spares, is_scheduled);
+    if (stand_in || (!setup.runs_python && exists(folder::module_path(folder, first) / module::python_name)))
+      continue;
+    if (is_device) load(module_of(setup.modules.devices, name));  // Its other types may be applied.
+    for (const auto& type : (is_device ? setup.devices : load(first)).types) {
+      if (type->info().name == name) setup.catalog.types.push_back(type);
+    }
+  }
+  claim_names(setup, setup.catalog);
+  setup.codes.emplace(
+      setup.catalog,
+      folder::KeptCode::Options{{folder}, stand_in ? options.stands_in_for : std::vector<CodeId>{}, warn});
+  for (auto& [code, catalog] : loaded) setup.codes->add(code, std::move(catalog));
 }
 
 std::vector<Fault> read_faults(const Options& options, Plan plan, const Cluster& cluster) {
@@ -183,10 +174,6 @@ void identify(net::Station& station, const folder::Identity& identity) {
   station.origin = Duration{identity.origin_ns};
 }
 
-std::filesystem::path home_of_code(const Options& options) {
-  return (options.federation.empty() ? options.modules.at(0) : options.federation).parent_path();
-}
-
 NodeId find_node(const Cluster& cluster, const std::string& name) {
   const auto found = std::ranges::find(cluster.nodes, name, &NodeSpec::name);
   if (found == cluster.nodes.end()) throw Error("the cluster file has no node named \"{}\"", name);
@@ -194,8 +181,7 @@ NodeId find_node(const Cluster& cluster, const std::string& name) {
 }
 
 Setup::Setup(const Options& options, containment::Legacy& legacy)
-    : last_start(last_start_of(legacy)),
-      filed(choose_cluster(options, last_start)),
+    : filed(choose_cluster(options, legacy)),
       station(secured_station(options, filed)),
       folder(lock_folder(options)) {
   folder::NodePlan part = folder.load_node_plan();
@@ -213,19 +199,10 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
   stops = std::move(part.stops);
   runs_python = is_to_hold(&ShardSpec::runs_python);
   filed.take_threads_from(cluster);
-  Code code = choose_code(options, *this);
-  catalog = std::move(code.catalog);
-  time_limits = std::move(code.time_limits);
+  require_fit(filed, cluster);
+  load_code(options, *this, legacy);
   std::erase_if(spares, [this](const ShardSpec& spare) { return !can_run(*this, spare, catalog); });
-  for (ShardSpec& shard : shards) set_time_limits(shard, time_limits);
-  for (ShardSpec& spare : spares) set_time_limits(spare, time_limits);
-  legacy.set_start(to_bytes(this_start()));
-  last_start.reset();
-  codes.emplace(catalog,
-                folder::KeptCode::Options{.folders = {folder.path()},
-                                          .stood_in_for = choose_stood_in_for(options, catalog, legacy),
-                                          .notes_use = true,
-                                          .warn = [](const std::string& text) { spdlog::warn("{}", text); }});
+  legacy.set_start(to_bytes(filed));
   if (!options.faults.empty()) faults = read_faults(options, folder.load_plan(), cluster);
   ::malloc_trim(0);  // The rest of the federation is not needed again.
 
@@ -262,14 +239,6 @@ std::vector<const ShardSpec*> Setup::possible_shards() const {
   return all;
 }
 
-std::vector<CodeId> Setup::modules_so_far() const {
-  std::vector<CodeId> all = release ? release->replaced : std::vector<CodeId>{};
-  for (const LastStart::Module& module : modules_of(catalog)) all.push_back(module.id);
-  return all;
-}
-
-LastStart Setup::this_start() const { return {filed, modules_of(catalog), time_limits}; }
-
 bool Setup::is_to_hold(const std::function<bool(const ShardSpec&)>& is_such) const {
   const std::shared_ptr<const NodeMap> nodes = station.nodes.get();
   return std::ranges::any_of(shards, is_such) || std::ranges::any_of(spares, [&](const ShardSpec& spare) {
@@ -289,7 +258,6 @@ NodeMap Setup::map_of(const KnownNodes& nodes) const {
 
 const ShardSpec* Setup::add_spare(ShardSpec spare) {
   if (!can_run(*this, spare, catalog)) return nullptr;
-  set_time_limits(spare, time_limits);
   return &later_spares.emplace_back(std::move(spare));
 }
 

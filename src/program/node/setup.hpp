@@ -8,18 +8,17 @@
 #include "net/station.hpp"
 #include "node/clock_record.hpp"
 #include "node/fault.hpp"
-#include "node/last_start.hpp"
 #include "node/names.hpp"
 #include "node/node.hpp"
-#include "node/release.hpp"
 #include "os/system_clock.hpp"
+#include "protocol/module_downloads.hpp"
 #include "skew/node_clock.hpp"
 
 namespace tw::node {
 
 /// All that a node reads and checks before it opens a port or a log.
 struct Setup {
-  /// After a restart that nobody asked for, it falls back on the last start if the files are refused. Throws
+  /// After a restart that nobody asked for, it keeps the cluster that it had if the file is refused. Throws
   /// Error.
   Setup(const Options& options, containment::Legacy& legacy);
   Setup(const Setup&) = delete;
@@ -27,9 +26,6 @@ struct Setup {
 
   /// Both `shards` and `spares`.
   [[nodiscard]] std::vector<const ShardSpec*> possible_shards() const;
-  /// The modules that this process and those before a release were started with.
-  [[nodiscard]] std::vector<CodeId> modules_so_far() const;
-  [[nodiscard]] LastStart this_start() const;
   /// It has a copy of such a shard at its start, or is the home of one.
   [[nodiscard]] bool is_to_hold(const std::function<bool(const ShardSpec&)>& is_such) const;
   /// With the addresses of the cluster file, where those still hold. Throws Error.
@@ -47,22 +43,22 @@ struct Setup {
                                             : os::read_clock(CLOCK_MONOTONIC) + clock.setting();
   }
 
-  std::optional<LastStart> last_start;
   skew::NodeClock clock;
   Cluster filed;  // The cluster file.
   net::Station station;
   folder::DataFolder folder;
-  std::optional<change::Release> release = change::release_in(folder);
   Cluster planned;
   KnownNodes known = folder.load_nodes();  // At its start.
   std::string listen_host;
+  folder::ModuleList modules;  // At its start.
+  std::vector<protocol::HostModule> host_modules;
   abi::Catalog catalog;
+  abi::Catalog devices;
   Names names{folder};
   std::optional<folder::KeptCode> codes;
   std::vector<ShardSpec> shards;  // Those with a copy on this node at its start.
   std::vector<ShardSpec> spares;  // The others that it may be given, and has the code for.
   std::deque<ShardSpec> later_spares;
-  std::vector<Duration> time_limits;  // As in Code.
   bool runs_python = false;
   std::string name;  // The federation's.
   Legend legend;
@@ -74,8 +70,6 @@ struct Setup {
 /// Where the node listens. Throws Error if that needs certificates which it lacks.
 std::string choose_host(const Options& options, const NodeSpec& self);
 void identify(net::Station& station, const folder::Identity& identity);
-/// The folder from which modules' paths count.
-std::filesystem::path home_of_code(const Options& options);
 
 /// Throws Error if the cluster has no node of that name.
 NodeId find_node(const Cluster& cluster, const std::string& name);

@@ -159,10 +159,15 @@ struct AskBlackBox {
   Bytes request;  // See black_box/requests.hpp.
 };
 
+/// From its next start on, the node opens its devices with these modules. The answer is Taken.
+struct MoveDevices {
+  std::vector<TypeCode> modules;  // Confirmed ones. A type that is left out keeps what it has.
+};
+
 using Question =
     std::variant<Describe, FindPorts, FindSubscriber, FindFederates, Exit, GetNode, Drain, Restart,
                  GetReading, GetNodeChanges, NodeGossip, GetPlan, Upload, TakeCode, Download, ForeseeChange,
-                 PrepareChange, GetGenerationEnd, FindEndedPorts, GetMissed, AskBlackBox>;
+                 PrepareChange, GetGenerationEnd, FindEndedPorts, GetMissed, AskBlackBox, MoveDevices>;
 
 struct NodeEntry {
   std::string name;

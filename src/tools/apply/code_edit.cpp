@@ -23,15 +23,16 @@ CodeEdit::CodeEdit(const Plan& stored, const history::AppliedCode& in_force, con
   std::map<std::string, std::size_t> witnesses;
   for (const auto [shard, position] : stored.placements) {
     const FederateSpec& federate = stored.shards[shard].federates[position];
-    if (!order::has_live_params(stored.shards[shard], federate)) continue;
     const std::string& type = stored.shards[shard].types[federate.type].name;
+    if (!wanted.contains(type)) continue;
     std::size_t& count = tried[type];
     // No leader has told of a type whose shards are all down.
     const CodeId code = wanted.at(type);
     if (earlier.contains(type) ? earlier[type] == code : running.started_with.contains(code)) continue;
-    changing_.push_back(federate.id);
     CodeId& replaced = replacements_[code];
     if (earlier.contains(type)) replaced = earlier[type];
+    if (!order::has_live_params(stored.shards[shard], federate)) continue;  // `restart` moves it.
+    changing_.push_back(federate.id);
     if (!takes_common_tags[federate.id] && count++ < tried_of_a_type) tried_on_.push_back(federate.id);
     if (takes_common_tags[federate.id] && witnesses[type]++ < tried_of_a_type)
       later_witnesses_.push_back(federate.id);

@@ -21,7 +21,7 @@ class CodeEdit {
   CodeEdit(const Plan& stored, const history::AppliedCode& in_force, const RunningCode& running,
            const CodeByType& wanted);
 
-  [[nodiscard]] bool empty() const { return changing_.empty(); }
+  [[nodiscard]] bool empty() const { return replacements_.empty(); }
   /// Each new module, with one that it replaces.
   [[nodiscard]] const std::map<CodeId, CodeId>& replacements() const { return replacements_; }
   /// The federates and sinks that get other code.

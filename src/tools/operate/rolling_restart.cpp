@@ -6,7 +6,6 @@
 
 #include "base/error.hpp"
 #include "operate/text.hpp"
-#include "protocol/unused_modules.hpp"
 
 namespace tw::operate {
 namespace {
@@ -14,15 +13,13 @@ namespace {
 /// Looks at the whole federation until it has been in order for `calm`. Returns whether it was; if not, the
 /// result says why.
 bool is_unharmed(client::Operator& federation, const RestartOptions& options, Duration calm,
-                 const Turns& turns, RestartResult& result) {
+                 RestartResult& result) {
   using Clock = std::chrono::steady_clock;
   const auto began = Clock::now();
   bool told = !options.progress;
   for (auto troubled_at = began;; std::this_thread::sleep_for(std::chrono::milliseconds{100})) {
     const auto now = Clock::now();
-    const client::Survey survey = federation.survey();
-    Objections objections = options.find_harm(survey);
-    review_rollout(survey, turns, objections);
+    Objections objections = options.find_harm(federation.survey());
     if (objections.lasting.empty() && objections.passing.empty()) {
       if (now - troubled_at >= calm) return true;
       continue;
@@ -39,10 +36,8 @@ bool is_unharmed(client::Operator& federation, const RestartOptions& options, Du
   }
 }
 
-/// A sink is tried only where its shard is led, and shards without deadlines are slow to go home. Returns
-/// whether all have; if not, the result says why.
-bool are_shards_home(client::Operator& federation, const RestartOptions& options, const Turns& turns,
-                     RestartResult& result) {
+/// Shards without deadlines are slow to go home. Returns whether all have; if not, the result says why.
+bool are_shards_home(client::Operator& federation, const RestartOptions& options, RestartResult& result) {
   constexpr std::chrono::seconds before_a_handback{5};
   for (const RestartResult::Restarted& each : result.restarted) {
     Neighbourhood around{federation, each.node, options.progress};
@@ -52,7 +47,7 @@ bool are_shards_home(client::Operator& federation, const RestartOptions& options
     if (obstacles.empty()) continue;
     result.stopped_at = each.node;
     // Any harm is likely to be the cause.
-    if (is_unharmed(federation, options, {}, turns, result)) result.obstacles = std::move(obstacles);
+    if (is_unharmed(federation, options, {}, result)) result.obstacles = std::move(obstacles);
     return false;
   }
   return true;
@@ -61,9 +56,9 @@ bool are_shards_home(client::Operator& federation, const RestartOptions& options
 /// One node's turn. It fills in the result's obstacles if it cannot finish.
 class Turn {
  public:
-  Turn(client::Operator& federation, Neighbourhood& around, const RestartOptions& options, const Turns& turns,
+  Turn(client::Operator& federation, Neighbourhood& around, const RestartOptions& options,
        RestartResult& result)
-      : federation_(federation), around_(around), options_(options), turns_(turns), result_(result) {}
+      : federation_(federation), around_(around), options_(options), result_(result) {}
 
   void take() {
     if (blocked(around_.await_safety(options_.limit))) return;
@@ -79,7 +74,7 @@ class Turn {
     // Safety is judged again last, since an heir may die of its new work.
     if (blocked(around_.await_handover(options_.limit)) ||
         blocked(around_.watch_for_overload(options_.trial)) || is_harmed() ||
-        blocked(around_.await_handover(options_.limit)))
+        blocked(around_.await_handover(options_.limit)) || blocked(move_devices(before)))
       return undrain();
     if (!restart(before) || blocked(around_.await_return(before.process, options_.limit))) return;
     // One that an operator had drained stays so.
@@ -94,10 +89,18 @@ class Turn {
     return !result_.obstacles.empty();
   }
 
-  // A sink or a driver runs new code as soon as its node leads, and a shard's federates once its last node is
-  // back, so each node's trial is also that of the one before.
-  bool is_harmed() {
-    return !result_.restarted.empty() && !is_unharmed(federation_, options_, {}, turns_, result_);
+  // A device runs new code as soon as its node is back, so each node's trial is also that of the one before.
+  bool is_harmed() { return !result_.restarted.empty() && !is_unharmed(federation_, options_, {}, result_); }
+
+  /// Returns why they cannot move. Those of a node that is down stay as they are.
+  std::vector<std::string> move_devices(const client::NodeState& node) {
+    try {
+      if (!node.failure && !options_.confirmed.empty())
+        federation_.move_devices(node.entry, options_.confirmed);
+      return {};
+    } catch (const ClientError& error) {
+      return {error.what()};
+    }
   }
 
   void undrain() {
@@ -127,7 +130,6 @@ class Turn {
   client::Operator& federation_;
   Neighbourhood& around_;
   const RestartOptions& options_;
-  const Turns& turns_;
   RestartResult& result_;
 };
 
@@ -158,14 +160,13 @@ RestartResult rolling_restart(client::Operator& federation, const RestartOptions
   }
   const Progress say = options.progress ? options.progress : [](const std::string&) {};
   RestartResult result;
-  Turns turns{.to_come = {names.begin(), names.end()}};
   for (const std::string& name : names) {
     const std::string label = fmt::format("[{}/{}] {}", result.restarted.size() + 1, names.size(), name);
     say(label + ": draining and restarting");
     const auto began = std::chrono::steady_clock::now();
     Neighbourhood around{federation, name, say};
     try {
-      Turn{federation, around, options, turns, result}.take();
+      Turn{federation, around, options, result}.take();
     } catch (const Unavailable& error) {
       result.obstacles.emplace_back(error.what());
     }
@@ -175,25 +176,22 @@ RestartResult rolling_restart(client::Operator& federation, const RestartOptions
     }
     result.restarted.push_back({name, std::chrono::steady_clock::now() - began});
     say(fmt::format("{}: back after {}", label, rough(result.restarted.back().took)));
-    turns.to_come.erase(name);
-    turns.taken.insert(name);
-    if (!is_unharmed(federation, options, {}, turns, result)) {
+    if (!is_unharmed(federation, options, {}, result)) {
       result.stopped_at = name;
       return result;
     }
   }
-  if (are_shards_home(federation, options, turns, result) &&
+  if (are_shards_home(federation, options, result) &&
       !is_unharmed(federation, options,
-                   long_enough_to_starve(federation.survey(), options.trial, options.limit), turns, result))
+                   long_enough_to_starve(federation.survey(), options.trial, options.limit), result))
     result.stopped_at = names.back();
-  const client::Survey survey = federation.survey();
-  std::map<std::string, std::vector<CodeId>> passed_over;
-  for (const client::NodeState& node : survey.nodes) {
-    if (node.failure || !turns.taken.contains(node.entry.name)) continue;
-    if (const std::optional<Bytes> file = federation.download(node.entry, protocol::unused_modules_file))
-      passed_over[node.entry.name] = from_bytes<std::vector<CodeId>>(*file);
+  std::map<std::string, std::vector<protocol::HostModule>> hosts;
+  for (const client::NodeState& node : federation.outline().nodes) {
+    if (options.confirmed.empty() || std::ranges::count(names, node.entry.name) == 0) continue;
+    if (const auto file = federation.download(node.entry, std::string{protocol::host_modules_download}))
+      hosts[node.entry.name] = from_bytes<std::vector<protocol::HostModule>>(*file);
   }
-  for (const std::string& line : describe_unused_modules(survey, turns.taken, passed_over)) say(line);
+  for (const std::string& line : describe_unused_modules(hosts, options.confirmed)) say(line);
   return result;
 }
 

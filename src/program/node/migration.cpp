@@ -1,0 +1,109 @@
+#include "node/migration.hpp"
+
+#include "folder/files.hpp"
+#include "folder/kept_names.hpp"
+#include "folder/older_modules.hpp"
+#include "model/name_table.hpp"
+#include "module/load.hpp"
+#include "node/fit.hpp"
+#include "node/host_modules.hpp"
+
+namespace tw::node {
+namespace {
+
+using folder::OlderRelease;
+
+std::optional<OlderRelease> older_release_in(const folder::FolderView& folder) {
+  const std::filesystem::path file = folder.path() / folder::release_file;
+  if (!exists(file)) return std::nullopt;
+  auto release = folder::load<OlderRelease>(file, 0);
+  if (release.generation != folder.identity().generation) return std::nullopt;
+  return release;
+}
+
+/// Only a module that the node has been started with since the release takes its place.
+bool has_followed(const OlderRelease& release, std::span<const CodeId> stored_as) {
+  return release.host_files != OlderRelease::HostFiles::unseen &&
+         std::ranges::any_of(stored_as,
+                             [&](CodeId code) { return std::ranges::count(release.replaced, code) == 0; });
+}
+
+/// Names that the plan lacks may have been in use since.
+void require_known_names(const folder::FolderView& folder, const abi::Catalog& catalog) {
+  const Plan plan = folder.load_plan();
+  std::vector<TypeFacts> code;
+  for (const ShardSpec& shard : plan.shards) {
+    for (const abi::TypeInfo& planned : shard.types) {
+      const abi::Type* type = catalog.find(planned.name);
+      if (type != nullptr && std::ranges::count(code, planned.name, &TypeFacts::type) == 0)
+        code.push_back({planned.name, facts_of(*type)});
+    }
+  }
+  NameTable table{plan};
+  const std::vector<TypeFacts> noted = folder::format_3_names(folder.path(), folder.identity());
+  // Under an earlier plan, nothing had compared them.
+  if (!plan.shards.front().facts.empty()) table.tolerate(noted);
+  table.add(folder::load_claims(folder.path(), folder.identity()));
+  table.add_fitting(noted);
+  if (const std::vector<std::string> objections = table.objections(code); !objections.empty())
+    throw Error("{}", describe_misfits(objections, "beside the code that has run in it, its host's code"));
+}
+
+void add_lacking_types(abi::Catalog& catalog, const abi::Catalog& more) {
+  for (const auto& type : more.types) {
+    if (catalog.find(type->info().name) == nullptr) catalog.types.push_back(type);
+  }
+}
+
+}  // namespace
+
+void migrate(const folder::DataFolder& folder, const Options& options,
+             const std::function<void(const std::string&)>& warn) {
+  if (folder::load_module_list(folder.path())) return;
+  if (options.federation.empty() && options.modules.empty()) {
+    throw Error(
+        "{} has no list of modules, as before version 0.5.0. Start the node once with its federation file",
+        folder.path().string());
+  }
+  const std::optional<OlderRelease> release = older_release_in(folder);
+  const std::vector<ShardSpec> shards = folder.load_node_plan().shards;
+  // The host may have no Python, or files that an `apply` has made useless.
+  const auto do_without = [&](bool is_python, const std::exception& error) {
+    if (!release && (!is_python || std::ranges::any_of(shards, &ShardSpec::runs_python)))
+      throw Error("{}", error.what());
+    warn(fmt::format("the folder is migrated without a module: {}", error.what()));
+  };
+
+  std::vector<folder::PresentModule> present;
+  abi::Catalog catalog;
+  for (const module::Declared& declared : declared_on_host(options)) {
+    try {
+      present.push_back({declared, module::load(declared)});
+      if (!release || has_followed(*release, find_stored(folder.path(), declared)))
+        add_lacking_types(catalog, present.back().catalog);
+    } catch (const Error& error) {
+      do_without(module::is_python(declared.main), error);
+    }
+  }
+  if (!release) require_fit(catalog, shards, "its host's code");
+  for (const std::string& line : folder::complete_older_modules(folder.path(), present)) warn(line);
+  for (const OlderRelease::Module& module : release.value_or(OlderRelease{}).modules) {
+    try {
+      add_lacking_types(catalog,
+                        module::load_kept(module::read_kept(folder::module_path(folder.path(), module.id))));
+    } catch (const std::exception& error) {
+      do_without(false, error);
+    }
+  }
+  for (const folder::PresentModule& module : present) add_lacking_types(catalog, module.catalog);
+  require_fit(catalog, shards, "its host's code");
+  require_known_names(folder, catalog);
+
+  folder::Modules modules = folder::modules_of(catalog);
+  for (const CodeId code : folder::stored_codes(folder.path())) {
+    if (const auto kept = folder::read_module(folder.path(), code)) modules.list.add(kept->digest());
+  }
+  folder::store_modules(folder.path(), modules);
+}
+
+}  // namespace tw::node

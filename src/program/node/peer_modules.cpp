@@ -1,0 +1,82 @@
+#include "node/peer_modules.hpp"
+
+#include <set>
+#include <thread>
+
+#include "config/load.hpp"
+#include "folder/files.hpp"
+#include "node/identity.hpp"
+#include "node/setup.hpp"
+
+namespace tw::node {
+namespace {
+
+std::set<CodeId> lacking_own_modules(const std::filesystem::path& folder, const folder::ModuleList& list) {
+  std::set<CodeId> codes;
+  for (const TypeCode& each : list.first) codes.insert(each.code);
+  for (const TypeCode& each : list.devices) codes.insert(each.code);
+  std::erase_if(codes, [&](CodeId code) { return folder::has_module(folder, code); });
+  return codes;
+}
+
+}  // namespace
+
+bool fetch_module(client::NodeCall& peer, const std::filesystem::path& folder, const CodeDigest& wanted) {
+  const std::optional<Bytes> files =
+      peer.download(std::string{folder::kept_code_prefix} + code_name(wanted.code));
+  if (!files) return false;
+  const folder::StoredModule module{wanted.code, from_bytes<std::vector<folder::CodeBundle::File>>(*files)};
+  if (module.digest() != wanted)
+    throw Error("its files of the code {} have another digest", code_name(wanted.code));
+  folder::store_module(folder, module);
+  return true;
+}
+
+void await_own_modules(const Options& options) {
+  const std::filesystem::path path = options.data / options.name;
+  if (!folder::is_data_folder(path) || folder::is_in_use(path) || exists(path / folder::frozen_file)) return;
+  std::optional<folder::ModuleList> list = folder::load_module_list(path);
+  const auto is_whole = [&] {
+    return !list->first.empty() &&
+           (!options.stands_in_for.empty() || lacking_own_modules(path, *list).empty());
+  };
+  if (!list || is_whole()) return;
+
+  const folder::DataFolder folder{path, {.node_name = options.name}};
+  net::Station station;
+  identify(station, folder.identity());
+  const std::shared_ptr<trust::Credentials> credentials = load_credentials(options);
+  std::vector<NodeSpec> peers = config::read_cluster(options.cluster).nodes;
+  std::erase_if(peers, [&](const NodeSpec& node) { return node.name == options.name; });
+  const auto take_from = [&](const NodeSpec& node) {
+    client::NodeCall peer{{node.host, node.port}, credentials, std::chrono::seconds{2}};
+    if (list->first.empty()) {
+      const std::optional<Bytes> its = peer.download(protocol::module_list_download_of(station.plan));
+      if (!its) return;
+      list = from_bytes<folder::ModuleList>(*its);
+      folder::store_module_list(path, *list);
+    }
+    for (const CodeId code : lacking_own_modules(path, *list))
+      fetch_module(peer, path, *list->digest_of(code));
+  };
+  for (bool has_told = false;; std::this_thread::sleep_for(std::chrono::milliseconds{200})) {
+    std::string failure;
+    for (const NodeSpec& node : peers) {
+      try {
+        take_from(node);
+      } catch (const std::runtime_error& error) {
+        failure = fmt::format(" ({}: {})", node.name, error.what());
+      }
+      if (is_whole()) return;
+    }
+    const std::string lack =
+        list->first.empty() ? "its list of modules"
+                            : folder::module_path(path, *lacking_own_modules(path, *list).begin()).string();
+    if (peers.empty())
+      throw Error("{} lacks {}, and has no other node to fetch that from", options.name, lack);
+    if (!std::exchange(has_told, true))
+      fmt::print(stderr, "{} waits for another node to supply {}{}\n", options.name, lack, failure);
+  }
+}
+
+}  // namespace tw::node
