@@ -405,7 +405,7 @@ TEST_F(Ends, AClientMayKnowFewerValuesOrTakePlainNumbers) {
 TEST_F(Ends, AClientMayNotKnowAValueThatNewCodeCouldNameOtherwise) {
   run(side_by_side, 1, 1);
   const auto unknown =
-      HasSubstr("kind value 2 is fine in this program, and has no name in the federation. Restart");
+      HasSubstr("kind value 2 is fine in this program, and has no name in the federation. Apply");
   EXPECT_THAT((refusal_to_publish<milliseconds, WithFine>()), unknown);
   EXPECT_THAT((refusal_to_read<milliseconds, WithFine>({.ports = {"desk.passed"}})), unknown);
 }

@@ -66,17 +66,14 @@ void require_known_names(Hub& hub, const protocol::Question& question, const pro
   for (const Instant deadline = instant_in(hub.options().timeout); steady_now() < deadline;
        std::this_thread::sleep_for(std::chrono::milliseconds{100})) {
     std::optional<std::string> refusal;
-    bool may_grow = false;
     for (const protocol::Ports& answer : ask_keepers_of_names(hub, question)) {
       std::optional<std::string> lacking = find_name_unknown_to(answer, own);
       if (!lacking) return;
       if (answer.has_all_names) refusal = std::move(lacking);
-      may_grow = may_grow || answer.is_claiming_names;
     }
-    if (refusal && !may_grow) {
-      throw ClientError(
-          *refusal +
-          ". Restart the nodes with code that has it first, or leave it out, or take a plain integer");
+    if (refusal) {
+      throw ClientError(*refusal +
+                        ". Apply code that has it first, or leave it out, or take a plain integer");
     }
   }
   throw Unavailable(*unknown + " so far: the shard that records new names is out of reach");

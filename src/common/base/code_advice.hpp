@@ -13,10 +13,12 @@ inline std::string how_to_supply(CodeId code, std::string_view node) {
         code_name(code));
   }
   return fmt::format(
-      "Copy code/{0} into the data folder of {1} from a node that has it, or start it with that module. "
-      "If the folder is there, the node's log says why it does not load. "
-      "For Python, put the module's earlier files back until that work is done, or pass "
-      "`--stand-in-for {0}`.",
+      "{1} fetches it from any node that has it. If none has, copy code/{0} into its data folder from a "
+      "backup. "
+      "If the folder is there, the node's log says why it does not load. If the code is lost for good, start "
+      "the "
+      "node with `--stand-in-for {0} --module FILE` for steps that are logged, and use `tagwarden mend` for "
+      "new ones.",
       code_name(code), node);
 }
 

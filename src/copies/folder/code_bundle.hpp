@@ -26,7 +26,6 @@ inline std::vector<CodeBundle::File> files_of(const module::Source& source) {
 
 inline constexpr std::uint64_t bundle_seed = 0x62756e646c65;  // So that no other file passes for one.
 
-/// Among the files that a node offers to others.
 inline std::string bundle_name(CodeId code) { return "code-" + code_name(code); }
 /// With a code's name after it, this downloads the encoded Files of any code that the node keeps.
 inline constexpr std::string_view kept_code_prefix = "kept-";

@@ -19,10 +19,6 @@ std::vector<TypeFacts> load_claims(const std::filesystem::path& folder, const Id
   return load_names(folder / claims_file, identity);
 }
 
-void store_claims(const DataFolder& folder, const std::vector<TypeFacts>& claims) {
-  store(folder.path() / claims_file, claims, seed_of(folder.identity(), 0));
-}
-
 std::vector<TypeFacts> format_3_names(const std::filesystem::path& folder, const Identity& identity) {
   return load_names(folder / facts_file, identity);
 }

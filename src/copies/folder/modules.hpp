@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 
+#include "base/facts.hpp"
 #include "folder/code_bundle.hpp"
 #include "tagwarden/abi.hpp"
 
@@ -23,6 +24,7 @@ struct ModuleList {
   std::vector<TypeCode> first;      // For every type. A federate has this until its log gives it another.
   std::vector<TypeCode> devices;    // For every type. The node's drivers and devices run this.
   std::vector<CodeDigest> digests;  // Of those, and of any other module that the folder was given.
+  std::vector<TypeFacts> names;     // From a migration: those in use that the plan and its logs may lack.
   friend bool operator==(const ModuleList&, const ModuleList&) = default;
 
   /// Null if it has none.

@@ -169,8 +169,8 @@ void list_modules(const apply::Edit& edit, const abi::Catalog& catalog,
 }
 
 /// Returns the objections to them.
-std::vector<std::string> claim_enumerators(const Plan& stored, const abi::Catalog& catalog,
-                                           apply::Coordinator& coordinator) {
+std::vector<std::string> claim_enumerators(const Plan& stored, std::span<const TypeFacts> migrated,
+                                           const abi::Catalog& catalog, apply::Coordinator& coordinator) {
   std::map<std::string, TypeFacts> used;
   for (const ShardSpec& shard : stored.shards) {
     for (const abi::TypeInfo& planned : shard.types) {
@@ -182,6 +182,7 @@ std::vector<std::string> claim_enumerators(const Plan& stored, const abi::Catalo
   const std::vector<TypeFacts> code{all.begin(), all.end()};
   NameTable table{stored};
   table.add(coordinator.claims());
+  table.add(migrated);
   coordinator.claim({table.lacking(code)});
   return table.objections(code);
 }
@@ -330,7 +331,7 @@ Application apply_file(const ApplyOptions& options) {
   if (objection && options.may_stop) return with_stop();
   if (objection) application.obstacles.push_back(std::move(*objection));
   if (application.obstacles.empty() && !edit.replacements().empty())
-    application.obstacles = claim_enumerators(stored, loaded.catalog, coordinator);
+    application.obstacles = claim_enumerators(stored, fetched.names, loaded.catalog, coordinator);
   if (application.obstacles.empty() && !outdated.empty()) {
     remark(fmt::format(
         "Drivers, and sinks with a command_period, keep their code on {} until `tagwarden restart`. --stop "

@@ -104,8 +104,8 @@ apply::Cures choose_cures(const Plan& stored, const MendingFile& file, const std
 
 /// The shard that decides settings knows the enumerators that releases have added. A mend needs it only for
 /// those.
-void check_enumerators(const Plan& stored, const abi::Catalog& catalog, const apply::Cures& cures,
-                       apply::Coordinator& coordinator) {
+void check_enumerators(const Plan& stored, std::span<const TypeFacts> migrated, const abi::Catalog& catalog,
+                       const apply::Cures& cures, apply::Coordinator& coordinator) {
   std::map<std::string, TypeFacts> types;
   for (const auto& [id, cure] : cures) {
     const std::string& name = apply::type_of(stored, id).name;
@@ -114,6 +114,7 @@ void check_enumerators(const Plan& stored, const abi::Catalog& catalog, const ap
   const auto all = std::views::values(types);
   const std::vector<TypeFacts> code{all.begin(), all.end()};
   NameTable table{stored};
+  table.add(migrated);
   if (!table.lacking(code).empty()) {
     if (!coordinator.read_edition())
       throw Unavailable(
@@ -208,7 +209,7 @@ void mend(const MendOptions& options) {
   for (const auto& [id, cure] : cures) modules.insert(cure.module);
   RunningLeaders leaders{federation};
   apply::Coordinator coordinator{stored, leaders, options.connect.timeout()};
-  check_enumerators(stored, file.catalog(), cures, coordinator);
+  check_enumerators(stored, fetched.names, file.catalog(), cures, coordinator);
   const apply::Nodes nodes{survey, options.connect.identity(), options.connect.timeout()};
   if (const std::vector<std::string> objections = nodes.ship(file.catalog(), modules); !objections.empty())
     throw Unavailable("nothing was mended, since the module did not reach " + objections.front());

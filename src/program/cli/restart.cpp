@@ -1,11 +1,9 @@
 #include <set>
 
-#include "apply/coordinator.hpp"
 #include "cli/connect.hpp"
-#include "cli/running_leaders.hpp"
 #include "folder/modules.hpp"
-#include "folder/packed_file.hpp"
 #include "health/harm.hpp"
+#include "health/modules.hpp"
 #include "operate/rolling_restart.hpp"
 #include "operate/text.hpp"
 
@@ -67,21 +65,17 @@ std::vector<std::string> in_safe_order(const client::Survey& survey) {
   return names;
 }
 
-/// Empty if the shard that decides them has no leader, which a restart may be meant to cure.
-std::vector<TypeCode> confirmed_modules(client::Operator& federation, Duration patience) {
-  const protocol::StoredPlan fetched = federation.fetch_plan();
-  const auto plan = folder::unpack<Plan>(fetched.file, fetched.fingerprint, "the running plan");
-  RunningLeaders leaders{federation};
-  const std::optional<history::Edition> edition = apply::Coordinator{plan, leaders, patience}.read_edition();
+/// Empty if no shard has a leader to tell, which a restart may be meant to cure.
+std::vector<TypeCode> confirmed_modules(client::Operator& federation, const client::Survey& survey) {
   const std::optional<Bytes> list = federation.download(std::string{protocol::module_list_download});
-  if (!edition || !list) {
-    remark("Devices keep their code, since the shard that decides settings has no leader within reach");
+  if (!list || std::ranges::none_of(survey.shards, &client::ShardState::leader)) {
+    remark("Devices keep their code, since no shard has a leader to say which is confirmed");
     return {};
   }
+  const std::vector<TypeCode> applied = health::confirmed_modules(survey);
   std::vector<TypeCode> modules = from_bytes<folder::ModuleList>(*list).first;
   for (TypeCode& each : modules) {
-    if (const CodeId code = module_of(edition->shared.code.types, each.type); code != unknown_code)
-      each.code = code;
+    if (const CodeId code = module_of(applied, each.type); code != unknown_code) each.code = code;
   }
   return modules;
 }
@@ -93,7 +87,7 @@ void restart(RestartCommandOptions& options) {
   const health::FederateName names = std::bind_front(&client::Operator::federate_name, &federation);
   const client::Survey before = federation.survey();
   if (options.restart.nodes.empty()) options.restart.nodes = in_safe_order(before);
-  options.restart.confirmed = confirmed_modules(federation, options.connect.timeout());
+  options.restart.confirmed = confirmed_modules(federation, before);
   const health::Verdict verdict = health::judge_before_restart(before, names);
   options.restart.find_harm = [&](const client::Survey& survey) {
     operate::Objections harm = health::harm_since(health::with_earlier_waits(verdict, before, survey),

@@ -47,7 +47,7 @@ inline void add_stand_in_option(CLI::App& command, std::vector<CodeId>& codes) {
   command
       .add_option_function<std::vector<std::string>>(
           "--stand-in-for", read,
-          "Let the module make again the steps of code that is lost or fails; may be repeated")
+          "Let the given module make again the logged steps of code that is lost or fails; may be repeated")
       ->allow_extra_args(false)
       ->type_name("CODE");
 }

@@ -26,7 +26,6 @@ enum class Kind : std::uint32_t {
   pardoned,
   kept,
   driver_crashes,
-  condemned,
   requested,
   occasion,
   started,
@@ -176,20 +175,6 @@ std::uint32_t Legacy::convictions(FederateId federate) const {
     }
   }
   return count;
-}
-
-void Legacy::condemn(CodeId code, const Verdict& verdict) {
-  append({Kind::condemned, verdict.federate, static_cast<std::uint32_t>(verdict.offence), {}, code});
-  pardon(verdict.federate);
-}
-
-std::map<CodeId, Verdict> Legacy::condemned() const {
-  std::map<CodeId, Verdict> all;
-  for (const Record& record : read_all<Record>(file_.get())) {
-    if (record.kind == Kind::condemned)
-      all[record.code] = {record.subject, static_cast<Offence>(record.detail)};
-  }
-  return all;
 }
 
 void Legacy::note_unloadable(std::uint64_t file, Offence offence) {

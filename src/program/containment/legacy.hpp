@@ -46,10 +46,6 @@ class Legacy {
   [[nodiscard]] std::vector<Verdict> verdicts() const;
   /// In how many processes it has been convicted since it was last pardoned.
   [[nodiscard]] std::uint32_t convictions(FederateId federate) const;
-  /// That code failed as it took the federate over, so the verdict is on the code and the federate is
-  /// pardoned.
-  void condemn(CodeId code, const Verdict& verdict);
-  [[nodiscard]] std::map<CodeId, Verdict> condemned() const;
   /// That file, as Loading knows it, crashed as it loaded. That stands until an operator asks for a restart.
   /// Safe in a signal handler.
   void note_unloadable(std::uint64_t file, Offence offence);

@@ -215,12 +215,8 @@ void Trap::spring(Offence offence, const void* place) {
   // A child that the module has forked has a copy of the trap.
   if (trap == nullptr || trap->current_call() == 0 || trap->process_ != ::getpid()) return;
   trap->legacy_.taint();  // Before the call is seen to end, or an inquest would take it for sound.
-  const Verdict verdict{order::Calls::federate_of(trap->calls_.current.exchange(0)),
-                        offence,
-                        place,
-                        describe(offence),
-                        trap->calls_.occasion,
-                        trap->calls_.is_trial};
+  const Verdict verdict{order::Calls::federate_of(trap->calls_.current.exchange(0)), offence, place,
+                        describe(offence), trap->calls_.occasion};
   order::memory_suspect = true;
   trap->legacy_.convict(verdict);
   if (trap->untaken_ == most_verdicts) trap->legacy_.restart();

@@ -19,7 +19,7 @@ struct Verdict {
   const void* place = nullptr;   // The instruction that it had come to.
   const char* reason = nullptr;  // With any Python traceback. Null in one from an earlier process.
   order::Occasion occasion{};
-  bool is_trial = false;               // As in order::Calls.
+
   std::optional<order::BarDate> date;  // Once its shard has barred the federate.
 };
 

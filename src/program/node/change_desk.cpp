@@ -38,7 +38,7 @@ void ChangeDesk::prepare(const protocol::PrepareChange& asked, ByteView signed_o
     const OfferedFiles offered{path()};
     if (offered.has(change::export_name(pending.order))) throw Error("that change has ended");
     // `apply` has heard from every node in this generation, so none still needs an earlier verdict.
-    offered.keep_latest(change::offered_prefix, 0);
+    offered.remove_all(change::offered_prefix);
     folder::store(path() / folder::changing_file, pending, 0);
     pending_ = std::move(pending);
   }

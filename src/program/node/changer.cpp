@@ -212,10 +212,10 @@ class Changer {
 
   [[nodiscard]] abi::Catalog load_modules() const {
     abi::Catalog all;
-    for (const auto& each : order_.modules) {
-      if (!folder::has_module(folder_, each.id))
-        throw Error("{} lacks the code {}", options_.name, code_name(each.id));
-      const abi::Catalog its = module::load_kept(module::read_kept(folder::module_path(folder_, each.id)));
+    for (const CodeId code : order_.modules) {
+      if (!folder::has_module(folder_, code))
+        throw Error("{} lacks the code {}", options_.name, code_name(code));
+      const abi::Catalog its = module::load_kept(module::read_kept(folder::module_path(folder_, code)));
       all.types.insert(all.types.end(), its.types.begin(), its.types.end());
     }
     return all;
@@ -233,7 +233,7 @@ class Changer {
     protocol::GenerationEnd end = change::end_of(exports);
     std::filesystem::remove_all(pack_);
     const auto [review, identity, starts] =
-        change::combine(std::move(exports), after, pack_, {.drops = order_.drops, .applied = order_.modules});
+        change::combine(std::move(exports), after, pack_, {.drops = order_.drops, .is_applied = true});
     if (review.refused()) return {.obstacles = review.refusals()};
     for (std::size_t node = 0; node < order_.nodes.size(); ++node)
       folder::store(offered_.path_of(change::part_name(order_, node)), part_for(order_.nodes[node].name),
@@ -260,7 +260,6 @@ class Changer {
       add(change::pieces_file(shard.id));
     }
     if (std::filesystem::exists(pack_ / folder::packed_modules_file)) add(folder::packed_modules_file);
-    add(change::packed_code_file);
     add(change::manifest_file);
     return part;
   }

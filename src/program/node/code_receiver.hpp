@@ -1,31 +1,30 @@
 #pragma once
 
+#include <set>
 #include <thread>
 
-#include "node/offered_files.hpp"
 #include "node/setup.hpp"
 
 namespace tw::node {
 
-/// Takes the code that `apply` brings, which an operator has signed, and fetches from other nodes what this
-/// one lacks.
+/// Takes the code that `apply` and `mend` bring, which an operator has signed. What the folder's list or a
+/// log names and this node lacks, it fetches from any other.
 class CodeReceiver {
  public:
   /// `setup` outlives this.
   explicit CodeReceiver(Setup& setup);
 
-  /// Any thread may call it. Throws.
-  void take(CodeId code, ByteView file, bool only_keeps = false);
-  /// See protocol::MoveDevices. Throws Error, and has then changed nothing.
+  // One thread may call these. They throw.
+
+  void take(CodeId code, ByteView file, bool only_keeps);
+  /// See protocol::MoveDevices. If it fails, no device moves.
   void move_devices(std::span<const TypeCode> modules);
 
  private:
-  void fetch(CodeId code);
+  void fetch(std::span<const CodeDigest> digests);
 
   Setup& setup_;
-  OfferedFiles offered_{setup_.folder.path()};
-  std::mutex mutex_;  // For the folder's code, and the list.
-  folder::ModuleList list_ = setup_.modules;
+  NodeCode& code_ = *setup_.codes;
   std::map<CodeId, std::size_t> tries_;
   std::set<CodeId> warned_;
   std::jthread fetcher_;

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "folder/modules.hpp"
 #include "module/load.hpp"
+#include "order/binding.hpp"
 
 namespace tw::node {
 
@@ -16,8 +17,8 @@ std::vector<TypeCode> of_own_devices(std::span<const TypeCode> types, std::span<
     for (const FederateSpec& federate : shard.federates) {
       const abi::TypeInfo& type = shard.types[federate.type];
       const TypeCode entry{type.name, module_of(types, type.name)};
-      if ((type.kind == abi::Kind::ingress || federate.command_period > Duration{}) &&
-          entry.code != unknown_code && std::ranges::count(own, entry) == 0)
+      if (!order::has_schedule(shard, federate) && entry.code != unknown_code &&
+          std::ranges::count(own, entry) == 0)
         own.push_back(entry);
     }
   }

@@ -73,6 +73,17 @@ void DirectoryServer::with_gossip(std::function<void(Gossip&)> work) {
   loop_.post([this, work = std::move(work)] { work(gossip_); });
 }
 
+void DirectoryServer::learn_names(std::vector<TypeFacts> claims) {
+  loop_.post([this, claims = std::move(claims)] {
+    new_names_.insert(new_names_.end(), claims.begin(), claims.end());
+    has_all_names_ = true;
+  });
+}
+
+void DirectoryServer::doubt_names() {
+  loop_.post([this] { has_all_names_ = false; });
+}
+
 void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, const trust::Peer* peer) {
   protocol::Answer answer;
   try {
@@ -108,19 +119,15 @@ void DirectoryServer::on_frame(net::ClientTable::Id client, ByteView frame, cons
     if (std::holds_alternative<protocol::GetPlan>(question)) {
       protocol::StoredPlan plan{setup_.folder.identity().plan_fingerprint,
                                 folder::read_file(setup_.folder.path() / folder::plan_file),
-                                to_ticket(setup_.folder.identity()),
-                                folder::load_module_list(setup_.folder.path()).value().first};
+                                to_ticket(setup_.folder.identity()), setup_.modules.first,
+                                setup_.modules.names};
       return clients_.send(client, to_bytes(protocol::Answer{std::move(plan)}));
     }
-    // These are read first, so that the names are at least as new.
-    const bool has_all_names = has_all_names_;
-    const bool is_claiming = !setup_.names.claimant().is_settled();
     std::optional<protocol::NodeStatus> own = controls_.answer(question);
     answer = own ? std::move(*own) : directory().answer(question);
     if (auto* ports = std::get_if<protocol::Ports>(&answer)) {
       ports->generation = station_.generation;
-      ports->has_all_names = has_all_names;
-      ports->is_claiming_names = is_claiming;
+      ports->has_all_names = has_all_names_;
     }
     if (auto* overview = std::get_if<protocol::Overview>(&answer)) overview->take(gossip_.changes_since(0));
   } catch (const DecodeError& error) {
@@ -179,8 +186,7 @@ std::optional<protocol::Answer> DirectoryServer::transfer(net::ClientTable::Id c
 
 directory::Directory& DirectoryServer::directory() {
   if (!directory_) directory_.emplace(plan_.emplace(setup_.load_plan()));
-  if (const auto claims = setup_.names.claimant().committed(); std::exchange(claims_, claims) != claims)
-    directory_->add_claims(*claims);
+  if (!new_names_.empty()) directory_->add_claims(std::exchange(new_names_, {}));
   return *directory_;
 }
 

@@ -38,8 +38,9 @@ class DirectoryServer {
   void pass_on(net::Stream stream, TakeCall take);
   /// Runs that on the server's thread. Any thread may call it.
   void with_gossip(std::function<void(Gossip&)> work);
-  /// The node leads the shard that keeps the table of names, or has ceased to. Any thread may call it.
-  void set_has_all_names(bool has) { has_all_names_ = has; }
+  /// The node leads the shard that keeps the table of names, and then ceases to. Any thread may call these.
+  void learn_names(std::vector<TypeFacts> claims);
+  void doubt_names();
 
  private:
   void on_frame(net::ClientTable::Id client, ByteView frame, const trust::Peer* peer);
@@ -65,8 +66,8 @@ class DirectoryServer {
   Gossip gossip_;
   std::optional<Plan> plan_;
   std::optional<directory::Directory> directory_;
-  std::shared_ptr<const shard::Claims> claims_;  // Those that it has been given.
-  std::atomic<bool> has_all_names_ = false;
+  std::vector<TypeFacts> new_names_ = setup_.modules.names;  // Those that it has yet to be given.
+  bool has_all_names_ = false;
   std::optional<Permits> permits_;
   bool starts_again_ = false;  // It has been told to exit for a change.
   bool quitting_ = false;

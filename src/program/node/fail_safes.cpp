@@ -110,7 +110,7 @@ class FailSafes::LendingType final : public abi::Type {
 
 FailSafes::FailSafes(const Setup& setup, bool realtime, containment::Containment& containment,
                      Overseer& overseer)
-    : setup_(setup), catalog_(setup.catalog), containment_(containment), overseer_(overseer) {
+    : setup_(setup), catalog_(setup.devices), containment_(containment), overseer_(overseer) {
   for (const ShardSpec& shard : setup.shards) {
     if (!shard.pinned || shard.copies.front().node != setup.station.node) continue;
     for (std::uint32_t federate = 0; federate < shard.federates.size(); ++federate) {

@@ -28,8 +28,8 @@ bool has_followed(const OlderRelease& release, std::span<const CodeId> stored_as
                              [&](CodeId code) { return std::ranges::count(release.replaced, code) == 0; });
 }
 
-/// Names that the plan lacks may have been in use since.
-void require_known_names(const folder::FolderView& folder, const abi::Catalog& catalog) {
+/// Those of the code, and of earlier code, that the plan lacks. Throws Error if the two disagree.
+std::vector<TypeFacts> unplanned_names(const folder::FolderView& folder, const abi::Catalog& catalog) {
   const Plan plan = folder.load_plan();
   std::vector<TypeFacts> code;
   for (const ShardSpec& shard : plan.shards) {
@@ -43,10 +43,13 @@ void require_known_names(const folder::FolderView& folder, const abi::Catalog& c
   const std::vector<TypeFacts> noted = folder::format_3_names(folder.path(), folder.identity());
   // Under an earlier plan, nothing had compared them.
   if (!plan.shards.front().facts.empty()) table.tolerate(noted);
-  table.add(folder::load_claims(folder.path(), folder.identity()));
-  table.add_fitting(noted);
+  std::vector<TypeFacts> names = folder::load_claims(folder.path(), folder.identity());
+  table.add(names);
+  std::ranges::move(table.add_fitting(noted), std::back_inserter(names));
   if (const std::vector<std::string> objections = table.objections(code); !objections.empty())
     throw Error("{}", describe_misfits(objections, "beside the code that has run in it, its host's code"));
+  std::ranges::move(table.lacking(code), std::back_inserter(names));
+  return names;
 }
 
 void add_lacking_types(abi::Catalog& catalog, const abi::Catalog& more) {
@@ -97,9 +100,9 @@ void migrate(const folder::DataFolder& folder, const Options& options,
   }
   for (const folder::PresentModule& module : present) add_lacking_types(catalog, module.catalog);
   require_fit(catalog, shards, "its host's code");
-  require_known_names(folder, catalog);
 
   folder::Modules modules = folder::modules_of(catalog);
+  modules.list.names = unplanned_names(folder, catalog);
   for (const CodeId code : folder::stored_codes(folder.path())) {
     if (const auto kept = folder::read_module(folder.path(), code)) modules.list.add(kept->digest());
   }

@@ -68,7 +68,6 @@ class Node final : Overseer {
   void pass_to_edge(net::Stream stream);
   void await_signal();
   void tick();
-  void review_names();
   void start_gossip();
   void review_nodes();
   void tell(const Bulletin& bulletin);
@@ -91,6 +90,7 @@ class Node final : Overseer {
   void shard_halted(ShardId shard, std::string reason) override;
   void superseded(bool by_earlier) override;
   void nodes_decided(const NodeList& list) override;
+  void names_decided(std::vector<TypeFacts> claims) override { directory_.learn_names(std::move(claims)); }
   void see_stop_through(Tag earliest, std::uint64_t number) override;
   void memory_suspect(Duration delay) override;
 
@@ -201,7 +201,6 @@ std::optional<int> Node::run() {
   while (!leaving_ || running_workers_ > 0) loop_.turn(forever);
 
   edge_.finish();
-  review_names();
   tell_counters();
   drivers_->request_stop();
   if (!fail_safes_.stop_devices(time_to_quit)) exit_without("a fail-safe that is stuck", failure_code());
@@ -222,19 +221,9 @@ std::optional<int> Node::run() {
 }
 
 void Node::open_shards() {
-  const Surroundings surroundings{options_,
-                                  setup_.station,
-                                  fail_safes_.catalog(),
-                                  setup_.faults,
-                                  setup_.folder,
-                                  *this,
-                                  containment_,
-                                  setup_.legend,
-                                  *setup_.codes,
-                                  setup_.names.claimant(),
-                                  setup_.clock,
-                                  setup_.stops,
-                                  holdings_,
+  const Surroundings surroundings{options_,      setup_.station, fail_safes_.catalog(), setup_.faults,
+                                  setup_.folder, *this,          containment_,          setup_.legend,
+                                  *setup_.codes, setup_.clock,   setup_.stops,          holdings_,
                                   black_box_};
   const std::shared_ptr<const NodeMap> nodes = setup_.station.nodes.get();
   // A later list of nodes may bring it a shard of any kind.
@@ -386,21 +375,11 @@ void Node::tick() {
     spdlog::warn("it cannot note that a change has lapsed: {}", error.what());
   }
   review_nodes();
-  review_names();
   // One node sees an agreed stop through, unless the process that started the nodes does.
   if (options_.stop_at && !options_.status_fd && leads_first_shard_ && setup_.now() > *options_.stop_at) {
     coordinate_stop(Tag{*options_.stop_at});
   }
   after(100ms, [this] { tick(); });
-}
-
-void Node::review_names() {
-  const std::optional<std::string> refusal = setup_.names.poll();
-  if (!refusal || leaving_) return;
-  spdlog::error("{}", *refusal);
-  failed_ = true;
-  stay_down();
-  retire();
 }
 
 void Node::tell(const Bulletin& bulletin) {
@@ -502,7 +481,7 @@ void Node::worker_ended(std::optional<std::string> failure) {
 }
 
 void Node::shard_serving(ShardId shard, bool serving) {
-  if (shard == setup_.stops.decider) directory_.set_has_all_names(serving);
+  if (shard == setup_.stops.decider && !serving) directory_.doubt_names();
   if (shard == 0) loop_.post([this, serving] { leads_first_shard_ = serving; });
 }
 

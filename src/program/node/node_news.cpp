@@ -14,7 +14,7 @@ std::vector<const ShardSpec*> load_new_shards(const NodeList& list, Setup& setup
     if (const ShardSpec* spec = setup.add_spare(std::move(plan->shards.at(shard.shard)))) {
       loaded.push_back(spec);
     } else if (std::ranges::count(shard.homes, setup.station.node) > 0) {
-      spdlog::warn("shard {} is to move here, but this process has not loaded its code. Restart the node",
+      spdlog::warn("shard {} is to move here, but this process runs no Python. Restart the node",
                    shard.shard);
     }
   }
@@ -27,11 +27,6 @@ void take_up(const KnownNodes& known, Setup& setup, Holdings& holdings, containm
              std::map<std::uint32_t, WorkerThread>& workers) {
   const NodeMap nodes = setup.map_of(known);
   const std::vector<const ShardSpec*> loaded = load_new_shards(known.list, setup, holdings);
-  if (!loaded.empty()) {
-    std::vector<const ShardSpec*> all = holdings.expected();
-    all.insert(all.end(), loaded.begin(), loaded.end());
-    setup.claim_names(setup.catalog, all);
-  }
   try {
     setup.folder.store_nodes(known);
   } catch (const storage::DiskFull& full) {

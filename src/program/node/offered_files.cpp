@@ -35,13 +35,10 @@ protocol::FilePiece OfferedFiles::read(const protocol::Download& asked) const {
   return {size, std::move(piece)};
 }
 
-void OfferedFiles::keep_latest(std::string_view prefix, std::size_t count) const {
-  std::multimap<std::filesystem::file_time_type, std::filesystem::path> files;
+void OfferedFiles::remove_all(std::string_view prefix) const {
   for (const auto& entry : std::filesystem::directory_iterator{directory()}) {
-    const std::string name = entry.path().filename();
-    if (name.starts_with(prefix)) files.emplace(entry.last_write_time(), entry.path());
+    if (entry.path().filename().string().starts_with(prefix)) std::filesystem::remove(entry);
   }
-  for (; files.size() > count; files.erase(files.begin())) std::filesystem::remove(files.begin()->second);
 }
 
 }  // namespace tw::node

@@ -15,8 +15,8 @@ class OfferedFiles {
   [[nodiscard]] std::filesystem::path path_of(const std::string& name) const;
   [[nodiscard]] bool has(const std::string& name) const { return std::filesystem::exists(path_of(name)); }
   [[nodiscard]] protocol::FilePiece read(const protocol::Download& asked) const;
-  /// Of those whose names start so.
-  void keep_latest(std::string_view prefix, std::size_t count) const;
+  /// Those whose names start so.
+  void remove_all(std::string_view prefix) const;
 
  private:
   [[nodiscard]] std::filesystem::path directory() const;

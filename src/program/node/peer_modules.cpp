@@ -5,6 +5,7 @@
 
 #include "config/load.hpp"
 #include "folder/files.hpp"
+#include "node/devices.hpp"
 #include "node/identity.hpp"
 #include "node/setup.hpp"
 
@@ -13,33 +14,33 @@ namespace {
 
 std::set<CodeId> lacking_own_modules(const std::filesystem::path& folder, const folder::ModuleList& list) {
   std::set<CodeId> codes;
-  for (const TypeCode& each : list.first) codes.insert(each.code);
   for (const TypeCode& each : list.devices) codes.insert(each.code);
   std::erase_if(codes, [&](CodeId code) { return folder::has_module(folder, code); });
+  if (codes.empty()) return codes;  // The plan is slow to load.
+  const folder::NodePlan part = folder::FolderView{folder}.load_node_plan();
+  const std::vector<TypeCode> own = of_own_devices(list.devices, part.shards, part.node);
+  std::erase_if(codes, [&](CodeId code) { return std::ranges::count(own, code, &TypeCode::code) == 0; });
   return codes;
 }
 
 }  // namespace
 
-bool fetch_module(client::NodeCall& peer, const std::filesystem::path& folder, const CodeDigest& wanted) {
-  const std::optional<Bytes> files =
-      peer.download(std::string{folder::kept_code_prefix} + code_name(wanted.code));
-  if (!files) return false;
-  const folder::StoredModule module{wanted.code, from_bytes<std::vector<folder::CodeBundle::File>>(*files)};
-  if (module.digest() != wanted)
-    throw Error("its files of the code {} have another digest", code_name(wanted.code));
-  folder::store_module(folder, module);
-  return true;
+std::optional<folder::StoredModule> fetch_module(client::NodeCall& peer,
+                                                 std::span<const CodeDigest> digests) {
+  const CodeId code = digests.front().code;
+  const std::optional<Bytes> files = peer.download(std::string{folder::kept_code_prefix} + code_name(code));
+  if (!files) return std::nullopt;
+  folder::StoredModule module{code, from_bytes<std::vector<folder::CodeBundle::File>>(*files)};
+  if (std::ranges::count(digests, module.digest()) == 0)
+    throw Error("its files of the code {} have another digest", code_name(code));
+  return module;
 }
 
 void await_own_modules(const Options& options) {
   const std::filesystem::path path = options.data / options.name;
   if (!folder::is_data_folder(path) || folder::is_in_use(path) || exists(path / folder::frozen_file)) return;
   std::optional<folder::ModuleList> list = folder::load_module_list(path);
-  const auto is_whole = [&] {
-    return !list->first.empty() &&
-           (!options.stands_in_for.empty() || lacking_own_modules(path, *list).empty());
-  };
+  const auto is_whole = [&] { return !list->first.empty() && lacking_own_modules(path, *list).empty(); };
   if (!list || is_whole()) return;
 
   const folder::DataFolder folder{path, {.node_name = options.name}};
@@ -56,8 +57,10 @@ void await_own_modules(const Options& options) {
       list = from_bytes<folder::ModuleList>(*its);
       folder::store_module_list(path, *list);
     }
-    for (const CodeId code : lacking_own_modules(path, *list))
-      fetch_module(peer, path, *list->digest_of(code));
+    for (const CodeId code : lacking_own_modules(path, *list)) {
+      if (const auto module = fetch_module(peer, {list->digest_of(code), 1}))
+        folder::store_module(path, *module);
+    }
   };
   for (bool has_told = false;; std::this_thread::sleep_for(std::chrono::milliseconds{200})) {
     std::string failure;

@@ -8,11 +8,11 @@
 
 namespace tw::node {
 
-/// Stores the peer's copy. Returns false if it has none. Throws Error if that has another digest.
-bool fetch_module(client::NodeCall& peer, const std::filesystem::path& folder, const CodeDigest& wanted);
+/// The peer's copy of one module, if it has one. Throws Error unless that has one of the digests.
+std::optional<folder::StoredModule> fetch_module(client::NodeCall& peer, std::span<const CodeDigest> digests);
 
 /// For a node that is about to start. If its folder lacks the list of modules, as a new disk does, or a
-/// module that the list has it start with, this waits until other nodes have supplied them. Throws Error.
+/// module of its devices, this waits until other nodes have supplied them. Throws Error.
 void await_own_modules(const Options& options);
 
 }  // namespace tw::node

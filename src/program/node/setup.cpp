@@ -2,7 +2,6 @@
 
 #include <malloc.h>
 
-#include "change/misfits.hpp"
 #include "config/load.hpp"
 #include "module/load.hpp"
 #include "net/listener.hpp"
@@ -14,7 +13,6 @@
 #include "node/identity.hpp"
 #include "node/logging.hpp"
 #include "node/migration.hpp"
-#include "order/settings.hpp"
 #include "os/boot.hpp"
 #include "os/system_clock.hpp"
 #include "shard/clock/clock_check.hpp"
@@ -70,78 +68,30 @@ void warn_if_out_of_reach(const std::string& listen_host, const Cluster& cluster
 }
 
 /// A node that has no Python shard may have no Python.
-bool can_run(const Setup& setup, const ShardSpec& spare, const abi::Catalog& catalog) {
-  return (!spare.runs_python() || setup.runs_python) &&
-         change::misfits(std::span{&spare, 1}, catalog).empty();
-}
-
-void claim_names(Setup& setup, const abi::Catalog& catalog) {
-  std::vector<const ShardSpec*> possible;
-  possible.reserve(setup.shards.size());
-  for (const ShardSpec& shard : setup.shards) possible.push_back(&shard);
-  for (const ShardSpec& spare : setup.spares) {
-    if (can_run(setup, spare, catalog)) possible.push_back(&spare);
-  }
-  setup.claim_names(catalog, std::move(possible));
-}
+bool can_run(const Setup& setup, const ShardSpec& spare) { return !spare.runs_python() || setup.runs_python; }
 
 /// An operator's consent is for the code that was started with it, and ends for good with other code.
-std::optional<abi::Catalog> load_stand_in(const Options& options, const Setup& setup,
-                                          containment::Legacy& legacy) {
-  if (options.stands_in_for.empty()) return std::nullopt;
-  try {
-    abi::Catalog catalog = module::load_all(declared_on_host(options));
-    require_fit(catalog, setup.shards, "the stand-in");
-    const folder::Modules modules = folder::modules_of(catalog);
-    if (!legacy.note_code(storage::checksum(to_bytes(modules.list.first), 0)))
-      throw Error("its module has changed since it was given");
-    for (const folder::StoredModule& module : modules.code) folder::store_module(setup.folder.path(), module);
-    return catalog;
-  } catch (const Error& error) {
-    if (!legacy.has_started()) throw;
-    spdlog::warn("--stand-in-for no longer counts: {}", error.what());
-    return std::nullopt;
-  }
+NodeCode::StandIn load_stand_in(const Options& options, containment::Legacy& legacy) try {
+  if (options.stands_in_for.empty()) return {};
+  abi::Catalog catalog = module::load_all(declared_on_host(options));
+  if (!legacy.note_code(storage::checksum(to_bytes(folder::modules_of(catalog).list.first), 0)))
+    throw Error("its module has changed since it was given");
+  return {options.stands_in_for, std::move(catalog)};
+} catch (const Error& error) {
+  if (!legacy.has_started()) throw;
+  spdlog::warn("--stand-in-for no longer counts: {}", error.what());
+  return {};
 }
 
 void load_code(const Options& options, Setup& setup, containment::Legacy& legacy) {
   const std::filesystem::path& folder = setup.folder.path();
-  const auto warn = [](const std::string& text) { spdlog::warn("{}", text); };
-  migrate(setup.folder, options, warn);
+  migrate(setup.folder, options, [](const std::string& text) { spdlog::warn("{}", text); });
   setup.modules = folder::load_module_list(folder).value();
-  const std::optional<abi::Catalog> stand_in = load_stand_in(options, setup, legacy);
-  if (!stand_in) setup.host_modules = review_host_modules(options);
-
-  std::map<CodeId, abi::Catalog> loaded;
-  const auto load = [&](CodeId code) {
-    if (!loaded.contains(code))
-      loaded[code] = module::load_kept(module::read_kept(folder::module_path(folder, code)));
-    return loaded[code];
-  };
+  if (options.stands_in_for.empty()) setup.host_modules = review_host_modules(options);
+  NodeCode& code = setup.codes.emplace(folder, setup.modules, load_stand_in(options, legacy));
   setup.devices =
-      load_devices(folder, of_own_devices(setup.modules.devices, setup.shards, setup.station.node), load);
-  setup.catalog = stand_in.value_or(abi::Catalog{});
-  for (const auto& [name, first] : setup.modules.first) {
-    const auto is_scheduled = [&name = name](const ShardSpec& shard) {
-      return std::ranges::any_of(shard.federates, [&](const FederateSpec& federate) {
-        return shard.types[federate.type].name == name && order::has_live_params(shard, federate);
-      });
-    };
-    const bool is_device = setup.devices.find(name) != nullptr &&
-                           std::ranges::none_of(setup.shards, is_scheduled) &&
-                           std::ranges::none_of(setup.spares, is_scheduled);
-    if (stand_in || (!setup.runs_python && exists(folder::module_path(folder, first) / module::python_name)))
-      continue;
-    if (is_device) load(module_of(setup.modules.devices, name));  // Its other types may be applied.
-    for (const auto& type : (is_device ? setup.devices : load(first)).types) {
-      if (type->info().name == name) setup.catalog.types.push_back(type);
-    }
-  }
-  claim_names(setup, setup.catalog);
-  setup.codes.emplace(
-      setup.catalog,
-      folder::KeptCode::Options{{folder}, stand_in ? options.stands_in_for : std::vector<CodeId>{}, warn});
-  for (auto& [code, catalog] : loaded) setup.codes->add(code, std::move(catalog));
+      load_devices(folder, of_own_devices(setup.modules.devices, setup.shards, setup.station.node),
+                   [&code](CodeId module) { return code.load(module); });
 }
 
 std::vector<Fault> read_faults(const Options& options, Plan plan, const Cluster& cluster) {
@@ -201,7 +151,7 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
   filed.take_threads_from(cluster);
   require_fit(filed, cluster);
   load_code(options, *this, legacy);
-  std::erase_if(spares, [this](const ShardSpec& spare) { return !can_run(*this, spare, catalog); });
+  std::erase_if(spares, [this](const ShardSpec& spare) { return !can_run(*this, spare); });
   legacy.set_start(to_bytes(filed));
   if (!options.faults.empty()) faults = read_faults(options, folder.load_plan(), cluster);
   ::malloc_trim(0);  // The rest of the federation is not needed again.
@@ -257,13 +207,8 @@ NodeMap Setup::map_of(const KnownNodes& nodes) const {
 }
 
 const ShardSpec* Setup::add_spare(ShardSpec spare) {
-  if (!can_run(*this, spare, catalog)) return nullptr;
+  if (!can_run(*this, spare)) return nullptr;
   return &later_spares.emplace_back(std::move(spare));
-}
-
-void Setup::claim_names(const abi::Catalog& code, std::vector<const ShardSpec*> possible) {
-  std::erase_if(possible, [this](const ShardSpec* shard) { return !shard->may_be_led_by(station.node); });
-  names.claim(code, possible);
 }
 
 Plan Setup::load_plan() const {

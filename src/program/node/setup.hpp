@@ -4,12 +4,11 @@
 
 #include "containment/legacy.hpp"
 #include "folder/data_folder.hpp"
-#include "folder/kept_code.hpp"
 #include "net/station.hpp"
 #include "node/clock_record.hpp"
 #include "node/fault.hpp"
-#include "node/names.hpp"
 #include "node/node.hpp"
+#include "node/node_code.hpp"
 #include "os/system_clock.hpp"
 #include "protocol/module_downloads.hpp"
 #include "skew/node_clock.hpp"
@@ -32,8 +31,6 @@ struct Setup {
   [[nodiscard]] NodeMap map_of(const KnownNodes& nodes) const;
   /// For a shard that it may be given by a later list of nodes. Null if it cannot run that.
   const ShardSpec* add_spare(ShardSpec spare);
-  /// Those of the types that it may lead in these shards. Throws Error.
-  void claim_names(const abi::Catalog& code, std::vector<const ShardSpec*> possible);
   /// The stored plan, with today's addresses.
   [[nodiscard]] Plan load_plan() const;
 
@@ -52,12 +49,10 @@ struct Setup {
   std::string listen_host;
   folder::ModuleList modules;  // At its start.
   std::vector<protocol::HostModule> host_modules;
-  abi::Catalog catalog;
+  std::optional<NodeCode> codes;
   abi::Catalog devices;
-  Names names{folder};
-  std::optional<folder::KeptCode> codes;
   std::vector<ShardSpec> shards;  // Those with a copy on this node at its start.
-  std::vector<ShardSpec> spares;  // The others that it may be given, and has the code for.
+  std::vector<ShardSpec> spares;  // The others that it may be given, and can run.
   std::deque<ShardSpec> later_spares;
   bool runs_python = false;
   std::string name;  // The federation's.

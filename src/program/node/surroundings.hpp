@@ -10,7 +10,6 @@
 #include "node/fault.hpp"
 #include "node/holdings.hpp"
 #include "node/node.hpp"
-#include "shard/names/claimant.hpp"
 #include "skew/node_clock.hpp"
 
 namespace tw::node {
@@ -27,6 +26,7 @@ class Overseer {
   /// Another process runs as this node, and has shut this one out of a shard.
   virtual void superseded(bool by_earlier) = 0;
   virtual void nodes_decided(const NodeList& list) = 0;
+  virtual void names_decided(std::vector<TypeFacts> claims) = 0;
   virtual void see_stop_through(Tag earliest, std::uint64_t number) = 0;
   /// A call into the module was abandoned, so the process should start again after `delay`.
   virtual void memory_suspect(Duration delay) = 0;
@@ -48,7 +48,6 @@ struct Surroundings {
   containment::Containment& containment;
   const Legend& legend;
   CodeStore& codes;
-  shard::Claimant& claimant;
   skew::NodeClock& clock;
   const StopPlan& stops;
   Holdings& holdings;

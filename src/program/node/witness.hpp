@@ -49,6 +49,9 @@ class Witness final : public shard::Observer {
   void black_box_set(std::uint64_t version, const BlackBoxSpec& box) override {
     around_.black_box.set(version, box);
   }
+  void names_decided(const std::vector<TypeFacts>& claims) override {
+    around_.overseer.names_decided(claims);
+  }
   void serving(const ShardSpec& shard, bool serving) override;
   void stop_requested(const ShardSpec& shard, std::uint32_t federate) override;
   void stop_unattended(const ShardSpec& shard, Tag stop, std::uint64_t number) override;

@@ -208,19 +208,9 @@ void WorkerThread::add(const StoredCopy& copy) {
                                 .resume_at = options.resume_at};
   replica.incidents = copy.incidents.get();
   replica.codes = &around_.codes;
-  replica.claimant = &around_.claimant;
-  replica.feeds_complete = [&folder = around_.folder, feeds = std::vector<bool>{}](FederateId id) mutable {
-    if (feeds.empty()) {
-      const Plan plan = folder.load_plan();
-      for (const FederateSpec* reader : find_complete_readers(plan)) feeds.push_back(reader != nullptr);
-    }
-    return bool{feeds[id]};
-  };
   if (bookmarks_) replica.bookmarks = &*bookmarks_;
   if (options.stop_at) replica.stop_at = Tag{*options.stop_at};
   replica.copy = copy.copy;
-  for (const auto& [code, verdict] : around_.containment.legacy().condemned())
-    order::condemn(code, fmt::format("it failed to take a federate over: {}", describe(verdict.offence)));
   worker_->add(*copy.spec, *copy.opened.log, replica);
   worker_->set_drained(drained_);
   connect_ahead(*copy.spec, copy.opened.log->ballot().places);
@@ -248,13 +238,9 @@ void WorkerThread::heed_verdicts() {
       if (federate == none) continue;
       spdlog::error("{} was stopped at {}: {}", copy.spec->federates[federate].name,
                     containment::locate(verdict.place), verdict.reason);
-      if (verdict.is_trial) {
-        around_.containment.legacy().condemn(order::code_last_tried(), verdict);
-      } else {
-        worker_->bar(id, federate, {verdict.reason, true, verdict.occasion});
-        if (verdict.occasion == order::Occasion::other)
-          crash_series_.note(*copy.spec, copy.spec->federates[federate], verdict);
-      }
+      worker_->bar(id, federate, {verdict.reason, true, verdict.occasion});
+      if (verdict.occasion == order::Occasion::other)
+        crash_series_.note(*copy.spec, copy.spec->federates[federate], verdict);
       around_.overseer.memory_suspect({});
       loop_.wake();
     }

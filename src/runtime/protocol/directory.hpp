@@ -230,10 +230,9 @@ struct PortEntry {
 struct Ports {
   std::vector<Schema> schemas;
   std::vector<PortEntry> ports;
-  std::vector<Facts> facts;        // For each schema. An ingress port may have those of several readers.
-  bool has_all_names = false;      // The node leads the shard that keeps the table of names.
-  bool is_claiming_names = false;  // Its own code has some that are not in there yet.
-  std::uint32_t generation = 0;    // Of the plan whose numbers these are.
+  std::vector<Facts> facts;      // For each schema. An ingress port may have those of several readers.
+  bool has_all_names = false;    // The node leads the shard that keeps the table of names.
+  std::uint32_t generation = 0;  // Of the plan whose numbers these are.
 };
 
 struct FederateEntry {
@@ -282,6 +281,7 @@ struct StoredPlan {
   Bytes file;
   std::string ticket{};
   std::vector<TypeCode> first_modules{};  // For every type.
+  std::vector<TypeFacts> names{};         // As in folder::ModuleList.
 };
 
 /// The question was malformed or named something that does not exist.

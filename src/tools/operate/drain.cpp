@@ -146,7 +146,7 @@ Lines Neighbourhood::await_return(std::uint64_t earlier, Duration limit) {
     for (const ShardId shard : shards_) {
       const client::CopyState& copy = *survey_.shards[shard].copy_on(node_);
       if (auto trouble = client::trouble_of(survey_, shard, copy)) lines.push_back(std::move(*trouble));
-      if (survey_.shards[shard].leader() == nullptr && !copy.has_unfit_code())
+      if (survey_.shards[shard].leader() == nullptr)
         lines.push_back(fmt::format("shard {} has no leader", shard));
     }
     return lines;
@@ -158,9 +158,7 @@ Lines Neighbourhood::await_handback(Duration limit, bool bulk_too) {
     Lines lines;
     for (const ShardId shard : shards_) {
       if (!bulk_too && !survey_.shards[shard].realtime) continue;
-      const client::CopyState& planned = *survey_.shards[shard].copy_on(node_);
-      if (gets_lead_back(survey_.shards[shard], node_) && !leads(shard) &&
-          (bulk_too || !planned.has_unfit_code()))
+      if (gets_lead_back(survey_.shards[shard], node_) && !leads(shard))
         lines.push_back(fmt::format("it does not lead shard {} yet", shard));
     }
     return lines;

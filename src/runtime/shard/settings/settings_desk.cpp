@@ -27,6 +27,10 @@ protocol::Reply SettingsDesk::propose(const protocol::ProposeSettings& asked) {
   return protocol::Proposed{open_->proposal, std::max(now, edition_.last_common_tag) + lead, now};
 }
 
+void SettingsDesk::tell_of_names() {
+  parts_.after_commit([&observer = parts_.observer, all = tables_.claims] { observer.names_decided(all); });
+}
+
 protocol::Reply SettingsDesk::decide(const protocol::DecideSettings& asked) {
   expire();
   const history::Edition& wanted = asked.edition;
@@ -44,6 +48,7 @@ protocol::Reply SettingsDesk::decide(const protocol::DecideSettings& asked) {
       return protocol::Refused{.reason = "another apply has brought new enumerators meanwhile"};
     parts_.note(asked.claim);
     tables_.apply(asked.claim);
+    tell_of_names();
   }
   parts_.note(edition_ = wanted);
   return protocol::Decided{};

@@ -30,6 +30,8 @@ class SettingsDesk {
   [[nodiscard]] protocol::Reply propose(const protocol::ProposeSettings& asked);
   [[nodiscard]] protocol::Reply decide(const protocol::DecideSettings& asked);
   [[nodiscard]] std::optional<SettingsAnswer> answer(ShardId shard, const SettingsQuestion& question);
+  /// Tells the observer of the claimed names, once they are committed.
+  void tell_of_names();
 
  private:
   struct Open {

@@ -51,6 +51,7 @@ SettingsKeeper::SettingsKeeper(const LeaderParts& parts, order::Engine& engine, 
       desk_(parts, tables, epoch),
       wake_(std::move(wake)) {
   if (settings_.hold) engine.hold_for_settings(*settings_.hold);
+  if (parts.copy.decides_stops()) desk_.tell_of_names();
 }
 
 void SettingsKeeper::serve(ClientId client, const protocol::GetSettings& asked) {

@@ -114,6 +114,8 @@ class Observer {
   virtual void moved(const ShardSpec& /*shard*/, const history::Move& /*move*/) {}
   /// This copy leads the shard that keeps the list, and that is committed.
   virtual void nodes_decided(const NodeList& /*list*/) {}
+  /// The same for the names that code has added to the plan's. A new leader tells of all.
+  virtual void names_decided(const std::vector<TypeFacts>& /*claims*/) {}
   virtual void clock_alarm(const skew::Alarm& /*alarm*/) {}
   /// The worker has begun to stand aside because its host's clock is far off, or has ceased to.
   virtual void clock_far_off(bool /*far_off*/) {}
