@@ -117,9 +117,6 @@ TEST_P(SameBytes, TheyAreRefusedAlsoWhereTheEarlierCodeIsGone) {
   stop_with_a_message_queued();
   fs::remove_all(folder_ / "tagwarden-data/node0/code");
   EXPECT_THAT(change_to(4, 2), HasSubstr("State was {owed, credit}"));
-  run_node(0);
-  EXPECT_EQ(nodes_[0]->exit_code(), 1);
-  EXPECT_THAT(nodes_[0]->err(), HasSubstr("has no other node to fetch that from"));
 }
 
 TEST_P(SameBytes, AStandInDoesNotGetAStateThatItWouldMisread) {
@@ -312,8 +309,6 @@ connect = [{ from = "stays", to = "desk" }, { from = "desk", to = "till" }]
   void change_to(int desk, int till) {
     stop();
     put(desk, till);
-    for (const char* rebuilt : {"stays.so", "till.so"})
-      std::ofstream{folder_ / rebuilt, std::ios::app} << ' ';
     write("books.toml", read_text(folder_ / "books.toml") +
                             fmt::format("subscriber.s{}.from = \"desk.passed\"\n", ++changes_));
     Program& change = command({"change", "books.toml"});

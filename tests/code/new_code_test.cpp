@@ -337,8 +337,11 @@ TEST_F(NewCode, NodesThatHaveLostTheEarlierCodeSaySoAndGoOnOnceItIsCopiedIn) {
                 fs::copy_options::overwrite_existing);
   put(2);
   for (NodeId node = 0; node < 3; ++node) run_node(node);
-  nodes_[2]->await_text("waits for another node to supply " +
-                        (fs::path{"tagwarden-data/node2/code"} / name).string());
+  await("the status", [&] {
+    Program& status = command({"status"});
+    return status.exit_code() == 2 &&
+           status.out().find("node2 LACKS THE CODE " + name.string()) != std::string::npos;
+  });
   EXPECT_THAT(versions(), ElementsAre(1));
 
   fs::copy(folder_ / "backup", data / "node1/code", fs::copy_options::recursive);
@@ -397,13 +400,20 @@ TEST_F(NewCode, APeersCopyWithAnotherDigestIsNotTaken) {
   launch_chain();
   kill_node(0);
   const fs::path disk = folder_ / "tagwarden-data/node0";
-  folder::ModuleList list = folder::load_module_list(disk).value();
-  list.digests.at(0).sha256[0] ^= 1U;
-  folder::store_module_list(disk, list);
+  const CodeId code = folder::stored_codes(disk).at(0);
   fs::remove_all(disk / "code");
+  // A file that is no part of the name.
+  for (const char* peer : {"node1", "node2"}) {
+    const fs::path given =
+        folder::module_path(folder_ / "tagwarden-data" / peer, code) / module::given_directory;
+    fs::create_directory(given);
+    std::ofstream{given / "more"} << "more";
+  }
   run_node(0);
   nodes_[0]->await_text("have another digest");
-  EXPECT_FALSE(folder::has_module(disk, list.digests[0].code));
+  EXPECT_FALSE(folder::has_module(disk, code));
+  fs::remove_all(folder::module_path(folder_ / "tagwarden-data/node2", code) / module::given_directory);
+  nodes_[0]->await_text("has fetched the code " + code_name(code) + " from node2");
 }
 
 TEST_F(NewCode, AStandInEndsOnceItsNodeIsRestartedWithOtherCode) {

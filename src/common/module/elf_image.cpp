@@ -54,6 +54,14 @@ std::vector<std::string> ElfImage::needed() const {
   return names;
 }
 
+std::vector<std::string> ElfImage::imported() const {
+  std::vector<std::string> names;
+  each_item<Symbol>(bytes_, SHT_DYNSYM, [&](const Symbol& symbol, std::size_t /*at*/, std::size_t strings) {
+    if (symbol.st_shndx == SHN_UNDEF) names.push_back(text_at(bytes_, strings + symbol.st_name));
+  });
+  return names;
+}
+
 void ElfImage::set_apart(const std::map<std::string, std::string>& names) {
   each_item<Dynamic>(bytes_, SHT_DYNAMIC, [&](const Dynamic& entry, std::size_t /*at*/, std::size_t strings) {
     if (entry.d_tag != DT_NEEDED && entry.d_tag != DT_SONAME) return;

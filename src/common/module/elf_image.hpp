@@ -15,6 +15,8 @@ class ElfImage {
 
   /// The names of the libraries that it asks for.
   [[nodiscard]] std::vector<std::string> needed() const;
+  /// The symbols that it takes from them.
+  [[nodiscard]] std::vector<std::string> imported() const;
   /// Keeps the loader from mixing it up with another version of itself. It then asks for libraries, and goes
   /// itself, by the new `names`, which are as long as the old, and it has its own copy of each inline
   /// variable.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "folder/packed_file.hpp"
+#include "node/imports.hpp"
 #include "node/logging.hpp"
 #include "node/measure_arithmetic.hpp"
 
@@ -29,8 +30,8 @@ bool holds_steps(const folder::DataFolder& folder, std::span<const ShardSpec> sh
 }  // namespace
 
 void settle_arithmetic(net::Station& station, const folder::DataFolder& folder,
-                       std::span<const ShardSpec> shards) {
-  station.arithmetic = measure_arithmetic();
+                       std::span<const ShardSpec> shards, bool runs_python) {
+  station.arithmetic = measure_arithmetic(imported_symbols(folder.path(), runs_python));
   for (const ShardSpec& shard : shards) {
     if (!makes_steps(shard)) continue;
     for (const WorkerAddress copy : shard.copies) station.computing_alike.insert(copy.node);

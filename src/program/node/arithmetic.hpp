@@ -18,7 +18,7 @@ struct LastArithmetic {
 /// Once the modules are loaded: tells `station` how this process computes and which peers must do the same,
 /// and notes that in the folder. Throws Error if the folder holds steps that were computed otherwise.
 void settle_arithmetic(net::Station& station, const folder::DataFolder& folder,
-                       std::span<const ShardSpec> shards);
+                       std::span<const ShardSpec> shards, bool runs_python);
 
 /// After a complete stop no step has to be made again, so the next start may compute in another way.
 void forget_arithmetic(const folder::DataFolder& folder);

@@ -1,8 +1,13 @@
 #include "node/imports.hpp"
 
+#include <dlfcn.h>
 #include <link.h>
 
 #include <cstdint>
+#include <ranges>
+
+#include "folder/modules.hpp"
+#include "module/elf_image.hpp"
 
 namespace tw::node {
 namespace {
@@ -23,10 +28,32 @@ const Table* table_of(const link_map& object, ElfW(Sxword) tag) {
   return nullptr;
 }
 
+/// The system's libraries that it needs are loaded, since only the loader knows where they are.
+void add_imports_of(const module::Source& source, std::set<std::string>& imported) {
+  for (const std::string& name : std::views::keys(source.files)) {
+    const module::ElfImage image{source.read(name)};
+    std::ranges::copy(image.imported(), std::inserter(imported, imported.end()));
+    for (const std::string& library : image.needed()) {
+      if (!source.files.contains(std::string{module::companions} +
+                                 std::filesystem::path{library}.filename().string()))
+        ::dlopen(library.c_str(), RTLD_LAZY | RTLD_LOCAL);
+    }
+  }
+}
+
 }  // namespace
 
-std::set<std::string> imported_symbols() {
+std::set<std::string> imported_symbols(const std::filesystem::path& folder, bool runs_python) {
   std::set<std::string> imported;
+  if (runs_python) {
+    imported = {"acos",  "acosh", "asin", "asinh", "atan",   "atan2", "atanh", "cbrt", "cos",
+                "cosh",  "erf",   "erfc", "exp",   "exp2",   "expm1", "hypot", "log",  "log10",
+                "log1p", "log2",  "pow",  "sin",   "sincos", "sinh",  "tan",   "tanh"};
+  }
+  for (const CodeId code : folder::stored_codes(folder)) {
+    const module::Source source = module::read_kept(folder::module_path(folder, code));
+    if (source.id == code && !source.is_python()) add_imports_of(source, imported);
+  }
   for (const link_map* object = last_of_program->l_next; object != nullptr; object = object->l_next) {
     // The second word of either hash table is a number of symbols that covers all the undefined ones.
     const auto* hashes = table_of<std::uint32_t>(*object, DT_GNU_HASH);

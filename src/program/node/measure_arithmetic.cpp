@@ -12,7 +12,6 @@
 #include <random>
 #include <regex>
 
-#include "node/imports.hpp"
 #include "os/arithmetic.hpp"
 
 namespace tw::node {
@@ -114,13 +113,13 @@ std::uint32_t results_of(const std::string& name, const std::string& library) {
 
 }  // namespace
 
-Arithmetic measure_arithmetic() {
+Arithmetic measure_arithmetic(const std::set<std::string>& imported) {
   utsname system{};
   ::uname(&system);
   Arithmetic arithmetic{fmt::format("glibc {} on {}{}", ::gnu_get_libc_version(), system.machine,
                                     os::math_library_fuses() ? " with fused multiply-add" : ""),
                         {{"the floating-point mode", mode()}, {"NaN and long double", processor()}}};
-  for (const std::string& name : imported_symbols()) {
+  for (const std::string& name : imported) {
     if (may_round_differently(name)) arithmetic.traits.push_back({name, results_of(name, arithmetic.host)});
   }
   return arithmetic;

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <set>
+
 #include "model/arithmetic.hpp"
 
 namespace tw::node {
 
 /// That of this thread, for the modules that have been loaded. It takes a few milliseconds.
-Arithmetic measure_arithmetic();
+Arithmetic measure_arithmetic(const std::set<std::string>& imported);
 
 }  // namespace tw::node

@@ -176,7 +176,7 @@ Setup::Setup(const Options& options, containment::Legacy& legacy)
     return now + conditions_at(faults, station.node, now).skew.step;
   };
   station.warn = [](const std::string& text) { spdlog::warn("{}", text); };
-  settle_arithmetic(station, folder, shards);
+  settle_arithmetic(station, folder, shards, runs_python);
   clock.set_host(os::boot_clock_id(options.name), options.ahead);
   clock_record.emplace(folder.path(), clock, station.origin - options.ahead);
 }
