@@ -15,7 +15,7 @@ struct LastArithmetic {
   Arithmetic arithmetic;
 };
 
-/// Once the modules are loaded: tells `station` how this process computes and which peers must do the same,
+/// Tells `station` how this process computes and which peers must do the same,
 /// and notes that in the folder. Throws Error if the folder holds steps that were computed otherwise.
 void settle_arithmetic(net::Station& station, const folder::DataFolder& folder,
                        std::span<const ShardSpec> shards, bool runs_python);

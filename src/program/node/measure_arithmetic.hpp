@@ -6,7 +6,8 @@
 
 namespace tw::node {
 
-/// That of this thread, for the modules that have been loaded. It takes a few milliseconds.
+/// That of this thread, for those of the symbols that are functions of the math library. It takes a few
+/// milliseconds.
 Arithmetic measure_arithmetic(const std::set<std::string>& imported);
 
 }  // namespace tw::node

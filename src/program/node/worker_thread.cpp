@@ -7,7 +7,6 @@
 #include "model/node_map.hpp"
 #include "net/flow.hpp"
 #include "node/logging.hpp"
-#include "order/code.hpp"
 #include "os/locale.hpp"
 #include "os/priority.hpp"
 #include "storage/file_shelf.hpp"
