@@ -1,1 +1,1 @@
-tagwarden_library(old_formats USES tw_order)
+tagwarden_library(old_formats USES tw_order TESTS_USE tw_storage_sim)
