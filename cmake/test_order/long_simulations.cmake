@@ -1,4 +1,4 @@
-# These compute for minutes, and `./dev test --sanitizers` gives them only the time that other tests leave.
+# These compute for minutes, and `./dev test --all` gives them only the time that other tests leave.
 set_tests_properties(
   recovery.Claims.GiveNoNumberTwoNamesThroughRandomVersionsCutsAndLostDisks
   replication.RandomFaults.NorWhenABenchHasVacatedPlacesToo
