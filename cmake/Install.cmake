@@ -15,6 +15,7 @@ install(TARGETS tagwarden tagwarden_client tagwarden_sdk EXPORT Tagwarden
         LIBRARY DESTINATION lib COMPONENT runtime NAMELINK_COMPONENT dev)
 install(FILES packaging/tagwarden@.service DESTINATION lib/systemd/system COMPONENT runtime)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME tagwarden.conf COMPONENT runtime)
+install(FILES packaging/60-tagwarden.rules DESTINATION lib/udev/rules.d COMPONENT runtime)
 install(DIRECTORY packaging/template DESTINATION share/tagwarden COMPONENT runtime PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY monitoring DESTINATION share/tagwarden COMPONENT runtime)
 install(DIRECTORY docs/ DESTINATION share/doc/tagwarden/manual COMPONENT runtime)

@@ -30,12 +30,30 @@ TEST_F(ResumedMachine, IsRefilledByALeaderThatLives) {
   EXPECT_TRUE(group.run_until([&] { return group.safe_disks() == 3; })) << detail(1);
 }
 
-// tests/known_issues sets the variable, which shows that one that does go back loses them.
 TEST_F(ResumedMachine, ThatDoesNotGoBackKeepsWhatADeadLeaderCommitted) {
-  commit_without_the_third(std::getenv("TAGWARDEN_GOES_BACK") != nullptr);
+  commit_without_the_third(false);
   kill(0);
   group.heal();
   EXPECT_TRUE(commits());
+}
+
+TEST_F(ResumedMachine, ThatIsToldAndStartsAgainWaitsForTheDeadLeader) {
+  commit_without_the_third(true);
+  kill(0);
+  group.restart(1);
+  group.heal();
+  EXPECT_FALSE(commits());
+  group.restart(0);
+  EXPECT_TRUE(commits());
+}
+
+// The limit that docs/faults.md states under "What is not survived".
+TEST_F(ResumedMachine, ThatGetsNoSignalLosesWhatADeadLeaderCommitted) {
+  commit_without_the_third(true);
+  kill(0);
+  group.heal();
+  EXPECT_THAT([&] { commits(); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("without committed entry")));
 }
 
 }  // namespace

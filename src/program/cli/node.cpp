@@ -28,6 +28,11 @@ void add_node(CLI::App& app) {
       ->type_name("DIR");
   command.add_option("--listen", options->listen, "The address to listen on [the cluster file's]")
       ->type_name("HOST");
+  command
+      .add_option("--vm-clock", options->vm_clock,
+                  "The device that tells of a snapshot's return [/dev/vmclock0]")
+      ->check(CLI::ExistingPath)
+      ->type_name("FILE");
   command.add_flag("--vouch", options->vouch, "Declare that this disk has lost nothing that it had synced");
   add_stand_in_option(command, options->stands_in_for);
   add_duration_option(command, "--stop-at", options->stop_at, "Stop at this tag; give every node the same");

@@ -100,6 +100,7 @@ class Node final : Overseer {
   net::EventLoop loop_;
   net::asio::posix::stream_descriptor signals_;
   std::uint64_t signal_count_ = 0;
+  SnapshotWatch snapshots_{options_.vm_clock};
   Setup setup_;
   const NodeSpec self_;
   containment::Containment containment_;
@@ -235,7 +236,8 @@ void Node::open_shards() {
                                   setup_.clock,
                                   setup_.stops,
                                   holdings_,
-                                  black_box_};
+                                  black_box_,
+                                  snapshots_};
   const std::shared_ptr<const NodeMap> nodes = setup_.station.nodes.get();
   // A later list of nodes may bring it a shard of any kind.
   if (setup_.stops.copies.size() == replication::max_copies) {

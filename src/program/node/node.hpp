@@ -19,6 +19,7 @@ struct Options {
   std::filesystem::path keys;  // Empty: the folder beside the cluster file, if there is one.
   std::string name;
   std::string listen;  // Empty: the cluster file's address. Beyond loopback it needs keys.
+  std::filesystem::path vm_clock = "/dev/vmclock0";
   bool vouch = false;
   std::vector<CodeId> stands_in_for;  // An operator lets the node's own code make their steps again.
   bool realtime = true;

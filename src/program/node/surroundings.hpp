@@ -10,6 +10,7 @@
 #include "node/fault.hpp"
 #include "node/holdings.hpp"
 #include "node/node.hpp"
+#include "node/snapshot_watch.hpp"
 #include "shard/names/claimant.hpp"
 #include "skew/node_clock.hpp"
 
@@ -53,6 +54,7 @@ struct Surroundings {
   const StopPlan& stops;
   Holdings& holdings;
   BlackBox& black_box;
+  const SnapshotWatch& snapshots;
 };
 
 }  // namespace tw::node

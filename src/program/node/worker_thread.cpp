@@ -296,6 +296,12 @@ void WorkerThread::loop() {
   while (true) {
     ask_for_priority();
     loop_.receive();
+    if (around_.snapshots.was_resumed()) {
+      // The logger's thread would not get to it.
+      std::fputs("this machine has been resumed from a snapshot or migrated, so the node starts again\n",
+                 stderr);
+      around_.containment.legacy().restart();
+    }
     if (quitting_) return;
     restart_halted_copies();
     finish_moves();
