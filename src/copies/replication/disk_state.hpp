@@ -35,4 +35,12 @@ inline DiskState disk_state_at_start(Origin origin, const storage::Log& log) {
   return incarnation <= unused_incarnation ? DiskState::unused : DiskState::used;
 }
 
+/// A log from before format 6 has no birthmark on record, and is taken as it is found.
+inline bool is_original_at_start(Origin origin, const storage::Log& log) {
+  const DiskState state = disk_state_at_start(origin, log);
+  const storage::Ballot& ballot = log.ballot();
+  return state == DiskState::vouched || (state != DiskState::blank && !ballot.is_duplicate &&
+                                         (ballot.birthmark == 0 || ballot.birthmark == log.birthmark()));
+}
+
 }  // namespace tw::replication

@@ -438,7 +438,8 @@ struct TwinBackups : TriedBackups {
     group.proposals_per_step = 0;
     group.run(20ms);
     sim::Group bench{{.seed = 2, .is_bench = true}};
-    for (CopyId copy = 0; copy < 3; ++copy) bench.member(copy).log = MemoryLog{backups.at(copy)};
+    for (CopyId copy = 0; copy < 3; ++copy)
+      bench.member(copy).log = MemoryLog{are_duplicates ? backups.at(copy).duplicate() : backups.at(copy)};
     for (int run = 0; run < 8; ++run) {
       for (CopyId copy = 0; copy < 3; ++copy) bench.restart(copy);
       bench.run(300ms);
@@ -477,7 +478,64 @@ struct TwinBackups : TriedBackups {
   }
 
   Duration tried_without_copy_0{};
+  bool are_duplicates = false;  // Otherwise they are snapshots of whole disks.
 };
+
+TEST_F(TwinBackups, ThatAreDuplicatesWaitForTheCopyWhosePlaceTheyGaveUp) {
+  tried_without_copy_0 = 4s;
+  are_duplicates = true;
+  put_them_back();
+  group.power_off(0);
+  expect_a_wait();
+  group.restart(0);
+  expect_a_wait();
+  group.restart(0, Origin::vouched);
+  expect_a_wait();
+  replace_them();
+  EXPECT_TRUE(becomes_healthy());
+}
+
+// The limit that docs/faults.md states under "What is not survived".
+TEST_F(TwinBackups, ThatAreSnapshotsOfWholeDisksGoOnWithoutTheCopyWhosePlaceTheyGaveUp) {
+  tried_without_copy_0 = 4s;
+  put_them_back();
+  group.power_off(0);
+  EXPECT_THAT([&] { commits(); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("without committed entry")));
+}
+
+class MovedFolders : public sim::Scenario {
+ protected:
+  void move(CopyId copy) { group.restart(copy, Origin::restarted, log(copy).disk().duplicate()); }
+  void restart_both_in_a_vacancy() {
+    ASSERT_TRUE(becomes_healthy());
+    kill(0);
+    group.run(5s);
+    for (const CopyId copy : {1, 2}) group.restart(copy);
+  }
+};
+
+TEST_F(MovedFolders, ThatEachJoinedAnOriginalGoOnInAVacancy) {
+  found();
+  for (CopyId copy = 0; copy < 3; ++copy) {
+    move(copy);
+    ASSERT_TRUE(commits());
+    ASSERT_TRUE(becomes_healthy());
+  }
+  restart_both_in_a_vacancy();
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(MovedFolders, ThatAllMovedAtOnceNeedAVouchToGoOnInAVacancy) {
+  found();
+  for (CopyId copy = 0; copy < 3; ++copy) move(copy);
+  ASSERT_TRUE(commits());
+  restart_both_in_a_vacancy();
+  EXPECT_FALSE(commits());
+  EXPECT_THAT(detail(1), testing::HasSubstr("vouch"));
+  group.restart(1, Origin::vouched);
+  EXPECT_TRUE(commits());
+}
 
 TEST_F(TwinBackups, AreNoticedThoughTheyKnowTheRunThatWroteTheSoundLog) {
   put_snapshots_back();

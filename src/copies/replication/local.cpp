@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/error.hpp"
+#include "replication/disk_state.hpp"
 
 namespace tw::replication {
 namespace {
@@ -32,6 +33,7 @@ Local::Local(const Settings& settings, storage::Log& log, Send send, Duration no
   for (CopyId copy = 0; copy < settings.copies; ++copy) {
     if (copy != settings.self) peers_.push_back(copy);
   }
+  is_original_ = is_original_at_start(settings.origin, log);
   if (const Term latest = end_of(log).term; latest > term()) save_vote(latest, settings.self);
 }
 
@@ -235,6 +237,13 @@ void Local::leave() {
   is_writer_ = false;
 }
 
+void Local::become_original() {
+  if (std::exchange(is_original_, true)) return;
+  storage::Ballot ballot = log_.ballot();
+  ballot.is_duplicate = false;
+  save(ballot);
+}
+
 void Local::save_as_writer(const Places& news) {
   is_writer_ = true;
   storage::Ballot ballot = log_.ballot();
@@ -242,6 +251,8 @@ void Local::save_as_writer(const Places& news) {
   ballot.places[settings_.self] = {.start = ballot.roster[settings_.self], .holder = settings_.holder};
   ballot.wrote_as = own_start_;
   ballot.has_sure_vacancies = true;
+  ballot.birthmark = log_.birthmark();
+  ballot.is_duplicate = !is_original_;
   add_starts(ballot.starts[settings_.self], {&own_start_, 1});
   save_with_starts(ballot);
 }

@@ -128,6 +128,10 @@ class Local {
   /// The process before this one in the same node was the writer.
   void write_on();
   [[nodiscard]] bool is_writer() const { return is_writer_; }
+  /// Its files are those that the shard's history was written to, as far as it knows, and no copy of them.
+  [[nodiscard]] bool is_original() const { return is_original_; }
+  /// Its log is now as good as an original's.
+  void become_original();
   /// From now on it is as if this process had only just started.
   void leave();
   /// From now on it goes by its own number in the roster.
@@ -160,6 +164,7 @@ class Local {
   StartNumber start_ = 0;
   StartNumber own_start_ = 0;
   bool is_writer_ = false;
+  bool is_original_ = false;
   bool awaits_only_places_ = false;
   Starts witnessed_;
   storage::Ending found_{log_.ballot().wrote_as, end_of(log_)};

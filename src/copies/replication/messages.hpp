@@ -125,6 +125,7 @@ struct Report {
   Places places{};  // Those on the sender's disk.
   bool is_newcomer = false;
   storage::Endings endings{};
+  bool is_original = false;
   StartNumber start = 0;
 
   /// Whether the sender knows that its log counts.

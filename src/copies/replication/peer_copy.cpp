@@ -339,7 +339,8 @@ void PeerCopy::answer(CopyId to, const Hello& hello) {
   local_.send(to, Report{hello, term(), end_of(local_.log()), disk_, acquaintances_[to].token,
                          local_.on_disk().roster, started_, std::move(starts), local_.log().ballot().wrote_as,
                          local_.own_start(), std::move(*stamps), local_.on_disk().places,
-                         is<Recovery>() && as<Recovery>().is_newcomer(), local_.on_disk().endings});
+                         is<Recovery>() && as<Recovery>().is_newcomer(), local_.on_disk().endings,
+                         local_.is_original()});
 }
 
 void PeerCopy::answer_once_saved() {

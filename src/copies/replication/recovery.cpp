@@ -72,7 +72,8 @@ void Recovery::forget_fruitless_hearsay() {
 
 bool Recovery::could_warn(CopyId partner) const {
   const Report& report = *peers_[partner].latest;
-  return report.start != 0 || (report.wrote_as != 0 && local_.log().ballot().wrote_as != 0);
+  return report.start != 0 || (report.wrote_as != 0 && local_.log().ballot().wrote_as != 0 &&
+                               (report.is_original || local_.is_original()));
 }
 
 bool Recovery::is_known_to_be_old() const {
@@ -320,6 +321,9 @@ void Recovery::begin_joining() {
   // A disk that counts may still have heard of starts elsewhere, and must not be their witness here.
   local_.keep_only_starts(writers_that_count(storage::starts_kept));
   local_.inherit_own_starts(earlier_writers());
+  if (std::ranges::any_of(needed_,
+                          [&](CopyId peer) { return counts(peer) && peers_[peer].latest->is_original; }))
+    local_.become_original();
   // It may have voted in the term that it has adopted, so that vote is spent.
   local_.save_incarnation(next_incarnation(local_.log().ballot()), local_.settings().self);
 }

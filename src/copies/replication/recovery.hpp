@@ -102,7 +102,7 @@ class Recovery {
   /// Whether the latest account of that place is on a disk that counts.
   [[nodiscard]] bool is_trusted(CopyId copy) const;
   /// Whether that peer or this copy is sure to know if a vacancy has ended. A new holder's empty disk does
-  /// not, and the other may be old.
+  /// not, and the other may be old. Nor do two duplicates, whose vacancy may be from a trial.
   [[nodiscard]] bool could_warn(CopyId partner) const;
   /// It has asked the right holders. Their disks name this one, unless it has had the place before.
   [[nodiscard]] bool is_in_its_place() const;

@@ -12,6 +12,7 @@
 
 #include "storage/descriptor.hpp"
 #include "storage/followed_folders.hpp"
+#include "storage/sealed.hpp"
 #include "storage/slow_syncs.hpp"
 
 namespace tw::storage {
@@ -112,6 +113,15 @@ class HostFile final : public File {
   }
 
   void sync() override { sync_with(::fdatasync, descriptor_, path_); }
+
+  std::uint64_t birthmark() override {
+    struct statx status {};
+    if (::statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0)
+      fail("examine", path_);
+    return checksum(
+        to_bytes(status.stx_ino),
+        static_cast<std::uint64_t>(status.stx_btime.tv_sec) * std::nano::den + status.stx_btime.tv_nsec);
+  }
 
  private:
   /// A disk whose sectors are larger than our blocks grants direct access, and then refuses the calls.

@@ -36,6 +36,8 @@ class File {
   /// Claims space so that the file is at least this long. New bytes read as zeros.
   virtual void reserve(std::uint64_t size) = 0;
   virtual void sync() = 0;
+  /// What no copy of the file shares with it: the kernel sets this, and no tool does.
+  [[nodiscard]] virtual std::uint64_t birthmark() { return 0; }
 };
 
 enum class Access : std::uint8_t { read, write, create };  // `create` makes a new, empty file.

@@ -30,9 +30,19 @@ std::unique_ptr<File> Janitor::recycle(const std::string& name, std::uint64_t mo
   return file;
 }
 
-Spare Janitor::prepare(SegmentNumber number, std::uint64_t bytes, bool prewrite) {
+void Janitor::allot(SegmentNumber number, std::uint64_t bytes) {
+  const SegmentFile file{number};
+  try {
+    disk_.open(file.name(), Access::create, Caching::direct)->reserve(bytes);
+    retired_.emplace(bytes, file);
+  } catch (const DiskFull&) {
+    disk_.remove(file.name());
+  }
+}
+
+Spare Janitor::prepare(SegmentNumber number, std::uint64_t bytes, bool prewrite, bool is_full) {
   const std::string name = SegmentFile{number}.name();
-  std::unique_ptr<File> file = recycle(name, bytes * 2);
+  std::unique_ptr<File> file = recycle(name, is_full ? least_kept_bytes_ : bytes * 2);
   if (!file) file = disk_.open(name, Access::create, Caching::direct);
   if (const std::uint64_t found = file->size(); found < bytes / 2) {
     try {
@@ -60,6 +70,7 @@ void Janitor::retire(SegmentFile file, std::uint64_t keep_bytes) {
 }
 
 void Janitor::keep_at_most(std::uint64_t bytes) {
+  bytes = std::max(bytes, least_kept_bytes_);
   auto file = retired_.begin();
   for (std::size_t kept = 0; file != retired_.end() && file->first < bytes && kept < max_retired_files;
        ++kept, ++file)

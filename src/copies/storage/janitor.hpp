@@ -18,11 +18,17 @@ struct Spare {
 /// The slow work on whole files. It runs in the tidy lane.
 class Janitor {
  public:
-  Janitor(Disk& disk, std::uint64_t log_id) : disk_(disk), log_id_(log_id) {}
+  /// It keeps `least_kept_bytes` of retired files whatever it is told.
+  Janitor(Disk& disk, std::uint64_t log_id, std::uint64_t least_kept_bytes)
+      : disk_(disk), log_id_(log_id), least_kept_bytes_(least_kept_bytes) {}
+
+  /// Makes a file that awaits recycling, if there is room.
+  void allot(SegmentNumber number, std::uint64_t bytes);
 
   /// Recycles the largest retired file that is not far too large, or makes a new one. If it is far too small,
-  /// more is reserved, and with `prewrite` filled with zeros too. Throws DiskFull.
-  Spare prepare(SegmentNumber number, std::uint64_t bytes, bool prewrite);
+  /// more is reserved, and with `prewrite` filled with zeros too. If the disk `is_full`, none is too large.
+  /// Throws DiskFull.
+  Spare prepare(SegmentNumber number, std::uint64_t bytes, bool prewrite, bool is_full);
 
   /// Takes a file that is no longer part of the log, and keeps at most `keep_bytes` of such files for
   /// recycling.
@@ -38,6 +44,7 @@ class Janitor {
 
   Disk& disk_;
   std::uint64_t log_id_;
+  std::uint64_t least_kept_bytes_;
   std::multimap<std::uint64_t, SegmentFile> retired_;  // By size.
 };
 

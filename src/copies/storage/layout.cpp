@@ -20,7 +20,7 @@ class Finder {
         has_mark_(file.mark_was_readable()),
         flaws_(flaws) {}
 
-  Segments recover() {
+  Recovered recover() {
     std::vector<SegmentFile> unheaded;
     std::optional<SegmentReader> newest;
     for (const SegmentNumber number : open_numbers() | std::views::reverse) {
@@ -44,10 +44,15 @@ class Finder {
     if (flaws_ != nullptr && !flaws_->empty() && flaws_->back().damage.anchor &&
         flaws_->back().damage.anchor->index >= missing)
       throw Damaged("{}", flaws_->back().damage.text);
+    bool is_torn =
+        newest && (newest->met_bad_block() || !newest->is_blank() || newest->shows_written(missing));
     for (const SegmentFile file : unheaded) {
-      if (SegmentReader reader = open(file); reader.shows_synced(missing)) throw reader.damage_at(missing);
+      SegmentReader reader = open(file);
+      if (!reader.shows_written(missing)) continue;
+      if (reader.shows_synced(missing)) throw reader.damage_at(missing);
+      is_torn = true;
     }
-    return with_earlier(state_.first);
+    return {with_earlier(state_.first), is_torn};
   }
 
   Segments synced(Index since) {
@@ -187,7 +192,7 @@ class Finder {
 
 }  // namespace
 
-Segments recover_segments(Disk& disk, const StateFile& state, std::vector<Flaw>* flaws) {
+Recovered recover_segments(Disk& disk, const StateFile& state, std::vector<Flaw>* flaws) {
   return Finder{disk, state, flaws}.recover();
 }
 

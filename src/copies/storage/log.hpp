@@ -66,10 +66,13 @@ struct Ballot {
   Places places{};  // Only the process that `wrote_as` names changes them.
   /// A process of format 5 or later has been the writer. Before that, a vouch could end a vacancy unheard.
   bool has_sure_vacancies = false;
+  std::uint64_t birthmark = 0;  // The log's, as its last writer found it. Zero before format 6.
+  bool is_duplicate = false;    // That writer found a copy of the files, and has joined no original since.
 
   static constexpr std::size_t format_2_fields = 3;
   static constexpr std::size_t format_3_fields = 8;
   static constexpr std::size_t format_4_fields = 10;
+  static constexpr std::size_t format_5_fields = 11;
 };
 
 /// Returns what is to be kept of an entry's payload. It runs on a background thread.
@@ -119,6 +122,11 @@ class Log {
   virtual void save_ballot(const Ballot& ballot) = 0;
   /// Whether every `save_ballot`, `truncate_after` and `restart_after` so far is durable.
   [[nodiscard]] virtual bool settled() const = 0;
+  /// That of its files. See File::birthmark.
+  [[nodiscard]] virtual std::uint64_t birthmark() const { return 0; }
+  /// Set if its opening dropped what was left of a write, and cannot tell whether that had been synced: the
+  /// first entry that went, and the ballot's term then.
+  [[nodiscard]] virtual std::optional<Position> torn_tail() const { return std::nullopt; }
 
   /// Bytes that the entries take on disk.
   [[nodiscard]] virtual std::uint64_t stored_bytes() const = 0;

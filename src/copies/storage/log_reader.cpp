@@ -45,7 +45,7 @@ class LogReader::Body {
     if (!has_log(disk_)) throw Error("there is no log at {}", disk_.describe(""));
     const StateFile before{disk_, Access::read};
     try {
-      view_ = {before.state(), recover_segments(disk_, before)};
+      view_ = {before.state(), recover_segments(disk_, before).segments};
     } catch (const Damaged&) {
       // A write that was under way looks like damage once the next has begun.
       const StateFile after{disk_, Access::read};

@@ -17,6 +17,8 @@ constexpr std::uint64_t free_bytes_per_spare_byte = 16;
 /// can stall the whole disk, where the file system discards freed blocks.
 constexpr std::size_t largest_segments_retired = 16;
 
+constexpr std::size_t allotted_files = 8;
+
 /// Prewriting saves work at each commit, but doubles the bytes written (journal/log.md).
 constexpr std::uint64_t prewrite_below_group_blocks = 4;
 constexpr std::uint64_t averaged_groups = 16;
@@ -45,7 +47,8 @@ LogWriter::LogWriter(Disk& disk, Background& background, const LogOptions& optio
       catalog_(recover()),
       segment_(disk, state_.log_id),
       group_limit_(options.max_segment_bytes),
-      janitor_(disk, state_.log_id) {
+      janitor_(disk, state_.log_id,
+               options.allotted_bytes == 0 ? 0 : options.allotted_bytes + 2 * options.max_segment_bytes) {
   std::set<std::string> in_use;
   for (const Segment& segment : catalog_.segments()) in_use.insert(segment.file.name());
   last_begun_ = std::max(state_.open_from - 1, state_file_.synced().segment);
@@ -57,6 +60,9 @@ LogWriter::LogWriter(Disk& disk, Background& background, const LogOptions& optio
     if (!in_use.contains(name)) dropped_.push_back(*file);
   }
   next_number_ = last_begun_ + 1;
+  for (std::size_t files = in_use.size() + dropped_.size();
+       options.allotted_bytes > 0 && files < allotted_files; ++files)
+    janitor_.allot(next_number_++, options.allotted_bytes / allotted_files);
 
   secure_tail();
   disk.sync_names();
@@ -74,7 +80,9 @@ LogWriter::LogWriter(Disk& disk, Background& background, const LogOptions& optio
 Segments LogWriter::recover() {
   require_owner(state_.owner, options_.owner, disk_.describe(""));
   if (options_.owner != 0) state_.owner = options_.owner;
-  return recover_segments(disk_, state_file_, options_.opens_damaged ? &flaws_ : nullptr);
+  Recovered found = recover_segments(disk_, state_file_, options_.opens_damaged ? &flaws_ : nullptr);
+  was_torn_ = found.is_torn;
+  return std::move(found.segments);
 }
 
 // What lies past the mark may be in a cache only. After a failed sync that cache takes it for clean, so a
@@ -300,7 +308,7 @@ bool LogWriter::write_group() {
     bytes += record_bytes(writable[count++].payload->size());
 
   try {
-    if (!make_room_for(bytes)) return false;
+    if (!make_room_for(bytes + 1)) return false;  // A zero follows them.
     File& file = segment_.append(writable.first(count), entries_written_);
     const Entry& last = writable[count - 1];
     const Tail end{segment_.file().number, last.index, last.term,
@@ -383,8 +391,8 @@ bool LogWriter::make_room_for(std::uint64_t bytes) {
 void LogWriter::on_disk_full() {
   progress_.disk_full = true;
   if (std::exchange(waiting_for_room_, true)) return;
-  group_limit_ = options_.min_segment_bytes;
-  if (spare_) segment_capacity_ = 0;  // Its space is already ours.
+  group_limit_ = options_.min_segment_bytes / 2;  // So that a group fits any spare.
+  if (spare_) segment_capacity_ = 0;              // Its space is already ours.
   background_.post(JobLane::tidy, [this] { janitor_.keep_at_most(0); });
   background_.post_later(JobLane::sync, [this] {
     waiting_for_room_ = false;
@@ -403,12 +411,12 @@ bool LogWriter::prewriting_pays() const {
 }
 
 void LogWriter::ask_for_spare() {
-  if (spare_ || spare_asked_ || progress_.disk_full) return;
+  if (spare_ || spare_asked_ || (progress_.disk_full && options_.allotted_bytes == 0)) return;
   spare_asked_ = true;
   background_.post(JobLane::tidy, [this, number = next_number_++, bytes = wanted_segment_bytes(),
-                                   prewrite = prewriting_pays()] {
+                                   prewrite = prewriting_pays(), is_full = progress_.disk_full] {
     try {
-      const auto spare = std::make_shared<Spare>(janitor_.prepare(number, bytes, prewrite));
+      const auto spare = std::make_shared<Spare>(janitor_.prepare(number, bytes, prewrite, is_full));
       background_.post(JobLane::sync, [this, spare] {
         spare_asked_ = false;
         if (spare->number > last_begun_) {

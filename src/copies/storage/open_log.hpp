@@ -24,6 +24,9 @@ struct LogOptions {
   /// log outpaces the reader.
   std::uint64_t read_ahead_bytes = std::uint64_t{1} << 20U;
   std::size_t read_ahead_windows = 16;
+  /// It takes this much of the disk as it opens, and recycles it, so a log that is trimmed in step with its
+  /// writes goes on when the disk is full.
+  std::uint64_t allotted_bytes = 0;
   /// An entry counts as synced only after a second sync, which tells damage from a torn write for sure.
   bool syncs_mark = false;
   /// Other copies can mend it, so damage does not keep it from opening: it shows in its `repairs`.

@@ -80,6 +80,15 @@ bool SegmentReader::shows_synced(Index index) {
       .has_value();
 }
 
+bool SegmentReader::shows_written(Index index) {
+  return search(index - 1, [](const RecordHeader&) { return true; }).has_value();
+}
+
+bool SegmentReader::is_blank() {
+  const ByteView rest = view(offset_, round_up(offset_ + 1, disk_.block_bytes()) - offset_, 0);
+  return std::ranges::all_of(rest, [](std::uint8_t byte) { return byte == 0; });
+}
+
 std::optional<SeekPoint> SegmentReader::search(Index after,
                                                const std::function<bool(const RecordHeader&)>& wanted) {
   // Cheaper than a checksum at every offset: no log is written that far past an entry in one segment.

@@ -51,6 +51,10 @@ class SegmentReader {
 
   /// Whether the rest of the file has a record that was written after the entry had been synced.
   bool shows_synced(Index index);
+  /// Whether it has the header of that entry, or of a later one.
+  bool shows_written(Index index);
+  /// Whether the rest of this block is zeros, as a whole write leaves it.
+  bool is_blank();
 
   /// The disk could not read some block so far.
   [[nodiscard]] bool met_bad_block() const { return met_bad_block_; }

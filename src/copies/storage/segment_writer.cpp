@@ -58,7 +58,8 @@ File& SegmentWriter::append(std::span<const Entry> entries, std::size_t unsynced
     put_record(entries[place], unsynced_before + place, seed_, put);
 
   const std::size_t filled = staged_.size();
-  staged_.resize(round_up(filled, disk_.block_bytes()));
+  // Zeros follow the last record, so that what a recycled file held does not pass for a torn write.
+  staged_.resize(round_up(filled + 1, disk_.block_bytes()));
   std::memset(staged_.data() + filled, 0, staged_.size() - filled);
   file.write(staged_at, staged_);
 

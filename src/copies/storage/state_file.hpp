@@ -57,6 +57,7 @@ class StateFile {
   [[nodiscard]] const State& state() const { return state_; }
   /// As found: the furthest that the log is known to have been synced.
   [[nodiscard]] const Tail& synced() const { return synced_; }
+  [[nodiscard]] std::uint64_t birthmark() const { return file_->birthmark(); }
   [[nodiscard]] bool mark_was_readable() const { return mark_was_readable_; }
 
   /// Waits until this state, or one with a higher serial, is durable. After DiskFull it may be called again.

@@ -312,8 +312,26 @@ void judge_leaderless(Judge& judge, const client::Survey& survey, ShardId id) {
   }
 }
 
+/// A confirmed entry was on two disks, so one that is torn loses nothing.
+void judge_torn_writes(Judge& judge, const client::ShardState& shard, ShardId id) {
+  const auto torn_at = [](const client::CopyState& copy) {
+    return copy.status ? copy.status->torn_history : 0;
+  };
+  for (const client::CopyState& copy : shard.copies) {
+    if (torn_at(copy) == 0 || std::ranges::count(shard.copies, torn_at(copy), torn_at) < 2) continue;
+    judge.add({id, copy.node}, Kind::damaged_log,
+              fmt::format("shard {} MAY HAVE LOST A SAVED WRITE before entry {}: most of its disks had their "
+                          "last write torn or damaged",
+                          id, torn_at(copy)),
+              "A power cut tears only what was not yet confirmed, but damage looks the same. Check those "
+              "disks, and compare what was sent just before the outage with the history. `tagwarden restart` "
+              "ends this report.");
+  }
+}
+
 void judge_shard(Judge& judge, const client::Survey& survey, ShardId id) {
   const client::ShardState& shard = survey.shards[id];
+  judge_torn_writes(judge, shard, id);
   for (const client::CopyState& copy : shard.copies) {
     const client::NodeState& node = survey.nodes[copy.node];
     if (node.failure) {

@@ -20,7 +20,10 @@ class MemoryLog final : public storage::Log {
     Index base = 0;  // The entry before the first.
     Term base_term = 0;
     std::deque<storage::Entry> entries;
+    std::uint64_t birthmark = 1;
 
+    /// As `cp` makes it.
+    [[nodiscard]] Image duplicate() const { return {ballot, base, base_term, entries, birthmark + 1}; }
     [[nodiscard]] Index last() const { return base + entries.size(); }
     [[nodiscard]] const storage::Entry& at(Index index) const { return entries.at(index - base - 1); }
   };
@@ -92,7 +95,7 @@ class MemoryLog final : public storage::Log {
   }
   void restart_after(Index index, Term term) override {
     forget_syncs_after(0);
-    write({[=](Image& image) { image = {image.ballot, index, term, {}}; }, index, true});
+    write({[=](Image& image) { image = {image.ballot, index, term, {}, image.birthmark}; }, index, true});
   }
   void trim_before(Index index) override {
     index = std::min(index, synced_ + 1);
@@ -120,6 +123,8 @@ class MemoryLog final : public storage::Log {
     write({[ballot](Image& image) { image.ballot = ballot; }, 0, true});
   }
   [[nodiscard]] bool settled() const override { return unsettled_ == 0; }
+
+  [[nodiscard]] std::uint64_t birthmark() const override { return live_.birthmark; }
 
   [[nodiscard]] std::uint64_t stored_bytes() const override {
     std::uint64_t bytes = 0;

@@ -303,13 +303,18 @@ class RandomFaults {
     return true;
   }
 
+  /// A backup is a copy of the files, or a snapshot of the whole disk.
+  static MemoryLog::Image at_times_duplicated(const MemoryLog::Image& disk) {
+    return disk.last() % 2 == 0 ? disk.duplicate() : disk;
+  }
+
   void lose_disk(CopyId copy) {
     if (!begin_loss(copy)) return;
     const auto& backups = backups_[copy];
     if (backups.empty() || one_in(3)) return group_.restart(copy, Origin::empty, {});
     any_restore_ = true;
     group_.member(copy).is_from_bench = tally_.restores_from_benches > 0;  // It may be a backup of one.
-    group_.restart(copy, Origin::restarted, backups[below(backups.size())]);
+    group_.restart(copy, Origin::restarted, at_times_duplicated(backups[below(backups.size())]));
   }
 
   /// Starts any of the backups in any way, and keeps what their disks hold at several moments.
@@ -324,8 +329,8 @@ class RandomFaults {
     const bool is_fresh = one_in(2);
     for (CopyId copy = 0; copy < copies; ++copy) {
       const auto& backups = backups_[copy];
-      bench.member(copy).log = MemoryLog{is_fresh || backups.empty() ? group_.member(copy).log.disk()
-                                                                     : backups[below(backups.size())]};
+      bench.member(copy).log = MemoryLog{at_times_duplicated(
+          is_fresh || backups.empty() ? group_.member(copy).log.disk() : backups[below(backups.size())])};
       bench.member(copy).holder = group_.member(copy).holder;
       tried_[copy].clear();
     }
