@@ -475,6 +475,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [Five documented limits, tried](documented-limits.md)
 - [What the fixes of 0.4.0 cost together](cost-of-the-second-fixes.md)
 - [The spool's record only grows](spool-ranges.md)
+- [Three losses that no system can tell](what-no-system-can-tell.md)
 - [Three waits that remain](waits-that-safety-needs.md)
 
 ## Designs that were built and lost

@@ -50,3 +50,17 @@ On the real disk, brakes were late in two runs of five with the second sync, and
 | Wait for marks only while the third copy is behind | The two damaged disks could still go on without the third after the power loss. |
 
 It was not kept. The second sync would make brakes late or blind on disks that the manual allows, and it would only report the loss, since both disks have lost the entry either way.
+
+## Third attempt: report what cannot be told apart
+
+Both attempts tried to tell damage from a tear. The wrong answer was the healthy `status`, and that needs no second sync: a log can tell either from no write at all.
+
+A tail is not blank if the rest of its block is not zeros, a block cannot be read, or a later header checks. A write that ended exactly at a block's end left a recycled file's old bytes next, once in 512 writes. So each write now ends with at least one zero. That byte first made a segment outgrow its limit by a block, which `Lanes` caught.
+
+| Who reports | Verdict |
+|---|---|
+| Each torn disk makes `status` unhealthy | Every plain power cut of one node would need an operator, though the other disks have all that was confirmed. The node only logs it. |
+| The shard halts if two are torn | A power cut of a whole room under load would then stop the brakes, for a loss that no operator can undo. |
+| `status` is unhealthy if two are torn, and the term's history ended there | Taken. A copy that meets a leader of the same term forgets its tear. Otherwise it reports the first entry of the next term, which is the same on every copy. |
+
+The report can be a false alarm, and says so. It is kept in memory, so a restart ends it, and the node's log keeps its line. One case is not seen: a segment's first write, in a recycled file, with every header in it damaged. Segments are staggered, so the other disk seldom begins one with the same entry.

@@ -32,3 +32,16 @@ We also tried to have a copy ignore marks until its log counts. A late mark is s
 **Cost.** A folder that was tried, or is so old that its writer is forgotten, now has to be replaced by hand if its place is vacant or both others restart. It used to be refilled if it was behind. A vouched copy says `recovering` until a peer has claimed its start. No format changes.
 
 **One replaced disk was enough to forget a writer.** A model that tested this fix from outside put back a folder from before its node's disk was replaced (`fix6-old-folder-is-refused`). Its last entry had been trimmed, so it was refused, and the advised vouch did not help. A copy that restarts keeps only those starts of a peer that the peer lists itself, and a replacement listed none of the disk before it. Now a copy that joins takes over the starts of its place that both peers know, so such a folder counts and catches up. `TriedBackups.AndThoughItsOwnDiskWasReplacedAndItsLastEntryIsTrimmed` shows it. A folder is still forgotten after 128 starts, if its disk was replaced under an earlier release, or if the replacement had only one peer to ask. The refusal now says to replace such a folder.
+
+## Twins that had given up the third place
+
+That first remainder lost saved messages (`twin-backups-go-on-alone`). We had argued that to wait for the third copy would be to have no vacancies. That holds only while a copied folder cannot be told from its original, and the kernel can tell: no tool sets an inode's birth time.
+
+| Option | Verdict |
+|---|---|
+| A duplicate gives up no place | It stops a vacancy from being made on a bench. It misses two backups that were taken during a real vacancy, which has ended since. Folders that were all moved with `cp` would also never get a vacancy, nor a moved copy. |
+| Two duplicates that both restart do not trust a vacancy | Taken. It is one more condition in `could_warn`, and covers both cases. It only makes a copy ask more peers, so the Spin model's argument stands. |
+| Use the birthmark of the file `started` | `rsync` skips that file, since it never changes, so a trial that was put back with it would look original. The state file changes at each start. |
+
+The mark of a duplicate is stored, so a trial stays one even if it is copied back over the original's own inode. It ends beside an original whose log counts, or by a vouch, so folders that are moved one at a time lose nothing. A log from an earlier release has no birthmark on record, and is taken as it is first found.
+The cost is one vouch if all folders were copied at once, a node is dead, and the other two both restart. `RandomFaults` now makes half of its backups duplicates. [Snapshots of whole disks remain](what-no-system-can-tell.md).

@@ -82,6 +82,14 @@ class KeptIncidents : public Lateness {
     leave_free(1U << 20U);
   }
 
+  void expect_a_storm_to_be_kept() {
+    const std::vector<Json> storm = this->storm();
+    ASSERT_GT(storm.size(), 20U);
+    cluster_->run_for(30s);
+    ASSERT_THAT(listed("timeout"), ElementsAre());
+    EXPECT_TRUE(records({1}) == storm) << "records are lost";
+  }
+
   const ShardSpec& stage() { return cluster_->plan().shards[cluster_->find("stage").shard]; }
   storage::SimDisk& disk(NodeId node) { return cluster_->host(node).volumes().at(stage().id).incidents; }
 };
@@ -98,23 +106,60 @@ TEST_P(KeptIncidents, AStormOutlastsTheLogAndAPowerLoss) {
   EXPECT_THAT(causes({0, 1}), ElementsAre("node0: stalled"));
 }
 
-// tests/known_issues sets the variable, which shows that a disk with next to no room keeps none.
 TEST_P(KeptIncidents, AreKeptOnADiskThatIsFarSmallerThanTheirQuota) {
   start("retention.incident_quota = '64GiB'");
-  std::getenv("TAGWARDEN_NEARLY_FULL") != nullptr ? crowd_the_disk() : leave_free(4U << 20U);
-  const std::vector<Json> storm = this->storm();
-  ASSERT_GT(storm.size(), 20U);
-  cluster_->run_for(30s);
-  ASSERT_THAT(listed("timeout"), ElementsAre());
-  EXPECT_TRUE(records({1}) == storm) << "records are lost";
+  leave_free(4U << 20U);
+  expect_a_storm_to_be_kept();
+}
+
+TEST_P(KeptIncidents, AreKeptOnADiskWithNextToNoRoom) {
+  start("retention.incident_quota = '64GiB'");
+  crowd_the_disk();
+  expect_a_storm_to_be_kept();
+}
+
+// Node 0 has room, and so has every record.
+TEST_P(KeptIncidents, OnAFullDiskTheNewestAreKeptAndTheRestAreCounted) {
+  start("", "2ms");
+  leave_free(1U << 20U);
+  disk(1).set_capacity(disk(1).used_bytes());
+  cluster_->set_lag("source", 50ms);
+  for (int restarts = 0; restarts < 3; ++restarts) {
+    cluster_->run_for(15s);
+    cluster_->lose_power(1);
+    cluster_->start(1);
+  }
+  cluster_->run_for(5s);
+  cluster_->set_lag("source", 0ms);
+  cluster_->run_for(5s);
+  EXPECT_EQ(failure(), "");
+
+  audit::KeptIncidents kept;
+  kept.add(storage::LogReader{disk(1)});
+  ASSERT_EQ(kept.evicted().counts.size(), 1U);
+  std::uint64_t tardy = kept.evicted().counts[0].tardy;
+  EXPECT_GT(tardy, 1000U);
+  EXPECT_THAT(kept.holes(), ElementsAre());
+  std::optional<Tag> newest;
+  kept.finish([&](const storage::Entry& entry) {
+    ByteView records = *entry.payload;
+    if (history::take_header(records).sealed <= kept.evicted().until) return;
+    history::scan_records(records, [&](const history::Tardy& note) { ++tardy, newest = note.intended; });
+  });
+  ASSERT_GT(newest, Tag{50s});
+  const auto has_kept = [&](const Json& line) { return line["kind"] == "tardy"; };
+  if (GetParam() == 3) {
+    EXPECT_EQ(tardy, std::ranges::count_if(records({0}), has_kept));
+  }
 }
 
 TEST_P(KeptIncidents, ADiskThatIsTooFullForThemIsInTheStatusUntilThereIsRoom) {
   start();
-  crowd_the_disk();
-  storm();
+  disk(1).set_capacity(0);
+  cluster_->set_lag("source", 50ms);
+  cluster_->run_for(200s);
   EXPECT_THAT(failure(), HasSubstr("until there is room"));
-  leave_free(4U << 20U);
+  disk(1).set_capacity(1U << 30U);
   cluster_->run_for(2s);
   EXPECT_EQ(failure(), "");
 }

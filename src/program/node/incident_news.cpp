@@ -26,7 +26,7 @@ protocol::IncidentNews IncidentNewsReader::read(protocol::PageCursor cursor) {
       const std::optional<storage::Entry> entry = pages.next();
       if (!entry) break;
       bytes += entry->payload->size();
-      auto page = from_bytes<history::IncidentPage>(*entry->payload);
+      auto page = history::read_page(*entry->payload);
       std::erase_if(page.excerpts, history::is_carried_piece);
       std::ranges::move(page.excerpts, std::back_inserter(news.excerpts));
     }

@@ -1,10 +1,27 @@
 #include "audit/incident_history.hpp"
 
+#include "audit/wiring.hpp"
 #include "base/text.hpp"
 #include "folder/incident_logs.hpp"
 #include "folder/packed_file.hpp"
 
 namespace tw::audit {
+namespace {
+
+void tell_of_evicted(const ShardSpec& shard, const history::Evicted& evicted,
+                     std::vector<std::string>& lines) {
+  if (evicted.counts.empty()) return;
+  const Wiring wiring{shard};
+  for (const history::InputCount& count : evicted.counts) {
+    lines.push_back(
+        fmt::format("{}.{} had {} timeouts and {} tardy messages from {} to {}, whose records went early for "
+                    "lack of room",
+                    wiring.federate(count.federate).name, wiring.input_name(count.federate, count.input),
+                    count.timeouts, count.tardy, to_text(evicted.from), to_text(evicted.until)));
+  }
+}
+
+}  // namespace
 
 IncidentHistory::IncidentHistory(const Generation& generation, CarriedRecords* inherited) {
   const std::optional<CarriedGeneration>& carried = generation.carried;
@@ -68,6 +85,7 @@ std::vector<std::string> IncidentHistory::read(const StoredHistory::Consumer& co
                       "have gone early",
                       shard, to_text(*oldest)));
     }
+    tell_of_evicted(plan().shards[shard], kept_[shard].evicted(), problems_);
     if (const auto begin = kept_[shard].never_kept_before(kept_for_)) {
       problems_.push_back(
           fmt::format("these folders never had some records of shard {} from before {}, which may not have "

@@ -5,6 +5,15 @@
 #include "storage/segment.hpp"
 
 namespace tw::audit {
+namespace {
+
+std::uint64_t total_of(const history::Evicted& evicted) {
+  std::uint64_t total = 0;
+  for (const history::InputCount& count : evicted.counts) total += count.timeouts + count.tardy;
+  return total;
+}
+
+}  // namespace
 
 std::optional<std::string> KeptIncidents::add(storage::LogReader pages, CarriedRecords* inherited) {
   std::optional<std::string> damage;
@@ -14,9 +23,10 @@ std::optional<std::string> KeptIncidents::add(storage::LogReader pages, CarriedR
     try {
       if (pages.position() != index) pages.seek(index);
       const SharedBytes payload = pages.next().value().payload;
-      auto page = from_bytes<history::IncidentPage>(*payload);
+      auto page = history::read_page(*payload);
       bytes += storage::record_bytes(payload->size());
       oldest_page_ = std::min(oldest_page_, page.written);
+      if (page.evicted && total_of(*page.evicted) > total_of(evicted_)) evicted_ = std::move(*page.evicted);
       last = {page.written, page.through, std::move(page.missing)};
       for (history::Excerpt& excerpt : page.excerpts) {
         if (!history::is_carried_piece(excerpt)) {

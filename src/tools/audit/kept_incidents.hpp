@@ -37,6 +37,8 @@ class KeptIncidents {
   /// When the oldest page that is left was written, if a copy has dropped earlier ones and is still so full
   /// that it did so for lack of room. Another copy may have kept more.
   [[nodiscard]] std::optional<Time> crowded_out_before(std::uint64_t quota_bytes) const;
+  /// Of the copy that has counted most.
+  [[nodiscard]] const history::Evicted& evicted() const { return evicted_; }
   /// Those after the oldest record only.
   [[nodiscard]] const std::vector<Hole>& holes() const { return holes_; }
   /// When the history begins, if no copy at hand ever had the records before that, and they could be within
@@ -54,6 +56,7 @@ class KeptIncidents {
 
   std::map<Index, history::Excerpt> excerpts_;
   std::vector<history::IncidentPage> last_pages_;  // Of each copy, without their excerpts.
+  history::Evicted evicted_;
   std::optional<Time> never_kept_before_;
   Time last_sealed_{};
   Time oldest_page_ = forever;

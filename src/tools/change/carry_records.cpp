@@ -40,7 +40,7 @@ Index read_kept(storage::LogReader pages, SavedRecords& saved, std::string& trou
   Index through = 0;
   for (Index index = pages.first(); index <= pages.last(); ++index) {
     try {
-      auto page = from_bytes<history::IncidentPage>(*read_entry(pages, index).payload);
+      auto page = history::read_page(*read_entry(pages, index).payload);
       std::ranges::move(page.excerpts, std::back_inserter(saved.kept));
       through = page.through;
       saved.is_partial = !page.missing.empty();

@@ -25,13 +25,7 @@ constexpr std::uint64_t left_free_per_kept_byte = 8;
 
 IncidentKeeper::IncidentKeeper(const ShardSpec& spec, WorkerAddress self, IncidentStore* store,
                                storage::Log& log, HostClock& clock, Network& network, Observer& observer)
-    : spec_(spec),
-      store_(store),
-      log_(log),
-      clock_(clock),
-      network_(network),
-      observer_(observer),
-      page_bytes_(std::min(largest_page_bytes, spec.retention.incident_quota_bytes / 256)) {
+    : spec_(spec), store_(store), log_(log), clock_(clock), network_(network), observer_(observer) {
   for (const WorkerAddress copy : spec.copies) {
     if (copy != self) lenders_.emplace_back(copy);
   }
@@ -61,11 +55,11 @@ bool IncidentKeeper::poll(Index committed, Duration kept_for) {
   if (!place_.missing.empty()) borrow();
   // No peer may have borne this host's clock out yet. A time in the log is one that the shard has gone by.
   const Time now = std::min(clock_.watch().local(), place_.before ? place_.before->sealed : Time::min() / 2);
-  Retention retention = spec_.retention;
-  retention.incidents = kept_for;
-  if (place_.pruner.prune(pages, retention, now) && !std::exchange(overflowed_, true)) {
+  if (place_.pruner.prune(pages, kept_for, most_bytes(), now) && !std::exchange(overflowed_, true)) {
     observer_.warn(
-        spec_, "its timeout and tardy records have filled retention.incident_quota, so the oldest go early");
+        spec_,
+        fmt::format("its timeout and tardy records have filled {}, so only counts are left of the oldest",
+                    crowded_at_ ? "the room on its disk" : "retention.incident_quota"));
   }
   return more;
 }
@@ -112,7 +106,12 @@ bool IncidentKeeper::load() {
   if (pages.last() >= pages.first()) {
     const std::optional<storage::Entry> last = pages.read(pages.last());
     if (!last) return false;
-    const auto page = from_bytes<history::IncidentPage>(*last->payload);
+    const auto page = history::read_page(*last->payload);
+    if (page.evicted_in >= pages.first()) {
+      const std::optional<storage::Entry> counts = pages.read(page.evicted_in);
+      if (!counts) return false;
+      place_.pruner.resume(page.evicted_in, history::read_page(*counts->payload).evicted.value());
+    }
     place_.next = page.through + 1;
     for (const auto [first, through] : page.missing) miss(first, through);
   }
@@ -122,7 +121,7 @@ bool IncidentKeeper::load() {
 // It gallops over calm stretches, which after a restart are on the disk and may be the whole log.
 bool IncidentKeeper::scan(Index committed) {
   Index& next = place_.next;
-  for (std::size_t bytes = 0; place_.unwritten_bytes < page_bytes_;) {
+  for (std::size_t bytes = 0; place_.unwritten_bytes < page_bytes();) {
     const Index first = std::max(next, log_.first());
     if (first > committed) break;
     if (bytes >= scan_bytes_per_poll) return true;
@@ -163,13 +162,28 @@ void IncidentKeeper::miss(Index first, Index last) {
   for (Lender& lender : lenders_) lender.start_over();
 }
 
-/// It leaves the last of a disk to the logs, but records that are small beside that endanger no commit.
+// It leaves the last of a disk to the logs, but records that are small beside that endanger no commit. The
+// last quarter of its room is for the segment that is partly doomed, the spare, and files that await
+// recycling.
+std::uint64_t IncidentKeeper::most_bytes() {
+  const std::uint64_t quota = spec_.retention.incident_quota_bytes;
+  const std::uint64_t stored = store_->log().stored_bytes();
+  if (log_.free_bytes() >= std::min({quota / 4, most_bytes_left_free, left_free_per_kept_byte * stored})) {
+    crowded_at_.reset();
+    return quota / 4 * 3;
+  }
+  crowded_at_ = crowded_at_.value_or(stored);
+  return std::clamp(*crowded_at_ / 4 * 3, allotted_to_incidents(spec_.retention) / 2, quota / 4 * 3);
+}
+
+// The files that a full disk leaves it are small.
+std::uint64_t IncidentKeeper::page_bytes() const {
+  return std::min(crowded_at_ ? largest_page_bytes / 16 : largest_page_bytes,
+                  spec_.retention.incident_quota_bytes / 256);
+}
+
 bool IncidentKeeper::has_room() const {
-  if (reopen_at_) return log_.free_bytes() >= Room::reserve;
-  const storage::Log& pages = store_->log();
-  return !pages.disk_full() && !log_.disk_full() &&
-         log_.free_bytes() >= std::min({spec_.retention.incident_quota_bytes / 4, most_bytes_left_free,
-                                        left_free_per_kept_byte * pages.stored_bytes()});
+  return reopen_at_ ? log_.free_bytes() >= Room::reserve : !store_->log().disk_full();
 }
 
 std::string IncidentKeeper::failure() const {
@@ -181,11 +195,12 @@ void IncidentKeeper::write_page() {
   storage::Log& pages = store_->log();
   const Duration now = clock_.source().monotonic();
   const Index unsynced = pages.last() - pages.synced();
-  const bool due = place_.unwritten_bytes >= page_bytes_ ? unsynced < most_unsynced_pages
-                                                         : now >= place_.write_at && unsynced == 0;
+  const bool due = place_.unwritten_bytes >= page_bytes() ? unsynced < most_unsynced_pages
+                                                          : now >= place_.write_at && unsynced == 0;
   if (!due || !has_room()) return;
-  const history::IncidentPage page{clock_.watch().local(), place_.next - 1, to_ranges(place_.missing),
-                                   std::exchange(place_.unwritten, {})};
+  history::IncidentPage page{clock_.watch().local(), place_.next - 1, to_ranges(place_.missing),
+                             std::exchange(place_.unwritten, {})};
+  place_.pruner.complete(page, pages.last() + 1);
   pages.append({.index = pages.last() + 1, .payload = std::make_shared<const Bytes>(to_bytes(page))});
   place_.unwritten_bytes = 0;
   if (const auto from = std::exchange(place_.unwritten_from, std::nullopt))
@@ -194,7 +209,7 @@ void IncidentKeeper::write_page() {
 }
 
 void IncidentKeeper::borrow() {
-  if (place_.unwritten_bytes >= page_bytes_) return;
+  if (place_.unwritten_bytes >= page_bytes()) return;
   for (Lender& lender : lenders_) {
     if (const std::optional<Index> page = lender.poll(clock_.source().monotonic())) {
       const Borrow question{to_ranges(place_.missing), *page};

@@ -43,6 +43,9 @@ class IncidentKeeper {
   void miss(Index first, Index last);
   void write_page();
   void borrow();
+  /// What its pages may take.
+  std::uint64_t most_bytes();
+  [[nodiscard]] std::uint64_t page_bytes() const;
   [[nodiscard]] bool has_room() const;
 
   const ShardSpec& spec_;
@@ -51,7 +54,6 @@ class IncidentKeeper {
   HostClock& clock_;
   Network& network_;
   Observer& observer_;
-  std::uint64_t page_bytes_;
   std::vector<Lender> lenders_;
 
   struct Unsynced {
@@ -75,6 +77,7 @@ class IncidentKeeper {
     IncidentPruner pruner;
   };
   Place place_;
+  std::optional<std::uint64_t> crowded_at_;  // What it stored when the disk ran short.
   bool overflowed_ = false;
   std::optional<Duration> reopen_at_;  // Set while a shortage keeps the store from working.
   std::string failure_;

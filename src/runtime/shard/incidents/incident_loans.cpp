@@ -36,7 +36,7 @@ Lent lend(const Borrow& question, storage::Log& pages) {
     const std::optional<storage::Entry> entry = pages.read(answer.next_page);
     if (!entry) break;
     bytes += entry->payload->size();
-    auto page = from_bytes<history::IncidentPage>(*entry->payload);
+    auto page = history::read_page(*entry->payload);
     for (history::Excerpt& excerpt : page.excerpts) {
       // The borrower may have the entry itself, and lack only the word that those before it were calm.
       if (boost::icl::intersects(missing, entries(excerpt.covers_from(), excerpt.index)))

@@ -21,6 +21,11 @@ class IncidentStore {
   virtual void reopen() {}
 };
 
+/// What a copy takes of its disk from the start. Its records may always use half of that.
+inline std::uint64_t allotted_to_incidents(const Retention& retention) {
+  return std::min(retention.incident_quota_bytes / 16, std::uint64_t{1} << 20U);
+}
+
 /// Small segments, so that the files stay within the quota, and next to no memory.
 inline storage::LogOptions incident_log_options(const Retention& retention, std::function<void()> wake) {
   constexpr std::uint64_t kibibyte = 1024;
@@ -31,6 +36,7 @@ inline storage::LogOptions incident_log_options(const Retention& retention, std:
           .cache_bytes = 0,
           .read_ahead_bytes = 128 * kibibyte,
           .read_ahead_windows = 4,
+          .allotted_bytes = allotted_to_incidents(retention),
           .wake = std::move(wake)};
 }
 
