@@ -23,6 +23,7 @@ inline CodeDigest digest_for(CodeId module) { return {module, {static_cast<std::
 struct Modules {
   std::map<CodeId, abi::Catalog> kept;
   std::map<CodeId, abi::Catalog> stand_ins;
+  std::map<CodeId, Time> came_at;  // Of those that it had to wait for.
   bool fetches = true;
   Duration load_time{};
 
@@ -71,8 +72,10 @@ class Code final : public CodeStore {
     if (!modules_.fetches || modules_.kept.contains(module) || due == fetched_at_.end() ||
         timeline_.now() < due->second)
       return;
-    if (std::optional<abi::Catalog> catalog = fetch_(module))
+    if (std::optional<abi::Catalog> catalog = fetch_(module)) {
       modules_.kept.emplace(module, std::move(*catalog));
+      modules_.came_at[module] = timeline_.now();
+    }
   }
 
   Modules& modules_;

@@ -34,7 +34,6 @@ class AttachedInstance final : public abi::Instance {
     if (in_lull(turn.tag)) effects.writes.clear();
   }
   void on_tardy(const abi::TardyEvent& event, abi::Effects& effects) const override {
-    devices_.calls.insert({id_, event.delivered.time, release_, true});
     throw_if_failing();
     // Or two late federates could keep each other busy with ever more corrections.
     if (event.intended.time % 1ms == 0ns) inner_->on_tardy(event, effects);

@@ -35,12 +35,11 @@ struct Devices {
     std::vector<Time> clocks;
   };
 
-  /// A reaction, a delivery or a tardy handler that was called on any copy.
+  /// A reaction or a delivery that was called on any copy.
   struct Call {
     FederateId federate = 0;
     Time tag{};
     Release release;
-    bool is_tardy_handler = false;
     friend auto operator<=>(const Call&, const Call&) = default;
   };
 

@@ -63,6 +63,10 @@ class HoldCheck {
     hold_ = settings.hold.value_or(history::SettingsHold{});
   }
 
+  void operator()(const history::Rebind& rebind) {
+    scheduled_.emplace(rebind.federate, rebind.binding.module);
+  }
+
   void operator()(const history::Bearing& bearing) {
     if (bearing.shift != shift_) set_shift(bearing.shift);
   }
@@ -70,6 +74,7 @@ class HoldCheck {
   void operator()(const history::Resume& /*resume*/) {
     set_shift({});
     recovered_ = clock_;
+    inherited_ = scheduled_;
     if (written_->time > Time{} && written_->time < faults_.first_fault())
       world_.outcome.fail("takeover", "shard {} changed leader at {} with no fault", shard_.id,
                           to_text(written_->time));
@@ -137,6 +142,10 @@ class HoldCheck {
       fail(overrun.federate, overrun.tag, "and nothing was on record while it was held");
     if (waited_for_decision(overrun)) {
       world_.count("overruns: of billing, for a decision");
+      return;
+    }
+    if (waited_for_module(overrun)) {
+      world_.count("overruns: for a module that a new leader lacked");
       return;
     }
     if (overrun.cause == OverrunCause::capped && stood_at_fence(overrun)) {
@@ -213,6 +222,16 @@ class HoldCheck {
     return overrun.tag.time >= from && overrun.tag.time <= ended &&
            clock_ <= later_by(std::max(wait_ends(overrun.federate, ended), grace_ends(overrun)),
                               history::hold_tolerance);
+  }
+
+  /// A leader has each module that it schedules itself.
+  [[nodiscard]] bool waited_for_module(const history::Overrun& overrun) const {
+    return std::ranges::any_of(world_.cluster.host(written_->author).modules.came_at, [&](const auto& each) {
+      const Time came = each.second + (written_->local_time - written_->time);
+      return inherited_.contains({overrun.federate, each.first}) &&
+             came >= std::max(recovered_, overrun.tag.time) && came <= written_->local_time &&
+             clock_ <= later_by(wait_ends(overrun.federate, came), history::hold_tolerance);
+    });
   }
 
   /// Room was short once the tag was due, and its inputs got one maxwait at most after that.
@@ -311,6 +330,8 @@ class HoldCheck {
   Duration shift_{};
   Time stop_ = forever;
   std::vector<bool> billing_ = apply::find_billing(world_.cluster.plan());
+  std::set<std::pair<std::uint32_t, CodeId>> scheduled_;  // By federate.
+  std::set<std::pair<std::uint32_t, CodeId>> inherited_;  // Those that an earlier leader logged.
   history::SettingsHold hold_;
   std::map<std::uint32_t, std::pair<Time, Time>>
       decided_at_;  // Each federate's last hold: its tag, and its end.

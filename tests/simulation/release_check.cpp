@@ -7,6 +7,7 @@ namespace tw::simulation {
 namespace {
 
 using Offer = ReleaseDiary::Offer;
+using Versions = std::set<std::uint64_t>;
 
 class ReleaseCheck {
  public:
@@ -18,6 +19,7 @@ class ReleaseCheck {
         world.outcome.fail("releases", "nobody asked for version {} as it was decided", edition.version);
       });
     }
+    for (const auto& [version, offer] : decided_) every_version_.insert(version);
   }
 
   /// What `apply` says of its confirmation is true.
@@ -38,44 +40,48 @@ class ReleaseCheck {
     }
   }
 
+  /// A deposed leader may make steps that nobody ever sees, with a release that is no longer the latest.
   void check_calls() {
     for (const Devices::Call& call : world_.devices.calls) {
-      // A tardy handler has the binding of the federate's next tag, which may be any later one.
-      std::vector<Time> tags{call.tag};
-      for (const auto& [version, offer] : decided_) {
-        if (call.is_tardy_handler && offer->from > call.tag) tags.push_back(offer->from);
-      }
-      const auto explains = [&](Time tag) { return may_run(call.federate, tag, call.release, 0); };
-      if (std::ranges::none_of(tags, explains)) fail(call.federate, call.tag, call.release, "");
-      if (call.release != Release{})
-        world_.count(billing_[call.federate] ? "releases: calls priced in billing"
-                                             : "releases: calls priced outside billing");
+      const bool is_final = billing_[call.federate] &&
+                            apply::type_of(world_.cluster.plan(), call.federate).kind == abi::Kind::sink;
+      judge(call.federate, call.tag, call.release, is_final ? every_version_ : Versions{});
     }
   }
 
-  /// Outside billing, a shard that has heard of a version keeps to it.
+  /// A replay has shown that each step was made by the release that the log names.
   void check_log(const ShardSpec& shard, const History& history) {
-    std::uint64_t heard = 0;
-    std::vector<Release> running(shard.federates.size());
-    std::vector<Time> stepped(shard.federates.size(), Time::min());
+    struct Member {
+      Release running;
+      Time stepped = Time::min();
+      std::set<std::pair<Release, Versions>> handlers;  // The tardy ones since its last step.
+    };
+    std::vector<Member> members(shard.federates.size());
+    Versions heard;
     const Overloaded visit{
         [&](const history::ShardSettings& settings) {
-          heard = settings.version;
+          heard.insert({settings.version, last_confirmation_by(settings.version)});
           if (settings.hold) check_holders(shard, *settings.hold);
         },
         [&](const history::Switch& note) {
           const Bytes& params = note.binding.params_or(shard.federates[note.federate].params);
-          running[note.federate] = {note.binding.module, from_bytes<std::uint32_t>(params)};
+          members[note.federate].running = {note.binding.module, from_bytes<std::uint32_t>(params)};
+        },
+        [&](const history::Stamp& stamp) {
+          members[stamp.federate].handlers.emplace(members[stamp.federate].running, heard);
         },
         [&](const history::Step& step) {
           const FederateSpec& federate = shard.federates[step.federate];
-          // The microsteps of one time stay together.
-          if (std::exchange(stepped[step.federate], step.tag.time) == step.tag.time ||
-              shard.types[federate.type].kind != abi::Kind::federate)
+          Member& member = members[step.federate];
+          // The microsteps of one time stay together, whatever the shard hears meanwhile.
+          const bool goes_on = member.stepped == step.tag.time;
+          for (const auto& [release, known] : std::exchange(member.handlers, {}))
+            judge_handler(federate.id, member.stepped + Duration{goes_on ? 0 : 1}, release,
+                          goes_on ? Versions{} : known);
+          member.stepped = step.tag.time;
+          if (shard.types[federate.type].kind != abi::Kind::federate || (goes_on && !billing_[federate.id]))
             return;
-          if (!may_run(federate.id, step.tag.time, running[step.federate], heard))
-            fail(federate.id, step.tag.time, running[step.federate],
-                 fmt::format(", after version {}", heard));
+          judge(federate.id, step.tag.time, member.running, billing_[federate.id] ? every_version_ : heard);
         }};
     for (const Written& written : history.entries) history::scan_batch(*written.entry.payload, visit);
   }
@@ -93,12 +99,21 @@ class ReleaseCheck {
     return forever;
   }
 
-  /// What the versions give that tag, as far as a shard that has `heard` of one may know.
-  [[nodiscard]] std::set<Release> releases_for(FederateId id, Time tag, std::uint64_t heard) const {
+  /// A version tells a shard of this one too, but of none before it.
+  [[nodiscard]] std::uint64_t last_confirmation_by(std::uint64_t heard) const {
+    std::uint64_t last = 0;
+    for (const auto& [version, offer] : decided_) {
+      if (version <= heard && offer->kind == Offer::Kind::confirmation) last = version;
+    }
+    return last;
+  }
+
+  /// What that tag may run with, in a shard that has `heard` of those versions and maybe of others.
+  [[nodiscard]] std::set<Release> releases_for(FederateId id, Time tag, const Versions& heard) const {
     std::set<Release> confirmed{Release{}};
     std::set<Release> tried;
     for (const auto& [version, offer] : decided_) {
-      const bool is_known = billing_[id] || version <= heard;
+      const bool is_known = heard.contains(version);
       if (is_known) tried.clear();
       if (offer->kind == Offer::Kind::confirmation && tag >= offer->from) {
         if (is_known) confirmed.clear();
@@ -113,7 +128,7 @@ class ReleaseCheck {
   }
 
   /// A mend keeps the tariff of the tag, unless it brings one.
-  [[nodiscard]] bool may_run(FederateId id, Time tag, Release release, std::uint64_t heard) const {
+  [[nodiscard]] bool may_run(FederateId id, Time tag, Release release, const Versions& heard) const {
     std::set<Release> allowed = releases_for(id, tag, heard);
     for (const ReleaseDiary::Mend& mend : world_.diary.mends) {
       if (mend.federate != id) continue;
@@ -131,14 +146,29 @@ class ReleaseCheck {
     }
   }
 
-  void fail(FederateId id, Time tag, Release release, const std::string& when) {
-    world_.outcome.fail(billing_[id] ? "billing" : "trials", "f{} ran {} with the module {} and tariff {}{}",
-                        id, to_text(tag), release.module, release.tariff, when);
+  void judge(FederateId id, Time tag, Release release, const Versions& heard) {
+    if (release != Release{})
+      world_.count(billing_[id] ? "releases: calls priced in billing"
+                                : "releases: calls priced outside billing");
+    if (may_run(id, tag, release, heard)) return;
+    world_.outcome.fail(billing_[id] ? "billing" : "trials",
+                        "f{} ran {} with the module {} and tariff {}, knowing of the versions [{}]", id,
+                        to_text(tag), release.module, release.tariff, fmt::join(heard, ", "));
+  }
+
+  /// A tardy handler has the binding of the federate's next tag, which is that one or any later.
+  void judge_handler(FederateId id, Time tag, Release release, const Versions& known) {
+    const Versions& heard = billing_[id] ? every_version_ : known;
+    const auto comes_later = [&](const auto& each) {
+      return each.second->from > tag && may_run(id, each.second->from, release, heard);
+    };
+    if (std::ranges::none_of(decided_, comes_later)) judge(id, tag, release, heard);
   }
 
   World& world_;
   std::vector<bool> billing_ = apply::find_billing(world_.cluster.plan());
   std::map<std::uint64_t, const Offer*> decided_;  // By version.
+  Versions every_version_;
 };
 
 }  // namespace

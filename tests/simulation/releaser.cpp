@@ -257,7 +257,10 @@ void tend_releases(World& world, const ShardSpec& shard, const std::optional<pro
       sim::Host& host = world.cluster.host(node);
       is_kept |= host.running() && !host.paused() && host.modules.kept.contains(module);
     }
-    if (!is_kept) world.cluster.ship(world.module(module), world.dice.below(world.nodes()));
+    if (is_kept) continue;
+    sim::Modules& modules = world.cluster.host(world.dice.below(world.nodes())).modules;
+    if (modules.kept.emplace(module, world.module(module).catalog).second)
+      modules.came_at[module] = world.now();
   }
   if (!status) return;
   for (const auto& [id, module] : world.devices.bugs) {

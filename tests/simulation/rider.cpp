@@ -264,6 +264,8 @@ void check_last_steps(World& world, const ShardSpec& shard, const History& histo
 void check_late_for_past_holders(World& world, const ShardSpec& shard, const History& history, bool stopped) {
   std::vector<Tag> signed_off(shard.federates.size(), Tag::never());
   std::map<std::uint32_t, Tag> vacated;
+  std::map<std::uint32_t, Tag>
+      left;  // The same but for epilogues, which read nothing from outside their seat.
   std::set<std::tuple<std::uint32_t, std::uint32_t, Tag>> unreported;  // By federate, input and tag.
   bool was_past_holders = false;                                       // The last tardy message.
   const Pools pools{shard};
@@ -273,7 +275,10 @@ void check_late_for_past_holders(World& world, const ShardSpec& shard, const His
       const std::vector<InputSpec>& inputs = shard.federates[federate].inputs;
       for (std::uint32_t input = 0; input < inputs.size(); ++input) {
         const Tag due = inputs[input].delay.apply(sent);
-        if (inputs[input].channel == channel && due <= last) unreported.emplace(federate, input, due);
+        if (inputs[input].channel != channel) continue;
+        const bool is_mates =
+            channel < shard.own_channels() && pools.is_seat_mate(shard.writer_of(channel), federate);
+        if (due <= (is_mates ? last : left.at(federate))) unreported.emplace(federate, input, due);
       }
     }
   };
@@ -287,7 +292,7 @@ void check_late_for_past_holders(World& world, const ShardSpec& shard, const His
         if (step.tag == signed_off[step.federate] &&
             step.second_phase == std::ranges::any_of(type.inputs, &abi::PortInfo::reply)) {
           vacated[step.federate] = step.tag;
-          in_epilogue.erase(step.federate);
+          if (in_epilogue.erase(step.federate) == 0) left[step.federate] = step.tag;
         }
       },
       [&](const history::Emit& emit) { send(emit.channel, emit.tag); },

@@ -21,26 +21,17 @@ void ScheduleCheck::restore(const history::Snapshot& snapshot) {
 }
 
 void ScheduleCheck::compare(const history::Snapshot& snapshot) {
-  const std::uint32_t federate = snapshot.federate;
-  const Bindings logged = std::move(federates_[federate]);
-  restore(snapshot);
-  const Bindings saved = std::exchange(federates_[federate], logged);
-  const auto flag = [&](std::string_view what, const history::Binding& had, const history::Binding& due) {
-    if (had != due)
-      scene_.flag(Promise::content, "the snapshot of {} has {} {}", scene_.name(federate), what,
-                  difference(had, due));
+  const history::Schedule& saved = snapshot.schedule;
+  const Bindings& logged = federates_[snapshot.federate];
+  const auto expect = [&](std::string_view what, const history::Binding& had, const history::Binding& due) {
+    if (had == due) return;
+    scene_.flag(Promise::content, "the snapshot of {} has {} {}", scene_.name(snapshot.federate), what,
+                difference(had, due));
   };
-  if (scene_.wiring.kind(federate) == abi::Kind::federate)
-    flag("its state in", saved.current, logged.current);
-  // The snapshot's first span stands for all before it, so only its last tag is compared.
-  const Time first = saved.spans.size() > 1 ? std::next(saved.spans.begin())->first - Duration{1} : forever;
-  for (const Spans* spans : {&saved.spans, &logged.spans}) {
-    for (const auto& [from, binding] : *spans) {
-      const Time tag = std::max(from, first);
-      if (binding_in(saved.spans, tag) != binding_in(logged.spans, tag))
-        return flag("a span with", binding_in(saved.spans, tag), binding_in(logged.spans, tag));
-    }
-  }
+  if (scene_.wiring.kind(snapshot.federate) == abi::Kind::federate)
+    expect("its state in", saved.current, logged.current);
+  expect("a last span with", saved.spans.empty() ? saved.current : saved.spans.back().binding,
+         binding_in(logged.spans, forever));
 }
 
 void ScheduleCheck::on(const history::Rebind& rebind) {

@@ -14,7 +14,7 @@ class ScheduleCheck {
   explicit ScheduleCheck(Scene& scene);
 
   void restore(const history::Snapshot& snapshot);
-  /// A snapshot may leave out spans that no tag can reach, and may not differ otherwise.
+  /// It may have dropped any span but the last. If it was wrong to, a later step shows that.
   void compare(const history::Snapshot& snapshot);
 
   void on(const history::Rebind& rebind);

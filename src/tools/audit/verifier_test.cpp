@@ -138,7 +138,7 @@ TEST_F(VerifySchedule, CatchesATrialThatOutlastsItsSpanAlsoAfterATrim) {
 
 TEST_F(VerifySchedule, CatchesASnapshotThatForgetsATrialsEnd) {
   receiver.at<Snapshot>().schedule.spans.clear();
-  expect_caught("P5", "the snapshot of fusion has a span with the module 0*2, where its log gives 0*1");
+  expect_caught("P5", "the snapshot of fusion has a last span with the module 0*2, where its log gives 0*1");
 }
 
 TEST_F(Verify, CatchesATagProcessedTwice) {
