@@ -498,5 +498,6 @@ None of these is in the tree.
 | A leader's own sync wakes it only once a follower has answered | 53b4bc75 | d1e11fa6 | [It saved no processor time](cost-of-a-commit.md#fewer-commits) |
 | Sealing a large tick in instalments | 3f28500d | 7eb1e760 | [It took more CPU, and carried no more load](large-ticks.md#sealing-a-large-tick-in-instalments-removed) |
 | One batch on its way, on small hosts | af252b4 | dc20f97 | [It cost a round trip at each hop](small-machines.md#one-batch-on-its-way-removed) |
+- [Checking releases: an oracle that knows only what `apply` said](checking-releases.md)
 - [A wider port overran a state that was sized for the old width](bug-width.md)
 - [A second epilogue dropped the next holder's booking](bug-second-epilogue-drops-booking.md)
