@@ -61,6 +61,7 @@ A tail is not blank if the rest of its block is not zeros, a block cannot be rea
 |---|---|
 | Each torn disk makes `status` unhealthy | Every plain power cut of one node would need an operator, though the other disks have all that was confirmed. The node only logs it. |
 | The shard halts if two are torn | A power cut of a whole room under load would then stop the brakes, for a loss that no operator can undo. |
-| `status` is unhealthy if two are torn, and the term's history ended there | Taken. A copy that meets a leader of the same term forgets its tear. Otherwise it reports the first entry of the next term, which is the same on every copy. |
+| `status` is unhealthy if two are torn, and the term's history ended there | Built in f4eccff5, from each copy's memory. A tester lost the write with a healthy `status` in two ways: beside a replaced disk, and when one node crashed again before anybody looked. |
+| A copy that joins counts the torn and the empty disks that it has heard from | Taken. The tear is in the ballot until the copy joins, and the verdict until a `restart` or a vouch. It needs no terms, and no comparison in `status`. |
 
-The report can be a false alarm, and says so. It is kept in memory, so a restart ends it, and the node's log keeps its line. One case is not seen: a segment's first write, in a recycled file, with every header in it damaged. Segments are staggered, so the other disk seldom begins one with the same entry.
+The report can be a false alarm, and says so. A node that restarts by itself after a federate's crash ends it too. One case is not seen: a segment's first write, in a recycled file, with every header in it damaged. Segments are staggered, so the other disk seldom begins one with the same entry.

@@ -7,14 +7,14 @@ A loss is listed under "What is not survived" only if the survivors hold the ver
 Copies A and B sync entry E and confirm it, while C is down. All lose power, and both disks come back as they were before E.
 
 In the twin run, power fails just before E is written. All three disks hold the same bytes, and nothing was confirmed. No stored mark helps, since the fault takes that back too. The sender knows, but a sender may be gone, and the shard must go on without it.
-The same holds if one disk returns and the other is damaged, whose twin is one torn write. A write that is [damaged on both](bug-damaged-last-write-passes-for-torn.md) is not blank, and is reported. Its test is `old_disks.two_disks_that_return_to_before_their_last_write_show_nothing`.
+A write that is [damaged on both](bug-damaged-last-write-passes-for-torn.md), or on one beside a lost disk, is reported. One that is damaged beside a disk that returns has the bytes of a single torn write, which any power cut leaves. Only its node's log tells of that: a system could raise an alarm, but it would do so at every such cut. Its test is `old_disks.two_disks_that_return_to_before_their_last_write_show_nothing`.
 
 ## Two snapshots of whole disks
 
 Snapshots of B and C are run elsewhere, give up the place of A there, and are put back. Meanwhile the real three had saved more.
 
-In the twin run there was no trial: A died, B and C gave up its place, and both were restarted. A snapshot of a block device keeps inodes and birth times, so the two disks hold the same bytes in both runs. B and C must go on in the twin, and A is silent in both until it is heard. If it is, its log is refused and kept, and `status` is not healthy.
-Waiting a little for A would only narrow this, since A may be slower than any wait. A disk's serial number would differ for a clone, but not for a volume that is rolled back in place. [Copies of files](bug-twin-backups-erase-sound-log.md#twins-that-had-given-up-the-third-place) are told apart. Its test is `TwinBackups.ThatAreSnapshotsOfWholeDisksGoOnWithoutTheCopyWhosePlaceTheyGaveUp`.
+In the twin run there was no trial: A died, B and C gave up its place, and both were restarted. A snapshot of a block device keeps inodes and birth times, so the two disks hold the same bytes in both runs. B and C must go on in the twin, so the argument holds only while A is silent. Our first text forgot that, and the second reader showed the loss with A up, and with files that `cp -a old/. folder` had written over the originals' inodes. Now two copies that both restart give A half a second, and wait if its log is refused.
+A may be slower than any wait, and the brakes stand meanwhile. If it is heard later, its log is refused and kept, and `status` is not healthy. The two go on, or one tried backup could halt a sound shard. A disk's serial number would differ for a clone, but not for a volume that is rolled back in place. [Copies in new files](bug-twin-backups-erase-sound-log.md#twins-that-had-given-up-the-third-place) are told apart. Its test is `TwinBackups.ThatAreSnapshotsOfWholeDisksGoOnIfThatCopyIsSilent`.
 
 ## A machine is resumed from a snapshot of its memory, with no signal
 
@@ -30,4 +30,4 @@ So only the hypervisor can tell, and we looked at what Linux passes on.
 | VMClock's generation counter | Only newer hypervisors fill it in. |
 | VMClock's disruption marker | Taken. The hypervisor changes it in a mapped page before the machine runs, so each worker's turn checks it with one load. A live migration changes it too, which costs one needless restart. |
 
-A snapshot can fall between that check and the end of the turn. What that one turn sends rests only on what was received before, or in that turn. We had no host with the device, so the test maps a plain file of the same layout.
+A snapshot can fall between that check and the end of the turn. What that one turn sends rests only on what was received before the check. We had no host with the device, so the test maps a plain file of the same layout.

@@ -159,7 +159,7 @@ TEST_P(KeptIncidents, ADiskThatIsTooFullForThemIsInTheStatusUntilThereIsRoom) {
   cluster_->set_lag("source", 50ms);
   cluster_->run_for(200s);
   EXPECT_THAT(failure(), HasSubstr("until there is room"));
-  disk(1).set_capacity(1U << 30U);
+  disk(1).set_capacity(disk(1).used_bytes() + (4U << 20U));
   cluster_->run_for(2s);
   EXPECT_EQ(failure(), "");
 }

@@ -85,6 +85,21 @@ class OldDiskTest(Rig):
             self.run_node(node)
         self.await_status("MAY HAVE LOST A SAVED WRITE")
         self.assertIn("torn or damaged", self.nodes[0].log.read_text())
+        eventually("current copies", lambda: self.ask("status", "--copies").returncode == 0)
+
+        self.kill_nodes()
+        self.run_nodes()
+        self.await_status("MAY HAVE LOST A SAVED WRITE")
+        self.ask("restart")
+        eventually("its end", lambda: self.ask("status").returncode == 0)
+
+    def test_so_is_one_that_is_damaged_beside_a_lost_disk(self):
+        self.confirm_on_two_disks()
+        self.damage_last_write(0)
+        shutil.rmtree(self.data / "node1" / "shard-0")
+        for node in range(3):
+            self.run_node(node)
+        self.await_status("MAY HAVE LOST A SAVED WRITE")
 
     def test_one_torn_write_loses_nothing_and_is_no_trouble(self):
         self.confirm_on_two_disks()

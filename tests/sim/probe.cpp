@@ -47,7 +47,6 @@ class ProbedLog final : public storage::Log {
   [[nodiscard]] Term term_at(Index index) const override { return log_->term_at(index); }
   [[nodiscard]] Index needed_from() const override { return log_->needed_from(); }
   [[nodiscard]] const storage::Ballot& ballot() const override { return log_->ballot(); }
-  [[nodiscard]] std::optional<storage::Position> torn_tail() const override { return log_->torn_tail(); }
   [[nodiscard]] bool settled() const override { return log_->settled(); }
   [[nodiscard]] std::uint64_t stored_bytes() const override { return log_->stored_bytes(); }
   [[nodiscard]] Index start_of_newest(std::uint64_t bytes) const override {

@@ -495,8 +495,21 @@ TEST_F(TwinBackups, ThatAreDuplicatesWaitForTheCopyWhosePlaceTheyGaveUp) {
   EXPECT_TRUE(becomes_healthy());
 }
 
+TEST_F(TwinBackups, ThatAreSnapshotsOfWholeDisksWaitIfTheCopyWhosePlaceTheyGaveUpAnswers) {
+  tried_without_copy_0 = 4s;
+  put_them_back();
+  group.power_off(0);
+  group.run(200ms);
+  group.restart(0);
+  expect_a_wait();
+  group.restart(0, Origin::vouched);
+  expect_a_wait();
+  replace_them();
+  EXPECT_TRUE(becomes_healthy());
+}
+
 // The limit that docs/faults.md states under "What is not survived".
-TEST_F(TwinBackups, ThatAreSnapshotsOfWholeDisksGoOnWithoutTheCopyWhosePlaceTheyGaveUp) {
+TEST_F(TwinBackups, ThatAreSnapshotsOfWholeDisksGoOnIfThatCopyIsSilent) {
   tried_without_copy_0 = 4s;
   put_them_back();
   group.power_off(0);

@@ -244,6 +244,14 @@ void Local::become_original() {
   save(ballot);
 }
 
+void Local::save_doubt(Index from) {
+  storage::Ballot ballot = log_.ballot();
+  if (!ballot.is_torn && ballot.doubted_from == from) return;
+  ballot.is_torn = false;
+  ballot.doubted_from = from;
+  save(ballot);
+}
+
 void Local::save_as_writer(const Places& news) {
   is_writer_ = true;
   storage::Ballot ballot = log_.ballot();

@@ -132,6 +132,8 @@ class Local {
   [[nodiscard]] bool is_original() const { return is_original_; }
   /// Its log is now as good as an original's.
   void become_original();
+  /// Sets the ballot's `doubted_from`, and ends its `is_torn`.
+  void save_doubt(Index from);
   /// From now on it is as if this process had only just started.
   void leave();
   /// From now on it goes by its own number in the roster.

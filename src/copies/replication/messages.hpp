@@ -126,6 +126,7 @@ struct Report {
   bool is_newcomer = false;
   storage::Endings endings{};
   bool is_original = false;
+  bool is_torn = false;
   StartNumber start = 0;
 
   /// Whether the sender knows that its log counts.

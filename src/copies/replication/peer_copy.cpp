@@ -48,6 +48,7 @@ void PeerCopy::join_as_before() {
   invariant(is<Starting>(), "a copy skips recovery only as it starts");
   const storage::Ballot& ballot = local_.log().ballot();
   local_.save_incarnation(next_incarnation(ballot), ballot.voted_for);
+  local_.save_doubt(0);  // An operator has restarted it, or vouched for it.
   local_.join();
   election_.join();
 }
@@ -340,7 +341,7 @@ void PeerCopy::answer(CopyId to, const Hello& hello) {
                          local_.on_disk().roster, started_, std::move(starts), local_.log().ballot().wrote_as,
                          local_.own_start(), std::move(*stamps), local_.on_disk().places,
                          is<Recovery>() && as<Recovery>().is_newcomer(), local_.on_disk().endings,
-                         local_.is_original()});
+                         local_.is_original(), local_.log().ballot().is_torn});
 }
 
 void PeerCopy::answer_once_saved() {

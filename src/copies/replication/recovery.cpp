@@ -5,6 +5,12 @@
 #include "base/error.hpp"
 
 namespace tw::replication {
+namespace {
+
+/// How long two copies that both restart wait for the third, whose place they find vacant.
+constexpr Duration hearing_for_the_absent = std::chrono::milliseconds{500};
+
+}  // namespace
 
 Recovery::Recovery(Local& local, DiskState disk)
     : local_(local),
@@ -173,6 +179,12 @@ bool Recovery::is_vouch_disputed() const {
   });
 }
 
+// Two disks that both restart may be snapshots from a trial, where alone that place was given up.
+bool Recovery::disputes_its_vacancy(Disks disks, CopyId vacant) const {
+  disks[vacant]->is_accepted = false;
+  return !surely_vacant() && judge_log(disks, vacant) == LogVerdict::refused;
+}
+
 void Recovery::judge() {
   verdicts_.reset();
   refusal_.reset();
@@ -194,7 +206,7 @@ void Recovery::judge() {
   }
   // The disk of a vacant place may be a witness, but it has missed the later starts, and so is no objection.
   const std::optional<CopyId> vacant = seemingly_vacant();
-  if (vacant && disks[*vacant]) {
+  if (vacant && disks[*vacant] && !disputes_its_vacancy(disks, *vacant)) {
     Disks others = disks;
     others[*vacant].reset();
     const CopyId self = local_.settings().self;
@@ -206,7 +218,9 @@ void Recovery::judge() {
   if (std::ranges::all_of(local_.peers(), [&](CopyId peer) { return disks[peer] || peer == vacant; }))
     give_verdicts(disks);
   const bool stands = verdicts_ && vacant && (vacant == surely_vacant() || is_trusted(*vacant)) &&
-                      could_warn(third_beside(local_.settings().self, *vacant));
+                      could_warn(third_beside(local_.settings().self, *vacant)) &&
+                      (vacant == surely_vacant() || peers_[*vacant].latest ||
+                       local_.has_come(began_ + hearing_for_the_absent));
   excuse(stands ? vacant : std::nullopt);
   if (stands || !vacant || disks[*vacant]) return;
   verdicts_.reset();
@@ -315,6 +329,18 @@ void Recovery::begin_catching_up() {
   shut_out_ = hello_.round;
 }
 
+// A confirmed entry was on two disks. The first of those to join finds the other as it started.
+bool Recovery::may_have_lost_a_write() const {
+  int torn = local_.log().ballot().is_torn ? 1 : 0;
+  int lost = torn == 0 && empty(disk_) && !is_newcomer_ ? 1 : 0;
+  for (const CopyId peer : needed_) {
+    const Report& report = *peers_[peer].latest;
+    torn += report.is_torn ? 1 : 0;
+    lost += !report.is_torn && ((empty(report.disk) && !report.is_newcomer) || !counts(peer)) ? 1 : 0;
+  }
+  return torn > 0 && torn + lost > 1;
+}
+
 void Recovery::begin_joining() {
   invariant(stage_ == Stage::catching_up && shut_out_, "a copy joins only while its peers have its claim");
   stage_ = Stage::joining;
@@ -324,6 +350,8 @@ void Recovery::begin_joining() {
   if (std::ranges::any_of(needed_,
                           [&](CopyId peer) { return counts(peer) && peers_[peer].latest->is_original; }))
     local_.become_original();
+  local_.save_doubt(may_have_lost_a_write() ? target().value().index + 1
+                                            : local_.log().ballot().doubted_from);
   // It may have voted in the term that it has adopted, so that vote is spent.
   local_.save_incarnation(next_incarnation(local_.log().ballot()), local_.settings().self);
 }

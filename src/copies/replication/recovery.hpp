@@ -89,6 +89,8 @@ class Recovery {
   /// Whether the others have gone on without this place, after a run in it that was not on this disk. If
   /// the vouch is true they are of another history, and would overwrite the log.
   [[nodiscard]] bool is_vouch_disputed() const;
+  /// Whether that copy's log may have entries that the other two know nothing of.
+  [[nodiscard]] bool disputes_its_vacancy(Disks disks, CopyId vacant) const;
   void judge();
   void forget_fruitless_hearsay();
   void give_verdicts(const Disks& disks);
@@ -111,6 +113,7 @@ class Recovery {
   void pursue_claim();
   void claim_above(StartNumber highest);
   void begin_catching_up();
+  [[nodiscard]] bool may_have_lost_a_write() const;
   void begin_joining();
   [[nodiscard]] bool answered(CopyId peer, std::uint64_t round) const;
   [[nodiscard]] std::optional<Position> target() const;
@@ -130,6 +133,7 @@ class Recovery {
 
   Local& local_;
   DiskState disk_;
+  Duration began_ = local_.now();
   Stage stage_ = Stage::asking;
   Hello hello_;  // It has the claim once that is on disk.
   Places heard_ = local_.places();

@@ -68,6 +68,10 @@ struct Ballot {
   bool has_sure_vacancies = false;
   std::uint64_t birthmark = 0;  // The log's, as its last writer found it. Zero before format 6.
   bool is_duplicate = false;    // That writer found a copy of the files, and has joined no original since.
+  /// An opening has dropped what was left of a write, and could not tell whether that had been synced. It
+  /// stands until the copy joins.
+  bool is_torn = false;
+  Index doubted_from = 0;  // Unless zero, the shard may have lost confirmed entries from this one on.
 
   static constexpr std::size_t format_2_fields = 3;
   static constexpr std::size_t format_3_fields = 8;
@@ -124,9 +128,6 @@ class Log {
   [[nodiscard]] virtual bool settled() const = 0;
   /// That of its files. See File::birthmark.
   [[nodiscard]] virtual std::uint64_t birthmark() const { return 0; }
-  /// Set if its opening dropped what was left of a write, and cannot tell whether that had been synced: the
-  /// first entry that went, and the ballot's term then.
-  [[nodiscard]] virtual std::optional<Position> torn_tail() const { return std::nullopt; }
 
   /// Bytes that the entries take on disk.
   [[nodiscard]] virtual std::uint64_t stored_bytes() const = 0;

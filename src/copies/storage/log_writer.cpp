@@ -81,7 +81,8 @@ Segments LogWriter::recover() {
   require_owner(state_.owner, options_.owner, disk_.describe(""));
   if (options_.owner != 0) state_.owner = options_.owner;
   Recovered found = recover_segments(disk_, state_file_, options_.opens_damaged ? &flaws_ : nullptr);
-  was_torn_ = found.is_torn;
+  // With a synced mark, no such write had been confirmed.
+  state_.ballot.is_torn |= found.is_torn && !options_.syncs_mark;
   return std::move(found.segments);
 }
 

@@ -53,8 +53,6 @@ class LogWriter {
   [[nodiscard]] const Progress& progress() const { return progress_; }
   [[nodiscard]] const std::vector<Flaw>& flaws() const { return flaws_; }
   [[nodiscard]] std::uint64_t birthmark() const { return state_file_.birthmark(); }
-  /// Its opening dropped what was left of a write.
-  [[nodiscard]] bool was_torn() const { return was_torn_; }
   void start();
 
   /// These are for any thread.
@@ -141,7 +139,6 @@ class LogWriter {
   std::uint64_t cuts_ = 0;
   std::vector<SegmentFile> dropped_;  // To retire once the state is saved.
   std::vector<Flaw> flaws_;
-  bool was_torn_ = false;
   Catalog catalog_;
   Progress progress_;
   Progress reported_;

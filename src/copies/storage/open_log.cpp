@@ -28,8 +28,6 @@ class DiskLog final : public Log {
     for (const Segment& segment : writer_.catalog().segments()) {
       for (const Run& run : segment.runs) extend_runs(runs_, run);
     }
-    // With a synced mark, no such entry had been confirmed.
-    if (writer_.was_torn() && !options_.syncs_mark) torn_tail_ = {ballot_.term, last_ + 1};
     scrubber_.accept({.flaws = writer_.flaws()});
     writer_.start();
   }
@@ -138,7 +136,6 @@ class DiskLog final : public Log {
     return durable_.ballots == ballots_ && durable_.cuts == cuts_;
   }
   [[nodiscard]] std::uint64_t birthmark() const override { return birthmark_; }
-  [[nodiscard]] std::optional<Position> torn_tail() const override { return torn_tail_; }
   [[nodiscard]] std::uint64_t stored_bytes() const override { return durable_.stored_bytes; }
   [[nodiscard]] Index start_of_newest(std::uint64_t bytes) const override {
     return writer_.catalog().start_of_newest(bytes);
@@ -193,7 +190,6 @@ class DiskLog final : public Log {
   Index synced_;
   Ballot ballot_;
   std::uint64_t birthmark_ = writer_.birthmark();
-  std::optional<Position> torn_tail_;
   std::deque<Run> runs_;      // From entry first - 1 on.
   std::deque<Entry> recent_;  // Ends with the last entry.
   std::uint64_t recent_bytes_ = 0;

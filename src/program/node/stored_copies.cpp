@@ -26,9 +26,9 @@ bool is_as_left(const storage::Log& log, containment::KeptLog left) {
 
 void StoredCopies::open(const ShardSpec& spec) {
   folder::OpenedLog opened = open_log(spec);
-  if (const auto torn = opened.log->torn_tail())
-    spdlog::warn("shard {}: its log's last write is torn or damaged, and is dropped from entry {} on",
-                 spec.id, torn->index);
+  if (opened.log->ballot().is_torn)
+    spdlog::warn("shard {}: its log's last write was torn or damaged, and is dropped after entry {}", spec.id,
+                 opened.log->last());
   const containment::Legacy& legacy = around_.containment.legacy();
   if (opened.origin != replication::Origin::empty) {
     // An operator vouches for one start, and not for those that the node then makes by itself.

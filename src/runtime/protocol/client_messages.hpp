@@ -427,12 +427,12 @@ struct ShardStatus {
   std::vector<NodeId> holders;      // Of its copies, in order.
   std::uint64_t nodes_version = 0;  // Of the list of nodes that it goes by.
   NodeId vacant = none;             // As a leader sees it: the node whose copy has lost its place.
-  NodeId filling = none;          // As a leader sees it: the node that is being filled, to take a copy over.
-  NodeId heir = none;             // As a leader sees it, if that copy is warm.
-  bool lacks_spare = false;       // That copy is due to move, and no node has offered to take it.
-  bool needs_all_copies = false;  // It is recovering, and a vouch would not spare it any.
-  std::string damage;             // What is wrong with its log, until that is repaired.
-  Index torn_history = 0;  // If its last write was torn: where the shard went on without that term's rest.
+  NodeId filling = none;           // As a leader sees it: the node that is being filled, to take a copy over.
+  NodeId heir = none;              // As a leader sees it, if that copy is warm.
+  bool lacks_spare = false;        // That copy is due to move, and no node has offered to take it.
+  bool needs_all_copies = false;   // It is recovering, and a vouch would not spare it any.
+  std::string damage;              // What is wrong with its log, until that is repaired.
+  Index doubted_from = 0;          // As in its ballot.
   bool borrows_incidents = false;  // It lacks timeout or tardy records that other copies may have.
   std::string incident_failure;    // Why it keeps no more of those, until a restart.
   std::string black_box_failure;   // What keeps its node from recording.

@@ -83,6 +83,15 @@ class Judge {
           fmt::format("Check the disk of {}. Restart no other node of that shard until this has passed.",
                       node));
     }
+    if (status.doubted_from != 0) {
+      add(copy, Kind::damaged_log,
+          fmt::format("shard {} MAY HAVE LOST A SAVED WRITE at entry {}: it was torn or damaged on one disk, "
+                      "and another was torn too or empty",
+                      copy.shard, status.doubted_from),
+          "A power cut tears only what was not yet confirmed, but damage looks the same. Check those disks, "
+          "and compare what was sent just before the outage with the history. `tagwarden restart` ends this "
+          "report.");
+    }
     if (!status.incident_failure.empty()) {
       add(copy, Kind::damaged_log,
           fmt::format("{} has a FAILED INCIDENT LOG: {}", it, status.incident_failure),
@@ -312,26 +321,8 @@ void judge_leaderless(Judge& judge, const client::Survey& survey, ShardId id) {
   }
 }
 
-/// A confirmed entry was on two disks, so one that is torn loses nothing.
-void judge_torn_writes(Judge& judge, const client::ShardState& shard, ShardId id) {
-  const auto torn_at = [](const client::CopyState& copy) {
-    return copy.status ? copy.status->torn_history : 0;
-  };
-  for (const client::CopyState& copy : shard.copies) {
-    if (torn_at(copy) == 0 || std::ranges::count(shard.copies, torn_at(copy), torn_at) < 2) continue;
-    judge.add({id, copy.node}, Kind::damaged_log,
-              fmt::format("shard {} MAY HAVE LOST A SAVED WRITE before entry {}: most of its disks had their "
-                          "last write torn or damaged",
-                          id, torn_at(copy)),
-              "A power cut tears only what was not yet confirmed, but damage looks the same. Check those "
-              "disks, and compare what was sent just before the outage with the history. `tagwarden restart` "
-              "ends this report.");
-  }
-}
-
 void judge_shard(Judge& judge, const client::Survey& survey, ShardId id) {
   const client::ShardState& shard = survey.shards[id];
-  judge_torn_writes(judge, shard, id);
   for (const client::CopyState& copy : shard.copies) {
     const client::NodeState& node = survey.nodes[copy.node];
     if (node.failure) {

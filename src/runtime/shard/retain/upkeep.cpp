@@ -1,7 +1,5 @@
 #include "shard/retain/upkeep.hpp"
 
-#include <ranges>
-
 #include "replication/disk_state.hpp"
 
 namespace tw::shard {
@@ -25,25 +23,10 @@ void Upkeep::on_mending_frame(WorkerAddress from, Envelope::Kind kind, ByteView 
 
 void Upkeep::inspect(Duration now) {
   housekeeper_.inspect(now, consensus_.committed());
-  follow_torn_tail();
   mender_.scrub();
   incidents_.scrub();
   if (const replication::Status own = consensus_.status(); own.wants_refill)
     copy_.log.repairs()->give_up(own.detail);
-}
-
-// A leader of the same term has all that was confirmed. A later one begins at the same entry on every copy.
-void Upkeep::follow_torn_tail() {
-  const storage::Log& log = copy_.log;
-  const Index committed = std::min(consensus_.committed(), log.last());
-  if (!torn_tail_ || !consensus_.leader() || committed < log.first()) return;
-  if (consensus_.term() > torn_tail_->term) {
-    if (log.term_at(committed) <= torn_tail_->term) return;
-    const auto entries = std::views::iota(log.first(), committed + 1);
-    torn_history_ = *std::ranges::partition_point(
-        entries, [&](Index index) { return log.term_at(index) <= torn_tail_->term; });
-  }
-  torn_tail_.reset();
 }
 
 Duration Upkeep::poll(Duration now, Rebuilder& rebuilder) {
@@ -67,7 +50,7 @@ void Upkeep::describe(protocol::ShardStatus& status) const {
   status.quota_bytes = room_.quota();
   status.disk_full = copy_.log.disk_full();
   status.damage = mender_.describe_damage();
-  status.torn_history = torn_history_;
+  status.doubted_from = copy_.log.ballot().doubted_from;
   status.borrows_incidents = incidents_.is_borrowing();
   status.incident_failure = incidents_.failure();
   if (!is_in_doubt()) return;

@@ -48,8 +48,6 @@ class Upkeep {
   void describe(protocol::ShardStatus& status) const;
 
  private:
-  void follow_torn_tail();
-
   const CopyContext& copy_;
   const replication::Consensus& consensus_;
   CountedShelf shelf_;
@@ -58,8 +56,6 @@ class Upkeep {
   Mender mender_;
   IncidentKeeper incidents_;
   Index last_round_ = 0;  // Known from the log alone to be committed.
-  std::optional<storage::Position> torn_tail_ = copy_.log.torn_tail();  // Until it is known what followed.
-  Index torn_history_ = 0;
 };
 
 }  // namespace tw::shard
