@@ -24,7 +24,7 @@ A queue that was drained into the original after the backup still counts as a ga
 **Fix.** Every queue, former or current, calls `require_list` between its first connection and its first subscription, and then asks again whether it may be read. If not, it drops that connection and waits. A failed try counts only if the broker was in reach: it had accepted the list's connection, or answers a ping on the queue's.
 The bridge goes on without a list after a refusal, or after three such tries.
 
-**Not taken.** To ask again only after subscribing would put new messages into a queue that the list may show to be half drained. To wait for good would stop every bridge whose broker refuses by hanging up, or lets it write the topic but not read it. The bridge cannot tell those from three cuts or three delays of 10 s in a row, so it treats these as a refusal too, and says so. That is a [known issue](../tests/known_issues/edge/three-cuts-strand-brokers-queue).
+**Not taken.** To ask again only after subscribing would put new messages into a queue that the list may show to be half drained. To wait for good would stop every bridge whose broker refuses by hanging up, or lets it write the topic but not read it. The bridge cannot tell those from three cuts or three delays of 10 s in a row, so it treats these as a refusal too, and says so. The last section undoes that choice.
 
 **Cost.** With a broker that lets it write the topic but not read it, the incoming routes start after 30 s, and no longer after 10 s.
 
@@ -43,3 +43,25 @@ The bridge goes on without a list after a refusal, or after three such tries.
 **Cost.** One more connection after such a wait. Messages at QoS 0 that came during it are dropped, as they are while the bridge is away.
 
 **Test.** `test_what_expires_during_the_wait_for_the_list_is_not_saved` in `tests/mqtt/slow_broker_test.py`.
+
+## Three cuts passed for a refusal
+
+Three cuts of the list's connection after a restore left ten confirmed readings unread for good. No number of tries is safe, since a broker that refuses by hanging up looks just like a bad line.
+
+**Fix.** The bridge infers nothing. `share_list` throws like any other call to the broker, so its leg says why and tries again, for ever. A site whose broker keeps no list says `keeps_list = false`. The count of tries, the witness's ping and the second dial of the last two sections are gone, because the list now comes before a queue's first connection.
+
+Reading the code for narrower cases gave three more, which the same rule ends:
+
+- A failed *write* was only logged, so an heir could subscribe though it was on no list. The loss would have come at a later restore.
+- An outright refusal was believed, though a broker's rules may be wrong for a minute, just as it is rebuilt beside a restored cluster.
+- A broker that forgot everything while the bridge ran got the queues again, but not the list.
+
+| Option | Verdict |
+|---|---|
+| Go on by itself if the broker's greeting says that it retains nothing | That is no guess, but the site would still not know that a restore can lose readings. The bridge sends no retained message to such a broker, and names the setting. |
+| Read the list again at each connection | It would also mend a forgotten list. But a bridge that has been replaced would learn its successor's queues, and drain them. |
+| Demand the setting from a broker that names sessions by the login | A reading on the list's connection proves that there is one session, so no queue can be hidden. |
+
+**Cost.** A site whose broker refuses the list must add a line to its file. Two tests whose rules denied all of `tagwarden/` to test the end mark now allow the list, and the scripted broker's file has the line.
+
+**Tests.** `test_no_number_of_cuts_...` and `test_no_queue_subscribes_before_...` in `tests/mqtt/slow_broker_test.py`, and `BridgeQueues.ABrokerThatKeepsNoList...` and `...HasForgottenEverything...`.

@@ -237,7 +237,7 @@ A model that wrote none of them tried six cases that stood only in the journal. 
 
 | Case | What was seen |
 |---|---|
-| [Three cuts of the list's connection](../tests/known_issues/edge/three-cuts-strand-brokers-queue) | Ten of 20 confirmed readings were not saved. After two cuts, all were. |
+| [Three cuts of the list's connection](bug-mqtt-restore-strands-queues.md#three-cuts-passed-for-a-refusal) | Ten of 20 confirmed readings were not saved. After two cuts, all were. |
 | [A wrong clock, and one peer paused](bug-a-client-took-one-nodes-clock.md#a-node-that-heard-fewer-than-two-peers) | The first tag was 2 min ahead, and the second reading was refused. |
 | A `change` straight after a restore | A move was billed 205 for 105. |
 | [A cause that lasts at the release](../tests/known_issues/operations/lasting-trouble-passes-for-fixed-bug) | A move was billed 305 for 105. |

@@ -136,6 +136,30 @@ TEST_F(BridgeQueues, QueuesThatWereMadeSinceABackupAreDrainedAfterItsRestore) {
   expect_booked(0, 10);
 }
 
+TEST_F(BridgeQueues, ABrokerThatKeepsNoListIsServedOnlyIfTheFileSaysSo) {
+  launch(3, two_pinned_ledgers);
+  write("acl", "topic readwrite gates/#\ntopic read tagwarden/#\n");
+  start_broker("allow_anonymous true\nacl_file acl");
+  expect_failure(try_bridge(gates_in), "say keeps_list = false");
+  broker_.terminate();
+  start_broker("allow_anonymous true\nretain_available false");
+  expect_failure(try_bridge(gates_in), "it retains no messages");
+  EXPECT_EQ(in_broker_log("Received PUBLISH from quay-list (d0, q1, r1"), 0);
+  EXPECT_EQ(in_broker_log("gates/0"), 0) << "a queue has subscribed that is on no list";
+  start_bridge(gates_in, "keeps_list = false");
+  send(0, 1, 5);
+  expect_booked(0, 5);
+}
+
+TEST_F(BridgeQueues, ABrokerThatHasForgottenEverythingGetsTheListAgain) {
+  launch(3, two_pinned_ledgers);
+  start_broker();
+  start_bridge(gates_in);
+  broker_.terminate();
+  start_broker();
+  await("the list", [&] { return in_broker_log("Received PUBLISH from quay-list (d0, q1, r1") > 0; });
+}
+
 TEST_F(BridgeQueues, TheBrokersListCannotMakeItEraseAnotherClientsSession) {
   launch(3, two_pinned_ledgers);
   start_broker();
@@ -169,7 +193,7 @@ TEST_F(BridgeQueues, AFormerQueueThatTheBrokerHasForgottenIsAGap) {
 
 TEST_F(BridgeQueues, AFormerQueueStaysWhileTheBrokerRefusesItsEndMark) {
   launch(3, two_pinned_ledgers);
-  write("acl", "topic readwrite gates/#\ntopic read tagwarden/#\n");
+  write("acl", "topic readwrite gates/#\ntopic read tagwarden/#\ntopic write tagwarden/quay/queues\n");
   start_broker("allow_anonymous true\nacl_file acl");
   counts_at_exit(start_bridge("[[in]]\ntopic = 'gates/0'\nport = 'gate[0]'\nid = 'amount'\n"));
   send(0, 1, 5);
@@ -184,7 +208,7 @@ TEST_F(BridgeQueues, AFormerQueueStaysWhileTheBrokerRefusesItsEndMark) {
 
 TEST_F(BridgeQueues, AnEditThatIsUndoneDuringItsDrainKeepsTheOrder) {
   launch(3, two_pinned_ledgers);
-  write("acl", "topic readwrite gates/#\ntopic read tagwarden/#\n");
+  write("acl", "topic readwrite gates/#\ntopic read tagwarden/#\ntopic write tagwarden/quay/queues\n");
   start_broker("allow_anonymous true\nacl_file acl");
   constexpr std::string_view one_gate = "[[in]]\ntopic = 'gates/0'\nport = 'gate[0]'\nid = 'amount'\n";
   counts_at_exit(start_bridge(one_gate));

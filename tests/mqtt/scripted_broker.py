@@ -79,7 +79,7 @@ class ScriptedBrokerTest(unittest.TestCase):
         threading.Thread(target=self.listen, daemon=True).start()
         file, self.log = self.cluster.folder / "bridge.toml", self.cluster.folder / "bridge.log"
         file.write_text(f'[broker]\nhost = "127.0.0.1"\nport = {self.listener.getsockname()[1]}\n'
-                        'client_id = "quay"\nkeepalive = "5s"\n' + routes)
+                        'client_id = "quay"\nkeepalive = "5s"\nkeeps_list = false\n' + routes)
         self.bridge = bridge = subprocess.Popen(
             [BUILD / "bin/tagwarden", "mqtt", file, "--cluster", self.cluster.data / "cluster.toml"],
             stdout=subprocess.PIPE, stderr=self.enterContext(self.log.open("w")))

@@ -152,6 +152,20 @@ class SlowBrokerTest(unittest.TestCase):
     def test_the_list_is_awaited_if_its_connection_breaks(self):
         self.expect_order_with_a_queue_that_only_the_broker_lists([(SUBSCRIBE, b"quay/queues")] * 2)
 
+    def test_no_number_of_cuts_passes_for_a_broker_that_keeps_no_list(self):
+        cuts = [(SUBSCRIBE, b"quay/queues"), (CONNECT, b"quay-list"), (PUBLISH, b"quay/queues")]
+        self.expect_order_with_a_queue_that_only_the_broker_lists([cut for cut in cuts for _ in range(4)])
+        self.assertIn("tries again", (self.cluster.folder / "bridge.log").read_text())
+
+    def test_no_queue_subscribes_before_it_is_on_the_brokers_list(self):
+        """Or a restore would leave it unread."""
+        bridge = self.start_bridge("gates/0", "gate[0]")
+        bridge.terminate()
+        self.assertEqual(bridge.wait(), 0)
+        self.front.cuts = cuts = [(PUBLISH, b"gates/1")] * 6 + [(SUBSCRIBE, b"gates/1")]
+        self.start_bridge("gates/{}", "gate")
+        self.assertEqual(cuts, [])
+
     def test_what_expires_during_the_wait_for_the_list_is_not_saved(self):
         saved = self.enterContext(self.client.subscribe("gate[0]"))
         bridge = self.start_bridge("gates/0", "gate[0]")

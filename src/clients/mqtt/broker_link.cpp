@@ -133,6 +133,7 @@ void BrokerLink::require_confirmations() const {
 
 std::optional<int> BrokerLink::publish(const Publication& publication) {
   if (publication.confirmed) require_confirmations();
+  if (publication.is_retained && !terms_.retains) throw BrokerRefusal("it retains no messages");
   const std::uint16_t number = next_packet();
   std::optional<Bytes> packet = publish_packet(publication, number);
   // The broker hangs up on a packet that is even one byte over its limit.

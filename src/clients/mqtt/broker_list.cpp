@@ -40,7 +40,7 @@ void BrokerList::exchange(Duration asked_at) {
   link_.exchange(std::chrono::milliseconds{100});
 }
 
-std::vector<BrokerQueue> BrokerList::read() {
+std::optional<std::vector<BrokerQueue>> BrokerList::read() {
   expect_accepted(link_.subscribe(topic_), "the subscription to " + topic_);
   // Silence would not show that there is no list, so a mark follows it.
   const std::string mark = std::to_string(random_number());
@@ -48,8 +48,7 @@ std::vector<BrokerQueue> BrokerList::read() {
   std::vector<BrokerQueue> queues;
   for (const Duration asked_at = boot_time();; exchange(asked_at)) {
     for (const Message& message : link_.take_messages()) {
-      if (message.topic != topic_)
-        throw BrokerRefusal("it gives one session to all of the bridge's connections");
+      if (message.topic != topic_) return std::nullopt;
       link_.acknowledge(message.packet, BrokerLink::held_by(message));
       if (message.is_retained) queues = queues_in(message.payload);
       if (!std::ranges::equal(message.payload, mark)) continue;

@@ -16,8 +16,9 @@ class BrokerList {
  public:
   BrokerList(const BrokerSettings& broker, const std::stop_token& stop);
 
-  /// Their names and filters, oldest first.
-  std::vector<history::BrokerQueue> read();
+  /// Their names and filters, oldest first. Nothing if the broker has shown that it gives one session to all
+  /// of the bridge's connections, so that there can be no other queue.
+  std::optional<std::vector<history::BrokerQueue>> read();
   void write(const std::vector<history::BrokerQueue>& queues);
 
  private:

@@ -30,8 +30,11 @@ class FormerQueue final : public QueueReader {
       read(stop);
     }
     if (!is_empty_) return;
-    const BrokerLink clean_start(shared().broker, name(), {}, stop);
-    queues_.note_drained(name(), was_found_);
+    if (!is_erased_) {
+      const BrokerLink clean_start(shared().broker, name(), {}, stop);
+      is_erased_ = true;
+      queues_.note_drained(name(), was_found_);
+    }
     queues_.share_list(stop);
   }
 
@@ -85,6 +88,7 @@ class FormerQueue final : public QueueReader {
   bool has_ended_ = false;
   bool was_found_ = false;
   bool is_empty_ = false;
+  bool is_erased_ = false;
 };
 
 }  // namespace

@@ -104,6 +104,7 @@ Welcome read_welcome(ByteView body) {
     if (property == MQTT_PROP_RECEIVE_MAXIMUM) welcome.window = std::max(value, 1U);
     if (property == MQTT_PROP_SERVER_KEEP_ALIVE) welcome.keepalive = value;
     if (property == MQTT_PROP_MAXIMUM_QOS) welcome.confirms = value != 0;
+    if (property == MQTT_PROP_RETAIN_AVAILABLE) welcome.retains = value != 0;
   });
   return welcome;
 }

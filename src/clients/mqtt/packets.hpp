@@ -37,6 +37,7 @@ struct Welcome {
   std::uint32_t window = 65'535;
   std::uint32_t keepalive = 0;  // Seconds. Zero: as asked.
   bool confirms = true;         // It takes QoS 1.
+  bool retains = true;
 };
 
 struct Message {

@@ -49,18 +49,6 @@ std::unique_ptr<BrokerLink> QueueReader::dial(const std::stop_token& stop) const
 
 void QueueReader::connect(const std::stop_token& stop) {
   std::unique_ptr<BrokerLink> link = link_ ? std::move(link_) : dial(stop);
-  if (!has_had_turn_) {
-    // The list may name a queue with older messages. What this connection has been sent comes again.
-    const Duration dialled_at = boot_time();
-    inbound_.queues.require_list(*link, stop);
-    if (!inbound_.queues.may_be_read(name_)) throw Redial("{} waits until earlier queues are drained", name_);
-    has_had_turn_ = true;
-    // Only the broker knows what has expired meanwhile. A new session is empty, and its link shows a gap.
-    if (link->resumed_session() && boot_time() - dialled_at >= 1s) {
-      link.reset();
-      link = dial(stop);
-    }
-  }
   greet(*link, stop);
   if (is_same_session_ && any_tagged_) {
     link = look_ahead(*link, stop);

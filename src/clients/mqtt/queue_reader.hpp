@@ -65,7 +65,6 @@ class QueueReader : public Leg {
   const std::optional<ShardId> shard_;
   bool any_tagged_ = false;
   std::unique_ptr<BrokerLink> link_;  // For the next `read`.
-  bool has_had_turn_ = false;
   bool is_same_session_ = false;
   Lineup lineup_;
   bool has_new_resends_ = false;  // In the lineup.

@@ -7,8 +7,6 @@ namespace {
 
 /// For a connection that only visits a queue. What it is sent comes again.
 constexpr Session visit_session{.resumes = true, .expiry = never_expires, .window = 1};
-/// Some brokers refuse the list by hanging up, or with no sign. Once, that is more likely a cut or a pause.
-constexpr unsigned tries_for_list = 3;
 
 void await_pong(BrokerLink& link) {
   for (link.ping(); !link.answered();) link.exchange(std::chrono::milliseconds{100});
@@ -109,48 +107,31 @@ std::vector<BrokerQueue> Queues::list_for_broker(const std::vector<BrokerQueue>&
 
 void Queues::share_list(const std::stop_token& stop) {
   const std::scoped_lock lock(sharing_);
-  try_list(nullptr, stop);
-}
-
-void Queues::require_list(BrokerLink& witness, const std::stop_token& stop) {
-  const std::scoped_lock lock(sharing_);
-  while (!is_list_settled_) {
-    if (stop.stop_requested()) throw BrokerLost("it did not show its list of queues before the stop");
-    try_list(&witness, stop);
-  }
-}
-
-void Queues::try_list(BrokerLink* witness, const std::stop_token& stop) {
-  if (is_list_settled_ && at_broker_ && at_broker_ == list_for_broker(*at_broker_)) return;
-  std::optional<BrokerList> broker;
+  if (!needs_list_ || (at_broker_ && !is_list_in_doubt_ && at_broker_ == list_for_broker(*at_broker_)))
+    return;
+  BrokerList broker(shared_.broker, stop);
+  constexpr std::string_view advice =
+      "{}. The bridge needs it to retain a list on {}. If it cannot, say keeps_list = false under [broker]";
   try {
-    update_list(broker.emplace(shared_.broker, stop));
-    is_list_settled_ = true;
+    update_list(broker);
+  } catch (const BrokerRefusal& refusal) {
+    throw BrokerRefusal(advice, refusal.what(), list_topic(shared_.broker));
   } catch (const BrokerLost& lost) {
-    if (stop.stop_requested()) return;
-    if (!is_list_settled_) {
-      // An outage or a wrong password says nothing about the list.
-      if (!broker && witness == nullptr) return;
-      if (!broker) await_pong(*witness);
-      const bool is_refused = dynamic_cast<const BrokerRefusal*>(&lost) != nullptr;
-      if (!is_refused && ++failed_tries_ < tries_for_list) return;
-    }
-    is_list_settled_ = true;
-    if (std::exchange(has_complained_, true)) return;
-    shared_.say(
-        fmt::format("the broker has no list of the bridge's queues, so a restore may leave some unread: {}",
-                    lost.what()));
+    throw BrokerLost(advice, lost.what(), list_topic(shared_.broker));
   }
 }
 
 void Queues::update_list(BrokerList& broker) {
   if (!at_broker_) {
-    std::vector<BrokerQueue> listed = broker.read();
-    learn_from_broker(listed);
+    std::optional<std::vector<BrokerQueue>> listed = broker.read();
+    needs_list_ = listed.has_value();
+    if (!listed) return;
+    learn_from_broker(*listed);
     at_broker_ = std::move(listed);
   }
   std::vector<BrokerQueue> queues = list_for_broker(*at_broker_);
-  if (at_broker_ != queues) broker.write(queues);
+  if (is_list_in_doubt_ || at_broker_ != queues) broker.write(queues);
+  is_list_in_doubt_ = false;
   at_broker_ = std::move(queues);
 }
 

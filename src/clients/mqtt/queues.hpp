@@ -44,12 +44,12 @@ class Queues {
   /// know.
   [[nodiscard]] bool is_listed_everywhere() const { return lists_saved_ == current_.size(); }
 
-  /// Learns the broker's list, and brings it up to date. A failure is only logged, since a broker that keeps
-  /// none is still of use. Throws QueueNameTaken.
+  /// Learns the broker's list, and brings it up to date. No queue may be read or subscribe before that: it
+  /// might pass one that only the list names, or be unknown after a restore. Throws as BrokerLink does, and
+  /// QueueNameTaken.
   void share_list(const std::stop_token& stop);
-  /// Tries that until it has once got through, or the broker has shown that it keeps no list. The `witness`
-  /// tells an outage from that, and its loss is thrown.
-  void require_list(BrokerLink& witness, const std::stop_token& stop);
+  /// The broker has forgotten a queue, and so perhaps the list.
+  void doubt_list() { is_list_in_doubt_ = true; }
 
   /// Whether no earlier queue may still hold messages of its topics.
   bool may_be_read(const std::string& name);
@@ -79,7 +79,6 @@ class Queues {
   };
 
   Former& former(const std::string& name);
-  void try_list(BrokerLink* witness, const std::stop_token& stop);
   void update_list(BrokerList& broker);
   void learn_from_broker(std::vector<BrokerQueue> listed);
   std::vector<BrokerQueue> list_for_broker(const std::vector<BrokerQueue>& had);
@@ -95,9 +94,8 @@ class Queues {
   bool is_checked_ = false;
   std::mutex sharing_;
   std::optional<std::vector<BrokerQueue>> at_broker_;
-  bool is_list_settled_ = false;  // It has been shared, or the broker keeps none.
-  unsigned failed_tries_ = 0;     // With the broker in reach.
-  bool has_complained_ = false;
+  bool needs_list_ = shared_.broker.keeps_list;
+  std::atomic<bool> is_list_in_doubt_ = false;
   std::mutex mutex_;
   std::list<Former> formers_;
 };

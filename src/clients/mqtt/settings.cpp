@@ -90,7 +90,7 @@ void read_tls(const Section& section, const fs::path& folder, BrokerSettings& br
 
 BrokerSettings read_broker(const Section& section, const fs::path& folder) {
   section.allow({"host", "port", "client_id", "tls", "ca_file", "certificate_file", "key_file", "username",
-                 "password_file", "keepalive", "oversized_folder"});
+                 "password_file", "keepalive", "oversized_folder", "keeps_list"});
   BrokerSettings broker{.host = section.require("host", as_string).value_or("")};
   broker.client_id = section
                          .require("client_id",
@@ -114,6 +114,7 @@ BrokerSettings read_broker(const Section& section, const fs::path& folder) {
     if (keepalive < 5s || keepalive > 18h) throw Error("expected from 5s to 18h");
     return keepalive;
   });
+  section.read("keeps_list", broker.keeps_list, as_bool);
   broker.oversized_folder =
       folder / section.get("oversized_folder", as_text).value_or(broker.client_id + "-oversized");
   return broker;

@@ -33,6 +33,7 @@ struct BrokerSettings {
   std::filesystem::path password_file;
   Duration keepalive = std::chrono::seconds{60};
   std::filesystem::path oversized_folder;
+  bool keeps_list = true;  // Of the bridge's queues.
 };
 
 struct InRoute {

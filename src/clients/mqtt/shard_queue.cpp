@@ -30,16 +30,17 @@ class ShardQueue final : public QueueReader {
   }
 
   void run(const std::stop_token& stop, const std::function<void()>& ready) override {
-    const bool is_first = saved_.empty();
-    if (!is_first) feed_.check_in();
+    if (std::exchange(has_run_, true)) feed_.check_in();
     queues_.check_broker(stop);
-    if (!has_successor() && (was_in_reach_ || !has_begun_)) queues_.share_list(stop);
     if (!has_begun_) {
+      queues_.share_list(stop);
+      const bool is_first = saved_.empty();
       save_list();  // Or a later bridge might not know of the subscriptions.
       if (is_first) queues_.note_list_saved();
       while (!queues_.may_be_read(name())) {
         if (!os::rest(20ms, stop)) return;
       }
+      queues_.share_list(stop);  // An heir is not listed at first.
     }
     try {
       run_once(stop, ready);
@@ -54,6 +55,8 @@ class ShardQueue final : public QueueReader {
     // A broker that is out of reach is called only once for each try.
     if (!has_successor() && std::exchange(was_in_reach_, false)) inbound().spare.set_up(stop);
     queues_.subscribe_own(own_shard_, [&] { connect(stop); });
+    if (has_lost_session_) queues_.share_list(stop);
+    has_lost_session_ = false;
     const std::jthread keeper{[&](const std::stop_token& lost) { inbound().spare.keep_up(lost); }};
     shared().has_served = true;
     ready_ = ready;
@@ -111,7 +114,7 @@ class ShardQueue final : public QueueReader {
   /// lacks the marker.
   bool mark_session(BrokerLink& link) {
     const bool forgotten = own().exists && !link.resumed_session();
-    if (forgotten) note_gap(shared(), name());
+    if (forgotten) note_lost_session();
     if (const auto limit = link.session_limit()) {
       shared().say(
           fmt::format("the broker keeps messages for only {} while the bridge is away; raise its limit "
@@ -125,9 +128,15 @@ class ShardQueue final : public QueueReader {
     const bool is_marked = link.subscribe(marker) < Reason::failed;
     const bool replaced = std::exchange(marker_was_missing_, false) && is_marked && !forgotten;
     if (!replaced) return link.resumed_session();
-    note_gap(shared(), name());
+    note_lost_session();
     // A new session has nothing to resend. The marker was then lost to a cut as it was renewed.
     return link.has_had_resend();
+  }
+
+  void note_lost_session() {
+    note_gap(shared(), name());
+    queues_.doubt_list();
+    has_lost_session_ = true;
   }
 
   bool after_round(Inbox& inbox, const Turn& turn) override {
@@ -166,7 +175,9 @@ class ShardQueue final : public QueueReader {
   std::vector<BrokerQueue> listed_;
   std::vector<BrokerQueue> saved_;  // By this bridge.
   bool lists_formers_ = false;
+  bool has_run_ = false;
   bool has_begun_ = false;
+  bool has_lost_session_ = false;  // And has not shared the list since.
   bool was_in_reach_ = true;
   bool marker_was_missing_ = false;
   // Of this connection:
