@@ -26,7 +26,7 @@
 
 **Cost.** Such a signal ends the program up to 5 s later, if a fail-safe or a command blocks. A process gets one more thread. Each Python watchdog with a `write` gets a thread and a child, which keeps the memory that the program had when it made the watchdog. After a signal the bytes are written twice.
 
-**What is left.** A fail-safe that is code cannot run once its process has been killed or has crashed, since its connections and state are gone. Nor can the child help if it is killed too, as when a container ends.
+**What is left.** A fail-safe that is code cannot run once its process has been killed or has crashed, since its connections and state are gone; the last section deals with that. Nor can the child help if it is killed too, as when a container ends.
 
 ## What the handler broke
 
@@ -39,3 +39,28 @@ A model that tested the fix found `chained-handler-never-ends-client` and `resto
 | Python puts back the default action, since it never saw the handler. | The watchdog sets it again within 0.1 s, under the GIL. |
 
 `Watchdog.ATerminationThatAHandlerPassesOn...` and `test_a_handler_that_has_been_put_back...` failed before. An exception that nothing catches unwinds nothing, and so is a crash.
+
+## A fail-safe that is code
+
+After a SIGKILL, a controller with only `on_lapse`, or any C++ one, left GO as its device's last word. Nothing warned the author, and C++ had no other kind of fail-safe.
+
+**Fix.** The child is now part of the client library. C++, Python and the roamer share `DeviceStops`, which has the `write` and a new `command`. A device with neither is refused, unless the program states that it has a watchdog of its own.
+
+| Option | Verdict |
+|---|---|
+| Call the function in the child | Its memory is from the watchdog's birth, its locks may be held by threads that it lacks, and its connections may have been replaced since. It would work in a trial and fail in the field. |
+| Start the program again with a flag, as a node does | A node owns its `main`. A library does not. |
+| Warn, and go on | The device would still run on. A child that cannot be started was such a warning too, and is now an error. |
+| Run the command only when the program cannot act | A wrong path or argument would first show at the one moment that counts. It runs at every lapse, so it is as well tried as the rest, and may be a device's only fail-safe. |
+| Try a failing command for ever after the end | Each crash of a program with a broken command would leave a process for good. A write has no such limit, since it ends with its line. |
+| One class for nodes, roamers and users | A node has its own process, and a roamer has six timers for one vehicle. They use `Lookout`, which is the old class, and `Watchdog` adds the stops to it. |
+
+Moving the code showed three narrower cases.
+
+- Destroying a C++ watchdog fired nothing unless an exception did it, so a plain `return` left the device running. It always fires now.
+- Python ignores SIGPIPE and C++ does not, so a write to a device that had hung up would have ended the program.
+- The child shares the program's descriptors, so it would have held the very port or lock that a command needs. It closes them first.
+
+**Cost.** Programs whose fail-safe is code must say one more thing. The port's vehicles and gateway state `has_own_watchdog`, since their simulated brakes end with their process, and so they start no child. A command keeps its device's commands stale for as long as it runs.
+
+**Tests.** `Survival` in src/clients/client, `Roaming.AVehicleWhoseProgramIsKilled...`, and `test_a_controller_that_stops_its_device_by_code...` in Python.

@@ -14,6 +14,6 @@ It repeats the write for as long as the suspension lasts. With a single write, a
 
 **Test.** `test_the_write_is_made_while_the_program_is_suspended` in python/tests/watchdog_test.py.
 
-**What stays.** C++ fail-safes and `on_lapse` are the program's own code, and cannot run. The README's row on killed clients has that.
+**What stays.** C++ fail-safes and `on_lapse` are the program's own code, and cannot run. So a device now needs [a `write` or a `command`](bug-ended-client-leaves-device-running.md#a-fail-safe-that-is-code).
 
 **Cost.** A hundred small reads a second, and one descriptor, for each watchdog with a `write`.

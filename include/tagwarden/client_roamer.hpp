@@ -14,6 +14,10 @@ struct RoamerOptions {
   CommandSchedule schedule;  // What each seat that counts owes.
   /// Stops the vehicle. It runs on a watchdog's threads, and two calls may overlap.
   std::function<void()> fail_safe;
+  /// These three are as in WatchedDevice. The vehicle needs one of them.
+  std::optional<StopWrite> write;
+  std::vector<std::string> command;
+  bool has_own_watchdog = false;
   /// The most readings that wait to be saved, for each seat. Later ones are dropped and counted.
   std::size_t window_bytes = std::size_t{64} << 10U;
   /// Hears in `poll` why a seat was refused or lost. The roamer asks for it again by itself.

@@ -1,13 +1,12 @@
 """The fail-safe beside a device. This is supervisory control, and no certified protective stop."""
 
-import errno
 import logging
 import os
 import select
 import threading
 import time
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from . import _core
@@ -29,22 +28,35 @@ class Age(int):
 
 @dataclass(frozen=True, kw_only=True)
 class Device:
-    """It is owed a command each `period`, within `deadline` of its tag. Both are nanoseconds."""
+    """It is owed a command each `period`, within `deadline` of its tag. Both are nanoseconds.
+
+    A program that is killed, crashes or is suspended runs no code, so a child process then stops the device
+    by its `write` and its `command`. It needs one of those, unless it `has_own_watchdog`.
+    """
 
     period: int
     deadline: int
     write: tuple[int, bytes] | None = None
     """At a lapse, these bytes go to this non-blocking descriptor, whatever the interpreter is doing."""
+    command: Sequence[str | os.PathLike[str]] = ()
+    """A program and its arguments, which is run at a lapse. It exits with 0 once the device has stopped."""
+    has_own_watchdog: bool = False
+    """It stops by itself when the commands end."""
     on_lapse: Callable[[], object] | None = None
     """Is called next, on another thread, as soon as that gets the GIL. Commands are stale meanwhile."""
 
     def __post_init__(self) -> None:
         if not all(isinstance(span, int) and span > 0 for span in (self.period, self.deadline)):
             raise ValueError("a period and a deadline are ints of nanoseconds above zero, such as 10 * tw.ms")
-        if self.write is None and self.on_lapse is None:
-            raise ValueError("a device needs `write` or `on_lapse`, or nothing would stop it")
+        if self.write is None and not self.command and self.on_lapse is None:
+            raise ValueError("a device needs `write`, `command` or `on_lapse`, or nothing would stop it")
         if not is_plain(self.on_lapse):
             raise ValueError(f"`on_lapse` {MUST_RUN}")
+        if self.write is None and not self.command and not self.has_own_watchdog:
+            raise ValueError("`on_lapse` cannot run once the program is killed, so the device would run on. "
+                             "Give it `write` or `command`, or has_own_watchdog=True if it stops by itself")
+        if isinstance(self.command, (str, bytes)):
+            raise ValueError('a command is a list of a program and its arguments, such as ["brake", "--on"]')
         if self.write and os.get_blocking(self.write[0]):
             raise ValueError("a write that blocks would hold up the watchdog: use os.set_blocking(fd, False)")
 
@@ -129,8 +141,14 @@ class Watchdog(Scoped):
         self._devices = devices
         woken, wake = os.pipe()
         os.set_blocking(wake, False)
-        self._core = _core.Watchdog([(device.period, device.deadline, *(device.write or (-1, b"")),
-                                      device.on_lapse is not None) for device in devices], wake)
+        try:
+            self._core = _core.Watchdog(
+                [(device.period, device.deadline, device.write, list(map(os.fsencode, device.command)),
+                  device.has_own_watchdog, device.on_lapse is not None) for device in devices], wake)
+        except BaseException:
+            os.close(woken)
+            os.close(wake)
+            raise
         self._callers = _Callers(self._call)
         self._commanding: list[int] = []  # The threads that are in `supervise`.
         self._closers: set[int] = set()  # Those of them that have called `close` there.
@@ -171,25 +189,15 @@ class Watchdog(Scoped):
             if news.poll(1000 * (TURN if self._callers.catch_up() else RENEWAL)):
                 os.read(woken, 65536)
             self._core.renew_handlers()
-            for position, error in self._core.take_lapses():
-                if position is None:
-                    watching = False
-                    if error:
-                        log.error("a device may run on, since no process could take over its write: %s",
-                                  os.strerror(error))
+            for position, complaint in self._core.take_lapses():
+                if position is not None:
+                    self._callers.ask(position)
+                elif complaint:
+                    log.error("%s", complaint)
                 else:
-                    self._heed(position, error)
+                    watching = False
         os.close(woken)
         self._callers.finish()
-
-    def _heed(self, position: int, error: int) -> None:
-        if error == errno.EAGAIN:
-            log.error("the line of device %d is full, so its fail-safe waits for room", position)
-        elif error:
-            log.error("the fail-safe of device %d could not write%s: %s", position,
-                      "" if error in (errno.EBADF, errno.EPIPE) else ", and tries again", os.strerror(error))
-        if self._devices[position].on_lapse is not None:
-            self._callers.ask(position)
 
     def _call(self, position: int) -> None:
         try:

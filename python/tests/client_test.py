@@ -195,7 +195,8 @@ class ClientTest(unittest.TestCase):
         tag = first(commands, 1)[0].tag
         time.sleep(0.1)
         fresh = []
-        devices = [tw.Device(period=tw.second, deadline=deadline, on_lapse=lambda: None)
+        devices = [tw.Device(period=tw.second, deadline=deadline, has_own_watchdog=True,
+                             on_lapse=lambda: None)
                    for deadline in (40 * tw.ms, 40 * tw.ms, 600 * tw.second)]
         with tw.Watchdog(*devices) as watchdog:
             watchdog.supervise(tag, self.client.now() - tag.time, fresh.append, 0)

@@ -33,6 +33,7 @@ with tw.Watchdog(tw.Device(period=10**13, deadline=10**13, write=(1, b"STOP "), 
     exec(sys.argv[1])
     time.sleep(3600)
 """
+guarded = functools.partial(tw.Device, has_own_watchdog=True)
 
 
 class EndTest(unittest.TestCase):
@@ -61,6 +62,27 @@ class EndTest(unittest.TestCase):
         self.assertEqual(self.end_by("os.killpg(0, 9)"), (-9, ["GO", "STOP"]))
         self.assertEqual(self.end_by("os._exit(3)"), (3, ["GO", "STOP"]))
         self.assertEqual(self.end_by("os.execlp('true', 'true')"), (0, ["GO", "STOP"]))
+
+    def test_a_controller_that_stops_its_device_by_code_has_a_command_for_when_it_is_killed(self):
+        device = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        device.bind(("127.0.0.1", 0))
+        device.settimeout(PATIENCE)
+        connect = f"import socket; line = socket.socket(type=2); line.connect({device.getsockname()})\n"
+        program = connect + """
+import itertools, sys, time, tagwarden as tw
+device = tw.Device(period=10**13, deadline=10**13, on_lapse=lambda: line.send(b"STOP"),
+                   command=[sys.executable, "-c", sys.argv[1]])
+with tw.Watchdog(device) as watchdog:
+    for number in itertools.count(1):
+        watchdog.supervise(tw.Tag(number), 0, lambda fresh: fresh and line.send(b"GO"))
+        time.sleep(0.02)
+"""
+        stop = connect + "line.send(b'STOP')"
+        with subprocess.Popen([sys.executable, "-c", program, stop]) as controller:
+            self.addCleanup(controller.kill)
+            self.assertEqual([device.recv(9) for _ in range(5)], [b"GO"] * 5)
+            controller.kill()
+        self.assertLessEqual(set(iter(lambda: device.recv(9), b"STOP")), {b"GO"})
 
     def test_the_write_is_made_while_the_program_is_suspended(self):
         program = CONTROLLER.replace("10**13", "10**8")
@@ -165,8 +187,8 @@ class WatchdogTest(unittest.TestCase):
     def test_only_fresh_commands_count_and_each_lapse_fires_once(self):
         lapses = queue.Queue()
         fresh = []
-        with tw.Watchdog(tw.Device(period=HOUR, deadline=tw.ms, on_lapse=lambda: lapses.put("slow")),
-                         tw.Device(period=tw.ms, deadline=tw.ms, on_lapse=lambda: lapses.put("fast"))) as dog:
+        with tw.Watchdog(guarded(period=HOUR, deadline=tw.ms, on_lapse=lambda: lapses.put("slow")),
+                         guarded(period=tw.ms, deadline=tw.ms, on_lapse=lambda: lapses.put("fast"))) as dog:
             for at, lag in (1, 0), (1, 0), (2, 2 * tw.ms), (3, 0):
                 dog.supervise(tw.Tag(at), lag, fresh.append)
             self.assertEqual(fresh, [True, False, False, True])
@@ -179,8 +201,8 @@ class WatchdogTest(unittest.TestCase):
     def test_an_on_lapse_that_blocks_holds_up_no_other(self):
         other = threading.Event()
         seen = queue.Queue()
-        with tw.Watchdog(tw.Device(period=1, deadline=1, on_lapse=lambda: seen.put(other.wait(PATIENCE))),
-                         tw.Device(period=1, deadline=1, on_lapse=other.set)):
+        with tw.Watchdog(guarded(period=1, deadline=1, on_lapse=lambda: seen.put(other.wait(PATIENCE))),
+                         guarded(period=1, deadline=1, on_lapse=other.set)):
             self.assertTrue(seen.get())
 
     def test_no_command_is_fresh_until_on_lapse_has_returned(self):
@@ -191,7 +213,7 @@ class WatchdogTest(unittest.TestCase):
             dog.supervise(next(tags), lag, verdicts.append)
             return verdicts[-1]
 
-        with tw.Watchdog(tw.Device(period=1, deadline=HOUR, on_lapse=lambda: answered.wait(PATIENCE))) as dog:
+        with tw.Watchdog(guarded(period=1, deadline=HOUR, on_lapse=lambda: answered.wait(PATIENCE))) as dog:
             try:
                 self.assertTrue(is_fresh(HOUR))  # It lapses at once.
                 self.assertEqual([is_fresh(), is_fresh()], [False, False])
@@ -219,13 +241,13 @@ class WatchdogTest(unittest.TestCase):
             overlaps.append(len(running))
             running.pop()
 
-        tw.Watchdog(*[tw.Device(period=HOUR, deadline=1, on_lapse=brake)] * 2000).close()
+        tw.Watchdog(*[guarded(period=HOUR, deadline=1, on_lapse=brake)] * 2000).close()
         self.assertEqual(len(overlaps), 2000)
         self.assertGreater(sum(each > 1 for each in overlaps), 1000)
 
     def test_closing_needs_no_new_thread(self):  # Python 3.12 starts none once the program is exiting.
         lapsed = threading.Event()
-        dog = tw.Watchdog(tw.Device(period=HOUR, deadline=HOUR, on_lapse=lapsed.set))
+        dog = tw.Watchdog(guarded(period=HOUR, deadline=HOUR, on_lapse=lapsed.set))
         with mock.patch.object(threading.Thread, "start", side_effect=RuntimeError):
             dog.close()
         self.assertTrue(lapsed.is_set())
@@ -280,12 +302,12 @@ class WatchdogTest(unittest.TestCase):
 
     def test_no_lapse_is_lost_among_many(self):
         calls = []
-        tw.Watchdog(*[tw.Device(period=HOUR, deadline=1, on_lapse=lambda: calls.append(1))] * 20_000).close()
+        tw.Watchdog(*[guarded(period=HOUR, deadline=1, on_lapse=lambda: calls.append(1))] * 20_000).close()
         self.assertEqual(len(calls), 20_000)
 
     def test_closing_during_a_command_stops_the_device_at_once_and_after_it(self):
         events = queue.Queue()
-        dog = tw.Watchdog(tw.Device(period=HOUR, deadline=HOUR, on_lapse=lambda: events.put("stopped")))
+        dog = tw.Watchdog(guarded(period=HOUR, deadline=HOUR, on_lapse=lambda: events.put("stopped")))
         seen = []
 
         def act(fresh):
@@ -309,14 +331,14 @@ class WatchdogTest(unittest.TestCase):
             with bus:
                 dog.supervise(tw.Tag(1), 0, lambda _: (acting.set(), closing.wait(PATIENCE)))
 
-        dog = tw.Watchdog(tw.Device(period=HOUR, deadline=HOUR, on_lapse=brake))
+        dog = tw.Watchdog(guarded(period=HOUR, deadline=HOUR, on_lapse=brake))
         threading.Thread(target=obey, daemon=True).start()
         acting.wait(PATIENCE)
         threading.Thread(target=dog.close, daemon=True).start()
         self.assertTrue(braked.wait(PATIENCE))
 
     def test_a_child_does_not_hold_up_closing(self):
-        watchdog = tw.Watchdog(tw.Device(period=HOUR, deadline=1, on_lapse=lambda: None))
+        watchdog = tw.Watchdog(guarded(period=HOUR, deadline=1, on_lapse=lambda: None))
         held, hold = os.pipe()
         if (child := os.fork()) == 0:
             os.close(hold)
@@ -334,7 +356,7 @@ class WatchdogTest(unittest.TestCase):
         def steps(fresh):
             yield
 
-        with tw.Watchdog(tw.Device(period=tw.ms, deadline=tw.ms, on_lapse=lambda: None)) as watchdog:
+        with tw.Watchdog(guarded(period=tw.ms, deadline=tw.ms, on_lapse=lambda: None)) as watchdog:
             for each in act, steps, lambda fresh: steps(fresh):
                 with self.assertRaisesRegex(TypeError, "cannot be async"):
                     watchdog.supervise(tw.Tag(0, 0), 0, each)
@@ -352,6 +374,8 @@ class WatchdogTest(unittest.TestCase):
                               ("cannot be async", {"period": 1, "on_lapse": Brake()}),
                               ("cannot be async", {"period": 1, "on_lapse": functools.partial(Brake())}),
                               ("nothing would stop it", {"period": 1}),
+                              ("would run on", {"period": 1, "on_lapse": print}),
+                              ("a list", {"period": 1, "command": "brake --on"}),
                               ("blocks", {"period": 1, "write": (os.pipe()[1], b"x")})]:
             with self.assertRaisesRegex(ValueError, why):
                 tw.Device(deadline=1, **settings)

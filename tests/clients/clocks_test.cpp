@@ -32,7 +32,9 @@ class WrongClock : public BooksTest {
     charge(*client.publisher(), 1, 1);
     const Tag tag = commands.next(long_enough).value().tag;
     std::this_thread::sleep_for(wait);
-    Watchdog watchdog(std::vector(2, CommandSchedule{1h, deadline}), [](std::size_t) {});
+    Watchdog watchdog(
+        std::vector(2, WatchedDevice{.period = 1h, .deadline = deadline, .has_own_watchdog = true}),
+        [](std::size_t) {});
     const bool fresh = watchdog.feed(tag, client.age(tag));
     EXPECT_EQ(watchdog.feed(tag, client.now() - tag.time, 1), fresh);
     return fresh;

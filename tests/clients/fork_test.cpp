@@ -67,7 +67,7 @@ TEST_F(Fork, AChildsOwnClientWorksWhateverOtherThreadsWereDoing) {
 
 TEST_F(Fork, AnInheritedWatchdogDoesNotPretendToWatch) {
   std::optional<Watchdog> watchdog;
-  watchdog.emplace(CommandSchedule{.period = 1h, .deadline = 1h}, [] {});
+  watchdog.emplace(WatchedDevice{.period = 1h, .deadline = 1h, .has_own_watchdog = true}, [] {});
   EXPECT_TRUE(in_child([&] {
     expect_throw<ClientError>([&] { watchdog->feed(Tag{1s}, 0s); }, "fork");
     watchdog.reset();

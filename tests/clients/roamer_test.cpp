@@ -1,3 +1,5 @@
+#include <fcntl.h>
+
 #include "clients/seats_fixture.hpp"
 #include "os/priority.hpp"
 #include "tagwarden/client_roamer.hpp"
@@ -21,6 +23,7 @@ struct Wanderer {
                    ++stops;
                    obeyed = stopped;
                  },
+             .has_own_watchdog = true,
              .on_trouble = [this](const std::string& told) { trouble = told; },
              .on_command =
                  [this](const std::string& pool, const Received& command, bool is_fresh) {
@@ -252,16 +255,44 @@ TEST_F(Roaming, AFailSafeOutranksTheRealTimeThreadThatWaitsForIt) {
       priority = own.sched_priority;
     };
     {
-      const Roamer<Statement> roamer{client,
-                                     {.schedule = {10ms, 1s}, .fail_safe = note_priority},
-                                     [](const Statement& one, const Statement&) { return one; },
-                                     [](const Statement&) {}};
+      const Roamer<Statement> roamer{
+          client,
+          {.schedule = {10ms, 1s}, .fail_safe = note_priority, .has_own_watchdog = true},
+          [](const Statement& one, const Statement&) { return one; },
+          [](const Statement&) {}};
     }
     return priority.load();
   };
   EXPECT_EQ(priority_beside(connect()), 0);
   EXPECT_GT(priority_beside(Client{addresses_, {.timeout = long_enough, .thread = thread}}),
             static_cast<int>(os::Priority::worker));
+}
+
+TEST_F(Roaming, AVehicleWhoseProgramIsKilledIsStoppedAndOneThatWouldRunOnIsRefused) {
+  launch(1, terminal());
+  const auto make = [&](const RoamerOptions& options) {
+    return std::make_unique<Roamer<Statement>>(
+        connect(), options, [](const Statement& one, const Statement&) { return one; },
+        [](const Statement&) {});
+  };
+  const auto open_line = [&](const char* name) {
+    return StopWrite{::open((folder_ / name).c_str(), O_WRONLY | O_CREAT | O_NONBLOCK, S_IRWXU), "S"};
+  };
+  // It comes first, while this process has no other thread.
+  const pid_t vehicle = ::fork();
+  if (vehicle == 0) {
+    const auto roamer = make({.schedule = {1h, 1h}, .write = open_line("killed")});
+    std::raise(SIGKILL);
+  }
+  ::waitpid(vehicle, nullptr, 0);
+  await("the stop", [&] { return read_text(folder_ / "killed") == "S"; });
+
+  const StopWrite line = open_line("lapsed");
+  auto roamer = make({.schedule = {1ms, 1ms}, .write = line});
+  await("the stop for want of a first command", [&] { return !read_text(folder_ / "lapsed").empty(); });
+  roamer.reset();
+  ::close(line.file);
+  expect_throw<ClientError>([&] { make({.schedule = {1h, 1h}, .fail_safe = [] {}}); }, "would run on");
 }
 
 TEST_F(Roaming, NoCallWaitsForAFederationThatIsDown) {

@@ -19,14 +19,16 @@ class Drives {
       : client_(client),
         drives_(orders.machines.size()),
         watchdog_(
-            std::vector(drives_.size(),
-                        tw::CommandSchedule{.period = tick, .deadline = tw::Duration{orders.deadline_ns}}),
+            // The simulated drives end with this process. Real ones need a `write` or a `command`, or a
+            // watchdog.
+            std::vector(drives_.size(), tw::WatchedDevice{.period = tick,
+                                                          .deadline = tw::Duration{orders.deadline_ns},
+                                                          .has_own_watchdog = true}),
             [this](std::size_t drive) { stop(drives_[drive]); }),
         wanted_{.ports = {orders.own("guard")}, .timed_for = orders.data},
         commands_(client.subscribe<Brake>(wanted_)) {}
   Drives(const Drives&) = delete;
   Drives& operator=(const Drives&) = delete;
-  ~Drives() { watchdog_.stop_all({}); }  // The watchdog's own end waits for the calls.
 
   /// Waits for one command, and obeys it if it is fresh. Returns whether one came.
   bool obey_next(tw::Duration wait) {

@@ -72,6 +72,8 @@ class Vehicle {
     options.commands = "guard.brake";
     options.schedule = {.period = tick, .deadline = duty_.deadline};
     options.fail_safe = [this] { machine_.brakes.stop(); };
+    // The simulated brakes end with this process. Real ones need a `write` or a `command`, or a watchdog.
+    options.has_own_watchdog = true;
     return options;
   }
 

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "client/device_stops.hpp"
 #include "client/give_up.hpp"
 #include "client/held_seat.hpp"
 #include "client/seat_search.hpp"
@@ -15,12 +16,13 @@ class RawRoamer::Journey {
   Journey(Client client, RoamerOptions options, client::TypedBank commands,
           std::function<void(std::span<const ByteView>)> obey)
       : client_(std::move(client)),
-        options_(checked(std::move(options))),
+        options_(std::move(options)),
         commands_(std::move(commands)),
         obey_(std::move(obey)) {}
 
   ~Journey() {
     closing_.request_stop();
+    vehicle_->begin_to_close();
     watchdog_.fire(whole_vehicle);
   }
   Journey(const Journey&) = delete;
@@ -136,10 +138,11 @@ class RawRoamer::Journey {
     }
   };
 
-  static RoamerOptions checked(RoamerOptions options) {
-    if (!options.fail_safe || std::min(options.schedule.period, options.schedule.deadline) <= Duration{})
-      throw ClientError("a roamer needs a fail_safe, and a schedule with a period and a deadline");
-    return options;
+  static std::shared_ptr<client::DeviceStops> stops_for(const RoamerOptions& options) {
+    const auto [period, deadline] = options.schedule;
+    return client::DeviceStops::make(
+        {{period, deadline, options.write, options.command, options.has_own_watchdog}},
+        options.fail_safe != nullptr);
   }
 
   static std::vector<CommandSchedule> schedules_for(CommandSchedule schedule) {
@@ -243,10 +246,10 @@ class RawRoamer::Journey {
       latest.at(seats++) = watch.latest;
     }
     // Another seat may lapse meanwhile, and the command must not undo its fail-safe, even if it throws.
-    const auto stop_again = [&](Watchdog* watchdog) {
+    const auto stop_again = [&](detail::Lookout* watchdog) {
       if (stops_ != stops) watchdog->fire(whole_vehicle);
     };
-    const std::unique_ptr<Watchdog, decltype(stop_again)> guard(&watchdog_, stop_again);
+    const std::unique_ptr<detail::Lookout, decltype(stop_again)> guard(&watchdog_, stop_again);
     obey_(std::span{latest}.first(seats));
   }
 
@@ -265,7 +268,9 @@ class RawRoamer::Journey {
       if (!watches_.at(device).counts) return;
     }
     ++stops_;
-    options_.fail_safe();
+    vehicle_->stop(0, [this] {
+      if (options_.fail_safe) options_.fail_safe();
+    });
   }
 
   void hold_back(std::list<Stay>::iterator stay, const std::function<void()>& sends) {
@@ -284,8 +289,9 @@ class RawRoamer::Journey {
   std::stop_source closing_;
   std::array<Watch, most_pools> watches_;
   std::atomic<std::uint64_t> stops_ = 0;
-  Watchdog watchdog_{schedules_for(options_.schedule), [this](std::size_t device) { lapse(device); },
-                     priority_for_watchdog()};
+  std::shared_ptr<client::DeviceStops> vehicle_ = stops_for(options_);
+  detail::Lookout watchdog_{schedules_for(options_.schedule), [this](std::size_t device) { lapse(device); },
+                            priority_for_watchdog()};
   std::list<Stay> stays_;
   Sign why_ = Sign::left;  // As of the last `stay_in`.
   const Time started_ = client_.now();

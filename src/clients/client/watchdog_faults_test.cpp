@@ -13,6 +13,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+using detail::Lookout;
+
 constexpr CommandSchedule patient{.period = 1h, .deadline = 1h};
 
 bool comes_true(const std::function<bool()>& condition) {
@@ -27,7 +29,7 @@ TEST(Watchdog, BlockedFailSafesHoldUpNoOther) {
   devices.push_back(patient);
   std::latch unblock{1};
   std::atomic<bool> stopped = false;
-  Watchdog watchdog(devices, [&](std::size_t device) {
+  Lookout watchdog(devices, [&](std::size_t device) {
     if (device < blocked) return unblock.wait();
     stopped = true;
   });
@@ -41,7 +43,7 @@ TEST(Watchdog, BlockedFailSafesHoldUpNoOther) {
 
 TEST(Watchdog, ACommandThatThrowsCannotUndoALapse) {
   std::atomic<int> fired = 0;
-  Watchdog watchdog(patient, [&] { ++fired; });
+  Lookout watchdog(patient, [&] { ++fired; });
   const auto act = [&](bool fresh) {
     EXPECT_TRUE(fresh);
     watchdog.fire();
@@ -53,7 +55,7 @@ TEST(Watchdog, ACommandThatThrowsCannotUndoALapse) {
 }
 
 /// Returns whether the command was fresh.
-bool fail_to_obey(Watchdog& watchdog, Tag tag) {
+bool fail_to_obey(Lookout& watchdog, Tag tag) {
   try {
     watchdog.supervise(tag, 0s, [](bool fresh) {
       if (fresh) throw std::runtime_error("the bus is down");
@@ -66,7 +68,7 @@ bool fail_to_obey(Watchdog& watchdog, Tag tag) {
 
 TEST(Watchdog, CommandsThatThrowDoNotPutOffALapse) {
   std::atomic<int> fired = 0;
-  Watchdog watchdog({.period = 100ms, .deadline = 1h}, [&] { ++fired; });
+  Lookout watchdog({.period = 100ms, .deadline = 1h}, [&] { ++fired; });
   ASSERT_TRUE(watchdog.feed(Tag{1s}, 1h - 1s));
   Tag tag{2s};
   EXPECT_TRUE(comes_true([&] {
@@ -79,7 +81,7 @@ TEST(Watchdog, CommandsThatThrowDoNotPutOffALapse) {
 TEST(Watchdog, ACommandThatThrewMayBeTriedAgain) {
   std::atomic<int> fired = 0;
   {
-    Watchdog watchdog(patient, [&] { ++fired; });
+    Lookout watchdog(patient, [&] { ++fired; });
     EXPECT_TRUE(watchdog.feed(Tag{1s}, 0s));
     EXPECT_TRUE(fail_to_obey(watchdog, Tag{3s}));
     EXPECT_FALSE(watchdog.feed(Tag{2s}, 0s));
@@ -91,7 +93,7 @@ TEST(Watchdog, ACommandThatThrewMayBeTriedAgain) {
 
 TEST(Watchdog, ACommandThatThrowsDuringALapseIsFollowedByTheFailSafe) {
   std::atomic<int> fired = 0;
-  Watchdog watchdog({.period = 1ms, .deadline = 1h}, [&] { ++fired; });
+  Lookout watchdog({.period = 1ms, .deadline = 1h}, [&] { ++fired; });
   ASSERT_TRUE(watchdog.feed(Tag{1s}, 1h - 1s));
   ASSERT_TRUE(comes_true([&] { return fired == 1; }));
   bool failed = false;
@@ -103,7 +105,7 @@ TEST(Watchdog, TheFailSafeOfADeviceWhoseCommandsThrowHoldsUpTheirThreadForOneTur
   int naps = 0;  // Each takes 100 us, or more.
   std::atomic<int> fired = 0;
   std::latch unblock{1};
-  Watchdog watchdog({.period = 1ms, .deadline = 1h}, [&] {
+  Lookout watchdog({.period = 1ms, .deadline = 1h}, [&] {
     if (++fired > 1) unblock.wait();
   });
   watchdog.nap_with([&](Duration time) {
@@ -120,8 +122,8 @@ TEST(Watchdog, TheFailSafeOfADeviceWhoseCommandsThrowHoldsUpTheirThreadForOneTur
 TEST(Watchdog, ABlockedFailSafeLeavesOtherDevicesTimeForTheirCommands) {
   int naps = 0;  // Each takes 100 us, or more.
   std::latch unblock{1};
-  Watchdog watchdog({patient, {.period = 1h, .deadline = 40ms}},
-                    [&](std::size_t /*device*/) { unblock.wait(); });
+  Lookout watchdog({patient, {.period = 1h, .deadline = 40ms}},
+                   [&](std::size_t /*device*/) { unblock.wait(); });
   watchdog.nap_with([&](Duration time) {
     ++naps;
     std::this_thread::sleep_for(time);
@@ -135,7 +137,7 @@ TEST(Watchdog, ABlockedFailSafeLeavesOtherDevicesTimeForTheirCommands) {
 TEST(Watchdog, AnExceptionThatDestroysItFiresTheFailSafe) {
   std::atomic<int> fired = 0;
   const auto control = [&] {
-    const Watchdog watchdog(patient, [&] { ++fired; });
+    const Watchdog watchdog({.period = 1h, .deadline = 1h, .has_own_watchdog = true}, [&] { ++fired; });
     throw std::runtime_error("the subscription has failed");
   };
   EXPECT_THROW(control(), std::runtime_error);
@@ -150,8 +152,8 @@ TEST(Watchdog, ASignalThatEndsTheProgramFiresTheFailSafesFirst) {
       const std::scoped_lock lock(bus);
       std::fputs("stopped ", stderr);
     };
-    const Watchdog first(patient, stop);
-    const Watchdog second(patient, stop);
+    const Lookout first(patient, stop);
+    const Lookout second(patient, stop);
     const std::scoped_lock lock(bus);
     std::raise(SIGTERM);
   };
@@ -168,7 +170,7 @@ void raise_through_a_later_handler(int signal) {
 }
 
 TEST(Watchdog, AHangupThatAHandlerPassesOnEndsNothing) {
-  Watchdog watchdog(patient, [] {});
+  Lookout watchdog(patient, [] {});
   raise_through_a_later_handler(SIGHUP);
   EXPECT_TRUE(watchdog.feed(Tag{1s}, 0s));
 }
@@ -176,7 +178,7 @@ TEST(Watchdog, AHangupThatAHandlerPassesOnEndsNothing) {
 TEST(Watchdog, ATerminationThatAHandlerPassesOnEndsAProgramThatGoesOn) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   const auto control = [] {
-    const Watchdog watchdog(patient, [] { std::fputs("stopped", stderr); });
+    const Lookout watchdog(patient, [] { std::fputs("stopped", stderr); });
     raise_through_a_later_handler(SIGTERM);
     comes_true([] { return false; });
   };
@@ -184,7 +186,7 @@ TEST(Watchdog, ATerminationThatAHandlerPassesOnEndsAProgramThatGoesOn) {
 }
 
 TEST(Watchdog, APauseAfterTheAgeWasReadCounts) {
-  Watchdog watchdog({.period = 1h, .deadline = 20ms}, [] {});
+  Lookout watchdog({.period = 1h, .deadline = 20ms}, [] {});
   const Age age{1ms, boot_time()};
   std::this_thread::sleep_for(20ms);
   EXPECT_FALSE(watchdog.feed(Tag{1s}, age));
@@ -192,7 +194,7 @@ TEST(Watchdog, APauseAfterTheAgeWasReadCounts) {
 
 TEST(Watchdog, StoppingAllOutlastsACommandAndTakesNoMore) {
   std::atomic<int> fired = 0;
-  Watchdog watchdog(patient, [&] { ++fired; });
+  Lookout watchdog(patient, [&] { ++fired; });
   watchdog.supervise(Tag{1s}, 0s, [&](bool /*fresh*/) {
     EXPECT_FALSE(watchdog.stop_all(10ms));
     EXPECT_TRUE(comes_true([&] { return fired == 1; }));
@@ -204,7 +206,7 @@ TEST(Watchdog, StoppingAllOutlastsACommandAndTakesNoMore) {
 
 TEST(Watchdog, WorkThatLingersHoldsUpItsDevicesCommandForOneTurnAtMost) {
   int looks = 0;  // They are 100 us apart, or more.
-  Watchdog watchdog(patient, [] {});
+  Lookout watchdog(patient, [] {});
   watchdog.linger_while([&](std::size_t /*device*/) { return ++looks > 0; });
   watchdog.fire();
   EXPECT_FALSE(watchdog.feed(Tag{1s}, 0s));
@@ -214,7 +216,7 @@ TEST(Watchdog, WorkThatLingersHoldsUpItsDevicesCommandForOneTurnAtMost) {
 TEST(Watchdog, StoppingAllWithNoPatienceOutlastsTheWatchdog) {
   for (int round = 0; round < 500; ++round) {
     std::atomic<int> fired = 0;
-    Watchdog(std::vector{patient, patient}, [&](std::size_t /*device*/) { ++fired; }).stop_all(0s);
+    Lookout(std::vector{patient, patient}, [&](std::size_t /*device*/) { ++fired; }).stop_all(0s);
     ASSERT_EQ(fired, 2);
   }
 }
@@ -224,7 +226,7 @@ TEST(Watchdog, StoppingAllIsHeardWhileTheTimersAreBeingLookedAt) {
   for (int round = 0; round < 100; ++round) {
     std::atomic<int> fired = 0;
     std::atomic<int> threads = 0;
-    Watchdog watchdog(
+    Lookout watchdog(
         std::vector(devices, patient), [&](std::size_t /*device*/) { ++fired; }, [&] { ++threads; });
     while (threads < 2) std::this_thread::yield();
     for (const Duration until = boot_time() + round * 200ns; boot_time() < until;) continue;

@@ -52,8 +52,8 @@ TEST(CommandTimer, AFreshCommandArmsItAgain) {
 TEST(Watchdog, FiresForEachLapseOfTheRightDevice) {
   std::array<std::promise<std::size_t>, 2> lapses;
   std::size_t fired = 0;
-  Watchdog watchdog({{.period = 1h, .deadline = 1h}, {.period = 1ms, .deadline = 1ms}},
-                    [&](std::size_t device) { lapses.at(fired++).set_value(device); });
+  detail::Lookout watchdog({{.period = 1h, .deadline = 1h}, {.period = 1ms, .deadline = 1ms}},
+                           [&](std::size_t device) { lapses.at(fired++).set_value(device); });
   EXPECT_EQ(lapses[0].get_future().get(), 1);
   EXPECT_FALSE(watchdog.feed(Tag{1s}, 2ms, 1));
   EXPECT_TRUE(watchdog.feed(Tag{2s}, 0ms, 1));

@@ -19,7 +19,7 @@
 #include "node/setup.hpp"
 #include "node/surroundings.hpp"
 #include "order/user_code.hpp"
-#include "tagwarden/client_watchdog.hpp"
+#include "tagwarden/client_lookout.hpp"
 
 namespace tw::node {
 
@@ -81,7 +81,7 @@ class FailSafes : containment::LastDuty {
 
   struct Bank {
     std::vector<Watched*> devices;
-    std::optional<Watchdog> watchdog;
+    std::optional<detail::Lookout> watchdog;
   };
 
   void start_process();

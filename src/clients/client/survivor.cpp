@@ -1,4 +1,4 @@
-#include "native/survivor.hpp"
+#include "client/survivor.hpp"
 
 #include <fcntl.h>
 #include <poll.h>
@@ -11,20 +11,52 @@
 #include <array>
 #include <csignal>
 
-#include "native/line.hpp"
+#include "client/device_line.hpp"
 
-namespace tw::python {
+namespace tw::client {
 namespace {
 
-/// The program's successor may be waiting for its ports and locks. `writes` are sorted.
-void close_all_but(const std::vector<Survivor::Write>& writes) {
+/// A command that never works must not leave a process behind at each of the program's ends.
+constexpr Duration commands_are_tried_for = std::chrono::minutes{1};
+
+/// A command's progress towards a run that works.
+struct CommandRun : Survivor::Command {
+  /// Starts it when it is due. Returns true once, as it has stopped the device.
+  bool advance() {
+    if (process == 0 && boot_time() >= due) process = command->start();
+    if (process == 0) return false;
+    const StopCommand::Outcome outcome = StopCommand::outcome_of(process);
+    if (outcome == StopCommand::Outcome::running) return false;
+    process = 0;
+    due = boot_time() + StopCommand::between_tries;
+    return outcome == StopCommand::Outcome::stopped;
+  }
+
+  pid_t process = 0;
+  Duration due{};
+};
+
+std::vector<CommandRun> runs_of(const std::vector<Survivor::Command>& commands) {
+  std::vector<CommandRun> runs;
+  runs.reserve(commands.size());
+  for (const Survivor::Command& command : commands)
+    runs.push_back({command, 0, later_by(boot_time(), command.patience)});
+  return runs;
+}
+
+/// The program's successor may be waiting for its ports and locks, and so may a command. `writes` are sorted.
+void close_all_but(const std::vector<Survivor::Write>& writes, bool keeps_stderr) {
   // During an `exec` the table may still be shared, so the first call makes it this process's own.
   unsigned first = 0;
-  for (const Survivor::Write& write : writes) {
-    const auto file = static_cast<unsigned>(write.file);
+  const auto keep = [&first](unsigned file) {
     if (file > first) ::close_range(first, file - 1, CLOSE_RANGE_UNSHARE);
-    first = file + 1;
+    first = std::max(first, file + 1);
+  };
+  for (const Survivor::Write& write : writes) {
+    if (keeps_stderr && write.file > STDERR_FILENO) keep(STDERR_FILENO);
+    keep(write.file);
   }
+  if (keeps_stderr) keep(STDERR_FILENO);
   ::close_range(first, ~0U, CLOSE_RANGE_UNSHARE);
 }
 
@@ -35,11 +67,14 @@ bool is_hopeless(int file, int error) {
 }
 
 /// It does not allocate, since the parent had other threads.
-void write_last_words(std::vector<Survivor::Write>& writes) {
+void stop_for_good(std::vector<Survivor::Write>& writes, std::vector<CommandRun>& runs) {
   constexpr int ms_between_tries = 5;
+  const Duration give_up = boot_time() + commands_are_tried_for;
   // A number that blocks is no longer the line, which was closed.
   std::erase_if(writes, [](const auto& write) { return !is_non_blocking(write.file); });
-  for (bool is_first = true; !writes.empty(); is_first = false) {
+  // A run that is under way may have come before the program's last command.
+  for (CommandRun& run : runs) run.process = 0, run.due = {};
+  for (bool is_first = true; !writes.empty() || !runs.empty(); is_first = false) {
     if (!is_first) ::poll(nullptr, 0, ms_between_tries);
     for (auto& [file, rest, patience] : writes) {
       const int error = write_some(file, rest);
@@ -47,7 +82,11 @@ void write_last_words(std::vector<Survivor::Write>& writes) {
     }
     std::erase_if(writes,
                   [](const auto& write) { return write.bytes.empty() && !has_bytes_under_way(write.file); });
-    close_all_but(writes);
+    close_all_but(writes, !runs.empty());
+    for (CommandRun& run : runs) {
+      if (run.advance() || boot_time() > give_up) run.command = nullptr;
+    }
+    std::erase_if(runs, [](const CommandRun& run) { return run.command == nullptr; });
   }
 }
 
@@ -71,6 +110,7 @@ pid_t start_child(unsigned long flags, const auto& job) {
   const int error = errno;
   if (child == 0) {
     ::prctl(PR_SET_NAME, "tw-fail-safe");
+    std::signal(SIGCHLD, SIG_DFL);  // If that is ignored, no command's status is kept.
     ::syscall(SYS_exit_group, job());
   }
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
@@ -115,10 +155,12 @@ int Survivor::Pulse::await_end(Duration patience) const {
   return ::pthread_mutex_clocklock(lock_.get(), CLOCK_MONOTONIC, &until);
 }
 
-Survivor::Survivor(std::vector<Write> writes) : status_(std::fopen("/proc/self/stat", "re"), std::fclose) {
+Survivor::Survivor(std::vector<Write> writes, const std::vector<Command>& commands)
+    : status_(std::fopen("/proc/self/stat", "re"), std::fclose) {
   constexpr Duration between_looks = std::chrono::milliseconds{10};
   std::ranges::sort(writes, {}, &Write::file);
   std::vector<Write> owed = writes;
+  std::vector<CommandRun> command_runs = runs_of(commands);
   std::vector<Duration> quiet_since(writes.size(), boot_time());
   const int status = status_ ? ::fileno(status_.get()) : -1;
   child_ = start_child(CLONE_FILES, [&] {
@@ -134,8 +176,11 @@ Survivor::Survivor(std::vector<Write> writes) : status_(std::fopen("/proc/self/s
         rest = writes[each].bytes;
         quiet_since[each] = boot_time();
       }
+      for (CommandRun& run : command_runs) {
+        if ((runs && run.process == 0) || run.advance()) run.due = later_by(boot_time(), run.patience);
+      }
     }
-    if (end == EOWNERDEAD) write_last_words(writes);
+    if (end == EOWNERDEAD) stop_for_good(writes, command_runs);
     return 0;
   });
   if (child_ < 0) throw std::system_error(-child_, std::generic_category());
@@ -146,18 +191,19 @@ Survivor::~Survivor() {
   if (::kill(child_, SIGKILL) == 0) await_exit_code(child_);
 }
 
-int Survivor::leave_behind(std::vector<Write> writes) {
+int Survivor::leave_behind(std::vector<Write> writes, const std::vector<Command>& commands) {
+  std::vector<CommandRun> runs = runs_of(commands);
   std::ranges::sort(writes, {}, &Write::file);
-  const auto write_all = [&] {
-    write_last_words(writes);
+  const auto stop_all = [&] {
+    stop_for_good(writes, runs);
     return 0;
   };
-  // The writer is a grandchild, so that the program need not wait for it.
+  // It is a grandchild, so that the program need not wait for it.
   const pid_t child = start_child(0, [&] {
-    close_all_but(writes);
-    return std::max(0, -start_child(0, write_all));
+    close_all_but(writes, !runs.empty());
+    return std::max(0, -start_child(0, stop_all));
   });
   return child < 0 ? -child : await_exit_code(child);
 }
 
-}  // namespace tw::python
+}  // namespace tw::client

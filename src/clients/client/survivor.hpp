@@ -10,11 +10,12 @@
 #include <thread>
 #include <vector>
 
+#include "client/stop_command.hpp"
 #include "tagwarden/client_age.hpp"
 
-namespace tw::python {
+namespace tw::client {
 
-/// A child process that writes some bytes once this one has died or run another program, however that came,
+/// A child process that stops devices once this one has died or run another program, however that came,
 /// and while it is suspended. It shares the table of descriptors, so it keeps no line open, and follows one
 /// that is replaced.
 class Survivor {
@@ -25,16 +26,21 @@ class Survivor {
     Duration patience = forever;  // With a program that is suspended.
   };
 
+  struct Command {
+    const StopCommand* command = nullptr;
+    Duration patience = forever;
+  };
+
   /// Throws std::system_error if the system refuses such a child.
-  explicit Survivor(std::vector<Write> writes);
+  Survivor(std::vector<Write> writes, const std::vector<Command>& commands);
   Survivor(const Survivor&) = delete;
   Survivor& operator=(const Survivor&) = delete;
-  /// Ends it, with nothing written. Not for a child of `fork`.
+  /// Ends it, with no device stopped. Not for a child of `fork`.
   ~Survivor();
 
-  /// Starts another process, which writes at once and keeps each line open until its bytes have arrived.
-  /// Returns an errno.
-  static int leave_behind(std::vector<Write> writes);
+  /// Starts another process, which stops the devices at once and keeps each line open until its bytes have
+  /// arrived. Returns an errno.
+  static int leave_behind(std::vector<Write> writes, const std::vector<Command>& commands);
 
  private:
   /// A lock that a thread holds for as long as this lasts. The kernel tells the child if that thread dies.
@@ -60,4 +66,4 @@ class Survivor {
   pid_t child_ = -1;
 };
 
-}  // namespace tw::python
+}  // namespace tw::client

@@ -7,13 +7,14 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <csignal>
 #include <optional>
 #include <string_view>
 #include <utility>
 
 #include "tagwarden/client_line.hpp"
 
-namespace tw::python {
+namespace tw::client {
 
 using tw::detail::has_bytes_under_way;
 using tw::detail::has_hung_up;
@@ -35,13 +36,18 @@ inline std::optional<std::pair<dev_t, ino_t>> identity_of_line(int file) {
   return std::pair{status.st_dev, status.st_ino};
 }
 
-/// Returns an errno, which is EAGAIN if some is left.
+/// Returns an errno, which is EAGAIN if some is left. Only for the watchdog's own threads and processes.
 inline int write_some(int file, std::string_view& rest) {
   if (rest.empty()) return 0;
+  // A SIGPIPE would end the program, and leave its other devices to the survivor.
+  sigset_t broken_pipe;
+  ::sigemptyset(&broken_pipe);
+  ::sigaddset(&broken_pipe, SIGPIPE);
+  ::pthread_sigmask(SIG_BLOCK, &broken_pipe, nullptr);
   const ssize_t written = ::write(file, rest.data(), rest.size());
   if (written < 0) return errno;
   rest.remove_prefix(written);
   return rest.empty() ? 0 : EAGAIN;
 }
 
-}  // namespace tw::python
+}  // namespace tw::client

@@ -1,0 +1,423 @@
+#pragma once
+
+// The part of a watchdog that keeps the time and calls fail-safes. It ends with its process.
+
+#include <poll.h>
+#include <sys/timerfd.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cerrno>
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <system_error>
+#include <thread>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "tagwarden/client_age.hpp"
+#include "tagwarden/client_ending.hpp"
+#include "tagwarden/client_process.hpp"
+#include "tagwarden/time.hpp"
+
+namespace tw {
+
+class RawRoamer;
+
+/// A device is owed one command each `period`, and each within `deadline` of its tag.
+struct CommandSchedule {
+  Duration period{};
+  Duration deadline{};
+};
+
+/// The watchdog's logic for one device. Every `now` is from one clock that never steps.
+class CommandTimer {
+ public:
+  /// The first command is owed from the start, so a device that never hears one still stops.
+  CommandTimer(CommandSchedule schedule, Duration now) : schedule_(schedule), due_(next_due(now)) {}
+
+  /// A command arrived `lag` after its tag. Returns whether it is fresh: on time, and newer than all before
+  /// it. A fresh command also stands in for any older one that is still owed.
+  bool feed(Tag tag, Duration lag, Duration now) {
+    // A command from the future was timed by a clock that is behind, so its age is not known.
+    if (lag < -schedule_.deadline) return false;
+    if (last_ && (tag < *last_ || (tag == *last_ && !may_repeat_))) return false;
+    last_ = tag;
+    may_repeat_ = false;
+    if (lag > schedule_.deadline) return false;
+    // A clock that is a little behind makes a command look early, which must not buy extra time.
+    due_before_ = std::exchange(due_, next_due(now - std::max(lag, Duration{})));
+    return true;
+  }
+
+  /// The last fresh command was not obeyed, so it buys no time, and may come again. Returns whether that
+  /// leaves the device in a lapse.
+  bool take_back(Tag tag) {
+    may_repeat_ = tag == last_;
+    if (due_ != forever) due_ = due_before_;
+    return due_ == forever;
+  }
+
+  /// True once for each lapse. The next fresh command arms the timer again.
+  bool expire(Duration now) {
+    if (now <= due_) return false;
+    due_ = forever;
+    return true;
+  }
+
+  /// The last moment at which the owed command is on time, or `forever` during a lapse.
+  [[nodiscard]] Duration due() const { return due_; }
+
+ private:
+  [[nodiscard]] Duration next_due(Duration tagged_at) const {
+    return later_by(later_by(tagged_at, schedule_.period), schedule_.deadline);
+  }
+
+  CommandSchedule schedule_;
+  Duration due_;
+  Duration due_before_ = due_;  // The last fresh command.
+  std::optional<Tag> last_;
+  bool may_repeat_ = false;
+};
+
+namespace detail {
+
+/// A watchdog's state and threads. One thread keeps the time and runs none of the user's code. Another calls
+/// the fail-safes, and is given helpers if they fall behind. Nobody holds the lock during a call.
+class Vigil {
+ public:
+  Vigil(const std::vector<CommandSchedule>& devices, std::function<void(std::size_t)> fail_safe,
+        std::function<void()> on_start)
+      : fail_safe_(std::move(fail_safe)),
+        on_start_(std::move(on_start)),
+        alarm_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)) {
+    if (alarm_ < 0)
+      throw std::system_error(errno, std::generic_category(), "cannot make the watchdog's timer");
+    const Duration start = boot_time();
+    for (const CommandSchedule& schedule : devices) {
+      devices_.emplace_back(CommandTimer{schedule, start});
+      longest_stop_ = std::clamp(schedule.deadline / waits_in_a_deadline, longest_turn, longest_stop_);
+    }
+    callers_.emplace_back(&Vigil::call, this);
+    timekeeper_ = std::thread{&Vigil::keep_time, this};
+  }
+
+  Vigil(const Vigil&) = delete;
+  Vigil& operator=(const Vigil&) = delete;
+
+  ~Vigil() {
+    {
+      const std::scoped_lock lock(mutex_);
+      if (ending_) owe_last_calls();  // The timekeeper may not have got to it.
+      closing_ = true;
+      wake_at(boot_time());
+    }
+    timekeeper_.join();
+    work_.notify_all();
+    for (std::thread& caller : callers_) caller.join();
+    close(alarm_);
+  }
+
+  /// For a fresh command, returns what to give to `end_command`.
+  std::optional<std::uint64_t> begin_command(Tag tag, const Age& age, std::size_t position) {
+    Device& device = devices_.at(position);
+    std::unique_lock lock(mutex_);
+    Duration now = boot_time();
+    // After a pause of the whole process this can win the race with the timekeeper. The lapse still counts.
+    if (device.timer.expire(now)) owe(position);
+    const auto is_stopping = [&] { return device.stopping || (lingers && lingers(position)); };
+    // What lingers may be a slow alarm, and the caller may have other devices to command.
+    const auto is_worth_a_wait = [&, turn_ends = device.stopping_since + longest_turn] {
+      return is_stopping_soundly(position) || (boot_time() < turn_ends && is_stopping());
+    };
+    if (is_stopping()) {
+      await_stop(lock, device, is_worth_a_wait);
+      lock.lock();
+      now = boot_time();
+    }
+    // A device whose fail-safe is stuck could not be stopped again.
+    if (is_stopping() || ending_ || !device.timer.feed(tag, age.at(now), now)) return std::nullopt;
+    if (device.timer.due() < wakes_at_) wake_at(device.timer.due());
+    put_off_alarm(device.timer, now);
+    ++unsettled_;
+    return device.stops;
+  }
+
+  /// A command that has `failed` may have started a device that was stopped.
+  void end_command(std::size_t position, std::optional<std::uint64_t> stops, const Tag* failed = nullptr) {
+    std::unique_lock lock(mutex_);
+    Device& device = devices_[position];
+    device.has_failed = failed != nullptr;
+    const bool undone =
+        (failed != nullptr && device.timer.take_back(*failed)) || (stops && *stops != device.stops);
+    if (device.timer.due() < wakes_at_) wake_at(device.timer.due());
+    if (undone) owe(position);
+    --unsettled_;
+    if (undone) await_stop(lock, device, [&] { return is_stopping_soundly(position); });
+  }
+
+  void fire(std::size_t position) {
+    const std::scoped_lock lock(mutex_);
+    owe(position);
+  }
+
+  bool stop_all(Duration patience) {
+    const Duration give_up = later_by(boot_time(), patience);
+    ending_ = true;
+    while (!ended_ || unsettled_ > 0) {
+      const Duration now = boot_time();
+      if (!ended_) set_alarm(now);
+      if (now >= give_up) return false;
+      std::this_thread::sleep_for(between_looks);
+    }
+    return true;
+  }
+
+  /// As `stop_all` with no patience, but what lingers counts too.
+  bool has_stopped_all() {
+    if (!stop_all({})) return false;
+    for (std::size_t position = 0; lingers && position < devices_.size(); ++position) {
+      if (lingers(position)) return false;
+    }
+    return true;
+  }
+
+  /// Shows `note` the memory that a command for that device uses.
+  void show_memory(std::size_t position, const auto& note) const { note(this, &devices_[position]); }
+
+  std::function<void(Duration)> nap = [](Duration time) { std::this_thread::sleep_for(time); };
+  std::function<bool(std::size_t)> lingers;
+  std::function<bool(std::size_t)> fails;
+
+ private:
+  /// A call that has waited this long for its turn gets more threads.
+  static constexpr Duration longest_turn = std::chrono::milliseconds{5};
+  static constexpr int waits_in_a_deadline = 8;
+  static constexpr std::size_t few_devices = 8;
+  static constexpr Duration between_looks = std::chrono::microseconds{100};
+
+  struct Device {
+    explicit Device(CommandTimer its) : timer(its) {}
+
+    CommandTimer timer;
+    std::uint64_t stops = 0;               // How often its fail-safe has been asked for.
+    bool owed = false;                     // A call has yet to begin.
+    std::atomic<bool> stopping = false;    // A call is owed or under way.
+    std::atomic<bool> has_failed = false;  // Its last fresh command has.
+    Duration stopping_since{};
+  };
+
+  /// Commands do not wait for a faulty device, since their thread may have sound ones too.
+  [[nodiscard]] bool is_stopping_soundly(std::size_t position) const {
+    const Device& device = devices_[position];
+    return device.stopping && !device.has_failed && !(fails && fails(position));
+  }
+
+  void set_alarm(Duration time) const {
+    const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+    const itimerspec setting{.it_interval = {}, .it_value = {seconds.count(), (time - seconds).count()}};
+    timerfd_settime(alarm_, TFD_TIMER_ABSTIME, &setting, nullptr);
+  }
+
+  // The rest need the lock, or take it.
+
+  void wake_at(Duration time) {
+    set_alarm(wakes_at_ = time);
+    if (ending_ && !ended_) set_alarm(boot_time());  // That may have replaced the alarm of `stop_all`.
+  }
+
+  /// While commands keep coming, this costs far less than waking the timekeeper for nothing.
+  void put_off_alarm(const CommandTimer& fed, Duration now) {
+    if (devices_.size() > few_devices || !queue_.empty() || wakes_at_ - now > (fed.due() - now) / 2) return;
+    Duration earliest = forever;
+    for (const Device& device : devices_) earliest = std::min(earliest, device.timer.due());
+    if (earliest > wakes_at_) wake_at(earliest);
+  }
+
+  /// Lets go of the lock. It polls, because a node may abandon the waiter by a jump.
+  template <class Test>
+  void await_stop(std::unique_lock<std::mutex>& lock, const Device& device, const Test& is_stopping) const {
+    const Duration give_up = device.stopping_since + longest_stop_;
+    lock.unlock();
+    while (is_stopping() && boot_time() < give_up) nap(between_looks);
+  }
+
+  void owe(std::size_t position) {
+    Device& device = devices_.at(position);
+    ++device.stops;
+    device.owed = true;
+    if (device.stopping.exchange(true)) return;
+    ++unsettled_;
+    device.stopping_since = boot_time();
+    queue_.push_back(position);
+    if (queue_.size() > 1) return;
+    work_.notify_one();
+    if (device.stopping_since + longest_turn < wakes_at_) wake_at(device.stopping_since + longest_turn);
+  }
+
+  void owe_last_calls() {
+    if (ended_) return;
+    for (std::size_t position = 0; position < devices_.size(); ++position) owe(position);
+    ended_ = true;
+  }
+
+  void call() {
+    if (on_start_) on_start_();
+    std::unique_lock lock(mutex_);
+    while (true) {
+      work_.wait(lock, [this] { return closing_ || !queue_.empty(); });
+      if (queue_.empty()) return;
+      const std::size_t position = queue_.front();
+      queue_.pop_front();
+      ++busy_callers_;
+      while (std::exchange(devices_[position].owed, false)) {
+        lock.unlock();
+        fail_safe_(position);
+        lock.lock();
+      }
+      --busy_callers_;
+      devices_[position].stopping = false;
+      --unsettled_;
+    }
+  }
+
+  /// Doubling them gets past any number of blocked devices in a few turns.
+  void add_callers() {
+    work_.notify_all();
+    if (busy_callers_ < callers_.size()) return;
+    try {
+      for (std::size_t more = std::min(busy_callers_, queue_.size()); more > 0; --more)
+        callers_.emplace_back(&Vigil::call, this);
+    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next turn tries again.
+    }
+  }
+
+  void keep_time() {
+    if (on_start_) on_start_();
+    std::unique_lock lock(mutex_);
+    while (!closing_ || !queue_.empty()) {
+      const Duration now = boot_time();
+      if (ending_) owe_last_calls();
+      Duration earliest = forever;
+      for (std::size_t position = 0; position < devices_.size() && !ended_; ++position) {
+        if (devices_[position].timer.expire(now)) owe(position);
+        earliest = std::min(earliest, devices_[position].timer.due());
+      }
+      if (!queue_.empty()) {
+        if (now - devices_[queue_.front()].stopping_since >= longest_turn) add_callers();
+        earliest = std::min(earliest, boot_time() + longest_turn);
+      }
+      wake_at(earliest);
+      lock.unlock();
+      pollfd alarm{.fd = alarm_, .events = POLLIN, .revents = 0};
+      poll(&alarm, 1, -1);
+      lock.lock();
+    }
+  }
+
+  std::function<void(std::size_t)> fail_safe_;
+  std::function<void()> on_start_;
+  int alarm_;
+  /// Commands wait for their device's fail-safe until it has been owed for this long. Those of other devices
+  /// may stand behind them, and must still be on time.
+  Duration longest_stop_ = std::chrono::seconds{1};
+  std::mutex mutex_;
+  std::condition_variable work_;
+  std::deque<Device> devices_;
+  std::deque<std::size_t> queue_;  // The devices that wait for a caller.
+  Duration wakes_at_ = forever;
+  bool closing_ = false;
+  std::atomic<bool> ending_ = false;
+  std::atomic<bool> ended_ = false;         // Each device's last call has been asked for.
+  std::atomic<std::size_t> unsettled_ = 0;  // Devices that are stopping, and commands that are being obeyed.
+  std::size_t busy_callers_ = 0;
+  std::vector<std::thread> callers_;
+  std::thread timekeeper_;
+};
+
+/// Watches some devices on CLOCK_BOOTTIME, which also counts time spent suspended. A SIGTERM, SIGINT or
+/// SIGHUP that the program does not handle fires every fail-safe before it ends the program.
+class Lookout {
+ public:
+  /// `fail_safe` is given a position in `devices`, once for each lapse. It must neither throw nor call the
+  /// watchdog. Calls take turns, but once one has waited 5 ms, those for different devices may overlap.
+  /// `on_start` runs first on each of the watchdog's threads, to raise its priority.
+  Lookout(const std::vector<CommandSchedule>& devices, std::function<void(std::size_t)> fail_safe,
+          std::function<void()> on_start = nullptr)
+      : vigil_(std::make_unique<Vigil>(devices, std::move(fail_safe), std::move(on_start))) {}
+
+  Lookout(CommandSchedule device, std::function<void()> fail_safe)
+      : Lookout(std::vector{device}, [fire = std::move(fail_safe)](std::size_t) { fire(); }) {}
+
+  Lookout(const Lookout&) = delete;
+  Lookout& operator=(const Lookout&) = delete;
+
+  /// Waits for the calls that are owed.
+  ~Lookout() {
+    // In a child of `fork`, the threads are the parent's.
+    if (!home_.is_this_one()) std::ignore = std::pair{vigil_.release(), duty_.release()};
+  }
+
+  /// Call this for each command, with its `Client::age`, and obey the command only if it returns true. While
+  /// the device's fail-safe runs no command is fresh. It waits for that for an eighth of the shortest
+  /// deadline, but for 5 ms at least and a second at most.
+  bool feed(Tag tag, Age age, std::size_t device = 0) {
+    const bool fresh = vigil().begin_command(tag, age, device).has_value();
+    if (fresh) vigil_->end_command(device, std::nullopt);
+    return fresh;
+  }
+
+  /// Feeds the watchdog, and calls `act` with whether the command is fresh. If the device lapses while `act`
+  /// runs, the fail-safe fires once more after it has returned or thrown, so that the command cannot undo it.
+  /// A command for which `act` throws does not put the fail-safe off, and may be tried again.
+  template <class Act>
+  void supervise(Tag tag, Age age, Act&& act, std::size_t device = 0) {
+    const std::optional<std::uint64_t> stops = vigil().begin_command(tag, age, device);
+    const Tag* failed = &tag;
+    const auto end = [&](Vigil* vigil) { vigil->end_command(device, stops, failed); };
+    const std::unique_ptr<Vigil, decltype(end)> guard(stops ? vigil_.get() : nullptr, end);
+    act(stops.has_value());
+    failed = nullptr;
+  }
+
+  /// How a command sleeps while it waits for a fail-safe, if its thread has a lock to let go of. Call it
+  /// first.
+  void nap_with(std::function<void(Duration)> nap) { vigil().nap = std::move(nap); }
+
+  /// For a fail-safe that leaves work to another thread: commands are stale for as long as `lingers` says,
+  /// and wait for that for 5 ms at most. It must not block. Call it first.
+  void linger_while(std::function<bool(std::size_t)> lingers) { vigil().lingers = std::move(lingers); }
+
+  /// For a fail-safe that tries again after an error: while `fails` says so, commands wait for it for 5 ms at
+  /// most. It must not block. Call it first.
+  void fail_while(std::function<bool(std::size_t)> fails) { vigil().fails = std::move(fails); }
+
+  /// Has that device's fail-safe called soon, lapse or not.
+  void fire(std::size_t device = 0) { vigil().fire(device); }
+
+  /// Fires every fail-safe for the last time: no command is fresh from now on. Returns whether all have
+  /// returned within `patience`. It may be called again, and takes no lock, so a signal handler may call it.
+  bool stop_all(Duration patience) { return vigil().stop_all(patience); }
+
+ private:
+  friend class tw::RawRoamer;
+
+  Vigil& vigil() {
+    home_.require("watchdog");
+    return *vigil_;
+  }
+
+  HomeProcess home_;
+  std::unique_ptr<Vigil> vigil_;
+  std::unique_ptr<DutyAtSignal> duty_ =
+      std::make_unique<DutyAtSignal>([vigil = vigil_.get()] { return vigil->has_stopped_all(); });
+};
+
+}  // namespace detail
+}  // namespace tw
