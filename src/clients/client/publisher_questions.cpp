@@ -184,10 +184,12 @@ void SessionPublisher::on_seat(SessionLane& lane, const protocol::SeatTaken& tol
 void SessionPublisher::on_progress(SessionLane& lane, const protocol::PortProgress& told) {
   const auto* asked = take_question<protocol::GetProgress>(lane);
   if (told.tags.size() != asked->federates.size() || told.latest.size() != told.tags.size() ||
-      told.dicts.size() != told.tags.size() || told.known_ids.size() != told.tags.size())
+      told.dicts.size() != told.tags.size() || told.known_ids.size() != told.tags.size() ||
+      told.jumped.size() != told.tags.size())
     throw DecodeError("progress came that was not asked for");
   for (std::size_t i = 0; i < told.tags.size(); ++i)
-    lane.answer[asked->federates[i]] = {told.tags[i], told.latest[i], told.dicts[i], told.known_ids[i]};
+    lane.answer[asked->federates[i]] = {told.tags[i], told.latest[i], told.dicts[i], told.known_ids[i],
+                                        told.jumped[i]};
   lane.question.reset();
 }
 

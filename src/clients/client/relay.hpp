@@ -12,6 +12,7 @@ struct PortRange {
   Time latest{};
   std::vector<std::uint32_t> dicts;  // Where in its schema it refuses one key twice.
   std::uint32_t known_ids = 0;
+  std::vector<history::Sequence> jumped;
 };
 
 /// A publisher that passes another system's messages to one shard. That shard is the home of its session, so

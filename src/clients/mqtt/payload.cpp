@@ -22,11 +22,20 @@ std::string_view characters_of(ByteView bytes) {
 }
 
 /// A dot leads into an object, unless it is part of a field's name.
-bool has_field(const nlohmann::json& json, const std::string& path) {
-  if (const auto field = json.find(path); field != json.end()) return !field->is_null();
+const nlohmann::json* field_of(const nlohmann::json& json, const std::string& path) {
+  if (const auto field = json.find(path); field != json.end()) return field->is_null() ? nullptr : &*field;
   const std::size_t dot = path.find('.');
   const auto inner = json.find(path.substr(0, dot));
-  return inner != json.end() && has_field(*inner, path.substr(dot + 1));
+  return inner == json.end() ? nullptr : field_of(*inner, path.substr(dot + 1));
+}
+
+std::optional<std::uint64_t> number_in(const nlohmann::json& json, const InRoute& route) {
+  if (route.sequence.empty()) return std::nullopt;
+  const nlohmann::json* const field =
+      route.sequence == whole_payload ? &json : field_of(json, route.sequence);
+  if (field == nullptr || !field->is_number_unsigned())
+    throw Error("it has no whole number from 0 up in '{}', which is its route's sequence", route.sequence);
+  return field->get<std::uint64_t>();
 }
 
 }  // namespace
@@ -53,20 +62,19 @@ Reading read_payload(const InRoute& route, const Schema& schema, ByteView payloa
   // A device in C often sends its string's terminator too.
   const std::string_view text = characters_of(payload);
   nlohmann::json json = config::parse_json(text.substr(0, text.find_last_not_of('\0') + 1));
+  const UnknownField unused = [&](const std::string& field) {
+    if (field != route.id && field != route.sequence) unknown(field);
+  };
   if (format == Format::json) {
-    Bytes value = module::from_wider_json(
-        schema, json,
-        [&](const std::string& field) {
-          if (field != route.id) unknown(field);
-        },
-        names);
-    if (!route.id.empty() && route.id != whole_payload && !has_field(json, route.id))
+    Bytes value = module::from_wider_json(schema, json, unused, names);
+    if (!route.id.empty() && route.id != whole_payload && field_of(json, route.id) == nullptr)
       throw Error("it lacks the field '{}', which is its route's id", route.id);
-    return {std::move(value)};
+    return {.value = std::move(value), .number = number_in(json, route)};
   }
-  const config::Envelope envelope = config::open_envelope(std::move(json), unknown);
+  const auto number = json.contains("value") ? number_in(json, route) : std::nullopt;
+  const config::Envelope envelope = config::open_envelope(std::move(json), unused);
   if (!envelope.port.empty()) throw Error("the topic chooses the port, so the message names none");
-  Reading reading{.tag = envelope.tag, .progress = envelope.progress};
+  Reading reading{.tag = envelope.tag, .progress = envelope.progress, .number = number};
   if (envelope.value) reading.value = module::from_wider_json(schema, *envelope.value, unknown, names);
   return reading;
 }

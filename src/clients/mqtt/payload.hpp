@@ -15,6 +15,7 @@ struct Reading {
   std::optional<Bytes> value;
   std::optional<Tag> tag;
   std::optional<Tag> progress;
+  std::optional<std::uint64_t> number;  // Of a value, in its route's sequence.
 };
 
 /// Refuses a format that cannot carry the port's type.

@@ -121,16 +121,22 @@ BrokerSettings read_broker(const Section& section, const fs::path& folder) {
 }
 
 InRoute read_in(const Section& section) {
-  section.allow({"topic", "port", "format", "id", "at_least_once", "retained"});
+  section.allow({"topic", "port", "format", "id", "at_least_once", "retained", "sequence"});
   InRoute route{.topic = section.require("topic", as_filter).value_or(""),
                 .port = section.require("port", as_text).value_or(""),
                 .format = section.get("format", as_format).value_or(Format::json),
                 .id = section.get("id", as_string).value_or(""),
                 .at_least_once = section.get("at_least_once", as_bool).value_or(false),
-                .takes_retained = section.get("retained", as_bool).value_or(false)};
+                .takes_retained = section.get("retained", as_bool).value_or(false),
+                .sequence = section.get("sequence", as_string).value_or("")};
+  const bool is_json = route.format == Format::json || route.format == Format::envelope;
+  if (!route.sequence.empty() && !is_json) section.error("sequence", "only JSON has fields");
+  if (!route.sequence.empty() && route.at_least_once)
+    section.error("sequence",
+                  "a resend would pass for a jump, so give the route an id in place of at_least_once");
   if (route.id.empty()) return route;
   if (route.at_least_once) section.error("at_least_once", "with an id, each message is saved exactly once");
-  if (route.id != whole_payload && (route.format == Format::raw || route.format == Format::encoded))
+  if (route.id != whole_payload && !is_json)
     section.error("id", "only JSON has fields. If a device never sends the same bytes twice, say id = \".\"");
   return route;
 }

@@ -15,7 +15,7 @@ namespace tw::mqtt {
 /// In a topic, it stands for a member's key, or else its index.
 inline constexpr std::string_view index_mark = "{}";
 
-/// As a route's id, it stands for all of the payload.
+/// As a route's id or sequence, it stands for all of the payload.
 inline constexpr std::string_view whole_payload = ".";
 
 enum class Format : std::uint8_t { json, envelope, raw, encoded };
@@ -43,6 +43,7 @@ struct InRoute {
   std::string id;  // The field that makes each of a device's messages differ, if any.
   bool at_least_once = false;
   bool takes_retained = false;
+  std::string sequence;  // The field that goes up by one with each message on a topic, if any.
 };
 
 /// Either commands from `port`, with a deadline, or the events of a durable subscriber.

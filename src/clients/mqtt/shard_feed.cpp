@@ -1,5 +1,7 @@
 #include "mqtt/shard_feed.hpp"
 
+#include <xxhash.h>
+
 #include "base/text.hpp"
 #include "module/conform.hpp"
 #include "mqtt/lineup.hpp"
@@ -65,6 +67,7 @@ void ShardFeed::open() {
   const Duration asked_at = boot_time();
   for (const client::PortRange& range : relay_->ranges_of(ports)) {
     recent_tags_.begin(ports_.size(), range.first);
+    jumps_.inherit(ports_.size(), range.jumped);
     ports_.push_back({range, asked_at, range.known_ids});
   }
 }
@@ -81,7 +84,7 @@ void ShardFeed::await_leader() {
 }
 
 /// A shard hears no question that stands behind a message which it refuses.
-Publisher& ShardFeed::asker() {
+client::Relay& ShardFeed::asker() {
   if (is_saved()) return *relay_;
   if (!second_relay_) second_relay_ = make_relay("");
   return *second_relay_;
@@ -103,6 +106,12 @@ Reading ShardFeed::read(const Delivery& delivery) {
       (reading.value.has_value() != reading.tag.has_value() || (!reading.value && !reading.progress)))
     throw Error("it needs a tag and a value, or progress, or both");
   return reading;
+}
+
+std::optional<protocol::Numbered> ShardFeed::number_of(const Message& message, const Reading& reading) const {
+  if (!reading.number) return std::nullopt;
+  // The set bit keeps it from being history::untracked_topics.
+  return {{XXH3_64bits_withSeed(message.topic.data(), message.topic.size(), sender_) | 1U, *reading.number}};
 }
 
 /// Only the node's clock decides this. One wrong tag would make every later message look like a repeat.
@@ -133,6 +142,8 @@ std::vector<ShardFeed::Item> ShardFeed::sift(std::span<const Delivery> deliverie
       continue;
     }
     const RawPort& port = delivery.target->port;
+    if (const auto numbered = number_of(*delivery.message, reading))
+      jumps_.note_coming(port.handle, *numbered, delivery.message->topic);
     Port& range = ports_[port.handle];
     const std::array tags{reading.tag.value_or(Tag{}), reading.progress.value_or(Tag{})};
     const auto* wild = std::ranges::find_if(tags, [&](Tag tag) { return is_too_far_ahead(port, tag); });
@@ -198,14 +209,14 @@ void ShardFeed::send(std::span<const Delivery> deliveries) {
       ++shared_.counts.stale;
       continue;
     }
-    protocol::Relayed terms;
+    protocol::Relayed terms{.numbered = number_of(*item.message, item.reading)};
     if (is_perishable(item)) terms.last_stamp = later_by(node_time, item.message->expiry.value() - as_of);
     if (!item.target->route->id.empty()) add_id(item, terms);
     const RawPort& port = item.target->port;
-    const auto& [value, tag, progress] = item.reading;
-    const std::uint64_t number = relay_->relay(port, {value, tag, progress}, terms);
+    const Reading& reading = item.reading;
+    const std::uint64_t number = relay_->relay(port, {reading.value, reading.tag, reading.progress}, terms);
     const std::scoped_lock held(under_way_mutex_);
-    under_way_.emplace(number, Sent{*item.message, port.handle});
+    under_way_.emplace(number, Sent{*item.message, port.handle, terms.numbered});
     last_sent_ = ports_[port.handle].last_sent = number;
   }
 }
@@ -245,6 +256,22 @@ void ShardFeed::learn_progress(const std::set<PortHandle>& handles) {
   }
 }
 
+/// A receipt could not tell of them, since it may be lost with its connection.
+void ShardFeed::tell_jumps(const std::map<std::uint64_t, Sent>& settled) {
+  std::map<PortHandle, std::map<std::uint64_t, std::string>> topics;
+  for (const auto& [number, sent] : settled) {
+    if (sent.numbered) topics[sent.port].try_emplace(sent.numbered->topic, sent.message.topic);
+  }
+  if (topics.empty()) return;
+  std::vector<RawPort> ports;
+  ports.reserve(topics.size());
+  for (const auto& [handle, names] : topics) ports.push_back(found_[handle].port);
+  const std::scoped_lock lock(mutex_);
+  const std::vector<client::PortRange> ranges = asker().ranges_of(ports);
+  for (std::size_t place = 0; place < ports.size(); ++place)
+    jumps_.tell(ports[place].handle, ranges[place].jumped, topics[ports[place].handle]);
+}
+
 void ShardFeed::flush() {
   const std::uint64_t through = last_sent_;
   relay_->wait_saved(through);
@@ -261,6 +288,7 @@ void ShardFeed::flush() {
   shared_.counts.saved += settled.size() - expired - repeated - refused;
   if (repeated > 0)
     complaints_.complain(fmt::format("passed over {} messages whose ids were saved already", repeated));
+  tell_jumps(settled);
 }
 
 bool ShardFeed::is_saved(const RawPort& port) {

@@ -4,6 +4,7 @@
 
 #include "history/known_ids.hpp"
 #include "mqtt/complaints.hpp"
+#include "mqtt/jumps.hpp"
 #include "mqtt/payload.hpp"
 #include "mqtt/recent_tags.hpp"
 #include "mqtt/routing.hpp"
@@ -64,13 +65,17 @@ class ShardFeed {
   struct Sent {
     Message message;
     PortHandle port = 0;
+    std::optional<protocol::Numbered> numbered;
   };
 
   [[nodiscard]] std::unique_ptr<client::Relay> make_relay(std::string session);
   /// Keeps the messages that the node has refused, and returns how many they are.
   std::size_t set_refused_aside(const std::map<std::uint64_t, Sent>& settled, std::uint64_t through);
   void learn_progress(const std::set<PortHandle>& handles);
-  Publisher& asker();
+  void tell_jumps(const std::map<std::uint64_t, Sent>& settled);
+  client::Relay& asker();
+  [[nodiscard]] std::optional<protocol::Numbered> number_of(const Message& message,
+                                                            const Reading& reading) const;
   Reading read(const Delivery& delivery);
   bool is_too_far_ahead(const RawPort& port, Tag tag);
   std::vector<Item> sift(std::span<const Delivery> deliveries);
@@ -84,6 +89,7 @@ class ShardFeed {
   std::mutex mutex_;
   std::vector<Port> ports_;  // By handle.
   RecentTags recent_tags_;
+  Jumps jumps_{shared_.counts, complaints_};
   std::mutex settling_;
   std::mutex under_way_mutex_;  // For these two. The client's thread takes it, so it is never held for long.
   std::map<std::uint64_t, Sent> under_way_;

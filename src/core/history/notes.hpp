@@ -301,6 +301,7 @@ struct PortCount {
 struct Session {
   static constexpr std::size_t format_2_fields = 5;
   static constexpr std::size_t format_3_fields = 9;
+  static constexpr std::size_t format_5_fields = 12;
 
   std::string name;
   std::uint64_t saved = 0;
@@ -320,6 +321,7 @@ struct Session {
   std::vector<BrokerQueue> queues;  // Oldest first. Empty: as before.
   std::uint32_t number =
       0;  // From now on it stands for this session in this shard. Zero: as before, or none.
+  std::vector<Sequence> sequences;  // As `ids`.
 };
 
 /// The short form of a Session that only counts more items, none of them with a digest or an id.
@@ -503,10 +505,12 @@ struct Checkpoint {
   Edition edition;
   std::vector<Absence> absences;
   NodeList nodes;
+  std::vector<Sequence> sequences;
 
   static constexpr std::size_t format_1_fields = 13;
   static constexpr std::size_t format_2_fields = 16;
   static constexpr std::size_t format_3_fields = 22;
+  static constexpr std::size_t format_5_fields = 33;
 };
 
 /// A federate that the round could not snapshot, and the entry with its last snapshot (0: it has none).

@@ -24,6 +24,19 @@ struct SavedId {
   static constexpr std::size_t format_4_fields = 3;
 };
 
+/// How a device has numbered the messages that a port has saved from one of its topics.
+struct Sequence {
+  std::uint32_t federate = 0;
+  std::uint64_t topic = 0;  // A hash of it and of its bridge's session's name, or `untracked_topics`.
+  std::uint64_t last = 0;
+  std::uint64_t jumps = 0;        // How often a number has not been one more than that before it.
+  std::uint64_t jumped_from = 0;  // These two are of the latest jump.
+  std::uint64_t jumped_to = 0;
+};
+
+/// Stands for the topics that a shard has no room for. Each of their messages counts as a jump.
+inline constexpr std::uint64_t untracked_topics = 0;
+
 /// A session in which a broker keeps messages for the bridge.
 struct BrokerQueue {
   std::string name;

@@ -64,6 +64,12 @@ struct Mark {
   std::uint64_t number = 0;  // The publisher's, which counts across shards.
 };
 
+/// Its device's number for a message.
+struct Numbered {
+  std::uint64_t topic = 0;  // As in history::Sequence.
+  std::uint64_t number = 0;
+};
+
 /// For another system's message to a stamped port. One that would get a later stamp, or whose id the port
 /// knows, is left out, and keeps its place.
 struct Relayed {
@@ -72,6 +78,7 @@ struct Relayed {
   std::uint32_t pinned_ids = 0;  // As in history::SavedId.
   bool may_be_pinned = true;     // Otherwise only the port's latest ids can make it a repeat.
   std::uint64_t sender = 0;      // As in history::SavedId.
+  std::optional<Numbered> numbered;
 };
 
 /// For a sign-on or sign-off, or any item to a seat. Other items are spared these bytes.
@@ -497,6 +504,7 @@ struct PortProgress {
   std::vector<Time> latest;  // And the latest time that it takes just now.
   std::vector<std::vector<std::uint32_t>> dicts;  // And the nodes of its schema that may not repeat a key.
   std::vector<std::uint32_t> known_ids;           // And how many of this session's ids it keeps.
+  std::vector<std::vector<history::Sequence>> jumped;  // And its sequences that have had a jump.
 };
 
 using Reply = std::variant<NotLeader, SessionOpened, Saved, SessionClosed, Refused, Subscribed, Messages,

@@ -113,6 +113,7 @@ class Sieve::Pass {
   void operator()(history::Checkpoint checkpoint) {
     checkpoint.sessions.clear();
     checkpoint.known_ids.clear();
+    checkpoint.sequences.clear();
     checkpoint.totals.clear();
     checkpoint.absences.clear();
     checkpoint.edition = {};

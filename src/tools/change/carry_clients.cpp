@@ -57,15 +57,16 @@ void carry_queues(const Crossing& crossing, SessionsByShard& by_shard) {
   }
 }
 
-void carry_known_ids(const Crossing& crossing) {
+template <class OfPort>
+void carry_with_ports(const Crossing& crossing, std::vector<OfPort> history::Checkpoint::*table) {
   for (const SavedShard& shard : crossing.still.shards) {
-    for (history::SavedId saved : shard.tables.known_ids) {
+    for (OfPort saved : shard.tables.*table) {
       const FederateId is =
           crossing.successor(crossing.before.plan().shards[shard.id].federates.at(saved.federate).id);
       if (is == none) continue;
       const Placement place = crossing.after.plan().placements[is];
       saved.federate = place.federate;
-      crossing.heirs[place.shard].tables.known_ids.push_back(saved);
+      (crossing.heirs[place.shard].tables.*table).push_back(saved);
     }
   }
 }
@@ -218,7 +219,8 @@ void carry_subscribers(const Crossing& crossing) {
 
 void carry_clients(const Crossing& crossing) {
   carry_sessions(crossing);
-  carry_known_ids(crossing);
+  carry_with_ports(crossing, &history::Checkpoint::known_ids);
+  carry_with_ports(crossing, &history::Checkpoint::sequences);
   carry_absences(crossing);
   carry_subscribers(crossing);
 }

@@ -42,6 +42,7 @@ void Tables::save(history::Checkpoint& checkpoint) const {
   checkpoint.outbound = outbound;
   for (const auto& [name, session] : sessions) checkpoint.sessions.push_back(session);
   checkpoint.known_ids = known_ids.all();
+  checkpoint.sequences = sequences.all();
   for (const auto& [name, absence] : absences.by_name()) checkpoint.absences.push_back(absence);
   checkpoint.sessions_listed = sessions_listed;
   checkpoint.subscribers = subscribers;
@@ -75,6 +76,8 @@ void Tables::restore(const history::Checkpoint& checkpoint) {
   shares = {};
   known_ids = {};
   for (const history::SavedId& id : checkpoint.known_ids) known_ids.add(id);
+  sequences = {};
+  for (const history::Sequence& sequence : checkpoint.sequences) sequences.apply(sequence);
   absences = {};
   for (const history::Absence& absence : checkpoint.absences) absences.apply(absence);
   sessions_listed = checkpoint.sessions_listed;
@@ -121,6 +124,7 @@ void Tables::apply(const history::Session& session) {
   if (!session.owner.empty()) known.owner = session.owner;
   if (!session.queues.empty()) known.queues = session.queues;
   for (const history::SavedId& id : session.ids) known_ids.add(id);
+  for (const history::Sequence& sequence : session.sequences) sequences.apply(sequence);
   known.name = session.name;
   known.saved = session.saved;
   known.holder = session.holder;

@@ -7,6 +7,7 @@
 
 #include "history/known_ids.hpp"
 #include "history/notes.hpp"
+#include "history/sequences.hpp"
 #include "model/shard_spec.hpp"
 #include "model/subscribers.hpp"
 #include "shard/serve/session_shares.hpp"
@@ -42,6 +43,7 @@ struct Tables {
   std::uint32_t last_session_number = 0;
   SessionShares shares;
   history::KnownIds known_ids;
+  history::Sequences sequences;
   history::Absences absences;
   bool sessions_listed = true;                // As in a Checkpoint.
   std::vector<history::Cursor> subscribers;   // Their places: nothing before is owed to them.

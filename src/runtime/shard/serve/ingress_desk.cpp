@@ -94,8 +94,9 @@ void IngressDesk::record(const history::Session& session) {
 }
 
 void IngressDesk::record_saved(const history::Session& before, std::uint64_t through,
-                               std::vector<history::PortCount> ports, std::vector<history::SavedId> ids) {
-  if (ids.empty() && std::ranges::none_of(ports, [](const auto& port) { return port.digest.has_value(); })) {
+                               std::vector<history::PortCount> ports, Traces traces) {
+  if (traces.ids.empty() && traces.sequences.empty() &&
+      std::ranges::none_of(ports, [](const auto& port) { return port.digest.has_value(); })) {
     history::Published more{before.number, static_cast<std::uint32_t>(through - before.saved)};
     more.ports.reserve(ports.size());
     for (const history::PortCount& port : ports) {
@@ -109,7 +110,9 @@ void IngressDesk::record_saved(const history::Session& before, std::uint64_t thr
   more.saved = through;
   more.ports = std::move(ports);
   tables_.apply(more);
-  more.ids = std::move(ids);  // The tables have these already.
+  // The tables have these already.
+  more.ids = std::move(traces.ids);
+  more.sequences = std::move(traces.sequences);
   parts_.note(more);
 }
 
@@ -345,15 +348,14 @@ void IngressDesk::tell_further_faults(ClientId client, const protocol::Refused& 
 
 bool IngressDesk::is_repeat(const protocol::ItemView& item) const {
   if (!item.relayed) return false;
-  const auto& [last_stamp, id, pinned_ids, may_be_pinned, sender] = *item.relayed;
+  const auto& [last_stamp, id, pinned_ids, may_be_pinned, sender, numbered] = *item.relayed;
   return id && tables_.known_ids.is_repeat({item.federate, may_be_pinned ? pinned_ids : 0, *id, sender});
 }
 
-void IngressDesk::take_in(const protocol::ItemView& item, protocol::Saved& saved,
-                          std::vector<history::SavedId>& ids) {
+void IngressDesk::take_in(const protocol::ItemView& item, protocol::Saved& saved, Traces& traces) {
   const Tag tag = item.tag ? *item.tag : engine_.next_ingress_tag(item.federate);
   if (item.relayed) {
-    const auto& [last_stamp, id, pinned_ids, may_be_pinned, sender] = *item.relayed;
+    const auto& [last_stamp, id, pinned_ids, may_be_pinned, sender, numbered] = *item.relayed;
     if (is_repeat(item)) {
       ++saved.repeated;
       return;
@@ -362,7 +364,11 @@ void IngressDesk::take_in(const protocol::ItemView& item, protocol::Saved& saved
       ++saved.expired;
       return;
     }
-    if (id) tables_.known_ids.add(ids.emplace_back(history::SavedId{item.federate, pinned_ids, *id, sender}));
+    if (id)
+      tables_.known_ids.add(
+          traces.ids.emplace_back(history::SavedId{item.federate, pinned_ids, *id, sender}));
+    if (numbered)
+      traces.sequences.push_back(tables_.sequences.count(item.federate, numbered->topic, numbered->number));
   }
   saved.last_tag = tag;
   engine_.publish(item.federate, tag, item.payload.value());
@@ -410,7 +416,7 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
   const history::Session& before = *connection->held;
   const bool counts_ports = !protocol::is_nameless(before.name);
   std::vector<history::PortCount> ports;
-  std::vector<history::SavedId> ids;
+  Traces traces;
   const bool has_plenty =
       !counts_ports || (before.saved > 0 && tables_.shares.has_places_for_anyone(request.count));
   const std::size_t room = has_plenty ? request.count : room_for(before);
@@ -446,7 +452,7 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
                              parts_.spec.federates[item.federate].name)};
       excuse_unsaved(*connection, number);
     } else {
-      if (item.payload) take_in(item, saved, ids);
+      if (item.payload) take_in(item, saved, traces);
       if (item.progress) engine_.promise(item.federate, *item.progress);
       if (item.sign) sign(item.federate, *item.sign, permit);
       if (item.payload || item.progress || item.sign) hear(item.federate, client);
@@ -460,7 +466,7 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
       ports.back().add(count);
     }
   }
-  if (saved.through != before.saved) record_saved(before, saved.through, std::move(ports), std::move(ids));
+  if (saved.through != before.saved) record_saved(before, saved.through, std::move(ports), std::move(traces));
   if (!refusal || saved.through >= request.first_number) confirm_after_commit(client, saved);
   if (!refusal) return;
   connection->refused = true;
@@ -482,6 +488,7 @@ void IngressDesk::tell_progress(ClientId client, const protocol::GetProgress& re
     answer.latest.push_back(latest_on(federate));
     answer.dicts.push_back(ports_[federate].dicts);
     answer.known_ids.push_back(tables_.known_ids.count_on(federate, history::sender_of(connection->session)));
+    answer.jumped.push_back(tables_.sequences.with_jumps_on(federate));
   }
   const history::Session& known = *connection->held;
   if (SessionShares::places_for(request.queues) > room_for(known) + SessionShares::places_for(known.queues))

@@ -118,8 +118,13 @@ class IngressDesk {
                            const std::string& session, const protocol::Permit& permit);
   /// Whether its port has saved a message with its id.
   [[nodiscard]] bool is_repeat(const protocol::ItemView& item) const;
-  /// Publishes a sound message, unless its terms leave it out. `ids` gets its own, if it has one.
-  void take_in(const protocol::ItemView& item, protocol::Saved& saved, std::vector<history::SavedId>& ids);
+  /// What is logged of relayed messages, beside their count.
+  struct Traces {
+    std::vector<history::SavedId> ids;
+    std::vector<history::Sequence> sequences;
+  };
+  /// Publishes a sound message, unless its terms leave it out.
+  void take_in(const protocol::ItemView& item, protocol::Saved& saved, Traces& traces);
   /// The latest time that the port takes just now.
   [[nodiscard]] Time latest_on(std::uint32_t federate) const;
   [[nodiscard]] std::string too_far_ahead(std::uint32_t federate, Tag tag) const;
@@ -132,7 +137,7 @@ class IngressDesk {
   void reply_if_leading(ClientId client, protocol::Reply answer) const;
   void record(const history::Session& session);
   void record_saved(const history::Session& before, std::uint64_t through,
-                    std::vector<history::PortCount> ports, std::vector<history::SavedId> ids);
+                    std::vector<history::PortCount> ports, Traces traces);
   void fetch_ahead(ClientId client, const protocol::Publish& request) const;
   /// Unlike `reply_after_commit`, it needs no allocation for each reply.
   void confirm_after_commit(ClientId client, const protocol::Saved& saved);
