@@ -126,6 +126,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 
 ## Bugs
 
+- [After a dead spot and a new address, a client heard nothing for half a minute](bug-roam-leaves-client-deaf.md)
 - [A client took one node's clock for the federation's](bug-a-client-took-one-nodes-clock.md)
 - [A restarted node built on a write whose sync had failed](bug-a-failed-sync-was-built-on.md)
 - [A log was trusted for its path](bug-a-log-was-trusted-for-its-path.md)

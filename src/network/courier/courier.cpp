@@ -308,6 +308,10 @@ Route Courier::write_loads(Bytes& out, Duration now) {
   flight.wary = !is_timed && now < hurry_until_;
   const bool twice = now < wary_until_ && probes_ == 0 && !gauge_.is_congested();
   flight.loads = outbox_.fill(out, start + size, gauge_.lane_window(), twice);
+  // What a dead TCP connection loses must not count against datagrams, or it would be sent there again.
+  if (route_.route() == Route::stream) {
+    for (Load& load : flight.loads) load.tries = 0;
+  }
   if (out.size() + max_chunk_head_bytes >= start + size) pad(out, start + size);
   flight.bytes = out.size() - start;
   flight.urgency = urgency_for(flight.bytes, is_answer || is_timed || is_last_chance, now);

@@ -54,8 +54,8 @@ class TunnelEnds : public testing::Test {
     for (Bytes packet; const std::optional<Route> route = end.tunnel.write(packet, now_); packet.clear()) {
       ++packets_;
       if (is_lost_ && is_lost_(end)) continue;
-      if (route == Route::stream || !std::bernoulli_distribution{loss_}(random_))
-        other.arriving.push_back({now_ + 2500us, *route, packet});
+      if (route == Route::stream ? has_stream_ : !std::bernoulli_distribution{loss_}(random_))
+        other.arriving.push_back({now_ + delay_, *route, packet});
     }
   }
 
@@ -85,7 +85,9 @@ class TunnelEnds : public testing::Test {
   End client_{{offer_, Side::caller, 1000, 100'000}};
   End node_{{offer_, Side::node, 3000, 100'000}};
   Duration now_ = 1s;
+  Duration delay_ = 2500us;
   double loss_ = 0;
+  bool has_stream_ = true;
   std::function<bool(const End& sender)> is_lost_;
   bool watches_beat_ = false;
   std::size_t packets_ = 0;
@@ -134,6 +136,27 @@ TEST_F(TunnelEnds, OnlyTheNewestDatagramSaysWhereTheClientIs) {
   EXPECT_EQ(give_node(datagram_with(2)), Tunnel::Arrival::newest);
   EXPECT_EQ(give_node(first), Tunnel::Arrival::overtaken);
   EXPECT_EQ(node_.got.size(), 2U);
+}
+
+// The client comes back with another address, which its TCP connection does not outlive.
+TEST_F(TunnelEnds, AfterAnyDeadSpotDatagramsAloneCarryAllThatWaited) {
+  delay_ = 100us;
+  has_stream_ = false;
+  std::uint32_t sent = 0;
+  for (int spot = 0; spot < 200; ++spot) {
+    loss_ = 1;
+    for (const Duration end = now_ + 1s + 1ms * (random_() % 3000); now_ < end;
+         run_for(1ms * (1 + random_() % 60))) {
+      Bytes frame = to_bytes(sent++);
+      frame.resize(4 + random_() % 200);
+      const auto call = static_cast<std::uint32_t>(random_() % 8);
+      for (End* each : {&client_, &node_}) each->tunnel.send({call}, frame);
+    }
+    loss_ = 0;
+    run_for(1s);
+    ASSERT_EQ(client_.got.size(), sent) << "after dead spot " << spot;
+    ASSERT_EQ(node_.got.size(), sent) << "after dead spot " << spot;
+  }
 }
 
 // The clock is simulated. Readings and commands each have about half of a brake's 40 ms.
