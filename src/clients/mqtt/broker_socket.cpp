@@ -1,11 +1,11 @@
 #include "mqtt/broker_socket.hpp"
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
 
+#include "framing/dial.hpp"
 #include "tagwarden/client_age.hpp"
 
 namespace tw::mqtt {
@@ -112,11 +112,19 @@ struct BrokerSocket::Parts {
 BrokerSocket::BrokerSocket(const BrokerSettings& broker, const std::stop_token& stop)
     : parts_(std::make_unique<Parts>(broker)) {
   Parts& my = *parts_;
+  std::optional<framing::Dial> dial;
+  my.await(stop, [&](auto done) {
+    const auto connected = [&my, done](tcp::socket socket) {
+      my.stream.next_layer() = std::move(socket);
+      done(error_code{});
+    };
+    const auto failed = [](framing::Dial::Failure /*failure*/, const std::string& cause) {
+      throw BrokerLost("{}", cause);
+    };
+    dial.emplace(my.io, framing::Dial::Target{broker.host, static_cast<std::uint16_t>(broker.port)},
+                 framing::Dial::Handlers{connected, failed});
+  });
   error_code error;
-  const auto addresses = tcp::resolver{my.io}.resolve(broker.host, std::to_string(broker.port),
-                                                      tcp::resolver::numeric_service, error);
-  my.check(error);
-  my.await(stop, [&](auto done) { asio::async_connect(my.stream.next_layer(), addresses, done); });
   my.check(my.stream.next_layer().set_option(tcp::no_delay{true}, error));
   if (!broker.tls) return;
   expect_host(my.stream.native_handle(), broker.host);

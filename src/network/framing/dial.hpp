@@ -9,6 +9,7 @@
 namespace tw::framing {
 
 /// A TCP connection that is being made to a node. Destroying it gives that up, and no handler runs after.
+/// A name's addresses are tried in their order, but none waits long for an earlier one, which may be silent.
 class Dial {
  public:
   struct Target {
