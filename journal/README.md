@@ -126,6 +126,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 
 ## Bugs
 
+- [A client whose clock was days behind could not connect](bug-slow-clock-shuts-client-out.md)
 - [A name's first address hid the others while it was silent](bug-first-address-hides-the-rest.md)
 - [After a dead spot and a new address, a client heard nothing for half a minute](bug-roam-leaves-client-deaf.md)
 - [A client took one node's clock for the federation's](bug-a-client-took-one-nodes-clock.md)

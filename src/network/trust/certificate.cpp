@@ -1,5 +1,6 @@
 #include "trust/certificate.hpp"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -14,7 +15,7 @@ using std::chrono::days;
 using std::chrono::seconds;
 
 constexpr days authority_life{20 * 365};
-/// So that a host whose clock is behind is told so, and not that a certificate is from the future.
+/// For browsers and Prometheus, which heed a certificate's start.
 constexpr seconds backdated = days{1};
 constexpr std::size_t max_name_bytes = 64;
 /// A certificate has to fit a handshake, whose size strangers must not be free to choose.
@@ -165,6 +166,14 @@ std::string fingerprint_of(const X509* certificate) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   must(X509_digest(certificate, EVP_sha256(), digest.data(), nullptr));
   return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+std::string describe_fault(long verdict) {
+  if (verdict == X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY) return "it is from another authority";
+  std::string text = X509_verify_cert_error_string(verdict);
+  if (verdict != X509_V_ERR_CERT_HAS_EXPIRED && verdict != X509_V_ERR_CRL_HAS_EXPIRED) return text;
+  return fmt::format("{} by this host's clock, which has the date {:%F}", text,
+                     fmt::gmtime(std::time(nullptr)));
 }
 
 Duration time_left(const X509* certificate) {

@@ -28,6 +28,8 @@ Withdrawals make_withdrawals(std::span<const Certificate> certificates, const Ke
 Holder holder_of(const X509* certificate);
 /// Differs between any two certificates.
 std::string fingerprint_of(const X509* certificate);
+/// Why OpenSSL has not accepted a certificate.
+std::string describe_fault(long verdict);
 /// Negative once it has expired.
 Duration time_left(const X509* certificate);
 bool is_issued_by(const Certificate& certificate, const KeyPair& authority);

@@ -12,6 +12,16 @@ namespace {
 
 constexpr long max_certificate_bytes = 16'384;
 
+/// What our own authority has signed is good from that moment, so a start in the future only shows that this
+/// host's clock is behind. A vehicle may boot in 1970.
+int pass_over_starts(int is_sound, X509_STORE_CTX* check) {
+  const int fault = X509_STORE_CTX_get_error(check);
+  if (is_sound == 1 || (fault != X509_V_ERR_CERT_NOT_YET_VALID && fault != X509_V_ERR_CRL_NOT_YET_VALID))
+    return is_sound;
+  X509_STORE_CTX_set_error(check, X509_V_OK);
+  return 1;
+}
+
 std::shared_ptr<SSL_CTX> new_context() {
   std::shared_ptr<SSL_CTX> owned{must(SSL_CTX_new(TLS_method())), SSL_CTX_free};
   SSL_CTX* context = owned.get();
@@ -25,6 +35,7 @@ std::shared_ptr<SSL_CTX> new_context() {
   SSL_CTX_set_max_cert_list(context, max_certificate_bytes);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_verify_depth(context, 0);
+  X509_STORE_set_verify_cb(SSL_CTX_get_cert_store(context), pass_over_starts);
   return owned;
 }
 
@@ -61,7 +72,7 @@ std::optional<std::string> fault_in(X509* certificate, const SSL_CTX* context) {
   must(X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context), certificate, nullptr));
   if (X509_verify_cert(check.get()) == 1) return std::nullopt;
   ERR_clear_error();
-  return X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get()));
+  return describe_fault(X509_STORE_CTX_get_error(check.get()));
 }
 
 }  // namespace

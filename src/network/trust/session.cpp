@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "trust/openssl.hpp"
+#include "trust/certificate.hpp"
 
 namespace tw::trust {
 namespace {
@@ -105,11 +105,8 @@ void Session::check(int result) const {
   if (kind == SSL_ERROR_ZERO_RETURN) throw Error("it ended the encrypted connection");
   const int reason = ERR_GET_REASON(ERR_peek_error());
   const std::string cause = take_failure();
-  if (const long verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK) {
-    const bool foreign = verdict == X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY;
-    throw Error("its certificate is not valid here: {}",
-                foreign ? "it is from another authority" : X509_verify_cert_error_string(verdict));
-  }
+  if (const long verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK)
+    throw Error("its certificate is not valid here: {}", describe_fault(verdict));
   if (reason > SSL_AD_REASON_OFFSET && reason < SSL_AD_REASON_OFFSET + 256)
     throw Error("it refuses us: {}", SSL_alert_desc_string_long(reason - SSL_AD_REASON_OFFSET));
   throw Error("TLS failed: {}", cause);

@@ -12,6 +12,19 @@
 #include "trust/packet_cipher.hpp"
 #include "trust/pem.hpp"
 
+namespace {
+std::atomic<std::time_t> stopped_clock = 0;
+}
+
+/// OpenSSL reads the time by this.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
+extern "C" [[gnu::visibility("default")]] std::time_t time(std::time_t* out) noexcept {
+  const std::time_t now = stopped_clock != 0
+                              ? stopped_clock.load()
+                              : std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
+  return out != nullptr ? *out = now : now;
+}
+
 namespace tw::trust {
 namespace {
 
@@ -246,6 +259,23 @@ TEST_F(Trust, AConnectionLapsesWithItsCertificate) {
   node->refresh();
   EXPECT_TRUE(call.node.lapsed());
   expect_error([&] { const Call late(client, node); }, "expired");
+}
+
+TEST_F(Trust, AClockThatIsBehindShutsNobodyOutAndLetsNobodyElseIn) {
+  const auto withdrawn = load(gatehouse_);
+  authority_.withdraw(gatehouse_.label());
+  const ScratchDirectory elsewhere;
+  Authority{elsewhere.path() / "keys"}.provide_for({"quay"});
+  stopped_clock = 1;
+  const auto node = load(quay_);
+  EXPECT_EQ(Call(load(first_operator()), node).caller.peer()->name, "quay");
+  expect_error([&] { const Call call(withdrawn, node); }, "revoked");
+  const auto stranger = std::make_shared<Credentials>(identity_file(elsewhere.path() / "keys", quay_));
+  expect_error([&] { const Call call(node, stranger); }, "another authority");
+  stopped_clock = 4'102'444'800;
+  expect_error([&] { std::ignore = load(quay_); },
+               "expired by this host's clock, which has the date 2100-01-01");
+  stopped_clock = 0;
 }
 
 TEST_F(Trust, AtEachStepOfARotationThoseAheadStillTalkToThoseBehind) {
