@@ -263,6 +263,27 @@ TEST_F(Spools, OneThatIsParkedThroughAChangeDoesNotTakeItForARollback) {
   EXPECT_EQ(billed(), 11);
 }
 
+TEST_F(Spools, OneThatCarriesOnThroughAChangeAsksForNoRestart) {
+  launch(1, metered_seats);
+  std::vector<std::string> troubles;
+  {
+    Spool<Move> spool{{.file = folder_ / "spool",
+                       .port = "moves",
+                       .pool = "tally",
+                       .holder = "AGV-1",
+                       .on_trouble = [&](const std::string& text) { troubles.push_back(text); }},
+                      [this] { return connect(); }};
+    spool.publish({1});
+    spool.flush(long_enough);
+    change_to(fmt::format("{}{}", gate_and_ledger, metered_seats));
+    spool.publish({10});
+    spool.sign_off();
+    spool.flush(long_enough);
+  }
+  EXPECT_EQ(billed(), 11);
+  EXPECT_THAT(troubles, testing::Each(testing::Not(HasSubstr("start the client again"))));
+}
+
 TEST_F(Spools, MovesForARenamedPortWaitUntilItHasItsNameBack) {
   launch(1, metered_seats);
   work_a_shift(1);

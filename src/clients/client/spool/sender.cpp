@@ -321,7 +321,7 @@ void SpoolSender::fail(const std::string& trouble, const std::stop_token& stop) 
   done_ = 0;
   const bool is_news = std::exchange(trouble_, trouble) != trouble;
   lock.unlock();
-  if (is_news) report(trouble);
+  if (is_news && !trouble.empty()) report(trouble);
   pause_ = std::clamp(2 * pause_, first_pause_of_spool, longest_pause_of_spool);
   // A fleet that failed together does not come back together.
   const Duration jitter{random_number() % pause_.count()};

@@ -26,7 +26,7 @@ class RawSpool::Running {
               needs_learnt_nodes_ = goes_by_hub;
               serve(stop);
             } catch (const std::exception& error) {
-              if (!stop.stop_requested()) sender.fail(error.what(), stop);
+              if (!stop.stop_requested()) sender.fail(trouble_in(error), stop);
             }
           }
         }) {}
@@ -35,6 +35,12 @@ class RawSpool::Running {
   client::SpoolSender sender;
 
  private:
+  /// A change is none, since the spool connects again by itself.
+  static std::string trouble_in(const std::exception& error) {
+    const std::string text = error.what();
+    return text.find(client::outdated_client) == std::string::npos ? text : "";
+  }
+
   std::shared_ptr<client::Hub> connect_afresh(const Connect& connect) {
     try {
       return connect().hub_;
