@@ -18,4 +18,19 @@
 
 **The cost.** Format 5 and protocol 5 each have one more field. A session keeps 16 bytes for each such tenure, for the latest 256 on a port. A replay of more than that, or of a sign-off that 0.3.0 saved, still takes a seat.
 
-**What remains.** A model testing this fix from outside found `rerun-after-force-off-holds-seat`, which the code before it has too. The list has only the tenures that the session signed off itself. After a force-off or an expiry the rerun gets the seat that has been vacant longest, and a replay counts by port, so its input differs. It fails, and leaves that seat signed on. No fix has been tried. Giving it the old seat is not enough, since another holder may have that by then. A replay would have to count by pool and holder, which changes what is stored.
+## A rerun after a force-off or an expiry
+
+A model testing that fix from outside found this, which the code before it had too. The list had only the tenures that the session signed off itself. After a force-off the rerun got the seat that had been vacant longest, and a replay counts by port, so its input differed. It failed, and left that seat signed on, so billing stood.
+
+**The fix.** A port's count also lists the tenures that the session has used and not signed off. If the replay comes to one that is over, it gets a new tenure in that same seat, and goes on. If another holder is there, it gets the old tenure, so nothing is signed on and its first new message is refused with advice. `TakeSeat` says which tenure the publisher was last given, so the publisher that lost a seat itself may still take any.
+
+| Option | Why not |
+|---|---|
+| Count a replay by pool and holder | It would serve the rerun at any seat. But every stored count is by port, and one port's may mix several holders and tenures, so those could not be converted. |
+| Move the counts to the new seat | The same mixing, and the publisher has had its counts before it asks for a seat. |
+| Always give the old tenure | It is safe, but refuses the rest of the input even where the seat stands empty. A pool of one seat took it before. |
+| Ask the seat who held it | It remembers that only for the replay window, and not by session. |
+
+**The tests** are `LostSeat` in tests/clients.
+
+**The cost.** One more field in format 6 and in protocol 6, and 16 bytes in each record of a replaying session at a seat. A tenure that an earlier version saved is not listed, so its rerun still takes any seat.

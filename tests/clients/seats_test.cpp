@@ -243,6 +243,78 @@ TEST_F(Seats, AReplayBeginsNoTenureThatItsSessionHasSignedOff) {
   stop_and_check();
 }
 
+class LostSeat : public Seats {
+ protected:
+  /// The first run ends after two of its three moves, and its vehicle is forced off and readmitted.
+  LostSeat() {
+    launch(1, terminal());
+    client_ = connect();
+    first_ = run(2);
+    lose_seat();
+  }
+
+  void lose_seat() {
+    EXPECT_EQ(command({"force-off", "--holder=AGV-1"}).exit_code(), 0);
+    EXPECT_EQ(command({"readmit", "--holder=AGV-1"}).exit_code(), 0);
+    await_free("near[0]", 2);
+  }
+
+  Seat run(std::size_t moves) {
+    publisher_ = client_.value().publisher({.session = "monday", .replays = true});
+    Seat seat = publisher_->take_seat("near[0]", "AGV-1");
+    const auto port = publisher_->port<Charge>(seat.name_of("moves"));
+    for (std::size_t move = 0; move < moves; ++move) {
+      if (move == tags_.size()) tags_.push_back(Tag{seat.first_tag.time + 1us * (1 + move)});
+      publisher_->publish(port, {1}, tags_[move]);
+    }
+    if (moves == 3) publisher_->sign_off(port, Sign::parked);
+    publisher_->flush();
+    return seat;
+  }
+
+  std::size_t moves_saved() {
+    const auto moves = client_.value().subscribe<Charge>({.ports = {"moves.out"}, .from_start = true});
+    std::size_t count = 0;
+    while (moves->next(count < 2 ? long_enough : 1s)) ++count;
+    return count;
+  }
+
+  std::optional<Client> client_;
+  std::unique_ptr<Publisher> publisher_;
+  std::vector<Tag> tags_;
+  Seat first_;
+};
+
+TEST_F(LostSeat, ARerunGoesOnInItAndParks) {
+  kill_node(0);
+  run_node(0);
+  const Seat second = run(3);
+  EXPECT_EQ(second.members, first_.members);
+  EXPECT_GT(second.since, first_.since);
+  await_free("near[0]", 2);
+  EXPECT_EQ(run(3).since, second.since);
+  EXPECT_EQ(pool_status("near[0]").at("free"), 2);
+  EXPECT_EQ(moves_saved(), 3U);
+  stop_and_check();
+}
+
+TEST_F(LostSeat, ARerunSignsNothingOnWhileAnotherHolderHasIt) {
+  const Rider elsewhere{client_.value(), "near[0]", "AGV-2"};
+  const Rider other{client_.value(), "near[0]", "AGV-3"};
+  ASSERT_EQ(other.seat.members, first_.members);
+  elsewhere.leave();
+  await_free("near[0]", 1);
+  expect_throw<MessageRefused>([&] { run(3); }, "in a session of another name");
+  EXPECT_EQ(pool_status("near[0]").at("free"), 1);
+  EXPECT_EQ(moves_saved(), 2U);
+}
+
+TEST_F(LostSeat, ThePublisherThatLostItMayTakeAnyOther) {
+  const Seat next = publisher_->take_seat("near[0]", "AGV-1");
+  EXPECT_NE(next.members, first_.members);
+  EXPECT_EQ(pool_status("near[0]").at("free"), 1);
+}
+
 TEST_F(Seats, ASilentHolderIsSoonNotWaitedForAndThenExpires) {
   launch(1, terminal("maxwait = \"auto\"", R"(expire_after = "1s"
 [budget.decide]

@@ -91,13 +91,15 @@ Seat SessionPublisher::ask_for_seat(const std::string& pool, const std::string& 
   wait(lock, [&, last = numbered_] { return lane.unsaved() <= last || lane.failure ? &lane : nullptr; });
   Time* const given_up =
       replays_ ? &given_up_.try_emplace({pool, holder}, Time::min()).first->second : nullptr;
-  lane.question = protocol::TakeSeat{pool, holder, replays_ ? std::optional{*given_up} : std::nullopt};
+  Time& given = given_.try_emplace({pool, holder}, Time::min()).first->second;
+  lane.question = protocol::TakeSeat{pool, holder, replays_ ? std::optional{*given_up} : std::nullopt, given};
   post_pump(lane);
   await_answers(lock);
   if (former_lanes_.size() != changes) throw Unavailable("the federation has just changed");
   const protocol::SeatTaken answer = lane.seat;
   if (answer.is_full) throw PoolFull(answer.refusal);
   if (!answer.seat) throw ClientError(answer.refusal);
+  given = answer.seat->since.time;
   for (const std::string& member : answer.seat->members)
     tenures_[member] = {answer.seat->since.time, given_up};
   return *answer.seat;

@@ -309,6 +309,7 @@ class SessionPublisher final : public Relay {
   std::map<std::string, Tenure> tenures_;  // The latest that it has had of each member of a seat.
   /// If it replays, by pool and holder: when the last tenure that it has signed off began.
   std::map<std::pair<std::string, std::string>, Time> given_up_;
+  std::map<std::pair<std::string, std::string>, Time> given_;  // And the last that it has been given.
   Silence silence_;
   LeftOut left_out_;
   std::vector<history::BrokerQueue> earlier_queues_;

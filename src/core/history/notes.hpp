@@ -266,6 +266,7 @@ struct PortCount {
   static constexpr std::size_t format_1_fields = 3;
   static constexpr std::size_t format_2_fields = 5;
   static constexpr std::size_t format_4_fields = 6;
+  static constexpr std::size_t format_5_fields = 7;
   static constexpr std::size_t most_given_up = 256;
 
   std::uint32_t federate = 0;
@@ -275,6 +276,7 @@ struct PortCount {
   std::uint64_t declarations = 0;
   std::optional<Bookmark> bookmark;
   std::vector<GivenUp> given_up;  // The latest, in order.
+  std::vector<GivenUp> held;      // Likewise, the tenures that it has used here and not signed off.
 
   /// The first items, if format 1 counted them: it kept neither their kinds nor their order.
   [[nodiscard]] std::uint64_t unsorted() const { return items - messages - declarations; }
@@ -290,9 +292,14 @@ struct PortCount {
     messages += more.messages;
     declarations += more.declarations;
     if (more.bookmark) bookmark = more.bookmark;
+    const auto append = [](std::vector<GivenUp>& list, GivenUp tenure) {
+      if (list.empty() || list.back() != tenure) list.push_back(tenure);
+      if (list.size() > most_given_up) list.erase(list.begin());
+    };
+    for (const GivenUp& tenure : more.held) append(held, tenure);
     for (const GivenUp& tenure : more.given_up) {
-      if (given_up.empty() || given_up.back() != tenure) given_up.push_back(tenure);
-      if (given_up.size() > most_given_up) given_up.erase(given_up.begin());
+      append(given_up, tenure);
+      std::erase(held, tenure);
     }
   }
 };

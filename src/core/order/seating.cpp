@@ -89,6 +89,7 @@ std::optional<const SeatMembers*> Seating::take(std::span<const SeatMembers> poo
   };
   const SeatMembers* best = nullptr;
   for (const SeatMembers& seat : pool) {
+    if (taker.seat != nullptr && taker.seat != &seat) continue;
     if (is_free(state_, seat) && (best == nullptr || rank(seat) < rank(*best))) best = &seat;
   }
   if (best == nullptr) return nullptr;

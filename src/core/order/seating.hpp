@@ -19,7 +19,8 @@ bool is_free(const State& state, const SeatMembers& seat);
 struct Taker {
   std::string session;
   std::uint64_t publisher = 0;
-  Index from = 0;  // The entry at which its subscriptions begin.
+  Index from = 0;                     // The entry at which its subscriptions begin.
+  const SeatMembers* seat = nullptr;  // If no other will do.
 };
 
 class Seating {

@@ -216,6 +216,8 @@ struct TakeSeat {
   /// From a publisher that replays: when the holder's last tenure there that it has signed off began. If its
   /// session has signed off a later one, it is told of that one, and none begins.
   std::optional<Time> replayed_through;
+  /// And when the last that it has been given began. Its session may have used a later one, and lost it.
+  Time given_through = Time::min();
 };
 
 /// The answer is a brief ShardStatus, as soon as this copy serves or is about to.

@@ -461,8 +461,8 @@ void IngressDesk::publish(ClientId client, const protocol::Publish& request, con
         continue;
       if (ports.empty() || ports.back().federate != item.federate) ports.push_back({item.federate});
       history::PortCount count = protocol::count_of(item);
-      if (item.sign && item.mark && ports_[item.federate].tenure != nullptr) [[unlikely]]
-        count.given_up.push_back(given_up(*ports_[item.federate].tenure));
+      if (item.mark && ports_[item.federate].tenure != nullptr) [[unlikely]]
+        count_tenure(count, item, *ports_[item.federate].tenure);
       ports.back().add(count);
     }
   }

@@ -33,14 +33,15 @@ void IngressDesk::sign(std::uint32_t port, tw::Sign sign, const protocol::Permit
 void IngressDesk::take_seat(ClientId client, const protocol::TakeSeat& request) {
   const Connection* connection = connection_of(client);
   if (connection == nullptr) return;
-  if (std::optional<protocol::SeatTaken> over = replayed_seat(parts_.state, request, *connection->held))
-    return reply_if_leading(client, std::move(*over));
+  ReplayedSeat replayed = replayed_seat(parts_.state, request, *connection->held);
+  if (replayed.over) return reply_if_leading(client, std::move(*replayed.over));
   if (std::optional<std::string> bar = why_barred(request.holder))
     return reply_if_leading(client, protocol::SeatTaken{.refusal = std::move(*bar)});
   const std::optional<history::SharedSettings>& applied = tables_.settings.shared;
   const Duration window = applied ? applied->replay_window : parts_.spec.retention.replay_window;
   std::optional<protocol::SeatTaken> answer = give_seat(
-      engine_, request, {connection->session, connection->holder, parts_.gate.released() + 1}, window);
+      engine_, request, {connection->session, connection->holder, parts_.gate.released() + 1, replayed.again},
+      window);
   if (!answer) return turn_away(client, "the seat waits for the code and params of its first tag");
   if (answer->seat) {
     if (tables_.absences.by_name().contains(request.holder)) note_absence({request.holder});

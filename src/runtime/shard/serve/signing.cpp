@@ -23,6 +23,29 @@ protocol::SeatTaken tell_of_seat(const order::State& state, const SeatMembers& m
   return told;
 }
 
+struct UsedSeat {
+  const SeatMembers* seat = nullptr;
+  bool is_signed_off = false;
+};
+
+/// The session's tenures of that holder in that pool, by when they began.
+std::map<Time, UsedSeat> seats_used(const order::State& state, const protocol::TakeSeat& request,
+                                    const history::Session& session) {
+  const std::uint64_t holder = history::sender_of(request.holder);
+  std::map<Time, UsedSeat> used;
+  for (const history::PortCount& port : session.ports) {
+    const SeatMembers* seat = state.pools.seat_of(port.federate);
+    if (seat == nullptr || state.spec.federates[port.federate].seat.value().pool != request.pool) continue;
+    for (const history::GivenUp& tenure : port.held) {
+      if (tenure.holder == holder) used.try_emplace(tenure.since, UsedSeat{seat});
+    }
+    for (const history::GivenUp& tenure : port.given_up) {
+      if (tenure.holder == holder) used[tenure.since] = {seat, true};
+    }
+  }
+  return used;
+}
+
 }  // namespace
 
 std::optional<std::string> fault_in_signing(const order::State& state, const protocol::ItemView& item) {
@@ -54,7 +77,10 @@ std::optional<std::string> fault_in_holder(const order::State& state, const hist
     return fmt::format("{} is in a seat of {}. Take a seat, and open its ports after that", port.name,
                        port.seat.value().pool);
   }
-  if (item.tenure != tenure.first.time) return fmt::format("that tenure of {} is over", port.name);
+  if (item.tenure != tenure.first.time) {
+    return fmt::format("that tenure of {} is over{}", port.name,
+                       item.mark ? ". Send what was not saved in a session of another name" : "");
+  }
   if (session != tenure.session)
     return fmt::format("another publisher has taken over the seat of {}", port.name);
   if (item.sign == tw::Sign::on) return "a seat is signed on by taking it";
@@ -76,29 +102,34 @@ std::optional<Tag> next_tenure(const order::State& state, const SeatMembers& sea
   return past == tenure.past_holders.end() ? std::nullopt : std::optional{past->until};
 }
 
-history::GivenUp given_up(const history::Tenure& tenure) {
-  return {history::sender_of(tenure.holder), tenure.first.time};
+void count_tenure(history::PortCount& count, const protocol::ItemView& item, const history::Tenure& tenure) {
+  const history::GivenUp it{history::sender_of(tenure.holder), tenure.first.time};
+  if (item.sign) {
+    count.given_up.push_back(it);
+  } else if (item.payload || item.progress) {
+    count.held.push_back(it);
+  }
 }
 
-std::optional<protocol::SeatTaken> replayed_seat(const order::State& state, const protocol::TakeSeat& request,
-                                                 const history::Session& session) {
-  if (!request.replayed_through) return std::nullopt;
-  const std::uint64_t holder = history::sender_of(request.holder);
-  const SeatMembers* members = nullptr;
-  history::Tenure next{.first = Tag::never()};
-  for (const history::PortCount& port : session.ports) {
-    const SeatMembers* seat = state.pools.seat_of(port.federate);
-    if (seat == nullptr || state.spec.federates[port.federate].seat.value().pool != request.pool) continue;
-    for (const history::GivenUp& tenure : port.given_up) {
-      if (tenure.holder != holder || tenure.since <= *request.replayed_through ||
-          tenure.since >= next.first.time)
-        continue;
-      members = seat;
-      next.first = Tag{tenure.since};
+ReplayedSeat replayed_seat(const order::State& state, const protocol::TakeSeat& request,
+                           const history::Session& session) {
+  const auto pool = state.pools.by_name().find(request.pool);
+  if (!request.replayed_through || pool == state.pools.by_name().end()) return {};
+  const std::map<Time, UsedSeat> used = seats_used(state, request, session);
+  for (auto each = used.begin(); each != used.end(); ++each) {
+    const auto [seat, is_signed_off] = each->second;
+    if (each->first <= (is_signed_off ? *request.replayed_through : request.given_through)) continue;
+    if (!is_signed_off) {
+      const SeatMembers* const next = std::next(each) != used.end()
+                                          ? std::next(each)->second.seat
+                                          : order::seat_held_by(state, pool->second, request.holder);
+      if (next == seat) continue;  // It lasts, or the session has gone on in a later one there.
+      if (next == nullptr && !state.tenures.at(seat->ports.front()).is_on()) return {.again = seat};
     }
+    const history::Tenure over{.first = Tag{each->first}};
+    return {tell_of_seat(state, *seat, {request.pool, request.holder, over.first, over.floor()})};
   }
-  if (members == nullptr) return std::nullopt;
-  return tell_of_seat(state, *members, {request.pool, request.holder, next.first, next.floor()});
+  return {};
 }
 
 std::optional<protocol::SeatTaken> give_seat(order::Engine& engine, const protocol::TakeSeat& request,
@@ -112,6 +143,11 @@ std::optional<protocol::SeatTaken> give_seat(order::Engine& engine, const protoc
   const auto taken = engine.seating().take(pool->second, request.holder, taker, replay_window);
   if (!taken) return std::nullopt;
   const SeatMembers* members = *taken;
+  if (members == nullptr && taker.seat != nullptr) {
+    return protocol::SeatTaken{
+        .refusal = "the seat in which the session must go on has yet to finish its last holder's work",
+        .is_full = true};
+  }
   if (members == nullptr) {
     const auto is_held = [&](const SeatMembers& seat) { return !state.members[seat.ports.front()].vacant; };
     const auto held = std::ranges::count_if(pool->second, is_held);

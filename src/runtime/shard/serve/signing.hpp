@@ -18,11 +18,16 @@ std::optional<std::string> fault_in_holder(const order::State& state, const hist
 /// no such tenure.
 std::optional<Tag> next_tenure(const order::State& state, const SeatMembers& seat,
                                const protocol::Ticket& ticket);
-/// For a session's count of a sign-off.
-history::GivenUp given_up(const history::Tenure& tenure);
-/// The tenure that a replay has come to, if the session has signed it off already.
-std::optional<protocol::SeatTaken> replayed_seat(const order::State& state, const protocol::TakeSeat& request,
-                                                 const history::Session& session);
+/// For a replaying session's count of an item to a seat.
+void count_tenure(history::PortCount& count, const protocol::ItemView& item, const history::Tenure& tenure);
+
+/// A replay counts by port, so it must be at the seats that its session was at.
+struct ReplayedSeat {
+  std::optional<protocol::SeatTaken> over;  // The tenure that it has come to, if none may begin in its place.
+  const SeatMembers* again = nullptr;       // Or the vacant seat in which it has lost that tenure.
+};
+ReplayedSeat replayed_seat(const order::State& state, const protocol::TakeSeat& request,
+                           const history::Session& session);
 /// Nothing if the holder must ask again.
 std::optional<protocol::SeatTaken> give_seat(order::Engine& engine, const protocol::TakeSeat& request,
                                              const order::Taker& taker, Duration replay_window);
