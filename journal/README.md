@@ -423,7 +423,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [Under a login shell, a container ended before its devices were stopped](bug-login-shell-ends-container.md)
 - [A durable subscriber took a new port's messages for repeats](bug-new-messages-taken-for-repeats.md)
 - [A node behind a forwarded port never started its drivers](bug-node-dials-its-public-address.md)
-- [Open: a broker that goes back to an older state counts as no gap](bug-older-broker-state.md)
+- [A broker that went back to an older state counted as no gap](bug-older-broker-state.md)
 - [The page said untrue things while a shard had no leader](bug-page-untrue-without-leaders.md)
 - [A driver's port stayed off after `readmit`](bug-readmitted-driver.md)
 - [A dead node's device ran on if a release had renamed a data file](bug-renamed-file-leaves-device-running.md)

@@ -47,4 +47,4 @@ A bridge that is killed between the commit and its word leaves the message unack
 
 **Cost.** One more commit for each round of up to 256 such messages, and 44 bytes in the log for each. Format 6 has the table in `Session` and `Checkpoint`. Routes with no `sequence` pay one byte in each request.
 
-**Tests.** `BridgeSequences` in tests/mqtt, one of which mixes jumps with crashes of the bridge and the nodes and with a change. The [script with no `sequence`](../tests/known_issues/edge/older-broker-state-is-no-gap) stays as it was.
+**Tests.** `BridgeSequences` in tests/mqtt, one of which mixes jumps with crashes of the bridge and the nodes and with a change. `WithoutOneABrokerThatHasLostReadings...` runs both histories with no `sequence`, and finds the same counts.

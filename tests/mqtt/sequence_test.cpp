@@ -65,6 +65,35 @@ TEST_F(BridgeSequences, ABrokerThatGoesBackToAnOlderStateLeavesAGapAndACleanRest
   EXPECT_THAT(bridge.err(), HasSubstr("there is a gap: on gate, number 20 came after 9"));
 }
 
+// This is not survived. See journal/bug-older-broker-state.md.
+TEST_F(BridgeSequences, WithoutOneABrokerThatHasLostReadingsLooksLikeOneThatHadNone) {
+  launch(1);
+  const std::string settings = "allow_anonymous true\npersistence true\npersistence_location ./";
+  constexpr std::string_view route = "[[in]]\ntopic = 'gates/+'\nport = 'gate'\nid = '.'\n";
+  start_broker(settings);
+  const auto told_after_losing = [&](int readings) {
+    Program& before = start_bridge(route);
+    send({0});
+    await_booked();
+    fs::remove(folder_ / "mosquitto.db");
+    ::kill(broker_.id(), SIGUSR1);  // Its half-hourly save.
+    await("the save", [&] { return exists(folder_ / "mosquitto.db"); });
+    counts_at_exit(before);
+    for (int each = 0; each < readings; ++each)
+      Device(port_, "none").publish("gates/north", amount(100 + each));
+    broker_.terminate();
+    start_broker(settings);
+    Program& after = start_bridge(route);
+    send({0});
+    await_booked();
+    const json counts = counts_at_exit(after);
+    return std::pair{counts["saved"], counts["gaps"]};
+  };
+  const auto twin = told_after_losing(0);
+  EXPECT_EQ(twin.first, 1);
+  EXPECT_EQ(told_after_losing(9), twin);
+}
+
 TEST_F(BridgeSequences, EachTopicHasItsOwnAndAResendIsNoJumpButARebootMayHideOne) {
   launch(1);
   start_broker();
