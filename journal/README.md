@@ -129,6 +129,9 @@ Each file records one decision: the problem, the options with their numbers, wha
 
 ## Bugs
 
+- [A client whose clock was days behind could not connect](bug-slow-clock-shuts-client-out.md)
+- [A name's first address hid the others while it was silent](bug-first-address-hides-the-rest.md)
+- [After a dead spot and a new address, a client heard nothing for half a minute](bug-roam-leaves-client-deaf.md)
 - [A client took one node's clock for the federation's](bug-a-client-took-one-nodes-clock.md)
 - [A restarted node built on a write whose sync had failed](bug-a-failed-sync-was-built-on.md)
 - [A log was trusted for its path](bug-a-log-was-trusted-for-its-path.md)
@@ -423,7 +426,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 - [Under a login shell, a container ended before its devices were stopped](bug-login-shell-ends-container.md)
 - [A durable subscriber took a new port's messages for repeats](bug-new-messages-taken-for-repeats.md)
 - [A node behind a forwarded port never started its drivers](bug-node-dials-its-public-address.md)
-- [Open: a broker that goes back to an older state counts as no gap](bug-older-broker-state.md)
+- [A broker that went back to an older state counted as no gap](bug-older-broker-state.md)
 - [The page said untrue things while a shard had no leader](bug-page-untrue-without-leaders.md)
 - [A driver's port stayed off after `readmit`](bug-readmitted-driver.md)
 - [A dead node's device ran on if a release had renamed a data file](bug-renamed-file-leaves-device-running.md)

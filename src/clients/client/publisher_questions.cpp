@@ -91,13 +91,15 @@ Seat SessionPublisher::ask_for_seat(const std::string& pool, const std::string& 
   wait(lock, [&, last = numbered_] { return lane.unsaved() <= last || lane.failure ? &lane : nullptr; });
   Time* const given_up =
       replays_ ? &given_up_.try_emplace({pool, holder}, Time::min()).first->second : nullptr;
-  lane.question = protocol::TakeSeat{pool, holder, replays_ ? std::optional{*given_up} : std::nullopt};
+  Time& given = given_.try_emplace({pool, holder}, Time::min()).first->second;
+  lane.question = protocol::TakeSeat{pool, holder, replays_ ? std::optional{*given_up} : std::nullopt, given};
   post_pump(lane);
   await_answers(lock);
   if (former_lanes_.size() != changes) throw Unavailable("the federation has just changed");
   const protocol::SeatTaken answer = lane.seat;
   if (answer.is_full) throw PoolFull(answer.refusal);
   if (!answer.seat) throw ClientError(answer.refusal);
+  given = answer.seat->since.time;
   for (const std::string& member : answer.seat->members)
     tenures_[member] = {answer.seat->since.time, given_up};
   return *answer.seat;
@@ -184,10 +186,12 @@ void SessionPublisher::on_seat(SessionLane& lane, const protocol::SeatTaken& tol
 void SessionPublisher::on_progress(SessionLane& lane, const protocol::PortProgress& told) {
   const auto* asked = take_question<protocol::GetProgress>(lane);
   if (told.tags.size() != asked->federates.size() || told.latest.size() != told.tags.size() ||
-      told.dicts.size() != told.tags.size() || told.known_ids.size() != told.tags.size())
+      told.dicts.size() != told.tags.size() || told.known_ids.size() != told.tags.size() ||
+      told.jumped.size() != told.tags.size())
     throw DecodeError("progress came that was not asked for");
   for (std::size_t i = 0; i < told.tags.size(); ++i)
-    lane.answer[asked->federates[i]] = {told.tags[i], told.latest[i], told.dicts[i], told.known_ids[i]};
+    lane.answer[asked->federates[i]] = {told.tags[i], told.latest[i], told.dicts[i], told.known_ids[i],
+                                        told.jumped[i]};
   lane.question.reset();
 }
 

@@ -270,6 +270,7 @@ struct PortCount {
   static constexpr std::size_t format_1_fields = 3;
   static constexpr std::size_t format_2_fields = 5;
   static constexpr std::size_t format_4_fields = 6;
+  static constexpr std::size_t format_5_fields = 7;
   static constexpr std::size_t most_given_up = 256;
 
   std::uint32_t federate = 0;
@@ -279,6 +280,7 @@ struct PortCount {
   std::uint64_t declarations = 0;
   std::optional<Bookmark> bookmark;
   std::vector<GivenUp> given_up;  // The latest, in order.
+  std::vector<GivenUp> held;      // Likewise, the tenures that it has used here and not signed off.
 
   /// The first items, if format 1 counted them: it kept neither their kinds nor their order.
   [[nodiscard]] std::uint64_t unsorted() const { return items - messages - declarations; }
@@ -294,9 +296,14 @@ struct PortCount {
     messages += more.messages;
     declarations += more.declarations;
     if (more.bookmark) bookmark = more.bookmark;
+    const auto append = [](std::vector<GivenUp>& list, GivenUp tenure) {
+      if (list.empty() || list.back() != tenure) list.push_back(tenure);
+      if (list.size() > most_given_up) list.erase(list.begin());
+    };
+    for (const GivenUp& tenure : more.held) append(held, tenure);
     for (const GivenUp& tenure : more.given_up) {
-      if (given_up.empty() || given_up.back() != tenure) given_up.push_back(tenure);
-      if (given_up.size() > most_given_up) given_up.erase(given_up.begin());
+      append(given_up, tenure);
+      std::erase(held, tenure);
     }
   }
 };
@@ -305,6 +312,7 @@ struct PortCount {
 struct Session {
   static constexpr std::size_t format_2_fields = 5;
   static constexpr std::size_t format_3_fields = 9;
+  static constexpr std::size_t format_5_fields = 12;
 
   std::string name;
   std::uint64_t saved = 0;
@@ -324,6 +332,7 @@ struct Session {
   std::vector<BrokerQueue> queues;  // Oldest first. Empty: as before.
   std::uint32_t number =
       0;  // From now on it stands for this session in this shard. Zero: as before, or none.
+  std::vector<Sequence> sequences;  // As `ids`.
 };
 
 /// The short form of a Session that only counts more items, none of them with a digest or an id.
@@ -498,6 +507,7 @@ struct Checkpoint {
   Edition edition;
   std::vector<Absence> absences;
   NodeList nodes;
+  std::vector<Sequence> sequences;
   std::vector<CodeDigest> digests;  // Each so far in this generation.
   std::vector<CodeId> modules;      // Those that the schedules name. Sorted.
 
