@@ -362,6 +362,24 @@ TEST(Code, ALeaderLogsNoRebindBeforeItHasTheModule) {
   relay.expect_versions({1, 2});
 }
 
+TEST(Code, ALeaderThatMissedTheShippingFetchesTheModuleAndKeepsTheLead) {
+  for (const Duration phase : {0ms, 60ms, 120ms, 180ms}) {
+    Deployment relay;
+    relay.run_for(phase);
+    const NodeId home = relay.home_of("adder");
+    relay.ship(version<2>(), (home + 1) % 3);
+    relay.ship(version<2>(), (home + 2) % 3);
+    relay.host(home).modules.fetches = false;
+    relay.happenings.takeovers.clear();
+    relay.bind({2});
+    relay.run_for(150ms);
+    relay.host(home).modules.fetches = true;
+    relay.run_for(3s);
+    EXPECT_THAT(relay.happenings.takeovers, IsEmpty());
+    relay.expect_versions({1, 2});
+  }
+}
+
 TEST(Code, ANewDiskFetchesWhatTheLogNames) {
   Deployment relay;
   relay.hold_messages();

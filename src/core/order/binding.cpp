@@ -22,6 +22,14 @@ FoundType type_in(State& state, std::uint32_t federate, CodeStore::Found found, 
                             .occasion = Occasion::start}};
 }
 
+Time next_event_time(const State& state, const Member& member, Time now) {
+  if (member.open) return member.open_tag.tag.time;
+  if (member.is_leaving()) return member.floor.time;
+  Time next = std::min(now, member.vacant ? state.ceiling : member.next_event().time);
+  for (const Input& input : member.inputs) next = std::min(next, input.known.time);
+  return std::max(next, member.floor.time);
+}
+
 }  // namespace
 
 bool has_schedule(const ShardSpec& shard, const FederateSpec& federate) {
@@ -30,16 +38,13 @@ bool has_schedule(const ShardSpec& shard, const FederateSpec& federate) {
 
 Time next_time(const State& state, std::uint32_t federate, Time now) {
   const Member& member = state.members[federate];
-  if (member.open) return member.open_tag.tag.time;
-  if (member.is_leaving()) return member.floor.time;
-  Time next = std::min(now, member.vacant ? state.ceiling : member.next_event().time);
-  for (const Input& input : member.inputs) next = std::min(next, input.known.time);
-  return std::max(next, member.floor.time);
+  // A holder whose port is behind may sign off at any tag that its federates have not passed.
+  return member.seated && !member.vacant ? member.floor.time : next_event_time(state, member, now);
 }
 
 Time handler_time(const State& state, std::uint32_t federate, Time now) {
   const Member& member = state.members[federate];
-  const Time next = next_time(state, federate, now);
+  const Time next = next_event_time(state, member, now);
   return member.floor > Tag{next} && member.next_event().time > next ? next + Duration{1} : next;
 }
 

@@ -104,7 +104,7 @@ Duration Leader::look_for_modules(Duration now) {
 
 std::vector<CodeId> Leader::needed_modules() const {
   std::vector<CodeId> modules = order::scheduled_modules(state_);
-  if (const std::optional<CodeId> awaited = settings_.awaited_module()) modules.push_back(*awaited);
+  if (const std::optional<CodeId> awaited = settings_.overdue_module()) modules.push_back(*awaited);
   return modules;
 }
 

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr int settings_per_portion = 256;
 constexpr int reviews_before_search = 8;
+constexpr Duration time_to_fetch = 2s;
 
 /// Only a shard that `apply` could not reach depends on this. It grows with the shard's number, so that the
 /// decider gets under 400 questions a second from 5,000 shards.
@@ -188,6 +189,7 @@ bool SettingsKeeper::take(history::NewSettings& settings) {
     const auto names_it = [module](const history::Span& span) { return span.binding.module == module; };
     if (std::ranges::none_of(spans, names_it) && engine_.binder().find(rebind.federate, module).is_absent()) {
       awaited_module_ = module;
+      awaited_since_ = std::min(awaited_since_, parts_.copy.monotonic());
       return false;
     }
   }
@@ -215,6 +217,7 @@ Duration SettingsKeeper::poll(Duration now) {
     settings_.shared = std::move(incoming_->shared);
     engine_.seating().put_in_use(std::move(incoming_->in_use));
     incoming_.reset();
+    awaited_since_ = forever;
   }
   if (ends_hold) {
     engine_.end_hold(*settings_.hold);
@@ -223,6 +226,10 @@ Duration SettingsKeeper::poll(Duration now) {
   parts_.note(settings_);
   wake_();
   return forever;
+}
+
+std::optional<CodeId> SettingsKeeper::overdue_module() const {
+  return parts_.copy.monotonic() >= later_by(awaited_since_, time_to_fetch) ? awaited_module_ : std::nullopt;
 }
 
 bool SettingsKeeper::is_changing() const {

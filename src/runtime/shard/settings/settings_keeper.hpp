@@ -38,8 +38,9 @@ class SettingsKeeper {
   /// An `apply` has begun to change this shard, or one whose settings this shard decides, and has not
   /// finished.
   [[nodiscard]] bool is_changing() const;
-  /// It logs no Rebind before it has the module, so that no federate waits for a file.
-  [[nodiscard]] std::optional<CodeId> awaited_module() const { return awaited_module_; }
+  /// It logs no Rebind before it has the module, so that no federate waits for a file. This gives one that
+  /// has been awaited for longer than a fetch takes, since a handover for it would hold federates up too.
+  [[nodiscard]] std::optional<CodeId> overdue_module() const;
   void describe(protocol::ShardStatus& status) const;
 
  private:
@@ -69,6 +70,7 @@ class SettingsKeeper {
   SettingsDesk desk_;
   std::function<void()> wake_;
   std::optional<CodeId> awaited_module_;
+  Duration awaited_since_ = forever;
   std::optional<Incoming> incoming_;
   history::Proposal ended_before_;  // As in the answers so far, whose versions are logged or incoming.
   Duration look_for_code_at_ = Duration::min();
