@@ -52,6 +52,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [New code](new-code.md) | Which code makes a step again, and when does a federate move to new code? |
 | [One table of names](table-of-names.md) | How do all versions, nodes and clients give a number the same name? |
 | [Logged Python state](logged-python-state.md) | How does a recovery do without the Python code that made the steps? |
+| [Python in child processes](python-children.md) | How do two versions of a Python module share nothing, and read only their own files? |
 | [Live settings](live-settings.md) | How do params and maxwaits change with no stop, and a tariff at one tag? |
 | [Spare members](spare-members.md) | How does a bank gain a member with no stop? |
 | [A change by the nodes themselves](apply-stop.md) | Who decides a change that takes a stop, and how do clients cross it? |

@@ -1,5 +1,7 @@
 # Earlier Python billed a backlog by today's tariff file
 
+What this entry leaves open was closed in 0.5.0 by [Python in child processes](python-children.md), which replaced all that it describes.
+
 **Found by** a model that tried the manual's limits from outside, as `earlier-python-bills-todays-tariff`.
 
 An earlier version's top level runs again in the new process, and only its Python files were kept. So old code billed with new data.

@@ -22,4 +22,4 @@ This ends the silence, but `restart` still does not ship that module, and still 
 
 **A device keeps the restored code** after `apply` and `restart` (`restored-device-keeps-its-code`, open). The node chooses its modules before it reads the log, which alone says that the host's module has been applied. `restart` now says so and advises `apply --stop`, which brings it.
 
-**A top level that cannot run twice ends the restored nodes** (`restored-nodes-load-module-twice`, open). The node runs the host's module to learn its id, and then the restored one. A fix would learn the id in another process. None was built.
+**A top level that cannot run twice ends the restored nodes** (`restored-nodes-load-module-twice`). The node runs the host's module to learn its id, and then the restored one. A fix would learn the id in another process. [Python in child processes](python-children.md) has since removed it.

@@ -37,15 +37,26 @@ add_dependencies(product python_package)
 
 if(NOT TAGWARDEN_WHEEL)
   find_package(Python 3.11 EXACT REQUIRED COMPONENTS Interpreter Development.Embed)
+  add_library(python_startup OBJECT host/startup.cpp)
+  target_include_directories(python_startup PUBLIC ${CMAKE_CURRENT_SOURCE_DIR} ${TAGWARDEN_LAYERS}
+                             SYSTEM PUBLIC ${PYBIND11_INCLUDE})
+  target_compile_definitions(python_startup PRIVATE TAGWARDEN_PYTHON_PROGRAM="${Python_EXECUTABLE}")
+  target_link_libraries(python_startup PUBLIC Tagwarden::sdk Python::Python)
+
   add_library(python_host MODULE host/host.cpp host/interpreter.cpp)
-  set_target_properties(python_host PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET hidden
-                                               LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/tagwarden)
-  target_include_directories(python_host PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ${TAGWARDEN_LAYERS}
-                             SYSTEM PRIVATE ${PYBIND11_INCLUDE})
-  target_compile_definitions(python_host PRIVATE TAGWARDEN_PYTHON_PROGRAM="${Python_EXECUTABLE}")
-  target_link_libraries(python_host PRIVATE Tagwarden::sdk Python::Python)
-  install(TARGETS python_host DESTINATION lib/tagwarden COMPONENT python)
-  add_dependencies(python_package python_host)
+  target_link_libraries(python_host PRIVATE python_startup)
+  add_executable(python_child child/confinement.cpp child/lifetime.cpp child/main.cpp child/policy.cpp)
+  tagwarden_unity(python_child)
+  target_link_libraries(python_child PRIVATE python_startup tw_os SQLite::SQLite3)
+
+  set_target_properties(python_startup python_host python_child PROPERTIES
+                        POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden
+                        LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/tagwarden
+                        RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/tagwarden)
+  set_target_properties(python_host PROPERTIES PREFIX "")
+  set_target_properties(python_child PROPERTIES OUTPUT_NAME tw-python)
+  install(TARGETS python_host python_child DESTINATION lib/tagwarden COMPONENT python)
+  add_dependencies(python_package python_host python_child)
 endif()
 
 if(TAGWARDEN_TESTS)

@@ -15,8 +15,7 @@ class PythonSink final : public abi::Instance, public LateJudge {
       : declared_(declared),
         name_(identity.name),
         self_(blank_instance(declared, identity)),
-        delivery_type_(py::module_::import("tagwarden.sink").attr("Delivery")),
-        call_fail_safe_(py::module_::import("tagwarden._sources").attr("call_fail_safe")) {
+        delivery_type_(py::module_::import("tagwarden.sink").attr("Delivery")) {
     self_.attr("__init__")();
     require_finished(self_.attr("open")());
   }
@@ -26,7 +25,7 @@ class PythonSink final : public abi::Instance, public LateJudge {
 
   ~PythonSink() override {
     const Entry entry;
-    self_ = delivery_type_ = call_fail_safe_ = {};
+    self_ = delivery_type_ = {};
   }
 
   void deliver(const abi::Delivery& got) override {
@@ -46,7 +45,7 @@ class PythonSink final : public abi::Instance, public LateJudge {
   [[nodiscard]] bool last_was_stale() const override { return stale_; }
 
   void fail_safe() override {
-    call_python([&] { require_finished(call_fail_safe_(self_.attr("fail_safe"))); });
+    call_python([&] { require_finished(self_.attr("fail_safe")()); });
   }
 
  private:
@@ -54,7 +53,6 @@ class PythonSink final : public abi::Instance, public LateJudge {
   std::string name_;
   py::object self_;
   py::object delivery_type_;
-  py::object call_fail_safe_;
   bool stale_ = false;
 };
 

@@ -12,9 +12,8 @@ from typing import Any
 from ._core import Form
 from ._facts import parts_of as shapes_in
 from ._import_hook import import_if_there
-from ._modules import Module, loaded
+from ._modules import Loader, Module
 from ._shapes import name_of, shape_of
-from ._sources import Loader, found
 
 PLAIN = {bool, int, float, str, bytes, type(None)}
 COLLECTIONS: tuple[Any, ...] = (tuple, list, set, frozenset)
@@ -117,25 +116,22 @@ def constants_in(root: object, name: str) -> dict[str, object]:
 
 
 class ModuleConstants:
-    """A file joins the end of `sys.modules` once it has run, so a constant's maker names it first.
-
-    Files that only another module imports give no names, since that module may go.
-    """
+    """A file joins the end of `sys.modules` once it has run, so a constant's maker names it first."""
 
     def __init__(self, module: Module, kinds: frozenset[type]) -> None:
         self.module = module
         self.kinds = kinds
-        names = {module.prefix + name: name for name in module.own_files}
-        self.files: dict[str, object] = {f"<{names[name]}>": each for name, each in list(sys.modules.items())
-                                         if name in names} | {"": module.top_level}
+        self.files: dict[str, object] = {f"<{name}>": each for name, each in list(sys.modules.items())
+                                         if module.owns(attributes_of(each).get("__file__"))
+                                         and each is not module.top_level} | {"": module.top_level}
         self.at_start = constants_from(self.files, kinds.__contains__)
         self.later: dict[str, object] = {}
 
     def of_later_imports(self) -> dict[str, object]:
-        settled = self.module.imported.union(*(each.imported - self.module.names for each in loaded.values()))
         files: dict[str, object] = {
             f"<{name}>": each for name, each in list(sys.modules.items())
-            if name in found and name not in settled and f"<{name}>" not in self.files
+            if name not in self.module.settled and f"<{name}>" not in self.files
+            and attributes_of(each).get("__file__")
             and name.partition(".")[0] not in WITHOUT_CONSTANTS}
         if files:
             searched = [part for each in self.files.values()

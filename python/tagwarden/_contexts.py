@@ -1,7 +1,7 @@
-"""Gives a module the context that it would have if it were loaded alone, such as `decimal`'s rounding.
+"""Gives each federate the context that it would have if it were alone, such as `decimal`'s rounding.
 
-Python runs a file for the first to import it. So what it does to contexts is noted then, and done again for
-the others, to the same objects. Each top level finds those as they were before any module changed them.
+Python runs a file for the first handler to import it. So what it does to contexts is noted then, and done
+again for the other federates.
 """
 
 import contextvars
@@ -28,7 +28,7 @@ T = TypeVar("T")
 
 @dataclasses.dataclass(frozen=True)
 class Took:
-    """The file asked for the context in force. For another module, the later steps mean that one's."""
+    """The file asked for the context in force. For another federate, the later steps mean that one's."""
 
     context: Context
 
@@ -82,27 +82,21 @@ def learn(context: Context) -> None:
 class Run:
     """A module's top level while it runs, or an import that comes later."""
 
-    def __init__(self, imported: Iterable[str], to_reset: Iterable[Context]) -> None:
+    def __init__(self, imported: Iterable[str]) -> None:
         self.imported = set(imported)
         self.steps: list[Step] = []  # Of the innermost file.
         self.recent: set[Step] = set()  # What would tell nothing new.
-        self.meanings: dict[Context, set[Context]] = {}  # Of what files took while another module ran.
+        self.meanings: dict[Context, set[Context]] = {}  # Of what files took while another federate ran.
         self.has_lent = False
         self.drafts: set[Context] = set()  # Copies that are still being set up.
-        self.to_put_back = {each: settings_of(each) for each in to_reset}
-        for context in self.to_put_back:
-            plain.put(context, originals[context])
-            context.clear_flags()
         self.look()
 
     def finish(self) -> None:
-        """The module keeps a copy, since other modules may reach the object through a global."""
+        """The module keeps a copy, since its handlers may reach the object through a global."""
         self.note_changes()
         for draft in list(self.drafts):
             self.settle(draft)
         plain.setcontext(plain.copy(plain.getcontext()))
-        for context, settings in self.to_put_back.items():
-            plain.put(context, settings)
 
     def settle(self, context: Context) -> None:
         """A function may make a copy once for all its callers, and then no trace sets it up again."""
@@ -130,8 +124,6 @@ class Run:
         settings = {key: plain.get(meant, key) for key in keys}
         self.note(Assigned(context, settings))
         self.settings.get(meant, {}).update(settings)
-        for key in settings:
-            self.to_put_back.get(meant, {}).pop(key, None)
 
     def note_found(self, context: Context, keys: Iterable[Key] = (*FIELDS, *TRAPS)) -> None:
         for key in keys:
@@ -169,14 +161,14 @@ class Run:
         return context
 
     def meaning_of(self, context: Context) -> Context:
-        """A file may have kept what `getcontext` gave it while another module ran."""
+        """A file may have kept what `getcontext` gave it while another federate ran."""
         meanings = self.meanings.get(context, ())
         if not meanings or context is in_force():
             return context
         if context in implicit and len(meanings) == 1:
             return next(iter(meanings))
         raise DeclarationError("a shared file keeps this context from what it finds, and it ran for another "
-                               "module: use decimal.getcontext() instead of a global that keeps its result")
+                               "federate: use decimal.getcontext() instead of a global that keeps its result")
 
     def read(self, context: Context, key: Key, reader: FrameType) -> object:
         if context in originals and not is_only_kept(reader.f_code, reader.f_lasti):
@@ -264,7 +256,7 @@ class Run:
                     raise DeclarationError(
                         f"{name} may work out decimal's context from what it finds. It runs once, and found "
                         f"{value} for {setting}, but here that is {found}: import it before {setting} is "
-                        "set, in every module")
+                        "set, or at the top level")
                 case Assigned(context, settings):
                     plain.put(here(context), settings)
                 case Copied(context, copy):
@@ -382,7 +374,7 @@ def watch() -> None:
 def run_top_level(code: Callable[[], None]) -> frozenset[str]:
     """Gives the files that it has imported."""
     watch()
-    run = thread.run = Run((), originals.keys() - implicit)
+    run = thread.run = Run(())
     try:
         code()
     finally:
@@ -396,7 +388,7 @@ def run_later(an_import: Callable[[], T], imported: Iterable[str]) -> T:
     own = in_force()
     if watched := own not in originals and own:
         learn(watched)
-    thread.run = Run(imported, ())
+    thread.run = Run(imported)
     try:
         return an_import()
     finally:

@@ -10,16 +10,13 @@ from pathlib import Path
 from types import TracebackType
 from typing import Any
 
-from . import _contexts, _import_hook, _sources
-from ._beside import run_version
+from . import _contexts, _import_hook, _modules
 from ._constants import constants_for
 from ._core import Cause, Declaration, Role
-from ._data_files import HOSTS_DATA, OWN_DATA, OWN_DATA_MARK
 from ._facts import PARAMS, facts_of
 from ._modules import Module
 from ._plain import MUST_RUN, is_plain
 from ._shapes import codec_of, hints_of
-from ._sharing import load_module
 from .errors import DeclarationError
 from .federate import Federate
 from .ports import Member, Timer, TypedMember
@@ -29,7 +26,8 @@ from .sink import Sink
 MOST_FRAMES = 12
 MOST_CHARACTERS = 4000  # Reasons are logged, and every status carries them.
 # Like Python's own, they are left out of a traceback.
-IMPORTERS = {_contexts.__file__, _import_hook.__file__, _sources.__file__}
+IMPORTERS = {_contexts.__file__, _import_hook.__file__, _modules.__file__,
+             "<frozen importlib._bootstrap>", "<frozen importlib._bootstrap_external>"}
 RESERVED = {"state", "params", *vars(Federate), *vars(Sink), *Federate.__annotations__}
 
 
@@ -46,49 +44,15 @@ def describe(error: BaseException, trace: TracebackType | None) -> str:
     return text.encode(errors="backslashreplace").decode()
 
 
-def as_path(file: bytes) -> Path:
-    return _sources.normal(os.fsdecode(file))
-
-
-def files_run(file: bytes) -> list[tuple[bytes, bytes, bytes]]:
-    """The name to keep it under, the path and the content of each that a loaded file is made of."""
-    module = load_module(as_path(file))
-    view = module.view
-    files: list[tuple[Path | str, Path | str, bytes]] = [("module.py", os.fsdecode(file), module.source)]
-    files += [("with" / name, path, _sources.read(path)) for name, path in module.kept_files().items()]
-    own = {}
-    if view.has_sought_data() and not any(issubclass(each, Sink) for each in public_classes(module)):
-        own = view.own_data()
-        files.append((OWN_DATA_MARK, "", b""))
-    files += [((OWN_DATA if name in own else HOSTS_DATA) / name, view.home / name, content)
-              for name, content in view.all_data().items()]
-    return [(os.fsencode(name), os.fsencode(path), content) for name, path, content in files]
-
-
-def load(file: bytes, copies: dict[bytes, bytes], catalog: object) -> str | None:
-    """Adds the file's public classes to the catalog, or says why not. Only kept code has `copies`."""
-    path = as_path(file)
-    _sources.copies.update({as_path(each): as_path(copy) for each, copy in copies.items()})
-    if kept := as_path(copies[file]).parent if copies else None:
-        _sources.kept_folders.append(kept / "with")
+def load(main: bytes, home: bytes, declared: list[bytes] | None, catalog: object) -> str | None:
+    """Adds the file's public classes to the catalog, or says why not."""
+    file = Path(os.fsdecode(main))
     try:
-        module = load_module(path, kept)
+        module = Module(file, Path(os.fsdecode(home)), declared)
+        module.run()
     except BaseException as error:
-        return describe_load(error, path)
-    return add_types(module, public_classes(module), catalog, is_kept=bool(copies))
-
-
-def load_beside(kept: bytes, loaded: bytes, catalog: object) -> str | None:
-    """The same for a kept version of a file that is loaded."""
-    try:
-        version = run_version(as_path(kept), load_module(as_path(loaded)))
-    except BaseException as error:
-        return describe_load(error, as_path(kept))
-    # A declaration writes to its class, which the two versions may share.
-    classes = [each if each.__module__.startswith(version.top_level.__name__) else
-               type(each.__name__, (each,), {"type_name": vars(each).get("type_name", each.__name__)})
-               for each in public_classes(version)]
-    return add_types(version, classes, catalog, is_kept=True)
+        return describe_load(error, file)
+    return add_types(module, public_classes(module), catalog)
 
 
 def describe_load(error: BaseException, path: Path) -> str:
@@ -104,10 +68,10 @@ def public_classes(module: Module) -> list[type]:
                               and value not in (Federate, Sink) and not name.startswith("_")))
 
 
-def add_types(module: Module, classes: list[type], catalog: object, is_kept: bool) -> str | None:
+def add_types(module: Module, classes: list[type], catalog: object) -> str | None:
     for given in classes:
         try:
-            if not is_kept:  # Earlier code must make its steps as it did.
+            if not module.is_kept:  # Earlier code must make its steps as it did.
                 refuse_hidden_reactions(given)
             declare(given, module).add_to(catalog)
         except Exception as error:

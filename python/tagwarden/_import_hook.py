@@ -8,7 +8,6 @@ import contextvars
 import functools
 import importlib
 import importlib.util
-import sys
 from collections.abc import Callable, Sequence
 from decimal import Context
 from types import ModuleType
@@ -26,9 +25,6 @@ LATE = contextvars.ContextVar[dict[str, Context | None]]("tagwarden.late")
 
 setters: dict[object, frozenset[str]] = {}
 """For each import that has succeeded, the files that it leads to which set anything in a context."""
-private_names: dict[str, Callable[[str], bool]] = {}
-"""For each version that has its own copies of files, whether a name means one of those. See `_beside`."""
-private_pickles: dict[str, ModuleType] = {}
 
 
 def importing(run: Callable[[], ModuleType], name: str, package: str | None,
@@ -61,13 +57,6 @@ def importing(run: Callable[[], ModuleType], name: str, package: str | None,
 
 def run_import(name: str, globals: Any = None, locals: Any = None, fromlist: Sequence[str] = (),
                level: int = 0) -> ModuleType:
-    if private_names and not level and isinstance(globals, dict):
-        root, first = str(globals.get("__name__")).partition(".")[0], name.partition(".")[0]
-        if name == "pickle" and root in private_names:
-            return private_pickles[root]
-        if root in private_names and private_names[root](first):
-            module = run_import(f"{root}.{name}", fromlist=fromlist)
-            return module if fromlist else sys.modules[f"{root}.{first}"]
     package = globals.get("__package__") if level and isinstance(globals, dict) else None
     return importing(functools.partial(plain_import, name, globals, locals, fromlist, level),
                      "." * level + name, package, fromlist or ())

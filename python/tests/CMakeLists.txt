@@ -13,3 +13,6 @@ foreach(test IN LISTS tests)
   set_tests_properties(python.${name} PROPERTIES TIMEOUT 600 ENVIRONMENT
                        "TAGWARDEN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/lib/python3/dist-packages")
 endforeach()
+
+tagwarden_tests(python_proxy tw_module)
+add_dependencies(python_proxy_test python_package)

@@ -14,7 +14,7 @@ import tagwarden as tw
 from local_cluster import BUILD, PATIENCE, cluster_of, first, tagwarden, wait_for
 
 MODULE = """
-import os, sys
+import os, sys, time
 import tagwarden as tw
 
 class Sum(tw.Federate):
@@ -33,10 +33,11 @@ class Sum(tw.Federate):
 HOLDS_THE_COMBINER = """
 class Audit(Sum): pass
 
-if "desk" not in __file__ and os.path.exists("{gate}"):
-    with open("/proc/self/cmdline") as words, open("{gate}", "w") as gate:
-        gate.write(words.read())
-    open("{gate}").close()
+if os.path.exists("{gate}") and "--name=" in (words := open(f"/proc/{{os.getppid()}}/cmdline").read()):
+    with open("{gate}", "w") as gate:
+        gate.write(words)
+    while not os.path.exists("{gate}-is-open"):
+        time.sleep(0.01)
     os.remove("{gate}")
 """
 FILE = """
@@ -271,7 +272,8 @@ class ApplyStopTest(unittest.TestCase):
         self.start_separate_nodes()
         told = self.apply((FILE % "").replace("ledger", "other"))
         self.assertIn("--drop-state 'ledger'", "".join(told["obstacles"]))
-        (self.desk / "sums.py").write_text(MODULE + "class Audit(Sum): assert 'desk' in __file__")
+        (self.desk / "sums.py").write_text(MODULE + "class Audit(Sum): assert '--name=' not in "
+                                           "open(f'/proc/{os.getppid()}/cmdline').read()")
         self.assertIn("the earlier plan has started again", self.apply()["obstacles"][0])
         self.assertFalse(self.add_one())
 
@@ -301,7 +303,7 @@ class ApplyStopTest(unittest.TestCase):
         folder = self.cluster.data / f"node{late}"
         wait_for("its export", self.has(f"node{late}/offered/*-export"))
         shutil.copytree(folder, self.desk / "as it stopped")
-        gate.write_text("")
+        gate.with_name("gate-is-open").touch()
         self.assertEqual(applying.wait(PATIENCE), 0)
         wait_for("the third node", self.has(f"node{third}/generation-0"))
         for number in combiner, late:
@@ -338,8 +340,8 @@ class ApplyStopTest(unittest.TestCase):
         restart = tagwarden("restart", "--trial=100ms", *self.at)
         self.assertEqual(restart.returncode, 0, restart.stdout)
         others = ", ".join(f"node{each}" for each in range(3) if each != number)
-        self.assertIn(f" on {others} is not used", restart.stdout)
-        self.assertEqual(restart.stdout.count("is not used"), 1)
+        self.assertIn(f" on {others} differs from the code", restart.stdout)
+        self.assertEqual(restart.stdout.count("differs from the code"), 1)
 
     def test_an_edited_address_is_not_passed_over_in_silence(self):
         self.start_separate_nodes()

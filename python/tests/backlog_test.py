@@ -1,6 +1,7 @@
-"""Work from before a start with other code is done by the code of its time."""
+"""Work from before an `apply` is done by the code of its time."""
 
 import shutil
+import tempfile
 import unittest
 
 import tagwarden as tw
@@ -32,6 +33,7 @@ class Billing(tw.Federate):
 """
 TARIFF = "import pathlib\nCENTS = int(pathlib.Path(__file__).with_name('cents').read_text().split()[0])"
 HERE = "import os, pathlib\nHERE = pathlib.Path(__file__).resolve().parent\n"
+ONCE = "import multiprocessing\nmultiprocessing.set_start_method('spawn')"
 SINK = """
 class Printer(tw.Sink):
     line = tw.Input(int)
@@ -44,26 +46,27 @@ class Printer(tw.Sink):
 
 class BacklogTest(unittest.TestCase):
     def write(self, files):
-        for name, text in files.items():
-            (self.cluster.folder / name).parent.mkdir(parents=True, exist_ok=True)
-            (self.cluster.folder / name).write_text(text)
-
-    def command(self, *words):
-        return tagwarden(*words, "--cluster", self.cluster.data / "cluster.toml")
+        self.cluster.write(files)
+        self.cluster.declare(*sorted(each.name for each in self.cluster.folder.iterdir() if each.name not in
+                                     ("bill.py", "data", "federation.toml", "up.log")))
 
     def stop(self):
-        self.command("stop", "--timeout", "1s")
+        self.cluster.command("stop", "--timeout", "1s")
         self.cluster.wait()
 
-    def deploy_while_a_carrier_is_silent(self, before, after):
-        self.cluster = self.enterContext(cluster_of(FILE))
+    def deploy_while_a_carrier_is_silent(self, before, after, gone=None, file=FILE):
+        """The nodes then start anew, so that they have nothing but their folders."""
+        self.cluster = self.enterContext(cluster_of(file))
         self.write(before)
         with self.cluster.start() as client, client.publisher() as publisher:
             for tag in 1 * tw.ms, 2 * tw.ms:
                 publisher.port("move[0]").publish(1, tag=tw.Tag(tag))
             wait_for("their tags to pass", lambda: client.now() > tag)
-        self.stop()
+        if gone:
+            shutil.rmtree(self.cluster.folder / gone)
         self.write(after)
+        self.cluster.apply()
+        self.stop()
 
     def expect_totals(self, client, totals):
         with client.publisher() as publisher:
@@ -91,8 +94,8 @@ class BacklogTest(unittest.TestCase):
         with self.cluster.start() as client:
             self.expect_totals(client, [100, 200, 450])
 
-    def expect_each_tariff(self, before, after):
-        self.deploy_while_a_carrier_is_silent(before, after)
+    def expect_each_tariff(self, before, after, **more):
+        self.deploy_while_a_carrier_is_silent(before, after, **more)
         with self.cluster.start() as client:
             self.expect_totals(client, [100, 200, 450])
         self.stop()
@@ -125,21 +128,6 @@ class BacklogTest(unittest.TestCase):
                                          "tariff/__init__.py": reader, "tariff/t/1": "100"},
                                         {"tariff/t/2": "250"})
 
-    def test_earlier_code_leaves_the_cache_of_its_host_alone(self):
-        for save in "CACHE.write_text(CENTS)", "(x := HERE / 'x').write_text(CENTS); x.replace(CACHE)":
-            top = HERE + ("CACHE = HERE / 'cache'\nif not CACHE.exists():\n"
-                          "    CENTS = (HERE / 'cents').read_text()\n"
-                          f"    if (HERE / 'caching').exists(): {save}\n"
-                          "else:\n    CENTS = CACHE.read_text()")
-            with self.subTest(save):
-                self.deploy_while_a_carrier_is_silent(
-                    {"bill.py": MODULE.format(top=top, cents="int(CENTS)"), "cents": "100"}, {"cents": "250"})
-                self.write({"cache": "250", "caching": ""})
-                with self.cluster.start() as client:
-                    self.expect_totals(client, [100, 200, 450])
-                self.stop()
-                self.assertEqual((self.cluster.folder / "cache").read_text(), "250")
-
     def test_the_first_data_file_of_a_module(self):
         top = HERE + "CENTS = int((HERE / 'cents').read_text()) if (HERE / 'cents').exists() else 100"
         self.expect_each_tariff({"bill.py": MODULE.format(top=top, cents="CENTS")}, {"cents": "250"})
@@ -147,8 +135,7 @@ class BacklogTest(unittest.TestCase):
     def test_a_folder_of_data_that_is_removed(self):
         top = HERE + "CENTS = 250 - sum(int(each.read_text()) for each in HERE.glob('off/*'))"
         self.deploy_while_a_carrier_is_silent(
-            {"bill.py": MODULE.format(top=top, cents="CENTS"), "off/1": "100", "off/2": "50"}, {})
-        shutil.rmtree(self.cluster.folder / "off")
+            {"bill.py": MODULE.format(top=top, cents="CENTS"), "off/1": "100", "off/2": "50"}, {}, gone="off")
         with self.cluster.start() as client:
             self.expect_totals(client, [100, 200, 450])
 
@@ -162,24 +149,67 @@ class BacklogTest(unittest.TestCase):
                                          "tariff/__init__.py": reader, "tariff/cents": "100"},
                                         {"tariff/cents": "250"})
 
-    def test_files_that_cannot_be_kept_apart_are_shared_if_they_read_no_data(self):
-        self.expect_each_tariff({"bill.py": MODULE.format(top=f"import other\n{TARIFF}", cents="CENTS"),
-                                 "other.py": "import runpy", "cents": "100"}, {"cents": "250"})
+    def expect_each_tariff_by(self, top, cents, more="", **files):
+        self.expect_each_tariff({"bill.py": MODULE.format(top=top, cents=cents) + more, "cents": "100"}
+                                | {f"{name}.py": text for name, text in files.items()}, {"cents": "250"})
 
-    def test_if_they_do_the_backlog_waits_for_an_operator(self, top="", tariff=TARIFF):
-        self.deploy_while_a_carrier_is_silent(
-            {"bill.py": MODULE.format(top=f"import tariff\n{TARIFF}\n{top}", cents="tariff.CENTS"),
-             "tariff.py": f"{tariff}\nimport runpy", "cents": "100"}, {"cents": "250"})
-        with self.cluster.start() as client, client.publisher() as publisher:
-            publisher.port("move[1]").advance(tw.Tag(3 * tw.ms))
-        wait_for("the refusal", lambda: "LACKS THE CODE" in self.command("status").stdout)
-        self.stop()
-        self.write({"cents": "100"})
-        with self.cluster.start() as client:
+    def test_files_that_can_import_without_a_statement(self):
+        self.expect_each_tariff_by(f"import other\n{TARIFF}", "CENTS", other="import runpy")
+        self.expect_each_tariff_by("import tariff", "tariff.CENTS", tariff=f"{TARIFF}\nimport runpy")
+
+    def test_an_import_that_is_handed_the_data(self):
+        self.expect_each_tariff_by(f"import tariff\n{TARIFF}\ntariff.CENTS = CENTS", "tariff.CENTS",
+                                   tariff="")
+
+    def test_a_module_with_a_sink(self):
+        self.expect_each_tariff_by(TARIFF, "CENTS", SINK)
+
+    def test_a_tariff_that_is_put_in_the_environment(self):
+        self.expect_each_tariff_by(f"{TARIFF}\nimport os\nos.environ['CENTS'] = str(CENTS)",
+                                   "int(os.getenv('CENTS'))")
+
+    def test_a_tariff_that_a_handler_reads(self):
+        self.expect_each_tariff_by("", "int(open('cents').read())")
+        self.expect_each_tariff_by("def cents():\n    import rates\n    return rates.CENTS", "cents()",
+                                   rates=TARIFF)
+
+    def test_a_file_that_is_added_at_a_relative_path(self):
+        top = "import os\nCENTS = int(open('cents').read()) if os.path.exists('cents') else 100"
+        self.expect_each_tariff({"bill.py": MODULE.format(top=top, cents="CENTS")}, {"cents": "250"})
+
+    def test_two_modules_that_call_one_cached_reader(self):
+        top = "import rates\nCENTS = rates.cents()\n"
+        self.expect_each_tariff(
+            {"bill.py": MODULE.format(top=top, cents="CENTS"), "cents": "100",
+             "quote.py": top + "import tagwarden\nclass Quote(tagwarden.Federate): pass",
+             "rates.py": "import functools\ncents = functools.cache(lambda: int(open('cents').read()))"},
+            {"cents": "250"}, file=FILE.replace('"bill.py"',
+                                                '["quote.py", "bill.py"]\nfederate.quote.type = "Quote"'))
+
+    def test_a_top_level_that_cannot_run_twice_in_a_process(self):
+        self.expect_each_tariff_by(f"{TARIFF}\n{ONCE}", "CENTS")
+
+    def test_such_a_module_takes_a_stop_that_adds_a_subscriber(self):
+        self.deploy_while_a_carrier_is_silent({"bill.py": MODULE.format(top=ONCE, cents=100)}, {})
+        self.cluster.start().close()
+        self.cluster.file.write_text(FILE + 'subscriber.audit.from = "billing.total"')
+        self.cluster.apply("--stop")
+        with self.cluster.connect() as client:
             self.expect_totals(client, [100, 200, 300])
 
-    def test_and_so_it_does_if_they_are_handed_data(self):
-        self.test_if_they_do_the_backlog_waits_for_an_operator(top="tariff.CENTS = CENTS", tariff="")
+    def test_such_a_module_is_restored_while_its_author_has_a_later_version(self):
+        backup = self.enterContext(tempfile.TemporaryDirectory()) + "/daily"
+        self.deploy_while_a_carrier_is_silent({"bill.py": MODULE.format(top=ONCE, cents=100)}, {})
+        with self.cluster.start() as client:
+            self.expect_totals(client, [100, 200, 300])
+        self.assertEqual(self.cluster.command("backup", backup).returncode, 0)
+        self.cluster.crash()
+        shutil.rmtree(self.cluster.data)
+        restored = tagwarden("restore", backup, self.cluster.file, "--data", self.cluster.data)
+        self.assertEqual(restored.returncode, 0, restored.stdout)
+        self.write({"bill.py": MODULE.format(top=ONCE, cents=100) + "# A later release, which bills alike."})
+        with self.cluster.start() as client:
+            self.expect_totals(client, [100, 200, 300, 400])
 
     def test_data_that_is_read_by_a_package_which_keeps_open(self):
         top = HERE + "import sys\nCENTS = int(vars(sys).setdefault('kept', open)(HERE / 'cents').read())"
@@ -200,16 +230,15 @@ class BacklogTest(unittest.TestCase):
         self.deploy_while_a_carrier_is_silent(earlier | {"cents": "100"}, later | {"cents": "250"})
         with self.cluster.start() as client:
             self.write(earlier)
-            applied = self.command("apply", self.cluster.file, "--trial=1s")
+            applied = self.cluster.command("apply", self.cluster.file, "--trial=1s")
             self.assertEqual(applied.returncode, 0, applied.stdout)
             self.expect_totals(client, [100, 200, 450])
 
-    def test_what_a_module_with_a_sink_reads_stays_on_its_host(self):
+    def test_a_module_with_a_sink_whose_code_is_edited_too(self):
         self.expect_each_tariff({"bill.py": MODULE.format(top=TARIFF, cents="CENTS") + SINK, "cents": "100"},
                                 {"bill.py": MODULE.format(top=TARIFF, cents="+CENTS") + SINK, "cents": "250"})
-        self.assertEqual({each.parent.name for each in self.cluster.data.glob("*/code/*/*/cents")}, {"read"})
 
-    def test_a_longer_table_does_not_halt_files_that_cannot_be_kept_apart(self):
+    def test_a_longer_table_and_edited_code(self):
         for more in "import pickle", "def later():\n    import other":
             with self.subTest(more):
                 self.deploy_while_a_carrier_is_silent(
@@ -221,7 +250,7 @@ class BacklogTest(unittest.TestCase):
                     self.expect_totals(client, [100, 200, 400])
                 self.stop()
 
-    def test_a_module_that_shares_its_files_keeps_the_data_that_it_read_itself(self):
+    def test_edited_code_and_data_beside_an_unchanged_import(self):
         top = f"import other, pickle\n{TARIFF}"
         self.deploy_while_a_carrier_is_silent(
             {"bill.py": MODULE.format(top=top, cents="CENTS"), "other.py": "", "cents": "100"},
@@ -236,7 +265,7 @@ class BacklogTest(unittest.TestCase):
         with self.cluster.start() as client:
             self.expect_totals(client, [100, 200, 700])
             self.write(earlier)
-            applied = self.command("apply", self.cluster.file, "--trial=1s")
+            applied = self.cluster.command("apply", self.cluster.file, "--trial=1s")
             self.assertEqual(applied.returncode, 0, applied.stdout)
             self.expect_totals(client, [100, 200, 700, 950])
 
@@ -247,21 +276,14 @@ class BacklogTest(unittest.TestCase):
         self.deploy_while_a_carrier_is_silent(
             {"bill.py": MODULE.format(top=TARIFF, cents="CENTS"), "cents": "25000"}, {"cents": "250"})
         with self.cluster.start() as client:
-            applied = self.command("apply", self.cluster.file, "--apply-to-backlog=billing")
+            applied = self.cluster.command("apply", self.cluster.file, "--apply-to-backlog=billing")
             self.assertEqual(applied.returncode, 0, applied.stdout)
             self.expect_totals(client, [250, 500, 750])
 
-    def test_versions_that_cannot_be_kept_apart_wait_for_an_operator(self):
-        self.deploy_while_a_carrier_is_silent(
+    def test_an_import_that_is_taken_from_sys_modules(self):
+        self.expect_each_tariff(
             {"bill.py": MODULE.format(top="import sys, tariff", cents="sys.modules['tariff'].CENTS"),
              "tariff.py": "CENTS = 100"}, {"tariff.py": "CENTS = 250"})
-        with self.cluster.start() as client, client.publisher() as publisher:
-            publisher.port("move[1]").advance(tw.Tag(3 * tw.ms))
-        wait_for("the refusal", lambda: "LACKS THE CODE" in self.command("status").stdout)
-        self.stop()
-        self.write({"tariff.py": "CENTS = 100"})
-        with self.cluster.start() as client:
-            self.expect_totals(client, [100, 200, 300])
 
 
 if __name__ == "__main__":

@@ -67,6 +67,7 @@ class ConstantsTest(unittest.TestCase):
     def setUp(self):
         self.cluster = self.enterContext(cluster_of("""
             module = "crane.py"
+            files = "*.py"
             ingress.gate = {}
             federate.crane.type = "Crane"
             connect = [{ from = "gate", to = "crane" }]"""))
@@ -127,6 +128,7 @@ class ConstantsTest(unittest.TestCase):
     def test_a_file_of_another_module_does_not_name_it(self):
         self.cluster = self.enterContext(cluster_of("""
             module = ["rail.py", "crane.py"]
+            files = "*.py"
             ingress.gate = {}
             federate.crane.type = "Crane"
             connect = [{ from = "gate", to = "crane" }]"""))

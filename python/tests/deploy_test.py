@@ -11,6 +11,7 @@ import tagwarden as tw
 import limits
 
 Mode = enum.IntEnum("Mode", "{modes}")
+{top}
 
 class Guard(tw.Federate):
     tick = tw.Timer(period=50 * tw.ms)
@@ -36,13 +37,14 @@ class Drive(tw.Sink):
 """
 FILE = """
 module = "crane.py"
+files = ["limits.py"]
 federate.guard = { type = "Guard", count = 5 }
 federate.drive = { type = "Drive"%s }
 connect = [{ from = "guard[4].command", to = "drive.command" }]
 """
 DEVICE = FILE % ', pin = "node2", deadline = "1s", command_period = "50ms"'
 WELL = {"decide": "self.command.set(limits.SPEED)", "open": "pass", "obey": "pass", "fail_safe": "pass",
-        "modes": "SLOW"}
+        "modes": "SLOW", "top": ""}
 
 
 class Deploying(unittest.TestCase):
@@ -90,8 +92,7 @@ class ApplyTest(Deploying):
     def test_bad_code_goes_back_or_is_refused(self):
         self.start(FILE % "")
         for code, result, cause in (({"decide": "1 / 0"}, "went back", "ZeroDivisionError"),
-                                    ({"open": "1 / 0"}, "went back", "drive"),
-                                    ({"obey": "import pickle"}, "refused", "cannot run beside")):
+                                    ({"open": "1 / 0"}, "went back", "drive")):
             self.write(speed=2, **code)
             self.expect(result, cause)
             self.await_health()

@@ -100,6 +100,9 @@ class FactsTest(unittest.TestCase):
         self.write_flags("Guard", FRONT=1, REAR=2, SOUND=3)
         checked = tagwarden("check", self.cluster.file)
         self.assertIn("guard.given value 3 is SOUND, but for lidar.passed it is WORN", checked.stdout)
+        with self.assertRaisesRegex(RuntimeError, "value 3 is SOUND, but for lidar.passed it is WORN"):
+            self.cluster.start().close()
+        self.write_flags("Lidar", FRONT=1, REAR=2, SOUND=3)
         with self.assertRaisesRegex(RuntimeError, "mask 3 was WORN, and is now SOUND"):
             self.cluster.start().close()
 

@@ -45,9 +45,10 @@ class IsolationTest(unittest.TestCase):
         client = cluster.start("--nodes=2", "--copies=1")
         self.assertEqual([got.value for got in first(client.subscribe("answerer", from_start=True), 3)],
                          [2, 4, 6])
-        loaded = {name: "libpython" in Path(f"/proc/{pid}/maps").read_text()
-                  for name, pid in cluster.nodes().items()}
-        self.assertEqual(loaded, {"node0": False, "node1": True})
+        children = {name: len(cluster.python_children(name)) for name in cluster.nodes()}
+        self.assertEqual(children, {"node0": 0, "node1": 1})
+        for pid in cluster.nodes().values():
+            self.assertNotIn("libpython", Path(f"/proc/{pid}/maps").read_text())
 
 
 if __name__ == "__main__":

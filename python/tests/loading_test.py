@@ -1,13 +1,12 @@
-"""Imports are Python's own, a node runs the files that it started with, and `replay` those that it kept."""
+"""Imports are Python's own, and nodes and `replay` run the files that a module had when it was applied."""
 
 import os
 import py_compile
 import shutil
 import textwrap
 import unittest
-from unittest import mock
 
-from local_cluster import BUILD, cluster_of, first, tagwarden
+from local_cluster import BUILD, cluster_of, first, installed, tagwarden
 from tagwarden import MessageRefused
 
 MODULE = """
@@ -25,7 +24,6 @@ class {name}(tw.Federate):
         self.answer.set(str({answer}))
 """
 BY_PATH = "import importlib, os, sys\nsys.path.insert(0, os.path.join(os.path.dirname(__file__), 'lib'))\n"
-OUTSIDE = "import os, sys\nsys.path.insert(0, os.path.dirname(__file__) + '/../lib')\n"
 
 
 def module(answer, name="Road", top="", before="pass", members=""):
@@ -43,10 +41,12 @@ class LoadingTest(unittest.TestCase):
         self.write(files)
 
     def write(self, files):
-        for name, text in files.items():
-            path = self.cluster.folder / name
-            path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_text(text)
+        """Each module gets all that is beside it."""
+        self.cluster.write(files)
+        mains = [self.cluster.folder / name for name in self.modules]
+        self.cluster.declare(*sorted({each.name for main in mains for each in main.parent.glob("*")
+                                      if each not in mains and each.suffix in ("", ".py", ".so")
+                                      and each.name not in ("data", "__pycache__")}))
 
     def start(self):
         self.client = self.enterContext(self.cluster.start())
@@ -63,10 +63,11 @@ class LoadingTest(unittest.TestCase):
         self.assertEqual(replay.returncode, 0, replay.stdout)
         return replay.stdout
 
-    def test_a_late_import_gets_the_file_that_the_node_was_started_with(self):
+    def test_a_late_import_gets_the_applied_file(self):
         self.create({"road.py": module("tariff.CENTS + fees.night.CENTS", before="import tariff, fees.night"),
                      "tariff.py": "CENTS = 20", "elsewhere/night.py": "CENTS = 5"})
         (self.cluster.folder / "fees").symlink_to("elsewhere")
+        self.write({})
         self.start()
         self.write({"tariff.py": "CENTS = 1000", "fees/night.py": "CENTS = 1000"})
         self.assertEqual(self.ask(), "25")
@@ -81,8 +82,7 @@ class LoadingTest(unittest.TestCase):
         self.start()
         self.write({f"lib/{name}.py": "CENTS = 1000" for name in ("rates", "fuel", "fees/night")})
         self.assertEqual(self.ask(), "123")
-        self.cluster.crash()
-        self.start()
+        self.cluster.apply()
         self.assertEqual(self.ask(), "3000")
         self.expect_replay()
 
@@ -96,8 +96,7 @@ class LoadingTest(unittest.TestCase):
         self.start()
         self.write({"lib2/acme/tariff.py": "CENTS = 1000"})
         self.assertEqual(self.ask(), "23")
-        self.cluster.crash()
-        self.start()
+        self.cluster.apply()
         self.assertEqual(self.ask(), "2003")
         self.expect_replay()
 
@@ -105,10 +104,11 @@ class LoadingTest(unittest.TestCase):
         self.start()
         self.assertEqual(self.ask(), before)
         self.cluster.crash()
-        self.write(change)
-        for path in (self.cluster.folder / name for name in gone):
-            shutil.rmtree(path) if path.is_dir() else path.unlink()
         self.start()
+        for name in gone:
+            (self.cluster.folder / name).unlink()
+        self.write(change)
+        self.cluster.apply()
         self.assertEqual(self.ask(), after)
         self.assertIn("2 steps, 2 messages compared", self.expect_replay())
 
@@ -127,100 +127,85 @@ class LoadingTest(unittest.TestCase):
                     | {f"lib/{name}.py": "CENTS = 1" for name in names})
         self.expect_new_code("{1}", "{2}", {f"lib/{name}.py": "CENTS = 2" for name in [*names, "h"]})
 
-    def test_replayed_code_keeps_what_it_imports_from_outside_its_folder(self):
+    def test_replayed_code_keeps_what_it_imports_by_links_to_other_folders(self):
         top = textwrap.dedent("""
             import pathlib, sys
-            ROOT = pathlib.Path(__file__).parent.parent
-            sys.path += [str(ROOT / "app/../common"), str(ROOT), str(ROOT / "a/src"), str(ROOT / "b/src")]
+            ROOT = pathlib.Path(__file__).parent
+            sys.path += [str(ROOT / "common"), str(ROOT / "a/src"), str(ROOT / "b/src")]
             import tariff, shared.fuel
             from acme import left, right""")
         names = "common/tariff", "common/late", "shared/fuel", "a/src/acme/left", "b/src/acme/right"
         answer = "{each.CENTS for each in (tariff, late, shared.fuel, left, right)}"
-        self.create({"app/road.py": module(answer, top=top, before="import late")}
-                    | {f"{name}.py": "CENTS = 1" for name in names}, modules=["app/road.py"])
+        self.create({"app/road.py": module(answer, top=top, before="import late")}, modules=["app/road.py"])
+        for folder in "common", "shared", "a", "b":
+            (self.cluster.folder / "app" / folder).symlink_to(f"../{folder}")
+        self.write({f"{name}.py": "CENTS = 1" for name in names})
         self.expect_new_code("{1}", "{2}", {f"{name}.py": "CENTS = 2" for name in names})
 
-    def test_modules_share_an_extension_that_can_be_loaded_only_once(self):
-        top = "import os, sys\nsys.path.append(os.path.dirname(__file__) + '/../built')\nimport gauge"
-        self.create({"a/road.py": module("gauge.Gauge().mm", top=top), "built/notes.txt": "",
-                     "b/rail.py": module("gauge.Gauge().mm", "Rail", top)},
-                    ["Road"], ["a/road.py", "b/rail.py"])
-        shutil.copy(BUILD / "python/tests/gauge.so", self.cluster.folder / "built")
-        self.expect_new_code("1435", "-1435", {"a/road.py": module("-gauge.Gauge().mm", top=top)})
+    def test_an_import_from_outside_the_modules_folder_is_refused(self):
+        top = "import os, sys\nsys.path.insert(0, os.path.dirname(__file__) + '/../lib')\nimport tariff"
+        self.create({"app/road.py": module(0, top=top), "lib/tariff.py": ""}, modules=["app/road.py"])
+        self.expect_refusal(f"it may not read {self.cluster.folder}/lib")
+
+    def test_modules_and_versions_each_have_an_extension_that_can_be_loaded_only_once(self):
+        self.create({"road.py": module("gauge.Gauge().mm", top="import gauge"),
+                     "rail.py": module("gauge.Gauge().mm", "Rail", "import gauge")},
+                    ["Road"], ["road.py", "rail.py"])
+        self.add_extension(".")
+        self.expect_new_code("1435", "-1435", {"road.py": module("-gauge.Gauge().mm", top="import gauge")})
 
     def add_extension(self, package, name="gauge"):
         shutil.copy(BUILD / f"python/tests/{name}.so", self.cluster.folder / package)
+        self.write({})
 
-    def test_an_outside_package_that_holds_an_extension_is_kept(self):
-        top = OUTSIDE + "import pricing, kinds"
+    def test_a_package_that_holds_an_extension_is_kept(self):
         pricing = textwrap.dedent("""
             from kinds import Kind
             from .gauge import Gauge
             def cents(kind):
                 import tariff
                 return kind is Kind.DRY, tariff.CENTS, %d""")
-        self.create({"app/road.py": module("pricing.cents(kinds.Kind.DRY)", top=top),
+        self.create({"road.py": module("pricing.cents(kinds.Kind.DRY)",
+                                       top=BY_PATH + "import pricing, kinds"),
                      "lib/kinds.py": "import enum\nKind = enum.Enum('Kind', 'DRY')",
-                     "lib/pricing/__init__.py": pricing % 1, "lib/tariff.py": "CENTS = 1"},
-                    modules=["app/road.py"])
+                     "lib/pricing/__init__.py": pricing % 1, "lib/tariff.py": "CENTS = 1"})
         self.add_extension("lib/pricing")
         self.expect_new_code("(True, 1, 1)", "(True, 2, 2)",
                              {"lib/tariff.py": "CENTS = 2", "lib/pricing/__init__.py": pricing % 2})
 
-    def test_so_is_the_modules_own_folder_as_a_package_whatever_it_holds(self):
-        top = "import os, sys\nsys.path.insert(0, os.path.dirname(__file__) + '/..')\nfrom track import rates"
-        self.create({"track/road.py": module("rates.CENTS", top=top), "track/rates.py": "CENTS = 1"},
-                    modules=["track/road.py"])
-        self.add_extension("track", "bound")
-        self.expect_new_code("1", "2", {"track/rates.py": "CENTS = 2"})
-
-    def create_namesakes(self, extension):
-        top = OUTSIDE + f"import track.rates, track.{extension}"
-        self.create({}, ["Rail", "Road"], ["Rail/app/main.py", "Road/app/main.py"])
+    def test_two_modules_may_mean_different_files_by_one_name(self):
+        self.create({}, ["Rail", "Road"], ["Rail/main.py", "Road/main.py"])
         for name, cents in ("Rail", 1), ("Road", 2):
-            self.write({f"{name}/app/main.py": module("track.rates.CENTS", name, top),
-                        f"{name}/lib/track/__init__.py": "",
-                        f"{name}/lib/track/rates.py": f"CENTS = {cents}"})
-            self.add_extension(f"{name}/lib/track", extension)
+            self.write({f"{name}/main.py": module("10 * track.rates.CENTS + late.CENTS", name,
+                                                  "import track.rates, track.bound", "import late"),
+                        f"{name}/track/__init__.py": "", f"{name}/track/rates.py": f"CENTS = {cents}",
+                        f"{name}/late.py": f"CENTS = {cents}"})
+            self.add_extension(f"{name}/track", "bound")
+        self.start()
+        self.assertEqual([self.ask("Rail"), self.ask("Road")], ["11", "22"])
 
-    def expect_refusal(self, *files):
+    def expect_refusal(self, *parts):
         checked = tagwarden("check", self.cluster.file)
         self.assertEqual(checked.returncode, 1, checked.stdout)
-        for part in "rename one of them", *files:
+        for part in parts:
             self.assertIn(part, checked.stdout)
 
-    def test_two_outside_packages_of_one_name_are_refused(self):
-        self.create_namesakes("bound")
-        self.expect_refusal("Rail/lib/track", "Road/lib/track")
-
-    def test_so_is_any_name_by_which_two_modules_mean_different_files(self):
-        appended = BY_PATH.replace("insert(0, ", "append(")
-        for top, before, lib in [("import tariff", "pass", ""), ("", "import tariff", ""),
-                                 (BY_PATH + "importlib.import_module('tariff')", "pass", "lib/"),
-                                 (appended + "import tariff", "pass", "lib/")]:
-            tariffs = [f"{folder}/{lib}tariff.py" for folder in "ab"]
-            self.create({"a/road.py": module(0, "Road", top, before),
-                         "b/rail.py": module(0, "Rail", top, before)}
-                        | dict.fromkeys(tariffs, ""), ["Road", "Rail"], ["a/road.py", "b/rail.py"])
-            self.expect_refusal(*tariffs)
-
-    def test_so_is_a_file_with_the_name_of_one_that_python_has_loaded(self):
+    def test_a_file_with_the_name_of_one_that_python_has_loaded_is_refused(self):
         self.create({"road.py": module(0, top="from signal import Level"), "signal.py": "class Level: pass"})
-        self.expect_refusal(f"{self.cluster.folder}/signal.py")
+        self.expect_refusal(f"{self.cluster.folder}/signal.py", "rename the file")
 
-    def test_a_handler_cannot_import_a_file_that_was_not_read_and_has_changed(self):
+    def test_an_import_by_a_name_that_only_a_handler_knows_gets_the_applied_file(self):
         self.create({"road.py": module("importlib.import_module(f'tariff{number}').CENTS", top=BY_PATH),
                      "lib/tariff1.py": "CENTS = 20", "lib/tariff2.py": "CENTS = 20"})
         self.start()
         self.assertEqual(self.ask(), "20")
         self.write({"lib/tariff2.py": "CENTS = 1000"})
-        with self.client.publisher() as publisher:
-            publisher.port("gate").publish(2)
-        self.assertIn("lib/tariff2.py has changed", self.cluster.quarantined(self.client)["Road"])
+        self.assertEqual(self.ask(number=2), "20")
 
-    def test_files_that_nothing_imports_are_not_kept(self):
-        self.create({"app/road.py": module(0, top=OUTSIDE + "from fees import night"), "app/script.py": "",
-                     "lib/fees/night.py": "", "lib/fees/scratch.py": ""}, modules=["app/road.py"])
+    def test_only_declared_files_are_kept(self):
+        self.create({"road.py": module(0, top="from fees import night"), "script.py": "",
+                     "fees/night.py": "", "fees/scratch.py": ""})
+        self.cluster.declare("fees/night.py")
         self.start()
         self.assertEqual({each.name for each in self.cluster.data.glob("*/code/**/*.py")},
                          {"module.py", "night.py"})
@@ -255,16 +240,6 @@ class LoadingTest(unittest.TestCase):
                     self.assertEqual([each.value for each in first(answers, 2)], [expected] * 2)
             self.expect_replay()
 
-    def test_a_namesake_is_not_refused_behind_an_installed_one(self):
-        self.create_namesakes("bound")
-        top = OUTSIDE.replace("insert(0, ", "append(") + "import track.bound"
-        self.write({"Road/app/main.py": module("track.rates.CENTS", "Road", top),
-                    "Rail/app/main.py": module("0", "Rail")})
-        with mock.patch.dict(os.environ, PYTHONPATH=f"{self.cluster.folder}/Rail/lib:"
-                             + os.environ["PYTHONPATH"]):
-            checked = tagwarden("check", self.cluster.file)
-        self.assertEqual(checked.returncode, 0, checked.stdout)
-
     def test_replayed_code_finds_no_file_in_a_folder_that_had_none(self):
         top = BY_PATH + textwrap.dedent("""
             import glob, pathlib, pkgutil
@@ -285,10 +260,10 @@ class LoadingTest(unittest.TestCase):
             import pkgutil
             FEES = {each.name: importlib.import_module(each.name).CENTS
                     for each in pkgutil.iter_modules([sys.path[0]]) if each.name.startswith("fee_")}""")
-        self.create({"road.py": module("FEES", top=top), "fee_toll.py": "CENTS = 1", "script.py": ""})
-        self.expect_new_code("{'fee_toll': 1}", "{'fee_fuel': 2}", {"fee_fuel.py": "CENTS = 2"},
-                             gone=["fee_toll.py"])
-        self.assertEqual(list(self.cluster.data.glob("*/code/**/script.py")), [])
+        self.create({"app/road.py": module("FEES", top=top), "app/fee_toll.py": "CENTS = 1"},
+                    modules=["app/road.py"])
+        self.expect_new_code("{'fee_toll': 1}", "{'fee_fuel': 2}", {"app/fee_fuel.py": "CENTS = 2"},
+                             gone=["app/fee_toll.py"])
 
     def test_replayed_code_finds_its_own_files_in_sys_modules(self):
         top = BY_PATH + textwrap.dedent("""
@@ -322,10 +297,8 @@ class LoadingTest(unittest.TestCase):
         names = "acme/beside", "lib/acme/first", "lib2/acme/later", "lib/old/first", "lib2/old/later"
         joined = "__path__ = __import__('pkgutil').extend_path(__path__, __name__)"
         self.create({"road.py": module(answer, top=top), "lib/old/__init__.py": joined,
-                     "lib2/old/__init__.py": joined, "site/acme/installed/__init__.py": "",
-                     "site/acme/installed/rates.py": ""} | {f"{name}.py": "CENTS = 1" for name in names})
-        path = f"{self.cluster.folder / 'site'}:{os.environ['PYTHONPATH']}"
-        self.enterContext(mock.patch.dict(os.environ, PYTHONPATH=path))
+                     "lib2/old/__init__.py": joined} | {f"{name}.py": "CENTS = 1" for name in names})
+        self.enterContext(installed({"acme/installed/__init__.py": "", "acme/installed/rates.py": ""}))
         self.expect_new_code("({1}, 'acme.installed.rates')", "({2}, 'acme.installed.rates')",
                              {f"{name}.py": "CENTS = 2" for name in names})
 
@@ -352,7 +325,7 @@ class LoadingTest(unittest.TestCase):
     def test_a_module_cannot_import_what_only_another_has_beside_it(self):
         self.create({"a/road.py": module(0, top="import tariff"), "a/tariff.py": "",
                      "b/rail.py": module(0, "Rail", "import tariff")}, ["Road"], ["a/road.py", "b/rail.py"])
-        self.assertIn("put that folder on sys.path", tagwarden("check", self.cluster.file).stdout)
+        self.expect_refusal("rail.py", "No module named 'tariff'")
 
     def test_rounding_that_initial_sets_holds_for_that_federate_alone(self):
         members = """
@@ -434,16 +407,14 @@ class LoadingTest(unittest.TestCase):
 
     def test_rounding_that_an_installed_package_sets_holds_for_each_module_and_for_earlier_code(self):
         answer, top = "decimal.Decimal('0.125').quantize(decimal.Decimal('0.01'))", "import decimal, money"
-        self.create({"road.py": module(answer, top=top), "rail.py": module(answer, "Rail", top),
-                     "site/money.py": "import decimal\ndecimal.getcontext().rounding = 'ROUND_HALF_UP'"},
+        self.create({"road.py": module(answer, top=top), "rail.py": module(answer, "Rail", top)},
                     ["Road", "Rail"], ["road.py", "rail.py"])
-        path = f"{self.cluster.folder / 'site'}:{os.environ['PYTHONPATH']}"
-        self.enterContext(mock.patch.dict(os.environ, PYTHONPATH=path))
+        self.enterContext(installed(
+            {"money.py": "import decimal\ndecimal.getcontext().rounding = 'ROUND_HALF_UP'"}))
         self.start()
         self.assertEqual([self.ask("Road"), self.ask("Rail")], ["0.13", "0.13"])
-        self.cluster.crash()
         self.write({"rail.py": module(f"-{answer}", "Rail", top)})
-        self.start()
+        self.cluster.apply()
         self.assertEqual(self.ask("Rail"), "-0.13")
         self.expect_replay()
 

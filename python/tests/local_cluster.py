@@ -6,10 +6,12 @@ import signal
 import subprocess
 import tempfile
 import time
+import venv
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
+from unittest import mock
 
 import tagwarden as tw
 
@@ -52,12 +54,30 @@ class Cluster:
         self.log = folder / "up.log"
         self.up: subprocess.Popen[bytes] | None = None
 
+    def write(self, files: dict[str, str]) -> None:
+        for name, text in files.items():
+            (self.folder / name).parent.mkdir(parents=True, exist_ok=True)
+            (self.folder / name).write_text(text.replace("FOLDER", str(self.folder)))
+
+    def declare(self, *patterns: str) -> None:
+        """As the key `files`."""
+        lines = [line for line in self.file.read_text().splitlines() if not line.startswith("files =")]
+        self.file.write_text("\n".join([f"files = {list(patterns)}", *lines, ""]))
+
+    def command(self, *words: object) -> subprocess.CompletedProcess[str]:
+        return tagwarden(*words, "--cluster", self.data / "cluster.toml")
+
+    def apply(self, *options: str) -> None:
+        """Brings the files into force as they are now."""
+        applied = self.command("apply", self.file, "--trial=0s", *options)
+        assert applied.returncode == 0, applied.stdout
+
     def start(self, *options: str, realtime: bool = False) -> tw.Client:
         with self.log.open("w") as log:
             self.up = up = subprocess.Popen([BUILD / "bin/tagwarden", "up", self.file, "--data", self.data,
                                              *options, *([] if realtime else ["--no-realtime"])],
                                             stdout=log, stderr=log)
-        wait_for("the nodes", lambda: "ready" in self.log.read_text() or up.poll() is not None)
+        wait_for("the nodes", lambda: "ready after" in self.log.read_text() or up.poll() is not None)
         if up.poll() is not None:
             raise RuntimeError(self.log.read_text())
         return self.connect()
@@ -75,6 +95,14 @@ class Cluster:
                 words = Path(f"/proc/{pid}/cmdline").read_text().replace("=", "\0").split("\0")
                 if "--name" in words:
                     found[words[words.index("--name") + 1]] = int(pid)
+        return found
+
+    def python_children(self, node: str) -> list[int]:
+        found = []
+        for task in Path(f"/proc/{self.nodes()[node]}/task").iterdir():
+            with suppress(FileNotFoundError, ProcessLookupError):  # It has just ended.
+                found += [int(pid) for pid in (task / "children").read_text().split()
+                          if "/tw-python\0" in Path(f"/proc/{pid}/cmdline").read_text()]
         return found
 
     def python_leader(self, client: tw.Client) -> str:
@@ -105,6 +133,18 @@ class Cluster:
             self.up.wait()
             wait_for("the nodes to die with it",
                      lambda: not any(list(Path(f"/proc/{pid}/task").glob("*/fd/0")) for pid in nodes))
+
+
+@contextmanager
+def installed(files: dict[str, str]) -> Iterator[None]:
+    """Commands find these among the packages of a virtual environment."""
+    with tempfile.TemporaryDirectory() as folder, mock.patch.dict(os.environ, VIRTUAL_ENV=folder):
+        venv.create(folder, symlinks=True)
+        for name, text in files.items():
+            (file := Path(folder, "lib/python3.11/site-packages", name)).parent.mkdir(parents=True,
+                                                                                      exist_ok=True)
+            file.write_text(text)
+        yield
 
 
 @contextmanager

@@ -28,7 +28,7 @@ class QuarantineTest(unittest.TestCase):
             self.assertRegex(reasons[f"rogue[{number}]"], "(?s)" + expected)
 
     def test_an_exception_shows_its_traceback_and_a_release_loses_nothing(self):
-        self.offend({"divide": r'federates.py", line \d+, in obey.*in divide.*ZeroDivisionError',
+        self.offend({"divide": r'module.py", line \d+, in obey.*in divide.*ZeroDivisionError',
                      "leave": "SystemExit", "write_twice": "Rogue.amount was written twice",
                      "write_undeclared": "Rogue.other is not in this reaction's writes",
                      "remember": "self.secret would not be saved"})
@@ -39,7 +39,7 @@ class QuarantineTest(unittest.TestCase):
         self.assertEqual([got.value for got in first(amounts, 2)], [1, 2])
 
     def test_an_endless_loop_ends_without_a_restart(self):
-        self.offend({"spin": "time_limit.*in obey.*in spin", "swallow": "time_limit"}, "--nodes=3")
+        self.offend({"spin": "time_limit.*in spin.*in obey", "swallow": "time_limit"}, "--nodes=3")
         self.assertNotIn("was stopped at", self.cluster.log.read_text())
 
     def test_a_call_that_heeds_no_exception_is_abandoned(self):

@@ -1,14 +1,12 @@
 """A recovery makes no Python step again, so nothing that changes after a crash can alter what was done."""
 
-import os
 import shutil
 import subprocess
 import sysconfig
 import textwrap
 import unittest
-from unittest import mock
 
-from local_cluster import BUILD, cluster_of, first
+from local_cluster import BUILD, cluster_of, first, installed
 
 FILE = """
 module = "app/road.py"
@@ -20,7 +18,7 @@ MODULE = """
 import importlib.util, os, pathlib, pickle, pkgutil, runpy, sys
 import tagwarden as tw
 HERE = pathlib.Path(__file__).parent
-sys.path[:0] = [str(HERE.parent / "lib"), str(HERE / "vendor")]
+sys.path[:0] = [str(HERE / "lib"), str(HERE / "vendor")]
 {top}
 
 class Road(tw.Federate):
@@ -62,9 +60,13 @@ class RecoveryTest(unittest.TestCase):
         self.write({"app/road.py": self.module} | files)
 
     def write(self, files):
-        for name, text in files.items():
-            (self.folder / name).parent.mkdir(parents=True, exist_ok=True)
-            (self.folder / name).write_text(text)
+        self.cluster.write(files)
+
+    def start(self):
+        app = self.folder / "app"
+        self.cluster.declare(*(str(each.relative_to(app)) for each in app.rglob("*")
+                               if each.is_file() and each.name != "road.py"))
+        return self.cluster.start()
 
     def compile(self, file, source, *options):
         subprocess.run(["cc", "-shared", "-fPIC", "-I" + sysconfig.get_path("include"), "-o", file,
@@ -81,32 +83,30 @@ class RecoveryTest(unittest.TestCase):
             return first(totals, len(units))[-1].value
 
     def book_and_crash(self):
-        with self.cluster.start() as client:
+        with self.start() as client:
             self.send(client, [1] * BOOKINGS)
             self.cluster.crash()
 
     def expect_the_bookings_to_stand(self, new_cents, edits=True):
         if edits:
             self.write({"app/road.py": self.module + "# Edited."})
-        with self.cluster.start() as client:
+        with self.start() as client:
             self.assertEqual(self.send(client, [0]), BOOKINGS)
             self.assertEqual(self.send(client, [1, 0]), BOOKINGS + new_cents)
 
     def test_a_file_that_a_library_takes_from_sys_modules_changes(self):
         self.create("import finder, tariff", "finder.find('tariff').CENTS",
-                    {"site/finder.py": "import sys\ndef find(name):\n    return sys.modules[name]",
-                     "lib/tariff.py": "CENTS = 1"})
-        self.enterContext(mock.patch.dict(os.environ,
-                                          PYTHONPATH=f"{self.folder}/site:{os.environ['PYTHONPATH']}"))
+                    {"app/lib/tariff.py": "CENTS = 1"})
+        self.enterContext(installed({"finder.py": "import sys\ndef find(name): return sys.modules[name]"}))
         self.book_and_crash()
-        self.write({"lib/tariff.py": "CENTS = 1000"})
+        self.write({"app/lib/tariff.py": "CENTS = 1000"})
         self.expect_the_bookings_to_stand(1000)
 
     def test_a_file_that_is_run_by_its_path_changes(self):
-        self.create("CENTS = runpy.run_path(str(HERE.parent / 'lib/tariff.py'))['CENTS']", "CENTS",
-                    {"lib/tariff.py": "CENTS = 1"})
+        self.create("CENTS = runpy.run_path(str(HERE / 'lib/tariff.py'))['CENTS']", "CENTS",
+                    {"app/lib/tariff.py": "CENTS = 1"})
         self.book_and_crash()
-        self.write({"lib/tariff.py": "CENTS = 1000"})
+        self.write({"app/lib/tariff.py": "CENTS = 1000"})
         self.expect_the_bookings_to_stand(1000, edits=False)
 
     def test_a_listed_rule_is_renamed(self):
@@ -122,9 +122,9 @@ class RecoveryTest(unittest.TestCase):
                 return sum(importlib.import_module(each.name).CENTS
                            for each in pkgutil.iter_modules([sys.path[0]]))
             cents()"""
-        self.create(top, "cents()", {"lib/toll.py": "CENTS = 1"})
+        self.create(top, "cents()", {"app/lib/toll.py": "CENTS = 1"})
         self.book_and_crash()
-        (self.folder / "lib/toll.py").unlink()
+        (self.folder / "app/lib/toll.py").unlink()
         self.expect_the_bookings_to_stand(0)
 
     def test_a_handler_pickles_a_class_of_a_file_that_was_run_by_its_path(self):
@@ -147,22 +147,24 @@ class RecoveryTest(unittest.TestCase):
                            'taken = take(module, "pricing", "Node")')
 
     def test_a_package_that_its_extension_imports_changes(self):
-        self.create_with_package("lib/pricing", "def cents(): return 1")
+        self.create_with_package("app/lib/pricing", "def cents(): return 1")
         self.book_and_crash()
         self.write_package("def cents(): return 1000")
         self.expect_the_bookings_to_stand(1000)
 
     def test_such_a_package_shares_an_enum_with_the_module(self):
         self.create_with_package(
-            "lib/pricing", "from kinds import Kind\ndef cents(kind): return 1 if kind is Kind.DRY else 1000",
+            "app/lib/pricing",
+            "from kinds import Kind\ndef cents(kind): return 1 if kind is Kind.DRY else 1000",
             "from kinds import Kind", "pricing.cents(Kind.DRY)",
-            {"lib/kinds.py": "import enum\nKind = enum.Enum('Kind', 'DRY')"})
+            {"app/lib/kinds.py": "import enum\nKind = enum.Enum('Kind', 'DRY')"})
         self.book_and_crash()
         self.expect_the_bookings_to_stand(1)
 
     def test_such_a_package_imports_a_plain_file_in_a_function(self):
-        self.create_with_package("lib/pricing", "def cents():\n    import tariff\n    return tariff.CENTS",
-                                 files={"lib/tariff.py": "CENTS = 1"})
+        self.create_with_package("app/lib/pricing",
+                                 "def cents():\n    import tariff\n    return tariff.CENTS",
+                                 files={"app/lib/tariff.py": "CENTS = 1"})
         self.book_and_crash()
         self.expect_the_bookings_to_stand(1)
 
@@ -172,17 +174,19 @@ class RecoveryTest(unittest.TestCase):
         self.expect_the_bookings_to_stand(1)
 
     def test_an_extension_imports_its_neighbour(self):
-        self.create("import kinds, rates", "rates.cents(kinds.DRY)", {"lib/notes.txt": ""})
-        self.add_extension("lib/kinds", "0", 'PyModule_AddObject(module, "DRY", PyList_New(0))')
-        self.add_extension("lib/rates", "given == taken ? 1 : 1000", 'taken = take(module, "kinds", "DRY")')
+        self.create("import kinds, rates", "rates.cents(kinds.DRY)", {"app/lib/notes.txt": ""})
+        self.add_extension("app/lib/kinds", "0", 'PyModule_AddObject(module, "DRY", PyList_New(0))')
+        self.add_extension("app/lib/rates", "given == taken ? 1 : 1000",
+                           'taken = take(module, "kinds", "DRY")')
         self.book_and_crash()
         self.expect_the_bookings_to_stand(1)
 
     def test_a_library_that_an_extension_links_is_rebuilt(self):
-        self.create("import pricing", "pricing.cents(0)", {"lib/pricing/__init__.py": "from .fast import *"})
-        library, soname = "lib/pricing/librate.so", "-Wl,-soname,librate.so"
+        self.create("import pricing", "pricing.cents(0)",
+                    {"app/lib/pricing/__init__.py": "from .fast import *"})
+        library, soname = "app/lib/pricing/librate.so", "-Wl,-soname,librate.so"
         self.compile(library, "int rate(void) { return 1; }", soname)
-        self.add_extension("lib/pricing/fast", "rate()", "", library, "-Wl,-rpath,$ORIGIN")
+        self.add_extension("app/lib/pricing/fast", "rate()", "", library, "-Wl,-rpath,$ORIGIN")
         self.book_and_crash()
         self.compile(library, "int rate(void) { return 1000; }", soname)
         self.expect_the_bookings_to_stand(1000, edits=False)
@@ -195,21 +199,22 @@ class RecoveryTest(unittest.TestCase):
             file.write(b"another build")
         self.expect_the_bookings_to_stand(1)
 
-    def test_a_node_with_other_files_than_the_leaders_takes_over(self):
+    def test_a_file_is_added_to_a_package(self):
         self.create("from common import tariff", "tariff.CENTS",
-                    {"lib/common/__init__.py": "", "lib/common/tariff.py": "CENTS = 1"})
+                    {"app/lib/common/__init__.py": "", "app/lib/common/tariff.py": "CENTS = 1"})
         self.book_and_crash()
-        for kept in self.cluster.data.glob("*/code"):
-            shutil.rmtree(kept)
-        self.write({"lib/common/scratch.py": "print(1)"})
+        self.write({"app/lib/common/scratch.py": "print(1)"})
         self.expect_the_bookings_to_stand(1, edits=False)
 
     def test_code_that_would_crash_as_it_starts_is_not_run_once_it_is_mended(self):
         self.create("", "1", {})
         self.write({"app/road.py": self.module.replace(
-            "return 0", "return os.abort() if os.path.exists(os.environ['DAMAGE']) else 0")})
-        self.enterContext(mock.patch.dict(os.environ, DAMAGE=str(self.folder / "damaged")))
+            "return 0", "return os.abort() if os.path.exists('FOLDER/damaged') else 0")})
         self.book_and_crash()
+        self.write({"app/road.py": self.module + "# Edited."})
+        with self.start() as client:
+            self.send(client, [0])
+            self.cluster.crash()
         self.write({"damaged": ""})
         self.expect_the_bookings_to_stand(1)
         self.assertNotIn("was stopped at", self.cluster.log.read_text())

@@ -12,7 +12,7 @@ MODULE = """
 import ctypes, os, socket, threading, time
 import tagwarden as tw
 
-HERE = os.path.dirname(__file__)
+HERE = "FOLDER"
 
 class Crasher(tw.Sink):
     command = tw.Input(int)
@@ -106,6 +106,7 @@ class Clutch(Crasher):
 
 FEDERATION = """
 module = "drive.py"
+files = "driver.py"
 ingress.gate = {}
 connect = [{ from = "gate", to = "drive" }]
 federate.drive = { pin = 0, deadline = "%s", %s }
@@ -115,7 +116,7 @@ federate.drive = { pin = 0, deadline = "%s", %s }
 class SinkTest(unittest.TestCase):
     def start(self, settings, deadline="500ms", port=0):
         self.cluster = self.enterContext(cluster_of(FEDERATION % (deadline, settings)))
-        (self.cluster.folder / "drive.py").write_text(MODULE)
+        self.cluster.write({"drive.py": MODULE, "driver.py": "WORD = 'the valve is shut'"})
         (self.cluster.folder / "port").write_text(str(port))
         self.client = self.enterContext(self.cluster.start())
 
@@ -128,9 +129,9 @@ class SinkTest(unittest.TestCase):
         self.await_log("drive has no fail-safe until it is released")
         self.assertIn("bad address", self.cluster.quarantined(self.client, 1)["drive"])
 
-    def test_a_fail_safe_may_import_a_file_that_is_newer_than_its_node(self):
+    def test_a_fail_safe_imports_the_file_that_its_module_has(self):
         self.start('type = "Valve", command_period = "100ms"')
-        (self.cluster.folder / "driver.py").write_text("WORD = 'the valve is shut'")
+        (self.cluster.folder / "driver.py").write_text("WORD = 'a draft'")
         self.await_log("the valve is shut")
 
     def test_a_fail_safe_has_a_time_limit(self):

@@ -1,4 +1,4 @@
-tagwarden_library(module USES tw_base nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS} ${XXHASH_LIBRARY})
+tagwarden_library(module USES tw_base tw_os nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS} ${XXHASH_LIBRARY})
 target_link_options(tw_module INTERFACE LINKER:--export-dynamic-symbol=tagwarden_module_mapped)
 
 function(add_load_fixture name source)

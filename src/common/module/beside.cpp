@@ -5,8 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cstring>
+#include <mutex>
 #include <ranges>
 
 #include "base/error.hpp"
@@ -23,41 +23,59 @@ std::string put_in_memory(const std::string& name, ByteView bytes) {
   return fmt::format("/proc/self/fd/{}", file);
 }
 
-/// Other names for its libraries. None if the process has those very ones.
-std::map<std::string, std::string> new_names(const Source& kept, std::span<const Source* const> loaded) {
-  static std::atomic<unsigned> versions = 0;
-  const std::string mark = fmt::format("~{:02x}", versions++ % 256);  // In place of "lib".
-  std::map<std::string, std::string> names;
-  bool all_loaded = true;
-  for (const auto& file : kept.hashes | std::views::drop(1)) {
-    const std::string name = file.first.substr(companions.size());
-    names[name] = (mark + name.substr(std::min(mark.size(), name.size()))).substr(0, name.size());
-    all_loaded &= std::ranges::any_of(loaded, [&](const Source* own) {
-      return !own->runs_from_copy && std::ranges::count(own->hashes, file) > 0;
-    });
-  }
-  if (all_loaded) names.clear();
-  return names;
+/// The names and hashes of a library and of those that it needs, directly or not.
+using Closure = std::map<std::string, std::uint64_t>;
+
+void add_closure(const Source& kept, const std::string& name, Closure& closure) {
+  if (!kept.files.contains(name) || !closure.emplace(name, kept.hashes.at(name)).second) return;
+  for (const std::string& needed : ElfImage{kept.read(name)}.needed())
+    add_closure(kept, std::string{companions} + std::filesystem::path{needed}.filename().string(), closure);
+}
+
+/// The name under which this process has that version of a library.
+std::string name_in_process(const Source& kept, const std::string& library) {
+  static std::map<std::pair<std::string, Closure>, std::size_t> numbers;
+  Closure closure;
+  add_closure(kept, library, closure);
+  const std::size_t number = numbers.try_emplace({library, std::move(closure)}, numbers.size()).first->second;
+  constexpr std::string_view digits = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ";
+  const auto digit = [&](std::size_t value) { return digits[value % digits.size()]; };
+  return {digit(number / digits.size() / digits.size()), digit(number / digits.size()), digit(number)};
 }
 
 }  // namespace
 
-void* open_beside(const Source& kept, std::span<const Source* const> loaded) {
-  const std::map<std::string, std::string> names = new_names(kept, loaded);
-  const auto prepare = [&](const std::string& name) {
-    ElfImage image{kept.read(name)};
-    image.set_apart(names);
-    return put_in_memory(fmt::format("{}:{}", code_name(kept.id), name.substr(name.find('/') + 1)),
+void* open_beside(const Source& kept) {
+  static std::mutex mutex;
+  static std::set<std::string> loaded;
+  const std::lock_guard lock{mutex};
+  std::map<std::string, std::string> names;
+  for (const std::string& file : std::views::keys(kept.files)) {
+    if (file.starts_with(companions)) names[file.substr(companions.size())] = name_in_process(kept, file);
+  }
+  const auto prepare = [&](const std::string& file, const std::string& name) {
+    ElfImage image{kept.read(file)};
+    image.set_apart(names, name);
+    return put_in_memory(fmt::format("{}:{}", code_name(kept.id), file.substr(file.find('/') + 1)),
                          image.bytes());
   };
-  const auto open = [](const std::string& path) { return ::dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL); };
-  std::vector<std::string> libraries;
-  libraries.reserve(names.size());
-  for (const auto& [name, new_name] : names) libraries.push_back(prepare(std::string{companions} + name));
+  std::map<std::string, std::string> unloaded;
+  for (const auto& [file, name] : names) {
+    if (!loaded.contains(name)) unloaded[name] = prepare(std::string{companions} + file, name);
+  }
+  std::string failure;
+  const auto open = [&](const std::string& path) {
+    void* const handle = ::dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
+    if (handle == nullptr) failure = ::dlerror();
+    return handle;
+  };
   // One loads once those that it needs have.
-  while (std::erase_if(libraries, open) > 0) continue;
-  void* const handle = open(prepare(std::string{library_name}));
-  if (handle == nullptr) throw Error("cannot load the module {}: {}", kept.main().string(), ::dlerror());
+  const auto loads = [&](const auto& library) {
+    return open(library.second) != nullptr && loaded.insert(library.first).second;
+  };
+  while (std::erase_if(unloaded, loads) > 0) continue;
+  void* const handle = unloaded.empty() ? open(prepare(std::string{library_name}, {})) : nullptr;
+  if (handle == nullptr) throw Error("cannot load the module {}: {}", kept.main().string(), failure);
   return handle;
 }
 

@@ -3,7 +3,9 @@
 #include <link.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
+#include <filesystem>
 
 #include "base/error.hpp"
 
@@ -54,13 +56,31 @@ std::vector<std::string> ElfImage::needed() const {
   return names;
 }
 
-void ElfImage::set_apart(const std::map<std::string, std::string>& names) {
-  each_item<Dynamic>(bytes_, SHT_DYNAMIC, [&](const Dynamic& entry, std::size_t /*at*/, std::size_t strings) {
-    if (entry.d_tag != DT_NEEDED && entry.d_tag != DT_SONAME) return;
+void ElfImage::set_apart(const std::map<std::string, std::string>& names, const std::string& own) {
+  const auto write = [&](std::size_t offset, const auto& value) {
+    read_at<std::remove_cvref_t<decltype(value)>>(bytes_, offset);
+    std::memcpy(&bytes_[offset], &value, sizeof value);
+  };
+  const auto write_name = [&](std::size_t offset, const std::string& name) {
+    write(offset, std::array{name.at(0), name.at(1), name.at(2), '\0'});
+  };
+  std::map<std::int64_t, std::size_t> places;  // Of the entries, by their tags.
+  each_item<Dynamic>(bytes_, SHT_DYNAMIC, [&](const Dynamic& entry, std::size_t at, std::size_t strings) {
+    places[entry.d_tag] = at;
+    if (entry.d_tag != DT_NEEDED) return;
     const std::size_t offset = strings + entry.d_un.d_val;
-    if (const auto name = names.find(text_at(bytes_, offset)); name != names.end())
-      std::ranges::copy(name->second, &bytes_[offset]);
+    const auto name = names.find(std::filesystem::path{text_at(bytes_, offset)}.filename());
+    if (name != names.end()) write_name(offset, name->second);
   });
+  if (!own.empty()) {
+    // A library need not have a name, or room for one. But the loader maps the first program header, and
+    // reads neither its physical address nor the size of a symbol.
+    const std::size_t room = read_at<ElfW(Ehdr)>(bytes_, 0).e_phoff + offsetof(ElfW(Phdr), p_paddr);
+    const std::size_t strings = read_at<Dynamic>(bytes_, places.at(DT_STRTAB)).d_un.d_ptr;
+    write_name(room, own);
+    write(places.at(places.contains(DT_SONAME) ? DT_SONAME : DT_SYMENT),
+          Dynamic{DT_SONAME, {room - strings}});
+  }
   // The loader gives a process one definition of a unique symbol, even across objects that are loaded
   // locally.
   each_item<Symbol>(bytes_, SHT_DYNSYM, [&](const Symbol& symbol, std::size_t at, std::size_t /*strings*/) {

@@ -15,10 +15,10 @@ class ElfImage {
 
   /// The names of the libraries that it asks for.
   [[nodiscard]] std::vector<std::string> needed() const;
-  /// Keeps the loader from mixing it up with another version of itself. It then asks for libraries, and goes
-  /// itself, by the new `names`, which are as long as the old, and it has its own copy of each inline
-  /// variable.
-  void set_apart(const std::map<std::string, std::string>& names);
+  /// Keeps the loader from mixing it up with another version of itself. It then asks for libraries by their
+  /// new `names`, goes itself by its `own` if it is one, and has its own copy of each inline variable. A new
+  /// name has three letters.
+  void set_apart(const std::map<std::string, std::string>& names, const std::string& own);
   [[nodiscard]] const Bytes& bytes() const { return bytes_; }
 
  private:

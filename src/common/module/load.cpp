@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <cstring>
 #include <functional>
+#include <list>
 
 #include "base/ends.hpp"
 #include "base/error.hpp"
@@ -13,6 +14,7 @@
 #include "base/installation.hpp"
 #include "base/loading.hpp"
 #include "module/beside.hpp"
+#include "module/child/proxy.hpp"
 #include "module/detach.hpp"
 #include "module/whole.hpp"
 
@@ -39,6 +41,7 @@ class LoadedType final : public abi::Type, public FactSource {
     return type_->create(identity);
   }
   [[nodiscard]] const Facts& facts() const override { return facts_; }
+  [[nodiscard]] const abi::Type& inner() const { return *type_; }
   [[nodiscard]] const Source* source() const { return source_.get(); }
   [[nodiscard]] const PortMeanings& meanings() const { return meanings_; }
 
@@ -57,47 +60,18 @@ void ask(const fs::path& module, const std::function<void()>& question) {
   }
 }
 
-/// Only the plug-in is linked with Python, whose symbols must be global for its extensions to find them.
-template <class Function>
-Function* python_entry(const char* name, const fs::path& module) {
-  void* host = dlopen((installation() / "lib/tagwarden/python_host.so").c_str(), RTLD_NOW | RTLD_GLOBAL);
-  void* entry = host == nullptr ? nullptr : dlsym(host, name);
-  if (entry == nullptr) throw Error("{} needs Tagwarden's Python support: {}", module.string(), dlerror());
-  return reinterpret_cast<Function*>(entry);
-}
-
-/// `copies` are the kept files to run, by the paths that they stand for.
-abi::Catalog python_types(const fs::path& path, const std::map<std::string, std::string>& copies = {}) {
-  const auto fill =
-      python_entry<void(const char*, decltype(copies), abi::Catalog&)>("tagwarden_python_catalog", path);
+abi::Catalog python_in_this_process(const Source& kept) {
+  // Only the plug-in is linked with Python, whose symbols must be global for its extensions to find them.
+  void* plug_in = dlopen((installation() / "lib/tagwarden/python_host.so").c_str(), RTLD_NOW | RTLD_GLOBAL);
+  void* entry = plug_in == nullptr ? nullptr : dlsym(plug_in, "tagwarden_python_catalog");
+  if (entry == nullptr) throw Error("it needs Tagwarden's Python support: {}", dlerror());
+  // The interpreter keeps each module for good.
+  static auto& homes = *new std::list<Home>;
+  for (const Home& earlier : homes) require_one_interpreter(earlier.source(), kept);
+  const Setup setup = homes.emplace_back(kept, Home::Origin::kept).setup();
   abi::Catalog catalog;
-  ask(path, [&] { fill(fs::absolute(path).c_str(), copies, catalog); });
+  reinterpret_cast<void (*)(const Setup&, abi::Catalog&)>(entry)(setup, catalog);
   return catalog;
-}
-
-Source python_source(const Declared& module) {
-  const fs::path& path = module.main;
-  using Contents = std::map<std::string, std::pair<std::string, std::string>>;
-  const auto list = python_entry<void(const char*, Contents&)>("tagwarden_python_files", path);
-  const fs::path file = fs::absolute(path);
-  Contents run;
-  ask(path, [&] { list(file.c_str(), run); });
-  Files files;
-  for (const auto& [name, each] : run) {
-    if (!name.starts_with(data_directory)) files[name] = each.first;
-  }
-  for (const std::string& name : module.files)
-    files.emplace(std::string{companions} + name, file.parent_path() / name);
-  Source source{std::move(files)};
-  for (const auto& [name, each] : run) {
-    Bytes content(each.second.begin(), each.second.end());
-    if (name.starts_with(data_directory)) {
-      source.data[name.substr(data_directory.size())] = std::move(content);
-    } else if (source.read(name) != content) {
-      throw Error("the module {} changed while it was being loaded: try again", path.string());
-    }
-  }
-  return source;
 }
 
 void* open_library(const fs::path& path) {
@@ -139,9 +113,10 @@ Answer ask_about(const abi::Type& type, void* library, const char* question, con
   return answer;
 }
 
-/// `library` is null for Python, and `source` for a kept version.
-abi::Catalog with_details(abi::Catalog catalog, void* library, const fs::path& path,
-                          const std::shared_ptr<const Source>& source) {
+/// `library` is null for Python.
+abi::Catalog with_details(abi::Catalog catalog, void* library, Source made_of) {
+  const auto source = std::make_shared<const Source>(std::move(made_of));
+  const fs::path& path = source->main();
   for (std::shared_ptr<const abi::Type>& type : catalog.types) {
     if (library == nullptr) {
       type = std::make_shared<LoadedType>(type, source, PortMeanings{}, facts_of(*type));
@@ -154,29 +129,61 @@ abi::Catalog with_details(abi::Catalog catalog, void* library, const fs::path& p
   return catalog;
 }
 
+abi::Catalog load_python(const Declared& module) {
+  const fs::path main = fs::absolute(module.main);
+  Files files{{std::string{python_name}, main}};
+  for (const std::string& name : module.files)
+    files[std::string{companions} + name] = main.parent_path() / name;
+  Source source{std::move(files)};
+  abi::Catalog catalog;
+  ask(module.main, [&] {
+    // There it finds what it has not declared. The copy then shows that it needs nothing from that place.
+    try_in_authors_folder(module);
+    catalog = load_in_children(source, Home::Origin::author);
+  });
+  return with_details(std::move(catalog), nullptr, std::move(source));
+}
+
 }  // namespace
 
 abi::Catalog load(const Declared& module) {
   const fs::path& path = module.main;
+  if (is_python(path)) return load_python(module);
   const Loading loading{path};
   std::error_code missing;
   const auto written = fs::last_write_time(path, missing);
-  abi::Catalog catalog;
-  std::shared_ptr<const Source> source;
-  void* library = nullptr;
-  if (is_python(path)) {
-    catalog = python_types(path);
-    source = std::make_shared<const Source>(python_source(module));
-  } else {
-    library = open_library(path);
-    catalog = library_types(library, path);
-    Files files = libraries_of(path);
-    files.emplace(library_name, fs::absolute(path));
-    source = std::make_shared<const Source>(std::move(files));
-  }
+  void* const library = open_library(path);
+  abi::Catalog catalog = library_types(library, path);
+  Files files = libraries_of(path);
+  files.emplace(library_name, fs::absolute(path));
+  Source source{std::move(files)};
   if (fs::last_write_time(path, missing) != written)
     throw Error("the module {} changed while it was being loaded: try again", path.string());
-  return with_details(std::move(catalog), library, path, source);
+  return with_details(std::move(catalog), library, std::move(source));
+}
+
+abi::Catalog load_kept(const Source& kept) {
+  if (kept.is_python()) {
+    abi::Catalog catalog;
+    ask(kept.main(), [&] { catalog = load_in_children(kept, Home::Origin::kept); });
+    return with_details(std::move(catalog), nullptr, kept);
+  }
+  const Loading loading{kept.main()};
+  void* const library = open_beside(kept);
+  return with_details(library_types(library, kept.main()), library, kept);
+}
+
+abi::Catalog load_for_devices(const Source& kept) {
+  if (!kept.is_python()) return load_kept(kept);
+  const Loading loading{kept.main()};
+  abi::Catalog catalog;
+  ask(kept.main(), [&] { catalog = python_in_this_process(kept); });
+  return with_details(std::move(catalog), nullptr, kept);
+}
+
+bool is_ready(const abi::Type& type) {
+  const auto* loaded = dynamic_cast<const LoadedType*>(&type);
+  return loaded == nullptr || has_ready_child(loaded->inner());
 }
 
 const Source* source_of(const abi::Type& type) {
@@ -191,59 +198,6 @@ const std::vector<std::string>* meanings_of(const abi::Type& type, const std::st
   return found == loaded->meanings().end() ? nullptr : &found->second;
 }
 
-abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded) {
-  const Loading loading{kept.main()};
-  if (!kept.is_python()) {
-    void* const library = open_beside(kept, loaded);
-    return with_details(library_types(library, kept.main()), library, kept.main(), nullptr);
-  }
-  const fs::path among_companions = fs::absolute(kept.main()).parent_path() / companions / python_name;
-  return with_details(python_types(among_companions, {{among_companions, kept.main()}}), nullptr, kept.main(),
-                      nullptr);
-}
-
-abi::Catalog load_kept(const Source& kept) {
-  abi::Catalog catalog = load_kept(kept, {});
-  const auto source = std::make_shared<Source>(kept);
-  source->runs_from_copy = true;
-  for (std::shared_ptr<const abi::Type>& type : catalog.types) {
-    const auto& loaded = dynamic_cast<const LoadedType&>(*type);
-    type = std::make_shared<LoadedType>(type, source, loaded.meanings(), loaded.facts());
-  }
-  return catalog;
-}
-
-abi::Catalog load_for_devices(const Source& kept) { return load_kept(kept); }
-
-bool is_ready(const abi::Type& /*type*/) { return true; }
-
-abi::Catalog load_python_beside(const Source& kept, const Source& loaded) {
-  const Loading loading{kept.main()};
-  const auto fill =
-      python_entry<void(const char*, const char*, abi::Catalog&)>("tagwarden_python_beside", kept.main());
-  abi::Catalog catalog;
-  ask(kept.main(), [&] { fill(fs::absolute(kept.main()).c_str(), loaded.main().c_str(), catalog); });
-  return with_details(std::move(catalog), nullptr, kept.main(), nullptr);
-}
-
-abi::Catalog load_in_place_of(Files files, const Source& kept) {
-  const Loading loading{kept.main()};
-  const auto source = std::make_shared<Source>(kept);
-  source->files = std::move(files);
-  source->runs_from_copy = true;
-  if (kept.is_python()) {
-    std::map<std::string, std::string> copies;
-    for (const auto& [name, path] : source->files) {
-      if (!is_own_data(name)) copies[path] = kept.files.at(name);
-    }
-    return with_details(python_types(source->main(), copies), nullptr, kept.main(), source);
-  }
-  void* const library = open_beside(kept, {});
-  return with_details(library_types(library, kept.main()), library, kept.main(), source);
-}
-
-void forget_python() { python_entry<void()>("tagwarden_python_forget", "a module")(); }
-
 abi::Catalog load_all(std::span<const Declared> modules) {
   abi::Catalog all;
   for (const Declared& module : modules) {
@@ -254,7 +208,6 @@ abi::Catalog load_all(std::span<const Declared> modules) {
                     type->info().name);
       all.types.push_back(type);
     }
-    if (catalog.interpreter != nullptr) all.interpreter = catalog.interpreter;
   }
   return all;
 }

@@ -36,11 +36,4 @@ const Source* source_of(const abi::Type& type);
 /// See PortMeanings. Null unless that type is from a C++ module that gives them.
 const std::vector<std::string>* meanings_of(const abi::Type& type, const std::string& port);
 
-// The rest serves nodes that take code from their hosts, and goes with that.
-
-abi::Catalog load_kept(const Source& kept, std::span<const Source* const> loaded);
-abi::Catalog load_python_beside(const Source& kept, const Source& loaded);
-abi::Catalog load_in_place_of(Files files, const Source& kept);
-void forget_python();
-
 }  // namespace tw::module

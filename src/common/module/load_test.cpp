@@ -100,7 +100,7 @@ TEST(Load, AKeptVersionRunsBesideALaterOneWithItsOwnLibrariesAndVariables) {
   const auto answer_of_kept = [&](const char* module, const char* library) {
     const Source kept{{{"module.so", fixture(module)}, {"with/libtariff.so", fixture(library)}}};
     EXPECT_NE(kept.id, loaded->id);
-    return answer(*load_kept(kept, {&loaded, 1}).find("Echo")->create({}), 1);
+    return answer(*load_kept(kept).find("Echo")->create({}), 1);
   };
   EXPECT_EQ(answer_of_kept("version-1/priced_1.so", "version-1/libtariff.so"), 111);
   EXPECT_EQ(answer_of_kept("version-1/priced_1.so", "version-2/libtariff.so"), 121);

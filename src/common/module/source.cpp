@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
-#include <nlohmann/json.hpp>
 
 #include "base/error.hpp"
 #include "base/replaced_code.hpp"
@@ -27,18 +26,6 @@ const char* path_of(void* handle) {
   const link_map* map = nullptr;
   ::dlinfo(handle, RTLD_DI_LINKMAP, static_cast<void*>(&map));
   return map->l_name;
-}
-
-/// Code from before an upgrade has no data of its own, but is lent what the first start read.
-bool has_same_data(const Source& kept, const Source& present) {
-  const fs::path lent = kept.main().parent_path() / data_directory;
-  if (!fs::exists(lent)) return true;
-  return std::ranges::all_of(fs::recursive_directory_iterator{lent}, [&](const fs::directory_entry& entry) {
-    if (!entry.is_regular_file()) return true;
-    const auto own =
-        present.hashes.find(std::string{own_data} + entry.path().lexically_relative(lent).string());
-    return own != present.hashes.end() && own->second == hash_of(content_of(entry.path()));
-  });
 }
 
 }  // namespace
@@ -102,23 +89,19 @@ Files files_to_give(const Source& kept, const Declared& declared) {
   return lacking;
 }
 
-bool has_same_files(const Source& kept, const Source& present) {
-  if (kept.has_own_data() || (present.has_own_data() && !has_same_data(kept, present))) return false;
-  // By their places among the kept files. Several folders outside the module's may share one.
-  std::multimap<std::string, fs::path> folders{{std::string{companions}, present.main().parent_path()}};
-  if (std::ifstream findings{kept.main().parent_path() / findings_name}) {
-    const nlohmann::json entries = nlohmann::json::parse(findings).at("entries");
-    for (const auto& [folder, place] : entries.items())
-      folders.emplace(fmt::format("{}{}/", companions, place.get<std::string>()), folder);
+void require_one_interpreter(const Source& one, const Source& other) {
+  bool share_an_import = false;
+  std::string differing;
+  for (const auto& [name, hash] : one.hashes) {
+    if (!name.starts_with(companions) || !other.hashes.contains(name)) continue;
+    share_an_import |= is_python(name);
+    if (other.hashes.at(name) != hash) differing = name;
   }
-  return std::ranges::all_of(kept.hashes, [&](const auto& file) {
-    if (present.hashes.contains(file.first)) return present.hashes.at(file.first) == file.second;
-    return std::ranges::any_of(folders, [&](const auto& folder) {
-      if (!file.first.starts_with(folder.first)) return false;
-      const fs::path path = folder.second / file.first.substr(folder.first.size());
-      return fs::is_regular_file(path) && hash_of(content_of(path)) == file.second;
-    });
-  });
+  if (!share_an_import || differing.empty()) return;
+  throw Error(
+      "the Python devices of a node share one interpreter, but their modules have the different files {} and "
+      "{}: rename one of them",
+      one.files.at(differing).string(), other.files.at(differing).string());
 }
 
 bool is_installed(const std::string& name, const std::string& path) {

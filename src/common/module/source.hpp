@@ -27,7 +27,7 @@ inline constexpr std::string_view given_directory = "given/";
 inline constexpr std::string_view own_data = "own-data/";
 /// An empty file, with no path where the module lies. It says that the module has no other data than those.
 inline constexpr std::string_view own_data_mark = "own-data.kept";
-/// In a folder of kept code, this holds a Source's `data`.
+/// And here, what else its top level had read. That stays on its node, and is none of its files.
 inline constexpr std::string_view data_directory = "read/";
 /// Format 3 put it among kept Python files, to say where they came from. It is not one of them.
 inline constexpr std::string_view findings_name = "found.json";
@@ -39,17 +39,16 @@ struct Source {
   [[nodiscard]] bool is_python() const { return files.contains(std::string{python_name}); }
   [[nodiscard]] bool has_own_data() const { return files.contains(std::string{own_data_mark}); }
   [[nodiscard]] bool is_named(CodeId code) const { return code == id || code == id_without_data; }
-  [[nodiscard]] const std::filesystem::path& main() const { return files.begin()->second; }
+  [[nodiscard]] const std::filesystem::path& main() const {
+    return files.at(std::string{is_python() ? python_name : library_name});
+  }
   /// The content of one of its files. Throws Error if that has changed since.
   [[nodiscard]] Bytes read(const std::string& name) const;
 
   Files files;
   std::map<std::string, std::uint64_t> hashes;
-  /// What else its top level has read in its folder. That may differ by host, so it is no part of the code.
-  std::map<std::string, Bytes> data;
   CodeId id = unknown_code;
   CodeId id_without_data = unknown_code;  // Its name up to format 4.
-  bool runs_from_copy = false;            // So its libraries are not loaded under their own names.
 };
 
 inline bool is_own_data(std::string_view name) { return name.starts_with(own_data) || name == own_data_mark; }
@@ -64,8 +63,9 @@ Source read_kept(const std::filesystem::path& folder);
 /// `declared` today. Where its node has kept what the module read, the file is that copy.
 Files files_to_give(const Source& kept, const Declared& declared);
 
-/// Whether each file of that kept Python module is the same as where the `present` one would find it.
-bool has_same_files(const Source& kept, const Source& present);
+/// Throws Error if two Python modules cannot share the interpreter of a node's devices, which has only one
+/// file of each name.
+void require_one_interpreter(const Source& one, const Source& other);
 
 /// Whether the library of that name, found at `path`, is the system's or Tagwarden's.
 bool is_installed(const std::string& name, const std::string& path);

@@ -36,7 +36,6 @@ struct Draft {
   Problems& problems;
   Tables tables;
   const Plan* stored = nullptr;  // The federation as it last ran, whose members keep their indices.
-  Purpose purpose = Purpose::plan;
   Federation federation;
   std::vector<Bank> banks;
   std::unordered_map<std::string, std::uint32_t> bank_numbers;

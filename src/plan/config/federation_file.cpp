@@ -14,14 +14,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-abi::Catalog load_modules(std::vector<module::Declared> modules, const abi::Catalog* python_types) {
-  if (python_types != nullptr)
-    std::erase_if(modules, [](const module::Declared& each) { return module::is_python(each.main); });
-  abi::Catalog catalog = module::load_all(modules);
-  if (python_types != nullptr) std::ranges::copy(python_types->types, std::back_inserter(catalog.types));
-  return catalog;
-}
-
 std::uint64_t as_size(const Value& size) {
   if (!size.is_string())
     throw Error("expected a size with its unit, such as \"16GiB\", not {}", quoted(size));
@@ -75,8 +67,7 @@ Retention read_retention(const Section& section) {
 
 /// `catalog` is null if the file's module is to be loaded.
 LoadedFederation read(const std::function<std::string()>& get_text, const fs::path& file,
-                      const abi::Catalog* catalog, const Cluster& cluster, const Plan* stored,
-                      const abi::Catalog* python_types = nullptr, Purpose purpose = Purpose::plan) {
+                      const abi::Catalog* catalog, const Cluster& cluster, const Plan* stored) {
   Problems problems;
   problems.add_file(file.string());
   std::optional<toml::table> document;
@@ -87,7 +78,7 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
   root.allow({"module", "files", "name", "params", "retention", "federate", "ingress", "connect",
               "subscriber", "budget", "together", "apart", "pool", "black_box"});
   LoadedFederation loaded;
-  Draft draft{loaded.catalog, cluster, problems, {file.parent_path(), *document, problems}, stored, purpose};
+  Draft draft{loaded.catalog, cluster, problems, {file.parent_path(), *document, problems}, stored};
   Federation& federation = draft.federation;
   federation.name = root.get("name", as_text).value_or(file.stem().string());
   federation.retention = read_retention(root.child("retention"));
@@ -95,7 +86,7 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
     loaded.catalog = *catalog;
   } else {
     const auto modules = read_modules(root, file.parent_path());
-    if (!modules || !root.attempt("module", [&] { loaded.catalog = load_modules(*modules, python_types); }))
+    if (!modules || !root.attempt("module", [&] { loaded.catalog = module::load_all(*modules); }))
       return {.problems = problems.list()};
   }
 
@@ -106,6 +97,7 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
     read_wiring(draft, root);
     read_groups(draft, root);
     read_pools(draft, root);
+    if (!problems.any()) root.attempt("files", [&] { check_python_devices(federation, loaded.catalog); });
     if (root.has("black_box") && !problems.any())
       federation.retention.black_box = read_black_box(root.child("black_box"), federation);
   }
@@ -117,10 +109,8 @@ LoadedFederation read(const std::function<std::string()>& get_text, const fs::pa
 
 }  // namespace
 
-LoadedFederation load_federation(const fs::path& file, const Cluster& cluster, const Plan* stored,
-                                 const abi::Catalog* python_types, Purpose purpose) {
-  return read([&] { return read_file(file, limits::toml_bytes); }, file, nullptr, cluster, stored,
-              python_types, purpose);
+LoadedFederation load_federation(const fs::path& file, const Cluster& cluster, const Plan* stored) {
+  return read([&] { return read_file(file, limits::toml_bytes); }, file, nullptr, cluster, stored);
 }
 
 LoadedFederation parse_federation(std::string_view text, const abi::Catalog& catalog, const Cluster& cluster,

@@ -27,15 +27,10 @@ struct LoadedCluster {
   std::vector<Problem> problems;
 };
 
-/// A start leaves it to the node to compare a connection's ends, since that knows each version of their code.
-enum class Purpose : std::uint8_t { plan, start };
-
 /// Reads the file, its data tables and the modules that it names. The cluster resolves pins.
 /// Members with keys keep the indices that they have in the `stored` plan.
-/// If `python_types` are given, they stand in for its Python files, which are not looked at.
 LoadedFederation load_federation(const std::filesystem::path& file, const Cluster& cluster,
-                                 const Plan* stored = nullptr, const abi::Catalog* python_types = nullptr,
-                                 Purpose purpose = Purpose::plan);
+                                 const Plan* stored = nullptr);
 
 /// The same for text whose types are already at hand, so that it needs no `module`.
 /// Problems name `file`, and data tables are looked for beside it.

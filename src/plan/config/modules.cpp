@@ -6,6 +6,7 @@
 #include "config/limits.hpp"
 #include "config/load.hpp"
 #include "config/read_file.hpp"
+#include "module/load.hpp"
 
 namespace tw::config {
 namespace {
@@ -67,6 +68,18 @@ std::optional<std::vector<module::Declared>> read_modules(const Section& root, c
     files.is_object() ? add_files_by_module(*modules, names, files) : add_files(*modules, files);
     return *modules;
   });
+}
+
+void check_python_devices(const Federation& federation, const abi::Catalog& catalog) {
+  std::map<NodeId, std::set<const module::Source*>> by_node;
+  for (const FederateDecl& federate : federation.federates) {
+    const abi::TypeInfo& type = federation.types[federate.type];
+    if (!type.python || federate.command_period == Duration{}) continue;
+    const module::Source* source = module::source_of(*catalog.find(type.name));
+    if (source == nullptr || !by_node[federate.pin].insert(source).second) continue;
+    for (const module::Source* other : by_node[federate.pin])
+      module::require_one_interpreter(*other, *source);
+  }
 }
 
 std::vector<module::Declared> declared_modules(std::span<const fs::path> paths) {

@@ -9,4 +9,7 @@ namespace tw::config {
 std::optional<std::vector<module::Declared>> read_modules(const Section& root,
                                                           const std::filesystem::path& folder);
 
+/// Throws Error if the modules of one node's Python devices cannot share its interpreter.
+void check_python_devices(const Federation& federation, const abi::Catalog& catalog);
+
 }  // namespace tw::config

@@ -174,9 +174,7 @@ class Wiring {
     return {fmt::format("{}.{}", end.end.bank->name(), port), about(federation_.facts[type.name], port)};
   }
 
-  /// A start goes by the federation's table of names instead, which also has those of earlier code.
   void match_facts(const NamedEnd& reader, const NamedEnd& other, std::string_view relation = {}) const {
-    if (draft_.purpose != Purpose::plan) return;
     const std::vector<Disagreement> found = disagreements(reader.facts, other.facts);
     if (found.empty()) return;
     throw Error("{}{} is {}, but for {}{} it is {}. {}", reader.name, found[0].subject, found[0].one,

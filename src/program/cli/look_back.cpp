@@ -63,8 +63,8 @@ class Viewer {
       rerun[spec.federates[federate].id] = look_.compares || lists_decisions;
     const replay::Scope scope{options_.span.from - *filter_.origin, options_.span.to - *filter_.origin,
                               options_.vehicle};
-    Shard& shard = *shards_.emplace_back(
-        new Shard{{spec, catalog_, rerun, scope, kept_ ? &*kept_ : nullptr, look_.python}});
+    Shard& shard =
+        *shards_.emplace_back(new Shard{{spec, catalog_, rerun, scope, kept_ ? &*kept_ : nullptr}});
     if (look_.kinds.empty()) return shard;
     shard.listing.emplace(graph_, spec, filter_, [this, id = spec.id](const audit::Listing::Json& line) {
       look_.list(id, *filter_.origin + Time{line.at("clock_ns").get<Time::rep>()}, line);
@@ -141,7 +141,7 @@ replay::Outcome look_in_logs(const PastOptions& options, const Look& look, const
   } else {
     read_one_by_one(history, shards);
   }
-  if (!look.python) std::ranges::for_each(history.damage(), remark);
+  std::ranges::for_each(history.damage(), remark);
   return viewer.finish();
 }
 
@@ -237,7 +237,6 @@ class BlackBoxReview {
 
   void tell_of(const ShardSpec& spec, const black_box::Lack& lack) {
     using Json = audit::Listing::Json;
-    if (look_.python) return;
     const auto [from, to] = lack.span;
     Json line{{"kind", "lack"},
               {"time", wall_text(from)},

@@ -26,7 +26,6 @@ struct Look {
   /// It reruns the federates to compare them, and lists only the decisions that differ. Shards may then be
   /// listed side by side.
   bool compares = false;
-  std::optional<CodeId> python;  // Then it reruns only the steps of that kept code.
   /// The shard is `none` for a mark.
   std::function<void(ShardId, WallTime, const audit::Listing::Json&)> list;
 };

@@ -8,7 +8,6 @@
 #include "base/text.hpp"
 #include "cli/arithmetic.hpp"
 #include "cli/look_back.hpp"
-#include "os/child.hpp"
 
 namespace tw::cli {
 namespace {
@@ -142,14 +141,7 @@ void replay_history(const ReplayCommandOptions& options) {
   Look look{.compares = true,
             .list = [&](ShardId shard, WallTime, const Line& line) { changes.add(shard, line); }};
   if (!past.modules.empty()) look.kinds = {"decision"};
-  replay::Outcome outcome = look_back(past, look);
-  // Two versions of a Python module cannot share an interpreter.
-  for (const CodeId code : past.modules.empty() ? outcome.python_codes : std::vector<CodeId>{}) {
-    look.python = code;
-    outcome.add(from_bytes<replay::Outcome>(
-        os::run_in_child(fmt::format("the replay with the code {}", code_name(code)),
-                         [&] { return to_bytes(look_back(past, look)); })));
-  }
+  const replay::Outcome outcome = look_back(past, look);
   options.json ? print_json(outcome, changes) : print(outcome, changes);
   if (outcome.count(Rerun::without_code) > 0) {
     throw Error(

@@ -67,7 +67,8 @@ void Containment::watch_over(const ShardSpec& shard) {
   const std::lock_guard lock{mutex_};
   for (const FederateSpec& federate : shard.federates) {
     time_limits_[federate.id] = federate.time_limit;
-    if (shard.types[federate.type].python) in_python_.insert(federate.id);
+    if (shard.types[federate.type].python && federate.command_period != Duration{})
+      in_python_.insert(federate.id);
   }
 }
 
@@ -121,6 +122,7 @@ bool Containment::look_at(Watch& watch) {
   const bool asleep = watch.stat.is_asleep();
   // From the last look to the next.
   if (asleep && watch.trap.current_call() == call) watch.sleep_in_calls += (2 * tick).count();
+  if (watch.child.look(tick, time_limit(call), memory_)) return true;
   if (std::exchange(watch.call, call) != call) {
     watch.running = watch.blocked = {};
     watch.appetite = Appetite{read_memory(watch)};

@@ -15,6 +15,7 @@
 
 #include "base/python_hooks.hpp"
 #include "containment/appetite.hpp"
+#include "containment/child_watch.hpp"
 #include "containment/inquest.hpp"
 #include "containment/legacy.hpp"
 #include "containment/memory_gauge.hpp"
@@ -77,6 +78,7 @@ class Containment {
     Duration blocked{};
     Duration stuck{};
     Appetite appetite;
+    ChildWatch child;
   };
 
   void keep_watch(const std::stop_token& stop);
@@ -93,7 +95,7 @@ class Containment {
   InterpreterLock* gil_;
   MemoryGauge memory_;
   std::map<FederateId, Duration> time_limits_;
-  std::set<FederateId> in_python_;
+  std::set<FederateId> in_python_;  // The devices. All other Python runs in children.
   std::atomic<bool> heard_ = false;
   std::mutex mutex_;
   std::condition_variable_any sleeper_;

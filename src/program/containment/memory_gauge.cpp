@@ -98,4 +98,9 @@ std::int64_t MemoryGauge::room() const {
   return least;
 }
 
+std::int64_t MemoryGauge::room_for_child(std::int64_t resident) const {
+  const std::optional<std::int64_t> limit = own_limit(RLIMIT_RSS);  // The kernel enforces the others.
+  return limit ? std::min(room(), *limit - resident) : room();
+}
+
 }  // namespace tw::containment

@@ -16,6 +16,8 @@ class MemoryGauge {
   [[nodiscard]] std::int64_t held() const;
   /// The least that the host, each control group above the process and its own limits leave.
   [[nodiscard]] std::int64_t room() const;
+  /// The same for a child process that holds so much.
+  [[nodiscard]] std::int64_t room_for_child(std::int64_t resident) const;
 
  private:
   struct Group {

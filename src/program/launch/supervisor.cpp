@@ -155,9 +155,6 @@ void Supervisor::on_bulletin(NodeId node, const node::Bulletin& bulletin) {
   if (outcome_.got_ready || !std::ranges::all_of(members_, &Member::ready)) return;
   outcome_.got_ready = true;
   outcome_.record.ready_after = os::wall_time() - launched_;
-  fmt::print("ready after {:.2f} s; the nodes' addresses are in {}\n",
-             in_seconds(outcome_.record.ready_after), cluster_.cluster_file().string());
-  std::fflush(stdout);
   schedule_wipes();
   apply_edited_file();
 }
@@ -174,9 +171,13 @@ void Supervisor::watch_applier() {
   if (!applier_.poll()) {
     outcome_.failures.push_back(options_.federation.string() +
                                 " was not applied, and the next run tries again");
-    stop(std::nullopt);
+    return stop(std::nullopt);
   }
-  if (applier_.running()) at(now() + 20ms, [this] { watch_applier(); });
+  if (applier_.running()) return at(now() + 20ms, [this] { watch_applier(); });
+  // Only now, or a client's first messages would meet the earlier code.
+  fmt::print("ready after {:.2f} s; the nodes' addresses are in {}\n",
+             in_seconds(outcome_.record.ready_after), cluster_.cluster_file().string());
+  std::fflush(stdout);
 }
 
 void Supervisor::on_exit(NodeId node, int wait_status) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.hpp"
+#include "order/code.hpp"
 
 namespace tw::replay {
 
@@ -13,9 +14,6 @@ void Outcome::add(const Outcome& more) {
   federates.resize(std::max(federates.size(), more.federates.size()));
   for (FederateId id = 0; id < more.federates.size(); ++id)
     federates[id] = std::max(federates[id], more.federates[id]);
-  for (const CodeId code : more.python_codes) {
-    if (std::ranges::count(python_codes, code) == 0) python_codes.push_back(code);
-  }
   cut_short.insert(cut_short.end(), more.cut_short.begin(), more.cut_short.end());
   differences.insert(differences.end(), more.differences.begin(), more.differences.end());
   std::ranges::sort(differences, {}, [](const Difference& it) { return std::pair{it.tag, it.federate}; });
@@ -24,11 +22,11 @@ void Outcome::add(const Outcome& more) {
 }
 
 ShardReplay::ShardReplay(const ShardSpec& spec, const abi::Catalog& catalog, const std::vector<bool>& chosen,
-                         Scope scope, CodeStore* codes, std::optional<CodeId> python)
-    : spec_(spec), catalog_(catalog), scope_(std::move(scope)), codes_(codes), python_(python) {
+                         Scope scope, CodeStore* codes)
+    : spec_(spec), catalog_(catalog), scope_(std::move(scope)), codes_(codes) {
   for (const FederateSpec& federate : spec.federates) {
     const abi::TypeInfo& type = spec.types[federate.type];
-    chosen_.push_back(chosen[federate.id] && type.kind == abi::Kind::federate && (type.python || !python));
+    chosen_.push_back(chosen[federate.id] && type.kind == abi::Kind::federate);
   }
   was_in_scope_.assign(chosen_.size(), scope_.holder.empty());
   wanted_ = std::ranges::count(chosen_, true) > 0;
@@ -97,9 +95,6 @@ void ShardReplay::note_failure(const history::Quarantine& mark) {
       late != first_after_scope_.end() && mark.tag >= late->second)
     return;
   const auto lacking = state.lacking.find(federate);
-  if (lacking != state.lacking.end() && state.members[federate].type->logs_state &&
-      lacking->second != python_)
-    return;
   const bool is_first = broken_.try_emplace(federate, mark).second;
   if (is_first && lacking != state.lacking.end()) without_code_.insert(federate);
 }
@@ -147,6 +142,9 @@ void ShardReplay::stepped(const history::Step& step, const order::Stepper& stepp
   steps_ahead_.erase(steps_ahead_.begin(), std::next(listed));
   const std::uint64_t before = std::exchange(steps_seen_, replayer_->replay().steps_rerun());
   if (is_step_in_scope_) outcome_.steps += steps_seen_ - before;
+  // A Python step whose module is missing is passed over, and breaks nothing.
+  if (is_step_in_scope_ && steps_seen_ == before && !order::has_code_of(replayer_->state(), step.federate))
+    without_code_.insert(step.federate);
   if (decisions_ != nullptr) decisions_->stepped(replayer_->state(), step, stepper);
 }
 
@@ -163,13 +161,11 @@ void ShardReplay::retire_replayer() {
     if (replayer_->state().members[federate].health != order::Health::dormant) rerun_.insert(federate);
   }
   steps_seen_ = messages_seen_ = 0;
-  std::ranges::copy(replayer_->replay().python_codes(), std::back_inserter(outcome_.python_codes));
   replayer_.reset();
 }
 
 Outcome ShardReplay::finish() {
   retire_replayer();
-  if (python_) outcome_.not_compared = 0;  // The first pass has counted them.
   for (std::uint32_t federate = 0; federate < chosen_.size(); ++federate) {
     if (!chosen_[federate]) continue;
     const FederateSpec& spec = spec_.federates[federate];

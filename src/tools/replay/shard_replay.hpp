@@ -38,7 +38,6 @@ struct Outcome {
   std::vector<Difference> differences;
   std::vector<Difference>
       cut_short;  // Where other code had gone on from a difference, and could go no further.
-  std::vector<CodeId> python_codes;  // Those that have made steps. Each takes a pass in a process of its own.
 
   [[nodiscard]] std::size_t count(Rerun how) const {
     return std::ranges::count(federates, std::optional{how});
@@ -51,10 +50,9 @@ struct Outcome {
 class ShardReplay final : order::Onlooker {
  public:
   /// `spec`, `catalog` and `codes` outlive it. `chosen` has a flag for each FederateId. With `codes` each
-  /// step is rerun by the code that made it, and otherwise by the catalog's. They have only one Python
-  /// code, if any, and the steps of the others are passed over.
+  /// step is rerun by the code that made it, and otherwise by the catalog's.
   ShardReplay(const ShardSpec& spec, const abi::Catalog& catalog, const std::vector<bool>& chosen,
-              Scope scope, CodeStore* codes = nullptr, std::optional<CodeId> python = {});
+              Scope scope, CodeStore* codes = nullptr);
 
   /// Whether any federate that has code to rerun was chosen.
   [[nodiscard]] bool wanted() const { return wanted_; }
@@ -87,7 +85,6 @@ class ShardReplay final : order::Onlooker {
   const abi::Catalog& catalog_;
   Scope scope_;
   CodeStore* codes_;
-  std::optional<CodeId> python_;
   std::vector<bool> chosen_;  // By position in the shard.
   bool wanted_ = false;
   std::unique_ptr<Shelf> shelf_ = storage::open_shelf(std::filesystem::temp_directory_path());

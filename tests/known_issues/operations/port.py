@@ -24,11 +24,6 @@ to = "ledger.moves"
 from = "ledger.charge"
 """
 SOURCE = open(os.path.join(HERE, "ledger.py")).read()
-# With a second file that uses pickle, so that two versions of it cannot run side by side.
-WITH_RATES = SOURCE.replace("import tagwarden as tw", "import tagwarden as tw\nimport rates").replace(
-    "self.params.price", "rates.PRICE"
-)
-RATES = "import pickle\nPRICE = %d\n"
 
 
 def up(source=SOURCE, names="abc"):
