@@ -188,7 +188,8 @@ TEST_F(OneShard, ACrashCostsOnlyTheCopyThatRanIt) {
   Program& run = up(3, {"--stop-timeout=300ms"});
   run.await_text("restarting");
   await_beats(run);
-  EXPECT_EQ(occurrences(run.err(), "adder was stopped at misbehaving.so+0x"), 1U);
+  const std::string code = fs::directory_iterator(folder_ / "data/node0/code")->path().filename();
+  EXPECT_EQ(occurrences(run.err(), "adder was stopped at " + code + "/module.so+0x"), 1U);
 
   await("the release to fail", [&] {
     Program& release = start({"release", "adder", "--cluster=data/cluster.toml"});
@@ -301,7 +302,7 @@ TEST_P(NewCodeCrash, ASegfaultInLoadingASoundStateRefusesTheCodeAndLosesNothing)
   std::ofstream{folder_ / "cursed"} << '!';
   write(MISBEHAVING_MODULE, mischief);
   Program& run = up(GetParam(), {"--verify"});
-  run.await_text("adder was stopped at misbehaving.so+0x");
+  run.await_text("/module.so+0x");
   await("the refusal", [&] {
     Program& status = start({"status", "--cluster=data/cluster.toml"});
     return status.exit_code() != 0 && occurrences(status.out(), "NEW CODE REFUSED") > 0 &&

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <filesystem>
+#include <regex>
 
 namespace tw::containment {
 
@@ -30,11 +31,13 @@ const char* describe(Offence offence) {
 std::string locate(const void* place) {
   Dl_info object{};
   if (::dladdr(place, &object) == 0) return fmt::format("{}", place);
-  std::filesystem::path file = object.dli_fname;
-  // Kept code is loaded through a descriptor, whose name says which it is.
-  std::error_code unnamed;
-  if (file.parent_path() == "/proc/self/fd") file = std::filesystem::read_symlink(file, unnamed);
-  return fmt::format("{}+{:#x}", file.filename().string(),
+  const std::filesystem::path file = object.dli_fname;
+  std::string name = file.filename();
+  // A stored module is loaded through a descriptor, whose name says which it is.
+  static const std::regex in_memory{R"(/memfd:(\w+):(.*) \(deleted\))"};
+  if (std::error_code unnamed; file.parent_path() == "/proc/self/fd")
+    name = std::regex_replace(std::filesystem::read_symlink(file, unnamed).string(), in_memory, "$1/$2");
+  return fmt::format("{}+{:#x}", name,
                      static_cast<const char*>(place) - static_cast<const char*>(object.dli_fbase));
 }
 

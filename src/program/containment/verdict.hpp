@@ -26,7 +26,7 @@ struct Verdict {
 /// Safe in a signal handler.
 const char* describe(Offence offence);
 
-/// Such as "port.so+0x1a2b", for addr2line.
+/// Such as "3f9a0c1b7d2e4a66/module.so+0x1a2b", for addr2line on that file in the folder's `code`.
 std::string locate(const void* place);
 
 }  // namespace tw::containment
