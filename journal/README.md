@@ -57,6 +57,7 @@ Each file records one decision: the problem, the options with their numbers, wha
 | [Spare members](spare-members.md) | How does a bank gain a member with no stop? |
 | [A change by the nodes themselves](apply-stop.md) | Who decides a change that takes a stop, and how do clients cross it? |
 | [New code through `apply`](applied-code.md) | How does a module reach running nodes, and go back if it does harm? |
+| [Nodes without files](nodes-without-files.md) | Where does a node get its code, if no start brings any? |
 | [Schedules](schedules.md) | Which module and params make a step, whoever leads and however late it runs? |
 | [Trials and mending](trials-and-mending.md) | How is code tried so that nothing need be undone, and who chooses the fix for a backlog? |
 | [Change](change.md) | How is saved data carried over to another plan? |

@@ -42,7 +42,13 @@ TEST_F(DroppedName, KeepsItsNumberThroughApplies) {
 
 TEST_F(DroppedName, ThatThePlanNeverHadKeepsItsNumberThroughAppliesAndRestarts) {
   begin_with(2);
-  for (const int version : {1, 2}) ASSERT_EQ(apply(version).exit_code(), 0);
+  for (const int version : {1, 2}) {
+    ASSERT_EQ(apply(version).exit_code(), 0);
+    // Only a step gives the state to that version.
+    const auto publisher = connect().publisher();
+    publisher->publish(publisher->port<std::int64_t>("fees"), 1);
+    publisher->flush();
+  }
   ASSERT_EQ(command({"restart", "--trial=200ms", "--allow-outage"}).exit_code(), 0);
   expect_refusal(apply(3));
 }

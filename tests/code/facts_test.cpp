@@ -125,9 +125,8 @@ TEST_P(SameBytes, AStandInDoesNotGetAStateThatItWouldMisread) {
   put(4);
   nodes_[0] = &command(
       {"node", "books.toml", "--name=node0", "--no-realtime", "--stand-in-for=" + kept.filename().string()});
-  nodes_[0]->await_text("State was {owed, credit}");
-  EXPECT_THAT(nodes_[0]->err(),
-              HasSubstr(GetParam() == "python" ? "cannot take ledger over" : "ledger is quarantined"));
+  EXPECT_EQ(nodes_[0]->exit_code(), 1);
+  EXPECT_THAT(nodes_[0]->err(), HasSubstr("State was {owed, credit}"));
 }
 
 TEST_P(SameBytes, NeitherAnApplyNorAChangeGivesSavedMessagesAnotherMeaning) {

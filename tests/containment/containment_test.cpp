@@ -86,9 +86,10 @@ time_limit = "{1}"
     EXPECT_EQ(occurrences(run.err(), " is quarantined"), occurrences(run.err(), culprit + " is quarantined"));
   }
 
-  void release(const std::string& culprit) {
-    await("the release", [&] {
-      return start({"release", culprit, "--cluster=data/cluster.toml"}).exit_code() == 0;
+  void mend(const Program& run, const std::string& culprit) {
+    run.await_text("ready after");
+    await("the mend", [&] {
+      return start({"mend", "counting.toml", culprit, "--cluster=data/cluster.toml"}).exit_code() == 0;
     });
   }
 
@@ -98,8 +99,7 @@ time_limit = "{1}"
                                      {}};
     ASSERT_EQ(kept.size(), 1U);
     Program& run = up(nodes, {"--stand-in-for=" + kept[0].filename().string()});
-    await("the nodes", [&] { return run.out().find("ready") != std::string::npos; });
-    release(culprit);
+    mend(run, culprit);
     await_sums();
     expect_clean_stop(run);
     EXPECT_THAT(run.err(), Not(HasSubstr("was stopped")));
@@ -156,7 +156,7 @@ TEST_P(Containment, ItIsNamedTheOthersGoOnAndAMendedModuleLosesNothing) {
   if (mischief.where == "replay") return expect_a_stand_in_to_go_on(nodes, culprit);
   Program& mended = up(nodes, {"--verify"});
   await_beats(mended);
-  release(culprit);
+  mend(mended, culprit);
   await_sums();
   expect_clean_stop(mended);
   EXPECT_THAT(mended.err(), Not(HasSubstr("was stopped")));
@@ -294,23 +294,21 @@ together = [{{ federates = ["counter", "domino", "printer"] }}]
 class NewCodeCrash : public OneShard, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Copies, NewCodeCrash, testing::Values(1, 3));
 
-TEST_P(NewCodeCrash, ASegfaultInLoadingASoundStateRefusesTheCodeAndLosesNothing) {
+TEST_P(NewCodeCrash, ASegfaultInLoadingASoundStateFailsTheTrialAndLosesNothing) {
   const Case mischief{"segfault", "load"};
   write(COUNTING_MODULE, mischief);
-  ASSERT_EQ(up(GetParam(), {"--for=200ms"}).exit_code(), 0);
+  Program& run = up(GetParam(), {"--verify"});
+  await_sums();
 
   std::ofstream{folder_ / "cursed"} << '!';
   write(MISBEHAVING_MODULE, mischief);
-  Program& run = up(GetParam(), {"--verify"});
+  Program& apply = start({"apply", "counting.toml", "--cluster=data/cluster.toml"});
   run.await_text("/module.so+0x");
-  await("the refusal", [&] {
-    Program& status = start({"status", "--cluster=data/cluster.toml"});
-    return status.exit_code() != 0 && occurrences(status.out(), "NEW CODE REFUSED") > 0 &&
-           occurrences(run.err(), "ready on") > std::size_t(GetParam());
-  });
+  EXPECT_EQ(apply.exit_code(), 2);
+  EXPECT_THAT(apply.out(), HasSubstr("adder"));
+  await("the restart", [&] { return occurrences(run.err(), "ready on") > std::size_t(GetParam()); });
   await_sums();
   expect_clean_stop(run);
-  EXPECT_THAT(run.err(), Not(HasSubstr("quarantined")));
 }
 
 TEST_F(OneShard, APauseInTheMiddleOfACallIsNotTheFederatesFault) {

@@ -111,7 +111,10 @@ TEST_F(Arithmetic, ALibraryMayChangeAfterAStopButNotAfterACrash) {
   kill_node(0);
   next_wrapper_ = other_libm();
   run_node(0);
-  await("a verdict", [&] { return !nodes_[0]->err().empty(); });
+  await("a verdict", [&] {
+    return nodes_[0]->err().find("tagwarden: ") != std::string::npos ||
+           nodes_[0]->err().find("ready on") != std::string::npos;
+  });
   ASSERT_THAT(nodes_[0]->err(), HasSubstr("other bytes than those in its logs. These differ: sin. "));
   EXPECT_EQ(nodes_[0]->exit_code(), 1);
 

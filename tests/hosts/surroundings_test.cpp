@@ -111,25 +111,6 @@ TEST_F(Surroundings, ASinksLocaleDoesNotReachAFederate) {
   EXPECT_THAT(beats, HasSubstr(fmt::format("beat {}\n", std::ranges::count(beats, '\n') - 1)));
 }
 
-TEST_F(Surroundings, ARestartFollowsTheLinkByWhichTheWorkingFolderWasEntered) {
-  create(1, horn(""));
-  for (const fs::path& release : {folder_ / "v1", folder_ / "v2"}) {
-    fs::create_directory(release);
-    fs::copy_file(module_, release / "module.so");
-    std::ofstream{release / "books.toml"} << "module = 'module.so'" << horn("");
-  }
-  fs::create_symlink("v1", folder_ / "current");
-  next_wrapper_ = {"sh", "-c", "cd current && exec $0 $@"};
-  nodes_[0] = &start({"node", "books.toml", "--cluster=../cluster.toml", "--data=../tagwarden-data",
-                      "--name=node0", "--no-realtime"});
-  await_beats(0);
-  std::ofstream{folder_ / "v1/books.toml"} << "nonsense";
-  fs::remove(folder_ / "current");
-  fs::create_symlink("v2", folder_ / "current");
-  expect_restart();
-  await_beats(0);
-}
-
 TEST_F(Surroundings, AreNotBlamedForAReactionThatSleeps) {
   create(1, R"(federate.napper = { type = "Napper", maxwait = "0ms" })");
   run_node(0);

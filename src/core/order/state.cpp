@@ -42,6 +42,7 @@ std::vector<MemberType> describe_all(const ShardSpec& spec, const abi::Catalog& 
         (codes != nullptr && has_schedule(spec, federate)))
       continue;
     type.code = catalog.find(type.info->name);
+    if (type.code == nullptr && codes != nullptr) continue;  // Only a device's own node has its code.
     if (type.code == nullptr) throw Error("the module has no type {}", type.info->name);
     if (!same_interface(type.code->info(), *type.info)) {
       throw Error("the ports, timers or reactions of type {} differ from those it was planned with",

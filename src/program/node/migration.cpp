@@ -49,6 +49,10 @@ std::vector<TypeFacts> unplanned_names(const folder::FolderView& folder, const a
   if (const std::vector<std::string> objections = table.objections(code); !objections.empty())
     throw Error("{}", describe_misfits(objections, "beside the code that has run in it, its host's code"));
   std::ranges::move(table.lacking(code), std::back_inserter(names));
+  std::map<std::string, Facts> by_type;
+  for (const auto& [type, facts] : names) by_type[type] = with_other_subjects(by_type[type], facts);
+  names.clear();
+  for (auto& [type, facts] : by_type) names.push_back({type, std::move(facts)});
   return names;
 }
 

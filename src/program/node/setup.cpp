@@ -70,10 +70,26 @@ void warn_if_out_of_reach(const std::string& listen_host, const Cluster& cluster
 /// A node that has no Python shard may have no Python.
 bool can_run(const Setup& setup, const ShardSpec& spare) { return !spare.runs_python() || setup.runs_python; }
 
+/// A replay would see other outputs, but not a state that it has misread.
+void require_same_meaning(const abi::Catalog& stand_in, std::span<const ShardSpec> shards) {
+  for (const ShardSpec& shard : shards) {
+    for (std::uint32_t position = 0; position < shard.types.size(); ++position) {
+      const abi::Type* type = stand_in.find(shard.types[position].name);
+      if (type == nullptr) continue;
+      const Facts& planned = shard.planned_facts(position);
+      auto found = contradiction(about_state(planned), about_state(facts_of(*type)));
+      if (!found) found = contradiction_in_ports(planned, facts_of(*type));
+      if (found) throw Error("the stand-in would misread the data of {}: {}", type->info().name, *found);
+    }
+  }
+}
+
 /// An operator's consent is for the code that was started with it, and ends for good with other code.
-NodeCode::StandIn load_stand_in(const Options& options, containment::Legacy& legacy) try {
+NodeCode::StandIn load_stand_in(const Options& options, std::span<const ShardSpec> shards,
+                                containment::Legacy& legacy) try {
   if (options.stands_in_for.empty()) return {};
   abi::Catalog catalog = module::load_all(declared_on_host(options));
+  require_same_meaning(catalog, shards);
   if (!legacy.note_code(storage::checksum(to_bytes(folder::modules_of(catalog).list.first), 0)))
     throw Error("its module has changed since it was given");
   return {options.stands_in_for, std::move(catalog)};
@@ -88,7 +104,7 @@ void load_code(const Options& options, Setup& setup, containment::Legacy& legacy
   migrate(setup.folder, options, [](const std::string& text) { spdlog::warn("{}", text); });
   setup.modules = folder::load_module_list(folder).value();
   if (options.stands_in_for.empty()) setup.host_modules = review_host_modules(options);
-  NodeCode& code = setup.codes.emplace(folder, setup.modules, load_stand_in(options, legacy));
+  NodeCode& code = setup.codes.emplace(folder, setup.modules, load_stand_in(options, setup.shards, legacy));
   setup.devices =
       load_devices(folder, of_own_devices(setup.modules.devices, setup.shards, setup.station.node),
                    [&code](CodeId module) { return code.load(module); });

@@ -17,15 +17,19 @@ std::vector<std::filesystem::path> paths_of(const std::vector<folder::FolderView
   return paths;
 }
 
-/// A folder may come to a change straight from format 3, whose logs have no names.
+/// Logs of format 3 have no names. A folder may come to a change straight from that, or after its migration.
 void add_format_3_names(const folder::FolderView& folder, Export& saved) {
   const std::vector<TypeFacts> noted = folder::format_3_names(folder.path(), folder.identity());
+  const std::vector<TypeFacts> migrated =
+      folder::load_module_list(folder.path()).value_or(folder::ModuleList{}).names;
   const folder::NodePlan part = folder.load_node_plan();
   for (const ShardSpec& shard : part.shards) {
     if (!shard.may_be_led_by(part.node)) continue;
     std::vector<Facts>& facts = std::ranges::find(saved.shards, shard.id, &SavedShard::id)->facts;
-    for (std::uint32_t type = 0; type < facts.size(); ++type)
-      facts[type] = with_other_subjects(facts[type], facts_of(noted, shard.types[type].name));
+    for (std::uint32_t type = 0; type < facts.size(); ++type) {
+      for (const std::vector<TypeFacts>* names : {&migrated, &noted})
+        facts[type] = with_other_subjects(facts[type], facts_of(*names, shard.types[type].name));
+    }
   }
 }
 
