@@ -18,4 +18,4 @@
 | Reset all counts at each echo | A path that passes trials and drops data would never get to TCP. |
 | Close the tunnel when the address changes | A router that maps it anew shows the client nothing. |
 
-**Test.** `TunnelEnds.AfterAnyDeadSpotDatagramsAloneCarryAllThatWaited` goes through 200 dead spots of random length and traffic.
+**Test.** `TunnelEnds.AfterAnyDeadSpotDatagramsAloneCarryAllThatWaited` takes 300 new tunnels through a dead spot of random length and traffic, and fails at the 38th without the fix. My first forms of it kept one tunnel through 200 dead spots, and passed without the fix. With the fix, the slowest of the 400 seeds took 490 ms, and the slowest of twelve real subscribers and a publisher took 1.3 s in 20 roams.

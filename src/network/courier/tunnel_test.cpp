@@ -38,8 +38,9 @@ class TunnelEnds : public testing::Test {
   }
 
   void turn(End& end, End& other) {
-    const auto deliver = [&](CallHead /*head*/, ByteView body) {
+    const auto deliver = [&](CallHead head, ByteView body) {
       end.got.emplace_back(from_bytes<std::uint32_t>(body.first(4)), now_);
+      if (answers_ && &end == &node_) end.tunnel.send(head, Bytes(120));
       if (watches_beat_ && &end == &node_) end.tunnel.note_beat(now_);
     };
     for (; !end.arriving.empty() && end.arriving.front().due <= now_; end.arriving.pop_front()) {
@@ -90,6 +91,7 @@ class TunnelEnds : public testing::Test {
   bool has_stream_ = true;
   std::function<bool(const End& sender)> is_lost_;
   bool watches_beat_ = false;
+  bool answers_ = false;
   std::size_t packets_ = 0;
   std::mt19937 random_{1};  // NOLINT(cert-msc*): the same losses each time.
 };
@@ -141,21 +143,32 @@ TEST_F(TunnelEnds, OnlyTheNewestDatagramSaysWhereTheClientIs) {
 // The client comes back with another address, which its TCP connection does not outlive.
 TEST_F(TunnelEnds, AfterAnyDeadSpotDatagramsAloneCarryAllThatWaited) {
   delay_ = 100us;
-  has_stream_ = false;
-  std::uint32_t sent = 0;
-  for (int spot = 0; spot < 200; ++spot) {
+  answers_ = true;
+  for (int spot = 0; spot < 300; ++spot) {
+    client_ = {{offer_, Side::caller, 1000, 100'000}};
+    node_ = {{offer_, Side::node, 3000, 100'000}};
+    has_stream_ = true;
+    for (End* end : {&client_, &node_}) end->tunnel.try_datagrams(1472, now_);
+    std::uint32_t call = 1;
+    std::uint32_t sent = 0;
+    const Duration gap = 1ms * (5 + random_() % 100);
+    const auto ping_for = [&](Duration time, bool has_news) {
+      for (const Duration end = now_ + time; now_ < end; run_for(gap)) {
+        if (loss_ > 0 && random_() % 8 == 0) ++call;
+        client_.tunnel.send({call}, to_bytes(sent++));
+        if (has_news) node_.tunnel.send({1}, Bytes(50 + random_() % 200));
+      }
+    };
+    ping_for(500ms, true);
+    has_stream_ = false;
     loss_ = 1;
-    for (const Duration end = now_ + 1s + 1ms * (random_() % 3000); now_ < end;
-         run_for(1ms * (1 + random_() % 60))) {
-      Bytes frame = to_bytes(sent++);
-      frame.resize(4 + random_() % 200);
-      const auto call = static_cast<std::uint32_t>(random_() % 8);
-      for (End* each : {&client_, &node_}) each->tunnel.send({call}, frame);
-    }
+    ping_for(400ms, true);
+    ping_for(2s + 1ms * (random_() % 2000), false);
     loss_ = 0;
-    run_for(1s);
-    ASSERT_EQ(client_.got.size(), sent) << "after dead spot " << spot;
+    ping_for(1s, false);
+    run_for(100ms);
     ASSERT_EQ(node_.got.size(), sent) << "after dead spot " << spot;
+    ASSERT_EQ(node_.tunnel.courier().held(), 0U) << "after dead spot " << spot;
   }
 }
 
