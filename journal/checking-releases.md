@@ -30,7 +30,7 @@ The simulator's faults are planted between `apply` and the shards, so the produc
 | What is a release? | | A module and a tariff that both salt the federate's hash. So the replay proves that the log names the code that really ran. |
 
 An `apply` with trials takes over 3 s, which is longer than most seeds were. A seed ends its faults after 800 entries, so one `apply` would have crowded all the others out. Entries that are written during an `apply` are not counted, and a seed has four at most.
-The first 200 seeds had 383 applies, of which 100 were killed, and 26 mends.
+The first 200 seeds had 392 applies, of which 109 were killed, and 26 mends.
 
 ## What the first runs found
 

@@ -23,7 +23,7 @@ inline CodeDigest digest_for(CodeId module) { return {module, {static_cast<std::
 struct Modules {
   std::map<CodeId, abi::Catalog> kept;
   std::map<CodeId, abi::Catalog> stand_ins;
-  std::map<CodeId, Time> came_at;  // Of those that it had to wait for.
+  std::multimap<CodeId, Time> came_at;  // The end of each fetch, and of each slow load.
   bool fetches = true;
   Duration load_time{};
 
@@ -49,8 +49,9 @@ class Code final : public CodeStore {
     fetch_if_missing(module);
     const auto found = modules_.kept.find(module);
     if (found == modules_.kept.end()) return {};
-    const Time ready = ready_at_.try_emplace(module, timeline_.now() + modules_.load_time).first->second;
-    return timeline_.now() < ready ? Found{.is_loading = true} : Found{&found->second};
+    const auto [ready, is_new] = ready_at_.try_emplace(module, timeline_.now() + modules_.load_time);
+    if (is_new && modules_.load_time > Duration{}) modules_.came_at.insert(*ready);
+    return timeline_.now() < ready->second ? Found{.is_loading = true} : Found{&found->second};
   }
   Found stand_in_for(CodeId module) override {
     const auto found = modules_.stand_ins.find(module);
@@ -74,7 +75,7 @@ class Code final : public CodeStore {
       return;
     if (std::optional<abi::Catalog> catalog = fetch_(module)) {
       modules_.kept.emplace(module, std::move(*catalog));
-      modules_.came_at[module] = timeline_.now();
+      modules_.came_at.emplace(module, timeline_.now());
     }
   }
 

@@ -27,6 +27,10 @@ std::vector<Faults::Kind> Faults::all_kinds() {
          f.world_.cluster.run_for(f.world_.dice.pick({0ms, 20ms, 40ms, 400ms}));
          f.lose_power_everywhere();
        }},
+      {"slow modules",
+       [](Faults& f, NodeId node) {
+         f.host(node).modules.load_time = f.world_.dice.pick({20ms, 150ms});
+       }},
       {"mend", [](Faults& f, NodeId /*node*/) { mend_at_random(f.world_); }},
       {"rolling restart",
        [](Faults& f, NodeId last) {

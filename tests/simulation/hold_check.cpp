@@ -16,6 +16,7 @@ using history::OverrunCause;
 constexpr Duration longest_handover = std::chrono::milliseconds{45};
 /// While earlier batches are uncommitted.
 constexpr Duration commit_spacing = std::chrono::milliseconds{1};
+constexpr Duration between_looks_for_modules = std::chrono::milliseconds{20};
 constexpr Duration on_record_within = std::chrono::milliseconds{500};
 /// Between a freeze and the messages that waited for it, and between those.
 constexpr Duration longest_silence = std::chrono::milliseconds{500};
@@ -224,13 +225,14 @@ class HoldCheck {
                               history::hold_tolerance);
   }
 
-  /// A leader has each module that it schedules itself.
+  /// A leader has loaded each module that it schedules itself.
   [[nodiscard]] bool waited_for_module(const history::Overrun& overrun) const {
     return std::ranges::any_of(world_.cluster.host(written_->author).modules.came_at, [&](const auto& each) {
       const Time came = each.second + (written_->local_time - written_->time);
       return inherited_.contains({overrun.federate, each.first}) &&
              came >= std::max(recovered_, overrun.tag.time) && came <= written_->local_time &&
-             clock_ <= later_by(wait_ends(overrun.federate, came), history::hold_tolerance);
+             clock_ <= later_by(wait_ends(overrun.federate, came + between_looks_for_modules),
+                                history::hold_tolerance);
     });
   }
 
