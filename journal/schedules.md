@@ -43,8 +43,27 @@ A leader logs no `Rebind` before it has the module, so no guard waits for a file
 
 **A stand-in makes no new steps.** The leader that it has served logs the state and drops the instance. So no other copy needs the stand-in, and the federate waits for its module or a mend.
 
+## 3,000 guards at one tag
+
+Guards used to move 256 at a time, 10 ms apart. The fear was that switching all at one tag, each with its state in the log, would miss brakes. `apply` would then have had to spread the starts.
+
+The port ran five times with `--nodes 4 --for 30s --changes --verify` and syncs of 1 ms, on 32 cores that other work kept at a load of 35 to 65. Every ledger was exact, and there was no violation.
+In two of the runs each tick's slowest brake was set beside the log's switches.
+
+| | The slowest brake of a tick, ms |
+|---|---|
+| The median tick | 12.8 and 13.4 |
+| The four ticks around which 2,997 guards switched | 17.1, 17.9, 18.7 and 19.9 |
+| The budget | 40 |
+
+So a switch costs 4 to 7 ms once, and nothing is spread. Of the five runs, two missed no brake, and the others had 99.999%, 99.86% and 99.82% on time.
+The last of those lost them all in one stall, 0.4 s from the nearest record of a release. The other two were not traced, so it is not shown that the load is the whole cause.
+
 ## Wrong guesses
 
+- A federate's span was dropped once its own inputs had passed it. But a seat's holder signs off at the tag that its ports have reached, and each federate of the seat makes a last step there. With a port that was behind, an idle one made that step with the later tariff.
+  The simulator found it in three of about 11,000 seeds. A held seat now keeps every span from its last step on.
+- A leader that lacked a release's module left the lead at once, as one does that lacks a scheduled module. The handover made a guard 41 ms late, for a fetch of 30 ms and a span that began a second later. It now waits 2 s first.
 - The design let a tardy handler run in the binding that its federate has. A federate that made one step on trial and then idled would have run withdrawn code an hour later. So the leader switches before a handler too.
   The first version chose by the federate's next possible tag. With a silent input that is the next microstep of its last step, which no `Rebind` can reach, so it was still the trial's. The handler now goes by the time after.
 - A switch cannot be logged wherever a handler runs, since that may be among its sender's messages, where a replay expects no state. Such a message waits its turn instead.

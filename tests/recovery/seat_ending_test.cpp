@@ -1,5 +1,7 @@
 // A sign-off is never refused, and the last step follows all that the holder had saved.
 
+#include "base/overloaded.hpp"
+#include "order/settings.hpp"
 #include "recovery/zone.hpp"
 
 namespace tw::recovery::zone {
@@ -51,6 +53,66 @@ TEST(SeatEnding, MovesThatAreTardyOnlyAfterTheSignOffAreBookedBeforeTheLastStep)
     EXPECT_TRUE(zone.records<history::Dropped>(zone.shard()).empty());
     zone.expect_sound();
   }
+}
+
+/// Gives the federate the module 2 from about 200 ms on.
+void rebind(Zone& zone, const std::string& federate) {
+  zone.ship({2, catalog_of<Filter, Tally, Picture, Office, Counter>()});
+  const auto opened = zone.ask(zone.decider(), protocol::ProposeSettings{1, 0, 200ms}).value();
+  const auto& proposed = std::get<protocol::Proposed>(opened);
+  const Placement place = zone.find(federate);
+  const FederateSpec& spec = zone.plan().shards[place.shard].federates[place.federate];
+  const history::Stretch stretch{1, proposed.from, forever, history::Binding{2}};
+  const Bytes part =
+      order::pack_settings({{place.federate, 1, spec.maxwait, spec.latest_start, 0, {stretch}}});
+  const history::Edition edition{1, 1, {{place.shard, part}}, order::shared_settings_of(zone.plan())};
+  zone.ask(zone.decider(), protocol::DecideSettings{proposed.proposal, edition});
+  zone.ask(place.shard, protocol::GetSettings{1});
+}
+
+TEST(SeatEnding, ALastStepFromBeforeAReleaseHasTheEarlierCodeThoughItsInputsArePastThat) {
+  Zone zone{{.pool = R"(
+[federate.tally.timers.tick]
+period = "1h"
+[ingress.bell]
+[federate.idler]
+type = "Filter"
+count = 2
+[federate.picture]
+type = "Picture"
+complete = true
+[[connect]]
+from = "bell"
+to = "idler.move"
+[[connect]]
+from = "filter.passed"
+to = "picture.moves"
+)",
+             .banks = R"("idler")",
+             .horn = R"(tags = "client")"}};
+  Zone::Caller& vehicle = zone.caller();
+  const Seat seat = vehicle.take_seat("AGV-1");
+  rebind(zone, seat.name_of("idler"));
+  zone.run_for(25s);
+  const history::Rebind release = zone.records<history::Rebind>(zone.shard()).back();
+  ASSERT_EQ(release.binding.module, 2U);
+  vehicle.sign_off(seat);
+  vehicle.send();
+  ASSERT_LT(zone.records<history::Tenure>(zone.shard()).back().last.time, release.from);
+  zone.run_for(1s);
+  CodeId module = unknown_code;
+  std::vector<CodeId> steps;
+  for (const storage::Entry& entry : zone.history(zone.shard())) {
+    history::scan_batch(*entry.payload, Overloaded{[&](const history::Switch& note) {
+                                                     if (note.federate == release.federate)
+                                                       module = note.binding.module;
+                                                   },
+                                                   [&](const history::Step& step) {
+                                                     if (step.federate == release.federate)
+                                                       steps.push_back(module);
+                                                   }});
+  }
+  EXPECT_EQ(steps, std::vector{sim::first_module});
 }
 
 TEST(SeatEnding, AQuarantinedSeatHoldsUpNoOtherOfItsGatewayAndLosesNothing) {

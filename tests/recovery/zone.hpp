@@ -94,6 +94,7 @@ struct Layout {
   std::string head;
   std::string banks;  // More of the pool's.
   std::uint32_t copies = 3;
+  std::string horn;  // More keys of that port.
 };
 
 class Zone : public sim::Cluster {
@@ -211,6 +212,7 @@ tags = "client"
 max_ahead = "10min"
 count = {0}
 [ingress.horn]
+{5}
 count = {0}
 [federate.filter]
 type = "Filter"
@@ -239,7 +241,7 @@ to = "tally.fee"
 federates = ["moves", "horn", "filter", "tally", {4}]
 {1}
 )",
-                       layout.seats, layout.pool, layout.fees, layout.head, layout.banks);
+                       layout.seats, layout.pool, layout.fees, layout.head, layout.banks, layout.horn);
   }
 
  private:
