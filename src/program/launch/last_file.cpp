@@ -22,7 +22,6 @@ std::uint64_t meaning_of(Federation federation, const folder::ModuleList& module
     for (auto& part : parts) part.location = {};
     cover(parts);
   };
-  for (FederateDecl& federate : federation.federates) federate.row = {};
   cover(federation.name);
   cover(modules.first);
   cover_without_places(federation.federates);
