@@ -9,7 +9,6 @@
 #include <fstream>
 
 #include "base/error.hpp"
-#include "base/replaced_code.hpp"
 #include "module/elf_image.hpp"
 #include "tagwarden/codec.hpp"
 
@@ -17,6 +16,9 @@ namespace tw::module {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// The part of a name that the `own_data` of format 5 did not change.
+constexpr CodeId program_bits = 0xffff'ffff'0000'0000;
 
 std::uint64_t hash_of(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
