@@ -1,0 +1,55 @@
+# Where the time goes in the field port
+
+**The question.** With 3,000 vehicles, 10 to 17% of brake decisions are on time. Are the machines busy, is it a tail, or do they wait for each other? This table comes before any choice of what to speed up.
+
+**Method.** `./dev port --field --nodes 8 --for 12s`, with logs in memory and syncs of 1 ms, on 32 cores that ran nothing else. That is the full size, with nodes and vehicles on one host. A quarter of it, which is healthy, stands beside it to show what a decision costs when nothing is saturated.
+Each cell has the range of three runs on fresh seeds. The host withheld 5 to 29 s of processor time from each pair of runs, which took 98 to 126 s. Stages come from a throwaway patch to f59e0f14, which stamps each reading and command to 0.1 ms. Threads' times come from `/proc` in three further runs of ce7914a6, with no patch, in the seconds after the surge.
+
+| | 3,000 vehicles | 750 vehicles | The limit, and how it is counted |
+|---|---|---|---|
+| Decisions on time, in six runs | 10.0-16.7% | 100% | |
+| A decision's age at the vehicle: typical | 50-107 ms | 11.3 ms | About 4 ms: one sync of 1 ms, and the radio's 2.5 ms. A guard need not wait for a reading of its own tag. |
+| The slowest 1% | over 4.3-16.7 s | over 21.9-22.1 ms | |
+| Cores in use | 32 of 32 | 12.2-13.5 | 4.9 for 3,000: a bare probe that only sends the datagrams, measured earlier. A model with the real tunnel and cipher took 6.8. |
+| Processor time for a vehicle's tick | | 162-180 µs | 17 µs by that probe. 32 cores allow 107 µs at full size. |
+| **Stages, in ms after the tag: half, 90%, 99%, the last** | the run with 13.8% on time | the worst of three | |
+| The reading has left the vehicle | 1.3, 112, 208, 4,992 | 0.6, 1.0, 1.4, 4.9 | 0 |
+| It is at the node's socket | 5.5, 120, 240, 5,797 | 3.8, 4.7, 6.8, 24.5 | 2.5 |
+| The edge's thread has read it | 8.6, 152, 721, 2,854 | 4.4, 5.4, 7.5, 24.6 | |
+| The worker has taken it in | 22, 197, 1,227, 2,862 | 4.5, 5.5, 7.6, 24.9 | |
+| The command's entry is sealed | 15, 38, 129, 667 | 4.6, 8.7, 14.4, 21.3 | 0 |
+| It is committed, and read for its subscribers | 68, 1,451, 3,756, over 6,300 | 6.4, 10.5, 16.2, 23.1 | 1 |
+| The edge has sent it | 88, 1,472, 3,802, over 6,300 | 7.1, 11.4, 17.2, 24.2 | |
+| It is at the vehicle's socket | 106, 1,487, 3,818, over 6,300 | 11.1, 15.7, 21.9, 33.4 | 3.5 |
+| The vehicle has obeyed it | 107, 1,495, 4,293, 14,699 | 11.3, 16.0, 22.1, 33.4 | |
+| **Up to the 90%, a command's mean ms** | | | |
+| Waiting for inputs, computing and sealing | 21-28 | 4.4 | |
+| Waiting for its commit, of which a typical sync is 1.1 | 103-480 | 1.8 | |
+| Waiting for the edge's thread | 12-19 | 0.8 | |
+| On its way, of which the radio is 2 to 3 | 13-17 | 3.9 | |
+| **The host's cores** | | | |
+| Computing in user code | 18.8-19.2 | 6.6-7.5 | |
+| In the kernel, with its network interrupts | 12.7-13.0 | 4.4-4.9 | |
+| Waiting for a disk | 0, since logs are in memory | 0 | |
+| Idle | 0.1 at most | 17.7-19.0 | |
+| Of those in use: vehicles; edges; workers; logs' threads | 16.5-17.0; 5.4-5.9; 6.7-7.0; 0.7-0.8 | 4.8-5.4; 2.2-2.5; 4.0-4.4; 0.9-1.0 | |
+| Threads that could run and had no core, on average | 693-1,054 | 2.6-3.6 | |
+| **Why the last tenth was last** | | | |
+| Its mean ms before the seal; in the commit | 14-19; 1,913-3,653 | 10.7-10.8; 1.8-1.9 | |
+| The share of it in the busiest or worst shard | 21-41% of 16 shards, another in each run | 44-45% of 8 shards, always the one with the largest zone | |
+| The share of it in the surge, which is 37% of the time | 23-55% | 34-36% | |
+| Takeovers, with no fault | 56-79 | 0 | |
+
+The stages of 3,000 vehicles count only what arrived: 0.9 to 1.4 million of the 2.9 million commands in that time. A stamp wraps after 6.3 s, and the reading's first two stamps may be older than that, so those last figures are rough.
+
+## What it says
+
+**The machines are busy.** A tick needs 162 to 180 µs, ten times the limit, and the host has 107. So the first work is to give each less to do: the vehicle's library takes 40% of a tick, the workers 33% and the edge 18%.
+
+**Once they are, the time goes into queues, and mostly into the commit.** Leaders still seal nine commands in ten within 36 to 61 ms, and a sync stays at 1.1 ms. But copies get no core to answer on, so leaders are deposed, and what they had sealed waits for seconds. No slower machine and no fault is needed, and the surge does not make the tail. That is a matter of how they coordinate under overload, and comes second.
+
+**A healthy port's tail is more work in one place.** It is made before the seal, and nearly half of it in the shard with the largest zone. The commit and the radio are the same for the slowest tenth as for the rest, but for a millisecond.
+
+**Wrong guess.** We expected the surge to own the healthy port's tail. It has only its share of the time.
+
+No speed work was done with this table, since the known wrong answers came first.
