@@ -121,7 +121,8 @@ class FiguresTest(BrowserRig):
                    "budgets": [{"within_ms": 40}]}
         heights = self.browser.execute_async_script(
             "const [outline, done] = arguments;"
-            "import('./layout.js').then(({ layOut }) => done(layOut(outline).places.map(({ y }) => y)))", outline)
+            "import('./layout.js').then(({ layOut }) => done(layOut(outline).places.map(({ y }) => y)))",
+            outline)
         self.assertLess(max(heights[3:]), min(heights[:3]))
         self.assertLess(max(heights), 4 * 80)
 

@@ -113,6 +113,7 @@ std::string modules_text(const client::Survey& survey, const FederateName& feder
   Table modules{{"MODULE", "FEDERATES", "LACKING ON"}};
   for (const auto& [module, use] : modules_in_use(survey)) {
     std::vector<std::string_view> nodes;
+    nodes.reserve(use.lacking_on.size());
     for (const NodeId node : use.lacking_on) nodes.emplace_back(survey.nodes[node].entry.name);
     modules.add({code_name(module), std::to_string(use.federates),
                  nodes.empty() ? "-" : fmt::to_string(fmt::join(nodes, ","))},
