@@ -446,6 +446,14 @@ class DeploymentTest(Rig):
         self.move()
         self.assertEqual(self.bills(1), [305])
 
+    def test_a_stop_leaves_a_backlog_its_code(self):
+        self.begin(parked=False)
+        self.move()
+        self.apply("--stop", version=2, guards=3)
+        self.move()
+        self.park()
+        self.assertEqual(self.bills(2), [105, 205])
+
     def test_a_stop_gives_a_backlog_its_code_if_it_is_named(self):
         self.begin(parked=False)
         self.move()
@@ -616,6 +624,25 @@ class DeploymentTest(Rig):
         self.park()
         self.assertEqual(self.bills(2), [105, 205])
 
+    def test_the_only_node_with_the_code_of_a_backlog_hands_it_on_as_it_retires(self):
+        self.begin(nodes=4, parked=False)
+        self.move()
+        [earlier] = {kept.name for kept in self.data.glob("node*/code/*")}
+        self.apply(version=2)
+        self.move()
+        keeper = self.copies_of("ledger")[0]
+        self.stop_as_outage()
+        for node in set(range(4)) - {keeper}:
+            shutil.rmtree(self.data / f"node{node}/code" / earlier, ignore_errors=True)
+        for node in range(4):
+            self.run_node(node)
+        nodes = self.cluster.read_text().split("[[node]]")
+        self.cluster.write_text("[[node]]".join(nodes[:keeper + 1] + nodes[keeper + 2:]))
+        eventually("the edit", lambda: self.call("apply", self.files(version=2)).returncode == 0)
+        self.nodes[keeper].wait(90)
+        self.park()
+        self.assertEqual(self.bills(2), [105, 205])
+
     def test_a_node_that_is_killed_in_a_refused_change_starts_the_earlier_plan(self):
         self.begin()
         (hold := self.folder / "hold").touch()
@@ -749,6 +776,15 @@ class DeploymentTest(Rig):
         eventually("the advice", lambda: "tagwarden mend FILE 'ledger'" in self.call("status").stdout)
         self.mend("--with-params", version=2, price=7, guards=3)
         self.assertEqual(self.bills(1), [207])
+
+    def test_a_late_move_is_not_repriced_because_the_earlier_code_fails_to_load(self):
+        # It fails while the nodes make the change, and loads again once that is over.
+        fails = f"import os\nassert not os.path.exists('{self.data}/node0/changing')"
+        self.begin_with(self.edited("import rates", fails, place="."))
+        self.call("apply", self.files(version=2, guards=3), "--stop", "--timeout=1h")
+        self.await_copies()
+        self.send_an_early_move()
+        self.assertEqual(self.bills(1), [105])
 
     def test_the_earlier_plan_starts_again_though_a_file_that_it_read_is_gone(self):
         reads = "import os\nopen(os.path.join(os.path.dirname(__file__), 'old.txt')).read()"

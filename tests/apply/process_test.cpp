@@ -85,9 +85,9 @@ TEST_F(Applying, ReachesAClientThatStaysAndANodeThatWasDownWithAnOldFile) {
     Program& program = start(tool);
     EXPECT_EQ(program.exit_code(), 0) << program.out() << program.err();
   }
-  Program& history = start({"history", data, "--kind=settings", "--federate=account[2]"});
+  Program& history = start({"history", data, "--kind=schedule", "--federate=account[2]"});
   ASSERT_EQ(history.exit_code(), 0) << history.err();
-  EXPECT_EQ(json_lines(history.out()).at(0).at("params").at("price"), 2);
+  EXPECT_EQ(json_lines(history.out()).back().at("params").at("price"), 2);
 }
 
 TEST_F(Applying, BringsCodeToANodeThatWasDownAndGoesBackFromCodeThatCrashes) {

@@ -285,7 +285,8 @@ TEST(Apply, IsWhereALaterChangeStartsFrom) {
   EXPECT_THAT(review.obstacles, IsEmpty());
   const change::Review with_backlog = review_of({.price = 3, .margin = 5});
   EXPECT_THAT(with_backlog.obstacles, IsEmpty());
-  EXPECT_THAT(change::to_text(with_backlog), HasSubstr("2 -> 3"));
+  EXPECT_THAT(change::to_text(with_backlog),
+              HasSubstr("keep their earlier code and params for work from before the stop"));
 }
 
 TEST(Apply, ForeseesAChangeFromDisksThatWereReadAtDifferentMoments) {

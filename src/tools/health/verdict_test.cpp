@@ -184,7 +184,8 @@ TEST_F(VerdictTest, ALeaderThatLacksCodeIsNotWaitedFor) {
   const Verdict found = verdict();
   EXPECT_EQ(found.troubles.at(1).text, "shard 0 has NO LEADER");
   EXPECT_THAT(found.troubles.at(1).advice,
-              HasSubstr("Copy code/0000000000000007 into the data folder of n0"));
+              testing::AllOf(HasSubstr("n0 fetches it"),
+                             HasSubstr("copy code/0000000000000007 into its data folder")));
 }
 
 TEST_F(VerdictTest, WhatShardsHaveInCommonIsSaidOnce) {
