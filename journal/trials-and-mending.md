@@ -60,7 +60,9 @@ Since billing is never on trial, a state that its new code cannot load would be 
 |---|---|
 | Rehearse later code, and take it if it gets through | A trouble that only the earlier code meets looks just like a bug that the later one has fixed. |
 | An order that gives the backlog to the latest release, and must name the later stages | With two ledgers before one invoice, naming both stages billed 140 for 120, in two runs of two on 0.4.0. |
-| Refuse a module that another span of the schedule has | The usual fix is just that: a later release mends the bug and changes only params. `mend` says so instead, and lists each param that stays. |
+| Only remark on a module that is another release's | That was built first. A model that tested it mended with the earlier file, and 1,022 was billed where the two releases bill 1,001 and 2,022. The same mend given twice billed the next release's move at 5 for 7. The remark came after the bills had left. |
+
+A correction is new code. So billing is refused a module that any node already keeps, unless the operator gives `--reuse`. Asking the federate's schedule would not do, since it drops the spans that are past.
 
 One file corrects one release. So a pattern whose federates are stuck in different modules is refused, and the request names the module that it replaces. Otherwise a repeat after a lost reply could find the federate stuck in the next release, and overwrite that too.
 

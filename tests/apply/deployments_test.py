@@ -318,7 +318,7 @@ class DeploymentTest(Rig):
         self.assertIn("tagwarden mend", self.apply("--apply-to-backlog=ledger", version=2, price=9, code=2))
         self.apply(version=2, price=9)
         self.ask("release", "ledger", "--timeout=1min", code=1)
-        self.assertIn("params.price 5 -> 9", self.mend("--with-params", version=2, price=9))
+        self.assertIn("params.price 5 -> 9", self.mend("--with-params", "--reuse", version=2, price=9))
         self.assertEqual(self.bills(1), [209])
 
     def park_and_await_the_quarantine(self):
@@ -337,7 +337,8 @@ class DeploymentTest(Rig):
         self.call("mend", self.files(version=3), "ledger", "--timeout=1min")
         self.assertEqual(self.bills(1), [305])
         self.await_the_quarantine()
-        self.mend(version=3, price=7)
+        self.assertIn("has come before", self.call("mend", self.files(version=3), "ledger").stderr)
+        self.mend("--reuse", version=3, price=7)
         self.assertEqual(self.bills(2), [305, 307])
 
     def test_a_tariff_keeps_to_later_tags_beside_a_time_limit_which_takes_a_stop(self):
@@ -561,7 +562,8 @@ class DeploymentTest(Rig):
         self.apply(version=3, price=7)
         self.park_and_await_the_quarantine()
         self.ask("release", "ledger", "--timeout=1min", code=1)
-        self.assertIn("params.price STAYS 5, though the file has 7", self.mend(version=3, price=7))
+        said = self.mend("--reuse", version=3, price=7)
+        self.assertIn("params.price STAYS 5, though the file has 7", said)
         self.assertEqual(self.bills(2), [305, 207])
 
     def test_a_start_brings_no_fix_to_the_backlog(self):
@@ -744,7 +746,8 @@ class DeploymentTest(Rig):
         self.park_and_await_the_quarantine()
         release = self.with_invoice(complete=False, version=2, fee=20)
         self.apply_live(release)
-        self.assertIn("from invoice on", self.call("mend", release, "ledger", "--timeout=1min").stderr)
+        said = self.call("mend", release, "ledger", "--reuse", "--timeout=1min")
+        self.assertIn("from invoice on", said.stderr)
         self.move()
         self.assertEqual(self.tail(2, "invoice.bill", "--from-start"), [205, 225])
 
@@ -774,7 +777,7 @@ class DeploymentTest(Rig):
         self.ask("publish", lines=[{"port": "vehicle", "value": -2, "tag": "1ms"}])
         self.park_and_await_the_quarantine()
         eventually("the advice", lambda: "tagwarden mend FILE 'ledger'" in self.call("status").stdout)
-        self.mend("--with-params", version=2, price=7, guards=3)
+        self.mend("--with-params", "--reuse", version=2, price=7, guards=3)
         self.assertEqual(self.bills(1), [207])
 
     def test_a_late_move_is_not_repriced_because_the_earlier_code_fails_to_load(self):

@@ -124,8 +124,10 @@ class ScheduleTest(deployments.DeploymentTest):
         self.ask("publish", lines=[{"port": "vehicle", "value": -2, "tag": "1ms"}])
         self.park_and_await_the_quarantine()
         self.ask("release", "ledger", "--timeout=1min", code=1)
-        release.write_text((self.folder / "federation.toml").read_text())
-        mended = json.loads(self.ask("mend", release, "ledger", "--json", "--timeout=1min"))
+        self.assertIn("has come before", self.call("mend", release, "ledger").stderr)
+        correction = self.with_invoice(complete=False, price=20)
+        books.write_text(books.read_text().replace("assert move >= -1", "assert move >= -2"))
+        mended = json.loads(self.ask("mend", correction, "ledger", "--json", "--timeout=1min"))
         self.assertEqual(mended["released"], ["ledger"])
         self.assertEqual([(span["edits"][0]["setting"], span["kept"]) for span in mended["spans"]],
                          [("code", [])])
@@ -169,7 +171,7 @@ class ScheduleTest(deployments.DeploymentTest):
         self.move()
         self.park_and_await_the_quarantine()
         self.ask("release", "ledger", "--timeout=1min", code=1)
-        self.mend(version=2)
+        self.mend("--reuse", version=2)
         self.assertEqual(self.bills(2), [205, 207])
 
     def test_apply_tells_of_billing_that_fails_and_takes_nothing_back(self):
@@ -180,6 +182,7 @@ class ScheduleTest(deployments.DeploymentTest):
         self.assertEqual(said["result"], "not running")
         self.assertIn("ledger is in quarantine", said["obstacles"][0])
         self.assertEqual(self.tail(1, "guard[0].out"), [2])
+        self.assertIn("has come before", self.call("mend", self.files(), "ledger").stderr)
         self.mend(version=2)
         self.assertEqual(self.tail(1, "ledger.charge"), [205])
 

@@ -48,6 +48,7 @@ class PageTest(BrowserRig):
         self.assertEqual(up.wait(), 0)
 
     def test_an_incident_stays_open_through_an_apply_and_on_record_outside_the_range(self):
+        self.give_site_certificate("node0")
         self.make_an_incident()
         self.up(name=MARKUP)
         self.sign_in(0)

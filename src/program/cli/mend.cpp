@@ -29,6 +29,7 @@ struct MendOptions {
   std::string file;
   std::string pattern;
   bool with_params = false;
+  bool reuses = false;
   bool json = false;
 };
 
@@ -83,7 +84,6 @@ apply::Cures choose_cures(const Plan& stored, const MendingFile& file, const std
                           bool with_params) {
   apply::Cures cures;
   std::map<CodeId, const apply::Stuck*> firsts;  // By the module that they get.
-  std::set<CodeId> of_other_releases;
   for (const apply::Stuck& each : stuck) {
     protocol::Mend::Cure& cure = cures[each.id] = file.cure_for(each.id, with_params);
     cure.stuck_in = each.module;
@@ -94,12 +94,28 @@ apply::Cures choose_cures(const Plan& stored, const MendingFile& file, const std
           apply::spec_of(stored, first.id).name, code_name(first.module),
           apply::spec_of(stored, each.id).name, code_name(each.module));
     }
-    if (each.other_modules.contains(cure.module)) of_other_releases.insert(cure.module);
   }
-  for (const CodeId module : of_other_releases)
-    remark(fmt::format("The module {} is that of another release. These tags get its results too",
-                       code_name(module)));
   return cures;
+}
+
+/// A correction is new code. Code that has come before belongs to another release, or corrects one, and a
+/// bill that it makes cannot be taken back. Throws Error.
+void refuse_reuse_in_billing(const Plan& stored, const apply::Cures& cures, const apply::Nodes& nodes) {
+  const std::vector<bool> billing = apply::find_billing(stored);
+  std::set<CodeId> fresh;
+  for (const auto& [id, cure] : cures) {
+    if (!billing[id] || cure.stuck_in == cure.module || !fresh.insert(cure.module).second ||
+        !nodes.have(cure.module))
+      continue;
+    throw Error(
+        "{} is stuck in the module {}, and the file's module {} has come before, with another release or "
+        "mend. It "
+        "could charge these tags twice or never. Correct the files of the stuck release, or give --reuse if "
+        "that "
+        "module does bill as the stuck one was meant to",
+        apply::spec_of(stored, id).name, code_name(cure.stuck_in.value_or(unknown_code)),
+        code_name(cure.module));
+  }
 }
 
 /// The shard that decides settings knows the enumerators that releases have added. A mend needs it only for
@@ -211,6 +227,7 @@ void mend(const MendOptions& options) {
   apply::Coordinator coordinator{stored, leaders, options.connect.timeout()};
   check_enumerators(stored, fetched.names, file.catalog(), cures, coordinator);
   const apply::Nodes nodes{survey, options.connect.identity(), options.connect.timeout()};
+  if (!options.reuses) refuse_reuse_in_billing(stored, cures, nodes);
   if (const std::vector<std::string> objections = nodes.ship(file.catalog(), modules); !objections.empty())
     throw Unavailable("nothing was mended, since the module did not reach " + objections.front());
 
@@ -226,7 +243,7 @@ void mend(const MendOptions& options) {
   if (!mends.unconfirmed.empty()) throw Unavailable(mends.unconfirmed.front());
 
   std::set<FederateId> failed;
-  for (const auto& [id, tag, reason, module, others] :
+  for (const auto& [id, tag, reason, module] :
        apply::await_recovery(stored, federation, stuck, options.connect.timeout())) {
     const std::string& name = apply::spec_of(stored, id).name;
     failed.insert(id);
@@ -262,6 +279,8 @@ void add_mend(CLI::App& app) {
       ->required();
   command.add_flag("--with-params", options->with_params,
                    "Give the file's params too, and only to the span of tags that is stuck");
+  command.add_flag("--reuse", options->reuses,
+                   "Allow billing a module that has come before, with another release or mend");
   command.add_flag("--json", options->json, "Print the result as JSON");
   options->connect.add_to(command, "10s", "How long to wait for each answer");
   command.footer(

@@ -28,11 +28,9 @@ std::optional<protocol::FederateStatus> ask_about(const Plan& plan, client::Oper
   return told == nullptr ? std::nullopt : std::optional{std::move(told->federate)};
 }
 
-void add_modules(Stuck& stuck, const protocol::FederateStatus& told) {
+void add_module(Stuck& stuck, const protocol::FederateStatus& told) {
   const Time tag = told.quarantine ? std::max(told.quarantine->tag, told.floor).time : told.failing_since;
   stuck.module = told.lacking.value_or(told.schedule.at(tag).module);
-  for (const history::Span& span : told.schedule.all()) stuck.other_modules.insert(span.binding.module);
-  stuck.other_modules.erase(stuck.module);
 }
 
 }  // namespace
@@ -51,7 +49,7 @@ std::vector<Stuck> find_stuck(const Plan& plan, client::Operator& federation, co
     if (!trouble) continue;
     const std::optional<protocol::FederateStatus> told = ask_about(plan, federation, id, patience);
     if (!told) throw Unavailable(fmt::format("the leader of shard {} has fallen silent", shard));
-    add_modules(stuck.emplace_back(std::move(*trouble)), *told);
+    add_module(stuck.emplace_back(std::move(*trouble)), *told);
   }
   return stuck;
 }
@@ -99,7 +97,7 @@ std::vector<Stuck> await_recovery(const Plan& plan, client::Operator& federation
       const std::optional<protocol::FederateStatus> told = ask_about(plan, federation, was.id, patience);
       if (!told) return false;
       if (!now) return !told->quarantine && told->event > *was.failed_at;
-      add_modules(failed.emplace_back(std::move(*now)), *told);
+      add_module(failed.emplace_back(std::move(*now)), *told);
       return true;
     };
     if (std::erase_if(released, is_judged) > 0) moved_at = std::chrono::steady_clock::now();

@@ -14,8 +14,7 @@ struct Stuck {
   FederateId id = 0;
   std::optional<Tag> failed_at;  // If it is quarantined.
   std::string reason;
-  CodeId module = unknown_code;      // That of the step or message.
-  std::set<CodeId> other_modules{};  // In its schedule.
+  CodeId module = unknown_code;  // That of the step or message.
 };
 
 /// Those of the `named`, as their leaders tell it. Throws Unavailable if one has no leader.

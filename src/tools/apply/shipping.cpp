@@ -55,6 +55,17 @@ std::optional<Bytes> Nodes::download(const protocol::NodeEntry& node, const std:
   }
 }
 
+bool Nodes::have(CodeId module) const {
+  const protocol::Download size{std::string{folder::kept_code_prefix} + code_name(module),
+                                std::numeric_limits<std::uint64_t>::max()};
+  std::atomic<bool> is_kept = false;
+  // One that objects to this will object to the module too.
+  std::ignore = call_each([&](NodeId /*node*/, client::NodeCall& call) {
+    if (call.ask<protocol::FilePiece>(size).file_size.value_or(0) > 0) is_kept = true;
+  });
+  return is_kept;
+}
+
 std::vector<std::string> Nodes::ship(const abi::Catalog& catalog, const std::set<CodeId>& modules,
                                      bool only_keeps) const {
   std::map<CodeId, folder::CodeBundle> bundles;

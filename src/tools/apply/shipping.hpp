@@ -21,6 +21,9 @@ class Nodes {
   [[nodiscard]] std::vector<std::string> ship(const abi::Catalog& catalog, const std::set<CodeId>& modules,
                                               bool only_keeps = false) const;
 
+  /// Whether any keeps that module. A node keeps each that has come in its generation.
+  [[nodiscard]] bool have(CodeId module) const;
+
   /// Calls the first alone, so that what ends a process ends only one. Returns the objections.
   std::vector<std::string> call_each(const std::function<void(NodeId, client::NodeCall&)>& work) const;
 
