@@ -2,6 +2,7 @@
 
 #include "base/scratch_directory.hpp"
 #include "config/load.hpp"
+#include "folder/older_modules.hpp"
 #include "module/load.hpp"
 
 namespace tw::change {
@@ -9,26 +10,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// The file `release` of formats 4 and 5: what ran in place of the host's modules.
-struct OlderRelease {
-  struct Module {
-    CodeId id = unknown_code;
-    std::string path;
-  };
-  enum class HostFiles : std::uint8_t { known, unseen, unusable };
-
-  std::uint32_t generation = 0;
-  std::vector<Module> modules;
-  std::vector<CodeId> replaced;
-  HostFiles host_files = HostFiles::known;
-  std::vector<Duration> replaced_time_limits{};
-
-  static constexpr std::size_t format_4_fields = 3;
-};
-
 /// The file of that name in a pack of format 5.
 struct OlderPackedCode {
-  OlderRelease release;
+  folder::OlderRelease release;
   std::vector<KeptModule> modules;
 };
 constexpr const char* older_packed_code_file = "modules";
@@ -40,6 +24,18 @@ void add_what_it_read(const fs::path& place, KeptModule& kept) {
     if (entry.is_regular_file())
       kept.files.push_back({entry.path().lexically_relative(place), folder::read_file(entry)});
   }
+}
+
+void complete(std::vector<folder::StoredModule>& modules, const fs::path& federation,
+              const Progress& progress) {
+  std::vector<folder::PresentModule> present;
+  for (const module::Declared& declared : config::declared_modules({&federation, 1})) {
+    if (module::is_python(declared.main)) present.push_back({declared, module::load(declared)});
+  }
+  const ScratchDirectory scratch;
+  for (const folder::StoredModule& each : modules) folder::store_module(scratch.path(), each);
+  std::ranges::for_each(folder::complete_older_modules(scratch.path(), present), progress);
+  for (folder::StoredModule& each : modules) each = folder::read_module(scratch.path(), each.id).value();
 }
 
 }  // namespace
@@ -61,15 +57,19 @@ void export_modules(const folder::FolderView& folder, Export& saved) {
   }
 }
 
-std::vector<folder::StoredModule> take_modules(std::vector<Export>& exports, const fs::path& /*federation*/,
-                                               const Progress& /*progress*/) {
+std::vector<folder::StoredModule> take_modules(std::vector<Export>& exports, const fs::path& federation,
+                                               const Progress& progress) {
   std::vector<folder::StoredModule> modules;
+  bool has_older = false;
   for (Export& each : exports) {
     for (KeptModule& kept : std::exchange(each.code, {})) {
       if (std::ranges::count(modules, kept.id, &folder::StoredModule::id) > 0) continue;
       modules.push_back({kept.id, std::move(kept.files)});
+      has_older |= each.first_modules.empty();
     }
   }
+  // The nodes of an `apply --stop` have no federation file.
+  if (has_older && !federation.empty()) complete(modules, federation, progress);
   return modules;
 }
 
