@@ -38,19 +38,23 @@ class OldCode : public ProcessTest {
     return program.out();
   }
 
+  [[nodiscard]] history::Snapshot ledger() const {
+    return change::read_folder(folder::FolderView{folder_ / "data/node0"}, {}).shards.at(0).federates.at(0);
+  }
+
   void expect_ten_steps_at_the_old_tariff() const {
     const folder::FolderView view{folder_ / "data/node0"};
     EXPECT_EQ(view.identity().generation, 1U);
-    EXPECT_EQ(change::read_folder(view, {}).shards.at(0).federates.at(0).state,
-              to_bytes(std::array<std::uint64_t, 2>{10, 10}));
+    EXPECT_EQ(ledger().state, to_bytes(std::array<std::uint64_t, 2>{10, 10}));
   }
 };
 
 TEST_F(OldCode, KeepsTheWorkFromBeforeTheStopUnlessItsFederateIsNamed) {
-  EXPECT_THAT(run({"change", "ledger.toml", "--data=data"}, 2),
-              testing::AllOf(HasSubstr("with other code"), HasSubstr("--apply-to-backlog 'ledger'")));
-  write_ledger(1);
-  run({"change", "ledger.toml", "--data=data", "--nodes=2"});
+  const CodeId earlier = ledger().schedule.last().module;
+  EXPECT_THAT(run({"change", "ledger.toml", "--data=data", "--nodes=2"}),
+              HasSubstr("keep their earlier code"));
+  EXPECT_EQ(ledger().schedule.at(Time{}).module, earlier);
+  EXPECT_NE(ledger().schedule.last().module, earlier);
   expect_ten_steps_at_the_old_tariff();
 }
 
@@ -58,6 +62,7 @@ TEST_F(OldCode, ComesFromWhicheverFolderHasIt) {
   lose_code({"node0", "node1"});
   run({"change", "ledger.toml", "--data=data", "--apply-to-backlog=ledger"});
   expect_ten_steps_at_the_old_tariff();
+  EXPECT_THAT(ledger().schedule.spans, testing::IsEmpty());
 }
 
 TEST_F(OldCode, ComesFromWhicheverExportHadIt) {

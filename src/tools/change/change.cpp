@@ -246,9 +246,11 @@ bool prepare_in_place(const fs::path& data, const Options& options, Review& revi
   add_nodes(before, plan_file, folders.front().identity(), folder::latest_node_list(folders));
   options.progress(fmt::format("reading the folders of {} nodes, and planning {}", folders.size(),
                                options.federation.string()));
+  std::vector<Export> exports;
+  if (!options.old_modules.empty()) exports = read_folders(folders, options.old_modules, running);
   const config::Prepared after =
       prepare_successor(before, options.federation, new_cluster(options, before.cluster_as_given()));
-  std::vector<Export> exports = read_folders(folders, after.catalog, options.old_modules, running);
+  if (options.old_modules.empty()) exports = read_folders(folders, after.catalog, running);
   require_every_node(before.cluster, exports, options);
   for (std::size_t node = 0; node < folders.size() && !options.dry_run; ++node)
     add_records(exports[node], folders[node], options.progress);
@@ -342,7 +344,9 @@ void export_folder(const fs::path& path, const fs::path& file, const Options& op
   require_room_for_archive(folder);
   options.progress(fmt::format("reading the {} shards of {}", folder.shard_ids().size(), folder.node_name()));
   const bool running = !held && folder::is_in_use(path);
-  Export saved = std::move(read_folders({folder}, {}, options.old_modules, running).front());
+  Export saved =
+      std::move(options.old_modules.empty() ? read_folders({folder}, abi::Catalog{}, running).front()
+                                            : read_folders({folder}, options.old_modules, running).front());
   for (const SavedShard& shard : saved.shards) {
     if (!shard.trouble.empty())
       options.progress(fmt::format("shard {} needs another copy: {}", shard.id, shard.trouble));

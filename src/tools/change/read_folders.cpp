@@ -1,7 +1,11 @@
 #include "change/read_folders.hpp"
 
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <future>
 
+#include "base/scratch_directory.hpp"
 #include "change/node_folder.hpp"
 #include "change/stored_code.hpp"
 #include "config/load.hpp"
@@ -33,12 +37,8 @@ void add_format_3_names(const folder::FolderView& folder, Export& saved) {
   }
 }
 
-}  // namespace
-
-std::vector<Export> read_folders(const std::vector<folder::FolderView>& folders, const abi::Catalog& present,
-                                 const std::vector<std::filesystem::path>& old_modules, bool running) {
-  const abi::Catalog old = module::load_all(config::declared_modules(old_modules));
-  const OldCode given = old_modules.empty() ? OldCode{} : [&] { return old; };
+std::vector<Export> read_all(const std::vector<folder::FolderView>& folders, const abi::Catalog& present,
+                             const OldCode& given, bool running) {
   StoredCode named{{paths_of(folders)}, present};
   const std::size_t threads = std::min<std::size_t>(folders.size(), std::thread::hardware_concurrency());
   std::vector<Export> exports(folders.size());
@@ -54,6 +54,47 @@ std::vector<Export> read_folders(const std::vector<folder::FolderView>& folders,
   }
   for (std::future<void>& reader : readers) reader.get();
   return exports;
+}
+
+struct Answer {
+  std::vector<Export> exports;
+  std::string error;
+};
+
+}  // namespace
+
+std::vector<Export> read_folders(const std::vector<folder::FolderView>& folders, const abi::Catalog& present,
+                                 bool running) {
+  return read_all(folders, present, {}, running);
+}
+
+std::vector<Export> read_folders(const std::vector<folder::FolderView>& folders,
+                                 const std::vector<std::filesystem::path>& old_modules, bool running) {
+  const ScratchDirectory scratch;
+  const std::filesystem::path file = scratch.path() / "answer";
+  std::fflush(nullptr);
+  const pid_t child = ::fork();
+  if (child < 0) throw Error("cannot start a process for the old module: {}", std::strerror(errno));
+  if (child == 0) {
+    [&]() noexcept {  // NOLINT(bugprone-exception-escape): nothing may unwind into the parent's frames.
+      Answer answer;
+      try {
+        abi::Catalog old = module::load_all(config::declared_modules(old_modules));
+        answer.exports = read_all(
+            folders, old, [&] { return old; }, running);
+      } catch (const std::exception& error) {
+        answer.error = error.what();
+      }
+      folder::store(file, answer, export_seed);
+    }();
+    std::_Exit(0);
+  }
+  int status = -1;
+  while (::waitpid(child, &status, 0) < 0 && errno == EINTR) continue;
+  if (status != 0) throw Error("the process that ran the old module failed");
+  Answer answer = folder::load<Answer>(file, export_seed);
+  if (answer.exports.empty()) throw Error("{}", answer.error);
+  return std::move(answer.exports);
 }
 
 }  // namespace tw::change
