@@ -20,4 +20,5 @@ target_compile_definitions(stored_format_test PRIVATE OUTPUT="${CMAKE_CURRENT_BI
 
 if(TARGET python_package)
   tagwarden_rig_cases(harbour HarbourTest)
+  tagwarden_rig_cases(toll TollTest)
 endif()

@@ -211,11 +211,15 @@ const auto ends = testing::Values("stopped", "killed");
 class PythonFolders : public Unpacked,
                       public testing::WithParamInterface<std::tuple<std::uint32_t, std::string>> {
  protected:
-  PythonFolders() { unpack(format_, "python-" + end_, format_ < 3 ? "python" : "folders"); }
+  PythonFolders() {
+    unpack(format_, "python-" + end_, format_ < 3 ? "python" : "folders");
+    write("depot.toml",
+          "files = [\"tariff.py\"]\n" + read_text(folder_ / "depot.toml"));  // The upgrade's step.
+  }
 
   void expect_replay() {
     // Format 1 kept no code.
-    require(start(format_ == 1 ? Arguments{"replay", "data", "--module=cashier.py"}
+    require(start(format_ == 1 ? Arguments{"replay", "data", "--module=depot.toml"}
                                : Arguments{"replay", "data"}));
   }
 
@@ -267,8 +271,8 @@ TEST_P(PythonFolders, KeepTheFeesOfTheOldTariffUnderANewOne) {
   const std::string new_tariff =
       fmt::format("def fee(number):\n    return number if number > {} else 0\n", stored::billed);
   write("tariff.py", new_tariff);
-  if (end_ == "killed" && format_ < 4) {
-    // Its last steps have no states in the log, so they need their own files once.
+  if (end_ == "killed" && format_ == 1) {
+    // Its last steps have no states in the log and no kept code, so they need their own files once.
     const Arguments stand_in = std::exchange(always_, {});
     launch_nodes({});
     await("the refusal", [&] {
@@ -283,6 +287,7 @@ TEST_P(PythonFolders, KeepTheFeesOfTheOldTariffUnderANewOne) {
     write("tariff.py", new_tariff);
   }
   start_nodes();
+  require(command({"apply", "depot.toml", "--trial=0s", "--timeout=90s"}));
   Client client = connect();
   send_crates(client, stored::billed + 10);
   expect_tallies(*client.subscribe<Tally>({.durable = "tallies"}), 1, stored::billed + 10);

@@ -28,6 +28,12 @@ black_box = {{ federates = ["office"], size = "16MiB" }}
 BILLED = ["1: A for 5 by 1", "2: B for 5 by 1", "3: C for 5 by 2"]
 
 
+def run_in_the_past():
+    """So every run of the tests finds the files years old."""
+    os.environ.update(LD_PRELOAD="/usr/$LIB/faketime/libfaketimeMT.so.1", FAKETIME="-3000d",
+                      FAKETIME_DONT_FAKE_MONOTONIC="1", NO_FAKE_STAT="1", FAKE_UTIME="0")
+
+
 class Harbour(Rig):
     def ask(self, *arguments, boxes=(), code=0):
         done = subprocess.run([TAGWARDEN, *arguments, "--cluster", self.cluster], cwd=self.folder, text=True,
@@ -41,6 +47,14 @@ class Harbour(Rig):
         for node in range(3):
             self.run_node(node)
         eventually("current copies", lambda: self.ask("status", "--copies", code=None).returncode == 0)
+
+    def stop_in_the_past(self, nodes, code=0):
+        # libfaketime would put its alarms off by years.
+        stop = subprocess.run([TAGWARDEN, "stop", "--cluster", self.cluster], env={})
+        self.assertEqual(stop.returncode, code)
+        for node in nodes:
+            # Under libfaketime a node with a device takes its fail-safe for stuck, and exits with 3.
+            self.assertIn(self.nodes[node].wait(), (0, 3), self.nodes[node].log.read_text())
 
     def spool(self, holder, boxes, *options, code=0):
         self.ask("publish", "moves", f"--spool={holder}.spool", "--pool=tally", "--holder", holder, *options,
@@ -102,9 +116,7 @@ class Writer(Harbour):
         shutil.copytree(self.folder, folder, ignore=shutil.ignore_patterns("tmp*", "__pycache__"))
 
     def test_write(self):
-        # So every run of the tests finds the files years old.
-        os.environ.update(LD_PRELOAD="/usr/$LIB/faketime/libfaketimeMT.so.1", FAKETIME="-3000d",
-                          FAKETIME_DONT_FAKE_MONOTONIC="1", NO_FAKE_STAT="1", FAKE_UTIME="0")
+        run_in_the_past()
         kept = self.folder
         self.setUp()
         self.leave_work_waiting()
@@ -114,9 +126,7 @@ class Writer(Harbour):
 
         self.setUp()
         self.leave_work_waiting()
-        # libfaketime would put its alarms off by years.
-        subprocess.run([TAGWARDEN, "stop", "--cluster", self.cluster], env={}, check=True)
-        self.assertEqual([self.nodes[node].wait() for node in (0, 1)], [0, 0])
+        self.stop_in_the_past((0, 1))
         self.keep_as(kept / "stopped")
         shutil.make_archive("harbour", "xztar", kept)
 

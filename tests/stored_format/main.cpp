@@ -57,6 +57,7 @@ subscriber.tallies = { from = "counter.tally" }
 )";
 
 constexpr std::string_view python_federation = R"(module = "cashier.py"
+files = ["tariff.py"]
 
 ingress.gate = {}
 federate.cashier = { type = "Cashier" }
