@@ -189,6 +189,14 @@ TEST_F(Proxies, SoIsAnImportThatAnOlderTopLevelCanDoWithout) {
   EXPECT_EQ(ask(keep("from rates import PRICE", given), "PRICE"), "7");
 }
 
+TEST_F(Proxies, ASinksTopLevelWithholdsNoFileFromTheFederates) {
+  const abi::Catalog catalog = load_kept(
+      read_kept(keep("try:\n  import rates\nexcept ImportError:\n  pass\nclass Printer(tw.Sink): pass",
+                     {{"given/rates.py", ""}})));
+  is_ready(*catalog.find("Printer"));
+  EXPECT_EQ(ask(*create(catalog), "os.path.exists('rates.py')"), "True");
+}
+
 TEST_F(Proxies, DevicesThatMeanDifferentFilesByOneNameAreRefused) {
   const auto load_with = [&](const std::string& rates) {
     return load_for_devices(read_kept(keep("import rates", {{"with/rates.py", rates}})));

@@ -3,6 +3,8 @@
 #include <dlfcn.h>
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "base/error.hpp"
 #include "base/scratch_directory.hpp"
 #include "tagwarden/codec.hpp"
@@ -106,6 +108,23 @@ TEST(Load, AKeptVersionRunsBesideALaterOneWithItsOwnLibrariesAndVariables) {
   EXPECT_EQ(answer_of_kept("version-1/priced_1.so", "version-2/libtariff.so"), 121);
   EXPECT_EQ(answer_of_kept("version-2/priced_2.so", "version-1/libtariff.so"), 211);
   EXPECT_EQ(answer(*present.find("Echo")->create({}), 1), 221);
+}
+
+TEST(Load, AKeptLibraryNeedsNoNameOfItsOwnAndIsLoadedOnce) {
+  const Source kept{{{"module.so", fixture("nameless.so")},
+                     {"with/libnameless_tariff.so", fixture("libnameless_tariff.so")}}};
+  const auto libraries = [] {
+    std::ifstream maps{"/proc/self/maps"};
+    int count = 0;
+    for (std::string line; std::getline(maps, line);)
+      count += line.find(":libnameless") != std::string::npos ? 1 : 0;
+    return count;
+  };
+  EXPECT_EQ(answer(*load_kept(kept).find("Echo")->create({}), 1), 551);
+  const int mapped = libraries();
+  EXPECT_GT(mapped, 0);
+  EXPECT_EQ(answer(*load_kept(kept).find("Echo")->create({}), 1), 551);
+  EXPECT_EQ(libraries(), mapped);
 }
 
 TEST(Load, NamesWhatIsWrong) {

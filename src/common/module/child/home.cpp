@@ -58,6 +58,14 @@ bool Home::reconsider(const Loaded& loaded) {
   return true;
 }
 
+std::shared_ptr<Home> Home::for_another_child(const std::shared_ptr<Home>& first) {
+  if (first->withheld_.empty()) return first;
+  auto second = std::make_shared<Home>(first->source_, Origin::kept);
+  second->withheld_ = first->withheld_;
+  second->is_settled_ = true;
+  return second;
+}
+
 void Home::before_top_level() const {
   for (const std::string& name : withheld_) {
     // A folder that holds nothing else goes with it.

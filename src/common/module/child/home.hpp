@@ -31,6 +31,8 @@ class Home {
 
   /// Returns whether the module must load again, with other files.
   bool reconsider(const Loaded& loaded);
+  /// For a second child, which needs a folder of its own if any file comes and goes.
+  [[nodiscard]] static std::shared_ptr<Home> for_another_child(const std::shared_ptr<Home>& first);
   void before_top_level() const;
   void after_top_level() const;
 

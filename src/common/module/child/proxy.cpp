@@ -213,8 +213,8 @@ void try_in_authors_folder(const Declared& module) {
 abi::Catalog load_in_children(const Source& source, Home::Origin origin) {
   const auto home = std::make_shared<Home>(source, origin);
   const auto for_federates = std::make_shared<Host>(home, false);
-  const auto for_sinks = std::make_shared<Host>(home, true);
   const std::vector<LoadedInfo> types = for_federates->load();
+  const auto for_sinks = std::make_shared<Host>(Home::for_another_child(home), true);
   for_sinks->expect(types);
   abi::Catalog catalog;
   for (std::uint32_t position = 0; position < types.size(); ++position) {
