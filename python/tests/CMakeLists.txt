@@ -6,12 +6,24 @@ foreach(name IN ITEMS bound gauge)
   target_include_directories(python_${name} SYSTEM PRIVATE ${PYBIND11_INCLUDE})
 endforeach()
 
+function(add_python_test name)
+  add_test(NAME python.${name} COMMAND ${Python_EXECUTABLE} -B ${ARGN})
+  set_tests_properties(python.${name} PROPERTIES TIMEOUT 600 ENVIRONMENT
+                       "TAGWARDEN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/lib/python3/dist-packages")
+endfunction()
+
 file(GLOB tests CONFIGURE_DEPENDS *_test.py)
 foreach(test IN LISTS tests)
   cmake_path(GET test STEM name)
-  add_test(NAME python.${name} COMMAND ${Python_EXECUTABLE} -B ${test})
-  set_tests_properties(python.${name} PROPERTIES TIMEOUT 600 ENVIRONMENT
-                       "TAGWARDEN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/lib/python3/dist-packages")
+  if(NOT name STREQUAL "backlog_test")
+    add_python_test(${name} ${test})
+    continue()
+  endif()
+  # Most of each case is waiting for a release.
+  tagwarden_cases_in(${test} cases)
+  foreach(case IN LISTS cases)
+    add_python_test(backlog.${case} ${test} BacklogTest.test_${case})
+  endforeach()
 endforeach()
 
 tagwarden_tests(python_proxy tw_module)

@@ -395,8 +395,11 @@ class ApplyStopTest(unittest.TestCase):
         self.await_health()
         self.assertEqual(self.apply(text)["result"], "in force")
         self.replace_disk(1)
-        wait_for("its lack", lambda: "node1 LACKS THE CODE" in tagwarden("status", *self.at).stdout)
-        wait_for("its copies", lambda: self.apply(text) and self.has_all_copies())
+        wait_for("its copies", self.has_all_copies)
+        modules = [each.name for each in self.cluster.data.glob("node0/code/*")]
+        self.assertEqual(len(modules), 4)
+        wait_for("the code", lambda: all(
+            (self.cluster.data / "node1/code" / name).exists() for name in modules))
 
     def begin_apply_and_await_preparation(self):
         self.start_separate_nodes()

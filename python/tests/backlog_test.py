@@ -275,9 +275,9 @@ class BacklogTest(unittest.TestCase):
     def test_a_corrected_data_file_can_be_applied_to_the_backlog(self):
         self.deploy_while_a_carrier_is_silent(
             {"bill.py": MODULE.format(top=TARIFF, cents="CENTS"), "cents": "25000"}, {"cents": "250"})
-        with self.cluster.start() as client:
-            applied = self.cluster.command("apply", self.cluster.file, "--apply-to-backlog=billing")
-            self.assertEqual(applied.returncode, 0, applied.stdout)
+        self.cluster.start().close()
+        self.cluster.apply("--stop", "--apply-to-backlog=billing")
+        with self.cluster.connect() as client:
             self.expect_totals(client, [250, 500, 750])
 
     def test_an_import_that_is_taken_from_sys_modules(self):

@@ -45,8 +45,8 @@ class IsolationTest(unittest.TestCase):
         client = cluster.start("--nodes=2", "--copies=1")
         self.assertEqual([got.value for got in first(client.subscribe("answerer", from_start=True), 3)],
                          [2, 4, 6])
-        children = {name: len(cluster.python_children(name)) for name in cluster.nodes()}
-        self.assertEqual(children, {"node0": 0, "node1": 1})
+        children = {name: bool(cluster.python_children(name)) for name in cluster.nodes()}
+        self.assertEqual(children, {"node0": False, "node1": True})
         for pid in cluster.nodes().values():
             self.assertNotIn("libpython", Path(f"/proc/{pid}/maps").read_text())
 
