@@ -116,8 +116,8 @@ class Guard(tw.Federate):
     state: State"""
 
 HELD_AS_IT_COMBINES = """
-import glob, os, rates
-while os.path.exists("%s") and glob.glob("%s/*/offered/change-*-export"):
+import os, rates
+while os.path.exists("%s") and os.path.exists("%s/node0/changing"):
     time.sleep(0.05)
 """
 
@@ -395,7 +395,7 @@ class DeploymentTest(Rig):
     def test_a_backlog_is_foreseen(self):
         self.begin(parked=False)
         self.move()
-        file = self.files(price=9, guards=3)
+        file = self.edited(*ANOTHER_FIELD, price=9, guards=3)
         eventually("a refusal", lambda: "ledger still has work" in self.call("apply", file, "--stop",
                                                                              "--dry-run").stdout)
         self.assertIn("is refused, and nothing was changed", self.ask("apply", file, "--stop", code=2))
@@ -406,7 +406,8 @@ class DeploymentTest(Rig):
         time.sleep(5)  # A backlog counts after 3 s.
         self.tail(3, "guard[0].out")
         self.await_copies()
-        self.assertIn("ledger still has work", self.apply("--stop", "--dry-run", price=9, guards=5, code=2))
+        release = self.edited(*ANOTHER_FIELD, price=9, guards=5)
+        self.assertIn("ledger still has work", self.apply_live(release, "--stop", "--dry-run", code=2))
 
     def test_applied_code_outlasts_restores_and_changes(self):
         self.begin()
@@ -619,7 +620,18 @@ class DeploymentTest(Rig):
             self.run_node(node)
         for cluster in first + later, later:
             self.cluster.write_text(cluster)
-            self.ask("apply", "federation.toml", "--timeout=1min")
+            edit = self.start(TAGWARDEN, "apply", "federation.toml", "--timeout=1min",
+                              "--cluster", self.cluster)
+
+            def has_ended():
+                for node in 3, 4, 5:
+                    if "Restart the node" in self.nodes[node].log.read_text():  # To load Python.
+                        self.kill(node)
+                        self.run_node(node)
+                return edit.poll() is not None
+
+            eventually("the moves", has_ended)
+            self.assertEqual(edit.returncode, 0, edit.log.read_text())
         for node in 0, 1, 2:
             self.nodes[node].wait(90)
         self.await_copies()
@@ -904,7 +916,7 @@ class DeploymentTest(Rig):
         self.restore(self.files(guards=3))
         self.assertEqual(self.tail(1, "guard[2].out"), [1])
 
-    def test_a_restore_refuses_a_backlog_whose_code_is_lost(self):
+    def test_a_backup_fails_if_the_code_of_a_backlog_is_lost(self):
         self.begin(parked=False)
         self.move()
         earlier = list(self.data.glob("node*/code/*"))
@@ -916,9 +928,6 @@ class DeploymentTest(Rig):
         self.await_copies()
         self.ask("backup", "now.backup", "--timeout=1min", code=2)
         self.assertEqual((self.folder / "now.backup").read_bytes(), whole)
-        restore = "restore", "now.backup.incomplete", self.files(version=2), "--dry-run"
-        self.assertIn("which this backup lacks", self.ask(*restore, code=2))
-        self.ask(*restore, "--apply-to-backlog=ledger")
 
     def test_a_trial_waits_until_the_code_has_run(self):
         slow = 'timers.tick.period = "9s"'

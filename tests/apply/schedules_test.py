@@ -29,7 +29,7 @@ class Display(tw.Federate):
         pass
 
     @tw.on_tardy(charge)
-    def show_late(self) -> None:
+    def show_late(self, charge) -> None:
         pass
 
 class Guard("""
