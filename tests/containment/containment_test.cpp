@@ -93,7 +93,8 @@ time_limit = "{1}"
     });
   }
 
-  /// The only code that has run so far still fails in a step that must be made again.
+  /// The only code that has run so far still fails in a step that must be made again, or in giving up the
+  /// state.
   void expect_a_stand_in_to_go_on(int nodes, const std::string& culprit) {
     const std::vector<fs::path> kept{fs::directory_iterator{folder_ / "data/node0" / folder::code_directory},
                                      {}};
@@ -153,7 +154,8 @@ TEST_P(Containment, ItIsNamedTheOthersGoOnAndAMendedModuleLosesNothing) {
   EXPECT_EQ(broken.exit_code(), 2) << "suspended, since the culprit has work left";
 
   write(COUNTING_MODULE, mischief);
-  if (mischief.where == "replay") return expect_a_stand_in_to_go_on(nodes, culprit);
+  if (mischief.where == "replay" || mischief.where == "save")
+    return expect_a_stand_in_to_go_on(nodes, culprit);
   Program& mended = up(nodes, {"--verify"});
   await_beats(mended);
   mend(mended, culprit);

@@ -1,7 +1,6 @@
 #include <set>
 
 #include "cli/connect.hpp"
-#include "folder/modules.hpp"
 #include "health/harm.hpp"
 #include "health/modules.hpp"
 #include "operate/rolling_restart.hpp"
@@ -65,21 +64,6 @@ std::vector<std::string> in_safe_order(const client::Survey& survey) {
   return names;
 }
 
-/// Empty if no shard has a leader to tell, which a restart may be meant to cure.
-std::vector<TypeCode> confirmed_modules(client::Operator& federation, const client::Survey& survey) {
-  const std::optional<Bytes> list = federation.download(std::string{protocol::module_list_download});
-  if (!list || std::ranges::none_of(survey.shards, &client::ShardState::leader)) {
-    remark("Devices keep their code, since no shard has a leader to say which is confirmed");
-    return {};
-  }
-  const std::vector<TypeCode> applied = health::confirmed_modules(survey);
-  std::vector<TypeCode> modules = from_bytes<folder::ModuleList>(*list).first;
-  for (TypeCode& each : modules) {
-    if (const CodeId code = module_of(applied, each.type); code != unknown_code) each.code = code;
-  }
-  return modules;
-}
-
 void restart(RestartCommandOptions& options) {
   if (!options.unit.empty()) options.restart.restarter = operate::by_systemd(options.unit);
   if (!options.program.empty()) options.restart.restarter = operate::by_command(options.program);
@@ -87,7 +71,7 @@ void restart(RestartCommandOptions& options) {
   const health::FederateName names = std::bind_front(&client::Operator::federate_name, &federation);
   const client::Survey before = federation.survey();
   if (options.restart.nodes.empty()) options.restart.nodes = in_safe_order(before);
-  options.restart.confirmed = confirmed_modules(federation, before);
+  options.restart.confirmed = health::confirmed_modules(before);
   const health::Verdict verdict = health::judge_before_restart(before, names);
   options.restart.find_harm = [&](const client::Survey& survey) {
     operate::Objections harm = health::harm_since(health::with_earlier_waits(verdict, before, survey),

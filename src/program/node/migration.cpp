@@ -1,5 +1,7 @@
 #include "node/migration.hpp"
 
+#include <set>
+
 #include "folder/files.hpp"
 #include "folder/kept_names.hpp"
 #include "folder/older_modules.hpp"
@@ -7,6 +9,8 @@
 #include "module/load.hpp"
 #include "node/fit.hpp"
 #include "node/host_modules.hpp"
+#include "node/last_used.hpp"
+#include "order/state.hpp"
 
 namespace tw::node {
 namespace {
@@ -62,6 +66,24 @@ void add_lacking_types(abi::Catalog& catalog, const abi::Catalog& more) {
   }
 }
 
+/// Gives each type the module that it had, where the folder shows that. `unseen` are the host's modules that
+/// it has no copy of.
+abi::Catalog as_last_run(abi::Catalog catalog, const std::set<CodeId>& unseen, const abi::Catalog& logged,
+                         const abi::Catalog& started_with) {
+  for (std::shared_ptr<const abi::Type>& type : catalog.types) {
+    const auto is_its_version = [&](const auto& other) {
+      return other->info().name == type->info().name && order::same_interface(other->info(), type->info());
+    };
+    if (const auto found = std::ranges::find_if(logged.types, is_its_version); found != logged.types.end()) {
+      type = *found;
+    } else if (const auto last = std::ranges::find_if(started_with.types, is_its_version);
+               last != started_with.types.end() && unseen.contains(module::source_of(*type)->id)) {
+      type = *last;
+    }
+  }
+  return catalog;
+}
+
 }  // namespace
 
 void migrate(const folder::DataFolder& folder, const Options& options,
@@ -82,12 +104,18 @@ void migrate(const folder::DataFolder& folder, const Options& options,
   };
 
   std::vector<folder::PresentModule> present;
+  std::set<CodeId> unseen;
   abi::Catalog catalog;
   for (const module::Declared& declared : declared_on_host(options)) {
     try {
       present.push_back({declared, module::load(declared)});
-      if (!release || has_followed(*release, find_stored(folder.path(), declared)))
-        add_lacking_types(catalog, present.back().catalog);
+      const std::vector<CodeId> stored_as = find_stored(folder.path(), declared);
+      for (const auto& type : present.back().catalog.types) {
+        const CodeId code = module::source_of(*type)->id;
+        if (module::is_python(declared.main) ? stored_as.empty() : !folder::has_module(folder.path(), code))
+          unseen.insert(code);
+      }
+      if (!release || has_followed(*release, stored_as)) add_lacking_types(catalog, present.back().catalog);
     } catch (const Error& error) {
       do_without(module::is_python(declared.main), error);
     }
@@ -105,7 +133,13 @@ void migrate(const folder::DataFolder& folder, const Options& options,
   for (const folder::PresentModule& module : present) add_lacking_types(catalog, module.catalog);
   require_fit(catalog, shards, "its host's code");
 
-  folder::Modules modules = folder::modules_of(catalog);
+  // A device takes the host's module, which may have been edited to find its keys.
+  const folder::Modules devices = folder::modules_of(catalog);
+  folder::Modules modules =
+      folder::modules_of(as_last_run(catalog, unseen, logged_types(folder),
+                                     unseen.empty() ? abi::Catalog{} : types_last_started_with(folder)));
+  modules.list.devices = devices.list.devices;
+  for (const folder::StoredModule& module : devices.code) modules.add(module);
   modules.list.names = unplanned_names(folder, catalog);
   for (const CodeId code : folder::stored_codes(folder.path())) {
     if (const auto kept = folder::read_module(folder.path(), code)) modules.list.add(kept->digest());

@@ -187,11 +187,16 @@ RestartResult rolling_restart(client::Operator& federation, const RestartOptions
     result.stopped_at = names.back();
   std::map<std::string, std::vector<protocol::HostModule>> hosts;
   for (const client::NodeState& node : federation.outline().nodes) {
-    if (options.confirmed.empty() || std::ranges::count(names, node.entry.name) == 0) continue;
+    if (std::ranges::count(names, node.entry.name) == 0) continue;
     if (const auto file = federation.download(node.entry, std::string{protocol::host_modules_download}))
       hosts[node.entry.name] = from_bytes<std::vector<protocol::HostModule>>(*file);
   }
-  for (const std::string& line : describe_unused_modules(hosts, options.confirmed)) say(line);
+  if (std::ranges::all_of(hosts, [](const auto& host) { return host.second.empty(); })) return result;
+  std::vector<TypeCode> in_force = options.confirmed;
+  for (const TypeCode& first : federation.fetch_plan().first_modules) {
+    if (module_of(in_force, first.type) == unknown_code) in_force.push_back(first);
+  }
+  for (const std::string& line : describe_unused_modules(hosts, in_force)) say(line);
   return result;
 }
 

@@ -16,8 +16,7 @@ struct RestartOptions {
   Duration trial =
       std::chrono::seconds{1};  // How long the others must carry its shards before a node leaves.
   Progress progress;
-  /// The latest confirmed module of each type, to which the nodes' devices move. Empty: they stay as they
-  /// are.
+  /// The modules that `apply` has confirmed, to which the nodes' devices move.
   std::vector<TypeCode> confirmed;
   /// What is wrong now that was not before the restart.
   std::function<Objections(const client::Survey&)> find_harm = [](const client::Survey&) {
