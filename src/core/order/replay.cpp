@@ -85,7 +85,6 @@ bool Replay::pass_over(const history::Step& step) {
   if (batch_ == 0 || saved_in_[step.federate] != batch_) {
     require_instance(state_, step.federate);
     state_.logged[step.federate].reset();
-    state_.is_blank[step.federate] = false;
     return false;
   }
   if (purpose_ == Purpose::check && (member.instance || has_code_of(state_, step.federate))) return false;
@@ -229,7 +228,6 @@ void Replay::operator()(const history::NewSettings& settings) {
 void Replay::operator()(const history::Snapshot& snapshot) {
   expect_no_more_emits();
   const Member* member = awake(snapshot.federate);
-  state_.is_blank[snapshot.federate] = false;
   if (member == nullptr) return restore(state_, snapshot);
   agree_with(state_, snapshot);
   state_.schedules[snapshot.federate] = snapshot.schedule;
@@ -252,7 +250,6 @@ void Replay::operator()(const history::Queued& queued) {
 void Replay::operator()(const history::Saved& saved) {
   expect_no_more_emits();
   const Member* member = awake(saved.federate);
-  state_.is_blank[saved.federate] = false;
   if (member == nullptr || (member->health == Health::broken && !saved.whole)) return;
   const std::optional<SavedState>& before = state_.logged[saved.federate];
   // A check makes a tenure's first state again, as it does a step.

@@ -82,7 +82,6 @@ State::State(const ShardSpec& shard, const abi::Catalog& catalog, Shelf& backlog
       codes(store),
       schedules(shard.federates.size()),
       logged(shard.federates.size()),
-      is_blank(shard.federates.size(), true),
       state_facts(shard.types.size()),
       own_settings(shard.federates.size()),
       types_(describe_all(shard, catalog, store)) {

@@ -153,8 +153,7 @@ class State {
   /// For each federate that logs its state, the last that it logged. Its instance may be a batch ahead.
   /// For any other, its state while it has no instance. With neither, it has yet to start.
   std::vector<std::optional<SavedState>> logged;
-  std::vector<bool> is_blank;      // A replay has met no state of theirs, and no Python step.
-  std::vector<Facts> state_facts;  // As in a Checkpoint.
+  std::vector<Facts> state_facts;                                   // As in a Checkpoint.
   std::vector<std::unique_ptr<history::OwnSettings>> own_settings;  // Null: it has the plan's.
   bool has_leeway = false;                                          // Some federate's maxwait has, or had.
 
