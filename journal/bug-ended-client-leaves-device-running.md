@@ -61,6 +61,13 @@ Moving the code showed three narrower cases.
 - Python ignores SIGPIPE and C++ does not, so a write to a device that had hung up would have ended the program.
 - The child shares the program's descriptors, so it would have held the very port or lock that a command needs. It closes them first.
 
+A model that tested this from outside found two more, in the command.
+
+| Case | Fix |
+|---|---|
+| I had left it the program's stderr, so that its errors would be seen. When `client 2>&1 \| tee log` was killed, a command that printed a line died of SIGPIPE at every try. | It gets /dev/null. The watchdog's own complaint is left out if stderr is not ready for it. |
+| A run that hung, as after one lost packet, was awaited for good. | Another starts beside it after 1 s, then after 2, 4 and 8. Killing it at a limit would never let a slow, sound command finish. |
+
 **Cost.** Programs whose fail-safe is code must say one more thing. The port's vehicles and gateway state `has_own_watchdog`, since their simulated brakes end with their process, and so they start no child. A command keeps its device's commands stale for as long as it runs.
 
 **Tests.** `Survival` in src/clients/client, `Roaming.AVehicleWhoseProgramIsKilled...`, and `test_a_controller_that_stops_its_device_by_code...` in Python.

@@ -25,6 +25,13 @@ void check_device(const WatchedDevice& device, bool has_fail_safe) {
 
 std::string text_of_error(int error) { return std::generic_category().message(error); }
 
+/// A stop must not wait for a reader that stands, or die with one that has gone.
+void complain_on_stderr(const std::string& text) {
+  pollfd log{.fd = STDERR_FILENO, .events = POLLOUT, .revents = 0};
+  if (::poll(&log, 1, 0) == 1 && log.revents == POLLOUT)
+    std::fprintf(stderr, "tagwarden: %s\n", text.c_str());
+}
+
 }  // namespace
 
 class DeviceStops::Attempt {
@@ -40,7 +47,7 @@ class DeviceStops::Attempt {
     error_ = is_ordinary_file(file()) ? EBADF : write_some(file(), rest_);
     line_ = error_ == 0 || error_ == EBADF ? std::nullopt : identity_of_line(file());
     device.owes_command = device.command.has_value();
-    if (device.command) process_ = device.command->start();
+    if (device.command) runs_.emplace(*device.command).advance();
   }
 
   void complain_of_write() const {
@@ -75,16 +82,12 @@ class DeviceStops::Attempt {
   [[nodiscard]] bool is_writing() const { return line_ && error_ != 0 && error_ != EPIPE; }
 
   void follow_command() {
-    if (process_ == 0 && boot_time() < next_try_) return;
-    if (process_ == 0) process_ = device_.command->start();
-    const StopCommand::Outcome outcome = StopCommand::outcome_of(process_);
-    device_.owes_command = outcome != StopCommand::Outcome::stopped;
-    if (outcome != StopCommand::Outcome::failed) return;
-    process_ = 0;
-    next_try_ = boot_time() + StopCommand::between_tries;
-    if (!std::exchange(command_has_failed_, true))
+    StopRuns& runs = runs_.value();
+    device_.owes_command = !runs.advance();
+    if (runs.has_failed() && !std::exchange(command_has_failed_, true)) {
       complain_(fmt::format("the command of device {} has failed, and is tried again: {}", position_,
-                            device_.command->program()));
+                            runs.command().program()));
+    }
   }
 
   Device& device_;
@@ -94,8 +97,7 @@ class DeviceStops::Attempt {
   std::string_view rest_;
   int error_ = 0;
   std::optional<std::pair<dev_t, ino_t>> line_;
-  pid_t process_ = 0;
-  Duration next_try_{};
+  std::optional<StopRuns> runs_;
   bool command_has_failed_ = false;
 };
 
@@ -107,8 +109,7 @@ DeviceStops::Device::Device(const WatchedDevice& wanted)
 std::shared_ptr<DeviceStops> DeviceStops::make(const std::vector<WatchedDevice>& devices, bool has_fail_safe,
                                                Complain complain) {
   for (const WatchedDevice& device : devices) check_device(device, has_fail_safe);
-  if (!complain)
-    complain = [](const std::string& text) { std::fprintf(stderr, "tagwarden: %s\n", text.c_str()); };
+  if (!complain) complain = complain_on_stderr;
   return {new DeviceStops(devices, std::move(complain)), [](const DeviceStops* stops) {
             if (stops->home.is_this_one()) delete stops;
           }};

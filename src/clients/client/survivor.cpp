@@ -19,44 +19,36 @@ namespace {
 /// A command that never works must not leave a process behind at each of the program's ends.
 constexpr Duration commands_are_tried_for = std::chrono::minutes{1};
 
-/// A command's progress towards a run that works.
-struct CommandRun : Survivor::Command {
-  /// Starts it when it is due. Returns true once, as it has stopped the device.
-  bool advance() {
-    if (process == 0 && boot_time() >= due) process = command->start();
-    if (process == 0) return false;
-    const StopCommand::Outcome outcome = StopCommand::outcome_of(process);
-    if (outcome == StopCommand::Outcome::running) return false;
-    process = 0;
-    due = boot_time() + StopCommand::between_tries;
-    return outcome == StopCommand::Outcome::stopped;
+/// A command for a program that is suspended.
+struct StandingCommand : Survivor::Command {
+  void look(bool is_suspended) {
+    if (is_suspended) {
+      if (boot_time() - quiet_since <= patience || !runs.advance()) return;
+      runs = StopRuns{*command};
+    }
+    quiet_since = boot_time();
   }
 
-  pid_t process = 0;
-  Duration due{};
+  StopRuns runs{*command};
+  Duration quiet_since = boot_time();
 };
 
-std::vector<CommandRun> runs_of(const std::vector<Survivor::Command>& commands) {
-  std::vector<CommandRun> runs;
+std::vector<StopRuns> runs_of(const std::vector<Survivor::Command>& commands) {
+  std::vector<StopRuns> runs;
   runs.reserve(commands.size());
-  for (const Survivor::Command& command : commands)
-    runs.push_back({command, 0, later_by(boot_time(), command.patience)});
+  for (const Survivor::Command& each : commands) runs.emplace_back(*each.command);
   return runs;
 }
 
 /// The program's successor may be waiting for its ports and locks, and so may a command. `writes` are sorted.
-void close_all_but(const std::vector<Survivor::Write>& writes, bool keeps_stderr) {
+void close_all_but(const std::vector<Survivor::Write>& writes) {
   // During an `exec` the table may still be shared, so the first call makes it this process's own.
   unsigned first = 0;
-  const auto keep = [&first](unsigned file) {
-    if (file > first) ::close_range(first, file - 1, CLOSE_RANGE_UNSHARE);
-    first = std::max(first, file + 1);
-  };
   for (const Survivor::Write& write : writes) {
-    if (keeps_stderr && write.file > STDERR_FILENO) keep(STDERR_FILENO);
-    keep(write.file);
+    const auto file = static_cast<unsigned>(write.file);
+    if (file > first) ::close_range(first, file - 1, CLOSE_RANGE_UNSHARE);
+    first = file + 1;
   }
-  if (keeps_stderr) keep(STDERR_FILENO);
   ::close_range(first, ~0U, CLOSE_RANGE_UNSHARE);
 }
 
@@ -67,13 +59,11 @@ bool is_hopeless(int file, int error) {
 }
 
 /// It does not allocate, since the parent had other threads.
-void stop_for_good(std::vector<Survivor::Write>& writes, std::vector<CommandRun>& runs) {
+void stop_for_good(std::vector<Survivor::Write>& writes, std::vector<StopRuns>& runs) {
   constexpr int ms_between_tries = 5;
   const Duration give_up = boot_time() + commands_are_tried_for;
   // A number that blocks is no longer the line, which was closed.
   std::erase_if(writes, [](const auto& write) { return !is_non_blocking(write.file); });
-  // A run that is under way may have come before the program's last command.
-  for (CommandRun& run : runs) run.process = 0, run.due = {};
   for (bool is_first = true; !writes.empty() || !runs.empty(); is_first = false) {
     if (!is_first) ::poll(nullptr, 0, ms_between_tries);
     for (auto& [file, rest, patience] : writes) {
@@ -82,11 +72,9 @@ void stop_for_good(std::vector<Survivor::Write>& writes, std::vector<CommandRun>
     }
     std::erase_if(writes,
                   [](const auto& write) { return write.bytes.empty() && !has_bytes_under_way(write.file); });
-    close_all_but(writes, !runs.empty());
-    for (CommandRun& run : runs) {
-      if (run.advance() || boot_time() > give_up) run.command = nullptr;
-    }
-    std::erase_if(runs, [](const CommandRun& run) { return run.command == nullptr; });
+    close_all_but(writes);
+    for (auto each = runs.begin(); each != runs.end();)
+      each = each->advance() || boot_time() > give_up ? runs.erase(each) : std::next(each);
   }
 }
 
@@ -160,7 +148,11 @@ Survivor::Survivor(std::vector<Write> writes, const std::vector<Command>& comman
   constexpr Duration between_looks = std::chrono::milliseconds{10};
   std::ranges::sort(writes, {}, &Write::file);
   std::vector<Write> owed = writes;
-  std::vector<CommandRun> command_runs = runs_of(commands);
+  std::vector<StandingCommand> standing;
+  standing.reserve(commands.size());
+  for (const Command& command : commands) standing.push_back({command});
+  // A run that is under way at the end may have come before the program's last command, so these are new.
+  std::vector<StopRuns> last_runs = runs_of(commands);
   std::vector<Duration> quiet_since(writes.size(), boot_time());
   const int status = status_ ? ::fileno(status_.get()) : -1;
   child_ = start_child(CLONE_FILES, [&] {
@@ -176,11 +168,9 @@ Survivor::Survivor(std::vector<Write> writes, const std::vector<Command>& comman
         rest = writes[each].bytes;
         quiet_since[each] = boot_time();
       }
-      for (CommandRun& run : command_runs) {
-        if ((runs && run.process == 0) || run.advance()) run.due = later_by(boot_time(), run.patience);
-      }
+      for (StandingCommand& command : standing) command.look(!runs);
     }
-    if (end == EOWNERDEAD) stop_for_good(writes, command_runs);
+    if (end == EOWNERDEAD) stop_for_good(writes, last_runs);
     return 0;
   });
   if (child_ < 0) throw std::system_error(-child_, std::generic_category());
@@ -192,7 +182,7 @@ Survivor::~Survivor() {
 }
 
 int Survivor::leave_behind(std::vector<Write> writes, const std::vector<Command>& commands) {
-  std::vector<CommandRun> runs = runs_of(commands);
+  std::vector<StopRuns> runs = runs_of(commands);
   std::ranges::sort(writes, {}, &Write::file);
   const auto stop_all = [&] {
     stop_for_good(writes, runs);
@@ -200,7 +190,7 @@ int Survivor::leave_behind(std::vector<Write> writes, const std::vector<Command>
   };
   // It is a grandchild, so that the program need not wait for it.
   const pid_t child = start_child(0, [&] {
-    close_all_but(writes, !runs.empty());
+    close_all_but(writes);
     return std::max(0, -start_child(0, stop_all));
   });
   return child < 0 ? -child : await_exit_code(child);

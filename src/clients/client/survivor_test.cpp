@@ -45,6 +45,12 @@ class Survival : public testing::Test {
     return heard;
   }
 
+  /// On a slow host, a second run for the last controller may come before the G.
+  [[nodiscard]] std::string hear_after_go(char last = 'S') const {
+    EXPECT_THAT(hear_through('G'), testing::EndsWith("G"));
+    return hear_through(last);
+  }
+
   /// A controller that says G, and then does that.
   pid_t start_controller(const WatchedDevice& device, const std::function<void()>& then) const {
     const pid_t child = ::fork();
@@ -69,7 +75,7 @@ TEST_F(Survival, AWriteOrACommandStopsTheDeviceHoweverTheProgramEnds) {
   for (const WatchedDevice& device : {by_write(), by_command()}) {
     for (const auto& end : ends) {
       ::waitpid(start_controller(device, end), nullptr, 0);
-      EXPECT_EQ(hear_through('S'), "GS");
+      EXPECT_EQ(hear_after_go(), "S");
     }
   }
 }
@@ -93,10 +99,38 @@ TEST_F(Survival, ACommandThatFailsIsTriedAgainAfterTheEnd) {
                                  if (is_killed) ::kill(0, SIGKILL);
                                }),
               nullptr, 0);
-    EXPECT_EQ(hear_through('F'), "GF");
+    EXPECT_EQ(hear_after_go('F'), "F");
     const std::ofstream device_is_back{line_ + ".up"};
     EXPECT_THAT(hear_through('S'), testing::EndsWith("S"));
   }
+}
+
+TEST_F(Survival, ACommandThatPrintsWorksThoughTheProgramsLogHasNoReader) {
+  const auto lose_log = [] {
+    std::array<int, 2> ends{};
+    std::ignore = ::pipe(ends.data());
+    ::dup2(ends[1], STDERR_FILENO);
+    ::close(ends[0]);
+  };
+  const WatchedDevice device = by_command(1h, "echo stopping >&2; ");
+  ::waitpid(start_controller(device, [&] { lose_log(), ::kill(0, SIGKILL); }), nullptr, 0);
+  EXPECT_EQ(hear_after_go(), "S");
+  ::waitpid(start_controller(device, lose_log), nullptr, 0);
+  EXPECT_EQ(hear_after_go(), "S");
+}
+
+TEST_F(Survival, ARunThatHangsIsFollowedByAnother) {
+  const WatchedDevice device = by_command(1h, "mkdir \"$0.hung\" && sleep 600; ");
+  ::waitpid(start_controller(device, [] { ::kill(0, SIGKILL); }), nullptr, 0);
+  EXPECT_EQ(hear_after_go(), "S");
+  std::filesystem::remove(line_ + ".hung");
+  EXPECT_TRUE(Watchdog{device}.stop_all(90s));
+  EXPECT_EQ(hear_through('S'), "S");
+}
+
+TEST_F(Survival, ARunThatIsSlowIsLeftToFinish) {
+  EXPECT_TRUE(Watchdog{by_command(1h, "mkdir \"$0.first\" || exit 1; sleep 2; ")}.stop_all(90s));
+  EXPECT_EQ(hear_through('S'), "S");
 }
 
 TEST_F(Survival, TheCommandGetsALockThatTheKilledProgramHeld) {
@@ -105,7 +139,7 @@ TEST_F(Survival, TheCommandGetsALockThatTheKilledProgramHeld) {
     ::kill(0, SIGKILL);
   };
   ::waitpid(start_controller(by_command(1h, "flock -n \"$0\" "), hold_and_die), nullptr, 0);
-  EXPECT_EQ(hear_through('S'), "GS");
+  EXPECT_EQ(hear_after_go(), "S");
 }
 
 TEST_F(Survival, ALapseMakesTheWriteAndRunsTheCommandWhichNoCommandOvertakes) {
