@@ -1,4 +1,5 @@
-"""Runs one seed of the simulator, or with --control the next. A change to the runtime may move its bug."""
+"""Runs one seed of the simulator, or with --control the next. A change to the runtime may move its bug, so
+a seed that passes proves nothing."""
 import os
 import subprocess
 import sys
@@ -13,5 +14,8 @@ def main(seed, symptom):
     run = subprocess.run([path, "--seeds", str(seed + ("--control" in sys.argv))], text=True,
                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
     shown = [line for line in run.stdout.splitlines() if symptom in line]
+    if not shown and "--control" not in sys.argv:
+        print("the seed showed it in version 0.4.0, and now makes another run")
+        sys.exit(2)
     print((shown or run.stdout.splitlines())[-1])
     sys.exit(1 if shown else 2 if run.returncode else 0)

@@ -1,39 +1,17 @@
 """A sink's background thread crashes in each run, while another sink is in sound calls of 25 s, under a
 time_limit of 60 s. --control: they take 10 ms."""
-import os
 import time
 
-from rig import CONTROL, boot, main, put, start, text, until
-
-M = """
-import ctypes, os, threading, time
-import tagwarden as tw
-class Clock(tw.Federate):
-    go = tw.Output(int)
-    tick = tw.Timer(period=1000 * tw.ms)
-    @tw.on(tick, writes=[go])
-    def decide(self): self.go.set(1)
-def listen():
-    while not os.path.exists("CWD/strike"): time.sleep(0.05)
-    os.unlink("CWD/strike"); ctypes.string_at(8)
-class Faulty(tw.Sink):
-    go = tw.Input(int)
-    def open(self): threading.Thread(target=listen, daemon=True).start()
-    @tw.on(go)
-    def hear(self, command): pass
-class Export(tw.Sink):
-    go = tw.Input(int)
-    @tw.on(go)
-    def upload(self, command): time.sleep(SLOW)
-"""
+from rig import CONTROL, HERE, PREFIX, boot, main, must, put, start, text, until
 
 
 def run():
-    put("m.py", M.replace("CWD", os.getcwd()).replace("SLOW", "0.01" if CONTROL else "25"))
+    must("g++", "-std=c++20", "-shared", "-fPIC", "-fvisibility=hidden", f"-I{PREFIX}/include",
+         f"-DSLOW_MS={10 if CONTROL else 25_000}", f"{HERE}/module.cpp", "-o", "m.so")
     put(
         "federation.toml",
         (
-            'module = "m.py"\nfederate.clock.type = "Clock"\nfederate.faulty.type = "Faulty"\nfederate.export'
+            'module = "m.so"\nfederate.clock.type = "Clock"\nfederate.faulty.type = "Faulty"\nfederate.export'
             ' = { type = "Export", time_limit = "60s" }\nconnect = [{ from = "clock", to = "faulty" }, { from'
             ' = "clock", to = "export" }]\n'
         ),
