@@ -27,6 +27,7 @@ The translator takes a batch and returns a batch. A visitor that passed records 
 - **A tardy handler took up params with no record.** Only the next snapshot shows it, so the translator puts a `Switch` before a snapshot that differs from what it has said so far.
 - **Old steps need not obey their spans**, as in the second phase of a tag. The translator rebinds that one time to what really ran. So `verify` checks the rule only for steps of format 6, and the archives' bills are the check of the translation.
 - **An old edition states params for every federate in it, and modules only by type.** Read naively, an edit of a maxwait that a shard had not heard of would have given its whole backlog to the latest module. It is therefore compared with what that shard has.
+- **The translator gave each sink the module that `apply` had last brought.** But a later start may have given the ledger and its sink a newer one, and they would then have billed by half of each release. One shard's log cannot tell, so the migration chooses, and prefers a module that a federate runs.
 - **Applied code is not pressed on a federate that never moved to it.** The first draft did so at the end of the log. But such a federate is quarantined, or the new code had refused its state, and the upgrade would have quarantined it. It keeps its code until the next `apply`.
 
 ## Changes and backups

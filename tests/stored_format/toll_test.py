@@ -91,10 +91,11 @@ class TollTest(Toll):
         self.finish()
 
     @at_each_end
-    def test_an_apply_after_the_upgrade_leaves_the_backlog_its_prices(self):
+    def test_a_change_after_the_upgrade_leaves_the_backlog_its_prices(self):
         self.run_nodes()
         self.edit(APPLIED, "price = 9", "price = 11")
         (self.folder / "applied/tariff.csv").write_text("3\n")
+        self.edit(APPLIED, "subscriber.signs", 'subscriber.added.from = "sign.shown"\nsubscriber.signs')
         self.ask("apply", APPLIED, "--stop", PATIENTLY)
         self.assert_bills_its_backlog()
         self.send("gate", "F")

@@ -184,20 +184,17 @@ ByteView Translator::rewrite(ByteView records) {
 
 std::vector<history::Rebind> Translator::finish() const {
   std::vector<history::Rebind> rebinds;
-  for (std::uint32_t position = 0; position < spec_.federates.size() && !has_ended_; ++position) {
+  for (const auto& [position, followed] : federates_) {
     const FederateSpec& federate = spec_.federates[position];
-    const abi::TypeInfo& type = spec_.types[federate.type];
-    if (type.kind == abi::Kind::ingress || federate.command_period > Duration{}) continue;
-    const auto found = federates_.find(position);
-    Choice choice = found == federates_.end() ? Choice{federate.params} : found->second.choice;
-    const history::Schedule had = choice.schedule();
-    const bool is_on_trial = std::ranges::binary_search(applied_.tried_on, federate.id);
-    if (type.kind != abi::Kind::federate ||
-        (is_on_trial && choice.latest_code() == module_of(applied_.tried, type.name)))
-      choice.replace_latest_code(module_of(applied_.types, type.name));
+    const std::string& type = spec_.types[federate.type].name;
+    if (!std::ranges::binary_search(applied_.tried_on, federate.id)) continue;
+    Choice choice = followed.choice;
+    if (choice.latest_code() == module_of(applied_.tried, type))
+      choice.replace_latest_code(module_of(applied_.types, type));
     const auto tried = std::ranges::find(applied_.tried_params, federate.id, &old::TriedParams::federate);
     if (tried != applied_.tried_params.end()) choice.take(old::NewSettings{.params = tried->earlier});
-    std::ranges::move(rebinds_between(had, choice.schedule(), position), std::back_inserter(rebinds));
+    std::ranges::move(rebinds_between(followed.told, choice.schedule(), position),
+                      std::back_inserter(rebinds));
   }
   return rebinds;
 }

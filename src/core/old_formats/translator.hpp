@@ -20,8 +20,8 @@ class Translator {
   /// Takes the records of the next batch. The result lasts until the next call. Throws DecodeError.
   ByteView translate(ByteView records) { return has_ended_ ? records : rewrite(records); }
 
-  /// What no old entry says, for whoever goes on from the last: a trial ends, and sinks have the modules that
-  /// `apply` gave them. Nothing, once a later leader has logged these.
+  /// For whoever goes on from the last old entry: these end a trial that is under way. None, once a later
+  /// leader has logged them.
   [[nodiscard]] std::vector<history::Rebind> finish() const;
 
  private:

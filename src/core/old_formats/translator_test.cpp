@@ -183,12 +183,6 @@ TEST_F(OldLog, EndsATrialThatWasUnderWay) {
   step(0s);
   EXPECT_THAT(read(), ElementsAre("7 by 2"));
   EXPECT_THAT(outlook(), ElementsAre("5 by 1", "5 by 1", "5 by 1"));
-}
-
-TEST_F(OldLog, GivesASinkItsAppliedModuleOnce) {
-  apply({.types = {{"Printer", 4}}});
-  outlook();
-  EXPECT_EQ(schedules[printer].last().module, 4U);
   batch.note(history::Resume{});
   read();
   EXPECT_THAT(translator.finish(), IsEmpty());

@@ -1,9 +1,13 @@
 #include "change/carried_modules.hpp"
 
+#include <ranges>
+
 #include "base/scratch_directory.hpp"
+#include "change/stored_code.hpp"
 #include "config/load.hpp"
 #include "folder/older_modules.hpp"
 #include "module/load.hpp"
+#include "order/binding.hpp"
 
 namespace tw::change {
 namespace {
@@ -26,24 +30,58 @@ void add_what_it_read(const fs::path& place, KeptModule& kept) {
   }
 }
 
-void complete(std::vector<folder::StoredModule>& modules, const fs::path& federation,
-              const Progress& progress) {
+void complete_python(const fs::path& folder, const fs::path& federation, const Progress& progress) {
   std::vector<folder::PresentModule> present;
   for (const module::Declared& declared : config::declared_modules({&federation, 1})) {
     if (module::is_python(declared.main)) present.push_back({declared, module::load(declared)});
   }
-  const ScratchDirectory scratch;
-  for (const folder::StoredModule& each : modules) folder::store_module(scratch.path(), each);
-  std::ranges::for_each(folder::complete_older_modules(scratch.path(), present), progress);
-  for (folder::StoredModule& each : modules) each = folder::read_module(scratch.path(), each.id).value();
+  std::ranges::for_each(folder::complete_older_modules(folder, present), progress);
+}
+
+/// No earlier log names a sink's module. It must not take the new file's while its senders keep their own.
+void name_sinks(const Plan& plan, Export& saved, std::span<const CodeId> latest, StoredCode& code) {
+  for (SavedShard& copy : saved.shards) {
+    const ShardSpec& shard = plan.shards.at(copy.id);
+    for (history::Snapshot& sink : copy.federates) {
+      const FederateSpec& spec = shard.federates.at(sink.federate);
+      const abi::TypeInfo& type = shard.types[spec.type];
+      if (type.kind != abi::Kind::sink || !order::has_schedule(shard, spec)) continue;
+      const auto module = std::ranges::find_if(latest, [&](CodeId each) {
+        const abi::Catalog* catalog = code.find(each).catalog;
+        return catalog != nullptr && catalog->find(type.name) != nullptr;
+      });
+      if (module == latest.end()) continue;
+      for (history::Rebind& span : sink.schedule.as_rebinds(sink.federate)) {
+        if (span.binding.module == unknown_code) span.binding.module = *module;
+        sink.schedule.apply(span);
+      }
+    }
+  }
 }
 
 }  // namespace
 
+std::vector<CodeId> latest_modules(std::span<const Export> exports) {
+  std::vector<CodeId> modules;
+  const auto add = [&](CodeId module) {
+    if (module != unknown_code && std::ranges::count(modules, module) == 0) modules.push_back(module);
+  };
+  auto copies = exports | std::views::transform(&Export::shards) | std::views::join;
+  for (const SavedShard& copy : copies) {
+    for (const history::Snapshot& federate : copy.federates) add(federate.schedule.last().module);
+  }
+  for (const SavedShard& copy : copies) {
+    if (!copy.tables.settings.shared) continue;
+    for (const TypeCode& applied : copy.tables.settings.shared->modules) add(applied.code);
+  }
+  return modules;
+}
+
 void export_modules(const folder::FolderView& folder, Export& saved) {
   const std::optional<folder::ModuleList> list = folder::load_module_list(folder.path());
   if (list) saved.first_modules = list->first;
-  std::set<CodeId> named;
+  const std::vector<CodeId> latest = latest_modules({&saved, 1});
+  std::set<CodeId> named{latest.begin(), latest.end()};
   for (const SavedShard& copy : saved.shards) {
     for (const history::Snapshot& federate : copy.federates) {
       for (const history::Span& span : federate.schedule.all()) named.insert(span.binding.module);
@@ -57,8 +95,8 @@ void export_modules(const folder::FolderView& folder, Export& saved) {
   }
 }
 
-std::vector<folder::StoredModule> take_modules(std::vector<Export>& exports, const fs::path& federation,
-                                               const Progress& progress) {
+std::vector<folder::StoredModule> take_modules(std::vector<Export>& exports, const Plan& before,
+                                               const fs::path& federation, const Progress& progress) {
   std::vector<folder::StoredModule> modules;
   bool has_older = false;
   for (Export& each : exports) {
@@ -68,8 +106,15 @@ std::vector<folder::StoredModule> take_modules(std::vector<Export>& exports, con
       has_older |= each.first_modules.empty();
     }
   }
+  if (!has_older) return modules;
+  const ScratchDirectory scratch;
+  for (const folder::StoredModule& each : modules) folder::store_module(scratch.path(), each);
   // The nodes of an `apply --stop` have no federation file.
-  if (has_older && !federation.empty()) complete(modules, federation, progress);
+  if (!federation.empty()) complete_python(scratch.path(), federation, progress);
+  for (folder::StoredModule& each : modules) each = folder::read_module(scratch.path(), each.id).value();
+  StoredCode code{{{scratch.path()}}};
+  const std::vector<CodeId> latest = latest_modules(exports);
+  for (Export& each : exports) name_sinks(before, each, latest, code);
   return modules;
 }
 

@@ -8,12 +8,17 @@
 
 namespace tw::change {
 
+/// Those of the federates' last spans, and then those that `apply` has confirmed. Before format 6, a start
+/// may have brought the former since.
+std::vector<CodeId> latest_modules(std::span<const Export> exports);
+
 /// Adds the folder's first modules, and each module that the schedules in `saved` name.
 void export_modules(const folder::FolderView& folder, Export& saved);
 
-/// Takes the modules out of the exports. Those from before format 6 get the files that the `federation` file
-/// declares, as in a node's migration.
-std::vector<folder::StoredModule> take_modules(std::vector<Export>& exports,
+/// Takes the modules out of the exports. Exports from before format 6 are migrated as a node's folder is:
+/// their Python gets the files that the `federation` file declares, and their sinks the modules that they
+/// had.
+std::vector<folder::StoredModule> take_modules(std::vector<Export>& exports, const Plan& before,
                                                const std::filesystem::path& federation,
                                                const Progress& progress);
 

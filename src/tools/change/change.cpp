@@ -131,7 +131,8 @@ CarriedWithCode carry_exports(const Plan& before, std::vector<Export>& exports, 
                               From from = From::stop) {
   options.progress(carrying(before, after.plan));
   folder::Modules code = folder::modules_of(after.catalog);
-  std::vector<folder::StoredModule> earlier = take_modules(exports, options.federation, options.progress);
+  std::vector<folder::StoredModule> earlier =
+      take_modules(exports, before, options.federation, options.progress);
   const auto has_list = [](const Export& each) { return !each.first_modules.empty(); };
   const Modules modules{std::ranges::max_element(exports, {}, has_list)->first_modules, code.list.first,
                         [&](CodeId module) {
