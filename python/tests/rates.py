@@ -17,7 +17,7 @@ from typing import Any
 
 import tagwarden as tw
 from federates import Charge, Cloud
-from local_cluster import MODULES, cluster_of, first
+from local_cluster import MODULES, cluster_of, first, wait_for
 
 FLOATS = array.array("f", range(16_384))
 SMALL = Charge(12, "a short note")
@@ -50,7 +50,7 @@ def measure_client(data: str | None) -> None:
                 federate.echo.type = "{kind}"
                 connect = [{{ from = "gate", to = "echo.{port}" }}]""", data) as cluster:
             client = cluster.start()
-            time.sleep(0.5)
+            wait_for("the start", lambda: client.now() > 500 * tw.ms)
             publisher = client.publisher()
             gate = publisher.port("gate")
 
@@ -87,7 +87,7 @@ def measure_federates(data: str | None) -> None:
                     connect = [{{ from = "gate", to = "first" }}, {{ from = "first", to = "link[0]" }},
                                {{ from = "link", to = "link", chain = true }}]""", data) as cluster:
                 client = cluster.start()
-                time.sleep(0.5)
+                wait_for("the start", lambda: client.now() > 500 * tw.ms)
                 last = client.subscribe("link[18]", of=type(value), window_bytes=1 << 28)
                 began = time.monotonic()
                 with client.publisher() as publisher:

@@ -50,11 +50,11 @@ Source::Source(Files all) : files(std::move(all)) {
     if (name.starts_with(given_directory)) continue;
     encode(summary, name);
     encode(summary, hash);
-    if (is_own_data(name)) continue;
+    if (name.starts_with(own_data) || name == own_data_mark) continue;
     encode(without_data, name);
     encode(without_data, hash);
   }
-  id_without_data = std::max<CodeId>(hash_of(without_data), unknown_code + 1);
+  const CodeId id_without_data = std::max<CodeId>(hash_of(without_data), unknown_code + 1);
   id = std::max<CodeId>((id_without_data & program_bits) | (hash_of(summary) & ~program_bits),
                         unknown_code + 1);
 }

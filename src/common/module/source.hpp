@@ -38,7 +38,6 @@ struct Source {
 
   [[nodiscard]] bool is_python() const { return files.contains(std::string{python_name}); }
   [[nodiscard]] bool has_own_data() const { return files.contains(std::string{own_data_mark}); }
-  [[nodiscard]] bool is_named(CodeId code) const { return code == id || code == id_without_data; }
   [[nodiscard]] const std::filesystem::path& main() const {
     return files.at(std::string{is_python() ? python_name : library_name});
   }
@@ -48,10 +47,7 @@ struct Source {
   Files files;
   std::map<std::string, std::uint64_t> hashes;
   CodeId id = unknown_code;
-  CodeId id_without_data = unknown_code;  // Its name up to format 4.
 };
-
-inline bool is_own_data(std::string_view name) { return name.starts_with(own_data) || name == own_data_mark; }
 
 /// Throws Error.
 Bytes content_of(const std::filesystem::path& path);

@@ -42,7 +42,7 @@ class Channel {
     while (true) {
       const std::size_t size = std::min(message.size(), box_.piece.size());
       std::ranges::copy(message.first(size), box_.piece.begin());
-      message = message.subspan(last_size_ = size);
+      message = message.subspan(size);
       box_.size = static_cast<std::uint32_t>(size);
       box_.has_more = !message.empty();
       pass_turn();
@@ -67,8 +67,7 @@ class Channel {
 
   bool await_turn(const auto& is_there) {
     // Waking a sleeper takes many times as long as a step. See journal/python-children.md.
-    // The other side copies a long message several times.
-    const auto spin = std::chrono::microseconds{20} + std::chrono::nanoseconds{last_size_};
+    constexpr std::chrono::microseconds spin{20};
     for (const auto end = std::chrono::steady_clock::now() + spin; std::chrono::steady_clock::now() < end;) {
       if (has_turn()) return true;
     }
@@ -84,7 +83,6 @@ class Channel {
 
   Box& box_;
   Side side_;
-  std::size_t last_size_ = 0;
 };
 
 }  // namespace tw::module

@@ -35,7 +35,7 @@ class Host {
   /// The module's types, as its first child has them. Throws Died or Error.
   std::vector<LoadedInfo> load();
   /// Every child must have these, since instances name their types by position.
-  void expect(std::vector<LoadedInfo> types) { types_ = to_bytes(types); }
+  void expect(const std::vector<LoadedInfo>& types) { types_ = to_bytes(types); }
   /// See module::is_ready.
   bool is_ready();
   /// Ends the child unless it has instances or has lately been asked for. The next use starts another.
