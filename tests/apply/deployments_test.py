@@ -603,6 +603,8 @@ class DeploymentTest(Rig):
         eventually("the lack", lambda: f"node0 LACKS THE CODE {earlier.name}" in self.call("status").stdout)
         self.ask("status", "--copies", code=2)
         shutil.copytree(self.folder / "rescued", self.data / "node0" / "code" / earlier.name)
+        for node in 1, 2:
+            shutil.copytree(self.folder / "rescued", self.data / f"node{node}/code" / earlier.name)
         self.await_copies()
 
     def test_the_code_of_a_backlog_outlasts_every_node(self):
@@ -925,7 +927,7 @@ class DeploymentTest(Rig):
         self.apply(version=2)
         for kept in earlier:
             shutil.rmtree(kept)
-        self.await_copies()
+        eventually("the lack", lambda: "does not have the module" in self.call("status", "--copies").stderr)
         self.ask("backup", "now.backup", "--timeout=1min", code=2)
         self.assertEqual((self.folder / "now.backup").read_bytes(), whole)
 

@@ -1,5 +1,6 @@
 #include <limits>
 
+#include "apply/shipping.hpp"
 #include "cli/connect.hpp"
 #include "health/status_json.hpp"
 #include "health/status_text.hpp"
@@ -36,9 +37,14 @@ bool warn_of_only_copies(const client::Survey& survey, const std::string& disk_o
   return any;
 }
 
-bool could_lose_a_disk(const client::Survey& survey, const std::string& disk_of) {
-  return !warn_of_only_copies(survey, disk_of) &&
-         std::ranges::all_of(survey.shards, &client::ShardState::copies_current);
+bool could_lose_a_disk(const client::Survey& survey, const StatusOptions& options) {
+  if (warn_of_only_copies(survey, options.disk_of) ||
+      !std::ranges::all_of(survey.shards, &client::ShardState::copies_current))
+    return false;
+  const std::vector<std::string> missing =
+      apply::Nodes{survey, options.connect.identity(), options.connect.timeout()}.find_missing_modules();
+  for (const std::string& line : missing) remark(line);
+  return missing.empty();
 }
 
 void status(const StatusOptions& options) {
@@ -52,7 +58,7 @@ void status(const StatusOptions& options) {
     const std::size_t most = options.all ? std::numeric_limits<std::size_t>::max() : lines_in_a_list;
     fmt::print("{}", health::status_text(survey, verdict, names, most));
   }
-  if (!(options.copies ? could_lose_a_disk(survey, options.disk_of) : verdict.healthy()))
+  if (!(options.copies ? could_lose_a_disk(survey, options) : verdict.healthy()))
     throw CLI::RuntimeError(exit_unavailable);
 }
 

@@ -8,6 +8,15 @@
 #include "module/load.hpp"
 
 namespace tw::apply {
+namespace {
+
+bool keeps(client::NodeCall& node, CodeId module) {
+  const protocol::Download size{std::string{folder::kept_code_prefix} + code_name(module),
+                                std::numeric_limits<std::uint64_t>::max()};
+  return node.ask<protocol::FilePiece>(size).file_size.has_value();
+}
+
+}  // namespace
 
 Code code_of(const abi::Catalog& catalog) {
   folder::ModuleList list = folder::modules_of(catalog).list;
@@ -56,14 +65,29 @@ std::optional<Bytes> Nodes::download(const protocol::NodeEntry& node, const std:
 }
 
 bool Nodes::have(CodeId module) const {
-  const protocol::Download size{std::string{folder::kept_code_prefix} + code_name(module),
-                                std::numeric_limits<std::uint64_t>::max()};
   std::atomic<bool> is_kept = false;
   // One that objects to this will object to the module too.
   std::ignore = call_each([&](NodeId /*node*/, client::NodeCall& call) {
-    if (call.ask<protocol::FilePiece>(size).file_size.value_or(0) > 0) is_kept = true;
+    if (keeps(call, module)) is_kept = true;
   });
   return is_kept;
+}
+
+std::vector<std::string> Nodes::find_missing_modules() const {
+  std::vector<std::set<CodeId>> needed(survey_.nodes.size());
+  for (const client::ShardState& shard : survey_.shards) {
+    if (shard.leader() == nullptr) continue;
+    const std::vector<CodeId>& scheduled = shard.leader()->status->code.scheduled;
+    for (const client::CopyState& copy :
+         std::span{shard.copies}.first(shard.pinned ? 1 : shard.copies.size()))
+      needed[copy.node].insert(scheduled.begin(), scheduled.end());
+  }
+  return call_each([&](NodeId node, client::NodeCall& call) {
+    for (const CodeId module : needed[node]) {
+      if (!keeps(call, module))
+        throw Error("it does not have the module {}, which its shards need", code_name(module));
+    }
+  });
 }
 
 std::vector<std::string> Nodes::ship(const abi::Catalog& catalog, const std::set<CodeId>& modules,

@@ -23,6 +23,9 @@ class Nodes {
 
   /// Whether any keeps that module. A node keeps each that has come in its generation.
   [[nodiscard]] bool have(CodeId module) const;
+  /// Asks for the files, since a new copy learns only by and by which modules it lacks. Returns the
+  /// objections.
+  [[nodiscard]] std::vector<std::string> find_missing_modules() const;
 
   /// Calls the first alone, so that what ends a process ends only one. Returns the objections.
   std::vector<std::string> call_each(const std::function<void(NodeId, client::NodeCall&)>& work) const;
