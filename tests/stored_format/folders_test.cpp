@@ -163,6 +163,16 @@ TEST_P(StoppedFolders, GoOnThroughAChange) {
   expect_to_go_on();
 }
 
+TEST_P(Folders, GoOnThroughAChangeAfterTheirFirstStart) {
+  start_nodes();
+  stop_nodes();
+  always_.clear();
+  write("depot.toml",
+        read_text(folder_ / "depot.toml") + "subscriber.added = { from = \"counter.tally\" }\n");
+  require(command({"change", "depot.toml", "--data=data"}));
+  expect_to_go_on();
+}
+
 class BusyFolders : public Unpacked {
  protected:
   void expect_every_tick(Duration killed) {
@@ -265,6 +275,18 @@ TEST_P(PythonFolders, HaveStepsAfterTheLastSnapshotOnlyIfKilled) {
 }
 
 TEST_P(PythonFolders, GoOn) { expect_to_bill_on(); }
+
+TEST_P(PythonFolders, GoOnThroughAChange) {
+  if (end_ == "killed") {
+    start_nodes();
+    stop_nodes();
+    always_.clear();
+  }
+  write("depot.toml",
+        read_text(folder_ / "depot.toml") + "subscriber.added = { from = \"cashier.tally\" }\n");
+  require(command({"change", "depot.toml", "--data=data"}));
+  expect_to_bill_on();
+}
 
 TEST_P(PythonFolders, KeepTheFeesOfTheOldTariffUnderANewOne) {
   const std::string old_tariff = read_text(folder_ / "tariff.py");

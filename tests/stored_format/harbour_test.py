@@ -33,16 +33,27 @@ class HarbourTest(Harbour):
             self.assertLessEqual(json.loads(said).items(), json.loads(says).items())
         self.assertEqual(self.recorded_bills()[:3], BILLED)
         self.tagwarden("verify", self.data)
+        self.tagwarden("replay", self.data)
+        self.tagwarden("replay", self.data / "black-box")
 
     def finish(self):
         self.ask("stop", PATIENTLY)
         for node in self.nodes.values():
             self.assertEqual(node.wait(), 0, node.log.read_text())
         self.tagwarden("verify", self.data, "--stopped")
+        self.tagwarden("replay", self.data)
+
+    def edited_file(self):
+        file = self.folder / "edition-3/federation.toml"
+        file.write_text(file.read_text() + 'subscriber.added.from = "office.bill"\n')
+        return file
 
     def assert_goes_on(self, end):
         self.unpack(end)
         self.run_nodes()
+        self.assert_bills_on()
+
+    def assert_bills_on(self):
         self.assertRegex(self.ask("fleet", "AGV-1", PATIENTLY, code=None).stdout, r"AGV-1 .*tally:moves")
         self.spool("AGV-1", "", "--then=parked", PATIENTLY)
         self.assertEqual(self.bills(8), [*BILLED[1:], "4: D for 5 by 2", "5: E for 5 by 2", "6: F for 7 by 3",
@@ -68,6 +79,20 @@ class HarbourTest(Harbour):
     @in_each_format
     def test_stopped_folders_and_spools_go_on(self):
         self.assert_goes_on("stopped")
+
+    @in_each_format
+    def test_stopped_folders_go_on_through_a_change(self):
+        self.unpack("stopped")
+        self.ask("change", self.edited_file(), "--data", self.data)
+        self.run_nodes()
+        self.assert_bills_on()
+
+    @in_each_format
+    def test_killed_folders_go_on_through_a_change_after_their_first_start(self):
+        self.unpack("killed")
+        self.run_nodes()
+        self.ask("apply", self.edited_file(), "--stop", PATIENTLY)
+        self.assert_bills_on()
 
     @in_each_format
     def test_a_backup_is_restored_and_a_spool_sends_what_it_lacks(self):
