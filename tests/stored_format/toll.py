@@ -1,6 +1,6 @@
-"""Writes toll.tar.xz in the current folder, with the programs of version 0.4.0 in $TAGWARDEN_BUILD.
+"""Writes toll.tar.xz and toll-change.tar.xz here, with the programs of version 0.4.0 in $TAGWARDEN_BUILD.
 
-It holds each way in which that version chose code. It needs what harbour.py needs, and a C++ compiler.
+They hold each way in which that version chose code. It needs what harbour.py needs, and a C++ compiler.
 """
 
 import json
@@ -164,6 +164,20 @@ class Writer(Toll):
             list(pool.map(lambda end: Writer().write(self.folder / end), ("killed", "stopped")))
         subprocess.run(["tar", "-cf", "toll.tar.xz", "--use-compress-program=xz -9e", "-C", self.folder, "."],
                        check=True)
+
+    def test_write_a_change_under_way(self):
+        """It goes on top of the stopped folders."""
+        shutil.unpack_archive("toll.tar.xz", self.folder)
+        self.folder /= "stopped"
+        file = self.folder / "applied/changed.toml"
+        file.write_text('subscriber.added.from = "sign.shown"' + file.with_stem("federation").read_text())
+        exports = [self.folder / f"node{node}.export" for node in range(3)]
+        for export in exports:
+            self.tagwarden("change", "export", self.folder / "data" / export.stem, "--out", export)
+        self.tagwarden("change", "combine", file, *exports, "--out", self.folder / "pack")
+        made = [*exports, file, self.folder / "pack", *self.folder.glob("data/*/frozen")]
+        subprocess.run(["tar", "-cJf", "toll-change.tar.xz", "-C", self.folder,
+                        *(path.relative_to(self.folder) for path in made)], check=True)
 
 
 if __name__ == "__main__":

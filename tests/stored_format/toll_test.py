@@ -34,7 +34,25 @@ class TollTest(Toll):
         self.data = self.folder / "data"
         self.write_cluster(3, web=False)
         for name in ("federation.toml", APPLIED):
-            self.edit(name, "ingress.moves", 'files."duty.py" = ["rates.py", "tariff.csv"]\ningress.moves')
+            self.declare_files(name)
+
+    def declare_files(self, name):
+        self.edit(name, "ingress.moves", 'files."duty.py" = ["rates.py", "tariff.csv"]\ningress.moves')
+
+    def unpack_change(self):
+        self.unpack("stopped")
+        with tarfile.open(HERE / "format-5/toll-change.tar.xz") as archive:
+            archive.extractall(self.folder)
+
+    def assert_goes_on_from(self, pack):
+        for node in range(3):
+            self.tagwarden("change", "install", self.folder / pack, f"--name=node{node}", "--data", self.data)
+        self.run_nodes()
+        self.assert_bills_its_backlog()
+        self.send("news", "O")
+        self.await_line("printed.txt", "O in red by 1, written by 2")
+        self.assert_needs_a_mend()
+        self.finish()
 
     def edit(self, name, old, new):
         text = (self.folder / name).read_text()
@@ -125,13 +143,17 @@ class TollTest(Toll):
         self.data = self.folder / "restored"
         self.write_cluster(3, web=False)
         self.ask("restore", "toll.backup", APPLIED, "--out=pack")
-        for node in range(3):
-            self.tagwarden("change", "install", self.folder / "pack", f"--name=node{node}",
-                           "--data", self.data)
-        self.run_nodes()
-        self.assert_bills_its_backlog()
-        self.assert_needs_a_mend()
-        self.finish()
+        self.assert_goes_on_from("pack")
+
+    def test_exports_from_before_the_upgrade_are_combined(self):
+        self.unpack_change()
+        self.declare_files("applied/changed.toml")
+        self.ask("change", "combine", "applied/changed.toml", *self.folder.glob("*.export"), "--out=again")
+        self.assert_goes_on_from("again")
+
+    def test_a_change_that_was_combined_before_the_upgrade_is_installed(self):
+        self.unpack_change()
+        self.assert_goes_on_from("pack")
 
 
 if __name__ == "__main__":
