@@ -4,7 +4,7 @@
 
 using namespace std::chrono_literals;
 
-// The first version crashes as it starts, once there is a file called "damaged".
+// It crashes as it starts, once there is a file called "damaged".
 struct Ledger : tw::Federate {
   struct State {
     std::int64_t total = 0;
@@ -12,7 +12,7 @@ struct Ledger : tw::Federate {
   tw::Timer tick{this, "tick", {.offset = std::filesystem::exists("idle") ? 1h : 0h, .period = 10ms}};
 
   [[nodiscard]] static State initial() {
-    if (VERSION == 1 && std::filesystem::exists("damaged")) std::abort();
+    if (std::filesystem::exists("damaged")) std::abort();
     return {};
   }
   void declare(tw::Reactions<State>& react) const {

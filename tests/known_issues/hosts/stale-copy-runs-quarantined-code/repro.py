@@ -1,14 +1,12 @@
 """A C++ federate with steps since its snapshot crashes as it starts. A node that missed its quarantine
-returns with the mended module. --control: it has made no steps."""
-import os
+returns, and then has to take over. --control: it has made no steps."""
 import time
 
 from rig import CONTROL, Cluster, build, main, read, until, write
 
 
 def scenario():
-    build("module.cpp", "books.so", "-DVERSION=1")
-    build("module.cpp", "mended.so", "-DVERSION=2")
+    build("module.cpp", "books.so")
     if CONTROL:
         write("idle", "")
     write("fed.toml", 'module = "books.so"\nfederate.ledger.type = "Ledger"\n')
@@ -21,11 +19,12 @@ def scenario():
     cluster.start("ab", "--vouch", wait=False)
     until("the quarantine", lambda: "QUARANTINED" in cluster.tw("status", ok=None).text.upper(), 60)
     time.sleep(5)
-    os.replace("mended.so", "books.so")
     cluster.start("c")
-    time.sleep(10)
+    time.sleep(5)
+    cluster.kill("ab")
+    time.sleep(5)
     crashes = read("c.log").count("was stopped at")
-    return crashes > 0, f"the node with the mended module crashed {crashes} times in the earlier code"
+    return crashes > 0, f"the returning node crashed {crashes} times in the quarantined code"
 
 
 main(scenario)
