@@ -42,7 +42,7 @@ Of the first 2,600 seeds, 21 failed, and all of those were the checks' own mista
 | A shard that has version 2 knows of version 1. | An edition keeps only a federate's last confirmed span. Outside billing, a shard that skips a version never runs it. |
 | A snapshot has every span from its second on. | A sink whose inputs have ended drops all but the last, even those in the future. Giving such a trial back then logs nothing. Only the last span is compared, and a span that was dropped wrongly shows at a step. |
 | A tardy handler belongs to the tag at which its input was closed. | It belongs to the earliest tag that the federate may still process, which another input can keep far behind that. |
-| A leader never waits for a module. | It has each that it schedules itself. After a power cut, one that lacks an inherited module may be elected, and then waits for the fetch. |
+| A leader never waits for a module. | It has each that it schedules itself. After a power cut, one that lacks an inherited module may be elected, and then waits for the fetch or the load, and up to 20 ms more until it looks again. |
 
 One more was older: the fleet's check took a message for tardy that was due between a sign-off and its epilogue.
 

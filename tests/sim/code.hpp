@@ -21,9 +21,16 @@ inline CodeDigest digest_for(CodeId module) { return {module, {static_cast<std::
 
 /// A host's modules. A process must not outlast one that it has found.
 struct Modules {
+  /// A fetch, or a slow load.
+  struct Delay {
+    CodeId module = unknown_code;
+    Time began{};
+    Time ended{};
+  };
+
   std::map<CodeId, abi::Catalog> kept;
   std::map<CodeId, abi::Catalog> stand_ins;
-  std::multimap<CodeId, Time> came_at;  // The end of each fetch, and of each slow load.
+  std::vector<Delay> delays;
   bool fetches = true;
   Duration load_time{};
 
@@ -50,7 +57,8 @@ class Code final : public CodeStore {
     const auto found = modules_.kept.find(module);
     if (found == modules_.kept.end()) return {};
     const auto [ready, is_new] = ready_at_.try_emplace(module, timeline_.now() + modules_.load_time);
-    if (is_new && modules_.load_time > Duration{}) modules_.came_at.insert(*ready);
+    if (is_new && modules_.load_time > Duration{})
+      modules_.delays.push_back({module, timeline_.now(), ready->second});
     return timeline_.now() < ready->second ? Found{.is_loading = true} : Found{&found->second};
   }
   Found stand_in_for(CodeId module) override {
@@ -75,7 +83,7 @@ class Code final : public CodeStore {
       return;
     if (std::optional<abi::Catalog> catalog = fetch_(module)) {
       modules_.kept.emplace(module, std::move(*catalog));
-      modules_.came_at.emplace(module, timeline_.now());
+      modules_.delays.push_back({module, due->second - fetch_time, timeline_.now()});
     }
   }
 

@@ -227,12 +227,11 @@ class HoldCheck {
 
   /// A leader has loaded each module that it schedules itself.
   [[nodiscard]] bool waited_for_module(const history::Overrun& overrun) const {
-    return std::ranges::any_of(world_.cluster.host(written_->author).modules.came_at, [&](const auto& each) {
-      const Time came = each.second + (written_->local_time - written_->time);
-      return inherited_.contains({overrun.federate, each.first}) &&
-             came >= std::max(recovered_, overrun.tag.time) && came <= written_->local_time &&
-             clock_ <= later_by(wait_ends(overrun.federate, came + between_looks_for_modules),
-                                history::hold_tolerance);
+    return std::ranges::any_of(world_.cluster.host(written_->author).modules.delays, [&](const auto& delay) {
+      const Time found_by = delay.ended + (written_->local_time - written_->time) + between_looks_for_modules;
+      return inherited_.contains({overrun.federate, delay.module}) && delay.began <= written_->time &&
+             found_by >= std::max(recovered_, overrun.tag.time) &&
+             clock_ <= later_by(wait_ends(overrun.federate, found_by), history::hold_tolerance);
     });
   }
 

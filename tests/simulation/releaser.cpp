@@ -260,7 +260,7 @@ void tend_releases(World& world, const ShardSpec& shard, const std::optional<pro
     if (is_kept) continue;
     sim::Modules& modules = world.cluster.host(world.dice.below(world.nodes())).modules;
     if (modules.kept.emplace(module, world.module(module).catalog).second)
-      modules.came_at.emplace(module, world.now());
+      modules.delays.push_back({module, world.now(), world.now()});
   }
   if (!status) return;
   for (const auto& [id, module] : world.devices.bugs) {
