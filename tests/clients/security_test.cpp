@@ -341,7 +341,8 @@ TEST_F(Security, ALimitOfFilesThatIsTooLowForTheNodeIsRefused) {
   create(1);
   next_wrapper_ = {"prlimit", "--nofile=100"};
   run_node(0);
-  await("a verdict", [&] { return !nodes_[0]->err().empty(); });
+  await("a verdict",
+        [&] { return testing::Value(nodes_[0]->err(), testing::ContainsRegex("may open|ready on")); });
   ASSERT_THAT(nodes_[0]->err(), testing::ContainsRegex("may open 100 files, and needs at least [0-9]+"));
   EXPECT_EQ(nodes_[0]->exit_code(), 1);
 }
