@@ -1,5 +1,3 @@
-#include <set>
-
 #include "cli/connect.hpp"
 #include "health/harm.hpp"
 #include "health/modules.hpp"
@@ -44,33 +42,12 @@ void print(const operate::RestartResult& result) {
     fmt::print("Once it is well, run `tagwarden drain {} --undo`.\n", result.stopped_at);
 }
 
-/// A leader whose code no other copy has cannot leave before they have got it.
-std::vector<std::string> in_safe_order(const client::Survey& survey) {
-  std::set<NodeId> last;
-  for (const client::ShardState& shard : survey.shards) {
-    const client::CopyState* leader = shard.leader();
-    const auto is_no_heir = [&](const client::CopyState& copy) {
-      return &copy == leader || (copy.status && copy.status->code.lacking);
-    };
-    if (leader != nullptr && shard.copies.size() > 1 && std::ranges::all_of(shard.copies, is_no_heir))
-      last.insert(leader->node);
-  }
-  std::vector<std::string> names;
-  for (NodeId node = 0; node < survey.nodes.size(); ++node) {
-    if (!last.contains(node) && !survey.nodes[node].entry.retired)
-      names.push_back(survey.nodes[node].entry.name);
-  }
-  for (const NodeId node : last) names.push_back(survey.nodes[node].entry.name);
-  return names;
-}
-
 void restart(RestartCommandOptions& options) {
   if (!options.unit.empty()) options.restart.restarter = operate::by_systemd(options.unit);
   if (!options.program.empty()) options.restart.restarter = operate::by_command(options.program);
   client::Operator federation = options.connect.as_operator();
   const health::FederateName names = std::bind_front(&client::Operator::federate_name, &federation);
   const client::Survey before = federation.survey();
-  if (options.restart.nodes.empty()) options.restart.nodes = in_safe_order(before);
   options.restart.confirmed = health::confirmed_modules(before);
   const health::Verdict verdict = health::judge_before_restart(before, names);
   options.restart.find_harm = [&](const client::Survey& survey) {

@@ -2,7 +2,6 @@
 
 #include "base/random.hpp"
 #include "link/search.hpp"
-#include "model/complete_readers.hpp"
 #include "model/heir_timing.hpp"
 #include "model/node_map.hpp"
 #include "net/flow.hpp"
