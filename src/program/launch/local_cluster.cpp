@@ -272,13 +272,12 @@ std::vector<std::string> LocalCluster::addresses() const {
 }
 
 std::vector<std::string> LocalCluster::arguments(NodeId node, const std::string& name) const {
-  std::vector<std::string> arguments{"node", "--name=" + name, "--data=" + options_.data.string(),
-                                     "--releases=" + releases().string()};
+  std::vector<std::string> arguments{"node", fs::absolute(options_.federation), "--name=" + name,
+                                     "--data=" + options_.data.string(), "--releases=" + releases().string()};
   if (options_.verify) arguments.push_back("--bookmarks=" + bookmarks().string());
   if (!is_new_) arguments.push_back("--resume-at=" + to_text(start_));
   if (ahead_ > Duration{}) arguments.push_back("--ahead=" + to_text(ahead_));
   if (stop()) arguments.push_back("--stop-at=" + to_text(*stop()));
-  if (!options_.stands_in_for.empty()) arguments.push_back(fs::absolute(options_.federation));
   for (const CodeId code : options_.stands_in_for) arguments.push_back("--stand-in-for=" + code_name(code));
   if (!options_.realtime) arguments.emplace_back("--no-realtime");
   if (!options_.verbose) arguments.emplace_back("--quiet");
