@@ -64,6 +64,7 @@ The last of those lost them all in one stall, 0.4 s from the nearest record of a
 - A federate's span was dropped once its own inputs had passed it. But a seat's holder signs off at the tag that its ports have reached, and each federate of the seat makes a last step there. With a port that was behind, an idle one made that step with the later tariff.
   The simulator found it in three of about 11,000 seeds. A held seat now keeps every span from its last step on.
 - A leader that lacked a release's module left the lead at once, as one does that lacks a scheduled module. The handover made a guard 41 ms late, for a fetch of 30 ms and a span that began a second later. It now waits 2 s first.
+- A copy that was only loading a module counted as fit to lead. So a restarted node took its shards back at once, and they stood until its modules had loaded. It now leaves the lead where it is until then.
 - The design let a tardy handler run in the binding that its federate has. A federate that made one step on trial and then idled would have run withdrawn code an hour later. So the leader switches before a handler too.
   The first version chose by the federate's next possible tag. With a silent input that is the next microstep of its last step, which no `Rebind` can reach, so it was still the trial's. The handler now goes by the time after.
 - A switch cannot be logged wherever a handler runs, since that may be among its sender's messages, where a replay expects no state. Such a message waits its turn instead.

@@ -436,6 +436,21 @@ TEST(Code, AModuleThatIsStillLoadingIsAwaitedAndNotMissed) {
   relay.expect_versions({1, 2, 3});
 }
 
+TEST(Code, ACopyTakesTheLeadBackOnlyOnceItsModulesHaveLoaded) {
+  Deployment relay;
+  const NodeId home = relay.home_of("adder");
+  relay.apply(version<2>());
+  relay.run_for(1s);
+  relay.kill(home);
+  relay.run_for(1s);
+  relay.host(home).modules.load_time = 3s;
+  relay.start(home);
+  for (const Time end = relay.now() + 8s; relay.now() < end; relay.run_for(10ms))
+    ASSERT_GT(outside.sums.rbegin()->first.time, relay.now() - 100ms);
+  EXPECT_EQ(relay.leader_of(relay.shard()), home);
+  relay.expect_versions({1, 2});
+}
+
 /// No host has version 2, which has made steps since the adder's last snapshot.
 void lose_the_module_of_logged_steps(Deployment& relay) {
   relay.apply(version<2>());

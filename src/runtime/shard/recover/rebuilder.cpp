@@ -92,6 +92,12 @@ std::optional<CodeId> Rebuilder::lacking_code() const {
   return std::nullopt;
 }
 
+bool Rebuilder::is_loading() {
+  if (!replayer_ || codes_ == nullptr) return false;
+  std::erase_if(loading_, [this](CodeId module) { return !codes_->find(module).is_loading; });
+  return !loading_.empty();
+}
+
 void Rebuilder::look_for_code() {
   const std::optional<CodeId> code = lacking_code();
   if (!code) return;
@@ -139,6 +145,7 @@ bool Rebuilder::begin() {
   replayer_->state().interrupted = &interrupted_;
   begun_at_ = log_.last();
   loaded_ = warmed_ = 0;
+  loading_ = round->checkpoint.modules;
   return true;
 }
 

@@ -48,6 +48,8 @@ class Rebuilder {
   [[nodiscard]] std::optional<CodeId> lacking_code() const;
   /// It cannot get further until a module has loaded.
   [[nodiscard]] bool awaits_load() const { return replayer_ && awaits_load_; }
+  /// Some module of the round that it replays from is still loading.
+  bool is_loading();
   /// Starts again if that code has been brought meanwhile.
   void look_for_code();
   /// Hands the state over, if `prepare_to_lead` has got through.
@@ -94,6 +96,7 @@ class Rebuilder {
   std::uint32_t loaded_ = 0;  // The federates before this one are ready to run, as the replay stands.
   std::uint32_t warmed_ = 0;  // Those before this one have been started once, so a takeover has less to do.
   bool awaits_load_ = false;
+  std::vector<CodeId> loading_;
 };
 
 }  // namespace tw::shard

@@ -42,7 +42,8 @@ void Takeover::set_drained(bool drained) {
 }
 
 void Takeover::review_reluctance() {
-  consensus_.set_reluctant(drained_ || lacking_ || upkeep_.mender().is_stuck() ||
+  const bool is_loading = !consensus_.leading() && rebuilder_.is_loading();
+  consensus_.set_reluctant(drained_ || lacking_ || is_loading || upkeep_.mender().is_stuck() ||
                            memory_wait_.is_reluctant());
 }
 
@@ -59,6 +60,7 @@ bool Takeover::stand_by() {
 Takeover::Attempt Takeover::attempt() {
   if (dropped_ && order::memory_suspect) return {};  // The next process goes on.
   if (memory_wait_.is_resting()) return {};
+  review_reluctance();
   bool more = false;
   copy_.long_work.replay([&] { more = rebuilder_.prepare_to_lead(); });
   if (more || rebuilder_.failure()) return {.again = more};
