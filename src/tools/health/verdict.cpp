@@ -85,9 +85,9 @@ class Judge {
     }
     if (status.doubted_from != 0) {
       add(copy, Kind::damaged_log,
-          fmt::format("shard {} MAY HAVE LOST A SAVED WRITE at entry {}: it was torn or damaged on one disk, "
-                      "and another was torn too or empty",
-                      copy.shard, status.doubted_from),
+          fmt::format("{} MAY HAVE LOST A SAVED WRITE at entry {}: it was torn or damaged on one disk, and "
+                      "another was torn too or empty",
+                      it, status.doubted_from),
           "A power cut tears only what was not yet confirmed, but damage looks the same. Check those disks, "
           "and compare what was sent just before the outage with the history. `tagwarden restart` ends this "
           "report.");
